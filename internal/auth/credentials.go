@@ -1,0 +1,109 @@
+package auth
+
+import (
+	"crypto"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// reloadInterval is the minimum time between two reads of a credentials directory.
+const reloadInterval = time.Second
+
+// Credentials are the certificate and key of one process, with its cluster's trust.
+// Credentials loaded from a directory pick up a renewed certificate at the next handshake.
+type Credentials struct {
+	trust     *Trust
+	identity  Identity
+	directory string
+
+	mutex      sync.Mutex
+	current    *tls.Certificate
+	reloadedAt time.Time
+}
+
+// NewCredentials combines a DER certificate with its PKCS #8 key.
+func NewCredentials(trust *Trust, certificateDER, keyDER []byte) (*Credentials, error) {
+	leaf, err := x509.ParseCertificate(certificateDER)
+	if err != nil {
+		return nil, fmt.Errorf("parse certificate: %w", err)
+	}
+	identity, err := ParseIdentity(leaf)
+	if err != nil {
+		return nil, err
+	}
+	key, err := x509.ParsePKCS8PrivateKey(keyDER)
+	if err != nil {
+		return nil, fmt.Errorf("parse key of %s: %w", identity, err)
+	}
+	signer, isSigner := key.(crypto.Signer)
+	if !isSigner || !signer.Public().(interface{ Equal(crypto.PublicKey) bool }).Equal(leaf.PublicKey) {
+		return nil, fmt.Errorf("key does not match the certificate of %s", identity)
+	}
+	current := &tls.Certificate{Certificate: [][]byte{certificateDER}, PrivateKey: key, Leaf: leaf}
+	return &Credentials{trust: trust, identity: identity, current: current}, nil
+}
+
+// LoadCredentials reads a credentials directory whose certificate must have role.
+func LoadCredentials(directory string, role Role) (*Credentials, error) {
+	trust, trustErr := LoadTrust(directory)
+	certificateDER, certificateErr := readPEMFile(directory, CertificateFile)
+	keyDER, keyErr := readPEMFile(directory, KeyFile)
+	if err := errors.Join(trustErr, certificateErr, keyErr); err != nil {
+		return nil, fmt.Errorf("credentials %q: %w", directory, err)
+	}
+	credentials, err := NewCredentials(trust, certificateDER, keyDER)
+	if err != nil {
+		return nil, fmt.Errorf("credentials %q: %w", directory, err)
+	}
+	if credentials.identity.Role != role {
+		return nil, fmt.Errorf("credentials %q belong to %s: expected role %s", directory, credentials.identity, role)
+	}
+	credentials.directory = directory
+	return credentials, nil
+}
+
+// Save writes AuthorityCertificateFile, CertificateFile and KeyFile in directory.
+func (c *Credentials) Save(directory string) error {
+	current := c.getCertificate()
+	keyDER, err := x509.MarshalPKCS8PrivateKey(current.PrivateKey)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		writePEMFile(directory, AuthorityCertificateFile, certificateBlockType, c.trust.certificate.Raw),
+		writePEMFile(directory, KeyFile, keyBlockType, keyDER),
+		writePEMFile(directory, CertificateFile, certificateBlockType, current.Certificate[0]))
+}
+
+// Identity returns the identity in the certificate.
+func (c *Credentials) Identity() Identity { return c.identity }
+
+// Trust returns the cluster's trust.
+func (c *Credentials) Trust() *Trust { return c.trust }
+
+// Certificate returns the certificate in use.
+func (c *Credentials) Certificate() *x509.Certificate { return c.getCertificate().Leaf }
+
+func (c *Credentials) getCertificate() *tls.Certificate {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.directory == "" || time.Since(c.reloadedAt) < reloadInterval {
+		return c.current
+	}
+	c.reloadedAt = time.Now()
+	reloaded, err := LoadCredentials(c.directory, c.identity.Role)
+	if err == nil && reloaded.identity != c.identity {
+		err = fmt.Errorf("certificate names %s: expected %s", reloaded.identity, c.identity)
+	}
+	if err != nil {
+		slog.Warn("keeping the loaded certificate", "directory", c.directory, "error", err)
+		return c.current
+	}
+	c.current = reloaded.current
+	return c.current
+}

@@ -1,0 +1,89 @@
+// Package daemons defines the commands that run one role as a process.
+package daemons
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/daemon"
+)
+
+var constructors []func() *cobra.Command
+
+// register adds a command to those that NewCommands returns.
+func register(constructor func() *cobra.Command) { constructors = append(constructors, constructor) }
+
+// NewCommands returns the command of every role.
+func NewCommands() []*cobra.Command {
+	var commands []*cobra.Command
+	for _, construct := range constructors {
+		commands = append(commands, construct())
+	}
+	return commands
+}
+
+// process is what a role receives from the flags that all daemons share.
+type process struct {
+	// CredentialsDirectory and Credentials are empty for a command without a role.
+	CredentialsDirectory string
+	Credentials          *auth.Credentials
+	Monitor              *daemon.Monitor
+}
+
+// newDaemonCommand returns a command with --metrics-address, --log-level and, unless role
+// is empty, --credentials. The context of run ends at SIGTERM or SIGINT; the monitor serves until run returns.
+func newDaemonCommand(name, summary string, role auth.Role, run func(context.Context, process) error) *cobra.Command {
+	var shared process
+	var metricsAddress, logLevel string
+	command := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			err := daemon.ConfigureLogging(logLevel)
+			if err != nil {
+				return err
+			}
+			shared.Monitor = daemon.NewMonitor()
+			if role != "" {
+				if shared.Credentials, err = auth.LoadCredentials(shared.CredentialsDirectory, role); err != nil {
+					return err
+				}
+				shared.Monitor.ExportCertificateExpiry(shared.Credentials)
+			}
+			listener, err := net.Listen("tcp", metricsAddress)
+			if err != nil {
+				return fmt.Errorf("metrics-address %q: %w", metricsAddress, err)
+			}
+			slog.Info("starting", "role", name, "metrics_address", listener.Addr().String())
+			monitorContext, stopMonitor := context.WithCancel(context.Background())
+			defer stopMonitor()
+			go func() {
+				if err := shared.Monitor.Serve(monitorContext, listener); err != nil {
+					slog.Error("metrics server failed", "error", err)
+				}
+			}()
+			return run(command.Context(), shared)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&metricsAddress, "metrics-address", "127.0.0.1:0", "IP:PORT of /healthz, /readyz, /metrics and /debug/pprof/ (not authenticated)")
+	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	if role != "" {
+		flags.StringVar(&shared.CredentialsDirectory, "credentials", "", "directory with ca.crt, tls.crt and tls.key")
+		markRequired(command, "credentials")
+	}
+	return command
+}
+
+// markRequired makes the named flags of command mandatory.
+func markRequired(command *cobra.Command, flagNames ...string) {
+	for _, name := range flagNames {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}
