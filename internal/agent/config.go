@@ -1,0 +1,77 @@
+// Package agent runs host agents: one for a real host, or thousands in a simulator process.
+//
+// A Runtime owns what its hosts share: the socket pollers, the timers and the store. Each Host has its own UDP socket,
+// TLS session, tables and saved state. A VM connects to a host through an Attachment and sends through an Endpoint.
+// The forwarding logic is in package core; this package adds the I/O.
+package agent
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"net/netip"
+
+	"fathom.example/fathom/internal/agent/core"
+)
+
+// RuntimeConfig configures a Runtime.
+type RuntimeConfig struct {
+	// DataDirectory holds the saved state of all hosts of the Runtime. It is created if it is absent.
+	DataDirectory string
+	// PollerCount is the number of goroutines that read underlay sockets and run timers. The default is GOMAXPROCS,
+	// at most 4.
+	PollerCount int
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// HostConfig configures a Host.
+type HostConfig struct {
+	// ID is the host ID in the host's certificate. It keys the saved state.
+	ID uint64
+	// UnderlayAddress is the address of the host's UDP socket.
+	UnderlayAddress netip.AddrPort
+	// Frontends lists session addresses. The host also learns and saves the cluster's current list.
+	Frontends []string
+	// TLS is the client configuration with the host's certificate, for servers with the frontend role.
+	TLS *tls.Config
+	// Dial opens the TCP connection of a session. The default is a net.Dialer.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Observer receives the host's events.
+	Observer Observer
+}
+
+// Observer holds a host's event callbacks; each may be nil. They must not block. They may call Attach, Detach, Send
+// and Status, but not Start, Stop or Crash.
+type Observer struct {
+	// PortAdded is called when a port is bound to the host, and again when its generation or settings change. It is
+	// called before the version that contains the change is reported. Calls of PortAdded and PortRemoved are serialized.
+	PortAdded func(port core.Port)
+	// PortRemoved is called when a port is deleted or moves away. Stop and Crash remove no port; a later Start
+	// announces only the difference between the saved ports and those announced before.
+	PortRemoved func(port core.Port)
+	// VersionsReported is called when versions are durable, immediately before the report is written to the session.
+	// Calls are serialized. A new session repeats the current versions. The slice is valid only during the call.
+	VersionsReported func(versions []core.TenantVersion)
+	// PathChanged is called when an outbound flow starts or stops using a direct path.
+	PathChanged func(change core.PathChange)
+	// SessionChanged is called with the frontend's address when a session has received its first slice, and with ""
+	// when the host has no session left.
+	SessionChanged func(frontend string)
+}
+
+// Attachment is the VM's side of a port: a simulated VM or a TAP device.
+type Attachment interface {
+	// Deliver passes IP packets to the VM. They are valid only during the call, and may be modified in place.
+	// Deliver must not block, may be called concurrently, and may call Send on any Endpoint.
+	Deliver(packets []core.Delivery)
+}
+
+// UnderlayFilter intercepts a host's datagrams for fault injection. A method returns false to discard the datagram.
+// To delay or duplicate one, copy it and pass the copy to InjectOutbound or InjectInbound from another goroutine.
+// The methods may be called concurrently, and must not block.
+type UnderlayFilter interface {
+	AllowOutbound(destination netip.AddrPort, datagram []byte) bool
+	AllowInbound(source netip.AddrPort, datagram []byte) bool
+}
