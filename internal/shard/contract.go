@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"crypto/tls"
 	"io"
 	"log/slog"
 	"net"
@@ -10,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"fathom.example/fathom/internal/auth"
 )
 
 // Limits.
@@ -47,8 +48,8 @@ func (b *Bootstrap) Validate() error { panic("pending") }
 
 // Config configures a Node.
 type Config struct {
-	// Name is this node's member name.
-	Name          string
+	// Credentials authenticate the node to its peers and give its member name.
+	Credentials   *auth.Credentials
 	DataDirectory string
 	// Metadata is published in this node's Member.
 	Metadata []byte
@@ -61,8 +62,6 @@ type Config struct {
 	JoinAddresses []string
 	// Listener is a plain TCP listener on the member's PeerAddress. Run closes it.
 	Listener net.Listener
-	// ServerTLS and ClientTLS must admit only controllers.
-	ServerTLS, ClientTLS *tls.Config
 	// StateMachines has Bootstrap.ShardCount elements, by shard index.
 	StateMachines []StateMachine
 
