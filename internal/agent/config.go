@@ -7,12 +7,12 @@ package agent
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/netip"
 
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/auth"
 )
 
 // RuntimeConfig configures a Runtime.
@@ -28,15 +28,13 @@ type RuntimeConfig struct {
 
 // HostConfig configures a Host.
 type HostConfig struct {
-	// ID is the host ID in the host's certificate. It keys the saved state.
-	ID uint64
+	// Credentials hold the host's certificate, whose name is the host ID. The ID keys the saved state.
+	Credentials *auth.Credentials
 	// UnderlayAddress is the address of the host's UDP socket.
 	UnderlayAddress netip.AddrPort
 	// Frontends lists session addresses. The host also learns and saves the cluster's current list.
 	Frontends []string
-	// TLS is the client configuration with the host's certificate, for servers with the frontend role.
-	TLS *tls.Config
-	// Dial opens the TCP connection of a session. The default is a net.Dialer.
+	// Dial opens the TCP connection of a session. The default dials from the IP address of UnderlayAddress.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// Observer receives the host's events.
 	Observer Observer
