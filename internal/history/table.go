@@ -1,0 +1,151 @@
+package history
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+)
+
+const (
+	nanosecondsPerUnit = 1000
+	maxColumnCount     = 12
+)
+
+var errMalformedTable = errors.New("malformed table block")
+
+// row holds the integer columns of one record.
+type row [maxColumnCount]int64
+
+// tableCodec converts between records and the table encoding.
+type tableCodec[Record any] struct {
+	kind        blockKind
+	columnCount int
+	getSortKey  func(*Record) uint64
+	toRow       func(*Record, *row)
+	fromRow     func(*row) Record
+}
+
+var reportCodec = tableCodec[Report]{
+	kind: blockReports, columnCount: 5,
+	getSortKey: func(r *Report) uint64 { return r.TenantID },
+	toRow: func(r *Report, out *row) {
+		*out = row{int64(r.TenantID), int64(r.Version), r.Time / nanosecondsPerUnit, int64(r.Host), encodeBool(r.Initial)}
+	},
+	fromRow: func(r *row) Report {
+		return Report{TenantID: uint64(r[0]), Version: uint64(r[1]), Time: r[2] * nanosecondsPerUnit, Host: uint32(r[3]), Initial: r[4] != 0}
+	},
+}
+
+var sendCodec = tableCodec[Send]{
+	kind: blockSends, columnCount: 7,
+	getSortKey: func(s *Send) uint64 { return s.FlowID },
+	toRow:      encodeSend,
+	fromRow:    decodeSend,
+}
+
+var deliveryCodec = tableCodec[Delivery]{
+	kind: blockDeliveries, columnCount: 12,
+	getSortKey: func(d *Delivery) uint64 { return d.Send.FlowID },
+	toRow: func(d *Delivery, out *row) {
+		encodeSend(&d.Send, out)
+		out[7] = d.Time/nanosecondsPerUnit - out[2]
+		out[8] = int64(d.Receiver.TenantID ^ d.Send.Sender.TenantID)
+		out[9], out[10], out[11] = int64(d.Receiver.PortID), int64(d.Receiver.Host), int64(d.Path)
+	},
+	fromRow: func(r *row) Delivery {
+		return Delivery{
+			Send: decodeSend(r), Time: (r[2] + r[7]) * nanosecondsPerUnit, Path: Path(r[11]),
+			Receiver: Endpoint{TenantID: uint64(r[8] ^ r[4]), PortID: uint64(r[9]), Host: uint32(r[10])},
+		}
+	},
+}
+
+func encodeSend(s *Send, out *row) {
+	*out = row{
+		int64(s.FlowID), int64(s.Sequence), s.Time / nanosecondsPerUnit, int64(s.Hop)<<1 | encodeBool(s.Reply),
+		int64(s.Sender.TenantID), int64(s.Sender.PortID), int64(s.Sender.Host),
+	}
+}
+
+func decodeSend(r *row) Send {
+	return Send{
+		FlowID: uint64(r[0]), Sequence: uint32(r[1]), Time: r[2] * nanosecondsPerUnit, Reply: r[3]&1 != 0, Hop: uint8(r[3] >> 1),
+		Sender: Endpoint{TenantID: uint64(r[4]), PortID: uint64(r[5]), Host: uint32(r[6])},
+	}
+}
+
+func encodeBool(value bool) int64 {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// tableScratch holds the buffers that encode reuses between blocks.
+type tableScratch struct {
+	order   []sortEntry
+	columns [maxColumnCount][]byte
+	payload []byte
+}
+
+type sortEntry struct {
+	key   uint64
+	index int
+}
+
+// encode returns the table of records in stable order of their sort key. The
+// result is valid until the next use of scratch.
+func (c *tableCodec[Record]) encode(records []Record, scratch *tableScratch) []byte {
+	scratch.order = scratch.order[:0]
+	for index := range records {
+		scratch.order = append(scratch.order, sortEntry{c.getSortKey(&records[index]), index})
+	}
+	slices.SortFunc(scratch.order, func(a, b sortEntry) int {
+		if a.key != b.key {
+			return cmp.Compare(a.key, b.key)
+		}
+		return a.index - b.index
+	})
+	columns := scratch.columns[:c.columnCount]
+	var previous, current row
+	for _, entry := range scratch.order {
+		c.toRow(&records[entry.index], &current)
+		for column := range columns {
+			columns[column] = binary.AppendVarint(columns[column], current[column]-previous[column])
+		}
+		previous = current
+	}
+	scratch.payload = binary.AppendUvarint(scratch.payload[:0], uint64(len(records)))
+	for column := range columns {
+		scratch.payload = append(scratch.payload, columns[column]...)
+		columns[column] = columns[column][:0]
+	}
+	return scratch.payload
+}
+
+// decode passes the records of a table to visit, reusing the buffer rows.
+func (c *tableCodec[Record]) decode(payload []byte, rows *[]row, visit func(Record)) error {
+	rowCount, offset := binary.Uvarint(payload)
+	if offset <= 0 || rowCount > maxBlockRecords {
+		return errMalformedTable
+	}
+	table := slices.Grow((*rows)[:0], int(rowCount))[:rowCount]
+	*rows = table
+	for column := range c.columnCount {
+		var value int64
+		for index := range table {
+			difference, length := binary.Varint(payload[offset:])
+			if length <= 0 {
+				return errMalformedTable
+			}
+			offset += length
+			value += difference
+			table[index][column] = value
+		}
+	}
+	for index := range table {
+		visit(c.fromRow(&table[index]))
+	}
+	return nil
+}
