@@ -1,0 +1,201 @@
+// Package geneve encodes and authenticates the datagrams that hosts and gateways exchange: a Geneve
+// header (RFC 8926) with one critical option, followed by an IP packet or a control message's body.
+// docs/packet-format.md specifies the bytes.
+package geneve
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+const (
+	// HeaderLength is the length of the Geneve header with its option. The payload follows.
+	HeaderLength = 112
+	// TenantMTU is the length of the longest tenant IP packet, on every path. With the outer IPv6,
+	// UDP and Geneve headers it fills an underlay MTU of 1500.
+	TenantMTU = 1500 - 40 - 8 - HeaderLength
+	// MaxDatagramLength is the length of the longest UDP payload, of data and of control messages.
+	MaxDatagramLength = HeaderLength + TenantMTU
+	// MaxHopCount is how many times a packet may be sent again after its source host sent it.
+	MaxHopCount = 16
+)
+
+// Byte offsets in the datagram. The exported ones are for kernel packet filters.
+const (
+	offsetOption                = 8
+	offsetKeyID                 = 12
+	OffsetTenantID              = 16
+	offsetVersion               = 24
+	OffsetSourcePortID          = 32
+	offsetSourceGeneration      = 40
+	offsetDestinationPortID     = 48
+	offsetDestinationGeneration = 56
+	offsetOpenerPortID          = 64
+	offsetFlags                 = 72
+	offsetHopCount              = 73
+	offsetControl               = 74
+	offsetService               = 76
+	offsetOpenerService         = 80
+	offsetNonce                 = 84
+	offsetTag                   = 96
+)
+
+const (
+	// versionAndOptionLength is the first byte: Geneve version 0 and the option's length in words.
+	versionAndOptionLength = (HeaderLength - offsetOption) / 4
+	controlBit             = 0x80
+	criticalBit            = 0x40
+
+	etherTypeIPv4    = 0x0800
+	etherTypeIPv6    = 0x86dd
+	etherTypeControl = 0x88b5 // IEEE 802 local experimental.
+
+	// optionHeader has an experimental class, a critical type that is the format's version, and the data length in words.
+	optionHeader       = 0xff46<<16 | 0x81<<8 | (HeaderLength-offsetKeyID)/4
+	optionReservedBits = 0xe0
+)
+
+// Flags is a set of per-packet flags.
+type Flags uint8
+
+// Flag values.
+const (
+	// FlagReply marks a reply or a related ICMP error; OpenerPortID and OpenerService are valid.
+	FlagReply Flags = 1 << iota
+	// FlagDirect marks a packet that its source host sent by a direct rule. Gateways clear it.
+	FlagDirect
+	// FlagReturned is set by a destination host that sends the packet back to a gateway, with
+	// Destination unchanged. The gateway keeps it only if it resolves the same Destination.
+	FlagReturned
+	// FlagDecided is set by the gateway that permitted the packet at Version. Gateways ignore it on input.
+	FlagDecided
+	// FlagRouted says that the TTL was decremented. Whoever first forwards the packet by a route
+	// (a gateway, or the source host by a direct rule) decrements the TTL and sets it. Nobody clears
+	// it, so a returned packet is not decremented twice.
+	FlagRouted
+	// FlagConfirm asks the destination host to confirm the direct path. Gateways clear it.
+	FlagConfirm
+)
+
+// ControlType identifies a control message (Geneve O bit), whose payload is opaque to this package.
+type ControlType uint8
+
+// Control message types.
+const (
+	// ControlNone marks a data packet.
+	ControlNone ControlType = 0
+	// ControlGatewayProbe asks a gateway whether it forwards. A ready gateway sends the same header
+	// fields and body to the datagram's UDP source, as a ControlGatewayReply.
+	ControlGatewayProbe ControlType = 1
+	ControlGatewayReply ControlType = 2
+	// ControlFirstHostType is the first of the types that hosts define for messages between hosts.
+	ControlFirstHostType ControlType = 16
+)
+
+// Binding identifies one placement of a port on a host.
+type Binding struct {
+	PortID     uint64
+	Generation uint64
+}
+
+// Service is what firewall rules match besides addresses and tags.
+type Service struct {
+	// Protocol is the IP protocol number.
+	Protocol uint8
+	// Port is the transport destination port, or 0 for a protocol without ports.
+	Port uint16
+}
+
+// Header holds the fields of the Geneve option, apart from those for authentication.
+type Header struct {
+	TenantID uint64
+	// Version is the lowest tenant version at which a gateway may decide; with FlagDecided, the
+	// version at which it did.
+	Version uint64
+	Source  Binding
+	// Destination is zero from a source host to a gateway.
+	Destination Binding
+	// OpenerPortID is the port that opened the connection. It is valid with FlagReply.
+	OpenerPortID uint64
+	// Service is the packet's own; for a non-first fragment, that of its datagram.
+	Service Service
+	// OpenerService is that of the connection's opening direction. It is valid with FlagReply.
+	OpenerService Service
+	Flags         Flags
+	// HopCount is 0 from the source host. Whoever sends the packet again calls AddHop.
+	HopCount uint8
+	Control  ControlType
+}
+
+// ErrMalformed is returned for a datagram that is not Geneve with exactly this package's option.
+var ErrMalformed = errors.New("datagram is not Geneve with the Fathom option")
+
+// AddHop increments HopCount. It returns false if the packet has reached MaxHopCount and must be dropped.
+func (header *Header) AddHop() bool {
+	if header.HopCount >= MaxHopCount {
+		return false
+	}
+	header.HopCount++
+	return true
+}
+
+// Decode overwrites header with the fields of datagram WITHOUT authenticating them; see Codec.Open.
+func (header *Header) Decode(datagram []byte) error {
+	if len(datagram) < HeaderLength || len(datagram) > MaxDatagramLength {
+		return ErrMalformed
+	}
+	data := (*[HeaderLength]byte)(datagram)
+	header.Control = ControlType(data[offsetControl])
+	if data[0] != versionAndOptionLength ||
+		binary.BigEndian.Uint32(data[offsetOption:])&^optionReservedBits != optionHeader ||
+		(data[1]&controlBit != 0) != (header.Control != ControlNone) {
+		return ErrMalformed
+	}
+	header.TenantID = binary.BigEndian.Uint64(data[OffsetTenantID:])
+	header.Version = binary.BigEndian.Uint64(data[offsetVersion:])
+	header.Source.PortID = binary.BigEndian.Uint64(data[OffsetSourcePortID:])
+	header.Source.Generation = binary.BigEndian.Uint64(data[offsetSourceGeneration:])
+	header.Destination.PortID = binary.BigEndian.Uint64(data[offsetDestinationPortID:])
+	header.Destination.Generation = binary.BigEndian.Uint64(data[offsetDestinationGeneration:])
+	header.OpenerPortID = binary.BigEndian.Uint64(data[offsetOpenerPortID:])
+	header.Flags = Flags(data[offsetFlags])
+	header.HopCount = data[offsetHopCount]
+	header.Service = decodeService(data[offsetService:])
+	header.OpenerService = decodeService(data[offsetOpenerService:])
+	return nil
+}
+
+// encode writes all of datagram[:HeaderLength] except the key ID, the nonce and the tag.
+func (header *Header) encode(datagram []byte) {
+	firstWord := uint32(versionAndOptionLength<<24 | criticalBit<<16)
+	switch {
+	case header.Control != ControlNone:
+		firstWord |= controlBit<<16 | etherTypeControl
+	case len(datagram) > HeaderLength && datagram[HeaderLength]>>4 == 6:
+		firstWord |= etherTypeIPv6
+	default:
+		firstWord |= etherTypeIPv4
+	}
+	data := (*[HeaderLength]byte)(datagram)
+	binary.BigEndian.PutUint64(data[:], uint64(firstWord)<<32) // The VNI is 0: it is not an identity.
+	binary.BigEndian.PutUint32(data[offsetOption:], optionHeader)
+	binary.BigEndian.PutUint64(data[OffsetTenantID:], header.TenantID)
+	binary.BigEndian.PutUint64(data[offsetVersion:], header.Version)
+	binary.BigEndian.PutUint64(data[OffsetSourcePortID:], header.Source.PortID)
+	binary.BigEndian.PutUint64(data[offsetSourceGeneration:], header.Source.Generation)
+	binary.BigEndian.PutUint64(data[offsetDestinationPortID:], header.Destination.PortID)
+	binary.BigEndian.PutUint64(data[offsetDestinationGeneration:], header.Destination.Generation)
+	binary.BigEndian.PutUint64(data[offsetOpenerPortID:], header.OpenerPortID)
+	binary.BigEndian.PutUint32(data[offsetFlags:], uint32(header.Flags)<<24|uint32(header.HopCount)<<16|uint32(header.Control)<<8)
+	encodeService(data[offsetService:], header.Service)
+	encodeService(data[offsetOpenerService:], header.OpenerService)
+}
+
+func decodeService(data []byte) Service {
+	word := binary.BigEndian.Uint32(data)
+	return Service{Protocol: uint8(word >> 16), Port: uint16(word)}
+}
+
+func encodeService(data []byte, service Service) {
+	binary.BigEndian.PutUint32(data, uint32(service.Protocol)<<16|uint32(service.Port))
+}

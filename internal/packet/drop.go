@@ -1,0 +1,83 @@
+package packet
+
+import "strconv"
+
+// DropReason says why a gateway or a host discarded a packet. Codes and names appear in metrics and
+// in the API, so they never change; add new reasons at the end.
+type DropReason uint8
+
+// Drop reasons. DropNone means that the packet was not dropped.
+const (
+	DropNone               DropReason = 0
+	DropMalformed          DropReason = 1  // Invalid Geneve or IP header.
+	DropUnknownKey         DropReason = 2  // The key ID is not in the key ring.
+	DropAuthentication     DropReason = 3  // Incorrect authentication tag.
+	DropHopLimit           DropReason = 4  // The packet crossed the underlay too many times.
+	DropTenantDeleted      DropReason = 5  // The tenant no longer exists.
+	DropSourceBinding      DropReason = 6  // The source port was deleted or unbound.
+	DropSpoofedSource      DropReason = 7  // The source address is not the source port's.
+	DropNoDestination      DropReason = 8  // No port and no route matches the destination address.
+	DropRoute              DropReason = 9  // The matching route drops, or its next hop was deleted.
+	DropDestinationUnbound DropReason = 10 // The destination port is on no host.
+	DropFirewall           DropReason = 11 // Denied by a firewall rule or an implied rule.
+	DropTTLExpired         DropReason = 12 // The TTL of a routed packet reached zero.
+	DropHoldOverflow       DropReason = 13 // No room to hold the packet for a newer version.
+	DropHoldTimeout        DropReason = 14 // The newer version did not arrive in time.
+	DropOverload           DropReason = 15 // The tenant is above its fair share of an overloaded gateway.
+	DropSocketOverflow     DropReason = 16 // The kernel's receive queue was full.
+	DropSendError          DropReason = 17 // The kernel refused the datagram.
+	DropMisdirected        DropReason = 18 // The packet is not meant for this role.
+	DropNotReady           DropReason = 19 // The receiver has no state or no key yet.
+	DropTooBig             DropReason = 20 // Longer than the tenant MTU.
+	DropPortInactive       DropReason = 21 // The port has no attached VM, or the VM has no binding.
+	DropNoGateway          DropReason = 22 // The host knows no gateway.
+	DropReturnLimit        DropReason = 23 // The tenant exceeded its limit of returned packets.
+	DropConnectionLimit    DropReason = 24 // The port's connection table is full.
+	DropFragmentLimit      DropReason = 25 // No room to track or hold a fragment.
+	DropFragmentTimeout    DropReason = 26 // The first fragment did not arrive in time.
+	DropUnsupported        DropReason = 27 // Multicast, broadcast or a frame that is not IP.
+	DropGuestQueue         DropReason = 28 // The VM's interface refused the packet.
+
+	// DropReasonCount is the length of an array indexed by DropReason.
+	DropReasonCount = 29
+)
+
+var dropReasonNames = [DropReasonCount]string{
+	DropNone:               "none",
+	DropMalformed:          "malformed",
+	DropUnknownKey:         "unknown_key",
+	DropAuthentication:     "authentication",
+	DropHopLimit:           "hop_limit",
+	DropTenantDeleted:      "tenant_deleted",
+	DropSourceBinding:      "source_binding",
+	DropSpoofedSource:      "spoofed_source",
+	DropNoDestination:      "no_destination",
+	DropRoute:              "drop_route",
+	DropDestinationUnbound: "destination_unbound",
+	DropFirewall:           "firewall",
+	DropTTLExpired:         "ttl_expired",
+	DropHoldOverflow:       "hold_overflow",
+	DropHoldTimeout:        "hold_timeout",
+	DropOverload:           "overload",
+	DropSocketOverflow:     "socket_overflow",
+	DropSendError:          "send_error",
+	DropMisdirected:        "misdirected",
+	DropNotReady:           "not_ready",
+	DropTooBig:             "too_big",
+	DropPortInactive:       "port_inactive",
+	DropNoGateway:          "no_gateway",
+	DropReturnLimit:        "return_limit",
+	DropConnectionLimit:    "connection_limit",
+	DropFragmentLimit:      "fragment_limit",
+	DropFragmentTimeout:    "fragment_timeout",
+	DropUnsupported:        "unsupported",
+	DropGuestQueue:         "guest_queue",
+}
+
+// String returns the reason's stable name.
+func (reason DropReason) String() string {
+	if reason < DropReasonCount {
+		return dropReasonNames[reason]
+	}
+	return "reason_" + strconv.Itoa(int(reason))
+}

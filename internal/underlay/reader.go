@@ -1,0 +1,92 @@
+package underlay
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// DefaultBatchSize is a suitable argument of NewReader.
+	DefaultBatchSize = 64
+	// maxMessageLength is the most that receive offload combines into one message.
+	maxMessageLength = 1 << 16
+	// slotStride is not a power of two, so that the slots' first bytes are in different cache sets.
+	slotStride = maxMessageLength + 5*64
+)
+
+// Datagram is one received UDP payload.
+type Datagram struct {
+	// Data may be modified in place. It is valid until the next Read of the same Reader.
+	Data   []byte
+	Source netip.AddrPort
+}
+
+// Reader holds the buffers for receiving batches from any Socket. It is not safe for concurrent use.
+type Reader struct {
+	messages  []messageHeader
+	slots     []readSlot
+	datagrams []Datagram
+}
+
+type readSlot struct {
+	buffer  []byte
+	vector  unix.Iovec
+	source  rawAddress
+	control segmentControl
+}
+
+// NewReader returns a Reader that receives up to batchSize messages per system call. With receive
+// offload a message holds many datagrams, so each takes 64 KiB of address space.
+func NewReader(batchSize int) *Reader {
+	reader := &Reader{messages: make([]messageHeader, batchSize), slots: make([]readSlot, batchSize)}
+	memory := make([]byte, batchSize*slotStride)
+	for index := range reader.slots {
+		slot, message := &reader.slots[index], &reader.messages[index]
+		slot.buffer = memory[index*slotStride:][:maxMessageLength]
+		slot.vector.Base = &slot.buffer[0]
+		slot.vector.SetLen(maxMessageLength)
+		message.Name = (*byte)(unsafe.Pointer(&slot.source))
+		message.Iov, message.Iovlen = &slot.vector, 1
+		message.Control = (*byte)(unsafe.Pointer(&slot.control))
+		resetLengths(message)
+	}
+	return reader
+}
+
+func resetLengths(message *messageHeader) {
+	message.Namelen = unix.SizeofSockaddrInet6
+	message.SetControllen(int(unsafe.Sizeof(segmentControl{})))
+}
+
+// Read returns one batch of the datagrams queued on socket, without blocking. The result isDrained
+// is true if the queue became empty. Empty datagrams are skipped.
+func (reader *Reader) Read(socket *Socket) (datagrams []Datagram, isDrained bool, err error) {
+	count, errno := transferMessages(unix.SYS_RECVMMSG, socket, reader.messages)
+	if errno == unix.EAGAIN {
+		return nil, true, nil
+	}
+	if errno != 0 {
+		return nil, false, os.NewSyscallError("recvmmsg", errno)
+	}
+	datagrams = reader.datagrams[:0]
+	for index := range count {
+		slot, message := &reader.slots[index], &reader.messages[index]
+		data, source := slot.buffer[:message.length], slot.source.get()
+		segmentLength := len(data)
+		if message.Controllen != 0 { // UDP_GRO is the only control message that is enabled.
+			segmentLength = int(binary.NativeEndian.Uint32(slot.control.data[:]))
+		}
+		for len(data) > 0 {
+			length := min(segmentLength, len(data))
+			datagrams = append(datagrams, Datagram{Data: data[:length:length], Source: source})
+			data = data[length:]
+		}
+		resetLengths(message)
+	}
+	reader.datagrams = datagrams
+	return datagrams, count < len(reader.messages), nil
+}

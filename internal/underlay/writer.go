@@ -1,0 +1,205 @@
+package underlay
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxQueuedDatagrams and arenaLength bound what a Writer queues before it flushes by itself.
+	maxQueuedDatagrams = 1024
+	arenaLength        = 256 << 10
+	// Limits of one UDP_SEGMENT message: the lowest UDP_MAX_SEGMENTS of any kernel, and an IPv4 UDP payload.
+	maxSegmentCount  = 64
+	maxPayloadLength = 65507
+	// sendTimeoutMilliseconds is how long one Flush waits for room in a full send queue.
+	sendTimeoutMilliseconds = 10
+
+	groupTableBits = 11
+)
+
+// Writer queues datagrams and sends them with few system calls. Datagrams of equal length to one
+// destination become one segmentation offload message, even if others were queued between them.
+// Order is kept for each destination. A datagram that the kernel refuses is counted in the socket's
+// Statistics. Queueing flushes first if the Writer is full or holds datagrams of another socket.
+// A Writer is not safe for concurrent use.
+type Writer struct {
+	socket  *Socket
+	arena   []byte
+	entries []writeEntry
+	groups  []writeGroup
+	// groupTable maps a destination's hash to the index of the last group with that hash. Entries
+	// are never cleared: a stale one names no group, or a group with another destination.
+	groupTable [1 << groupTableBits]uint16
+
+	messages []messageHeader
+	vectors  []unix.Iovec
+}
+
+// writeEntry is one queued datagram, linked to the next one of its group.
+type writeEntry struct {
+	data []byte
+	next uint16
+}
+
+// writeGroup is the datagrams of one message. All but the last have segmentLength bytes.
+type writeGroup struct {
+	destination   netip.AddrPort
+	segmentLength int
+	totalLength   int
+	count         int
+	first, last   uint16
+	raw           rawAddress
+	control       segmentControl
+}
+
+// NewWriter returns an empty Writer.
+func NewWriter() *Writer {
+	return &Writer{
+		arena:    make([]byte, 0, arenaLength),
+		entries:  make([]writeEntry, 0, maxQueuedDatagrams),
+		groups:   make([]writeGroup, 0, maxQueuedDatagrams),
+		messages: make([]messageHeader, 0, maxQueuedDatagrams),
+		vectors:  make([]unix.Iovec, 0, maxQueuedDatagrams),
+	}
+}
+
+// Allocate queues a datagram of length bytes (1 to 65,507) and returns its buffer, which the caller
+// must fill before its next call of any method of the Writer.
+func (writer *Writer) Allocate(socket *Socket, destination netip.AddrPort, length int) []byte {
+	writer.reserve(socket, length)
+	start := len(writer.arena)
+	writer.arena = writer.arena[:start+length]
+	data := writer.arena[start : start+length : start+length]
+	writer.enqueue(destination, data)
+	return data
+}
+
+// Write queues a copy of data.
+func (writer *Writer) Write(socket *Socket, destination netip.AddrPort, data []byte) {
+	copy(writer.Allocate(socket, destination, len(data)), data)
+}
+
+// WriteInPlace queues data without copying it. The caller must not change data before Flush.
+func (writer *Writer) WriteInPlace(socket *Socket, destination netip.AddrPort, data []byte) {
+	writer.reserve(socket, 0)
+	writer.enqueue(destination, data)
+}
+
+func (writer *Writer) reserve(socket *Socket, arenaBytes int) {
+	if socket != writer.socket || len(writer.entries) == maxQueuedDatagrams || len(writer.arena)+arenaBytes > arenaLength {
+		writer.Flush()
+		writer.socket = socket
+	}
+}
+
+func (writer *Writer) enqueue(destination netip.AddrPort, data []byte) {
+	entryIndex := uint16(len(writer.entries))
+	writer.entries = append(writer.entries, writeEntry{data: data})
+	tableIndex := hashDestination(destination)
+	if groupIndex := int(writer.groupTable[tableIndex]); groupIndex < len(writer.groups) {
+		if group := &writer.groups[groupIndex]; group.destination == destination && group.canAppend(len(data)) {
+			writer.entries[group.last].next = entryIndex
+			group.last = entryIndex
+			group.count++
+			group.totalLength += len(data)
+			return
+		}
+	}
+	writer.groupTable[tableIndex] = uint16(len(writer.groups))
+	writer.groups = append(writer.groups, writeGroup{
+		destination: destination, segmentLength: len(data), totalLength: len(data), count: 1,
+		first: entryIndex, last: entryIndex,
+	})
+}
+
+func (group *writeGroup) canAppend(length int) bool {
+	return length <= group.segmentLength && group.totalLength == group.count*group.segmentLength &&
+		group.count < maxSegmentCount && group.totalLength+length <= maxPayloadLength
+}
+
+func hashDestination(destination netip.AddrPort) uint16 {
+	address := destination.Addr().As16()
+	value := binary.BigEndian.Uint64(address[8:])<<16 | uint64(destination.Port())
+	return uint16(value * 0x9e3779b97f4a7c15 >> (64 - groupTableBits))
+}
+
+// Flush hands every queued datagram to the kernel.
+func (writer *Writer) Flush() {
+	if len(writer.groups) == 0 {
+		return
+	}
+	for index := range writer.groups {
+		writer.appendMessage(&writer.groups[index])
+	}
+	writer.sendMessages()
+	writer.arena, writer.entries, writer.groups = writer.arena[:0], writer.entries[:0], writer.groups[:0]
+	writer.messages, writer.vectors = writer.messages[:0], writer.vectors[:0]
+}
+
+func (writer *Writer) appendMessage(group *writeGroup) {
+	firstVector := len(writer.vectors)
+	entry := &writer.entries[group.first]
+	for count := range group.count {
+		base, length := unsafe.SliceData(entry.data), uint64(len(entry.data))
+		// Datagrams that are adjacent in memory share a vector, which the kernel copies faster.
+		if last := len(writer.vectors) - 1; count > 0 && getEndAddress(&writer.vectors[last]) == uintptr(unsafe.Pointer(base)) {
+			writer.vectors[last].Len += length
+		} else {
+			writer.vectors = append(writer.vectors, unix.Iovec{Base: base, Len: length})
+		}
+		entry = &writer.entries[entry.next]
+	}
+	group.raw.set(group.destination)
+	var message messageHeader
+	message.Name, message.Namelen = (*byte)(unsafe.Pointer(&group.raw)), group.raw.getLength()
+	message.Iov = &writer.vectors[firstVector]
+	message.SetIovlen(len(writer.vectors) - firstVector)
+	if group.count > 1 {
+		group.control.header = unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}
+		group.control.header.SetLen(unix.CmsgLen(2))
+		binary.NativeEndian.PutUint16(group.control.data[:], uint16(group.segmentLength))
+		message.Control = (*byte)(unsafe.Pointer(&group.control))
+		message.SetControllen(unix.CmsgSpace(2))
+	}
+	writer.messages = append(writer.messages, message)
+}
+
+func getEndAddress(vector *unix.Iovec) uintptr {
+	return uintptr(unsafe.Pointer(vector.Base)) + uintptr(vector.Len)
+}
+
+func (writer *Writer) sendMessages() {
+	mayWait := true
+	for index := 0; index < len(writer.messages); {
+		count, errno := transferMessages(unix.SYS_SENDMMSG, writer.socket, writer.messages[index:])
+		switch {
+		case errno == 0:
+			index += count
+		case errno == unix.EAGAIN && mayWait:
+			mayWait = false
+			// The result does not matter: the next attempt shows whether there is room.
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(writer.socket.fd), Events: unix.POLLOUT}}, sendTimeoutMilliseconds)
+		default:
+			writer.sendSeparately(&writer.groups[index], writer.messages[index])
+			index++
+		}
+	}
+}
+
+// sendSeparately sends the datagrams of a refused message one by one: the kernel refuses
+// segmentation on a route with a small MTU, and on some devices without checksum offload.
+func (writer *Writer) sendSeparately(group *writeGroup, message messageHeader) {
+	message.Control, message.Controllen, message.Iovlen = nil, 0, 1
+	entry := &writer.entries[group.first]
+	for range group.count {
+		*message.Iov = unix.Iovec{Base: unsafe.SliceData(entry.data), Len: uint64(len(entry.data))}
+		if _, errno := transferMessages(unix.SYS_SENDMMSG, writer.socket, []messageHeader{message}); errno != 0 {
+			writer.socket.sendErrorCount.Add(1)
+		}
+		entry = &writer.entries[entry.next]
+	}
+}
