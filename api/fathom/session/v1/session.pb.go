@@ -490,7 +490,7 @@ type HeldPort struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	TenantId      uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	PortId        uint64                 `protobuf:"varint,2,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
-	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation    uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,7 +539,7 @@ func (x *HeldPort) GetPortId() uint64 {
 	return 0
 }
 
-func (x *HeldPort) GetGeneration() uint64 {
+func (x *HeldPort) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
 	}
@@ -1199,7 +1199,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
 	"\n" +
-	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x18\x03 \x01(\rR\n" +
 	"generation\"V\n" +
 	"\bHeldFlow\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1c\n" +

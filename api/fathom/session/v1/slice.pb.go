@@ -28,7 +28,7 @@ type Port struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	TenantId   uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	PortId     uint64                 `protobuf:"varint,2,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
-	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The tenant version that bound the port to this host with this generation.
 	BoundVersion uint64 `protobuf:"varint,4,opt,name=bound_version,json=boundVersion,proto3" json:"bound_version,omitempty"`
 	// 6 bytes.
@@ -88,7 +88,7 @@ func (x *Port) GetPortId() uint64 {
 	return 0
 }
 
-func (x *Port) GetGeneration() uint64 {
+func (x *Port) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
 	}
@@ -198,7 +198,7 @@ type Departure struct {
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	PortId   uint64                 `protobuf:"varint,2,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
 	// The generation that the host held.
-	Generation uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint32 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A tenant version at which the binding no longer exists: the first one if
 	// the frontend saw the change, otherwise its current one. 0 if the frontend
 	// knows only that the tenant is deleted.
@@ -208,7 +208,7 @@ type Departure struct {
 	NewHostId uint64 `protobuf:"varint,5,opt,name=new_host_id,json=newHostId,proto3" json:"new_host_id,omitempty"`
 	// AddrPort.
 	NewHostAddress []byte `protobuf:"bytes,6,opt,name=new_host_address,json=newHostAddress,proto3" json:"new_host_address,omitempty"`
-	NewGeneration  uint64 `protobuf:"varint,7,opt,name=new_generation,json=newGeneration,proto3" json:"new_generation,omitempty"`
+	NewGeneration  uint32 `protobuf:"varint,7,opt,name=new_generation,json=newGeneration,proto3" json:"new_generation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -257,7 +257,7 @@ func (x *Departure) GetPortId() uint64 {
 	return 0
 }
 
-func (x *Departure) GetGeneration() uint64 {
+func (x *Departure) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
 	}
@@ -285,7 +285,7 @@ func (x *Departure) GetNewHostAddress() []byte {
 	return nil
 }
 
-func (x *Departure) GetNewGeneration() uint64 {
+func (x *Departure) GetNewGeneration() uint32 {
 	if x != nil {
 		return x.NewGeneration
 	}
@@ -363,10 +363,9 @@ func (x *FlowKey) GetRemotePrefix() []byte {
 // between a local port and one peer port, exact at the tenant's slice_version.
 // The two hosts hold mirror images of it; two ports on one host have one each.
 //
-// A sent packet may go direct if outbound permits it, or if it is a reply to a
-// connection that the peer port opened, outbound is present, and inbound permits
-// the opening direction. A received direct packet is delivered by the same test
-// with the two fields exchanged, if it names both bindings of this rule.
+// A sent packet may go direct if outbound permits it, with the peer port as its
+// destination. A received direct packet is delivered if it names both bindings
+// of this rule and inbound permits it, with the local port as its destination.
 //
 // Each direction is confirmed by probes before use. The host starts again from
 // unconfirmed when a binding or peer_address changes.
@@ -375,9 +374,9 @@ type DirectRule struct {
 	Key      *FlowKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	TenantId uint64                 `protobuf:"varint,2,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	// The generation of the local port.
-	Generation     uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation     uint32 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	PeerPortId     uint64 `protobuf:"varint,4,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
-	PeerGeneration uint64 `protobuf:"varint,5,opt,name=peer_generation,json=peerGeneration,proto3" json:"peer_generation,omitempty"`
+	PeerGeneration uint32 `protobuf:"varint,5,opt,name=peer_generation,json=peerGeneration,proto3" json:"peer_generation,omitempty"`
 	PeerHostId     uint64 `protobuf:"varint,6,opt,name=peer_host_id,json=peerHostId,proto3" json:"peer_host_id,omitempty"`
 	// AddrPort: the underlay address of the peer's host.
 	PeerAddress []byte `protobuf:"bytes,7,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
@@ -438,7 +437,7 @@ func (x *DirectRule) GetTenantId() uint64 {
 	return 0
 }
 
-func (x *DirectRule) GetGeneration() uint64 {
+func (x *DirectRule) GetGeneration() uint32 {
 	if x != nil {
 		return x.Generation
 	}
@@ -452,7 +451,7 @@ func (x *DirectRule) GetPeerPortId() uint64 {
 	return 0
 }
 
-func (x *DirectRule) GetPeerGeneration() uint64 {
+func (x *DirectRule) GetPeerGeneration() uint32 {
 	if x != nil {
 		return x.PeerGeneration
 	}
@@ -494,12 +493,11 @@ func (x *DirectRule) GetInitiator() bool {
 	return false
 }
 
-// Permissions lists what the firewall allows in one direction. It may be empty.
+// Permissions is a policy.Permissions, which is what evaluates it.
 type Permissions struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Pairs (first, last) of inclusive, ascending, disjoint ranges of the value
-	// protocol<<16 | destination port. The port is 0 for a protocol without ports.
-	Ranges        []uint32 `protobuf:"varint,1,rep,packed,name=ranges,proto3" json:"ranges,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Forward       []uint32               `protobuf:"varint,1,rep,packed,name=forward,proto3" json:"forward,omitempty"`
+	Reply         []uint32               `protobuf:"varint,2,rep,packed,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,9 +532,16 @@ func (*Permissions) Descriptor() ([]byte, []int) {
 	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Permissions) GetRanges() []uint32 {
+func (x *Permissions) GetForward() []uint32 {
 	if x != nil {
-		return x.Ranges
+		return x.Forward
+	}
+	return nil
+}
+
+func (x *Permissions) GetReply() []uint32 {
+	if x != nil {
+		return x.Reply
 	}
 	return nil
 }
@@ -761,7 +766,7 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
 	"\n" +
-	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x18\x03 \x01(\rR\n" +
 	"generation\x12#\n" +
 	"\rbound_version\x18\x04 \x01(\x04R\fboundVersion\x12\x10\n" +
 	"\x03mac\x18\x05 \x01(\fR\x03mac\x12<\n" +
@@ -777,12 +782,12 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
 	"\n" +
-	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x18\x03 \x01(\rR\n" +
 	"generation\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vnew_host_id\x18\x05 \x01(\x04R\tnewHostId\x12(\n" +
 	"\x10new_host_address\x18\x06 \x01(\fR\x0enewHostAddress\x12%\n" +
-	"\x0enew_generation\x18\a \x01(\x04R\rnewGeneration\"j\n" +
+	"\x0enew_generation\x18\a \x01(\rR\rnewGeneration\"j\n" +
 	"\aFlowKey\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12!\n" +
 	"\flocal_prefix\x18\x02 \x01(\fR\vlocalPrefix\x12#\n" +
@@ -792,20 +797,21 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1b\n" +
 	"\ttenant_id\x18\x02 \x01(\x04R\btenantId\x12\x1e\n" +
 	"\n" +
-	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x18\x03 \x01(\rR\n" +
 	"generation\x12 \n" +
 	"\fpeer_port_id\x18\x04 \x01(\x04R\n" +
 	"peerPortId\x12'\n" +
-	"\x0fpeer_generation\x18\x05 \x01(\x04R\x0epeerGeneration\x12 \n" +
+	"\x0fpeer_generation\x18\x05 \x01(\rR\x0epeerGeneration\x12 \n" +
 	"\fpeer_host_id\x18\x06 \x01(\x04R\n" +
 	"peerHostId\x12!\n" +
 	"\fpeer_address\x18\a \x01(\fR\vpeerAddress\x12:\n" +
 	"\boutbound\x18\b \x01(\v2\x1e.fathom.session.v1.PermissionsR\boutbound\x128\n" +
 	"\ainbound\x18\t \x01(\v2\x1e.fathom.session.v1.PermissionsR\ainbound\x12\x1c\n" +
 	"\tinitiator\x18\n" +
-	" \x01(\bR\tinitiator\"%\n" +
-	"\vPermissions\x12\x16\n" +
-	"\x06ranges\x18\x01 \x03(\rR\x06ranges\"T\n" +
+	" \x01(\bR\tinitiator\"=\n" +
+	"\vPermissions\x12\x18\n" +
+	"\aforward\x18\x01 \x03(\rR\aforward\x12\x14\n" +
+	"\x05reply\x18\x02 \x03(\rR\x05reply\"T\n" +
 	"\vGatewayPool\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\fR\taddresses\x12'\n" +
 	"\x0fpreferred_count\x18\x02 \x01(\rR\x0epreferredCount\",\n" +

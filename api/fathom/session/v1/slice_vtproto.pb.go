@@ -169,10 +169,15 @@ func (m *Permissions) CloneVT() *Permissions {
 		return (*Permissions)(nil)
 	}
 	r := new(Permissions)
-	if rhs := m.Ranges; rhs != nil {
+	if rhs := m.Forward; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
-		r.Ranges = tmpContainer
+		r.Forward = tmpContainer
+	}
+	if rhs := m.Reply; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Reply = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -471,11 +476,20 @@ func (this *Permissions) EqualVT(that *Permissions) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Ranges) != len(that.Ranges) {
+	if len(this.Forward) != len(that.Forward) {
 		return false
 	}
-	for i, vx := range this.Ranges {
-		vy := that.Ranges[i]
+	for i, vx := range this.Forward {
+		vy := that.Forward[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Reply) != len(that.Reply) {
+		return false
+	}
+	for i, vx := range this.Reply {
+		vy := that.Reply[i]
 		if vx != vy {
 			return false
 		}
@@ -1001,14 +1015,14 @@ func (m *Permissions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Ranges) > 0 {
+	if len(m.Reply) > 0 {
 		var pksize2 int
-		for _, num := range m.Ranges {
+		for _, num := range m.Reply {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.Ranges {
+		for _, num := range m.Reply {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1018,6 +1032,26 @@ func (m *Permissions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.Forward) > 0 {
+		var pksize4 int
+		for _, num := range m.Forward {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.Forward {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1372,9 +1406,16 @@ func (m *Permissions) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.Ranges) > 0 {
+	if len(m.Forward) > 0 {
 		l = 0
-		for _, e := range m.Ranges {
+		for _, e := range m.Forward {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.Reply) > 0 {
+		l = 0
+		for _, e := range m.Reply {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
@@ -1543,7 +1584,7 @@ func (m *Port) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
+				m.Generation |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1957,7 +1998,7 @@ func (m *Departure) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
+				m.Generation |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2048,7 +2089,7 @@ func (m *Departure) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.NewGeneration |= uint64(b&0x7F) << shift
+				m.NewGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2327,7 +2368,7 @@ func (m *DirectRule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Generation |= uint64(b&0x7F) << shift
+				m.Generation |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2365,7 +2406,7 @@ func (m *DirectRule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PeerGeneration |= uint64(b&0x7F) << shift
+				m.PeerGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2591,7 +2632,7 @@ func (m *Permissions) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 						break
 					}
 				}
-				m.Ranges = append(m.Ranges, v)
+				m.Forward = append(m.Forward, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -2626,8 +2667,8 @@ func (m *Permissions) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					}
 				}
 				elementCount = count
-				if elementCount != 0 && len(m.Ranges) == 0 {
-					m.Ranges = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.Forward) == 0 {
+					m.Forward = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -2645,10 +2686,86 @@ func (m *Permissions) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 							break
 						}
 					}
-					m.Ranges = append(m.Ranges, v)
+					m.Forward = append(m.Forward, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ranges", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Forward", wireType)
+			}
+		case 2:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Reply = append(m.Reply, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Reply) == 0 {
+					m.Reply = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Reply = append(m.Reply, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reply", wireType)
 			}
 		default:
 			iNdEx = preIndex
