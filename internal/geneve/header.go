@@ -73,7 +73,8 @@ const (
 	// (a gateway, or the source host by a direct rule) decrements the TTL and sets it. Nobody clears
 	// it, so a returned packet is not decremented twice.
 	FlagRouted
-	// FlagConfirm asks the destination host to confirm the direct path. Gateways clear it.
+	// FlagConfirm asks the receiver to confirm that the path works. A ready gateway answers with a
+	// ControlGatewayReply without a body, whatever becomes of the packet, and clears the flag.
 	FlagConfirm
 )
 
