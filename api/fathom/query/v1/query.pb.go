@@ -496,8 +496,9 @@ type HostResponse struct {
 	Tenants          []*TenantVersions `protobuf:"bytes,4,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	Flows            []*Flow           `protobuf:"bytes,5,rep,name=flows,proto3" json:"flows,omitempty"`
 	AttachedPortIds  []uint64          `protobuf:"varint,6,rep,packed,name=attached_port_ids,json=attachedPortIds,proto3" json:"attached_port_ids,omitempty"`
-	PacketKeyIds     []uint32          `protobuf:"varint,7,rep,packed,name=packet_key_ids,json=packetKeyIds,proto3" json:"packet_key_ids,omitempty"`
-	DropCounters     []*DropCounter    `protobuf:"bytes,8,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
+	// The version of the last packet key set that the host acknowledged.
+	PacketKeySetVersion uint64         `protobuf:"varint,7,opt,name=packet_key_set_version,json=packetKeySetVersion,proto3" json:"packet_key_set_version,omitempty"`
+	DropCounters        []*DropCounter `protobuf:"bytes,8,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
 	// The size of the slice is port_count + len(flows).
 	PortCount     uint32 `protobuf:"varint,9,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -576,11 +577,11 @@ func (x *HostResponse) GetAttachedPortIds() []uint64 {
 	return nil
 }
 
-func (x *HostResponse) GetPacketKeyIds() []uint32 {
+func (x *HostResponse) GetPacketKeySetVersion() uint64 {
 	if x != nil {
-		return x.PacketKeyIds
+		return x.PacketKeySetVersion
 	}
-	return nil
+	return 0
 }
 
 func (x *HostResponse) GetDropCounters() []*DropCounter {
@@ -913,10 +914,11 @@ func (x *FlowsResponse) GetTotalCount() uint64 {
 	return 0
 }
 
-// PacketKeyRequest asks which hosts have acknowledged a packet key.
+// PacketKeyRequest asks which hosts have acknowledged a packet key set.
 type PacketKeyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KeyId         uint32                 `protobuf:"varint,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// fathom.state.v1.PacketKeySet.version.
+	KeySetVersion uint64 `protobuf:"varint,1,opt,name=key_set_version,json=keySetVersion,proto3" json:"key_set_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -951,14 +953,15 @@ func (*PacketKeyRequest) Descriptor() ([]byte, []int) {
 	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *PacketKeyRequest) GetKeyId() uint32 {
+func (x *PacketKeyRequest) GetKeySetVersion() uint64 {
 	if x != nil {
-		return x.KeyId
+		return x.KeySetVersion
 	}
 	return 0
 }
 
-// PacketKeyResponse lists the hosts whose last report here included the key.
+// PacketKeyResponse lists the hosts that have saved that set or a later one, and
+// send with its sending key.
 type PacketKeyResponse struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	AcknowledgedHostIds []uint64               `protobuf:"varint,1,rep,packed,name=acknowledged_host_ids,json=acknowledgedHostIds,proto3" json:"acknowledged_host_ids,omitempty"`
@@ -1191,15 +1194,15 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x12confirmed_host_ids\x18\x01 \x03(\x04R\x10confirmedHostIds\x12(\n" +
 	"\x10pending_host_ids\x18\x02 \x03(\x04R\x0ependingHostIds\"&\n" +
 	"\vHostRequest\x12\x17\n" +
-	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\"\x8d\x03\n" +
+	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\"\x9c\x03\n" +
 	"\fHostResponse\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\bR\x05known\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12-\n" +
 	"\x13last_contact_age_ms\x18\x03 \x01(\x04R\x10lastContactAgeMs\x129\n" +
 	"\atenants\x18\x04 \x03(\v2\x1f.fathom.query.v1.TenantVersionsR\atenants\x12+\n" +
 	"\x05flows\x18\x05 \x03(\v2\x15.fathom.query.v1.FlowR\x05flows\x12*\n" +
-	"\x11attached_port_ids\x18\x06 \x03(\x04R\x0fattachedPortIds\x12$\n" +
-	"\x0epacket_key_ids\x18\a \x03(\rR\fpacketKeyIds\x12A\n" +
+	"\x11attached_port_ids\x18\x06 \x03(\x04R\x0fattachedPortIds\x123\n" +
+	"\x16packet_key_set_version\x18\a \x01(\x04R\x13packetKeySetVersion\x12A\n" +
 	"\rdrop_counters\x18\b \x03(\v2\x1c.fathom.query.v1.DropCounterR\fdropCounters\x12\x1d\n" +
 	"\n" +
 	"port_count\x18\t \x01(\rR\tportCount\"{\n" +
@@ -1230,9 +1233,9 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\rFlowsResponse\x12+\n" +
 	"\x05flows\x18\x01 \x03(\v2\x15.fathom.query.v1.FlowR\x05flows\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\x04R\n" +
-	"totalCount\")\n" +
-	"\x10PacketKeyRequest\x12\x15\n" +
-	"\x06key_id\x18\x01 \x01(\rR\x05keyId\"G\n" +
+	"totalCount\":\n" +
+	"\x10PacketKeyRequest\x12&\n" +
+	"\x0fkey_set_version\x18\x01 \x01(\x04R\rkeySetVersion\"G\n" +
 	"\x11PacketKeyResponse\x122\n" +
 	"\x15acknowledged_host_ids\x18\x01 \x03(\x04R\x13acknowledgedHostIds\"2\n" +
 	"\x13DropCountersRequest\x12\x1b\n" +

@@ -223,6 +223,7 @@ func (m *HostResponse) CloneVT() *HostResponse {
 	r.Known = m.Known
 	r.Connected = m.Connected
 	r.LastContactAgeMs = m.LastContactAgeMs
+	r.PacketKeySetVersion = m.PacketKeySetVersion
 	r.PortCount = m.PortCount
 	if rhs := m.Tenants; rhs != nil {
 		tmpContainer := make([]*TenantVersions, len(rhs))
@@ -242,11 +243,6 @@ func (m *HostResponse) CloneVT() *HostResponse {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AttachedPortIds = tmpContainer
-	}
-	if rhs := m.PacketKeyIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.PacketKeyIds = tmpContainer
 	}
 	if rhs := m.DropCounters; rhs != nil {
 		tmpContainer := make([]*DropCounter, len(rhs))
@@ -369,7 +365,7 @@ func (m *PacketKeyRequest) CloneVT() *PacketKeyRequest {
 		return (*PacketKeyRequest)(nil)
 	}
 	r := new(PacketKeyRequest)
-	r.KeyId = m.KeyId
+	r.KeySetVersion = m.KeySetVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -911,14 +907,8 @@ func (this *HostResponse) EqualVT(that *HostResponse) bool {
 			return false
 		}
 	}
-	if len(this.PacketKeyIds) != len(that.PacketKeyIds) {
+	if this.PacketKeySetVersion != that.PacketKeySetVersion {
 		return false
-	}
-	for i, vx := range this.PacketKeyIds {
-		vy := that.PacketKeyIds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if len(this.DropCounters) != len(that.DropCounters) {
 		return false
@@ -1094,7 +1084,7 @@ func (this *PacketKeyRequest) EqualVT(that *PacketKeyRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.KeyId != that.KeyId {
+	if this.KeySetVersion != that.KeySetVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1754,14 +1744,19 @@ func (m *HostResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x42
 		}
 	}
-	if len(m.PacketKeyIds) > 0 {
+	if m.PacketKeySetVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacketKeySetVersion))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.AttachedPortIds) > 0 {
 		var pksize2 int
-		for _, num := range m.PacketKeyIds {
+		for _, num := range m.AttachedPortIds {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.PacketKeyIds {
+		for _, num := range m.AttachedPortIds {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1771,26 +1766,6 @@ func (m *HostResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x3a
-	}
-	if len(m.AttachedPortIds) > 0 {
-		var pksize4 int
-		for _, num := range m.AttachedPortIds {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.AttachedPortIds {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x32
 	}
@@ -2129,8 +2104,8 @@ func (m *PacketKeyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KeyId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyId))
+	if m.KeySetVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeySetVersion))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2589,12 +2564,8 @@ func (m *HostResponse) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if len(m.PacketKeyIds) > 0 {
-		l = 0
-		for _, e := range m.PacketKeyIds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.PacketKeySetVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PacketKeySetVersion))
 	}
 	if len(m.DropCounters) > 0 {
 		for _, e := range m.DropCounters {
@@ -2720,8 +2691,8 @@ func (m *PacketKeyRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.KeyId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyId))
+	if m.KeySetVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeySetVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4062,80 +4033,23 @@ func (m *HostResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field AttachedPortIds", wireType)
 			}
 		case 7:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacketKeySetVersion", wireType)
+			}
+			m.PacketKeySetVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.PacketKeyIds = append(m.PacketKeyIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacketKeySetVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.PacketKeyIds) == 0 {
-					m.PacketKeyIds = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.PacketKeyIds = append(m.PacketKeyIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field PacketKeyIds", wireType)
 			}
 		case 8:
 			if wireType != 2 {
@@ -4914,9 +4828,9 @@ func (m *PacketKeyRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field KeySetVersion", wireType)
 			}
-			m.KeyId = 0
+			m.KeySetVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4926,7 +4840,7 @@ func (m *PacketKeyRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.KeyId |= uint32(b&0x7F) << shift
+				m.KeySetVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

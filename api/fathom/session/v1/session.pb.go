@@ -121,7 +121,8 @@ const (
 	FlowReport_KIND_RULE FlowReport_Kind = 1
 	// A peer's soliciting probe matched no rule here. key.remote_prefix is the
 	// probe's source address, and key.local_prefix its destination prefix. Sent
-	// at once, and again at most every 100 ms while such probes arrive.
+	// at once, and again at most every 100 ms while such probes arrive. The rate
+	// is the one that the peer measured, from the probe; 0 if unknown.
 	FlowReport_KIND_PEER_REQUEST FlowReport_Kind = 2
 	// All the traffic from one local address to addresses outside its subnet
 	// that matches no direct rule, metered as if it were one flow.
@@ -406,7 +407,7 @@ type Hello struct {
 	// frontend moves no traffic.
 	Flows []*HeldFlow `protobuf:"bytes,5,rep,name=flows,proto3" json:"flows,omitempty"`
 	// The host's complete reportable state: all applied versions (none if
-	// restarted), packet keys, attachments and drop counters. Its
+	// restarted), attachments and drop counters. Its
 	// acknowledged_sequence is 0.
 	Report        *Report `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -900,14 +901,11 @@ type Report struct {
 	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// At most 4,096 per Report. They do not wait for the disk.
 	Flows []*FlowReport `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
-	// The IDs of all packet keys that the host has saved and accepts. Empty means
-	// unchanged.
-	PacketKeyIds []uint32 `protobuf:"varint,4,rep,packed,name=packet_key_ids,json=packetKeyIds,proto3" json:"packet_key_ids,omitempty"`
 	// Ports of the slice whose VM attached or detached. A port is detached until
 	// it is listed, so one that arrives with its VM already attached is listed.
-	Attachments []*Attachment `protobuf:"bytes,5,rep,name=attachments,proto3" json:"attachments,omitempty"`
+	Attachments []*Attachment `protobuf:"bytes,4,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	// Counters that changed, at most every few seconds.
-	DropCounters  []*DropCounter `protobuf:"bytes,6,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
+	DropCounters  []*DropCounter `protobuf:"bytes,5,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,13 +957,6 @@ func (x *Report) GetVersions() []uint64 {
 func (x *Report) GetFlows() []*FlowReport {
 	if x != nil {
 		return x.Flows
-	}
-	return nil
-}
-
-func (x *Report) GetPacketKeyIds() []uint32 {
-	if x != nil {
-		return x.PacketKeyIds
 	}
 	return nil
 }
@@ -1230,14 +1221,13 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x125\n" +
 	"\x17report_bytes_per_second\x18\x03 \x01(\x04R\x14reportBytesPerSecond\x12,\n" +
 	"\x12report_burst_bytes\x18\x04 \x01(\x04R\x10reportBurstBytes\x125\n" +
-	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\"\xba\x02\n" +
+	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\"\x94\x02\n" +
 	"\x06Report\x123\n" +
 	"\x15acknowledged_sequence\x18\x01 \x01(\x04R\x14acknowledgedSequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x123\n" +
-	"\x05flows\x18\x03 \x03(\v2\x1d.fathom.session.v1.FlowReportR\x05flows\x12$\n" +
-	"\x0epacket_key_ids\x18\x04 \x03(\rR\fpacketKeyIds\x12?\n" +
-	"\vattachments\x18\x05 \x03(\v2\x1d.fathom.session.v1.AttachmentR\vattachments\x12C\n" +
-	"\rdrop_counters\x18\x06 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\"\xf7\x01\n" +
+	"\x05flows\x18\x03 \x03(\v2\x1d.fathom.session.v1.FlowReportR\x05flows\x12?\n" +
+	"\vattachments\x18\x04 \x03(\v2\x1d.fathom.session.v1.AttachmentR\vattachments\x12C\n" +
+	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\"\xf7\x01\n" +
 	"\n" +
 	"FlowReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".fathom.session.v1.FlowReport.KindR\x04kind\x12,\n" +

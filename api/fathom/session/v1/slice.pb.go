@@ -36,10 +36,7 @@ type Port struct {
 	// The source addresses that the VM may use.
 	Addresses []*PortAddress `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// True if the VM may also send from other addresses.
-	IpForwarding bool `protobuf:"varint,7,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
-	// For display only.
-	Name          string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
-	TenantName    string `protobuf:"bytes,9,opt,name=tenant_name,json=tenantName,proto3" json:"tenant_name,omitempty"`
+	IpForwarding  bool `protobuf:"varint,7,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,20 +118,6 @@ func (x *Port) GetIpForwarding() bool {
 		return x.IpForwarding
 	}
 	return false
-}
-
-func (x *Port) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Port) GetTenantName() string {
-	if x != nil {
-		return x.TenantName
-	}
-	return ""
 }
 
 // PortAddress is an address with what DHCP and router advertisements need.
@@ -650,7 +633,7 @@ func (x *FrontendList) GetAddresses() []string {
 }
 
 // PacketKeys are the keys that authenticate packets. The host accepts all of
-// them, saves them, and then acknowledges them in Report.packet_key_ids.
+// them. It acknowledges them by acknowledging their Update, once they are saved.
 type PacketKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*PacketKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -761,7 +744,7 @@ var File_fathom_session_v1_slice_proto protoreflect.FileDescriptor
 
 const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\"\xab\x02\n" +
+	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\"\xf6\x01\n" +
 	"\x04Port\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
@@ -771,10 +754,7 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\rbound_version\x18\x04 \x01(\x04R\fboundVersion\x12\x10\n" +
 	"\x03mac\x18\x05 \x01(\fR\x03mac\x12<\n" +
 	"\taddresses\x18\x06 \x03(\v2\x1e.fathom.session.v1.PortAddressR\taddresses\x12#\n" +
-	"\rip_forwarding\x18\a \x01(\bR\fipForwarding\x12\x12\n" +
-	"\x04name\x18\b \x01(\tR\x04name\x12\x1f\n" +
-	"\vtenant_name\x18\t \x01(\tR\n" +
-	"tenantName\"=\n" +
+	"\rip_forwarding\x18\a \x01(\bR\fipForwarding\"=\n" +
 	"\vPortAddress\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06router\x18\x02 \x01(\fR\x06router\"\xec\x01\n" +
