@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	lengthSize = 4
+	// LengthSize is the size of the length that starts a frame.
+	LengthSize = 4
 	// minRetainedBufferSize is the read buffer that any connection may keep between frames.
 	minRetainedBufferSize = 2048
 )
@@ -43,7 +44,7 @@ type Conn struct {
 
 	stream       *tls.Conn
 	maxFrameSize int
-	length       [lengthSize]byte
+	length       [LengthSize]byte
 	readBuffer   []byte
 }
 
@@ -53,7 +54,7 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // share one write or one encoding can serve several connections.
 func AppendFrame(buffer []byte, message Message) []byte {
 	size := message.SizeVT()
-	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, lengthSize+size), uint32(size))
+	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, LengthSize+size), uint32(size))
 	start := len(buffer)
 	buffer = buffer[:start+size]
 	if _, err := message.MarshalToSizedBufferVT(buffer[start:]); err != nil {

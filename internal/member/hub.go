@@ -1,0 +1,194 @@
+package member
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/notify"
+)
+
+const (
+	// unresponsiveAfter is the silence after which a member is unresponsive.
+	unresponsiveAfter = time.Second
+	// forgetAfter is the silence after which a member leaves the membership.
+	forgetAfter = 5 * time.Minute
+	// warmUpDuration lets members connect to a started controller before it reports a membership.
+	warmUpDuration = 3 * redialDelay
+	// laggingHoldTime keeps a member in the lagging state, because each state change reaches every host.
+	laggingHoldTime = 2 * time.Second
+	// frontendLagThreshold allows for the interval between the reports of a frontend.
+	frontendLagThreshold = time.Second
+	minUpdateInterval    = 2 * time.Millisecond
+	maxUpdateInterval    = 20 * time.Millisecond
+)
+
+// Member is a controller's view of one frontend or gateway.
+type Member struct {
+	Identity     auth.Identity
+	Info         *feedv1.MemberInfo
+	State        feedv1.MemberState
+	Acknowledged feed.Positions
+	// Lag is the age of the oldest published change that the member has not acknowledged.
+	Lag         time.Duration
+	LastContact time.Time
+}
+
+// IsResponsive reports whether the member has a working link and has caught up since its start.
+func (m Member) IsResponsive() bool {
+	return m.State != feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE && m.State != feedv1.MemberState_MEMBER_STATE_STARTING
+}
+
+type memberRecord struct {
+	Member
+	// connection is nil while the member is disconnected.
+	connection *connection
+	laggedAt   time.Time
+}
+
+// HubConfig connects a Hub to its controller.
+type HubConfig struct {
+	// GetHead returns the published positions, as feed.Source.GetHead does.
+	GetHead func() (feed.Positions, error)
+	// SetStatus receives the stable positions and the membership, as feed.Source.SetStatus does.
+	SetStatus func(feed.Status)
+	// ListControllers returns the feed addresses of the cluster's controllers.
+	ListControllers func() []string
+}
+
+// Hub is the controller's end of the member links. Its methods are safe for concurrent use.
+type Hub struct {
+	config HubConfig
+	// reported fires at each report, and updated after each recomputation of the member states.
+	reported, updated notify.Signal
+
+	mutex   sync.Mutex
+	members map[auth.Identity]*memberRecord
+	isWarm  bool
+}
+
+// NewHub returns a hub that starts with Run. Pass its HandleLink to the feed source.
+func NewHub() *Hub { return &Hub{members: map[auth.Identity]*memberRecord{}} }
+
+// Run recomputes the status until ctx ends.
+func (h *Hub) Run(ctx context.Context, config HubConfig) error {
+	h.config = config
+	var tracker stableTracker
+	var status feed.Status
+	var membershipBuiltAt time.Time
+	startedAt := time.Now()
+	_ = h.reported.RunCoalesced(ctx, minUpdateInterval, maxUpdateInterval, func() error {
+		now := time.Now()
+		if head, err := config.GetHead(); err == nil {
+			tracker.recordHead(now, head)
+		}
+		isWarm := now.Sub(startedAt) > warmUpDuration
+		gateways := h.updateStates(now, &tracker, isWarm)
+		if isWarm {
+			status.Stable = tracker.advanceStable(now, gateways)
+		}
+		status.StableLag = tracker.getLag(now, status.Stable)
+		if isWarm && now.Sub(membershipBuiltAt) >= reportInterval/2 {
+			membershipBuiltAt = now
+			if membership := h.buildMembership(); !membership.EqualVT(status.Membership) {
+				status.Membership = membership
+			}
+		}
+		config.SetStatus(status)
+		h.updated.Broadcast()
+		return nil
+	})
+	return nil
+}
+
+// updateStates returns the acknowledged positions of the responsive gateways.
+func (h *Hub) updateStates(now time.Time, tracker *stableTracker, isWarm bool) (gateways []feed.Positions) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isWarm = isWarm
+	for identity, record := range h.members {
+		hasLeft := record.connection == nil && record.Info.GetIsDraining()
+		if hasLeft || now.Sub(record.LastContact) > forgetAfter {
+			delete(h.members, identity)
+			continue
+		}
+		record.Lag = tracker.getLag(now, record.Acknowledged)
+		record.State = record.computeState(now)
+		if identity.Role == auth.RoleGateway && record.IsResponsive() {
+			gateways = append(gateways, record.Acknowledged)
+		}
+	}
+	return gateways
+}
+
+func (r *memberRecord) computeState(now time.Time) feedv1.MemberState {
+	switch {
+	case r.connection == nil || now.Sub(r.LastContact) > unresponsiveAfter:
+		return feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
+	case r.Info.GetIsDraining():
+		return feedv1.MemberState_MEMBER_STATE_DRAINING
+	case !r.Info.GetIsReady():
+		return feedv1.MemberState_MEMBER_STATE_STARTING
+	}
+	if r.Lag > frontendLagThreshold || r.Identity.Role == auth.RoleGateway && r.Lag > gatewayLagThreshold {
+		r.laggedAt = now
+	}
+	if now.Sub(r.laggedAt) < laggingHoldTime {
+		return feedv1.MemberState_MEMBER_STATE_LAGGING
+	}
+	return feedv1.MemberState_MEMBER_STATE_SERVING
+}
+
+func (h *Hub) buildMembership() *feedv1.Membership {
+	membership := &feedv1.Membership{ControllerFeedAddresses: h.config.ListControllers()}
+	describe := func(role auth.Role) (described []*feedv1.Member) {
+		for _, member := range h.ListMembers(role) {
+			described = append(described, &feedv1.Member{Name: member.Identity.Name, Info: member.Info, State: member.State})
+		}
+		return described
+	}
+	membership.Gateways, membership.Frontends = describe(auth.RoleGateway), describe(auth.RoleFrontend)
+	return membership
+}
+
+// ListMembers returns the members with role, sorted by name.
+func (h *Hub) ListMembers(role auth.Role) []Member {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var members []Member
+	for identity, record := range h.members {
+		if identity.Role == role {
+			members = append(members, record.Member)
+		}
+	}
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Identity.Name, b.Identity.Name) })
+	return members
+}
+
+// WaitForGateways returns when at least one gateway is responsive and every responsive gateway
+// has acknowledged index of shard in epoch; the error is that of ctx otherwise. It names the
+// gateways that have not acknowledged, unresponsive ones included.
+func (h *Hub) WaitForGateways(ctx context.Context, shard int, epoch, index uint64) (pendingNames []string, err error) {
+	err = h.updated.WaitUntil(ctx, func() bool {
+		pendingNames = nil
+		isBlocked, isAcknowledged := false, false
+		for _, gateway := range h.ListMembers(auth.RoleGateway) {
+			positions := gateway.Acknowledged
+			if positions.Epoch == epoch && shard < len(positions.Indexes) && positions.Indexes[shard] >= index {
+				isAcknowledged = isAcknowledged || gateway.IsResponsive()
+				continue
+			}
+			pendingNames = append(pendingNames, gateway.Identity.Name)
+			isBlocked = isBlocked || gateway.IsResponsive()
+		}
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		return h.isWarm && isAcknowledged && !isBlocked
+	})
+	return pendingNames, err
+}
