@@ -61,9 +61,9 @@ func ListFiles(directory string) ([]File, error) {
 	return files, nil
 }
 
-// Read passes the records of the file to visitor. complete is false if the
+// Read passes the records of the file to visitor. endTime is 0 if the
 // file has no end block, because its writer was killed or is still running.
-func (f File) Read(visitor Visitor) (complete bool, err error) {
+func (f File) Read(visitor Visitor) (endTime int64, err error) {
 	err = readBlocks(f.Path, func(blocks *blockReader) error {
 		for {
 			kind, err := blocks.readNext()
@@ -83,8 +83,10 @@ func (f File) Read(visitor Visitor) (complete bool, err error) {
 			case blockDeliveries:
 				err = visitTable(blocks, &deliveryCodec, visitor.Delivery)
 			case blockEnd:
-				complete = true
-				return nil
+				return blocks.decode(func(payload []byte) error {
+					endTime, _ = binary.Varint(payload)
+					return nil
+				})
 			default:
 				err = fmt.Errorf("unknown block kind %d", kind)
 			}
@@ -93,7 +95,7 @@ func (f File) Read(visitor Visitor) (complete bool, err error) {
 			}
 		}
 	})
-	return complete, err
+	return endTime, err
 }
 
 func visitEvents(blocks *blockReader, visit func(*simv1.Event)) error {

@@ -6,7 +6,7 @@
 //
 //	kind (1 byte) | payload length (4 bytes, big endian) | payload (one zstd frame with checksum)
 //
-// The first block is a simv1.Header and the last one is empty and of kind end.
+// The first block is a simv1.Header and the last one holds the end time as a varint.
 // A file without an end block belongs to a killed process, and is valid up to
 // its last complete block. An event block is a simv1.EventBatch. Report and
 // packet blocks are tables of integers: the row count as a uvarint, then column
@@ -16,7 +16,11 @@
 // Times are Unix nanoseconds on the writer's clock. Tables store microseconds.
 package history
 
-import "time"
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+)
 
 // Now returns the current time as recorded in a history.
 func Now() int64 { return time.Now().UnixNano() }
@@ -38,24 +42,18 @@ type Report struct {
 type Path uint8
 
 const (
-	// PathGateway is the default path.
+	// PathGateway is the default path. It includes packets that a host returned to a gateway.
 	PathGateway Path = iota
 	// PathDirect is from host to host, by a direct rule.
 	PathDirect
-	// PathReturned is through a gateway after a host returned the packet.
-	PathReturned
 )
 
-// String returns "gateway", "direct" or "returned".
+// String returns "gateway" or "direct".
 func (p Path) String() string {
-	switch p {
-	case PathDirect:
+	if p == PathDirect {
 		return "direct"
-	case PathReturned:
-		return "returned"
-	default:
-		return "gateway"
 	}
+	return "gateway"
 }
 
 // Endpoint is a simulated VM: a port's attachment on a host.
@@ -88,4 +86,18 @@ type Delivery struct {
 	Time     int64
 	Receiver Endpoint
 	Path     Path
+}
+
+// GetDestination returns the destination address of packet number sequence of a
+// flow with the given first address and destination_count. The addition wraps in the low 32 bits.
+func GetDestination(first netip.Addr, destinationCount, sequence uint32) netip.Addr {
+	if destinationCount <= 1 {
+		return first
+	}
+	bytes := first.As16()
+	binary.BigEndian.PutUint32(bytes[12:], binary.BigEndian.Uint32(bytes[12:])+sequence%destinationCount)
+	if first.Is4() {
+		return netip.AddrFrom16(bytes).Unmap()
+	}
+	return netip.AddrFrom16(bytes)
 }

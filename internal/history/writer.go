@@ -153,8 +153,8 @@ func (w *Writer) AddFlow(flow *simv1.Flow) {
 // AddReports records the entries of a version report.
 func (w *Writer) AddReports(reports ...Report) { w.flushIfFull(w.reports.add(reports...)) }
 
-// AddSend records a packet send.
-func (w *Writer) AddSend(send Send) { w.flushIfFull(w.sends.add(send)) }
+// AddSends records packet sends.
+func (w *Writer) AddSends(sends ...Send) { w.flushIfFull(w.sends.add(sends...)) }
 
 // AddDelivery records a packet delivery.
 func (w *Writer) AddDelivery(delivery Delivery) { w.flushIfFull(w.deliveries.add(delivery)) }
@@ -196,12 +196,13 @@ func (w *Writer) Flush() error {
 
 // Close flushes, ends and closes the file. Records added afterwards are discarded.
 func (w *Writer) Close() error {
+	endTime := Now()
 	close(w.stop)
 	<-w.stopped
 	_ = w.Flush() // The error stays in w.err.
 	w.fileMutex.Lock()
 	defer w.fileMutex.Unlock()
-	w.writeBlock(blockEnd, nil)
+	w.writeBlock(blockEnd, binary.AppendVarint(nil, endTime))
 	return errors.Join(w.err, w.file.Close())
 }
 

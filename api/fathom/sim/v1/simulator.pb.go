@@ -143,7 +143,7 @@ type Flow struct {
 	DestinationPort uint32 `protobuf:"varint,6,opt,name=destination_port,json=destinationPort,proto3" json:"destination_port,omitempty"`
 	// From 0.001 to 1,000,000.
 	PacketsPerSecond float64 `protobuf:"fixed64,7,opt,name=packets_per_second,json=packetsPerSecond,proto3" json:"packets_per_second,omitempty"`
-	// IP packet size in bytes, at most 9,000. Raised to the size of the headers and the marker.
+	// IP packet size in bytes, at most the tenant MTU. Raised to the size of the headers and the marker.
 	Size uint32 `protobuf:"varint,8,opt,name=size,proto3" json:"size,omitempty"`
 	// Due time of the first packet; 0 means now.
 	StartTime int64 `protobuf:"varint,9,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
