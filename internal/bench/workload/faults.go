@@ -1,0 +1,155 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Fault targets: the four process roles, and single simulated hosts.
+const (
+	RoleController Keyword = "controller"
+	RoleFrontend   Keyword = "frontend"
+	RoleGateway    Keyword = "gateway"
+	RoleSimhost    Keyword = "simhost"
+	RoleHost       Keyword = "host"
+)
+
+// Fault kinds. Every fault is undone after its duration.
+const (
+	// FaultKill is SIGKILL, followed by a start.
+	FaultKill  Keyword = "kill"
+	FaultPause Keyword = "pause"
+	// FaultPartition drops all packets to and from the target; the next two drop one direction.
+	FaultPartition         Keyword = "partition"
+	FaultPartitionInbound  Keyword = "partition_inbound"
+	FaultPartitionOutbound Keyword = "partition_outbound"
+	// FaultCutControl separates hosts from all frontends, and leaves their data path intact.
+	FaultCutControl Keyword = "cut_control"
+	FaultLoss       Keyword = "loss"
+	FaultDuplicate  Keyword = "duplicate"
+	FaultDelay      Keyword = "delay"
+	// FaultRollback kills the target and restarts it from an earlier copy of its disk.
+	FaultRollback Keyword = "rollback"
+	// FaultWipe kills the target and restarts it with an empty disk.
+	FaultWipe Keyword = "wipe"
+)
+
+var (
+	processRoles = []Keyword{RoleController, RoleFrontend, RoleGateway, RoleSimhost}
+	// FaultRoles lists every target of a fault.
+	FaultRoles = append(slices.Clone(processRoles), RoleHost)
+	// FaultKinds lists every kind of fault.
+	FaultKinds = []Keyword{
+		FaultKill, FaultPause, FaultPartition, FaultPartitionInbound, FaultPartitionOutbound,
+		FaultCutControl, FaultLoss, FaultDuplicate, FaultDelay, FaultRollback, FaultWipe,
+	}
+)
+
+// Faults holds the timed faults and the generators of random ones.
+type Faults struct {
+	Timed  []TimedFault   `yaml:"timed"`
+	Random []RandomFaults `yaml:"random"`
+}
+
+// FaultParameters are the settings that timed and random faults share.
+type FaultParameters struct {
+	// Probability is the fraction of packets that a loss or duplicate fault affects.
+	Probability float64 `yaml:"probability"`
+	// Delay is added to each packet by a delay fault.
+	Delay time.Duration `yaml:"delay"`
+	// ReuseAddress, for role host, targets the source host of an active heavy flow. During the fault
+	// the flow's destination is deleted, and its address goes to a new port of the same tenant on another
+	// host and to a port of another tenant on the same host.
+	ReuseAddress bool `yaml:"reuse_address"`
+}
+
+// TimedFault is a fault at a fixed time. Exactly one of Index, Count and All selects the targets.
+type TimedFault struct {
+	At       time.Duration `yaml:"at"`
+	Duration time.Duration `yaml:"duration"`
+	Kind     Keyword       `yaml:"kind"`
+	Role     Keyword       `yaml:"role"`
+	// Index is the number in the target's name, as in controller-2.
+	Index int `yaml:"index"`
+	// Count is a number of targets drawn from the seed.
+	Count           int  `yaml:"count"`
+	All             bool `yaml:"all"`
+	FaultParameters `yaml:",inline"`
+}
+
+// RandomFaults draws one single-target fault after another from the seed.
+// Faults of one generator do not overlap; those of different generators do.
+type RandomFaults struct {
+	Roles []Keyword `yaml:"roles"`
+	// Kinds defaults to every kind that applies to the role.
+	Kinds           []Keyword    `yaml:"kinds"`
+	GapSeconds      Distribution `yaml:"gap_seconds"`
+	DurationSeconds Distribution `yaml:"duration_seconds"`
+	FaultParameters `yaml:",inline"`
+}
+
+// IsApplicable reports whether a fault of the given kind exists for role.
+func IsApplicable(kind, role Keyword) bool {
+	switch kind {
+	case FaultRollback, FaultWipe:
+		return role == RoleController || role == RoleHost
+	case FaultCutControl:
+		return role == RoleHost || role == RoleSimhost
+	default:
+		return true
+	}
+}
+
+// ListKinds returns the kinds that the generator draws for role.
+func (r RandomFaults) ListKinds(role Keyword) []Keyword {
+	kinds := r.Kinds
+	if len(kinds) == 0 {
+		kinds = FaultKinds
+	}
+	return slices.DeleteFunc(slices.Clone(kinds), func(kind Keyword) bool { return !IsApplicable(kind, role) })
+}
+
+func (v *validator) checkFaults(faults Faults) {
+	for index, fault := range faults.Timed {
+		field := fmt.Sprintf("faults.timed[%d]", index)
+		checkRange(v, field+".at", fault.At, 0, maxDuration)
+		checkRange(v, field+".duration", fault.Duration, time.Millisecond, maxDuration)
+		v.checkKeyword(field+".kind", fault.Kind, FaultKinds...)
+		v.checkKeyword(field+".role", fault.Role, FaultRoles...)
+		v.require(IsApplicable(fault.Kind, fault.Role), field+".kind", fault.Kind, "does not apply to role %s", fault.Role)
+		checkRange(v, field+".index", fault.Index, 0, maxHosts)
+		checkRange(v, field+".count", fault.Count, 0, maxHosts)
+		selectorCount := min(fault.Index, 1) + min(fault.Count, 1)
+		if fault.All {
+			selectorCount++
+		}
+		v.require(selectorCount == 1, field, fault.Kind, "needs exactly one of index, count and all")
+		v.require(!fault.ReuseAddress || fault.Count > 0, field+".reuse_address", true, "needs count")
+		v.checkFaultParameters(field, fault.FaultParameters, fault.Role, []Keyword{fault.Kind})
+	}
+	for index, random := range faults.Random {
+		field := fmt.Sprintf("faults.random[%d]", index)
+		v.require(len(random.Roles) > 0, field+".roles", random.Roles, "must not be empty")
+		for _, kind := range random.Kinds {
+			v.checkKeyword(field+".kinds", kind, FaultKinds...)
+		}
+		for _, role := range random.Roles {
+			v.checkKeyword(field+".roles", role, FaultRoles...)
+			v.require(len(random.ListKinds(role)) > 0, field+".kinds", random.Kinds, "has no kind that applies to role %s", role)
+			v.checkFaultParameters(field, random.FaultParameters, role, random.ListKinds(role))
+		}
+		v.checkDistribution(field+".gap_seconds", random.GapSeconds, 0, maxDuration.Seconds())
+		v.checkDistribution(field+".duration_seconds", random.DurationSeconds, 0.01, maxDuration.Seconds())
+	}
+}
+
+func (v *validator) checkFaultParameters(field string, parameters FaultParameters, role Keyword, kinds []Keyword) {
+	if slices.Contains(kinds, FaultLoss) || slices.Contains(kinds, FaultDuplicate) {
+		checkRange(v, field+".probability", parameters.Probability, 0.0001, 1)
+	}
+	if slices.Contains(kinds, FaultDelay) {
+		checkRange(v, field+".delay", parameters.Delay, time.Millisecond, 10*time.Second)
+	}
+	v.require(!parameters.ReuseAddress || role == RoleHost, field+".reuse_address", true, "needs role host, not %s", role)
+}

@@ -1,0 +1,164 @@
+package workload
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// maxFileBytes bounds a YAML file that DecodeFile reads.
+const maxFileBytes = 1 << 20
+
+// fullSamplingScale is the smallest scale at which the probe counts are not reduced.
+const fullSamplingScale = 0.1
+
+// Overrides are the command-line settings that modify a workload. Zero values change nothing.
+type Overrides struct {
+	// Scale multiplies fleet counts and total rates.
+	Scale    float64
+	Duration time.Duration
+	// ChangeRate replaces changes.rate after scaling.
+	ChangeRate float64
+	// ChangeTenant directs all of changes.rate to one named tenant.
+	ChangeTenant string
+	Seed         uint64
+}
+
+// Load reads the workload file at path, applies overrides and validates the result. The result has a nonzero seed.
+func Load(path string, overrides Overrides) (*Workload, error) {
+	workload := getDefaults()
+	if err := DecodeFile(path, &workload); err != nil {
+		return nil, err
+	}
+	if err := workload.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if err := workload.applyOverrides(overrides); err != nil {
+		return nil, err
+	}
+	if err := workload.Validate(); err != nil {
+		return nil, fmt.Errorf("%s with the command-line overrides: %w", path, err)
+	}
+	return &workload, nil
+}
+
+// DecodeFile decodes the single YAML document at path into value, and refuses unknown fields.
+func DecodeFile(path string, value any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return err
+	}
+	if len(content) > maxFileBytes {
+		return fmt.Errorf("%s: file is larger than the limit of %d bytes", path, maxFileBytes)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(value); errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: file is empty", path)
+	} else if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: expected one YAML document, found more", path)
+	}
+	return nil
+}
+
+func (w *Workload) applyOverrides(overrides Overrides) error {
+	var v validator
+	checkRange(&v, "--scale", overrides.Scale, 0, 10)
+	checkRange(&v, "--duration", overrides.Duration, 0, maxDuration)
+	checkRange(&v, "--change-rate", overrides.ChangeRate, 0, maxChangeRate)
+	v.require(overrides.ChangeTenant == "" || w.HasTenant(overrides.ChangeTenant), "--change-tenant", overrides.ChangeTenant, "is not in tenants.named")
+	if err := errors.Join(v.errors...); err != nil {
+		return err
+	}
+	if overrides.Scale != 0 {
+		w.applyScale(overrides.Scale)
+	}
+	if overrides.Duration != 0 {
+		w.Duration = overrides.Duration
+	}
+	if overrides.ChangeRate != 0 {
+		w.Changes.Rate = overrides.ChangeRate
+	}
+	if overrides.ChangeTenant != "" {
+		for index := range w.Tenants.Named {
+			tenant := &w.Tenants.Named[index]
+			tenant.ChangeShare = 0
+			if tenant.Name == overrides.ChangeTenant {
+				tenant.ChangeShare = 1
+			}
+		}
+	}
+	if overrides.Seed != 0 {
+		w.Seed = overrides.Seed
+	}
+	if w.Seed == 0 {
+		w.Seed = 1 + rand.Uint64N(1e9)
+	}
+	return nil
+}
+
+func (w *Workload) applyScale(scale float64) {
+	// A count of 0 stays 0, and scaling never takes a count below lowest.
+	multiply := func(count *int, factor float64, lowest int) {
+		*count = max(int(math.Round(float64(*count)*factor)), min(*count, lowest))
+	}
+	multiply(&w.Fleet.Hosts, scale, 2)
+	multiply(&w.Fleet.Ports, scale, MinimumTenantPorts)
+	multiply(&w.Fleet.Tenants, scale, len(w.Tenants.Named)+1)
+	w.Tenants.Sizes.Max = max(w.Tenants.Sizes.Max*scale, w.Tenants.Sizes.Min)
+	w.Changes.Rate *= scale
+	for index := range w.Tenants.Named {
+		tenant := &w.Tenants.Named[index]
+		multiply(&tenant.Ports, scale, MinimumTenantPorts)
+		multiply(&tenant.Hosts, scale, 2)
+		tenant.ExtraChangeRate *= scale
+	}
+	for index := range w.Bursts {
+		multiply(&w.Bursts[index].Ports, scale, 1)
+	}
+	for index := range w.Traffic {
+		multiply(&w.Traffic[index].Flows, scale, 1)
+	}
+	probeScale := min(1, scale/fullSamplingScale)
+	for _, count := range []*int{&w.Probes.Boots, &w.Probes.Revocations, &w.Probes.Versions, &w.Probes.Offloads} {
+		multiply(count, probeScale, 20)
+	}
+	multiply(&w.Probes.MinimumSamples, probeScale, 1)
+}
+
+// HasTenant reports whether tenants.named contains name.
+func (w *Workload) HasTenant(name string) bool {
+	for _, tenant := range w.Tenants.Named {
+		if tenant.Name == name {
+			return true
+		}
+	}
+	return false
+}
+
+// CountTargets returns the number of processes or hosts of each role in a local cluster for this workload.
+func (w *Workload) CountTargets() map[Keyword]int {
+	divide := func(hostsPerProcess int) int { return (w.Fleet.Hosts + hostsPerProcess - 1) / hostsPerProcess }
+	return map[Keyword]int{
+		RoleController: w.Cluster.Controllers,
+		RoleFrontend:   max(w.Cluster.Frontends, divide(w.Cluster.HostsPerFrontend)),
+		RoleGateway:    w.Cluster.Gateways,
+		RoleSimhost:    divide(w.Cluster.HostsPerSimhost),
+		RoleHost:       w.Fleet.Hosts,
+	}
+}
