@@ -1,0 +1,163 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+)
+
+// Delta describes the effect of one change.
+type Delta struct {
+	TenantID, Version                           uint64
+	TenantCreated, TenantDeleted                bool
+	RulesChanged, RoutesChanged, SubnetsChanged bool
+	// Ports has an element per port mutation, in order, so a port may appear more
+	// than once. A tenant's deletion lists all its ports. The next Apply with this
+	// Delta reuses the slice.
+	Ports []PortDelta
+}
+
+// Apply applies the tenant's next version and, unless delta is nil, overwrites
+// delta with its effect. It retains nothing of change. An error means that change
+// does not follow this state, which may be partly modified and must be reloaded.
+func (s *Shard) Apply(change *statev1.Change, delta *Delta) error {
+	tenant := s.tenants[change.TenantId]
+	switch {
+	case change.CreateTenant && tenant != nil:
+		return fmt.Errorf("change creates tenant %d, which exists", change.TenantId)
+	case change.CreateTenant:
+		tenant = s.addTenant(change.TenantId, 0)
+	case tenant == nil:
+		return fmt.Errorf("change names tenant %d, which does not exist", change.TenantId)
+	}
+	if change.Version != tenant.version+1 {
+		return fmt.Errorf("change has version %d, but tenant %d is at version %d", change.Version, tenant.id, tenant.version)
+	}
+	tenant.version = change.Version
+	if delta != nil {
+		*delta = Delta{
+			TenantID: tenant.id, Version: tenant.version, Ports: delta.Ports[:0],
+			TenantCreated: change.CreateTenant, TenantDeleted: change.DeleteTenant,
+		}
+	}
+	for _, mutation := range change.Mutations {
+		if err := tenant.applyMutation(mutation, delta); err != nil {
+			return fmt.Errorf("tenant %d version %d: %w", tenant.id, tenant.version, err)
+		}
+	}
+	if change.DeleteTenant {
+		s.removeTenant(tenant, delta)
+	}
+	return nil
+}
+
+func (s *Shard) removeTenant(tenant *Tenant, delta *Delta) {
+	for tenant.firstPortSlot != 0 {
+		tenant.removePort(tenant.firstPortSlot, delta)
+	}
+	delete(s.tenants, tenant.id)
+}
+
+func (t *Tenant) applyMutation(mutation *statev1.Mutation, delta *Delta) error {
+	switch kind := mutation.GetKind().(type) {
+	case *statev1.Mutation_PutPort:
+		return t.putPort(kind.PutPort, delta)
+	case *statev1.Mutation_DeletePortId:
+		if _, found := t.Port(kind.DeletePortId); !found {
+			return fmt.Errorf("port %d does not exist", kind.DeletePortId)
+		}
+		t.removePort(t.shard.ports.findByID(kind.DeletePortId), delta)
+		return nil
+	case *statev1.Mutation_PutRule:
+		t.removeRule(kind.PutRule.Id, delta)
+		t.shard.recordID(kind.PutRule.Id)
+		return t.rules.insert(kind.PutRule)
+	case *statev1.Mutation_DeleteRuleId:
+		if !t.removeRule(kind.DeleteRuleId, delta) {
+			return fmt.Errorf("rule %d does not exist", kind.DeleteRuleId)
+		}
+		return nil
+	case *statev1.Mutation_PutRoute:
+		return t.putRoute(kind.PutRoute, delta)
+	case *statev1.Mutation_DeleteRoutePrefix:
+		return t.removeRoute(kind.DeleteRoutePrefix, delta)
+	default:
+		return fmt.Errorf("mutation has unknown kind %T", kind)
+	}
+}
+
+func (t *Tenant) putPort(message *statev1.Port, delta *Delta) error {
+	ports := &t.shard.ports
+	var before Port
+	if slot := ports.findByID(message.Id); slot != 0 {
+		if before = ports.get(slot).Clone(); before.TenantID() != t.id {
+			return fmt.Errorf("port %d belongs to tenant %d", message.Id, before.TenantID())
+		}
+		ports.remove(t, slot)
+	}
+	slot, err := ports.insert(t, message)
+	if err != nil {
+		return err
+	}
+	t.shard.recordID(message.Id)
+	if delta != nil {
+		delta.Ports = append(delta.Ports, PortDelta{ID: message.Id, Before: before, After: ports.get(slot).Clone()})
+	}
+	return nil
+}
+
+func (t *Tenant) removePort(slot uint32, delta *Delta) {
+	if delta != nil {
+		before := t.shard.ports.get(slot).Clone()
+		delta.Ports = append(delta.Ports, PortDelta{ID: before.ID(), Before: before})
+	}
+	t.shard.ports.remove(t, slot)
+}
+
+// removeRule prepares the rules for a change, and removes the rule with this ID if it exists.
+func (t *Tenant) removeRule(id uint64, delta *Delta) bool {
+	t.unshareTables()
+	if delta != nil {
+		delta.RulesChanged = true
+	}
+	position := t.rules.find(id)
+	if position >= 0 {
+		t.rules.remove(position)
+	}
+	return position >= 0
+}
+
+func (t *Tenant) putRoute(message *statev1.Route, delta *Delta) error {
+	prefix, err := decodePrefix(message.Prefix)
+	if err != nil {
+		return err
+	}
+	t.unshareTables()
+	t.routes.put(prefix, message)
+	t.shard.recordID(message.Id)
+	delta.recordRouteChange(message.Subnet)
+	return nil
+}
+
+func (t *Tenant) removeRoute(encodedPrefix []byte, delta *Delta) error {
+	prefix, err := decodePrefix(encodedPrefix)
+	if err != nil {
+		return err
+	}
+	index, found := t.routes.find(prefix)
+	if !found {
+		return fmt.Errorf("route %s does not exist", prefix)
+	}
+	delta.recordRouteChange(t.routes[index].toRoute().Subnet)
+	t.unshareTables()
+	t.routes = slices.Delete(t.routes, index, index+1)
+	return nil
+}
+
+func (d *Delta) recordRouteChange(isSubnet bool) {
+	if d != nil {
+		d.SubnetsChanged = d.SubnetsChanged || isSubnet
+		d.RoutesChanged = d.RoutesChanged || !isSubnet
+	}
+}

@@ -1,0 +1,67 @@
+package model
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"net/netip"
+)
+
+// EncodePrefix returns the encoding of prefix in statev1 messages.
+func EncodePrefix(prefix netip.Prefix) []byte {
+	return append(prefix.Addr().AsSlice(), byte(prefix.Bits()))
+}
+
+func decodePrefix(encoded []byte) (netip.Prefix, error) {
+	var prefix netip.Prefix
+	if err := prefix.UnmarshalBinary(encoded); err != nil || !prefix.IsValid() {
+		return netip.Prefix{}, fmt.Errorf("prefix encoding %x is malformed", encoded)
+	}
+	return prefix, nil
+}
+
+// RouterAddress returns the address of a subnet's virtual router, which no port can own.
+func RouterAddress(subnet netip.Prefix) netip.Addr { return subnet.Addr().Next() }
+
+// addressBits is an address aligned to the most significant bit of high.
+type addressBits struct{ high, low uint64 }
+
+func toAddressBits(address netip.Addr) addressBits {
+	octets := address.As16()
+	high, low := binary.BigEndian.Uint64(octets[:8]), binary.BigEndian.Uint64(octets[8:])
+	if address.Is4() {
+		return addressBits{high: low << 32}
+	}
+	return addressBits{high, low}
+}
+
+func (a addressBits) toAddress(isIPv6 bool) netip.Addr {
+	var octets [16]byte
+	binary.BigEndian.PutUint64(octets[:8], a.high)
+	if !isIPv6 {
+		return netip.AddrFrom4([4]byte(octets[:4]))
+	}
+	binary.BigEndian.PutUint64(octets[8:], a.low)
+	return netip.AddrFrom16(octets)
+}
+
+// truncate clears all but the first length bits.
+func (a addressBits) truncate(length int) addressBits {
+	const allBits = ^uint64(0)
+	if length <= 64 {
+		return addressBits{high: a.high &^ (allBits >> length)}
+	}
+	return addressBits{a.high, a.low &^ (allBits >> (length - 64))}
+}
+
+func (a addressBits) countCommonBits(b addressBits) int {
+	if a.high != b.high {
+		return bits.LeadingZeros64(a.high ^ b.high)
+	}
+	return 64 + bits.LeadingZeros64(a.low^b.low)
+}
+
+// CommonPrefixLength returns the number of leading bits shared by two addresses of one family.
+func CommonPrefixLength(a, b netip.Addr) int {
+	return min(toAddressBits(a).countCommonBits(toAddressBits(b)), a.BitLen())
+}

@@ -1,0 +1,200 @@
+package model
+
+import (
+	"fmt"
+	"iter"
+	"net/netip"
+	"slices"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+)
+
+// Host is a registered host.
+type Host struct {
+	ID               uint64
+	UnderlayAddress  netip.AddrPort
+	Cordoned, Fenced bool
+	Name             string
+}
+
+// Encode returns the message that recreates the host.
+func (h Host) Encode() *statev1.Host {
+	address, _ := h.UnderlayAddress.MarshalBinary() // It never returns an error.
+	return &statev1.Host{Id: h.ID, Name: h.Name, UnderlayAddress: address, Cordoned: h.Cordoned, Fenced: h.Fenced}
+}
+
+// Registry is the state of the system shard: hosts and packet keys.
+type Registry struct {
+	version, nextCounter uint64
+	hosts                slab[Host]
+	hostsByID            hashIndex
+	packetKeys           *statev1.PacketKeySet
+}
+
+// NewRegistry returns a registry without hosts or keys.
+func NewRegistry() *Registry { return &Registry{nextCounter: 1, packetKeys: &statev1.PacketKeySet{}} }
+
+// Version returns the version of the last applied change.
+func (r *Registry) Version() uint64 { return r.version }
+
+// NextCounter returns the lowest counter value that no host ID has used.
+func (r *Registry) NextCounter() uint64 { return r.nextCounter }
+
+// PacketKeys returns the key set, which is never nil. The caller may retain it but not modify it.
+func (r *Registry) PacketKeys() *statev1.PacketKeySet { return r.packetKeys }
+
+// HostCount returns the number of hosts.
+func (r *Registry) HostCount() int { return r.hostsByID.count }
+
+// Host returns the host with this ID.
+func (r *Registry) Host(id uint64) (Host, bool) {
+	if slot := r.findHost(id); slot != 0 {
+		return *r.hosts.get(slot), true
+	}
+	return Host{}, false
+}
+
+// Hosts iterates over the hosts in no particular order.
+func (r *Registry) Hosts() iter.Seq[Host] { return iterateHosts(r.hosts.pages) }
+
+func iterateHosts(pages slabPages[Host]) iter.Seq[Host] {
+	return func(yield func(Host) bool) {
+		for _, page := range pages {
+			for i := range page {
+				if page[i].ID != 0 && !yield(page[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// IsDeleted reports whether no host has this ID and none ever will.
+func (r *Registry) IsDeleted(id uint64) bool {
+	return CounterOfID(id) < r.nextCounter && r.findHost(id) == 0
+}
+
+func (r *Registry) findHost(id uint64) uint32 {
+	return r.hostsByID.find(hashID(id), func(slot uint32) bool { return r.hosts.get(slot).ID == id })
+}
+
+// Apply applies the registry's next version. An error means that change does not
+// follow this state, which may be partly modified and must be reloaded.
+func (r *Registry) Apply(change *statev1.RegistryChange) error {
+	if change.Version != r.version+1 {
+		return fmt.Errorf("change has version %d, but the registry is at version %d", change.Version, r.version)
+	}
+	r.version = change.Version
+	if err := r.putHosts(change.PutHosts); err != nil {
+		return err
+	}
+	for _, id := range change.DeleteHostIds {
+		slot := r.findHost(id)
+		if slot == 0 {
+			return fmt.Errorf("change deletes host %d, which does not exist", id)
+		}
+		r.hostsByID.remove(hashID(id), slot)
+		r.hosts.release(slot)
+	}
+	if change.PacketKeys != nil {
+		r.packetKeys = change.PacketKeys.CloneVT()
+	}
+	return nil
+}
+
+func (r *Registry) putHosts(messages []*statev1.Host) error {
+	for _, message := range messages {
+		host := Host{ID: message.Id, Name: message.Name, Cordoned: message.Cordoned, Fenced: message.Fenced}
+		if err := host.UnderlayAddress.UnmarshalBinary(message.UnderlayAddress); err != nil || host.ID == 0 {
+			return fmt.Errorf("host %d with underlay address %x is malformed", host.ID, message.UnderlayAddress)
+		}
+		slot := r.findHost(host.ID)
+		if slot == 0 {
+			slot = r.hosts.allocate()
+			r.hostsByID.insert(hashID(host.ID), slot)
+		}
+		*r.hosts.edit(slot) = host
+		r.nextCounter = max(r.nextCounter, CounterOfID(host.ID)+1)
+	}
+	return nil
+}
+
+// JumpEpoch raises the ID counter, the version and the key set's version to at least epoch.
+func (r *Registry) JumpEpoch(epoch uint64) {
+	r.nextCounter, r.version = max(r.nextCounter, epoch), max(r.version, epoch)
+	r.packetKeys = r.packetKeys.CloneVT()
+	r.packetKeys.Version = r.version
+}
+
+// RegistrySnapshot is an immutable capture of a Registry.
+type RegistrySnapshot struct {
+	firstChunk *statev1.RegistryChunk
+	hosts      slabPages[Host]
+}
+
+// Capture returns the current state. It copies a pointer per 256 hosts.
+func (r *Registry) Capture() *RegistrySnapshot {
+	header := &statev1.SnapshotHeader{
+		FormatVersion: SnapshotFormatVersion, ShardIndex: SystemShard, NextCounter: r.nextCounter,
+		HostCount: uint64(r.HostCount()), RegistryVersion: r.version,
+	}
+	return &RegistrySnapshot{&statev1.RegistryChunk{Header: header, PacketKeys: r.packetKeys}, r.hosts.capture()}
+}
+
+// Chunks iterates over encoded statev1.RegistryChunk messages, which the caller
+// may retain. It may run concurrently with changes to the registry.
+func (s *RegistrySnapshot) Chunks() iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		if !yield(s.firstChunk.MarshalVT()) {
+			return
+		}
+		for pages := range slices.Chunk(s.hosts, chunkPageCount) {
+			var chunk statev1.RegistryChunk
+			for host := range iterateHosts(pages) {
+				chunk.Hosts = append(chunk.Hosts, host.Encode())
+			}
+			if len(chunk.Hosts) > 0 && !yield(chunk.MarshalVT()) {
+				return
+			}
+		}
+	}
+}
+
+// RegistryLoader builds a Registry from the chunks of a snapshot.
+type RegistryLoader struct {
+	registry *Registry
+	header   *statev1.SnapshotHeader
+}
+
+// NewRegistryLoader returns a loader that expects the first chunk.
+func NewRegistryLoader() *RegistryLoader { return &RegistryLoader{registry: NewRegistry()} }
+
+// Load adds the next chunk, and does not retain it.
+func (l *RegistryLoader) Load(encoded []byte) error {
+	var chunk statev1.RegistryChunk
+	if err := chunk.UnmarshalVT(encoded); err != nil {
+		return fmt.Errorf("decode registry snapshot chunk: %w", err)
+	}
+	if l.header == nil {
+		if err := checkHeader(chunk.Header, SystemShard); err != nil {
+			return err
+		}
+		l.header = chunk.Header
+		l.registry.version, l.registry.nextCounter = l.header.RegistryVersion, l.header.NextCounter
+	}
+	if chunk.PacketKeys != nil {
+		l.registry.packetKeys = chunk.PacketKeys
+	}
+	return l.registry.putHosts(chunk.Hosts)
+}
+
+// Finish returns the registry, or an error if chunks are missing.
+func (l *RegistryLoader) Finish() (*Registry, error) {
+	if err := checkHeader(l.header, SystemShard); err != nil {
+		return nil, err
+	}
+	if count := l.registry.HostCount(); uint64(count) != l.header.HostCount {
+		return nil, fmt.Errorf("registry snapshot has %d hosts, expected %d", count, l.header.HostCount)
+	}
+	return l.registry, nil
+}

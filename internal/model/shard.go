@@ -1,0 +1,83 @@
+package model
+
+import (
+	"iter"
+	"maps"
+	"sync/atomic"
+)
+
+// Options selects the optional indexes of a Shard.
+type Options struct {
+	// IndexHosts enables PortsOnHost.
+	IndexHosts bool
+}
+
+// Shard is the state of all tenants of one shard.
+type Shard struct {
+	index        int
+	nextCounter  uint64
+	tenants      map[uint64]*Tenant
+	ports        portTable
+	captureCount atomic.Uint64
+}
+
+// NewShard returns the empty state of the tenant shard with this index.
+func NewShard(index int, options Options) *Shard {
+	return &Shard{
+		index: index, nextCounter: 1, tenants: map[uint64]*Tenant{},
+		ports: portTable{indexHosts: options.IndexHosts},
+	}
+}
+
+// Index returns the shard's index.
+func (s *Shard) Index() int { return s.index }
+
+// Tenant returns the tenant with this ID, or nil.
+func (s *Shard) Tenant(id uint64) *Tenant { return s.tenants[id] }
+
+// Tenants iterates over the tenants in no particular order.
+func (s *Shard) Tenants() iter.Seq[*Tenant] { return maps.Values(s.tenants) }
+
+// TenantCount returns the number of tenants.
+func (s *Shard) TenantCount() int { return len(s.tenants) }
+
+// Port returns the port with this ID.
+func (s *Shard) Port(id uint64) (Port, bool) {
+	port := s.ports.get(s.ports.findByID(id))
+	return port, port.Exists()
+}
+
+// PortCount returns the number of ports of all tenants.
+func (s *Shard) PortCount() int { return s.ports.byID.count }
+
+// PortsOnHost iterates over the ports bound to a host, in no particular order.
+// It requires Options.IndexHosts.
+func (s *Shard) PortsOnHost(hostID uint64) iter.Seq[Port] {
+	if !s.ports.indexHosts {
+		panic("model: PortsOnHost requires Options.IndexHosts")
+	}
+	return s.ports.iterateList(&s.ports.hostLists, s.ports.findHostHead(hostID))
+}
+
+// IsDeleted reports whether no tenant or port has this ID and none ever will.
+// An absent ID that is not deleted may appear in a later change.
+func (s *Shard) IsDeleted(id uint64) bool {
+	return CounterOfID(id) < s.nextCounter && s.tenants[id] == nil && s.ports.findByID(id) == 0
+}
+
+// JumpEpoch raises the ID counter and every tenant's version to at least epoch.
+func (s *Shard) JumpEpoch(epoch uint64) {
+	s.nextCounter = max(s.nextCounter, epoch)
+	for _, tenant := range s.tenants {
+		tenant.version = max(tenant.version, epoch)
+	}
+}
+
+func (s *Shard) addTenant(id, version uint64) *Tenant {
+	tenant := &Tenant{id: id, version: version, shard: s, captureCount: s.captureCount.Load()}
+	s.tenants[id] = tenant
+	s.recordID(id)
+	return tenant
+}
+
+func (s *Shard) recordID(id uint64) { s.nextCounter = max(s.nextCounter, CounterOfID(id)+1) }
