@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// failurePenalty is how long unary calls avoid a controller that did not answer.
+const failurePenalty = 5 * time.Second
+
+// endpoint is one controller.
+type endpoint struct {
+	address     string
+	failureTime atomic.Pointer[time.Time]
+}
+
+func (e *endpoint) markFailed() { e.failureTime.Store(new(time.Now())) }
+
+func (e *endpoint) hasRecentFailure() bool {
+	failureTime := e.failureTime.Load()
+	return failureTime != nil && time.Since(*failureTime) < failurePenalty
+}
+
+type endpointKey struct{}
+
+// withEndpoint directs the calls made with the returned context to target.
+func withEndpoint(ctx context.Context, target *endpoint) context.Context {
+	return context.WithValue(ctx, endpointKey{}, target)
+}
+
+// dialError is a failure before any request was sent.
+type dialError struct{ cause error }
+
+func (e *dialError) Error() string { return e.cause.Error() }
+func (e *dialError) Unwrap() error { return e.cause }
+
+// transport is the connect.HTTPClient of a cluster. HTTP/2 pings detect a
+// paused or unreachable controller, which fails the calls on its connection.
+type transport struct {
+	http          *http.Transport
+	authorization string
+	endpoints     []*endpoint
+	nextIndex     atomic.Uint32
+}
+
+func newTransport(addresses []string, token string, tlsConfig *tls.Config, failoverTimeout time.Duration) *transport {
+	tlsConfig.NextProtos = []string{"h2"}
+	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: failoverTimeout}, Config: tlsConfig}
+	t := &transport{
+		authorization: "Bearer " + token,
+		http: &http.Transport{
+			DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				connection, err := dialer.DialContext(ctx, network, address)
+				if err != nil {
+					return nil, &dialError{cause: &net.OpError{Op: "connect to " + address, Err: err}}
+				}
+				return connection, nil
+			},
+			ForceAttemptHTTP2:  true,
+			DisableCompression: true,
+			IdleConnTimeout:    30 * time.Second,
+			HTTP2: &http.HTTP2Config{
+				SendPingTimeout:  failoverTimeout / 4,
+				PingTimeout:      failoverTimeout * 3 / 4,
+				WriteByteTimeout: failoverTimeout,
+				MaxReadFrameSize: 1 << 20,
+			},
+		},
+	}
+	for _, address := range addresses {
+		t.endpoints = append(t.endpoints, &endpoint{address: address})
+	}
+	t.nextIndex.Store(rand.Uint32())
+	return t
+}
+
+// selectEndpoint returns the next controller without a recent failure, or the next one if all have failed.
+func (t *transport) selectEndpoint() *endpoint {
+	count := uint32(len(t.endpoints))
+	first := t.nextIndex.Add(1) % count
+	for offset := range count {
+		if candidate := t.endpoints[(first+offset)%count]; !candidate.hasRecentFailure() {
+			return candidate
+		}
+	}
+	return t.endpoints[first]
+}
+
+// Do sends request to the endpoint in its context, or to any.
+func (t *transport) Do(request *http.Request) (*http.Response, error) {
+	target, ok := request.Context().Value(endpointKey{}).(*endpoint)
+	if !ok {
+		target = t.selectEndpoint()
+	}
+	request = request.Clone(request.Context())
+	request.URL.Host, request.Host = target.address, target.address
+	request.Header.Set("Authorization", t.authorization)
+	return t.http.RoundTrip(request)
+}

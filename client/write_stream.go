@@ -1,0 +1,177 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/apicodec"
+)
+
+const (
+	// maxBatchSize and maxBatchLength bound one stream message: the size of its
+	// requests in bytes, and their number. The rest of the message limit is for framing.
+	maxBatchSize   = apicodec.MaxMessageSize - 64<<10
+	maxBatchLength = 1024
+)
+
+// pendingWrite is one attempt on a stream.
+type pendingWrite struct {
+	message fathomv1.StreamedWrite
+	size    int
+	isSent  bool
+	// response and failure are valid once done is closed.
+	done     chan struct{}
+	response *fathomv1.WriteResponse
+	failure  *WriteError
+}
+
+// writeStream is one StreamWrites call. Writes that arrive while a message is
+// being sent share the next message, so batching adds no delay.
+type writeStream struct {
+	hasQueuedWrites chan struct{}
+
+	mutex        sync.Mutex
+	lastSequence uint64
+	queue        []*pendingWrite
+	// pending has the queued and sent writes that a caller still waits for, by sequence.
+	pending map[uint64]*pendingWrite
+	// failure is set when the stream has ended.
+	failure error
+}
+
+func newWriteStream() *writeStream {
+	return &writeStream{hasQueuedWrites: make(chan struct{}, 1), pending: map[uint64]*pendingWrite{}}
+}
+
+// write makes one attempt. size is the encoded size of request.
+func (s *writeStream) write(ctx context.Context, request *fathomv1.WriteRequest, size int) (*fathomv1.WriteResponse, *WriteError) {
+	write := &pendingWrite{message: fathomv1.StreamedWrite{Request: request}, size: size, done: make(chan struct{})}
+	s.mutex.Lock()
+	if s.failure != nil {
+		s.mutex.Unlock()
+		return nil, write.newFailure(s.failure)
+	}
+	s.lastSequence++
+	write.message.Sequence = s.lastSequence
+	s.pending[s.lastSequence] = write
+	s.queue = append(s.queue, write)
+	s.mutex.Unlock()
+	select {
+	case s.hasQueuedWrites <- struct{}{}:
+	default:
+	}
+
+	select {
+	case <-write.done:
+		return write.response, write.failure
+	case <-ctx.Done():
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.pending, write.message.GetSequence())
+		return nil, write.newFailure(fmt.Errorf("no response: %w", ctx.Err()))
+	}
+}
+
+// newFailure returns the failure of a write that got no result.
+func (w *pendingWrite) newFailure(cause error) *WriteError {
+	if w.isSent {
+		return newUnavailableError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause)
+	}
+	return newUnavailableError(fathomv1.Outcome_OUTCOME_NOT_SAVED, cause)
+}
+
+// run carries writes until the call fails. It passes each list of leaders to setLeaders.
+func (s *writeStream) run(ctx context.Context, service fathomv1connect.NetworkServiceClient, setLeaders func([]string)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	call, err := service.StreamWrites(ctx)
+	if err != nil {
+		return err
+	}
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		// A failed send also fails Receive, which returns the cause.
+		defer call.CloseRequest()
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-s.hasQueuedWrites:
+			}
+			for batch := s.takeBatch(); len(batch) > 0; batch = s.takeBatch() {
+				if call.Send(&fathomv1.StreamWritesRequest{Writes: batch}) != nil {
+					return
+				}
+			}
+		}
+	})
+	defer func() {
+		cancel()
+		_ = call.CloseResponse()
+		sender.Wait()
+	}()
+	for {
+		response, err := call.Receive()
+		if err != nil {
+			return err
+		}
+		if len(response.GetLeaderAddresses()) > 0 {
+			setLeaders(response.GetLeaderAddresses())
+		}
+		s.completeWrites(response.GetResults())
+	}
+}
+
+// takeBatch removes the next message's writes from the queue and marks them as sent.
+func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var batch []*fathomv1.StreamedWrite
+	for size := 0; len(s.queue) > 0 && len(batch) < maxBatchLength && size+s.queue[0].size <= maxBatchSize; {
+		write := s.queue[0]
+		s.queue[0], s.queue = nil, s.queue[1:]
+		if s.pending[write.message.GetSequence()] != nil {
+			write.isSent = true
+			size += write.size
+			batch = append(batch, &write.message)
+		}
+	}
+	return batch
+}
+
+func (s *writeStream) completeWrites(results []*fathomv1.StreamedResult) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, result := range results {
+		write := s.pending[result.GetSequence()]
+		if write == nil {
+			continue
+		}
+		delete(s.pending, result.GetSequence())
+		switch {
+		case result.GetResponse() != nil:
+			write.response = result.GetResponse()
+		case result.GetError() != nil:
+			write.failure = convertErrorDetail(result.GetError())
+		default:
+			write.failure = write.newFailure(errors.New("result has neither response nor error"))
+		}
+		close(write.done)
+	}
+}
+
+// failWrites ends every pending and later write with cause.
+func (s *writeStream) failWrites(cause error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failure = cause
+	for _, write := range s.pending {
+		write.failure = write.newFailure(cause)
+		close(write.done)
+	}
+	s.pending, s.queue = nil, nil
+}
