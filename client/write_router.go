@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/model"
 )
 
 var errClosed = errors.New("the client is closed")
@@ -85,7 +87,7 @@ func (r *writeRouter) selectStream(ctx context.Context, tenant string, excluded 
 
 func (r *writeRouter) findStream(tenant string, excluded *writeStream) *writeStream {
 	if shardCount := len(r.leaderAddresses); shardCount > 1 {
-		leader := r.streams[r.leaderAddresses[1+len(tenant)%(shardCount-1)]]
+		leader := r.streams[r.leaderAddresses[model.ShardOfName(strings.TrimSpace(tenant), shardCount-1)]]
 		if leader != nil && leader != excluded {
 			return leader
 		}
