@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"fmt"
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,21 @@ type ShardSnapshot struct {
 	RegistryIndex uint64
 	// Encode emits the state in chunks, while the shard keeps changing. emit does not retain a chunk.
 	Encode func(emit func(chunk []byte) error) error
+}
+
+// NewChunkEncoder adapts a sequence of chunks to ShardSnapshot.Encode.
+func NewChunkEncoder(chunks iter.Seq2[[]byte, error]) func(emit func([]byte) error) error {
+	return func(emit func([]byte) error) error {
+		for chunk, err := range chunks {
+			if err == nil {
+				err = emit(chunk)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }
 
 // encodedSnapshot holds the frames of a snapshot of all shards. It is immutable.
