@@ -15,4 +15,6 @@ plugins:
       - features=marshal+unmarshal+size+clone+equal
   - local: protoc-gen-connect-go
     out: api
-    opt: paths=source_relative
+    opt:
+      - paths=source_relative
+      - simple
