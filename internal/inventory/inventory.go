@@ -1,0 +1,121 @@
+// Package inventory lays out a cluster: the addresses, credentials and command line
+// of each process. It serves a local cluster and one on many machines alike.
+package inventory
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v3"
+)
+
+// FileName is the inventory in a cluster directory.
+const FileName = "inventory.yaml"
+
+const formatVersion = 1
+
+// Role is the fathom subcommand that a process runs.
+type Role string
+
+// The roles that an inventory holds.
+const (
+	Controller Role = "controller"
+	Frontend   Role = "frontend"
+	Gateway    Role = "gateway"
+	Simhost    Role = "simhost"
+)
+
+// Roles lists every role in start order.
+var Roles = []Role{Controller, Frontend, Gateway, Simhost}
+
+// Process is one daemon. Its paths are relative to the cluster directory, which is its working directory.
+type Process struct {
+	Name           string         `yaml:"name"`
+	Role           Role           `yaml:"role"`
+	IP             netip.Addr     `yaml:"ip"`
+	MetricsAddress netip.AddrPort `yaml:"metrics_address"`
+	// Address is a controller's API, a frontend's session, a gateway's underlay or a simhost's control address.
+	Address netip.AddrPort `yaml:"address"`
+	// FeedAddress is set for controllers and frontends, and PeerAddress for controllers.
+	FeedAddress netip.AddrPort `yaml:"feed_address,omitempty"`
+	PeerAddress netip.AddrPort `yaml:"peer_address,omitempty"`
+	// DataDirectory is set for controllers and simhosts.
+	DataDirectory string `yaml:"data_directory,omitempty"`
+	// A simhost runs host-FirstHost and the following hosts, HostCount in all, on consecutive ports from FirstHostAddress.
+	FirstHost        int            `yaml:"first_host,omitempty"`
+	HostCount        int            `yaml:"host_count,omitempty"`
+	FirstHostAddress netip.AddrPort `yaml:"first_host_address,omitempty"`
+	// Arguments follow the path of the fathom binary.
+	Arguments []string `yaml:"arguments,flow"`
+}
+
+// Inventory lists the processes of a cluster.
+type Inventory struct {
+	FormatVersion int       `yaml:"format_version"`
+	Processes     []Process `yaml:"processes"`
+}
+
+// Load reads the inventory in directory.
+func Load(directory string) (*Inventory, error) {
+	path := filepath.Join(directory, FileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("no cluster in directory %q: %w", directory, err)
+	}
+	var inventory Inventory
+	if err := yaml.Unmarshal(content, &inventory); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if inventory.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s: format_version %d: expected %d", path, inventory.FormatVersion, formatVersion)
+	}
+	return &inventory, nil
+}
+
+// Save writes the inventory in directory.
+func (i *Inventory) Save(directory string) error {
+	content, err := yaml.Marshal(i)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(directory, FileName), content, 0o644)
+}
+
+// ListByRole returns the processes with role.
+func (i *Inventory) ListByRole(role Role) []Process {
+	return slices.DeleteFunc(slices.Clone(i.Processes), func(process Process) bool { return process.Role != role })
+}
+
+// GetProcess returns the process with name.
+func (i *Inventory) GetProcess(name string) (Process, error) {
+	var names []string
+	for _, process := range i.Processes {
+		if process.Name == name {
+			return process, nil
+		}
+		names = append(names, process.Name)
+	}
+	return Process{}, fmt.Errorf("process %q: expected one of %v", name, names)
+}
+
+// FindSimhost returns the process that runs host-hostNumber.
+func (i *Inventory) FindSimhost(hostNumber int) (Process, error) {
+	for _, process := range i.Processes {
+		if hostNumber >= process.FirstHost && hostNumber < process.FirstHost+process.HostCount {
+			return process, nil
+		}
+	}
+	return Process{}, fmt.Errorf("host-%d is not a simulated host of this cluster", hostNumber)
+}
+
+// CountHosts returns the number of simulated hosts.
+func (i *Inventory) CountHosts() (hostCount int) {
+	for _, process := range i.Processes {
+		hostCount += process.HostCount
+	}
+	return hostCount
+}
