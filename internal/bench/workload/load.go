@@ -135,7 +135,7 @@ func (w *Workload) applyScale(scale float64) {
 		multiply(&w.Traffic[index].Flows, scale, 1)
 	}
 	probeScale := min(1, scale/fullSamplingScale)
-	for _, count := range []*int{&w.Probes.Boots, &w.Probes.Revocations, &w.Probes.Versions, &w.Probes.Offloads} {
+	for _, count := range []*int{&w.Probes.Boots, &w.Probes.Revocations, &w.Probes.Offloads} {
 		multiply(count, probeScale, 20)
 	}
 	multiply(&w.Probes.MinimumSamples, probeScale, 1)

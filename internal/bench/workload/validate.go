@@ -81,6 +81,9 @@ func (w *Workload) Validate() error {
 		v.checkName(field+".name", window.Name, names)
 		v.checkPeriod(field, window.Start, window.End)
 	}
+	group, window := w.LatencyPromises.Group, w.LatencyPromises.Window
+	v.require(group == "" || group == SmallGroup || w.HasTenant(group), "latency_promises.group", group, "must be %s or in tenants.named", SmallGroup)
+	v.require(window == "" || names[window], "latency_promises.window", window, "is not in windows")
 	return errors.Join(v.errors...)
 }
 
@@ -103,7 +106,7 @@ func (v *validator) checkCluster(cluster Cluster) {
 func (v *validator) checkPopulation(w *Workload) {
 	checkRange(v, "fleet.hosts", w.Fleet.Hosts, 2, maxHosts)
 	checkRange(v, "fleet.tenants", w.Fleet.Tenants, max(1, len(w.Tenants.Named)), maxPorts/MinimumTenantPorts)
-	names := map[string]bool{"small": true}
+	names := map[string]bool{SmallGroup: true}
 	namedPorts, namedShare := 0, 0.0
 	for index, tenant := range w.Tenants.Named {
 		field := fmt.Sprintf("tenants.named[%d]", index)
@@ -207,7 +210,6 @@ func (v *validator) checkTraffic(w *Workload) {
 func (v *validator) checkProbes(probes Probes) {
 	checkRange(v, "probes.boots", probes.Boots, 0, maxSamples)
 	checkRange(v, "probes.revocations", probes.Revocations, 0, maxSamples)
-	checkRange(v, "probes.versions", probes.Versions, 0, maxSamples)
 	checkRange(v, "probes.offloads", probes.Offloads, 0, maxSamples)
 	checkRange(v, "probes.minimum_samples", probes.MinimumSamples, 1, maxSamples)
 	checkRange(v, "probes.interval", probes.Interval, 500*time.Microsecond, 5*time.Millisecond)

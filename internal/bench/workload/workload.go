@@ -11,6 +11,9 @@ import (
 // FormatVersion is the only accepted value of a file's format_version field.
 const FormatVersion = 1
 
+// SmallGroup is the report group of the unnamed tenants with at most tenants.small_ports ports.
+const SmallGroup = "small"
+
 // Keyword is an enumerated value. Decoding ignores case and surrounding spaces.
 type Keyword string
 
@@ -41,6 +44,18 @@ type Workload struct {
 	Probes    Probes         `yaml:"probes"`
 	Faults    Faults         `yaml:"faults"`
 	Windows   []Window       `yaml:"windows"`
+	// LatencyPromises selects the samples whose p99 decides whether the run passes.
+	LatencyPromises LatencyPromises `yaml:"latency_promises"`
+}
+
+// LatencyPromises restricts the latency promises, for workloads in which writes may be refused.
+// The zero value judges all samples. The checker's promises are always judged.
+type LatencyPromises struct {
+	Disabled bool `yaml:"disabled" json:"disabled,omitempty"`
+	// Group is "small" or a named tenant.
+	Group string `yaml:"group" json:"group,omitempty"`
+	// Window names an element of windows.
+	Window string `yaml:"window" json:"window,omitempty"`
 }
 
 // Cluster sizes the local cluster. A run against an inventory ignores it.
@@ -194,12 +209,11 @@ type TrafficClass struct {
 	Heavy bool `yaml:"heavy"`
 }
 
-// Probes sets how the latency figures are sampled. A count of 0 disables its figure.
+// Probes sets how the packet latency figures are sampled. A count of 0 disables its figure.
 type Probes struct {
 	// The counts are samples per run; a run longer than a minute takes that many per minute.
 	Boots       int `yaml:"boots"`
 	Revocations int `yaml:"revocations"`
-	Versions    int `yaml:"versions"`
 	Offloads    int `yaml:"offloads"`
 	// MinimumSamples is the count below which an enabled figure makes the run invalid.
 	MinimumSamples int           `yaml:"minimum_samples"`
@@ -214,9 +228,9 @@ type Probes struct {
 
 // Window is a named part of the measured period with figures of its own.
 type Window struct {
-	Name  string        `yaml:"name"`
-	Start time.Duration `yaml:"start"`
-	End   time.Duration `yaml:"end"`
+	Name  string        `yaml:"name" json:"name"`
+	Start time.Duration `yaml:"start" json:"start"`
+	End   time.Duration `yaml:"end" json:"end"`
 }
 
 // getDefaults returns the values of the fields that a file omits.
