@@ -1,12 +1,148 @@
 // Package checker judges a recorded history against the promises in
 // docs/guarantees.md. It has its own reference model of routing and firewall
 // semantics and shares no logic with the product.
+//
+// Check works in four stages: it reads the events; builds every version of each
+// tenant from the API writes and judges the API history; reads and judges the
+// version reports; and judges the packets, flow by flow.
 package checker
 
-import "errors"
+import (
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/history"
+)
+
+// checker holds what the stages of one Check call share. All times in it are on the driver's clock.
+type checker struct {
+	options Options
+	sources sourceSet
+	faults  faultSchedule
+	tenants map[uint64]*tenant
+	// portTenants maps each port ID of the API history to its tenant ID.
+	portTenants map[uint64]uint64
+	flows       map[uint64]*flowDefinition
+	// connections holds the opening 5-tuple of every flow.
+	connections map[connection]bool
+
+	mutex sync.Mutex
+	total tally
+}
 
 // Check judges the history files in directory. The error is for a history that
 // cannot be read or is inconsistent; broken promises are in the result.
 func Check(directory string, options Options) (*Result, error) {
-	return nil, errors.New("checker: not implemented")
+	files, err := history.ListFiles(directory)
+	if err != nil {
+		return nil, err
+	}
+	if len(files) == 0 {
+		return nil, fmt.Errorf("directory %q: no %s files", directory, history.FileExtension)
+	}
+	c := &checker{
+		options: options, sources: newSourceSet(files), tenants: map[uint64]*tenant{}, portTenants: map[uint64]uint64{},
+		flows: map[uint64]*flowDefinition{}, connections: map[connection]bool{},
+	}
+	for _, stage := range []func() error{c.readEvents, c.judgeAPIHistory, c.judgeReports, c.judgePackets} {
+		if err := stage(); err != nil {
+			return nil, err
+		}
+	}
+	return c.total.buildResult(), nil
+}
+
+// readEvents reads the API calls, flow definitions, clock samples and faults.
+func (c *checker) readEvents() error {
+	var faults []recordedFault
+	var definitionErr error
+	for _, origin := range c.sources.all {
+		for _, file := range origin.files {
+			endTime, err := file.Read(history.Visitor{Event: func(event *simv1.Event) {
+				if c.options.VisitEvent != nil {
+					c.options.VisitEvent(event)
+				}
+				switch record := event.Event.(type) {
+				case *simv1.Event_Write:
+					c.addWrite(record.Write)
+				case *simv1.Event_Read:
+					c.total.ReadCount++
+					owner := c.getOrAddTenant(record.Read.TenantId)
+					owner.reads = append(owner.reads, record.Read)
+				case *simv1.Event_ClockSample:
+					c.sources.addClockSample(record.ClockSample)
+				case *simv1.Event_Fault:
+					faults = append(faults, recordedFault{record.Fault, origin})
+				case *simv1.Event_Flow:
+					if err := c.addFlow(record.Flow); err != nil {
+						definitionErr = fmt.Errorf("history file %s: %w", file.Path, err)
+					}
+				}
+			}})
+			if err != nil {
+				return err
+			}
+			origin.localEndTime = endTime
+		}
+	}
+	c.sources.calibrateClocks()
+	c.faults = newFaultSchedule(faults, &c.sources)
+	return definitionErr
+}
+
+func (c *checker) addWrite(write *simv1.Write) {
+	c.total.WriteCount++
+	if write.TenantId == 0 || write.Outcome == simv1.Outcome_OUTCOME_NOT_SAVED {
+		return
+	}
+	owner := c.getOrAddTenant(write.TenantId)
+	if write.Outcome == simv1.Outcome_OUTCOME_SAVED {
+		owner.savedWrites = append(owner.savedWrites, write)
+	} else {
+		owner.unknownInvokeTimes = append(owner.unknownInvokeTimes, write.InvokeTime)
+	}
+}
+
+func (c *checker) getOrAddTenant(tenantID uint64) *tenant {
+	if c.tenants[tenantID] == nil {
+		c.tenants[tenantID] = &tenant{id: tenantID}
+	}
+	return c.tenants[tenantID]
+}
+
+// listTenants returns the tenants, those with the most versions first.
+func (c *checker) listTenants() []*tenant {
+	return slices.SortedFunc(maps.Values(c.tenants), func(a, b *tenant) int {
+		return len(b.savedWrites) + len(b.commits) - len(a.savedWrites) - len(a.commits)
+	})
+}
+
+// runParallel calls judge for each item on all cores, adds the tallies to c.total, and returns the first error.
+func runParallel[Item any](c *checker, items []Item, judge func(Item, *tally) error) error {
+	var group sync.WaitGroup
+	var nextIndex atomic.Int64
+	var firstErr atomic.Pointer[error]
+	for range runtime.GOMAXPROCS(0) {
+		group.Go(func() {
+			var partial tally
+			for index := nextIndex.Add(1) - 1; index < int64(len(items)); index = nextIndex.Add(1) - 1 {
+				if err := judge(items[index], &partial); err != nil {
+					firstErr.CompareAndSwap(nil, &err)
+				}
+			}
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.total.merge(&partial)
+		})
+	}
+	group.Wait()
+	if err := firstErr.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

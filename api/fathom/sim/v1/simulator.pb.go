@@ -166,7 +166,10 @@ type Flow struct {
 	SourcePort uint32 `protobuf:"varint,18,opt,name=source_port,json=sourcePort,proto3" json:"source_port,omitempty"`
 	// Whether a VM that receives a packet for an address other than its own
 	// forwards it with a decremented TTL. Otherwise that VM is the endpoint.
-	Forward       bool `protobuf:"varint,19,opt,name=forward,proto3" json:"forward,omitempty"`
+	Forward bool `protobuf:"varint,19,opt,name=forward,proto3" json:"forward,omitempty"`
+	// For traffic that exceeds a limit on purpose, such as a flood or a scan that
+	// fills the connection table: the checker counts its losses as exemptions.
+	BestEffort    bool `protobuf:"varint,20,opt,name=best_effort,json=bestEffort,proto3" json:"best_effort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +333,13 @@ func (x *Flow) GetSourcePort() uint32 {
 func (x *Flow) GetForward() bool {
 	if x != nil {
 		return x.Forward
+	}
+	return false
+}
+
+func (x *Flow) GetBestEffort() bool {
+	if x != nil {
+		return x.BestEffort
 	}
 	return false
 }
@@ -1690,7 +1700,7 @@ var File_fathom_sim_v1_simulator_proto protoreflect.FileDescriptor
 
 const file_fathom_sim_v1_simulator_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/sim/v1/simulator.proto\x12\rfathom.sim.v1\"\xb5\x05\n" +
+	"\x1dfathom/sim/v1/simulator.proto\x12\rfathom.sim.v1\"\xd6\x05\n" +
 	"\x04Flow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\rR\x04host\x12\x17\n" +
@@ -1714,7 +1724,9 @@ const file_fathom_sim_v1_simulator_proto_rawDesc = "" +
 	"\x0esource_address\x18\x11 \x01(\tR\rsourceAddress\x12\x1f\n" +
 	"\vsource_port\x18\x12 \x01(\rR\n" +
 	"sourcePort\x12\x18\n" +
-	"\aforward\x18\x13 \x01(\bR\aforwardB\x1e\n" +
+	"\aforward\x18\x13 \x01(\bR\aforward\x12\x1f\n" +
+	"\vbest_effort\x18\x14 \x01(\bR\n" +
+	"bestEffortB\x1e\n" +
 	"\x1c_stop_on_reply_above_port_id\">\n" +
 	"\x11StartFlowsRequest\x12)\n" +
 	"\x05flows\x18\x01 \x03(\v2\x13.fathom.sim.v1.FlowR\x05flows\"3\n" +

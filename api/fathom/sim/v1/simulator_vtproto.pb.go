@@ -44,6 +44,7 @@ func (m *Flow) CloneVT() *Flow {
 	r.SourceAddress = m.SourceAddress
 	r.SourcePort = m.SourcePort
 	r.Forward = m.Forward
+	r.BestEffort = m.BestEffort
 	if rhs := m.StopOnReplyAbovePortId; rhs != nil {
 		tmpVal := *rhs
 		r.StopOnReplyAbovePortId = &tmpVal
@@ -610,6 +611,9 @@ func (this *Flow) EqualVT(that *Flow) bool {
 		return false
 	}
 	if this.Forward != that.Forward {
+		return false
+	}
+	if this.BestEffort != that.BestEffort {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1285,6 +1289,18 @@ func (m *Flow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BestEffort {
+		i--
+		if m.BestEffort {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Forward {
 		i--
@@ -2737,6 +2753,9 @@ func (m *Flow) SizeVT() (n int) {
 	if m.Forward {
 		n += 3
 	}
+	if m.BestEffort {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3616,6 +3635,26 @@ func (m *Flow) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Forward = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BestEffort", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BestEffort = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

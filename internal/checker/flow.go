@@ -1,0 +1,276 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"fathom.example/fathom/internal/history"
+)
+
+// maxDescribedVerdicts bounds the verdicts that the description of a violation lists.
+const maxDescribedVerdicts = 4
+
+// flowJudge judges the packets of one flow.
+type flowJudge struct {
+	*checker
+	trace    *FlowTrace
+	flow     *flowDefinition
+	findings *tally
+	// isReversed is the result of isReverseOfAnotherFlow.
+	isReversed bool
+	// verdicts caches the answers to each question, ordered by version.
+	verdicts map[question]*[]verdict
+	// pathChanges holds the path changes of requests and of replies.
+	pathChanges [2][]pathChange
+	// violations holds the first violation of each promise, and their number.
+	violations [PromiseAutonomy + 1]flowViolation
+}
+
+type flowViolation struct {
+	count    int64
+	time     int64
+	describe func() string
+}
+
+// pathChange spans the send times of two consecutively delivered packets that took different paths.
+type pathChange struct{ before, after int64 }
+
+func getDirection(send *history.Send) int {
+	if send.Reply {
+		return 1
+	}
+	return 0
+}
+
+// judgeFlow judges the sorted packets in trace, and fills in its other fields.
+func (c *checker) judgeFlow(flowID uint64, trace *FlowTrace, findings *tally) {
+	j := &flowJudge{checker: c, trace: trace, flow: c.flows[flowID], findings: findings, verdicts: map[question]*[]verdict{}}
+	findings.FlowCount++
+	findings.SendCount += int64(len(trace.Sends))
+	findings.DeliveryCount += int64(len(trace.Deliveries))
+	j.judgeIsolation()
+	j.countPathChanges()
+	j.countReordering()
+	if j.flow == nil {
+		findings.addExemptions(exemptNotRecorded, int64(len(trace.Deliveries)))
+	} else {
+		trace.Flow, trace.TenantID, j.isReversed = j.flow.Flow, c.portTenants[j.flow.PortId], c.isReverseOfAnotherFlow(j.flow)
+		j.matchPackets()
+	}
+	for promise, first := range j.violations {
+		if first.count > 0 {
+			findings.violationCounts[promise] += first.count - 1
+			findings.addViolation(Promise(promise), first.time, func() string {
+				return fmt.Sprintf("%s (%d such packets among the flow's %d)", first.describe(), first.count, len(trace.Sends))
+			})
+		}
+	}
+}
+
+func (j *flowJudge) addViolation(promise Promise, send *history.Send, describe func() string) {
+	violation := &j.violations[promise]
+	if violation.count++; violation.count == 1 {
+		violation.time, violation.describe = send.Time, func() string { return j.describePacket(send) + " " + describe() }
+	}
+}
+
+// judgeIsolation checks the tenants of both VMs, as the simulator knew them and as the API history has them.
+func (j *flowJudge) judgeIsolation() {
+	for index := range j.trace.Deliveries {
+		delivery := &j.trace.Deliveries[index]
+		sender, receiver := delivery.Send.Sender, delivery.Receiver
+		senderTenantID := cmp.Or(j.portTenants[sender.PortID], sender.TenantID)
+		receiverTenantID := cmp.Or(j.portTenants[receiver.PortID], receiver.TenantID)
+		if senderTenantID != receiverTenantID || sender.TenantID != receiver.TenantID {
+			j.addViolation(PromiseIsolation, &delivery.Send, func() string {
+				return fmt.Sprintf("%s, a VM of tenant %d (%d in the API history); the sender's tenant in the API history is %d",
+					describeDelivery(delivery), receiver.TenantID, receiverTenantID, senderTenantID)
+			})
+		}
+	}
+}
+
+func (j *flowJudge) countPathChanges() {
+	var previous [2]*history.Delivery
+	for index := range j.trace.Deliveries {
+		delivery := &j.trace.Deliveries[index]
+		direction := getDirection(&delivery.Send)
+		last := previous[direction]
+		if delivery.Send.Hop > 0 || (last != nil && last.Send.Sequence == delivery.Send.Sequence) {
+			continue
+		}
+		// Consecutive packets of a scan belong to different destinations.
+		if last != nil && last.Path != delivery.Path && (j.flow == nil || j.flow.DestinationCount <= 1) {
+			j.pathChanges[direction] = append(j.pathChanges[direction], pathChange{last.Send.Time, delivery.Send.Time})
+		}
+		previous[direction] = delivery
+	}
+	j.trace.PathChangeCount = len(j.pathChanges[0])
+	j.findings.PathChangeCount += int64(len(j.pathChanges[0]) + len(j.pathChanges[1]))
+}
+
+func (j *flowJudge) countReordering() {
+	// earliest holds, per direction, the first delivered among the packets that were sent later.
+	var earliest [2]*history.Delivery
+	for index := len(j.trace.Deliveries) - 1; index >= 0; index-- {
+		delivery := &j.trace.Deliveries[index]
+		isDuplicate := index > 0 && compareSends(&j.trace.Deliveries[index-1].Send, &delivery.Send) == 0
+		if delivery.Send.Hop > 0 || isDuplicate {
+			continue
+		}
+		later := &earliest[getDirection(&delivery.Send)]
+		if *later == nil || delivery.Time <= (*later).Time {
+			*later = delivery
+		} else if (*later).Receiver == delivery.Receiver && (*later).Send.Time >= delivery.Send.Time {
+			j.findings.ReorderedCount++
+		}
+	}
+}
+
+// matchPackets joins sends and deliveries, and judges each delivery and each send that has none.
+func (j *flowJudge) matchPackets() {
+	sends, deliveries := j.trace.Sends, j.trace.Deliveries
+	sendIndex := 0
+	for index := range deliveries {
+		delivery := &deliveries[index]
+		for ; sendIndex < len(sends) && compareSends(&sends[sendIndex], &delivery.Send) < 0; sendIndex++ {
+			j.judgeLoss(&sends[sendIndex], index)
+		}
+		if sendIndex < len(sends) && compareSends(&sends[sendIndex], &delivery.Send) == 0 {
+			sendIndex++
+		} else if index > 0 && compareSends(&deliveries[index-1].Send, &delivery.Send) == 0 {
+			j.findings.DuplicateCount++
+		}
+		j.judgeDelivery(delivery, index)
+	}
+	for ; sendIndex < len(sends); sendIndex++ {
+		j.judgeLoss(&sends[sendIndex], len(deliveries))
+	}
+}
+
+// buildQuestion returns the question for send, whose position in the deliveries is deliveryIndex.
+func (j *flowJudge) buildQuestion(send *history.Send, deliveryIndex int) question {
+	flow := j.flow
+	q := question{
+		senderPortID: send.Sender.PortID, senderHost: send.Sender.Host, service: flow.request,
+		source: flow.source, destination: history.GetDestination(flow.destination, flow.DestinationCount, send.Sequence),
+	}
+	if !send.Reply {
+		return q
+	}
+	q.source, q.destination, q.service, q.opening = q.destination, q.source, flow.reply, flow.request
+	// The opener is the port from which the sender received the request.
+	q.isReply, q.openerPortID = send.Hop == 0, flow.PortId
+	for index := deliveryIndex - 1; index >= 0 && j.trace.Deliveries[index].Send.Sequence == send.Sequence; index-- {
+		if request := &j.trace.Deliveries[index]; !request.Send.Reply && request.Receiver == send.Sender {
+			q.isReply, q.openerPortID = true, request.Send.Sender.PortID
+		}
+	}
+	return q
+}
+
+// findVerdict returns the verdict of q at the first version from first to last for which match is true.
+func (j *flowJudge) findVerdict(t *tenant, q *question, first, last uint64, match func(verdict) bool) (verdict, bool) {
+	cache := j.verdicts[*q]
+	if cache == nil {
+		cache = new([]verdict)
+		j.verdicts[*q] = cache
+	}
+	for version := first; version <= last; {
+		index := sort.Search(len(*cache), func(i int) bool { return (*cache)[i].from > version })
+		if index == 0 || !(*cache)[index-1].contains(version) {
+			*cache = slices.Insert(*cache, index, t.decide(q, version))
+			index++
+		}
+		current := (*cache)[index-1]
+		if match(current) {
+			return current, true
+		}
+		version = current.to
+	}
+	return verdict{}, false
+}
+
+// judgeDelivery checks that some version at or above the reports of both hosts delivers the packet to that VM.
+func (j *flowJudge) judgeDelivery(delivery *history.Delivery, index int) {
+	send, receiver := &delivery.Send, delivery.Receiver
+	if send.Sender.TenantID != receiver.TenantID {
+		return
+	}
+	senderSource, receiverSource := j.sources.findSource(send.Sender.Host), j.sources.findSource(receiver.Host)
+	latestTime := delivery.Time + receiverSource.getClockError(delivery.Time)
+	t := j.tenants[receiver.TenantID]
+	if t == nil {
+		j.findings.addExemptions(exemptUnknownState, 1)
+		return
+	}
+	senderReport, _ := j.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
+	receiverReport, _ := j.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host, t.id),
+		send.Time-senderSource.getRelativeError(receiverSource, send.Time), latestTime)
+	first, last := max(senderReport.version, receiverReport.version, 1), t.getNewestVersion(latestTime)
+
+	q := j.buildQuestion(send, index)
+	if j.isReversed && !send.Reply {
+		q.isReply, q.opening = true, j.flow.reply
+	}
+	_, permitted := j.findVerdict(t, &q, first, last, func(v verdict) bool {
+		return v.receiver != nil && v.receiver.id == receiver.PortID && v.receiver.host == receiver.Host
+	})
+	switch {
+	case permitted:
+	case t.unknownTime <= latestTime:
+		j.findings.addExemptions(exemptUnknownState, 1)
+	default:
+		j.addViolation(PromiseEnforcement, send, func() string {
+			return fmt.Sprintf("%s. The source host reported %s, the destination host %s. %s",
+				describeDelivery(delivery), senderReport, receiverReport, j.describeVerdicts(t, q, first, last))
+		})
+	}
+}
+
+func (r report) String() string {
+	if r.version == 0 {
+		return "no version"
+	}
+	return fmt.Sprintf("version %d at %s", r.version, formatTime(r.time))
+}
+
+func (j *flowJudge) describePacket(send *history.Send) string {
+	kind, definition := "request", "not recorded"
+	if send.Reply {
+		kind = "reply"
+	}
+	if flow := j.flow; flow != nil {
+		definition = fmt.Sprintf("protocol %d, %s port %d to %s port %d, %.4g packets/s", flow.request.protocol, flow.source, flow.reply.port,
+			history.GetDestination(flow.destination, flow.DestinationCount, send.Sequence), flow.request.port, flow.PacketsPerSecond)
+	}
+	return fmt.Sprintf("tenant %d, flow %d (%s): %s %d, hop %d, sent at %s by port %d on host-%d,",
+		send.Sender.TenantID, send.FlowID, definition, kind, send.Sequence, send.Hop, formatTime(send.Time), send.Sender.PortID, send.Sender.Host)
+}
+
+func describeDelivery(delivery *history.Delivery) string {
+	return fmt.Sprintf("was delivered (%s) at %s to port %d on host-%d", delivery.Path, formatTime(delivery.Time), delivery.Receiver.PortID, delivery.Receiver.Host)
+}
+
+// describeVerdicts lists the distinct verdicts of q in the versions from first to last.
+func (j *flowJudge) describeVerdicts(t *tenant, q question, first, last uint64) string {
+	var lines []string
+	var previous string
+	j.findVerdict(t, &q, first, last, func(v verdict) bool {
+		outcome := v.reason
+		if v.receiver != nil {
+			outcome = fmt.Sprintf("to port %d on host-%d", v.receiver.id, v.receiver.host)
+		} else if v.rule != nil {
+			outcome += fmt.Sprintf(" by rule %q", v.rule.name)
+		}
+		if version := max(v.from, first); outcome != previous {
+			lines = append(lines, fmt.Sprintf("from %d (acknowledged at %s): %s", version, formatTime(t.commits[version-1].returnTime), outcome))
+		}
+		previous = outcome
+		return len(lines) == maxDescribedVerdicts
+	})
+	return fmt.Sprintf("Versions %d to %d: %s", first, last, strings.Join(lines, "; "))
+}

@@ -1,0 +1,187 @@
+package checker
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"sort"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+)
+
+const (
+	// noEnd is the end of the lifetime of a resource that still exists.
+	noEnd = math.MaxUint64
+	// noHost is the host of an unbound port, and foreignHost that of a port on a host not named "host-K".
+	noHost      = 0
+	foreignHost = math.MaxUint32
+)
+
+// lifetime is the half-open range of tenant versions in which one state of a resource is current.
+type lifetime struct{ from, to uint64 }
+
+// observe reports whether the lifetime contains version, and lowers *until to the next version at which that changes.
+func (l lifetime) observe(version uint64, until *uint64) bool {
+	switch {
+	case version < l.from:
+		*until = min(*until, l.from)
+	case version < l.to:
+		*until = min(*until, l.to)
+		return true
+	}
+	return false
+}
+
+func (l lifetime) contains(version uint64) bool { return l.from <= version && version < l.to }
+
+type portState struct {
+	lifetime
+	id        uint64
+	name      string
+	addresses []netip.Addr
+	tags      []string
+	// boundVersion is the version that bound the port to host; moved is false for its first binding.
+	boundVersion uint64
+	host         uint32
+	moved        bool
+	forwarding   bool
+}
+
+type subnetState struct {
+	lifetime
+	prefix netip.Prefix
+}
+
+type routeState struct {
+	lifetime
+	name   string
+	prefix netip.Prefix
+	// nextHopPortID is 0 for a route that drops.
+	nextHopPortID uint64
+}
+
+// commit holds the times of the write that made one version.
+type commit struct {
+	dueTime int64
+	// earliestTime is the latest invocation among this version and those before it.
+	earliestTime int64
+	returnTime   int64
+}
+
+// tenant is the reference model of one tenant: every state that each of its
+// resources ever had, with the versions in which it had it.
+type tenant struct {
+	id uint64
+	// savedWrites, unknownInvokeTimes and reads are the API history; they are released once it is judged.
+	savedWrites        []*simv1.Write
+	unknownInvokeTimes []int64
+	reads              []*simv1.Read
+
+	// commits[v-1] made version v. It ends before the first version that no recorded write explains.
+	commits []commit
+	// unknownTime is the earliest time at which a version beyond commits can exist, or endless.
+	unknownTime int64
+
+	// Each list is ordered by lifetime.from.
+	ports   map[uint64][]*portState
+	owners  map[netip.Addr][]*portState
+	subnets []*subnetState
+	rules   []*ruleState
+	routes  []*routeState
+}
+
+// getNewestVersion returns the highest known version that can exist at the given time.
+func (t *tenant) getNewestVersion(at int64) uint64 {
+	return uint64(sort.Search(len(t.commits), func(i int) bool { return t.commits[i].earliestTime > at }))
+}
+
+// findPort returns the element of states that is current at version, or nil, and lowers *until like lifetime.observe.
+func findPort(states []*portState, version uint64, until *uint64) *portState {
+	index := sort.Search(len(states), func(i int) bool { return states[i].to > version })
+	if index < len(states) && states[index].observe(version, until) {
+		return states[index]
+	}
+	return nil
+}
+
+// service is the protocol and destination port of one direction of a connection.
+type service struct {
+	protocol uint8
+	port     uint16
+}
+
+// question describes a packet whose verdict is needed.
+type question struct {
+	senderPortID        uint64
+	senderHost          uint32
+	source, destination netip.Addr
+	service             service
+	// isReply is set if the packet belongs to a connection that openerPortID opened
+	// with the service opening. An openerPortID of 0 stands for any port.
+	isReply      bool
+	openerPortID uint64
+	opening      service
+}
+
+// verdict is the answer to a question for a range of versions.
+type verdict struct {
+	lifetime
+	// receiver is nil if the packet is not delivered.
+	receiver *portState
+	// reason says why the packet is not delivered; rule is the rule that denies it, if any.
+	reason string
+	rule   *ruleState
+}
+
+// decide returns the verdict at version, with a lifetime from version that ends at or before the verdict changes.
+func (t *tenant) decide(q *question, version uint64) verdict {
+	result := verdict{lifetime: lifetime{version, noEnd}}
+	until := &result.to
+	sender := findPort(t.ports[q.senderPortID], version, until)
+	switch {
+	case sender == nil:
+		result.reason = "the source port does not exist"
+		return result
+	case sender.host != q.senderHost:
+		result.reason = "the source port is not bound to the source host"
+		return result
+	case !sender.forwarding && !slices.Contains(sender.addresses, q.source):
+		result.reason = "the source port does not own the source address"
+		return result
+	}
+	receiver := t.resolve(q.destination, version, until)
+	if receiver == nil || receiver.host == noHost {
+		result.reason = "the destination address resolves to no bound port"
+		return result
+	}
+	permitted, rule := t.applyFirewall(party{sender, q.source}, party{receiver, q.destination}, q.service, version, until)
+	if !permitted && q.isReply && (q.openerPortID == 0 || q.openerPortID == receiver.id) {
+		permitted, rule = t.applyFirewall(party{receiver, q.destination}, party{sender, q.source}, q.opening, version, until)
+	}
+	if permitted {
+		result.receiver = receiver
+	} else {
+		result.reason, result.rule = "the firewall denies it", rule
+	}
+	return result
+}
+
+// resolve returns the port that receives packets for address at version, or nil.
+func (t *tenant) resolve(address netip.Addr, version uint64, until *uint64) *portState {
+	for _, subnet := range t.subnets {
+		if subnet.prefix.Contains(address) && subnet.observe(version, until) {
+			return findPort(t.owners[address], version, until)
+		}
+	}
+	var longest *routeState
+	for _, route := range t.routes {
+		if route.to > version && route.prefix.Contains(address) && route.observe(version, until) &&
+			(longest == nil || route.prefix.Bits() > longest.prefix.Bits()) {
+			longest = route
+		}
+	}
+	if longest == nil {
+		return nil
+	}
+	return findPort(t.ports[longest.nextHopPortID], version, until)
+}

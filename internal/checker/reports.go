@@ -1,0 +1,230 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"time"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/history"
+)
+
+const (
+	// promisedReportLatency is the promise at p99.
+	promisedReportLatency = int64(2 * time.Second)
+	// reportDeadline is the time after which a missing report at the end of the history is a violation.
+	reportDeadline      = int64(5 * time.Second)
+	maxSampledHostCount = 32
+)
+
+type hostTenant struct {
+	host     uint32
+	tenantID uint64
+}
+
+type report struct {
+	time    int64
+	version uint64
+}
+
+// reportTimeline holds the reports of one host for one tenant, ordered by time and by version.
+type reportTimeline struct{ reports []report }
+
+func (s *source) getReports(host uint32, tenantID uint64) []report {
+	if timeline := s.reports[hostTenant{host, tenantID}]; timeline != nil {
+		return timeline.reports
+	}
+	return nil
+}
+
+// findReportBefore returns the last element of reports before the given time, or the zero report.
+func findReportBefore(reports []report, before int64) report {
+	if index := sort.Search(len(reports), func(i int) bool { return reports[i].time >= before }); index > 0 {
+		return reports[index-1]
+	}
+	return report{}
+}
+
+// findBindingReport returns the report that binds host for a packet sent at
+// sendTime and handled by arrivalTime. If the host lost its disk and has not
+// resynchronized, that is the report that the disk had, and isCurrent is false.
+func (c *checker) findBindingReport(host uint32, reports []report, sendTime, arrivalTime int64) (binding report, isCurrent bool) {
+	last := findReportBefore(reports, sendTime)
+	binding, isCurrent = last, true
+	c.faults.hasHostFault(host, func(f *fault) bool {
+		isWipe := f.kind == simv1.FaultKind_FAULT_KIND_DISK_WIPE
+		// The midpoint of the fault separates the reports before the kill from those after the restart.
+		if (isWipe || f.kind == simv1.FaultKind_FAULT_KIND_DISK_ROLLBACK) && f.startTime <= arrivalTime && last.time < f.startTime/2+f.endTime/2 {
+			isCurrent = false
+			if isWipe {
+				binding = report{}
+			} else if saved := findReportBefore(reports, f.snapshotTime); saved.version < binding.version {
+				binding = saved
+			}
+		}
+		return false
+	})
+	return binding, isCurrent
+}
+
+// judgeReports reads the version reports, judges them, and measures their latency.
+func (c *checker) judgeReports() error {
+	if err := runParallel(c, c.sources.simulators, c.readReports); err != nil {
+		return err
+	}
+	return runParallel(c, c.listTenants(), func(t *tenant, findings *tally) error {
+		residences := t.listResidences()
+		for _, stay := range residences {
+			c.judgeFinalReport(t, stay, findings)
+		}
+		if c.options.VisitVersion != nil {
+			c.measureReportLatencies(t, residences)
+		}
+		return nil
+	})
+}
+
+// readReports builds the timelines of one source, and checks that each report is monotonic and names an existing version.
+func (c *checker) readReports(origin *source, findings *tally) error {
+	origin.reports = map[hostTenant]*reportTimeline{}
+	visit := func(record history.Report) {
+		findings.ReportCount++
+		next := report{origin.convertTime(record.Time), record.Version}
+		origin.endTime = max(origin.endTime, next.time)
+		key := hostTenant{record.Host, record.TenantID}
+		timeline := origin.reports[key]
+		if timeline == nil {
+			timeline = &reportTimeline{}
+			origin.reports[key] = timeline
+		}
+		describe := func() string {
+			return fmt.Sprintf("host-%d reported version %d of tenant %d at %s", record.Host, record.Version, record.TenantID, formatTime(next.time))
+		}
+		if count := len(timeline.reports); count > 0 && next.version < timeline.reports[count-1].version {
+			previous := timeline.reports[count-1]
+			findings.addViolation(PromiseReports, next.time, func() string {
+				return fmt.Sprintf("%s, after version %d at %s", describe(), previous.version, formatTime(previous.time))
+			})
+			return
+		}
+		timeline.reports = append(timeline.reports, next)
+		if t := c.tenants[record.TenantID]; t != nil && !t.canVersionExist(next.version, next.time+origin.getClockError(next.time)) {
+			findings.addViolation(PromiseReports, next.time, func() string { return describe() + ", before any write could have made it" })
+		}
+	}
+	for _, file := range origin.files {
+		if _, err := file.Read(history.Visitor{Report: visit}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *tenant) canVersionExist(version uint64, at int64) bool {
+	if version > uint64(len(t.commits)) {
+		return t.unknownTime <= at
+	}
+	return version == 0 || t.commits[version-1].earliestTime <= at
+}
+
+// residence is a maximal range of versions in which a host has a port of a tenant.
+type residence struct {
+	lifetime
+	host uint32
+}
+
+// listResidences returns the tenant's residences, ordered by their first version.
+func (t *tenant) listResidences() []residence {
+	var bindings []residence
+	for _, states := range t.ports {
+		for _, port := range states {
+			if port.host != noHost && port.from < port.to {
+				bindings = append(bindings, residence{port.lifetime, port.host})
+			}
+		}
+	}
+	slices.SortFunc(bindings, func(a, b residence) int { return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.from, b.from)) })
+	merged := bindings[:0]
+	for _, binding := range bindings {
+		if last := len(merged) - 1; last >= 0 && merged[last].host == binding.host && binding.from <= merged[last].to {
+			merged[last].to = max(merged[last].to, binding.to)
+		} else {
+			merged = append(merged, binding)
+		}
+	}
+	slices.SortStableFunc(merged, func(a, b residence) int { return cmp.Compare(a.from, b.from) })
+	return merged
+}
+
+// judgeFinalReport checks that a host that has a port of the tenant at the end of the history has caught up.
+func (c *checker) judgeFinalReport(t *tenant, stay residence, findings *tally) {
+	origin := c.sources.findSource(stay.host)
+	deadline := origin.endTime - reportDeadline
+	if stay.to != noEnd || deadline < origin.startTime || t.unknownTime < origin.endTime {
+		return
+	}
+	expected := t.getNewestVersion(deadline)
+	for expected > 0 && t.commits[expected-1].returnTime > deadline {
+		expected--
+	}
+	last := findReportBefore(origin.getReports(stay.host, t.id), endless)
+	if expected < stay.from || last.version >= expected {
+		return
+	}
+	// Hosts report a version only once the gateways have it, so a faulty gateway also delays reports.
+	if !c.faults.hasControlPlane(stay.host, origin.endTime-reconnectTime, origin.endTime) || c.faults.canGatewayDrop(deadline, origin.endTime, true) {
+		findings.addExemptions(exemptHostUnreachable, 1)
+		return
+	}
+	findings.addViolation(PromiseReports, origin.endTime, func() string {
+		return fmt.Sprintf("host-%d has a port of tenant %d since version %d, and never reported version %d, acknowledged at %s; its last report is version %d at %s",
+			stay.host, t.id, stay.from, expected, formatTime(t.commits[expected-1].returnTime), last.version, formatTime(last.time))
+	})
+}
+
+// measureReportLatencies passes a sample of the report latencies of each measured version to Options.VisitVersion.
+func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
+	random := rand.New(rand.NewPCG(t.id, 0))
+	// active holds the residences that have started. Those that have ended are removed when they are drawn.
+	var active []residence
+	sample := VersionLatencies{TenantID: t.id}
+	for index, saved := range t.commits {
+		sample.Version, sample.DueTime, sample.Latencies = uint64(index+1), saved.dueTime, sample.Latencies[:0]
+		for ; len(residences) > 0 && residences[0].from <= sample.Version; residences = residences[1:] {
+			active = append(active, residences[0])
+		}
+		for drawnCount := 0; saved.dueTime != 0 && drawnCount < len(active) && len(sample.Latencies) < maxSampledHostCount; {
+			choice := drawnCount + random.IntN(len(active)-drawnCount)
+			stay := active[choice]
+			if stay.to <= sample.Version {
+				active[choice], active = active[len(active)-1], active[:len(active)-1]
+				continue
+			}
+			active[choice], active[drawnCount] = active[drawnCount], stay
+			drawnCount++
+			if latency, counts := c.measureReportLatency(t.id, stay, sample.Version, saved.dueTime); counts {
+				sample.Latencies = append(sample.Latencies, latency)
+			}
+		}
+		if len(sample.Latencies) > 0 {
+			c.options.VisitVersion(&sample)
+		}
+	}
+}
+
+// measureReportLatency returns the time from dueTime to the host's first report
+// of version. The pair does not count if the host is unreachable, left the tenant first, or was not recorded for long enough.
+func (c *checker) measureReportLatency(tenantID uint64, stay residence, version uint64, dueTime int64) (latency time.Duration, counts bool) {
+	origin := c.sources.findSource(stay.host)
+	reports := origin.getReports(stay.host, tenantID)
+	index := sort.Search(len(reports), func(i int) bool { return reports[i].version >= version })
+	if index == len(reports) || reports[index].version >= stay.to {
+		deadline := dueTime + promisedReportLatency
+		return NeverReported, stay.to == noEnd && deadline <= origin.endTime && c.faults.isReachable(stay.host, dueTime, endless)
+	}
+	reportTime := reports[index].time
+	return time.Duration(max(reportTime-dueTime, 0)), c.faults.isReachable(stay.host, dueTime, reportTime)
+}
