@@ -391,9 +391,9 @@ func (x *Refusal) GetDetail() string {
 // Hello states what the host holds. The frontend keeps no history of a host.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The positions of the last applied Update, indexed by shard; both are empty
-	// for a new host. The frontend sends no slice until it has reached them.
-	Epochs  []uint64 `protobuf:"varint,1,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// The positions of the last applied Update; indexes is empty for a new host.
+	// The frontend sends nothing more until it has reached them.
+	Epoch   uint64   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// True until this agent process has applied an Update with replace set. The
 	// frontend then reads a position linearizably, after receiving this Hello,
@@ -444,11 +444,11 @@ func (*Hello) Descriptor() ([]byte, []int) {
 	return file_fathom_session_v1_session_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Hello) GetEpochs() []uint64 {
+func (x *Hello) GetEpoch() uint64 {
 	if x != nil {
-		return x.Epochs
+		return x.Epoch
 	}
-	return nil
+	return 0
 }
 
 func (x *Hello) GetIndexes() []uint64 {
@@ -551,8 +551,9 @@ func (x *HeldPort) GetGeneration() uint32 {
 type HeldFlow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   *FlowKey               `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// As DirectRule.initiator.
-	Initiator     bool `protobuf:"varint,2,opt,name=initiator,proto3" json:"initiator,omitempty"`
+	// As in DirectRule.
+	Initiator     bool   `protobuf:"varint,2,opt,name=initiator,proto3" json:"initiator,omitempty"`
+	PeerPortId    uint64 `protobuf:"varint,3,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +602,13 @@ func (x *HeldFlow) GetInitiator() bool {
 	return false
 }
 
+func (x *HeldFlow) GetPeerPortId() uint64 {
+	if x != nil {
+		return x.PeerPortId
+	}
+	return 0
+}
+
 // Update is applied atomically: no packet sees a part of it. Order of effect:
 // departures, removed_tenant_ids, ports, removed_rules, rules, versions.
 //
@@ -634,11 +642,11 @@ type Update struct {
 	StalenessMs uint32 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// True if ports, rules and versions are the whole slice, so that everything
 	// not listed is removed. Set on the first Update with a nonzero sequence, and
-	// again when the frontend reloads a shard. The host keeps the connections and
+	// again when the frontend loads a snapshot. The host keeps the connections and
 	// the confirmation of unchanged bindings and rules.
 	Replace bool `protobuf:"varint,5,opt,name=replace,proto3" json:"replace,omitempty"`
-	// The epoch of every shard. Set with replace, and whenever one changes.
-	Epochs []uint64 `protobuf:"varint,6,rep,packed,name=epochs,proto3" json:"epochs,omitempty"`
+	// The epoch of indexes, in this Update and the following ones. Valid only with replace.
+	Epoch uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Ports that arrived or changed.
 	Ports []*Port `protobuf:"bytes,7,rep,name=ports,proto3" json:"ports,omitempty"`
 	// Bindings that ended. A port that left and returned is in both lists.
@@ -728,11 +736,11 @@ func (x *Update) GetReplace() bool {
 	return false
 }
 
-func (x *Update) GetEpochs() []uint64 {
+func (x *Update) GetEpoch() uint64 {
 	if x != nil {
-		return x.Epochs
+		return x.Epoch
 	}
-	return nil
+	return 0
 }
 
 func (x *Update) GetPorts() []*Port {
@@ -983,8 +991,11 @@ type FlowReport struct {
 	// The mean since the previous report of this flow. For the first report, the
 	// mean since the bucket was last empty, taken over at least 10 ms.
 	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For KIND_PEER_REQUEST, the probe's source port. A forwarding port sends from
+	// addresses that do not identify it.
+	PeerPortId    uint64 `protobuf:"varint,4,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FlowReport) Reset() {
@@ -1034,6 +1045,13 @@ func (x *FlowReport) GetKey() *FlowKey {
 func (x *FlowReport) GetBytesPerSecond() uint64 {
 	if x != nil {
 		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *FlowReport) GetPeerPortId() uint64 {
+	if x != nil {
+		return x.PeerPortId
 	}
 	return 0
 }
@@ -1178,9 +1196,9 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rREASON_BEHIND\x10\x02\x12\x11\n" +
 	"\rREASON_FENCED\x10\x03\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x04\x12\x13\n" +
-	"\x0fREASON_PROTOCOL\x10\x05\"\xf0\x01\n" +
-	"\x05Hello\x12\x16\n" +
-	"\x06epochs\x18\x01 \x03(\x04R\x06epochs\x12\x18\n" +
+	"\x0fREASON_PROTOCOL\x10\x05\"\xee\x01\n" +
+	"\x05Hello\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
 	"\trestarted\x18\x03 \x01(\bR\trestarted\x121\n" +
 	"\x05ports\x18\x04 \x03(\v2\x1b.fathom.session.v1.HeldPortR\x05ports\x121\n" +
@@ -1191,17 +1209,19 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\rR\n" +
-	"generation\"V\n" +
+	"generation\"x\n" +
 	"\bHeldFlow\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1c\n" +
-	"\tinitiator\x18\x02 \x01(\bR\tinitiator\"\xdf\x05\n" +
+	"\tinitiator\x18\x02 \x01(\bR\tinitiator\x12 \n" +
+	"\fpeer_port_id\x18\x03 \x01(\x04R\n" +
+	"peerPortId\"\xdd\x05\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x18\n" +
 	"\aindexes\x18\x03 \x03(\x04R\aindexes\x12!\n" +
 	"\fstaleness_ms\x18\x04 \x01(\rR\vstalenessMs\x12\x18\n" +
-	"\areplace\x18\x05 \x01(\bR\areplace\x12\x16\n" +
-	"\x06epochs\x18\x06 \x03(\x04R\x06epochs\x12-\n" +
+	"\areplace\x18\x05 \x01(\bR\areplace\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\x12-\n" +
 	"\x05ports\x18\a \x03(\v2\x17.fathom.session.v1.PortR\x05ports\x12<\n" +
 	"\n" +
 	"departures\x18\b \x03(\v2\x1c.fathom.session.v1.DepartureR\n" +
@@ -1227,12 +1247,14 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x123\n" +
 	"\x05flows\x18\x03 \x03(\v2\x1d.fathom.session.v1.FlowReportR\x05flows\x12?\n" +
 	"\vattachments\x18\x04 \x03(\v2\x1d.fathom.session.v1.AttachmentR\vattachments\x12C\n" +
-	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\"\xf7\x01\n" +
+	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\"\x99\x02\n" +
 	"\n" +
 	"FlowReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".fathom.session.v1.FlowReport.KindR\x04kind\x12,\n" +
 	"\x03key\x18\x02 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12(\n" +
-	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\"Y\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x12 \n" +
+	"\fpeer_port_id\x18\x04 \x01(\x04R\n" +
+	"peerPortId\"Y\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RULE\x10\x01\x12\x15\n" +

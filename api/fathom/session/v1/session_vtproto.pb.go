@@ -96,13 +96,9 @@ func (m *Hello) CloneVT() *Hello {
 		return (*Hello)(nil)
 	}
 	r := new(Hello)
+	r.Epoch = m.Epoch
 	r.Restarted = m.Restarted
 	r.Report = m.Report.CloneVT()
-	if rhs := m.Epochs; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Epochs = tmpContainer
-	}
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -159,6 +155,7 @@ func (m *HeldFlow) CloneVT() *HeldFlow {
 	r := new(HeldFlow)
 	r.Key = m.Key.CloneVT()
 	r.Initiator = m.Initiator
+	r.PeerPortId = m.PeerPortId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -178,6 +175,7 @@ func (m *Update) CloneVT() *Update {
 	r.Sequence = m.Sequence
 	r.StalenessMs = m.StalenessMs
 	r.Replace = m.Replace
+	r.Epoch = m.Epoch
 	r.Gateways = m.Gateways.CloneVT()
 	r.Frontends = m.Frontends.CloneVT()
 	r.PacketKeys = m.PacketKeys.CloneVT()
@@ -192,11 +190,6 @@ func (m *Update) CloneVT() *Update {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Indexes = tmpContainer
-	}
-	if rhs := m.Epochs; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Epochs = tmpContainer
 	}
 	if rhs := m.Ports; rhs != nil {
 		tmpContainer := make([]*Port, len(rhs))
@@ -314,6 +307,7 @@ func (m *FlowReport) CloneVT() *FlowReport {
 	r.Kind = m.Kind
 	r.Key = m.Key.CloneVT()
 	r.BytesPerSecond = m.BytesPerSecond
+	r.PeerPortId = m.PeerPortId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -456,14 +450,8 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if len(this.Epochs) != len(that.Epochs) {
+	if this.Epoch != that.Epoch {
 		return false
-	}
-	for i, vx := range this.Epochs {
-		vy := that.Epochs[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if len(this.Indexes) != len(that.Indexes) {
 		return false
@@ -561,6 +549,9 @@ func (this *HeldFlow) EqualVT(that *HeldFlow) bool {
 	if this.Initiator != that.Initiator {
 		return false
 	}
+	if this.PeerPortId != that.PeerPortId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -604,14 +595,8 @@ func (this *Update) EqualVT(that *Update) bool {
 	if this.Replace != that.Replace {
 		return false
 	}
-	if len(this.Epochs) != len(that.Epochs) {
+	if this.Epoch != that.Epoch {
 		return false
-	}
-	for i, vx := range this.Epochs {
-		vy := that.Epochs[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if len(this.Ports) != len(that.Ports) {
 		return false
@@ -838,6 +823,9 @@ func (this *FlowReport) EqualVT(that *FlowReport) bool {
 		return false
 	}
 	if this.BytesPerSecond != that.BytesPerSecond {
+		return false
+	}
+	if this.PeerPortId != that.PeerPortId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1190,25 +1178,10 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if len(m.Epochs) > 0 {
-		var pksize4 int
-		for _, num := range m.Epochs {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.Epochs {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
-		dAtA[i] = 0xa
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -1290,6 +1263,11 @@ func (m *HeldFlow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeerPortId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerPortId))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Initiator {
 		i--
@@ -1461,25 +1439,10 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x3a
 		}
 	}
-	if len(m.Epochs) > 0 {
-		var pksize4 int
-		for _, num := range m.Epochs {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.Epochs {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+	if m.Epoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
 		i--
-		dAtA[i] = 0x32
+		dAtA[i] = 0x30
 	}
 	if m.Replace {
 		i--
@@ -1497,13 +1460,33 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if len(m.Indexes) > 0 {
-		var pksize6 int
+		var pksize4 int
 		for _, num := range m.Indexes {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.Indexes {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Versions) > 0 {
+		var pksize6 int
+		for _, num := range m.Versions {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.Indexes {
+		for _, num := range m.Versions {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1513,26 +1496,6 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j5++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if len(m.Versions) > 0 {
-		var pksize8 int
-		for _, num := range m.Versions {
-			pksize8 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize8
-		j7 := i
-		for _, num := range m.Versions {
-			for num >= 1<<7 {
-				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j7++
-			}
-			dAtA[j7] = uint8(num)
-			j7++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1725,6 +1688,11 @@ func (m *FlowReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PeerPortId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerPortId))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.BytesPerSecond != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesPerSecond))
@@ -1923,12 +1891,8 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.Epochs) > 0 {
-		l = 0
-		for _, e := range m.Epochs {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	if len(m.Indexes) > 0 {
 		l = 0
@@ -1992,6 +1956,9 @@ func (m *HeldFlow) SizeVT() (n int) {
 	if m.Initiator {
 		n += 2
 	}
+	if m.PeerPortId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerPortId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2025,12 +1992,8 @@ func (m *Update) SizeVT() (n int) {
 	if m.Replace {
 		n += 2
 	}
-	if len(m.Epochs) > 0 {
-		l = 0
-		for _, e := range m.Epochs {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.Epoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
 	if len(m.Ports) > 0 {
 		for _, e := range m.Ports {
@@ -2165,6 +2128,9 @@ func (m *FlowReport) SizeVT() (n int) {
 	}
 	if m.BytesPerSecond != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesPerSecond))
+	}
+	if m.PeerPortId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerPortId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2730,80 +2696,23 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.Epochs = append(m.Epochs, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.Epochs) == 0 {
-					m.Epochs = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Epochs = append(m.Epochs, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
 			}
 		case 2:
 			if wireType == 0 {
@@ -3236,6 +3145,25 @@ func (m *HeldFlow) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Initiator = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerPortId", wireType)
+			}
+			m.PeerPortId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerPortId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3506,80 +3434,23 @@ func (m *Update) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Replace = bool(v != 0)
 		case 6:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+			}
+			m.Epoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.Epochs = append(m.Epochs, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Epoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.Epochs) == 0 {
-					m.Epochs = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.Epochs = append(m.Epochs, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epochs", wireType)
 			}
 		case 7:
 			if wireType != 2 {
@@ -4508,6 +4379,25 @@ func (m *FlowReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerPortId", wireType)
+			}
+			m.PeerPortId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PeerPortId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
