@@ -89,6 +89,10 @@ const (
 	// fields and body to the datagram's UDP source, as a ControlGatewayReply.
 	ControlGatewayProbe ControlType = 1
 	ControlGatewayReply ControlType = 2
+	// ControlVersionQuery asks a peer gateway for its version of TenantID. A ready gateway puts that
+	// in the Version of a ControlVersionAnswer.
+	ControlVersionQuery  ControlType = 3
+	ControlVersionAnswer ControlType = 4
 	// ControlFirstHostType is the first of the types that hosts define for messages between hosts.
 	ControlFirstHostType ControlType = 16
 )

@@ -1,0 +1,31 @@
+package daemons
+
+import (
+	"context"
+	"net/netip"
+
+	"github.com/spf13/cobra"
+
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/gateway"
+)
+
+func init() { register(newGatewayCommand) }
+
+func newGatewayCommand() *cobra.Command {
+	var config gateway.Config
+	command := newDaemonCommand("gateway", "Run a gateway, which forwards packets on the default path", auth.RoleGateway,
+		func(ctx context.Context, shared process) error {
+			config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
+			return gateway.Run(ctx, config)
+		})
+	flags := command.Flags()
+	flags.StringSliceVar(&config.Controllers, "controllers", nil, "feed addresses of controllers, as IP:PORT,...")
+	flags.StringSliceVar(&config.Peers, "peers", nil, "feed addresses of frontends, used when no controller answers")
+	flags.TextVar(&config.UnderlayAddress, "underlay-address", netip.AddrPort{}, "UDP `IP:PORT` that hosts send to")
+	flags.IntVar(&config.WorkerCount, "workers", 0, "forwarding goroutines; 0 means one per CPU, up to 8")
+	flags.IntVar(&config.Capacity, "capacity", 0, "packets per second beyond which the heaviest tenants' packets are dropped; 0 means what the CPUs allow")
+	flags.DurationVar(&config.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "longest time to keep forwarding after SIGTERM while hosts move away")
+	markRequired(command, "controllers", "underlay-address")
+	return command
+}

@@ -1,0 +1,65 @@
+package core
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"fathom.example/fathom/internal/packet"
+)
+
+// MaxDropKeyCount bounds the drop counters of one Forwarder. Beyond it, the count of an arbitrary
+// key moves to tenant 0, so the total of each reason stays exact.
+const MaxDropKeyCount = 32768
+
+// Counters count a Forwarder's packets since its start.
+type Counters struct {
+	// Received counts authenticated data packets.
+	Received atomic.Uint64
+	// Forwarded and ForwardedBytes count packets sent to their destination host, and their IP bytes.
+	Forwarded      atomic.Uint64
+	ForwardedBytes atomic.Uint64
+	// Returned counts the received packets that a destination host had sent back.
+	Returned atomic.Uint64
+	// Held counts packets that waited for a newer version.
+	Held atomic.Uint64
+	// Passed counts packets sent to a peer gateway.
+	Passed atomic.Uint64
+	// Answered counts answers to probes, confirmation requests and version queries.
+	Answered atomic.Uint64
+}
+
+// DropKey identifies a drop counter. TenantID is 0 for a packet that was not authenticated.
+type DropKey struct {
+	TenantID uint64
+	Reason   packet.DropReason
+}
+
+type dropCounters struct {
+	mutex  sync.Mutex
+	counts map[DropKey]uint64
+}
+
+func (d *dropCounters) add(tenantID uint64, reason packet.DropReason) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.counts[DropKey{tenantID, reason}]++
+	if len(d.counts) <= MaxDropKeyCount {
+		return
+	}
+	for key, count := range d.counts {
+		if key.TenantID != 0 {
+			delete(d.counts, key)
+			d.counts[DropKey{Reason: key.Reason}] += count
+			return
+		}
+	}
+}
+
+// AddDropCounts adds the Forwarder's drop counters to totals. It may be called from any goroutine.
+func (f *Forwarder) AddDropCounts(totals map[DropKey]uint64) {
+	f.drops.mutex.Lock()
+	defer f.drops.mutex.Unlock()
+	for key, count := range f.drops.counts {
+		totals[key] += count
+	}
+}

@@ -1,0 +1,101 @@
+package core
+
+import (
+	"net/netip"
+
+	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/policy"
+	"fathom.example/fathom/internal/replica"
+)
+
+// request is everything about a packet that its verdict depends on.
+type request struct {
+	tenantID uint64
+	// version is at least 1, so that a tenant that is not yet known is always too old.
+	version                           uint64
+	source                            geneve.Binding
+	sourceAddress, destinationAddress netip.Addr
+	traffic                           policy.Traffic
+}
+
+// verdict is the result of decide. The fields after isStateTooOld are set if the packet is permitted.
+type verdict struct {
+	dropReason    packet.DropReason
+	isStateTooOld bool
+	isRouted      bool
+	version       uint64
+	destination   geneve.Binding
+	nextHop       netip.AddrPort
+}
+
+var outcomeDropReasons = [...]packet.DropReason{
+	policy.UnknownSource:      packet.DropSourceBinding,
+	policy.SpoofedSource:      packet.DropSpoofedSource,
+	policy.NoRoute:            packet.DropNoDestination,
+	policy.NoPort:             packet.DropNoDestination,
+	policy.RouteDrop:          packet.DropRoute,
+	policy.DestinationUnbound: packet.DropDestinationUnbound,
+}
+
+func (r *request) set(header *geneve.Header, info *packet.Info) {
+	r.tenantID, r.version, r.source = header.TenantID, max(header.Version, 1), header.Source
+	r.sourceAddress, r.destinationAddress = info.Source, info.Destination
+	r.traffic = policy.Traffic{
+		Service: policy.Service(header.Service), Reply: header.Flags&geneve.FlagReply != 0,
+		OpenerPortID: header.OpenerPortID, Opening: policy.Service(header.OpenerService),
+	}
+}
+
+// decide returns the verdict of state, all at one tenant version.
+func decide(state *replica.State, r *request) verdict {
+	tenant := state.GetTenant(r.tenantID)
+	if tenant == nil && state.IsTenantDeleted(r.tenantID) {
+		return verdict{dropReason: packet.DropTenantDeleted}
+	}
+	if tenant == nil || tenant.Version() < r.version {
+		return verdict{isStateTooOld: true}
+	}
+	path := policy.Resolve(tenant, r.source.PortID, r.sourceAddress, r.destinationAddress)
+	switch {
+	case path.Outcome != policy.UnknownSource && !isSourceBindingCurrent(&path, r):
+		return verdict{dropReason: packet.DropSourceBinding}
+	case path.Outcome != policy.Resolved:
+		return verdict{dropReason: outcomeDropReasons[path.Outcome]}
+	case !path.Permits(r.traffic):
+		return verdict{dropReason: packet.DropFirewall}
+	}
+	host, isRegistered := state.Registry.Host(path.Destination.HostID())
+	if !isRegistered {
+		return verdict{dropReason: packet.DropDestinationUnbound}
+	}
+	return verdict{
+		isRouted:    path.Route.ID != 0,
+		version:     tenant.Version(),
+		destination: geneve.Binding{PortID: path.Destination.ID(), Generation: uint64(path.Destination.Generation())},
+		nextHop:     host.UnderlayAddress,
+	}
+}
+
+// isSourceBindingCurrent reports whether the sender is the VM that the source port is bound to.
+// After a restore from backup a generation can be issued again, but a version cannot, and a host
+// never sends with a version below the one that bound the port.
+func isSourceBindingCurrent(path *policy.Path, r *request) bool {
+	return uint64(path.Source.Generation()) == r.source.Generation && path.Source.HostID() != 0 && path.Source.BoundVersion() <= r.version
+}
+
+// apply rewrites the header and the TTL of a permitted packet.
+func (v *verdict) apply(header *geneve.Header, payload []byte) packet.DropReason {
+	if v.isRouted && header.Flags&geneve.FlagRouted == 0 {
+		if !packet.DecrementTTL(payload) {
+			return packet.DropTTLExpired
+		}
+		header.Flags |= geneve.FlagRouted
+	}
+	if header.Destination != v.destination {
+		header.Flags &^= geneve.FlagReturned
+	}
+	header.Flags |= geneve.FlagDecided
+	header.Version, header.Destination = v.version, v.destination
+	return packet.DropNone
+}

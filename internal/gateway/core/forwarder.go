@@ -1,0 +1,282 @@
+package core
+
+import (
+	"time"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/underlay"
+)
+
+// batchSize is the number of packets decided under one acquisition of the state lock.
+const batchSize = 64
+
+// Forwarder is the packet path of one core. It is not safe for concurrent use, except for Counters
+// and AddDropCounts.
+//
+// Packets go through three stages in batches: authentication and parsing, the decision, and
+// sealing. Only the decision holds the state lock.
+type Forwarder struct {
+	Counters Counters
+
+	gateway *Gateway
+	output  Output
+	codec   geneve.Codec
+	// ring has the keys of keySet; it is nil until the state has keys.
+	ring   *geneve.KeyRing
+	keySet *statev1.PacketKeySet
+
+	// jobs is the current batch.
+	jobs    []job
+	backlog backlog
+	scanned scanResult
+	// controlBuffer holds the control messages that are queued in output.
+	controlBuffer []byte
+	drops         dropCounters
+}
+
+// job is one data packet of a batch.
+type job struct {
+	datagram []byte
+	header   geneve.Header
+	request  request
+	verdict  verdict
+}
+
+// NewForwarder returns a Forwarder that sends through output.
+func (g *Gateway) NewForwarder(output Output) *Forwarder {
+	return &Forwarder{
+		gateway: g, output: output, jobs: make([]job, 0, batchSize), backlog: newBacklog(g.config.Capacity),
+		drops: dropCounters{counts: map[DropKey]uint64{}},
+	}
+}
+
+// Receive handles datagrams, and may modify their data. It forwards at once unless there is a
+// backlog or the configured capacity is used up, in which case Poll continues.
+func (f *Forwarder) Receive(now time.Time, datagrams []underlay.Datagram) {
+	immediateCount := 0
+	if !f.HasBacklog() {
+		immediateCount = f.gateway.limiter.take(now, len(datagrams))
+	}
+	f.takeDatagrams(now, datagrams, immediateCount)
+}
+
+// Enqueue is Receive for a caller that cannot keep up with its socket. It answers control messages
+// and moves the data packets to the backlog, which is much cheaper than forwarding them.
+func (f *Forwarder) Enqueue(now time.Time, datagrams []underlay.Datagram) {
+	f.takeDatagrams(now, datagrams, 0)
+}
+
+// HasBacklog reports whether packets wait for their turn.
+func (f *Forwarder) HasBacklog() bool { return f.backlog.first != nil }
+
+// Poll forwards one batch of the backlog, and the held packets that no longer need to wait. It
+// returns when it is next due, or the zero time if nothing waits.
+func (f *Forwarder) Poll(now time.Time) time.Time {
+	var backlogDueAt time.Time
+	if f.HasBacklog() {
+		backlogDueAt = f.serveBacklog(now)
+	}
+	if scanAt := f.gateway.hold.getNextScanTime(); !scanAt.IsZero() && !now.Before(scanAt) {
+		f.scanHold(now)
+	}
+	return selectEarlier(backlogDueAt, f.gateway.hold.getNextScanTime())
+}
+
+// takeDatagrams forwards the first immediateCount data packets and queues the others.
+func (f *Forwarder) takeDatagrams(now time.Time, datagrams []underlay.Datagram, immediateCount int) {
+	f.updateKeys()
+	var receivedCount uint64
+	var header geneve.Header
+	for index := range datagrams {
+		datagram := &datagrams[index]
+		if !f.authenticate(&header, datagram.Data) {
+			continue
+		}
+		if header.Control != geneve.ControlNone {
+			f.handleControl(now, &header, datagram)
+			continue
+		}
+		receivedCount++
+		if header.Flags&geneve.FlagReturned != 0 {
+			f.Counters.Returned.Add(1)
+		}
+		if header.Flags&geneve.FlagConfirm != 0 {
+			f.sendAnswer(header, geneve.ControlGatewayReply, datagram.Source, nil)
+		}
+		if immediateCount > 0 {
+			immediateCount--
+			f.addJob(now, &header, datagram.Data)
+		} else if !f.backlog.push(header.TenantID, datagram.Data) {
+			f.drops.add(header.TenantID, packet.DropOverload)
+		}
+	}
+	f.Counters.Received.Add(receivedCount)
+	f.flush(now)
+}
+
+// authenticate decodes and verifies datagram, or counts its drop and returns false.
+func (f *Forwarder) authenticate(header *geneve.Header, datagram []byte) bool {
+	var tenantID uint64
+	var reason packet.DropReason
+	switch {
+	case header.Decode(datagram) != nil:
+		reason = packet.DropMalformed
+	case f.ring == nil:
+		reason = packet.DropNotReady
+	case f.HasBacklog() && header.Control == geneve.ControlNone && header.Flags&geneve.FlagConfirm == 0 && f.backlog.isOverShare(header.TenantID):
+		// The packet is dropped whatever its tag is, so a flood costs no authentication.
+		tenantID, reason = header.TenantID, packet.DropOverload
+	default:
+		reason = f.codec.Verify(f.ring, datagram)
+	}
+	if reason != packet.DropNone {
+		f.drops.add(tenantID, reason)
+	}
+	return reason == packet.DropNone
+}
+
+func (f *Forwarder) updateKeys() {
+	f.gateway.config.StateLock.Lock()
+	keySet := f.gateway.config.State.Registry.PacketKeys()
+	f.gateway.config.StateLock.Unlock()
+	if keySet == f.keySet {
+		return
+	}
+	var keys []geneve.Key
+	for _, key := range keySet.Keys {
+		keys = append(keys, geneve.Key{ID: key.Id, Secret: key.Secret})
+	}
+	f.keySet = keySet
+	// The only set that controllers issue and NewKeyRing refuses is the empty one before the first key.
+	if ring, err := geneve.NewKeyRing(keys, keySet.SendingKeyId); err == nil {
+		f.ring = ring
+	}
+}
+
+// addJob adds an authenticated data packet to the batch.
+func (f *Forwarder) addJob(now time.Time, header *geneve.Header, datagram []byte) {
+	var info packet.Info
+	if info.Parse(datagram[geneve.HeaderLength:]) != nil {
+		f.drops.add(header.TenantID, packet.DropMalformed)
+		return
+	}
+	f.jobs = f.jobs[:len(f.jobs)+1]
+	added := &f.jobs[len(f.jobs)-1]
+	added.datagram, added.header = datagram, *header
+	added.request.set(header, &info)
+	if len(f.jobs) == batchSize {
+		f.runBatch(now)
+	}
+}
+
+func (f *Forwarder) runBatch(now time.Time) {
+	if len(f.jobs) > 0 {
+		f.decideBatch(now)
+		f.sendBatch()
+		f.jobs = f.jobs[:0]
+	}
+}
+
+func (f *Forwarder) decideBatch(now time.Time) {
+	config := &f.gateway.config
+	config.StateLock.Lock()
+	defer config.StateLock.Unlock()
+	for index := range f.jobs {
+		current := &f.jobs[index]
+		// The packets of a heavy flow arrive in runs, and the state cannot change during a batch.
+		if index > 0 && current.request == f.jobs[index-1].request {
+			current.verdict = f.jobs[index-1].verdict
+		} else {
+			current.verdict = decide(config.State, &current.request)
+		}
+		if current.verdict.isStateTooOld {
+			current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(now, current.request.tenantID, current.request.version, current.datagram)
+		}
+	}
+}
+
+func (f *Forwarder) sendBatch() {
+	var forwardedCount, forwardedBytes uint64
+	for index := range f.jobs {
+		current := &f.jobs[index]
+		header, payload, reason := &current.header, current.datagram[geneve.HeaderLength:], current.verdict.dropReason
+		header.Flags &^= geneve.FlagDirect | geneve.FlagConfirm | geneve.FlagDecided
+		switch {
+		case reason != packet.DropNone:
+		case !current.verdict.nextHop.IsValid():
+			f.Counters.Held.Add(1)
+			continue
+		case !header.AddHop():
+			reason = packet.DropHopLimit
+		case current.verdict.isStateTooOld:
+			f.Counters.Passed.Add(1)
+		default:
+			if reason = current.verdict.apply(header, payload); reason == packet.DropNone {
+				forwardedCount++
+				forwardedBytes += uint64(len(payload))
+			}
+		}
+		if reason != packet.DropNone {
+			f.drops.add(header.TenantID, reason)
+			continue
+		}
+		f.codec.Seal(f.ring, header, current.datagram)
+		f.output.Send(current.verdict.nextHop, current.datagram)
+	}
+	f.Counters.Forwarded.Add(forwardedCount)
+	f.Counters.ForwardedBytes.Add(forwardedBytes)
+}
+
+// flush completes the batch and hands everything to the output.
+func (f *Forwarder) flush(now time.Time) {
+	f.runBatch(now)
+	f.output.Flush()
+	f.controlBuffer = f.controlBuffer[:0]
+}
+
+// forwardQueued runs packets from a queue through the packet path and releases them.
+func (f *Forwarder) forwardQueued(now time.Time, packets []*queuedPacket) {
+	var header geneve.Header
+	for _, queued := range packets {
+		_ = header.Decode(queued.data) // It succeeded before the packet was queued.
+		f.addJob(now, &header, queued.data)
+	}
+	f.flush(now)
+	for index, queued := range packets {
+		queuedPacketPool.Put(queued)
+		packets[index] = nil
+	}
+}
+
+// serveBacklog forwards up to one batch, and returns when the next is due or the zero time.
+func (f *Forwarder) serveBacklog(now time.Time) time.Time {
+	f.updateKeys()
+	var buffer [batchSize]*queuedPacket
+	requestedCount := min(batchSize, f.backlog.memory.packetCount)
+	packets := buffer[:f.gateway.limiter.take(now, requestedCount)]
+	for index := range packets {
+		packets[index] = f.backlog.pop()
+	}
+	f.forwardQueued(now, packets)
+	switch {
+	case !f.HasBacklog():
+		return time.Time{}
+	case len(packets) < requestedCount:
+		return now.Add(limiterPollInterval)
+	}
+	return now
+}
+
+func (f *Forwarder) scanHold(now time.Time) {
+	f.updateKeys()
+	f.scanned.released, f.scanned.queries = f.scanned.released[:0], f.scanned.queries[:0]
+	f.gateway.config.StateLock.Lock()
+	f.gateway.hold.scan(now, f.gateway.config.State, &f.scanned, &f.drops)
+	f.gateway.config.StateLock.Unlock()
+	for _, query := range f.scanned.queries {
+		f.sendControl(&geneve.Header{Control: geneve.ControlVersionQuery, TenantID: query.tenantID}, query.peer, nil)
+	}
+	f.forwardQueued(now, f.scanned.released)
+}

@@ -1,0 +1,89 @@
+// Package core decides the verdict and the next hop of every packet that reaches a gateway. It does
+// no I/O, reads no clock and starts no goroutine: time and datagrams are arguments, so a seeded
+// simulation can drive it.
+//
+// A Gateway holds what the cores of one process share; each core runs one Forwarder. A caller
+// passes datagrams to Forwarder.Receive, then calls Forwarder.Poll, and calls Poll again at the time
+// that it returns.
+package core
+
+import (
+	"math"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fathom.example/fathom/internal/replica"
+)
+
+// Config configures a Gateway.
+type Config struct {
+	// State is read, never changed.
+	State *replica.State
+	// StateLock, if set, is held while State is read.
+	StateLock sync.Locker
+	// Capacity, if positive, limits the packets per second that all Forwarders together decide.
+	Capacity int
+}
+
+// Output sends the datagrams of one Forwarder.
+type Output interface {
+	// Send queues datagram, which stays unchanged until the next Flush.
+	Send(destination netip.AddrPort, datagram []byte)
+	// Flush sends or copies everything queued. A Forwarder calls it before its methods return.
+	Flush()
+}
+
+// Gateway is the state that all Forwarders share. It is safe for concurrent use.
+type Gateway struct {
+	config    Config
+	isServing atomic.Bool
+	hold      hold
+	limiter   limiter
+}
+
+// NewGateway returns a gateway that is not serving and has no peers.
+func NewGateway(config Config) *Gateway {
+	if config.StateLock == nil {
+		config.StateLock = new(sync.Mutex)
+	}
+	return &Gateway{config: config, hold: hold{tenants: map[uint64]*heldTenant{}}, limiter: limiter{rate: float64(config.Capacity)}}
+}
+
+// SetServing sets whether the gateway answers probes, confirmation requests and version queries.
+// It forwards either way, because the version check alone makes a decision safe.
+func (g *Gateway) SetServing(isServing bool) { g.isServing.Store(isServing) }
+
+// SetPeers sets the other gateways, to which packets that need a newer version may be passed.
+// It retains peers.
+func (g *Gateway) SetPeers(peers []netip.AddrPort) { g.hold.setPeers(peers) }
+
+// NotifyStateChange makes held packets due before the time that Poll last returned.
+// If it returns true, the caller should call Poll on some Forwarder.
+func (g *Gateway) NotifyStateChange() bool { return g.hold.requestScan() }
+
+// GetHeldCount returns the number of packets that wait for a newer version.
+func (g *Gateway) GetHeldCount() int { return g.hold.getPacketCount() }
+
+// deletedTenantVersion is the version of a deleted tenant: no packet needs a later one.
+const deletedTenantVersion = math.MaxUint64
+
+// getTenantVersion returns 0 for a tenant that state does not have yet.
+func getTenantVersion(state *replica.State, tenantID uint64) uint64 {
+	if tenant := state.GetTenant(tenantID); tenant != nil {
+		return tenant.Version()
+	}
+	if state.IsTenantDeleted(tenantID) {
+		return deletedTenantVersion
+	}
+	return 0
+}
+
+// selectEarlier returns the earlier of two times, where the zero time means never.
+func selectEarlier(first, second time.Time) time.Time {
+	if first.IsZero() || !second.IsZero() && second.Before(first) {
+		return second
+	}
+	return first
+}

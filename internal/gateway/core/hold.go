@@ -1,0 +1,201 @@
+package core
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/replica"
+)
+
+const (
+	// HoldTimeout is how long a packet waits for its version. It exceeds the second for which the
+	// stable position waits for a lagging pool.
+	HoldTimeout = 2 * time.Second
+	// HoldLimitBytes bounds the memory of held packets. One tenant can use at most half.
+	HoldLimitBytes = 32 << 20
+
+	holdScanInterval = 5 * time.Millisecond
+	// holdScanSpacingPerTenant keeps scans after state changes to a small part of one core.
+	holdScanSpacingPerTenant = time.Microsecond
+
+	// Peers are first asked after firstQueryDelay, which the feed normally beats. The delay then doubles.
+	firstQueryDelay = 10 * time.Millisecond
+	maxQueryDelay   = 160 * time.Millisecond
+	peersPerQuery   = 2
+	// peerAnswerLifetime is how long packets are passed to a peer after its last answer.
+	peerAnswerLifetime = 250 * time.Millisecond
+)
+
+// hold keeps the packets that need a newer tenant version than the gateway has, until the version
+// arrives or a peer says that it has the version. All Forwarders share it, because the kernel may
+// deliver a peer's answer to any of them.
+type hold struct {
+	// isActive is true if tenants is not empty; it keeps the mutex out of the common case.
+	isActive atomic.Bool
+
+	mutex   sync.Mutex
+	tenants map[uint64]*heldTenant
+	// scanOrder has the values of tenants in a deterministic order.
+	scanOrder       []*heldTenant
+	memory          queueMemory
+	lastScanAt      time.Time
+	isScanRequested bool
+	peers           []netip.AddrPort
+	nextPeerIndex   int
+}
+
+type heldTenant struct {
+	id    uint64
+	queue packetQueue
+	// lastPacketAt is when a packet was last held or passed.
+	lastPacketAt time.Time
+	nextQueryAt  time.Time
+	queryDelay   time.Duration
+
+	// peer had peerVersion at peerAnsweredAt.
+	peer           netip.AddrPort
+	peerVersion    uint64
+	peerAnsweredAt time.Time
+}
+
+// versionQuery is a ControlVersionQuery to be sent.
+type versionQuery struct {
+	tenantID uint64
+	peer     netip.AddrPort
+}
+
+// scanResult collects the work that a scan leaves to its Forwarder.
+type scanResult struct {
+	released []*queuedPacket
+	queries  []versionQuery
+}
+
+// getPeerVersion returns 0 if no peer has answered recently.
+func (t *heldTenant) getPeerVersion(now time.Time) uint64 {
+	if now.Sub(t.peerAnsweredAt) > peerAnswerLifetime {
+		return 0
+	}
+	return t.peerVersion
+}
+
+// admit takes a packet that needs version. It returns the peer to pass the packet to, or a reason
+// to drop it, or neither if it kept a copy. The caller holds the state lock, so that the state
+// change that releases the packet cannot be reported before the packet is here.
+func (h *hold) admit(now time.Time, tenantID, version uint64, datagram []byte) (netip.AddrPort, packet.DropReason) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	tenant := h.tenants[tenantID]
+	if tenant == nil {
+		if !h.memory.hasRoom(&packetQueue{}, HoldLimitBytes) {
+			return netip.AddrPort{}, packet.DropHoldOverflow
+		}
+		tenant = &heldTenant{id: tenantID, nextQueryAt: now.Add(firstQueryDelay), queryDelay: firstQueryDelay}
+		h.tenants[tenantID] = tenant
+		h.scanOrder = append(h.scanOrder, tenant)
+		h.isActive.Store(true)
+	}
+	tenant.lastPacketAt = now
+	if tenant.getPeerVersion(now) >= version {
+		return tenant.peer, packet.DropNone
+	}
+	if !h.memory.hasRoom(&tenant.queue, HoldLimitBytes) {
+		return netip.AddrPort{}, packet.DropHoldOverflow
+	}
+	if tenant.queue.head == nil && tenant.queryDelay > firstQueryDelay {
+		// The peer's last answer is too old for this packet, so the delay starts again.
+		tenant.nextQueryAt, tenant.queryDelay = now, firstQueryDelay
+	}
+	queued := h.memory.push(&tenant.queue, datagram)
+	queued.version, queued.expiresAt = version, now.Add(HoldTimeout)
+	return netip.AddrPort{}, packet.DropNone
+}
+
+// recordAnswer notes that peer has version. The tag does not cover the UDP source, so an answer
+// from an address that is not a peer's is ignored.
+func (h *hold) recordAnswer(now time.Time, peer netip.AddrPort, tenantID, version uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if tenant := h.tenants[tenantID]; tenant != nil && version >= tenant.getPeerVersion(now) && slices.Contains(h.peers, peer) {
+		tenant.peer, tenant.peerVersion, tenant.peerAnsweredAt = peer, version, now
+		h.isScanRequested = true
+	}
+}
+
+func (h *hold) setPeers(peers []netip.AddrPort) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.peers = peers
+}
+
+func (h *hold) requestScan() bool {
+	if !h.isActive.Load() {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.isScanRequested = true
+	return true
+}
+
+func (h *hold) getPacketCount() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.memory.packetCount
+}
+
+// getNextScanTime returns the zero time if the hold is empty.
+func (h *hold) getNextScanTime() time.Time {
+	if !h.isActive.Load() {
+		return time.Time{}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isScanRequested {
+		return h.lastScanAt.Add(min(holdScanInterval, time.Duration(len(h.tenants))*holdScanSpacingPerTenant))
+	}
+	return h.lastScanAt.Add(holdScanInterval)
+}
+
+// scan adds to result the packets that can now be decided or passed and the queries that are due,
+// and drops expired packets. The caller holds the state lock.
+func (h *hold) scan(now time.Time, state *replica.State, result *scanResult, drops *dropCounters) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lastScanAt, h.isScanRequested = now, false
+	h.scanOrder = slices.DeleteFunc(h.scanOrder, func(tenant *heldTenant) bool {
+		ownVersion, peerVersion := getTenantVersion(state, tenant.id), tenant.getPeerVersion(now)
+		for head := tenant.queue.head; head != nil; head = tenant.queue.head {
+			if head.version <= max(ownVersion, peerVersion) {
+				result.released = append(result.released, h.memory.pop(&tenant.queue))
+			} else if now.After(head.expiresAt) {
+				queuedPacketPool.Put(h.memory.pop(&tenant.queue))
+				drops.add(tenant.id, packet.DropHoldTimeout)
+			} else {
+				break
+			}
+		}
+		isPassing := peerVersion > ownVersion
+		if tenant.queue.head == nil && !isPassing {
+			delete(h.tenants, tenant.id)
+			return true
+		}
+		if !now.Before(tenant.nextQueryAt) && (tenant.queue.head != nil || now.Sub(tenant.lastPacketAt) < maxQueryDelay) {
+			h.appendQueries(now, tenant, result)
+		}
+		return false
+	})
+	h.isActive.Store(len(h.tenants) > 0)
+}
+
+func (h *hold) appendQueries(now time.Time, tenant *heldTenant, result *scanResult) {
+	for range min(peersPerQuery, len(h.peers)) {
+		h.nextPeerIndex = (h.nextPeerIndex + 1) % len(h.peers)
+		result.queries = append(result.queries, versionQuery{tenant.id, h.peers[h.nextPeerIndex]})
+	}
+	tenant.queryDelay = min(2*tenant.queryDelay, maxQueryDelay)
+	tenant.nextQueryAt = now.Add(tenant.queryDelay)
+}

@@ -1,0 +1,136 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"fathom.example/fathom/internal/gateway/core"
+	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/underlay"
+)
+
+// flushPollInterval is how often WaitForFlush looks at a busy worker.
+const flushPollInterval = 100 * time.Microsecond
+
+// Datapath runs a core.Gateway on one UDP address. Each worker has its own SO_REUSEPORT socket, and
+// the kernel assigns each sending host to one of them, which keeps the host's packets in order.
+type Datapath struct {
+	*core.Gateway
+	workers []*worker
+}
+
+// NewDatapath binds workerCount sockets to address. Port 0 selects a free port.
+func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*Datapath, error) {
+	// With SO_REUSEPORT alone, a second gateway on this address would silently get half of the packets.
+	exclusive, err := underlay.Listen(address, underlay.Options{})
+	if err != nil {
+		return nil, err
+	}
+	if err := exclusive.Close(); err != nil {
+		return nil, err
+	}
+	datapath := &Datapath{Gateway: core.NewGateway(config)}
+	for range workerCount {
+		created, err := newWorker(exclusive.Address(), datapath.Gateway)
+		if err != nil {
+			return nil, errors.Join(err, datapath.Close())
+		}
+		datapath.workers = append(datapath.workers, created)
+	}
+	return datapath, nil
+}
+
+// Address returns the bound address.
+func (d *Datapath) Address() netip.AddrPort { return d.workers[0].socket.Address() }
+
+// Run forwards packets until ctx ends.
+func (d *Datapath) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, w := range d.workers {
+		group.Go(func() error { return w.run(ctx) })
+	}
+	return group.Wait()
+}
+
+// Close releases the sockets. Run must have returned.
+func (d *Datapath) Close() (err error) {
+	for _, w := range d.workers {
+		err = errors.Join(err, w.close())
+	}
+	return err
+}
+
+// ReleaseHeldPackets is called after a state change, and does not block.
+func (d *Datapath) ReleaseHeldPackets() {
+	if d.NotifyStateChange() {
+		d.workers[0].poller.Wake()
+	}
+}
+
+// WaitForFlush returns when every packet that was decided before the call is with the kernel.
+func (d *Datapath) WaitForFlush(ctx context.Context) error {
+	passCounts := make([]uint64, len(d.workers))
+	for index, w := range d.workers {
+		passCounts[index] = w.passCount.Load()
+	}
+	for index, w := range d.workers {
+		for passCounts[index]%2 == 1 && w.passCount.Load() == passCounts[index] {
+			if err := notify.Sleep(ctx, flushPollInterval); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Statistics are the sums over all workers. The packet counts are those of core.Counters.
+type Statistics struct {
+	Received, Forwarded, ForwardedBytes, Returned, Held, Passed, Answered uint64
+	// BusyTime is the time that workers did not spend waiting for packets.
+	BusyTime time.Duration
+	// OverloadedWorkerCount is the number of workers that have a backlog now.
+	OverloadedWorkerCount int
+}
+
+// GetStatistics returns the current counters.
+func (d *Datapath) GetStatistics() (sum Statistics) {
+	for _, w := range d.workers {
+		counters := &w.forwarder.Counters
+		sum.Received += counters.Received.Load()
+		sum.Forwarded += counters.Forwarded.Load()
+		sum.ForwardedBytes += counters.ForwardedBytes.Load()
+		sum.Returned += counters.Returned.Load()
+		sum.Held += counters.Held.Load()
+		sum.Passed += counters.Passed.Load()
+		sum.Answered += counters.Answered.Load()
+		sum.BusyTime += time.Duration(w.busyNanoseconds.Load())
+		if w.isOverloaded.Load() {
+			sum.OverloadedWorkerCount++
+		}
+	}
+	return sum
+}
+
+// ReadDropCounts returns the drop counters that are not zero, the kernel's included.
+func (d *Datapath) ReadDropCounts() (map[core.DropKey]uint64, error) {
+	counts := map[core.DropKey]uint64{}
+	for _, w := range d.workers {
+		w.forwarder.AddDropCounts(counts)
+		statistics, err := w.socket.ReadStatistics()
+		if err != nil {
+			return nil, err
+		}
+		if statistics.OverflowCount > 0 {
+			counts[core.DropKey{Reason: packet.DropSocketOverflow}] += uint64(statistics.OverflowCount)
+		}
+		if statistics.SendErrorCount > 0 {
+			counts[core.DropKey{Reason: packet.DropSendError}] += statistics.SendErrorCount
+		}
+	}
+	return counts, nil
+}

@@ -1,0 +1,180 @@
+// Package gateway runs the gateway role: a full replica of the cluster's state, and the workers that
+// forward packets on the default path. Package core makes every decision; this package adds sockets,
+// the clock, the feed and the process's life cycle.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/gateway/core"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/replica"
+)
+
+const (
+	// statusInterval is how often readiness, load and the progress of a drain are sampled.
+	statusInterval = 20 * time.Millisecond
+	// minAcknowledgeInterval keeps a high change rate from taking the state lock for every batch.
+	minAcknowledgeInterval = time.Millisecond
+	// drainIdleTime without a data packet ends a drain. It exceeds the time in which hosts learn of the drain.
+	drainIdleTime = time.Second
+)
+
+// server is one gateway process. It implements replica.Observer.
+type server struct {
+	config   Config
+	follower *replica.Follower
+	datapath *Datapath
+	load     loadMeter
+
+	stateChanged notify.Signal
+	// membership is the last one that HandleStatus saw; the follower's lock guards it.
+	membership *feedv1.Membership
+	// hasServingPeer is true if hosts have another gateway to move to.
+	hasServingPeer atomic.Bool
+	// isReady stays true from the first time that the replica is current: a gateway serves without a controller.
+	isReady    atomic.Bool
+	isDraining atomic.Bool
+}
+
+// Run serves until ctx ends, then drains.
+func Run(ctx context.Context, config Config) error {
+	if err := config.validate(); err != nil {
+		return err
+	}
+	s := &server{config: config, load: loadMeter{workerCount: config.WorkerCount, capacity: config.Capacity}}
+	s.follower = replica.NewFollower(replica.Config{
+		Credentials: config.Credentials, LocalAddress: config.UnderlayAddress.Addr(), Monitor: config.Monitor,
+		Controllers: config.Controllers, Peers: config.Peers,
+		Observer: s, GetInfo: s.getInfo, HandleQuery: s.handleQuery,
+	})
+	var err error
+	s.datapath, err = NewDatapath(config.UnderlayAddress, config.WorkerCount,
+		core.Config{State: s.follower.State, StateLock: s.follower.RLocker(), Capacity: config.Capacity})
+	if err != nil {
+		return fmt.Errorf("underlay-address: %w", err)
+	}
+	defer s.datapath.Close()
+	metrics := &collector{s.datapath, &s.load}
+	config.Monitor.Registry.MustRegister(metrics)
+	defer config.Monitor.Registry.Unregister(metrics)
+	config.Monitor.SetReadinessCheck(s.checkReadiness)
+
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	group, serveContext := errgroup.WithContext(serveContext)
+	group.Go(func() error { return s.follower.Run(serveContext) })
+	group.Go(func() error { return s.datapath.Run(serveContext) })
+	group.Go(func() error { return s.acknowledgePositions(serveContext) })
+	s.reportStatus(ctx, serveContext)
+	stopServing()
+	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// reportStatus keeps readiness and load current. It returns when serveContext ends, or when the
+// drain that follows the end of ctx is complete.
+func (s *server) reportStatus(ctx, serveContext context.Context) {
+	var lastPacketAt, drainDeadline time.Time
+	var receivedCount uint64
+	for notify.Sleep(serveContext, statusInterval) == nil {
+		now, statistics := time.Now(), s.datapath.GetStatistics()
+		s.load.update(now, statistics)
+		if statistics.Received != receivedCount || s.datapath.GetHeldCount() > 0 || statistics.OverloadedWorkerCount > 0 {
+			receivedCount, lastPacketAt = statistics.Received, now
+		}
+		if !s.isReady.Load() && s.follower.CheckReadiness() == nil {
+			slog.Info("ready", "underlay_address", s.datapath.Address(), "worker_count", s.config.WorkerCount)
+			s.isReady.Store(true)
+		}
+		if ctx.Err() != nil && !s.isDraining.Swap(true) {
+			slog.Info("draining", "timeout", s.config.DrainTimeout.String())
+			lastPacketAt, drainDeadline = now, now.Add(s.config.DrainTimeout)
+		}
+		// A draining gateway forwards but answers no probe, so that hosts without a frontend leave it too.
+		s.datapath.SetServing(s.checkReadiness() == nil)
+		if s.isDraining.Load() && (!s.hasServingPeer.Load() || now.Sub(lastPacketAt) >= drainIdleTime || now.After(drainDeadline)) {
+			return
+		}
+	}
+}
+
+func (s *server) checkReadiness() error {
+	switch {
+	case s.isDraining.Load():
+		return errors.New("draining")
+	case !s.isReady.Load():
+		return errors.Join(errors.New("the replica has not caught up"), s.follower.CheckReadiness())
+	}
+	return nil
+}
+
+func (s *server) getInfo() *feedv1.MemberInfo {
+	return &feedv1.MemberInfo{
+		Address: s.datapath.Address().String(), IsReady: s.isReady.Load(), IsDraining: s.isDraining.Load(), Load: float32(s.load.get()),
+	}
+}
+
+// acknowledgePositions reports the replica's positions once no packet decided before them is unsent.
+// Hosts raise their applied versions on that report, and would return such a packet.
+func (s *server) acknowledgePositions(ctx context.Context) error {
+	return s.stateChanged.RunCoalesced(ctx, minAcknowledgeInterval, time.Second, func() error {
+		s.follower.RLock()
+		positions := s.follower.State.Positions.Clone()
+		s.follower.RUnlock()
+		if err := s.datapath.WaitForFlush(ctx); err != nil {
+			return err
+		}
+		s.follower.Acknowledge(positions)
+		return nil
+	})
+}
+
+func (s *server) handleStateChange() {
+	s.datapath.ReleaseHeldPackets()
+	s.stateChanged.Broadcast()
+}
+
+// HandleSnapshot implements replica.Observer.
+func (s *server) HandleSnapshot() { s.handleStateChange() }
+
+// HandleBatchEnd implements replica.Observer.
+func (s *server) HandleBatchEnd(int) { s.handleStateChange() }
+
+// HandleChange implements replica.Observer. A gateway derives nothing from single changes.
+func (s *server) HandleChange(int, uint64, *model.Delta) {}
+
+// HandleRegistryChange implements replica.Observer.
+func (s *server) HandleRegistryChange(*statev1.RegistryChange) {}
+
+// HandleStatus implements replica.Observer. Peers in every state are kept, because the membership
+// of a gateway that needs them is out of date, and only one that is serving answers.
+func (s *server) HandleStatus(status feed.Status) {
+	if status.Membership == s.membership {
+		return
+	}
+	s.membership = status.Membership
+	var peers []netip.AddrPort
+	hasServingPeer := false
+	for _, member := range status.Membership.GetGateways() {
+		if address, err := netip.ParseAddrPort(member.GetInfo().GetAddress()); err == nil && address != s.datapath.Address() {
+			peers = append(peers, address)
+			hasServingPeer = hasServingPeer || member.State != feedv1.MemberState_MEMBER_STATE_DRAINING && member.State != feedv1.MemberState_MEMBER_STATE_STARTING
+		}
+	}
+	s.datapath.SetPeers(peers)
+	s.hasServingPeer.Store(hasServingPeer)
+}
