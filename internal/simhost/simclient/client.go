@@ -10,8 +10,6 @@ import (
 	"os"
 	"path/filepath"
 
-	"connectrpc.com/connect"
-
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/api/fathom/sim/v1/simv1connect"
 	"fathom.example/fathom/internal/auth"
@@ -64,7 +62,7 @@ func (c *Client) FetchRecording(ctx context.Context, directory string) (err erro
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	stream, err := c.ReadRecording(ctx, connect.NewRequest(&simv1.ReadRecordingRequest{}))
+	stream, err := c.ReadRecording(ctx, &simv1.ReadRecordingRequest{})
 	if err != nil {
 		return err
 	}
@@ -100,14 +98,14 @@ func (c *Client) SampleClock(ctx context.Context, source string) (*simv1.ClockSa
 	var best *simv1.ClockSample
 	for range clockProbeCount {
 		start := history.Now()
-		response, err := c.GetTime(ctx, connect.NewRequest(&simv1.GetTimeRequest{}))
+		response, err := c.GetTime(ctx, &simv1.GetTimeRequest{})
 		if err != nil {
 			return nil, err
 		}
 		halfRoundTrip := (history.Now() - start) / 2
 		if best == nil || halfRoundTrip < best.Error {
 			midpoint := start + halfRoundTrip
-			best = &simv1.ClockSample{Source: source, Time: midpoint, Offset: response.Msg.Time - midpoint, Error: halfRoundTrip}
+			best = &simv1.ClockSample{Source: source, Time: midpoint, Offset: response.Time - midpoint, Error: halfRoundTrip}
 		}
 	}
 	return best, nil

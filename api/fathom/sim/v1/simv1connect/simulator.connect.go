@@ -70,29 +70,29 @@ const (
 // SimulatorServiceClient is a client for the fathom.sim.v1.SimulatorService service.
 type SimulatorServiceClient interface {
 	// StartFlows schedules up to 100,000 flows. It starts all of them or none.
-	StartFlows(context.Context, *connect.Request[v1.StartFlowsRequest]) (*connect.Response[v1.StartFlowsResponse], error)
+	StartFlows(context.Context, *v1.StartFlowsRequest) (*v1.StartFlowsResponse, error)
 	// StopFlows ends flows before their duration has elapsed.
-	StopFlows(context.Context, *connect.Request[v1.StopFlowsRequest]) (*connect.Response[v1.StopFlowsResponse], error)
+	StopFlows(context.Context, *v1.StopFlowsRequest) (*v1.StopFlowsResponse, error)
 	// Ping runs one flow with echo and returns its counts when it has ended.
-	Ping(context.Context, *connect.Request[v1.PingRequest]) (*connect.Response[v1.PingResponse], error)
+	Ping(context.Context, *v1.PingRequest) (*v1.PingResponse, error)
 	// StartRecording discards the previous recording and starts a new one. A
 	// restarted simulator continues to record until StopRecording.
-	StartRecording(context.Context, *connect.Request[v1.StartRecordingRequest]) (*connect.Response[v1.StartRecordingResponse], error)
+	StartRecording(context.Context, *v1.StartRecordingRequest) (*v1.StartRecordingResponse, error)
 	// StopRecording flushes and closes the recording.
-	StopRecording(context.Context, *connect.Request[v1.StopRecordingRequest]) (*connect.Response[v1.StopRecordingResponse], error)
+	StopRecording(context.Context, *v1.StopRecordingRequest) (*v1.StopRecordingResponse, error)
 	// ReadRecording streams the history files of the recording, one per process start.
-	ReadRecording(context.Context, *connect.Request[v1.ReadRecordingRequest]) (*connect.ServerStreamForClient[v1.ReadRecordingResponse], error)
+	ReadRecording(context.Context, *v1.ReadRecordingRequest) (*connect.ServerStreamForClient[v1.ReadRecordingResponse], error)
 	// GetTime reads the simulator's clock.
-	GetTime(context.Context, *connect.Request[v1.GetTimeRequest]) (*connect.Response[v1.GetTimeResponse], error)
+	GetTime(context.Context, *v1.GetTimeRequest) (*v1.GetTimeResponse, error)
 	// GetStatus returns totals over all hosts, and the resource use of the process.
-	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// ListHosts returns the state and the last version reports of single hosts.
-	ListHosts(context.Context, *connect.Request[v1.ListHostsRequest]) (*connect.Response[v1.ListHostsResponse], error)
+	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// SetHostFault replaces the fault of single hosts. The simulator records the
 	// resulting fault intervals in its own history file.
-	SetHostFault(context.Context, *connect.Request[v1.SetHostFaultRequest]) (*connect.Response[v1.SetHostFaultResponse], error)
+	SetHostFault(context.Context, *v1.SetHostFaultRequest) (*v1.SetHostFaultResponse, error)
 	// SnapshotDisk copies the saved state of single hosts, for DISK_FAULT_ROLLBACK.
-	SnapshotDisk(context.Context, *connect.Request[v1.SnapshotDiskRequest]) (*connect.Response[v1.SnapshotDiskResponse], error)
+	SnapshotDisk(context.Context, *v1.SnapshotDiskRequest) (*v1.SnapshotDiskResponse, error)
 }
 
 // NewSimulatorServiceClient constructs a client for the fathom.sim.v1.SimulatorService service. By
@@ -191,86 +191,126 @@ type simulatorServiceClient struct {
 }
 
 // StartFlows calls fathom.sim.v1.SimulatorService.StartFlows.
-func (c *simulatorServiceClient) StartFlows(ctx context.Context, req *connect.Request[v1.StartFlowsRequest]) (*connect.Response[v1.StartFlowsResponse], error) {
-	return c.startFlows.CallUnary(ctx, req)
+func (c *simulatorServiceClient) StartFlows(ctx context.Context, req *v1.StartFlowsRequest) (*v1.StartFlowsResponse, error) {
+	response, err := c.startFlows.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // StopFlows calls fathom.sim.v1.SimulatorService.StopFlows.
-func (c *simulatorServiceClient) StopFlows(ctx context.Context, req *connect.Request[v1.StopFlowsRequest]) (*connect.Response[v1.StopFlowsResponse], error) {
-	return c.stopFlows.CallUnary(ctx, req)
+func (c *simulatorServiceClient) StopFlows(ctx context.Context, req *v1.StopFlowsRequest) (*v1.StopFlowsResponse, error) {
+	response, err := c.stopFlows.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Ping calls fathom.sim.v1.SimulatorService.Ping.
-func (c *simulatorServiceClient) Ping(ctx context.Context, req *connect.Request[v1.PingRequest]) (*connect.Response[v1.PingResponse], error) {
-	return c.ping.CallUnary(ctx, req)
+func (c *simulatorServiceClient) Ping(ctx context.Context, req *v1.PingRequest) (*v1.PingResponse, error) {
+	response, err := c.ping.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // StartRecording calls fathom.sim.v1.SimulatorService.StartRecording.
-func (c *simulatorServiceClient) StartRecording(ctx context.Context, req *connect.Request[v1.StartRecordingRequest]) (*connect.Response[v1.StartRecordingResponse], error) {
-	return c.startRecording.CallUnary(ctx, req)
+func (c *simulatorServiceClient) StartRecording(ctx context.Context, req *v1.StartRecordingRequest) (*v1.StartRecordingResponse, error) {
+	response, err := c.startRecording.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // StopRecording calls fathom.sim.v1.SimulatorService.StopRecording.
-func (c *simulatorServiceClient) StopRecording(ctx context.Context, req *connect.Request[v1.StopRecordingRequest]) (*connect.Response[v1.StopRecordingResponse], error) {
-	return c.stopRecording.CallUnary(ctx, req)
+func (c *simulatorServiceClient) StopRecording(ctx context.Context, req *v1.StopRecordingRequest) (*v1.StopRecordingResponse, error) {
+	response, err := c.stopRecording.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ReadRecording calls fathom.sim.v1.SimulatorService.ReadRecording.
-func (c *simulatorServiceClient) ReadRecording(ctx context.Context, req *connect.Request[v1.ReadRecordingRequest]) (*connect.ServerStreamForClient[v1.ReadRecordingResponse], error) {
-	return c.readRecording.CallServerStream(ctx, req)
+func (c *simulatorServiceClient) ReadRecording(ctx context.Context, req *v1.ReadRecordingRequest) (*connect.ServerStreamForClient[v1.ReadRecordingResponse], error) {
+	return c.readRecording.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // GetTime calls fathom.sim.v1.SimulatorService.GetTime.
-func (c *simulatorServiceClient) GetTime(ctx context.Context, req *connect.Request[v1.GetTimeRequest]) (*connect.Response[v1.GetTimeResponse], error) {
-	return c.getTime.CallUnary(ctx, req)
+func (c *simulatorServiceClient) GetTime(ctx context.Context, req *v1.GetTimeRequest) (*v1.GetTimeResponse, error) {
+	response, err := c.getTime.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetStatus calls fathom.sim.v1.SimulatorService.GetStatus.
-func (c *simulatorServiceClient) GetStatus(ctx context.Context, req *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
-	return c.getStatus.CallUnary(ctx, req)
+func (c *simulatorServiceClient) GetStatus(ctx context.Context, req *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
+	response, err := c.getStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // ListHosts calls fathom.sim.v1.SimulatorService.ListHosts.
-func (c *simulatorServiceClient) ListHosts(ctx context.Context, req *connect.Request[v1.ListHostsRequest]) (*connect.Response[v1.ListHostsResponse], error) {
-	return c.listHosts.CallUnary(ctx, req)
+func (c *simulatorServiceClient) ListHosts(ctx context.Context, req *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {
+	response, err := c.listHosts.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SetHostFault calls fathom.sim.v1.SimulatorService.SetHostFault.
-func (c *simulatorServiceClient) SetHostFault(ctx context.Context, req *connect.Request[v1.SetHostFaultRequest]) (*connect.Response[v1.SetHostFaultResponse], error) {
-	return c.setHostFault.CallUnary(ctx, req)
+func (c *simulatorServiceClient) SetHostFault(ctx context.Context, req *v1.SetHostFaultRequest) (*v1.SetHostFaultResponse, error) {
+	response, err := c.setHostFault.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SnapshotDisk calls fathom.sim.v1.SimulatorService.SnapshotDisk.
-func (c *simulatorServiceClient) SnapshotDisk(ctx context.Context, req *connect.Request[v1.SnapshotDiskRequest]) (*connect.Response[v1.SnapshotDiskResponse], error) {
-	return c.snapshotDisk.CallUnary(ctx, req)
+func (c *simulatorServiceClient) SnapshotDisk(ctx context.Context, req *v1.SnapshotDiskRequest) (*v1.SnapshotDiskResponse, error) {
+	response, err := c.snapshotDisk.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // SimulatorServiceHandler is an implementation of the fathom.sim.v1.SimulatorService service.
 type SimulatorServiceHandler interface {
 	// StartFlows schedules up to 100,000 flows. It starts all of them or none.
-	StartFlows(context.Context, *connect.Request[v1.StartFlowsRequest]) (*connect.Response[v1.StartFlowsResponse], error)
+	StartFlows(context.Context, *v1.StartFlowsRequest) (*v1.StartFlowsResponse, error)
 	// StopFlows ends flows before their duration has elapsed.
-	StopFlows(context.Context, *connect.Request[v1.StopFlowsRequest]) (*connect.Response[v1.StopFlowsResponse], error)
+	StopFlows(context.Context, *v1.StopFlowsRequest) (*v1.StopFlowsResponse, error)
 	// Ping runs one flow with echo and returns its counts when it has ended.
-	Ping(context.Context, *connect.Request[v1.PingRequest]) (*connect.Response[v1.PingResponse], error)
+	Ping(context.Context, *v1.PingRequest) (*v1.PingResponse, error)
 	// StartRecording discards the previous recording and starts a new one. A
 	// restarted simulator continues to record until StopRecording.
-	StartRecording(context.Context, *connect.Request[v1.StartRecordingRequest]) (*connect.Response[v1.StartRecordingResponse], error)
+	StartRecording(context.Context, *v1.StartRecordingRequest) (*v1.StartRecordingResponse, error)
 	// StopRecording flushes and closes the recording.
-	StopRecording(context.Context, *connect.Request[v1.StopRecordingRequest]) (*connect.Response[v1.StopRecordingResponse], error)
+	StopRecording(context.Context, *v1.StopRecordingRequest) (*v1.StopRecordingResponse, error)
 	// ReadRecording streams the history files of the recording, one per process start.
-	ReadRecording(context.Context, *connect.Request[v1.ReadRecordingRequest], *connect.ServerStream[v1.ReadRecordingResponse]) error
+	ReadRecording(context.Context, *v1.ReadRecordingRequest, *connect.ServerStream[v1.ReadRecordingResponse]) error
 	// GetTime reads the simulator's clock.
-	GetTime(context.Context, *connect.Request[v1.GetTimeRequest]) (*connect.Response[v1.GetTimeResponse], error)
+	GetTime(context.Context, *v1.GetTimeRequest) (*v1.GetTimeResponse, error)
 	// GetStatus returns totals over all hosts, and the resource use of the process.
-	GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error)
+	GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error)
 	// ListHosts returns the state and the last version reports of single hosts.
-	ListHosts(context.Context, *connect.Request[v1.ListHostsRequest]) (*connect.Response[v1.ListHostsResponse], error)
+	ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error)
 	// SetHostFault replaces the fault of single hosts. The simulator records the
 	// resulting fault intervals in its own history file.
-	SetHostFault(context.Context, *connect.Request[v1.SetHostFaultRequest]) (*connect.Response[v1.SetHostFaultResponse], error)
+	SetHostFault(context.Context, *v1.SetHostFaultRequest) (*v1.SetHostFaultResponse, error)
 	// SnapshotDisk copies the saved state of single hosts, for DISK_FAULT_ROLLBACK.
-	SnapshotDisk(context.Context, *connect.Request[v1.SnapshotDiskRequest]) (*connect.Response[v1.SnapshotDiskResponse], error)
+	SnapshotDisk(context.Context, *v1.SnapshotDiskRequest) (*v1.SnapshotDiskResponse, error)
 }
 
 // NewSimulatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -280,67 +320,67 @@ type SimulatorServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewSimulatorServiceHandler(svc SimulatorServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	simulatorServiceMethods := v1.File_fathom_sim_v1_simulator_proto.Services().ByName("SimulatorService").Methods()
-	simulatorServiceStartFlowsHandler := connect.NewUnaryHandler(
+	simulatorServiceStartFlowsHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServiceStartFlowsProcedure,
 		svc.StartFlows,
 		connect.WithSchema(simulatorServiceMethods.ByName("StartFlows")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServiceStopFlowsHandler := connect.NewUnaryHandler(
+	simulatorServiceStopFlowsHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServiceStopFlowsProcedure,
 		svc.StopFlows,
 		connect.WithSchema(simulatorServiceMethods.ByName("StopFlows")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServicePingHandler := connect.NewUnaryHandler(
+	simulatorServicePingHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServicePingProcedure,
 		svc.Ping,
 		connect.WithSchema(simulatorServiceMethods.ByName("Ping")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServiceStartRecordingHandler := connect.NewUnaryHandler(
+	simulatorServiceStartRecordingHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServiceStartRecordingProcedure,
 		svc.StartRecording,
 		connect.WithSchema(simulatorServiceMethods.ByName("StartRecording")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServiceStopRecordingHandler := connect.NewUnaryHandler(
+	simulatorServiceStopRecordingHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServiceStopRecordingProcedure,
 		svc.StopRecording,
 		connect.WithSchema(simulatorServiceMethods.ByName("StopRecording")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServiceReadRecordingHandler := connect.NewServerStreamHandler(
+	simulatorServiceReadRecordingHandler := connect.NewServerStreamHandlerSimple(
 		SimulatorServiceReadRecordingProcedure,
 		svc.ReadRecording,
 		connect.WithSchema(simulatorServiceMethods.ByName("ReadRecording")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServiceGetTimeHandler := connect.NewUnaryHandler(
+	simulatorServiceGetTimeHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServiceGetTimeProcedure,
 		svc.GetTime,
 		connect.WithSchema(simulatorServiceMethods.ByName("GetTime")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServiceGetStatusHandler := connect.NewUnaryHandler(
+	simulatorServiceGetStatusHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServiceGetStatusProcedure,
 		svc.GetStatus,
 		connect.WithSchema(simulatorServiceMethods.ByName("GetStatus")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServiceListHostsHandler := connect.NewUnaryHandler(
+	simulatorServiceListHostsHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServiceListHostsProcedure,
 		svc.ListHosts,
 		connect.WithSchema(simulatorServiceMethods.ByName("ListHosts")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServiceSetHostFaultHandler := connect.NewUnaryHandler(
+	simulatorServiceSetHostFaultHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServiceSetHostFaultProcedure,
 		svc.SetHostFault,
 		connect.WithSchema(simulatorServiceMethods.ByName("SetHostFault")),
 		connect.WithHandlerOptions(opts...),
 	)
-	simulatorServiceSnapshotDiskHandler := connect.NewUnaryHandler(
+	simulatorServiceSnapshotDiskHandler := connect.NewUnaryHandlerSimple(
 		SimulatorServiceSnapshotDiskProcedure,
 		svc.SnapshotDisk,
 		connect.WithSchema(simulatorServiceMethods.ByName("SnapshotDisk")),
@@ -379,46 +419,46 @@ func NewSimulatorServiceHandler(svc SimulatorServiceHandler, opts ...connect.Han
 // UnimplementedSimulatorServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedSimulatorServiceHandler struct{}
 
-func (UnimplementedSimulatorServiceHandler) StartFlows(context.Context, *connect.Request[v1.StartFlowsRequest]) (*connect.Response[v1.StartFlowsResponse], error) {
+func (UnimplementedSimulatorServiceHandler) StartFlows(context.Context, *v1.StartFlowsRequest) (*v1.StartFlowsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.StartFlows is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) StopFlows(context.Context, *connect.Request[v1.StopFlowsRequest]) (*connect.Response[v1.StopFlowsResponse], error) {
+func (UnimplementedSimulatorServiceHandler) StopFlows(context.Context, *v1.StopFlowsRequest) (*v1.StopFlowsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.StopFlows is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) Ping(context.Context, *connect.Request[v1.PingRequest]) (*connect.Response[v1.PingResponse], error) {
+func (UnimplementedSimulatorServiceHandler) Ping(context.Context, *v1.PingRequest) (*v1.PingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.Ping is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) StartRecording(context.Context, *connect.Request[v1.StartRecordingRequest]) (*connect.Response[v1.StartRecordingResponse], error) {
+func (UnimplementedSimulatorServiceHandler) StartRecording(context.Context, *v1.StartRecordingRequest) (*v1.StartRecordingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.StartRecording is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) StopRecording(context.Context, *connect.Request[v1.StopRecordingRequest]) (*connect.Response[v1.StopRecordingResponse], error) {
+func (UnimplementedSimulatorServiceHandler) StopRecording(context.Context, *v1.StopRecordingRequest) (*v1.StopRecordingResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.StopRecording is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) ReadRecording(context.Context, *connect.Request[v1.ReadRecordingRequest], *connect.ServerStream[v1.ReadRecordingResponse]) error {
+func (UnimplementedSimulatorServiceHandler) ReadRecording(context.Context, *v1.ReadRecordingRequest, *connect.ServerStream[v1.ReadRecordingResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.ReadRecording is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) GetTime(context.Context, *connect.Request[v1.GetTimeRequest]) (*connect.Response[v1.GetTimeResponse], error) {
+func (UnimplementedSimulatorServiceHandler) GetTime(context.Context, *v1.GetTimeRequest) (*v1.GetTimeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.GetTime is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) GetStatus(context.Context, *connect.Request[v1.GetStatusRequest]) (*connect.Response[v1.GetStatusResponse], error) {
+func (UnimplementedSimulatorServiceHandler) GetStatus(context.Context, *v1.GetStatusRequest) (*v1.GetStatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.GetStatus is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) ListHosts(context.Context, *connect.Request[v1.ListHostsRequest]) (*connect.Response[v1.ListHostsResponse], error) {
+func (UnimplementedSimulatorServiceHandler) ListHosts(context.Context, *v1.ListHostsRequest) (*v1.ListHostsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.ListHosts is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) SetHostFault(context.Context, *connect.Request[v1.SetHostFaultRequest]) (*connect.Response[v1.SetHostFaultResponse], error) {
+func (UnimplementedSimulatorServiceHandler) SetHostFault(context.Context, *v1.SetHostFaultRequest) (*v1.SetHostFaultResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.SetHostFault is not implemented"))
 }
 
-func (UnimplementedSimulatorServiceHandler) SnapshotDisk(context.Context, *connect.Request[v1.SnapshotDiskRequest]) (*connect.Response[v1.SnapshotDiskResponse], error) {
+func (UnimplementedSimulatorServiceHandler) SnapshotDisk(context.Context, *v1.SnapshotDiskRequest) (*v1.SnapshotDiskResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.sim.v1.SimulatorService.SnapshotDisk is not implemented"))
 }

@@ -1,0 +1,151 @@
+package simhost
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/agent"
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/history"
+)
+
+// host is one production agent with its simulated VMs.
+type host struct {
+	simulator   *simulator
+	number      uint32
+	id          uint64
+	credentials *auth.Credentials
+	agent       *agent.Host
+	connected   atomic.Bool
+	faults      faultState
+
+	// mutex guards vms and tenants.
+	mutex   sync.Mutex
+	vms     map[uint64]*vm
+	tenants map[uint64]hostTenant
+}
+
+// hostTenant is a tenant that has a VM on the host.
+type hostTenant struct {
+	// reportedVersion is 0 before the first report.
+	reportedVersion uint64
+	vmCount         int
+}
+
+func (h *host) newObserver() agent.Observer {
+	return agent.Observer{
+		PortAdded:        h.addPort,
+		PortRemoved:      h.removePort,
+		VersionsReported: h.recordVersions,
+		SessionChanged:   h.setFrontend,
+	}
+}
+
+func (h *host) setFrontend(frontend string) {
+	h.connected.Store(frontend != "")
+	if frontend != "" {
+		h.simulator.lastConnectTime.Store(history.Now())
+	}
+}
+
+func (h *host) findVM(portID uint64) *vm {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.vms[portID]
+}
+
+// addPort starts the VM of a new port, or updates the addresses of a running one.
+func (h *host) addPort(port core.Port) {
+	addresses := port.Addresses
+	if running := h.findVM(port.ID); running != nil {
+		running.addresses.Store(&addresses)
+		return
+	}
+	guest := &vm{host: h, identity: history.Endpoint{TenantID: port.TenantID, PortID: port.ID, Host: h.number}}
+	guest.addresses.Store(&addresses)
+	guest.attachMutex.Lock()
+	defer guest.attachMutex.Unlock()
+	endpoint, err := h.agent.Attach(port.ID, guest)
+	if err != nil {
+		slog.Error("attaching a simulated VM failed", "host", h.number, "port_id", port.ID, "error", err)
+		return
+	}
+	guest.endpoint.Store(endpoint)
+
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.vms[port.ID] = guest
+	tenant := h.tenants[port.TenantID]
+	tenant.vmCount++
+	h.tenants[port.TenantID] = tenant
+}
+
+func (h *host) removePort(port core.Port) {
+	guest := h.findVM(port.ID)
+	if guest == nil {
+		return
+	}
+	guest.endpoint.Swap(nil).Detach()
+
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.vms, port.ID)
+	tenant := h.tenants[port.TenantID]
+	if tenant.vmCount--; tenant.vmCount == 0 {
+		delete(h.tenants, port.TenantID)
+	} else {
+		h.tenants[port.TenantID] = tenant
+	}
+}
+
+func (h *host) recordVersions(versions []core.TenantVersion) {
+	var storage [16]history.Report
+	reports, now := storage[:0], history.Now()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, entry := range versions {
+		reports = append(reports, history.Report{Time: now, TenantID: entry.TenantID, Version: entry.Version, Host: h.number})
+		if tenant, hasVM := h.tenants[entry.TenantID]; hasVM {
+			tenant.reportedVersion = entry.Version
+			h.tenants[entry.TenantID] = tenant
+		}
+	}
+	h.simulator.recorder.recordReports(reports)
+}
+
+// recordInitialVersions writes the host's last reports to a recording that has just started.
+func (h *host) recordInitialVersions(writer *history.Writer) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := history.Now()
+	for tenantID, tenant := range h.tenants {
+		if tenant.reportedVersion != 0 {
+			writer.AddReports(history.Report{Time: now, TenantID: tenantID, Version: tenant.reportedVersion, Host: h.number, Initial: true})
+		}
+	}
+}
+
+func (h *host) getStatus(details bool) *simv1.HostStatus {
+	status := &simv1.HostStatus{
+		Host: h.number, HostId: h.id, Connected: h.connected.Load(), Fault: h.faults.current.Load(),
+		DirectRuleCount: uint32(len(h.agent.Status().DirectRules)),
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	status.VmCount = uint32(len(h.vms))
+	if details {
+		status.PortIds = slices.Sorted(maps.Keys(h.vms))
+		status.ReportedVersions = map[uint64]uint64{}
+		for tenantID, tenant := range h.tenants {
+			if tenant.reportedVersion != 0 {
+				status.ReportedVersions[tenantID] = tenant.reportedVersion
+			}
+		}
+	}
+	return status
+}
