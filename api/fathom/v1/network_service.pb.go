@@ -506,9 +506,14 @@ type WaitForVersionRequest struct {
 	// If set, the call waits only for the gateways and the hosts of these ports.
 	Ports []string `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
 	// 0 reports the current state at once. At most 600,000.
-	TimeoutMs     uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// If set, selects the tenant instead of its name. It may be a deleted tenant.
+	TenantId uint64 `protobuf:"varint,5,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// By default the call also returns when every pending host has been
+	// disconnected for 2 s. If set, it waits for those hosts until the timeout.
+	WaitForUnreachableHosts bool `protobuf:"varint,6,opt,name=wait_for_unreachable_hosts,json=waitForUnreachableHosts,proto3" json:"wait_for_unreachable_hosts,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *WaitForVersionRequest) Reset() {
@@ -569,14 +574,28 @@ func (x *WaitForVersionRequest) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *WaitForVersionRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *WaitForVersionRequest) GetWaitForUnreachableHosts() bool {
+	if x != nil {
+		return x.WaitForUnreachableHosts
+	}
+	return false
+}
+
 type WaitForVersionResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set if no host or gateway is pending.
+	// Set if every host and every responsive gateway has the version.
 	InForce bool `protobuf:"varint,1,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
 	// The first 1,000 by name. Visible to operators only.
 	PendingHosts     []string `protobuf:"bytes,2,rep,name=pending_hosts,json=pendingHosts,proto3" json:"pending_hosts,omitempty"`
 	PendingHostCount uint32   `protobuf:"varint,3,opt,name=pending_host_count,json=pendingHostCount,proto3" json:"pending_host_count,omitempty"`
-	// Gateways in the pool that lack the version. Visible to operators only.
+	// Gateways that lack the version, unresponsive ones included. Visible to operators only.
 	PendingGateways     []string `protobuf:"bytes,4,rep,name=pending_gateways,json=pendingGateways,proto3" json:"pending_gateways,omitempty"`
 	PendingGatewayCount uint32   `protobuf:"varint,5,opt,name=pending_gateway_count,json=pendingGatewayCount,proto3" json:"pending_gateway_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1328,13 +1347,15 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x0eStreamedResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\bresponse\x18\x02 \x01(\v2\x18.fathom.v1.WriteResponseR\bresponse\x12+\n" +
-	"\x05error\x18\x03 \x01(\v2\x15.fathom.v1.WriteErrorR\x05error\"~\n" +
+	"\x05error\x18\x03 \x01(\v2\x15.fathom.v1.WriteErrorR\x05error\"\xd8\x01\n" +
 	"\x15WaitForVersionRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05ports\x18\x03 \x03(\tR\x05ports\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"\xe5\x01\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1b\n" +
+	"\ttenant_id\x18\x05 \x01(\x04R\btenantId\x12;\n" +
+	"\x1await_for_unreachable_hosts\x18\x06 \x01(\bR\x17waitForUnreachableHosts\"\xe5\x01\n" +
 	"\x16WaitForVersionResponse\x12\x19\n" +
 	"\bin_force\x18\x01 \x01(\bR\ainForce\x12#\n" +
 	"\rpending_hosts\x18\x02 \x03(\tR\fpendingHosts\x12,\n" +
