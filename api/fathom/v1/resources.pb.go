@@ -1201,7 +1201,7 @@ func (x *DeleteResource) GetName() string {
 	return ""
 }
 
-// Changes a subnet's prefix. Every assigned address must be valid in the new prefix.
+// Changes a subnet's prefix. A subnet with ports can only grow, at the same network address.
 type UpdateSubnet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`

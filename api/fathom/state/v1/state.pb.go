@@ -1105,6 +1105,303 @@ func (x *RegistryChunk) GetHosts() []*Host {
 	return nil
 }
 
+// One chunk of a controller's snapshot of a tenant shard. The replica's chunks
+// come first, and the chunk with "last" set ends the snapshot.
+type CatalogChunk struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded ShardChunk.
+	ReplicaChunk []byte            `protobuf:"bytes,1,opt,name=replica_chunk,json=replicaChunk,proto3" json:"replica_chunk,omitempty"`
+	Names        []*Name           `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
+	Settings     []*TenantSettings `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty"`
+	Last         bool              `protobuf:"varint,4,opt,name=last,proto3" json:"last,omitempty"`
+	// In the last chunk: the total over all chunks.
+	NameCount uint64 `protobuf:"varint,5,opt,name=name_count,json=nameCount,proto3" json:"name_count,omitempty"`
+	// In the last chunk: the most recent epoch.
+	Epoch         uint64 `protobuf:"varint,6,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogChunk) Reset() {
+	*x = CatalogChunk{}
+	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogChunk) ProtoMessage() {}
+
+func (x *CatalogChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogChunk.ProtoReflect.Descriptor instead.
+func (*CatalogChunk) Descriptor() ([]byte, []int) {
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *CatalogChunk) GetReplicaChunk() []byte {
+	if x != nil {
+		return x.ReplicaChunk
+	}
+	return nil
+}
+
+func (x *CatalogChunk) GetNames() []*Name {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *CatalogChunk) GetSettings() []*TenantSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *CatalogChunk) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
+func (x *CatalogChunk) GetNameCount() uint64 {
+	if x != nil {
+		return x.NameCount
+	}
+	return 0
+}
+
+func (x *CatalogChunk) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+// The name of a tenant, a resource or a tag.
+type Name struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// tenant ID << 3 | kind.
+	Scope         uint64 `protobuf:"varint,1,opt,name=scope,proto3" json:"scope,omitempty"`
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Name) Reset() {
+	*x = Name{}
+	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Name) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Name) ProtoMessage() {}
+
+func (x *Name) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Name.ProtoReflect.Descriptor instead.
+func (*Name) Descriptor() ([]byte, []int) {
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Name) GetScope() uint64 {
+	if x != nil {
+		return x.Scope
+	}
+	return 0
+}
+
+func (x *Name) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Name) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// Controller-only state of a tenant. A limit of 0 means the default.
+type TenantSettings struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	TenantId           uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	MaxSubnets         uint32                 `protobuf:"varint,2,opt,name=max_subnets,json=maxSubnets,proto3" json:"max_subnets,omitempty"`
+	MaxPorts           uint32                 `protobuf:"varint,3,opt,name=max_ports,json=maxPorts,proto3" json:"max_ports,omitempty"`
+	MaxRules           uint32                 `protobuf:"varint,4,opt,name=max_rules,json=maxRules,proto3" json:"max_rules,omitempty"`
+	MaxRoutes          uint32                 `protobuf:"varint,5,opt,name=max_routes,json=maxRoutes,proto3" json:"max_routes,omitempty"`
+	MaxWritesPerSecond uint32                 `protobuf:"varint,6,opt,name=max_writes_per_second,json=maxWritesPerSecond,proto3" json:"max_writes_per_second,omitempty"`
+	VersionGaps        []*VersionGap          `protobuf:"bytes,7,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *TenantSettings) Reset() {
+	*x = TenantSettings{}
+	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantSettings) ProtoMessage() {}
+
+func (x *TenantSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantSettings.ProtoReflect.Descriptor instead.
+func (*TenantSettings) Descriptor() ([]byte, []int) {
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TenantSettings) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *TenantSettings) GetMaxSubnets() uint32 {
+	if x != nil {
+		return x.MaxSubnets
+	}
+	return 0
+}
+
+func (x *TenantSettings) GetMaxPorts() uint32 {
+	if x != nil {
+		return x.MaxPorts
+	}
+	return 0
+}
+
+func (x *TenantSettings) GetMaxRules() uint32 {
+	if x != nil {
+		return x.MaxRules
+	}
+	return 0
+}
+
+func (x *TenantSettings) GetMaxRoutes() uint32 {
+	if x != nil {
+		return x.MaxRoutes
+	}
+	return 0
+}
+
+func (x *TenantSettings) GetMaxWritesPerSecond() uint32 {
+	if x != nil {
+		return x.MaxWritesPerSecond
+	}
+	return 0
+}
+
+func (x *TenantSettings) GetVersionGaps() []*VersionGap {
+	if x != nil {
+		return x.VersionGaps
+	}
+	return nil
+}
+
+// The versions that an epoch skipped: those above "after" and below "before".
+type VersionGap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionGap) Reset() {
+	*x = VersionGap{}
+	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionGap) ProtoMessage() {}
+
+func (x *VersionGap) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
+func (*VersionGap) Descriptor() ([]byte, []int) {
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *VersionGap) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *VersionGap) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 var File_fathom_state_v1_state_proto protoreflect.FileDescriptor
 
 const file_fathom_state_v1_state_proto_rawDesc = "" +
@@ -1198,7 +1495,33 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fathom.state.v1.SnapshotHeaderR\x06header\x12>\n" +
 	"\vpacket_keys\x18\x02 \x01(\v2\x1d.fathom.state.v1.PacketKeySetR\n" +
 	"packetKeys\x12+\n" +
-	"\x05hosts\x18\x03 \x03(\v2\x15.fathom.state.v1.HostR\x05hostsB\xb2\x01\n" +
+	"\x05hosts\x18\x03 \x03(\v2\x15.fathom.state.v1.HostR\x05hosts\"\xe6\x01\n" +
+	"\fCatalogChunk\x12#\n" +
+	"\rreplica_chunk\x18\x01 \x01(\fR\freplicaChunk\x12+\n" +
+	"\x05names\x18\x02 \x03(\v2\x15.fathom.state.v1.NameR\x05names\x12;\n" +
+	"\bsettings\x18\x03 \x03(\v2\x1f.fathom.state.v1.TenantSettingsR\bsettings\x12\x12\n" +
+	"\x04last\x18\x04 \x01(\bR\x04last\x12\x1d\n" +
+	"\n" +
+	"name_count\x18\x05 \x01(\x04R\tnameCount\x12\x14\n" +
+	"\x05epoch\x18\x06 \x01(\x04R\x05epoch\"@\n" +
+	"\x04Name\x12\x14\n" +
+	"\x05scope\x18\x01 \x01(\x04R\x05scope\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\x9a\x02\n" +
+	"\x0eTenantSettings\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1f\n" +
+	"\vmax_subnets\x18\x02 \x01(\rR\n" +
+	"maxSubnets\x12\x1b\n" +
+	"\tmax_ports\x18\x03 \x01(\rR\bmaxPorts\x12\x1b\n" +
+	"\tmax_rules\x18\x04 \x01(\rR\bmaxRules\x12\x1d\n" +
+	"\n" +
+	"max_routes\x18\x05 \x01(\rR\tmaxRoutes\x121\n" +
+	"\x15max_writes_per_second\x18\x06 \x01(\rR\x12maxWritesPerSecond\x12>\n" +
+	"\fversion_gaps\x18\a \x03(\v2\x1b.fathom.state.v1.VersionGapR\vversionGaps\":\n" +
+	"\n" +
+	"VersionGap\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06beforeB\xb2\x01\n" +
 	"\x13com.fathom.state.v1B\n" +
 	"StateProtoP\x01Z1fathom.example/fathom/api/fathom/state/v1;statev1\xa2\x02\x03FSX\xaa\x02\x0fFathom.State.V1\xca\x02\x0fFathom\\State\\V1\xe2\x02\x1bFathom\\State\\V1\\GPBMetadata\xea\x02\x11Fathom::State::V1b\x06proto3"
 
@@ -1214,7 +1537,7 @@ func file_fathom_state_v1_state_proto_rawDescGZIP() []byte {
 	return file_fathom_state_v1_state_proto_rawDescData
 }
 
-var file_fathom_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fathom_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fathom_state_v1_state_proto_goTypes = []any{
 	(*Change)(nil),         // 0: fathom.state.v1.Change
 	(*Mutation)(nil),       // 1: fathom.state.v1.Mutation
@@ -1229,6 +1552,10 @@ var file_fathom_state_v1_state_proto_goTypes = []any{
 	(*PacketKeySet)(nil),   // 10: fathom.state.v1.PacketKeySet
 	(*PacketKey)(nil),      // 11: fathom.state.v1.PacketKey
 	(*RegistryChunk)(nil),  // 12: fathom.state.v1.RegistryChunk
+	(*CatalogChunk)(nil),   // 13: fathom.state.v1.CatalogChunk
+	(*Name)(nil),           // 14: fathom.state.v1.Name
+	(*TenantSettings)(nil), // 15: fathom.state.v1.TenantSettings
+	(*VersionGap)(nil),     // 16: fathom.state.v1.VersionGap
 }
 var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	1,  // 0: fathom.state.v1.Change.mutations:type_name -> fathom.state.v1.Mutation
@@ -1246,11 +1573,14 @@ var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	6,  // 12: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
 	10, // 13: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
 	9,  // 14: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 15: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
+	15, // 16: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
+	16, // 17: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fathom_state_v1_state_proto_init() }
@@ -1272,7 +1602,7 @@ func file_fathom_state_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_state_v1_state_proto_rawDesc), len(file_fathom_state_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,136 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"fathom.example/fathom/internal/model"
+)
+
+// reservedAddressCount counts the network and router addresses at the start of a subnet.
+const reservedAddressCount = 2
+
+func getLowBits(address netip.Addr) uint32 {
+	octets := address.As16()
+	return binary.BigEndian.Uint32(octets[12:])
+}
+
+// computeAddress returns the subnet's address with this allocator index. It may be outside the subnet.
+func computeAddress(subnet netip.Prefix, index uint32) netip.Addr {
+	octets := subnet.Addr().As16()
+	binary.BigEndian.PutUint32(octets[12:], getLowBits(subnet.Addr())+reservedAddressCount+index)
+	return netip.AddrFrom16(octets).Unmap()
+}
+
+// isAssignable reports whether address is in subnet and not its network, router or broadcast address.
+func isAssignable(subnet netip.Prefix, address netip.Addr) bool {
+	return subnet.Contains(address) && address != subnet.Addr() && address != model.RouterAddress(subnet) &&
+		(address.Is6() || subnet.Contains(address.Next()))
+}
+
+// countAddressUse marks an address as used (delta 1) or free (delta -1).
+func (s *Shard) countAddressUse(subnet model.Route, address netip.Addr, delta int32) {
+	addCount(s.addressCounts, subnet.ID, delta)
+	// Allocation never reaches a requested address beyond the allocator's capacity.
+	index := getLowBits(address) - getLowBits(subnet.Prefix.Addr()) - reservedAddressCount
+	if index < allocatorCapacity && computeAddress(subnet.Prefix, index) == address {
+		s.allocator.setUsed(subnet.ID, index, delta > 0)
+	}
+}
+
+func (w *write) changeAddressUse(address netip.Addr, delta int32) {
+	subnet, _ := w.tenant.MatchRoute(address)
+	w.countAddressUse(subnet, address, delta)
+	w.onRollback(func() { w.countAddressUse(subnet, address, -delta) })
+}
+
+func (w *write) releaseAddresses(port model.Port) {
+	for _, address := range port.AppendAddresses(nil) {
+		w.changeAddressUse(address, -1)
+	}
+}
+
+// claimAddresses validates the addresses requested for a port, and marks them as used.
+func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, error) {
+	const field = "addresses"
+	addresses, err := parseList(field, values, model.MaxAddressesPerPort, ParseAddress)
+	if err != nil {
+		return nil, err
+	}
+	for i, address := range addresses {
+		subnet, isInSubnet := w.tenant.SubnetOf(address)
+		switch owner, isOwned := w.tenant.PortByAddress(address); {
+		case slices.Contains(addresses[:i], address):
+			return nil, newInvalidError(field, address, "is listed twice")
+		case !isInSubnet:
+			return nil, newError(FailedPrecondition, field, address, "is not in any subnet of the tenant")
+		case !isAssignable(subnet, address):
+			return nil, newError(FailedPrecondition, field, address, "is reserved as the network, router or broadcast address of %s", subnet)
+		case isOwned && owner.ID() != portID:
+			return nil, newError(AlreadyExists, field, address, "is in use by port %s", w.PortName(owner.ID()))
+		}
+		w.changeAddressUse(address, 1)
+	}
+	return addresses, nil
+}
+
+// allocateAddress marks the subnet's lowest free address as used, unless the subnet is full.
+func (w *write) allocateAddress(subnet model.Route) (netip.Addr, bool) {
+	address := computeAddress(subnet.Prefix, w.allocator.findLowestFree(subnet.ID))
+	if !isAssignable(subnet.Prefix, address) {
+		return netip.Addr{}, false
+	}
+	w.changeAddressUse(address, 1)
+	return address, true
+}
+
+// allocateInSubnets allocates one address from each named subnet.
+func (w *write) allocateInSubnets(names []string) ([]netip.Addr, error) {
+	return parseList("subnets", names, model.MaxAddressesPerPort, func(field, name string) (netip.Addr, error) {
+		entry, err := w.names.find(w.getScope(kindSubnet), field, name)
+		if err != nil {
+			return netip.Addr{}, err
+		}
+		subnet, _ := w.tenant.Route(entry.id)
+		address, ok := w.allocateAddress(subnet)
+		if !ok {
+			return address, newError(QuotaExceeded, field, entry.name, "subnet %s has no free address", subnet.Prefix)
+		}
+		return address, nil
+	})
+}
+
+// allocatePerFamily allocates one address of each family that has a subnet, from
+// the lowest subnet with a free address.
+func (w *write) allocatePerFamily() ([]netip.Addr, error) {
+	var addresses []netip.Addr
+	var fullSubnet netip.Prefix
+	remainingCount := w.subnetCounts[w.tenant.ID()]
+	if remainingCount == 0 {
+		return nil, newError(FailedPrecondition, "addresses", "", "the tenant has no subnet to allocate from")
+	}
+	// IPv4 entries precede IPv6 entries.
+	for route := range w.tenant.Routes() {
+		if !route.Subnet {
+			continue
+		}
+		isIPv4 := route.Prefix.Addr().Is4()
+		if fullSubnet.IsValid() && fullSubnet.Addr().Is4() != isIPv4 {
+			break
+		}
+		if len(addresses) == 0 || addresses[len(addresses)-1].Is4() != isIPv4 {
+			fullSubnet = route.Prefix
+			if address, ok := w.allocateAddress(route); ok {
+				addresses, fullSubnet = append(addresses, address), netip.Prefix{}
+			}
+		}
+		if remainingCount--; remainingCount == 0 {
+			break
+		}
+	}
+	if fullSubnet.IsValid() {
+		return nil, newError(QuotaExceeded, "subnets", fullSubnet, "no subnet of this address family has a free address")
+	}
+	return addresses, nil
+}

@@ -1,0 +1,71 @@
+package catalog
+
+import (
+	"slices"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+)
+
+// PacketKeyLength is the length of a packet key's secret in bytes.
+const PacketKeyLength = 16
+
+// KeyPhase is the progress of a packet key rotation. The controller advances it
+// only after every host has acknowledged the current key set.
+type KeyPhase uint8
+
+// Phases of a rotation, in order.
+const (
+	// KeyPhaseStable has at most one key.
+	KeyPhaseStable KeyPhase = iota
+	// KeyPhaseDistributing accepts both keys and sends with the old one.
+	KeyPhaseDistributing
+	// KeyPhaseRetiring accepts both keys and sends with the new one.
+	KeyPhaseRetiring
+)
+
+// String returns the phase's name.
+func (p KeyPhase) String() string { return [...]string{"stable", "distributing", "retiring"}[p] }
+
+// KeyPhase returns the current phase.
+func (r *Registry) KeyPhase() KeyPhase {
+	switch set := r.replica.PacketKeys(); {
+	case len(set.Keys) < 2:
+		return KeyPhaseStable
+	case set.SendingKeyId == set.Keys[0].Id:
+		return KeyPhaseDistributing
+	default:
+		return KeyPhaseRetiring
+	}
+}
+
+// AddPacketKey starts a rotation. A cluster's first key is used for sending at once.
+func (r *Registry) AddPacketKey(secret []byte) (*statev1.RegistryChange, error) {
+	if len(secret) != PacketKeyLength {
+		return nil, newInvalidError("secret_length", len(secret), "must be %d bytes", PacketKeyLength)
+	}
+	return r.changeKeys(KeyPhaseStable, func(set *statev1.PacketKeySet) {
+		const maxKeyID = 255
+		key := &statev1.PacketKey{Id: set.SendingKeyId%maxKeyID + 1, Secret: slices.Clone(secret)}
+		set.Keys = append(set.Keys, key)
+		set.SendingKeyId = set.Keys[0].Id
+	})
+}
+
+// ActivatePacketKey makes the new key the sending key.
+func (r *Registry) ActivatePacketKey() (*statev1.RegistryChange, error) {
+	return r.changeKeys(KeyPhaseDistributing, func(set *statev1.PacketKeySet) { set.SendingKeyId = set.Keys[1].Id })
+}
+
+// RetirePacketKey removes the old key, which ends the rotation.
+func (r *Registry) RetirePacketKey() (*statev1.RegistryChange, error) {
+	return r.changeKeys(KeyPhaseRetiring, func(set *statev1.PacketKeySet) { set.Keys = set.Keys[1:] })
+}
+
+func (r *Registry) changeKeys(required KeyPhase, modify func(*statev1.PacketKeySet)) (*statev1.RegistryChange, error) {
+	if phase := r.KeyPhase(); phase != required {
+		return nil, newError(FailedPrecondition, "key_phase", phase, "this step of the rotation requires phase %s", required)
+	}
+	set := r.replica.PacketKeys().CloneVT()
+	modify(set)
+	return r.commit(&statev1.RegistryChange{PacketKeys: set}), nil
+}

@@ -1,0 +1,193 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"time"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model"
+)
+
+func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, error) {
+	entry, err := w.registerResource(kindPort, operation.GetName(), w.tenant.PortCount(), w.Quota(w.tenant.ID()).MaxPorts)
+	if err != nil {
+		return nil, err
+	}
+	if normalizeKeyword(entry.name) == DropNextHop {
+		return nil, newInvalidError("name", entry.name, "is reserved for the next hop of routes that drop")
+	}
+	port := &statev1.Port{Id: entry.id, IpForwarding: operation.IpForwarding}
+	if err := setMAC(port, operation.Mac); err != nil {
+		return nil, err
+	}
+	if operation.Host != "" {
+		hostID, err := w.findHostID(operation.Host)
+		if err != nil {
+			return nil, err
+		}
+		w.bindPort(port, hostID)
+	}
+	if err := w.replacePortTags(port, operation.Tags); err != nil {
+		return nil, err
+	}
+	addresses, err := w.assignAddresses(entry.id, operation)
+	if err != nil {
+		return nil, err
+	}
+	model.SetPortAddresses(port, addresses)
+	return w.putPort(entry, port), nil
+}
+
+func (w *write) assignAddresses(portID uint64, operation *fathomv1.CreatePort) ([]netip.Addr, error) {
+	count := len(operation.Addresses) + len(operation.Subnets)
+	if count == 0 {
+		return w.allocatePerFamily()
+	}
+	if err := checkListLength("addresses", count, model.MaxAddressesPerPort); err != nil {
+		return nil, err
+	}
+	requested, err := w.claimAddresses(portID, operation.Addresses)
+	if err != nil {
+		return nil, err
+	}
+	allocated, err := w.allocateInSubnets(operation.Subnets)
+	return append(requested, allocated...), err
+}
+
+// setMAC sets the requested MAC or, if value is empty, a locally administered one from the port's ID.
+func setMAC(port *statev1.Port, value string) (err error) {
+	if value != "" {
+		port.Mac, err = ParseMAC("mac", value)
+		return err
+	}
+	port.Mac = binary.BigEndian.AppendUint64(nil, model.CounterOfID(port.Id))[2:]
+	port.Mac[0] = 0x02
+	return nil
+}
+
+func (w *write) replacePortTags(port *statev1.Port, values []string) error {
+	tags, err := NormalizeTags("tags", values, model.MaxTagsPerPort)
+	if err != nil {
+		return err
+	}
+	// Acquiring before releasing keeps the IDs of unchanged tags.
+	ids, err := w.acquireTags("tags", tags)
+	if err != nil {
+		return err
+	}
+	w.releaseTags(port.TagIds)
+	port.TagIds = ids
+	return nil
+}
+
+func (w *write) findHostID(value string) (uint64, error) {
+	name, err := NormalizeName("host", value)
+	if err == nil && w.hostIDs[name] == 0 {
+		return 0, newError(NotFound, "host", name, "no such host")
+	}
+	return w.hostIDs[name], err
+}
+
+func (w *write) bindPort(port *statev1.Port, hostID uint64) {
+	if port.HostId == hostID {
+		return
+	}
+	port.HostId, port.BoundVersion = hostID, w.tenant.Version()
+	port.Generation++
+	// A discarded history may have moved a port that predates the epoch. The epoch
+	// in seconds is above the generations that it issued.
+	if model.CounterOfID(port.Id) < w.epoch {
+		port.Generation = max(port.Generation, uint32(time.UnixMicro(int64(w.epoch)).Unix()))
+	}
+}
+
+func (w *write) putPort(entry nameEntry, port *statev1.Port) *fathomv1.Port {
+	w.transaction.PutPort(port)
+	return w.describePort(w.tenantEntry.name, entry)
+}
+
+// findPort returns an existing port, whose generation must equal expectedGeneration unless that is nil.
+func (w *write) findPort(name string, expectedGeneration *uint32) (nameEntry, model.Port, error) {
+	entry, err := w.findResource(kindPort, name)
+	if err != nil {
+		return entry, model.Port{}, err
+	}
+	port, _ := w.tenant.Port(entry.id)
+	if expectedGeneration != nil && *expectedGeneration != port.Generation() {
+		err = newError(Conflict, "expected_generation", *expectedGeneration, "port %s is at generation %d", entry.name, port.Generation())
+	}
+	return entry, port, err
+}
+
+func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, error) {
+	entry, previous, err := w.findPort(operation.GetName(), nil)
+	if err != nil {
+		return nil, err
+	}
+	port := previous.Encode()
+	err = replaceFields(operation.UpdateFields, []updatableField{
+		{"addresses", len(operation.Addresses) > 0, func() error { return w.replaceAddresses(previous, port, operation.Addresses) }},
+		{"mac", operation.Mac != "", func() error { return setMAC(port, operation.Mac) }},
+		{"tags", len(operation.Tags) > 0, func() error { return w.replacePortTags(port, operation.Tags) }},
+		{"ip_forwarding", operation.IpForwarding, assignField(&port.IpForwarding, operation.IpForwarding)},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return w.putPort(entry, port), nil
+}
+
+func (w *write) replaceAddresses(previous model.Port, port *statev1.Port, values []string) error {
+	if len(values) == 0 {
+		return newInvalidError("addresses", "", "a port needs at least one address")
+	}
+	w.releaseAddresses(previous)
+	addresses, err := w.claimAddresses(port.Id, values)
+	model.SetPortAddresses(port, addresses)
+	return err
+}
+
+func (w *write) movePort(operation *fathomv1.MovePort) (*fathomv1.Port, error) {
+	entry, previous, err := w.findPort(operation.Name, operation.ExpectedGeneration)
+	if err != nil {
+		return nil, err
+	}
+	var hostID uint64
+	if !operation.Unbind {
+		if hostID, err = w.findHostID(operation.Host); err != nil {
+			return nil, err
+		}
+	} else if operation.Host != "" {
+		return nil, newInvalidError("host", operation.Host, "must be empty if unbind is set")
+	}
+	port := previous.Encode()
+	w.bindPort(port, hostID)
+	return w.putPort(entry, port), nil
+}
+
+func (w *write) deletePort(operation *fathomv1.DeletePort) (*fathomv1.Port, error) {
+	entry, port, err := w.findPort(operation.Name, operation.ExpectedGeneration)
+	if err != nil {
+		return nil, err
+	}
+	description := w.describePort(w.tenantEntry.name, entry)
+	w.releaseAddresses(port)
+	w.releaseTags(listPortTags(port))
+	w.removeName(entry)
+	w.transaction.DeletePort(entry.id)
+	return description, nil
+}
+
+func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port {
+	port, _ := s.replica.Port(entry.id)
+	mac := port.MAC()
+	return &fathomv1.Port{
+		Id: entry.id, Name: entry.name, TenantId: port.TenantID(), Tenant: tenantName,
+		Addresses: formatList(port.AppendAddresses(nil), netip.Addr.String), Mac: net.HardwareAddr(mac[:]).String(),
+		Tags: s.formatTags(port.TenantID(), listPortTags(port)), IpForwarding: port.IPForwarding(),
+		HostId: port.HostID(), Generation: port.Generation(), BoundVersion: port.BoundVersion(),
+	}
+}

@@ -1,0 +1,112 @@
+package catalog
+
+import (
+	"net/netip"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model"
+)
+
+// DropNextHop is the next hop of a route that drops. No port can have this name.
+const DropNextHop = "drop"
+
+// NormalizeNextHop validates a port name or DropNextHop.
+func NormalizeNextHop(value string) (string, error) {
+	if normalizeKeyword(value) == DropNextHop {
+		return DropNextHop, nil
+	}
+	return NormalizeName("next_hop", value)
+}
+
+func (w *write) parseRoutePrefix(value string) (netip.Prefix, error) {
+	prefix, err := ParsePrefix("prefix", value)
+	if err != nil {
+		return prefix, err
+	}
+	if subnet, _ := w.tenant.MatchRoute(prefix.Addr()); subnet.Subnet && subnet.Prefix.Bits() <= prefix.Bits() {
+		return prefix, newError(FailedPrecondition, "prefix", prefix,
+			"is inside subnet %s (%s), whose addresses always resolve to their ports", w.RouteName(w.tenant.ID(), subnet), subnet.Prefix)
+	}
+	if other, found := w.tenant.RouteByPrefix(prefix); found {
+		return prefix, newError(AlreadyExists, "prefix", prefix, "route %s already has this prefix", w.RouteName(w.tenant.ID(), other))
+	}
+	return prefix, nil
+}
+
+// findNextHopID returns a port's ID, or 0 for DropNextHop.
+func (w *write) findNextHopID(value string) (uint64, error) {
+	name, err := NormalizeNextHop(value)
+	if err != nil || name == DropNextHop {
+		return 0, err
+	}
+	entry, err := w.names.find(w.getScope(kindPort), "next_hop", name)
+	return entry.id, err
+}
+
+func (s *Shard) countRoutes(tenant *model.Tenant) int {
+	return tenant.RouteCount() - int(s.subnetCounts[tenant.ID()])
+}
+
+func (w *write) createRoute(operation *fathomv1.Route) (*fathomv1.Route, error) {
+	entry, err := w.registerResource(kindRoute, operation.GetName(), w.countRoutes(w.tenant), w.Quota(w.tenant.ID()).MaxRoutes)
+	if err != nil {
+		return nil, err
+	}
+	route := model.Route{ID: entry.id}
+	if route.Prefix, err = w.parseRoutePrefix(operation.Prefix); err != nil {
+		return nil, err
+	}
+	if route.NextHopPortID, err = w.findNextHopID(operation.NextHop); err != nil {
+		return nil, err
+	}
+	w.transaction.PutRoute(route)
+	return w.formatRoute(entry.name, route), nil
+}
+
+func (w *write) updateRoute(operation *fathomv1.UpdateRoute) (*fathomv1.Route, error) {
+	entry, err := w.findResource(kindRoute, operation.GetName())
+	if err != nil {
+		return nil, err
+	}
+	route, _ := w.tenant.Route(entry.id)
+	err = replaceFields(nil, []updatableField{
+		{"prefix", operation.Prefix != "", func() (err error) {
+			w.transaction.DeleteRoute(route.Prefix)
+			route.Prefix, err = w.parseRoutePrefix(operation.Prefix)
+			return err
+		}},
+		{"next_hop", operation.NextHop != "", func() (err error) {
+			route.NextHopPortID, err = w.findNextHopID(operation.NextHop)
+			return err
+		}},
+	})
+	if err != nil {
+		return nil, err
+	}
+	w.transaction.PutRoute(route)
+	return w.formatRoute(entry.name, route), nil
+}
+
+func (w *write) deleteRoute(name string) (*fathomv1.Route, error) {
+	entry, err := w.findResource(kindRoute, name)
+	if err != nil {
+		return nil, err
+	}
+	route, _ := w.tenant.Route(entry.id)
+	w.removeName(entry)
+	w.transaction.DeleteRoute(route.Prefix)
+	return w.formatRoute(entry.name, route), nil
+}
+
+func (s *Shard) describeRoute(entry nameEntry) *fathomv1.Route {
+	route, _ := s.replica.Tenant(entry.scope.tenantID()).Route(entry.id)
+	return s.formatRoute(entry.name, route)
+}
+
+func (s *Shard) formatRoute(name string, route model.Route) *fathomv1.Route {
+	description := &fathomv1.Route{Id: route.ID, Name: name, Prefix: route.Prefix.String(), NextHop: s.PortName(route.NextHopPortID)}
+	if description.NextHop == "" {
+		description.NextHop, description.NextHopDeleted = DropNextHop, route.NextHopPortID != 0
+	}
+	return description
+}

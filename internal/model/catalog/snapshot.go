@@ -1,0 +1,113 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/google/btree"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model"
+)
+
+// entriesPerChunk is the number of names or settings in a snapshot chunk.
+const entriesPerChunk = 8192
+
+// Snapshot is an immutable capture of a Shard. Its format version is the replica's.
+type Snapshot struct {
+	replica  *model.Snapshot
+	names    *btree.BTreeG[nameEntry]
+	settings []*statev1.TenantSettings
+	epoch    uint64
+}
+
+// Capture returns the current state, at the cost of model.Shard.Capture.
+func (s *Shard) Capture() *Snapshot {
+	s.captureMutex.Lock()
+	defer s.captureMutex.Unlock()
+	return &Snapshot{s.replica.Capture(), s.names.byID.Clone(), slices.Collect(maps.Values(s.settings)), s.epoch}
+}
+
+// Chunks iterates over encoded statev1.CatalogChunk messages, which the caller
+// may retain. It may run concurrently with writes to the shard.
+func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		for encoded, err := range s.replica.Chunks() {
+			if err == nil {
+				encoded, err = (&statev1.CatalogChunk{ReplicaChunk: encoded}).MarshalVT()
+			}
+			if !yield(encoded, err) {
+				return
+			}
+		}
+		for settings := range slices.Chunk(s.settings, entriesPerChunk) {
+			if !yield((&statev1.CatalogChunk{Settings: settings}).MarshalVT()) {
+				return
+			}
+		}
+		chunk, isActive := &statev1.CatalogChunk{}, true
+		s.names.Ascend(func(entry nameEntry) bool {
+			chunk.Names = append(chunk.Names, &statev1.Name{Scope: uint64(entry.scope), Id: entry.id, Name: entry.name})
+			if len(chunk.Names) == entriesPerChunk {
+				isActive = yield(chunk.MarshalVT())
+				chunk.Names = chunk.Names[:0]
+			}
+			return isActive
+		})
+		if isActive {
+			chunk.Last, chunk.NameCount, chunk.Epoch = true, uint64(s.names.Len()), s.epoch
+			yield(chunk.MarshalVT())
+		}
+	}
+}
+
+// Loader builds a Shard from the chunks of a snapshot.
+type Loader struct {
+	shard      *Shard
+	replica    *model.Loader
+	isComplete bool
+}
+
+// NewLoader returns a Loader for the tenant shard with this index.
+func NewLoader(index int) *Loader {
+	return &Loader{shard: NewShard(index), replica: model.NewLoader(index, replicaOptions)}
+}
+
+// Load adds the next chunk, and does not retain it.
+func (l *Loader) Load(encoded []byte) error {
+	var chunk statev1.CatalogChunk
+	if err := chunk.UnmarshalVT(encoded); err != nil {
+		return fmt.Errorf("decode catalog snapshot chunk: %w", err)
+	}
+	if len(chunk.ReplicaChunk) > 0 {
+		return l.replica.Load(chunk.ReplicaChunk)
+	}
+	for _, settings := range chunk.Settings {
+		l.shard.settings[settings.TenantId] = settings
+	}
+	for _, name := range chunk.Names {
+		l.shard.names.insert(nameEntry{scope(name.Scope), name.Id, name.Name})
+	}
+	if count := l.shard.names.byID.Len(); chunk.Last && uint64(count) != chunk.NameCount {
+		return fmt.Errorf("catalog snapshot has %d names, expected %d", count, chunk.NameCount)
+	}
+	l.isComplete, l.shard.epoch = chunk.Last, chunk.Epoch
+	return nil
+}
+
+// Finish returns the shard, or an error if chunks are missing.
+func (l *Loader) Finish() (shard *Shard, err error) {
+	if !l.isComplete {
+		return nil, errors.New("catalog snapshot does not end with its last chunk")
+	}
+	if l.shard.replica, err = l.replica.Finish(); err != nil {
+		return nil, err
+	}
+	for tenant := range l.shard.replica.Tenants() {
+		l.shard.countTenantUse(tenant, 1)
+	}
+	return l.shard, nil
+}

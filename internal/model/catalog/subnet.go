@@ -1,0 +1,111 @@
+package catalog
+
+import (
+	"net/netip"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model"
+)
+
+// minSubnetHostBits leaves at least one address after the reserved ones.
+const minSubnetHostBits = 2
+
+// nonUnicastPrefixes are ranges whose addresses cannot identify a port.
+var nonUnicastPrefixes = []netip.Prefix{
+	netip.MustParsePrefix("0.0.0.0/8"),
+	netip.MustParsePrefix("127.0.0.0/8"),
+	netip.MustParsePrefix("169.254.0.0/16"),
+	netip.MustParsePrefix("224.0.0.0/3"),
+	netip.MustParsePrefix("::/8"),
+	netip.MustParsePrefix("fe80::/10"),
+	netip.MustParsePrefix("ff00::/8"),
+}
+
+func (w *write) parseSubnetPrefix(field, value string) (netip.Prefix, error) {
+	prefix, err := ParsePrefix(field, value)
+	if err != nil {
+		return prefix, err
+	}
+	if longest := prefix.Addr().BitLen() - minSubnetHostBits; prefix.Bits() > longest {
+		return prefix, newInvalidError(field, value, "is too small for a subnet; the prefix length must be at most %d", longest)
+	}
+	for _, reserved := range nonUnicastPrefixes {
+		if prefix.Overlaps(reserved) {
+			return prefix, newInvalidError(field, value, "overlaps the reserved range %s", reserved)
+		}
+	}
+	for other := range w.tenant.Routes() {
+		switch {
+		case !other.Prefix.Overlaps(prefix):
+		case other.Subnet:
+			return prefix, newError(AlreadyExists, field, value, "overlaps subnet %s (%s)", w.RouteName(w.tenant.ID(), other), other.Prefix)
+		case other.Prefix.Bits() >= prefix.Bits():
+			return prefix, newError(FailedPrecondition, field, value,
+				"contains route %s (%s), which would have no effect inside a subnet", w.RouteName(w.tenant.ID(), other), other.Prefix)
+		}
+	}
+	return prefix, nil
+}
+
+func (w *write) countSubnets(delta int32) {
+	addCount(w.subnetCounts, w.tenant.ID(), delta)
+	w.onRollback(func() { addCount(w.subnetCounts, w.tenant.ID(), -delta) })
+}
+
+func (w *write) createSubnet(name, field, value string) (*fathomv1.Subnet, error) {
+	entry, err := w.registerResource(kindSubnet, name, int(w.subnetCounts[w.tenant.ID()]), w.Quota(w.tenant.ID()).MaxSubnets)
+	if err != nil {
+		return nil, err
+	}
+	prefix, err := w.parseSubnetPrefix(field, value)
+	if err != nil {
+		return nil, err
+	}
+	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true})
+	w.countSubnets(1)
+	return w.describeSubnet(entry), nil
+}
+
+func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet, error) {
+	entry, err := w.findResource(kindSubnet, operation.GetName())
+	if err != nil {
+		return nil, err
+	}
+	previous, _ := w.tenant.Route(entry.id)
+	w.transaction.DeleteRoute(previous.Prefix)
+	prefix, err := w.parseSubnetPrefix("prefix", operation.GetPrefix())
+	if err != nil {
+		return nil, err
+	}
+	// Guests keep their router address, and allocated offsets keep their meaning.
+	if w.addressCounts[entry.id] > 0 && (prefix.Addr() != previous.Prefix.Addr() || prefix.Bits() > previous.Prefix.Bits()) {
+		return nil, newError(FailedPrecondition, "prefix", prefix,
+			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name, previous.Prefix)
+	}
+	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true})
+	return w.describeSubnet(entry), nil
+}
+
+func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
+	entry, err := w.findResource(kindSubnet, name)
+	if err != nil {
+		return nil, err
+	}
+	if count := w.addressCounts[entry.id]; count > 0 {
+		return nil, newError(FailedPrecondition, "name", entry.name, "ports still use %d of the subnet's addresses", count)
+	}
+	description := w.describeSubnet(entry)
+	subnet, _ := w.tenant.Route(entry.id)
+	w.transaction.DeleteRoute(subnet.Prefix)
+	w.removeName(entry)
+	w.countSubnets(-1)
+	return description, nil
+}
+
+func (s *Shard) describeSubnet(entry nameEntry) *fathomv1.Subnet {
+	subnet, _ := s.replica.Tenant(entry.scope.tenantID()).Route(entry.id)
+	return &fathomv1.Subnet{
+		Id: entry.id, Name: entry.name, Prefix: subnet.Prefix.String(),
+		RouterAddress: model.RouterAddress(subnet.Prefix).String(), UsedAddressCount: uint32(s.addressCounts[entry.id]),
+	}
+}

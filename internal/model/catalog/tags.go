@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"slices"
+
+	"fathom.example/fathom/internal/model"
+)
+
+type tagKey struct{ tenantID, tagID uint64 }
+
+// addCount adds delta to a counter, removes it at zero, and returns its new value.
+func addCount[K comparable](counts map[K]int32, key K, delta int32) int32 {
+	count := counts[key] + delta
+	if count == 0 {
+		delete(counts, key)
+	} else {
+		counts[key] = count
+	}
+	return count
+}
+
+// countTagUse changes a tag's reference count, and returns the new count.
+func (s *Shard) countTagUse(key tagKey, delta int32) int32 {
+	count := addCount(s.tagUseCounts, key, delta)
+	if count == 0 || count == delta {
+		s.allocator.setUsed(key.tenantID, uint32(key.tagID), count != 0)
+	}
+	return count
+}
+
+func (w *write) changeTagUse(tagID uint64, delta int32) int32 {
+	key := tagKey{w.tenant.ID(), tagID}
+	w.onRollback(func() { w.countTagUse(key, -delta) })
+	return w.countTagUse(key, delta)
+}
+
+// acquireTags adds a reference to each normalized tag, and returns the tags' IDs.
+func (w *write) acquireTags(field string, tags []string) ([]uint32, error) {
+	var ids []uint32
+	for _, tag := range tags {
+		entry, found := w.names.byName.Get(nameEntry{scope: w.getScope(kindTag), name: tag})
+		if !found {
+			entry = nameEntry{w.getScope(kindTag), uint64(w.allocator.findLowestFree(w.tenant.ID())), tag}
+			if entry.id >= MaxTagsPerTenant {
+				return nil, newError(QuotaExceeded, field, tag, "the tenant has reached the limit of %d distinct tags", MaxTagsPerTenant)
+			}
+			w.addName(entry)
+		}
+		w.changeTagUse(entry.id, 1)
+		ids = append(ids, uint32(entry.id))
+	}
+	return ids, nil
+}
+
+// releaseTags removes a reference to each tag, and frees the IDs of unused tags.
+func (w *write) releaseTags(ids []uint32) {
+	namespace := w.getScope(kindTag)
+	for _, id := range ids {
+		if w.changeTagUse(uint64(id), -1) == 0 {
+			w.removeName(nameEntry{namespace, uint64(id), w.names.getName(namespace, uint64(id))})
+		}
+	}
+}
+
+func listRuleTags(rule model.Rule) []uint32 {
+	return slices.Concat(rule.TargetTags(), rule.RemoteTags())
+}
+
+func listPortTags(port model.Port) []uint32 {
+	ids := make([]uint32, len(port.Tags()))
+	for i, tag := range port.Tags() {
+		ids[i] = uint32(tag)
+	}
+	return ids
+}
+
+func (s *Shard) formatTags(tenantID uint64, ids []uint32) []string {
+	return formatList(ids, func(id uint32) string { return s.names.getName(makeScope(tenantID, kindTag), uint64(id)) })
+}

@@ -1,0 +1,249 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model"
+)
+
+// Request is one atomic write to one tenant.
+type Request struct {
+	Tenant     string
+	Operations []*fathomv1.Operation
+	// ExpectedVersion, unless nil, must equal the tenant's version, or be 0 for a new tenant.
+	ExpectedVersion *uint64
+	// HostIDs is the result of Registry.ResolveHosts for Operations.
+	HostIDs map[string]uint64
+	// DryRun computes the result and discards the write.
+	DryRun bool
+}
+
+// Result describes a successful write.
+type Result struct {
+	TenantID, Version uint64
+	// Change is the write's effect on replicas; nil for a dry run.
+	Change *statev1.Change
+	// Results has an element per operation. Ports have HostId but not Host.
+	Results []*fathomv1.OperationResult
+}
+
+// write is a Request in progress.
+type write struct {
+	*Shard
+	transaction *model.Transaction
+	tenant      *model.Tenant
+	tenantEntry nameEntry
+	hostIDs     map[string]uint64
+	// rollbackSteps undo the changes to the Shard's own fields.
+	rollbackSteps []func()
+}
+
+// Write applies all operations as the tenant's next version, or returns an
+// *Error and changes nothing. It does not modify request.
+func (s *Shard) Write(request Request) (Result, error) {
+	w, err := s.beginWrite(request)
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{TenantID: w.tenant.ID(), Version: w.tenant.Version()}
+	for i, operation := range request.Operations {
+		resource, err := w.execute(operation)
+		if err != nil {
+			w.rollBack()
+			return Result{}, prefixField(err, "operations", i, len(request.Operations))
+		}
+		result.Results = append(result.Results, resource)
+	}
+	if request.DryRun {
+		w.rollBack()
+		return result, nil
+	}
+	if request.Operations[0].GetDeleteTenant() != nil {
+		s.forgetTenant(w.tenant, w.tenantEntry)
+		w.transaction.DeleteTenant()
+	}
+	result.Change = w.transaction.Commit()
+	return result, nil
+}
+
+// CheckOperationList refuses a list with the wrong length or order of operations.
+func CheckOperationList(operations []*fathomv1.Operation) error {
+	count := len(operations)
+	if count == 0 || count > MaxOperationsPerWrite {
+		return newInvalidError("operations", count, "a write must have 1 to %d operations", MaxOperationsPerWrite)
+	}
+	for i, operation := range operations {
+		if operation.GetCreateTenant() != nil && i > 0 {
+			return newInvalidError(fmt.Sprintf("operations[%d]", i), "create_tenant", "must be the first operation")
+		}
+		if operation.GetDeleteTenant() != nil && count > 1 {
+			return newInvalidError(fmt.Sprintf("operations[%d]", i), "delete_tenant", "must be the only operation")
+		}
+	}
+	return nil
+}
+
+// RequiresOperator reports whether only an operator may perform the operation:
+// it creates or deletes a tenant, sets a quota, or binds a port.
+func RequiresOperator(operation *fathomv1.Operation) bool {
+	return operation.GetCreateTenant() != nil || operation.GetUpdateTenant() != nil || operation.GetDeleteTenant() != nil ||
+		operation.GetMovePort() != nil || operation.GetCreatePort().GetHost() != ""
+}
+
+func (s *Shard) beginWrite(request Request) (*write, error) {
+	err := CheckOperationList(request.Operations)
+	if err != nil {
+		return nil, err
+	}
+	w := &write{Shard: s, hostIDs: request.HostIDs, rollbackSteps: make([]func(), 0, 4)}
+	var version uint64
+	isNew := request.Operations[0].GetCreateTenant() != nil
+	if isNew {
+		if w.tenantEntry.name, err = s.names.checkUnused(tenantScope, "tenant", request.Tenant); err != nil {
+			return nil, err
+		}
+		if s.replica.TenantCount() >= MaxTenantsPerShard {
+			return nil, newError(QuotaExceeded, "tenant", request.Tenant, "its shard has reached the limit of %d tenants", MaxTenantsPerShard)
+		}
+	} else {
+		if w.tenantEntry, err = s.names.find(tenantScope, "tenant", request.Tenant); err != nil {
+			return nil, err
+		}
+		w.tenant = s.replica.Tenant(w.tenantEntry.id)
+		version = w.tenant.Version()
+	}
+	if expected := request.ExpectedVersion; expected != nil && *expected != version {
+		return nil, newError(Conflict, "expected_version", *expected, "the tenant is at version %d", version)
+	}
+	w.transaction = s.replica.Begin(w.tenant)
+	if isNew {
+		w.tenant = w.transaction.Tenant()
+		w.tenantEntry.id = w.tenant.ID()
+		w.addName(w.tenantEntry)
+	}
+	return w, nil
+}
+
+func (w *write) execute(operation *fathomv1.Operation) (*fathomv1.OperationResult, error) {
+	switch kind := operation.GetKind().(type) {
+	case *fathomv1.Operation_CreateTenant:
+		return w.makeTenantResult(w.createTenant(kind.CreateTenant))
+	case *fathomv1.Operation_UpdateTenant:
+		return w.makeTenantResult(w.setQuota(kind.UpdateTenant.GetQuota()))
+	case *fathomv1.Operation_DeleteTenant:
+		return w.makeTenantResult(nil)
+	case *fathomv1.Operation_CreateSubnet:
+		return makeSubnetResult(w.createSubnet(kind.CreateSubnet.GetName(), "prefix", kind.CreateSubnet.GetPrefix()))
+	case *fathomv1.Operation_UpdateSubnet:
+		return makeSubnetResult(w.updateSubnet(kind.UpdateSubnet))
+	case *fathomv1.Operation_DeleteSubnet:
+		return makeSubnetResult(w.deleteSubnet(kind.DeleteSubnet.GetName()))
+	case *fathomv1.Operation_CreatePort:
+		return makePortResult(w.createPort(kind.CreatePort))
+	case *fathomv1.Operation_UpdatePort:
+		return makePortResult(w.updatePort(kind.UpdatePort))
+	case *fathomv1.Operation_MovePort:
+		return makePortResult(w.movePort(kind.MovePort))
+	case *fathomv1.Operation_DeletePort:
+		return makePortResult(w.deletePort(kind.DeletePort))
+	case *fathomv1.Operation_CreateRule:
+		return makeRuleResult(w.createRule(kind.CreateRule))
+	case *fathomv1.Operation_UpdateRule:
+		return makeRuleResult(w.updateRule(kind.UpdateRule))
+	case *fathomv1.Operation_DeleteRule:
+		return makeRuleResult(w.deleteRule(kind.DeleteRule.GetName()))
+	case *fathomv1.Operation_CreateRoute:
+		return makeRouteResult(w.createRoute(kind.CreateRoute))
+	case *fathomv1.Operation_UpdateRoute:
+		return makeRouteResult(w.updateRoute(kind.UpdateRoute))
+	case *fathomv1.Operation_DeleteRoute:
+		return makeRouteResult(w.deleteRoute(kind.DeleteRoute.GetName()))
+	default:
+		return nil, newInvalidError("kind", "", "the operation is empty or unknown")
+	}
+}
+
+func (w *write) makeTenantResult(err error) (*fathomv1.OperationResult, error) {
+	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Tenant{Tenant: w.describeTenant(w.tenantEntry)}}, err
+}
+
+func makeSubnetResult(subnet *fathomv1.Subnet, err error) (*fathomv1.OperationResult, error) {
+	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Subnet{Subnet: subnet}}, err
+}
+
+func makePortResult(port *fathomv1.Port, err error) (*fathomv1.OperationResult, error) {
+	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Port{Port: port}}, err
+}
+
+func makeRuleResult(rule *fathomv1.FirewallRule, err error) (*fathomv1.OperationResult, error) {
+	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Rule{Rule: rule}}, err
+}
+
+func makeRouteResult(route *fathomv1.Route, err error) (*fathomv1.OperationResult, error) {
+	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Route{Route: route}}, err
+}
+
+// DefaultRuleName is the name of the rule that a new tenant gets.
+const DefaultRuleName = "allow-internal"
+
+// NewDefaultRule returns the rule that a new tenant gets: allow ingress from any of its ports.
+func NewDefaultRule() *fathomv1.FirewallRule {
+	return &fathomv1.FirewallRule{Name: DefaultRuleName, Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534))}
+}
+
+func (w *write) createTenant(operation *fathomv1.CreateTenant) error {
+	if err := w.setQuota(operation.GetQuota()); err != nil {
+		return err
+	}
+	for i, prefix := range operation.GetSubnets() {
+		if _, err := w.createSubnet(fmt.Sprintf("subnet-%d", i+1), "subnets", prefix); err != nil {
+			return err
+		}
+	}
+	_, err := w.createRule(NewDefaultRule())
+	return err
+}
+
+func (w *write) onRollback(step func()) { w.rollbackSteps = append(w.rollbackSteps, step) }
+
+func (w *write) rollBack() {
+	for _, step := range slices.Backward(w.rollbackSteps) {
+		step()
+	}
+	w.transaction.Rollback()
+}
+
+func (w *write) getScope(resource kind) scope { return makeScope(w.tenant.ID(), resource) }
+
+func (w *write) addName(entry nameEntry) {
+	w.names.insert(entry)
+	w.onRollback(func() { w.names.remove(entry) })
+}
+
+func (w *write) removeName(entry nameEntry) {
+	w.names.remove(entry)
+	w.onRollback(func() { w.names.insert(entry) })
+}
+
+// findResource returns the entry for the "name" field of an operation.
+func (w *write) findResource(resource kind, name string) (nameEntry, error) {
+	return w.names.find(w.getScope(resource), "name", name)
+}
+
+// registerResource names a new resource, of whose kind count exist. The caller
+// must put the resource before it registers another, because that consumes the ID.
+func (w *write) registerResource(resource kind, name string, count int, quota uint32) (nameEntry, error) {
+	name, err := w.names.checkUnused(w.getScope(resource), "name", name)
+	if err != nil {
+		return nameEntry{}, err
+	}
+	if err := checkQuota(resource, name, count, quota); err != nil {
+		return nameEntry{}, err
+	}
+	entry := nameEntry{w.getScope(resource), w.transaction.NextID(), name}
+	w.addName(entry)
+	return entry, nil
+}
