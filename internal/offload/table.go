@@ -14,9 +14,9 @@ const (
 	evictionFactor = 4
 	// holdGrowthFactor multiplies the hold time of a flow that returns.
 	holdGrowthFactor = 4
-	// mirrorIdleTimeout is how long a rule that a peer requested outlives its
-	// traffic. It costs the peer one gateway round to request it again.
-	mirrorIdleTimeout = 15 * time.Second
+	// mirrorHoldMargin extends the hold time of a rule that a peer requested, so that
+	// the peer withdraws first and has none of its packets returned.
+	mirrorHoldMargin = 3 * ReportInterval
 	// maxRememberedFlows bounds a host's memory of withdrawn flows.
 	maxRememberedFlows = 256
 )
@@ -42,6 +42,8 @@ type Flow[V any] struct {
 	// heavyAt is the time of the last report at or above the withdrawal rate.
 	heavyAt time.Duration
 	hold    time.Duration
+	// isMirror is true if a peer's request created the flow.
+	isMirror bool
 }
 
 // Rate returns the last reported rate in bytes per second, or 0 if that is old.
@@ -83,32 +85,42 @@ func (t *Table[V]) Find(key Key) *Flow[V] { return t.flowsByKey[key] }
 // IsEmpty reports whether the table has no flow and remembers none.
 func (t *Table[V]) IsEmpty() bool { return len(t.flows) == 0 && len(t.withdrawals) == 0 }
 
-// Admit adds a flow that is not in the table, unless it is too light or a cap
-// forbids it; admitted is nil then. evicted is the flow that it replaced, if any.
-// A flow that a peer requests (initiator false) counts as at least at the threshold.
-func (t *Table[V]) Admit(now time.Duration, key Key, rate uint64, initiator bool) (admitted, evicted *Flow[V]) {
-	config, threshold := &t.thresholds.config, t.thresholds.OffloadRate()
-	if !initiator {
-		rate = max(rate, threshold)
+// CanAdmit reports whether a flow is heavy enough to be offloaded, and the caps leave
+// room for it or it may evict another. A flow that a peer requests (isInitiator
+// false) counts as at least at the threshold.
+func (t *Table[V]) CanAdmit(now time.Duration, key Key, rate uint64, isInitiator bool) bool {
+	threshold := t.thresholds.OffloadRate()
+	if threshold == 0 || isInitiator && rate < threshold {
+		return false
 	}
-	if threshold == 0 || rate < threshold {
-		return nil, nil
+	victim := t.findVictim(now, key.PortID)
+	return victim == nil || victim.Rate(now) <= max(rate, threshold)/evictionFactor
+}
+
+// findVictim returns the lightest flow whose removal makes room for one of portID, or nil if there is room.
+func (t *Table[V]) findVictim(now time.Duration, portID uint64) (victim *Flow[V]) {
+	config := &t.thresholds.config
+	isPortFull := t.portCounts[portID] >= config.MaxRulesPerPort
+	if !isPortFull && len(t.flows) < config.MaxRulesPerHost {
+		return nil
 	}
-	isPortFull := t.portCounts[key.PortID] >= config.MaxRulesPerPort
-	if isPortFull || len(t.flows) >= config.MaxRulesPerHost {
-		for _, flow := range t.flows {
-			if (!isPortFull || flow.Key.PortID == key.PortID) && (evicted == nil || flow.Rate(now) < evicted.Rate(now)) {
-				evicted = flow
-			}
+	for _, flow := range t.flows {
+		if (!isPortFull || flow.Key.PortID == portID) && (victim == nil || flow.Rate(now) < victim.Rate(now)) {
+			victim = flow
 		}
-		if evicted.Rate(now) > rate/evictionFactor {
-			return nil, nil
-		}
+	}
+	return victim
+}
+
+// Admit adds a flow that is not in the table and for which CanAdmit is true.
+// evicted is the flow that it replaced, or nil.
+func (t *Table[V]) Admit(now time.Duration, key Key, rate uint64, isInitiator bool) (admitted, evicted *Flow[V]) {
+	if evicted = t.findVictim(now, key.PortID); evicted != nil {
 		t.Remove(evicted)
 	}
 	admitted = &Flow[V]{
-		Key: key, Initiator: initiator, CreatedAt: now,
-		rate: rate, reportedAt: now, heavyAt: now, hold: t.takeHold(key),
+		Key: key, Initiator: isInitiator, CreatedAt: now, isMirror: !isInitiator,
+		rate: max(rate, t.thresholds.OffloadRate()), reportedAt: now, heavyAt: now, hold: t.takeHold(key),
 	}
 	t.flows = append(t.flows, admitted)
 	t.flowsByKey[key] = admitted
@@ -128,15 +140,13 @@ func (t *Table[V]) takeHold(key Key) time.Duration {
 	return hold
 }
 
-// ObserveRate records a measured rate of flow. If isSent, the host measured it on
-// packets that it sent or, for a rule, in the busier direction. It reports whether
-// the flow became an initiator.
-func (t *Table[V]) ObserveRate(now time.Duration, flow *Flow[V], rate uint64, isSent bool) bool {
+// ObserveRate records a measured rate of flow, and reports whether the flow became an initiator.
+func (t *Table[V]) ObserveRate(now time.Duration, flow *Flow[V], rate uint64) bool {
 	flow.rate, flow.reportedAt = rate, now
 	if rate >= t.thresholds.computeWithdrawRate() {
 		flow.heavyAt = now
 	}
-	if flow.Initiator || !isSent || rate < t.thresholds.OffloadRate() {
+	if flow.Initiator || rate < t.thresholds.OffloadRate() {
 		return false
 	}
 	flow.Initiator = true
@@ -168,7 +178,7 @@ func (t *Table[V]) Expire(now time.Duration) []*Flow[V] {
 		}
 		expired = append(expired, flow)
 		t.unindexFlow(flow)
-		if flow.Initiator && config.Policy != PolicyFixed {
+		if config.Policy != PolicyFixed {
 			t.withdrawals = append(t.withdrawals, withdrawal{key: flow.Key, at: now, hold: flow.hold})
 		}
 		return true
@@ -183,8 +193,8 @@ func (t *Table[V]) Expire(now time.Duration) []*Flow[V] {
 
 func (t *Table[V]) isExpired(now time.Duration, flow *Flow[V]) bool {
 	switch {
-	case !flow.Initiator:
-		return now-flow.reportedAt >= mirrorIdleTimeout
+	case flow.isMirror:
+		return now-flow.heavyAt >= flow.hold+mirrorHoldMargin
 	case t.thresholds.config.Policy == PolicyFixed:
 		return flow.Rate(now) < t.thresholds.OffloadRate()
 	default:

@@ -371,9 +371,11 @@ type DirectRule struct {
 	// probes of such a rule solicit: a peer that has no matching rule reports a
 	// soliciting probe (KIND_PEER_REQUEST) and ignores any other. Thus the two
 	// ends cannot keep each other's rules alive after the traffic has ended.
-	Initiator     bool `protobuf:"varint,10,opt,name=initiator,proto3" json:"initiator,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Initiator bool `protobuf:"varint,10,opt,name=initiator,proto3" json:"initiator,omitempty"`
+	// True if outbound resolves by a route, so that the sender decrements the TTL.
+	OutboundRouted bool `protobuf:"varint,11,opt,name=outbound_routed,json=outboundRouted,proto3" json:"outbound_routed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DirectRule) Reset() {
@@ -472,6 +474,13 @@ func (x *DirectRule) GetInbound() *Permissions {
 func (x *DirectRule) GetInitiator() bool {
 	if x != nil {
 		return x.Initiator
+	}
+	return false
+}
+
+func (x *DirectRule) GetOutboundRouted() bool {
+	if x != nil {
+		return x.OutboundRouted
 	}
 	return false
 }
@@ -771,7 +780,7 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\aFlowKey\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12!\n" +
 	"\flocal_prefix\x18\x02 \x01(\fR\vlocalPrefix\x12#\n" +
-	"\rremote_prefix\x18\x03 \x01(\fR\fremotePrefix\"\x9b\x03\n" +
+	"\rremote_prefix\x18\x03 \x01(\fR\fremotePrefix\"\xc4\x03\n" +
 	"\n" +
 	"DirectRule\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1b\n" +
@@ -788,7 +797,8 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\boutbound\x18\b \x01(\v2\x1e.fathom.session.v1.PermissionsR\boutbound\x128\n" +
 	"\ainbound\x18\t \x01(\v2\x1e.fathom.session.v1.PermissionsR\ainbound\x12\x1c\n" +
 	"\tinitiator\x18\n" +
-	" \x01(\bR\tinitiator\"=\n" +
+	" \x01(\bR\tinitiator\x12'\n" +
+	"\x0foutbound_routed\x18\v \x01(\bR\x0eoutboundRouted\"=\n" +
 	"\vPermissions\x12\x18\n" +
 	"\aforward\x18\x01 \x03(\rR\aforward\x12\x14\n" +
 	"\x05reply\x18\x02 \x03(\rR\x05reply\"T\n" +

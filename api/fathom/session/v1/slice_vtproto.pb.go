@@ -146,6 +146,7 @@ func (m *DirectRule) CloneVT() *DirectRule {
 	r.Outbound = m.Outbound.CloneVT()
 	r.Inbound = m.Inbound.CloneVT()
 	r.Initiator = m.Initiator
+	r.OutboundRouted = m.OutboundRouted
 	if rhs := m.PeerAddress; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -450,6 +451,9 @@ func (this *DirectRule) EqualVT(that *DirectRule) bool {
 		return false
 	}
 	if this.Initiator != that.Initiator {
+		return false
+	}
+	if this.OutboundRouted != that.OutboundRouted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -887,6 +891,16 @@ func (m *DirectRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutboundRouted {
+		i--
+		if m.OutboundRouted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.Initiator {
 		i--
@@ -1364,6 +1378,9 @@ func (m *DirectRule) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Initiator {
+		n += 2
+	}
+	if m.OutboundRouted {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2462,6 +2479,26 @@ func (m *DirectRule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.Initiator = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboundRouted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutboundRouted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

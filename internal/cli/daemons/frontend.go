@@ -1,0 +1,36 @@
+package daemons
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/frontend"
+	"fathom.example/fathom/internal/frontend/core"
+)
+
+func init() { register(newFrontendCommand) }
+
+func newFrontendCommand() *cobra.Command {
+	config := frontend.Config{Core: core.DefaultConfig()}
+	command := newDaemonCommand("frontend", "Run a frontend, which serves host sessions", auth.RoleFrontend, func(ctx context.Context, shared process) error {
+		config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
+		return frontend.Run(ctx, config)
+	})
+	flags, offload := command.Flags(), &config.Core.Offload
+	flags.StringSliceVar(&config.Controllers, "controllers", nil, "feed addresses of controllers")
+	flags.StringSliceVar(&config.Peers, "peers", nil, "feed addresses of other frontends, used while no controller answers")
+	flags.StringVar(&config.SessionAddress, "session-address", "", "IP:PORT on which hosts connect")
+	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT on which peers read the feed")
+	flags.DurationVar(&config.Core.VersionInterval, "version-interval", config.Core.VersionInterval, "time between two messages to one host that only advance versions")
+	flags.IntVar(&config.Core.MaxSessionCount, "max-sessions", config.Core.MaxSessionCount, "number of connected hosts beyond which others are refused")
+	flags.StringVar((*string)(&offload.Policy), "offload-policy", string(offload.Policy), "adaptive, hysteresis, fixed or off")
+	flags.Uint64Var(&offload.ThresholdBytesPerSecond, "offload-threshold", offload.ThresholdBytesPerSecond, "bytes per second at which a flow is offloaded while the gateways are not busy")
+	flags.DurationVar(&offload.MinHold, "offload-min-hold", offload.MinHold, "time that a flow must stay light before it returns to the gateways")
+	flags.DurationVar(&offload.MaxHold, "offload-max-hold", offload.MaxHold, "limit to which that time grows for a flow that keeps coming back")
+	flags.IntVar(&offload.MaxRulesPerPort, "offload-max-rules-per-port", offload.MaxRulesPerPort, "direct rules per port")
+	flags.IntVar(&offload.MaxRulesPerHost, "offload-max-rules-per-host", offload.MaxRulesPerHost, "direct rules per host")
+	markRequired(command, "controllers", "session-address", "feed-address")
+	return command
+}

@@ -1,0 +1,93 @@
+package core
+
+import "fathom.example/fathom/internal/feed"
+
+// maxUnstableChangeCount bounds one shard's queue while no gateway acknowledges.
+const maxUnstableChangeCount = 1 << 18
+
+type unstableChange struct {
+	index, tenantID, version uint64
+}
+
+// unstableTenant describes a tenant with changes above the stable position.
+type unstableTenant struct {
+	stableVersion uint64
+	changeCount   int
+}
+
+// stableTracker knows each tenant's version at the stable position.
+type stableTracker struct {
+	positions feed.Positions
+	// queues holds, per shard, the changes above the stable position.
+	queues  [][]unstableChange
+	tenants map[uint64]unstableTenant
+	// floor is where the queues start. Until positions reach it, isKnown is false
+	// and every stable version counts as 0.
+	floor   feed.Positions
+	isKnown bool
+}
+
+// reset discards the history before floor.
+func (t *stableTracker) reset(floor feed.Positions) {
+	t.floor, t.isKnown = floor.Clone(), false
+	t.queues, t.tenants = make([][]unstableChange, len(floor.Indexes)), map[uint64]unstableTenant{}
+}
+
+func (t *stableTracker) recordChange(shard int, index, tenantID, version uint64) {
+	tenant, found := t.tenants[tenantID]
+	if !found {
+		tenant.stableVersion = version - 1
+	}
+	tenant.changeCount++
+	t.tenants[tenantID] = tenant
+	t.queues[shard] = append(t.queues[shard], unstableChange{index, tenantID, version})
+}
+
+// getStableVersion returns the version at the stable position of a tenant that is now at currentVersion.
+func (t *stableTracker) getStableVersion(tenantID, currentVersion uint64) uint64 {
+	if !t.isKnown {
+		return 0
+	}
+	if tenant, found := t.tenants[tenantID]; found {
+		return tenant.stableVersion
+	}
+	return currentVersion
+}
+
+// advanceShard consumes the changes of shard that are now stable, and calls visit with the tenant of each.
+func (t *stableTracker) advanceShard(shard int, visit func(tenantID uint64)) {
+	queue := t.queues[shard]
+	for ; len(queue) > 0 && queue[0].index <= t.positions.Indexes[shard]; queue = queue[1:] {
+		change := queue[0]
+		if tenant := t.tenants[change.tenantID]; tenant.changeCount > 1 {
+			t.tenants[change.tenantID] = unstableTenant{stableVersion: change.version, changeCount: tenant.changeCount - 1}
+		} else {
+			delete(t.tenants, change.tenantID)
+		}
+		visit(change.tenantID)
+	}
+	t.queues[shard] = queue
+}
+
+// advanceStableVersions marks the hosts of every tenant whose stable version has risen.
+func (f *Frontend) advanceStableVersions() {
+	tracker := &f.stable
+	for _, queue := range tracker.queues {
+		if len(queue) > maxUnstableChangeCount {
+			tracker.reset(f.state.Positions)
+			break
+		}
+	}
+	if len(tracker.floor.Indexes) == 0 || tracker.positions.Epoch != tracker.floor.Epoch || !tracker.positions.Covers(tracker.floor) {
+		return
+	}
+	if !tracker.isKnown {
+		tracker.isKnown = true
+		for _, tenantID := range sortKeys(f.tenants) {
+			f.markTenantAdvance(tenantID)
+		}
+	}
+	for shard := range tracker.queues {
+		tracker.advanceShard(shard, f.markTenantAdvance)
+	}
+}

@@ -1,0 +1,178 @@
+package core
+
+import (
+	"math"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/offload"
+)
+
+const (
+	// silenceTimeout is the silence after which a host looks for another frontend.
+	silenceTimeout = heartbeatInterval + 750*time.Millisecond
+	// minReportedStaleness is the staleness below which hosts are told 0.
+	minReportedStaleness = time.Second
+	// maxStaleness is the staleness at which a host looks for a fresher frontend.
+	maxStaleness = time.Second
+)
+
+// partSet is a set of the parts of an update that are the same for all tenants.
+type partSet uint8
+
+const (
+	partGateways partSet = 1 << iota
+	partFrontends
+	partPacketKeys
+	partSettings
+	partRedirect
+
+	allParts = partGateways | partFrontends | partPacketKeys | partSettings
+	// promptParts are sent within the version interval; the others wait for the next message.
+	promptParts = partGateways | partPacketKeys | partSettings | partRedirect
+)
+
+// updateScratch is the storage of the message that Poll returns.
+type updateScratch struct {
+	message sessionv1.FrontendMessage
+	update  sessionv1.Update
+}
+
+// Poll returns the next message that is due and its session, or nil and nil. The
+// message is valid until the next call of any method or change to the replica. The
+// caller delivers a session's messages in order, and closes its connection after a Refusal.
+func (f *Frontend) Poll(now time.Duration) (*Session, *sessionv1.FrontendMessage) {
+	f.advanceTime(now)
+	f.refreshStaleRules()
+	for {
+		session := f.scheduler.takeDueSession(f.now)
+		if session == nil {
+			return nil, nil
+		}
+		if refusal := session.refusal; refusal != nil {
+			session.refusal = nil
+			return session, &sessionv1.FrontendMessage{Refusal: refusal}
+		}
+		if session.phase == phaseClosed {
+			continue
+		}
+		update := f.buildUpdate(session)
+		if update != nil {
+			session.schedule.nextHeartbeatAt = (f.now + heartbeatInterval).Truncate(timerResolution)
+		}
+		f.scheduler.setDueTime(session, session.schedule.nextHeartbeatAt)
+		f.scheduleSession(session)
+		if update != nil {
+			f.scratch.message.Update = update
+			return session, &f.scratch.message
+		}
+	}
+}
+
+// buildUpdate returns what is due for an open session, or nil if that is nothing.
+func (f *Frontend) buildUpdate(session *Session) *sessionv1.Update {
+	update := &f.scratch.update
+	*update = sessionv1.Update{Versions: update.Versions[:0], StalenessMs: f.encodeStaleness()}
+	isHeartbeatDue := f.now >= session.schedule.nextHeartbeatAt
+	isLivenessDue := isHeartbeatDue && session.isSynchronized() &&
+		session.acknowledgedSequence == session.sentSequence && f.now-session.lastContactAt >= livenessInterval
+	switch {
+	case session.canSendSliceChange():
+		f.appendSlice(session, update)
+		if update.Replace {
+			f.counters.ReplaceUpdateCount++
+		} else {
+			f.counters.SliceUpdateCount++
+		}
+	case isLivenessDue || session.canSendCoalescedWork() && (isHeartbeatDue || f.now >= f.getVersionDueTime(session)):
+		hasParts := session.dirtyParts != 0
+		f.appendSlice(session, update)
+		if len(update.Versions) == 0 && !hasParts && !isHeartbeatDue {
+			return nil
+		}
+		f.startVersionInterval(session)
+		f.counters.VersionUpdateCount++
+	case isHeartbeatDue:
+		f.appendUnsequencedParts(session, update)
+		f.counters.HeartbeatCount++
+		return update
+	default:
+		return nil
+	}
+	if session.acknowledgedSequence == session.sentSequence {
+		session.lastProgressAt = f.now
+	}
+	session.sentSequence = update.Sequence
+	return update
+}
+
+// appendSlice makes update the session's next sequenced update, with everything that is marked.
+func (f *Frontend) appendSlice(session *Session, update *sessionv1.Update) {
+	update.Sequence, update.Indexes = session.sentSequence+1, f.state.Positions.Indexes
+	if session.needsReplace {
+		update.Replace, update.Epoch = true, f.state.Positions.Epoch
+		session.needsReplace, session.replaceSequence = false, update.Sequence
+	}
+	f.appendPorts(session, update)
+	f.appendRules(session, update)
+	f.appendVersions(session, update)
+	f.appendUnsequencedParts(session, update)
+	if session.dirtyParts&partPacketKeys != 0 {
+		session.dirtyParts &^= partPacketKeys
+		f.appendPacketKeys(session, update)
+	}
+}
+
+// appendUnsequencedParts adds the marked parts that a heartbeat may carry.
+func (f *Frontend) appendUnsequencedParts(session *Session, update *sessionv1.Update) {
+	if session.dirtyParts&partGateways != 0 {
+		update.Gateways = f.membership.orderGateways(session.hostID)
+	}
+	if session.dirtyParts&partFrontends != 0 {
+		update.Frontends = f.membership.frontendList
+	}
+	if session.dirtyParts&partRedirect != 0 {
+		update.RedirectAddress = session.redirectAddress
+	}
+	if session.dirtyParts&partSettings != 0 {
+		update.Settings = &sessionv1.Settings{
+			SilenceTimeoutMs:     encodeMilliseconds(silenceTimeout),
+			MaxStalenessMs:       encodeMilliseconds(maxStaleness),
+			ReportBytesPerSecond: f.thresholds.OffloadRate(),
+			ReportBurstBytes:     f.thresholds.BurstBytes(),
+			FlowReportIntervalMs: encodeMilliseconds(offload.ReportInterval),
+		}
+	}
+	session.dirtyParts &= partPacketKeys
+}
+
+func (f *Frontend) appendPacketKeys(session *Session, update *sessionv1.Update) {
+	keySet := f.state.Registry.PacketKeys()
+	if len(keySet.Keys) == 0 {
+		return
+	}
+	update.PacketKeys = &sessionv1.PacketKeys{SendKeyId: keySet.SendingKeyId}
+	for _, key := range keySet.Keys {
+		update.PacketKeys.Keys = append(update.PacketKeys.Keys, &sessionv1.PacketKey{Id: key.Id, Secret: key.Secret})
+	}
+	session.keySetSequence, session.sentKeySetVersion = update.Sequence, keySet.Version
+}
+
+// broadcast marks parts on every open session.
+func (f *Frontend) broadcast(parts partSet) {
+	for _, session := range f.openSessions {
+		session.dirtyParts |= parts
+		f.scheduleSession(session)
+	}
+}
+
+func (f *Frontend) encodeStaleness() uint32 {
+	if f.staleness < minReportedStaleness {
+		return 0
+	}
+	return encodeMilliseconds(f.staleness)
+}
+
+func encodeMilliseconds(duration time.Duration) uint32 {
+	return uint32(min(duration.Milliseconds(), math.MaxUint32))
+}

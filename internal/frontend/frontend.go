@@ -1,0 +1,196 @@
+// Package frontend runs the host-facing tier of the control plane: it follows the
+// feed, serves host sessions, and answers the controllers' queries. Package core
+// makes every decision; this package adds sockets, goroutines and the clock.
+//
+// One lock, the replica's, guards the replica and the core. It is never held during I/O.
+package frontend
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/daemon"
+	"fathom.example/fathom/internal/frontend/core"
+	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/replica"
+	"fathom.example/fathom/internal/wire"
+)
+
+// drainTimeout bounds the time that a stopping frontend waits for its hosts to move.
+const drainTimeout = 3 * time.Second
+
+// Config configures a frontend.
+type Config struct {
+	Credentials *auth.Credentials
+	Monitor     *daemon.Monitor
+	// Controllers and Peers are the feed addresses of controllers and of other frontends.
+	Controllers, Peers []string
+	// SessionAddress serves hosts and FeedAddress serves peers. Each is an IP:PORT that
+	// is both listened on and advertised.
+	SessionAddress, FeedAddress string
+	// Core holds the parameters of sessions and offload. Its Name is taken from Credentials.
+	Core core.Config
+}
+
+// server is a running frontend.
+type server struct {
+	// follower's lock also guards core.
+	follower  *replica.Follower
+	core      *core.Frontend
+	startedAt time.Time
+
+	sessionAddress, feedAddress string
+	sender                      *sender
+	// barrierRequests holds a token while a session may await a linearizable read.
+	barrierRequests chan struct{}
+}
+
+// Run serves until ctx ends, then redirects its hosts to other frontends and returns.
+func Run(ctx context.Context, config Config) error {
+	config.Core.Name = config.Credentials.Identity().Name
+	if err := config.Core.Validate(); err != nil {
+		return err
+	}
+	sessionListener, err := openListener("session-address", config.SessionAddress)
+	if err != nil {
+		return err
+	}
+	defer sessionListener.Close()
+	feedListener, err := openListener("feed-address", config.FeedAddress)
+	if err != nil {
+		return err
+	}
+	defer feedListener.Close()
+	s := newServer(config, sessionListener, feedListener)
+
+	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	group, serveContext := errgroup.WithContext(serveContext)
+	protocol := wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
+	endpoint := wire.NewEndpoint(config.Credentials, protocol, auth.RoleHost)
+	group.Go(func() error { return endpoint.Serve(serveContext, bufferingListener{sessionListener}, s.serveHost) })
+	group.Go(func() error { return s.follower.Run(serveContext) })
+	group.Go(func() error { s.runTicker(serveContext); return nil })
+	group.Go(func() error { s.runBarriers(serveContext); return nil })
+	// One processor is left for the feed and the reports.
+	for range max(1, runtime.GOMAXPROCS(0)-1) {
+		group.Go(func() error { s.sender.runWorker(serveContext); return nil })
+	}
+	select {
+	case <-ctx.Done():
+		s.drainSessions(serveContext)
+	case <-serveContext.Done():
+	}
+	stopServing()
+	return group.Wait()
+}
+
+func openListener(flagName, address string) (net.Listener, error) {
+	if parsed, err := netip.ParseAddrPort(address); err != nil || parsed.Addr().IsUnspecified() {
+		return nil, fmt.Errorf("%s %q: expected an IP:PORT that other machines can reach", flagName, address)
+	}
+	listener, err := wire.Listen(address)
+	if err != nil {
+		return nil, fmt.Errorf("%s %q: %w", flagName, address, err)
+	}
+	return listener, nil
+}
+
+func newServer(config Config, sessionListener, feedListener net.Listener) *server {
+	s := &server{
+		startedAt:       time.Now(),
+		sessionAddress:  sessionListener.Addr().String(),
+		feedAddress:     feedListener.Addr().String(),
+		barrierRequests: make(chan struct{}, 1),
+	}
+	s.follower = replica.NewFollower(replica.Config{
+		Credentials: config.Credentials, LocalAddress: netip.MustParseAddrPort(s.feedAddress).Addr(),
+		Controllers: config.Controllers, Peers: config.Peers, IndexHosts: true,
+		Observer: observer{s}, GetInfo: s.getMemberInfo, HandleQuery: s.handleQuery,
+		FeedListener: feedListener, Monitor: config.Monitor,
+	})
+	s.core = core.New(config.Core, s.follower.State)
+	s.sender = newSender(s)
+	config.Monitor.Registry.MustRegister(collector{s})
+	config.Monitor.SetReadinessCheck(s.follower.CheckReadiness)
+	return s
+}
+
+// readClock returns the core's time.
+func (s *server) readClock() time.Duration { return time.Since(s.startedAt) }
+
+// callCore runs call with the lock held, and then lets the sender take the output.
+func (s *server) callCore(call func(now time.Duration)) {
+	now := s.readClock()
+	s.follower.Lock()
+	defer s.follower.Unlock()
+	call(now)
+	s.sender.scheduleWakeUp(now)
+}
+
+func (s *server) getMemberInfo() *feedv1.MemberInfo {
+	info := &feedv1.MemberInfo{Address: s.sessionAddress, FeedAddress: s.feedAddress, IsReady: s.follower.CheckReadiness() == nil}
+	s.follower.RLock()
+	defer s.follower.RUnlock()
+	info.IsDraining, info.SessionCount = s.core.IsDraining(), uint32(s.core.GetSessionCount())
+	return info
+}
+
+func (s *server) runTicker(ctx context.Context) {
+	for notify.Sleep(ctx, core.TickInterval) == nil {
+		staleness := s.follower.GetStaleness()
+		s.callCore(func(now time.Duration) { s.core.Tick(now, staleness) })
+	}
+}
+
+// runBarriers performs one linearizable read at a time, each for all the restarted agents that wait.
+func (s *server) runBarriers(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.barrierRequests:
+		}
+		s.follower.RLock()
+		ticket, isRequired := s.core.GetBarrierTicket()
+		s.follower.RUnlock()
+		if !isRequired {
+			continue
+		}
+		if _, err := s.follower.ReadBarrier(ctx); err != nil {
+			return
+		}
+		s.callCore(func(now time.Duration) { s.core.CompleteBarrier(now, ticket) })
+	}
+}
+
+func (s *server) drainSessions(ctx context.Context) {
+	slog.Info("draining")
+	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
+	defer cancel()
+	for isDrained := false; !isDrained && ctx.Err() == nil; {
+		s.callCore(func(time.Duration) {
+			s.core.StartDrain()
+			isDrained = s.core.IsDrained()
+		})
+		_ = notify.Sleep(ctx, core.TickInterval)
+	}
+}
+
+// signalChannel leaves a token in a channel of capacity 1.
+func signalChannel(tokens chan<- struct{}) {
+	select {
+	case tokens <- struct{}{}:
+	default:
+	}
+}

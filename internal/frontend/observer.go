@@ -1,0 +1,38 @@
+package frontend
+
+import (
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/model"
+)
+
+// observer passes the replica's events to the core. The replica holds the lock.
+type observer struct{ *server }
+
+func (o observer) HandleSnapshot() {
+	o.core.HandleSnapshot()
+	o.publishProgress()
+}
+
+func (o observer) HandleChange(shard int, index uint64, delta *model.Delta) {
+	o.core.HandleChange(shard, index, delta)
+}
+
+func (o observer) HandleRegistryChange(change *statev1.RegistryChange) {
+	o.core.HandleRegistryChange(change)
+}
+
+func (o observer) HandleBatchEnd(shard int) {
+	o.core.HandleBatchEnd(shard)
+	o.publishProgress()
+}
+
+func (o observer) HandleStatus(status feed.Status) {
+	o.core.HandleStatus(status)
+	o.sender.scheduleWakeUp(o.readClock())
+}
+
+func (o observer) publishProgress() {
+	o.sender.scheduleWakeUp(o.readClock())
+	o.follower.Acknowledge(o.follower.State.Positions)
+}
