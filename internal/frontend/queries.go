@@ -45,6 +45,8 @@ func (s *server) answerQuery(now time.Duration, request *queryv1.Request, respon
 	switch query := request.Query.(type) {
 	case *queryv1.Request_Host:
 		response.Result = &queryv1.Response_Host{Host: s.core.DescribeHost(now, query.Host.GetHostId())}
+	case *queryv1.Request_SettledHosts:
+		response.Result = &queryv1.Response_SettledHosts{SettledHosts: s.core.ListSettledHosts()}
 	case *queryv1.Request_Flows:
 		response.Result = &queryv1.Response_Flows{Flows: s.core.ListFlows(now, query.Flows)}
 	case *queryv1.Request_PacketKey:

@@ -61,6 +61,17 @@ func (f *Frontend) CheckWait(now time.Duration, request *queryv1.WaitRequest) (r
 	return response, hasVersion && len(pendingSessions) == 0
 }
 
+// ListSettledHosts returns the connected hosts that hold no tenant that has left them.
+func (f *Frontend) ListSettledHosts() *queryv1.SettledHostsResponse {
+	response := &queryv1.SettledHostsResponse{Epoch: f.state.Positions.Epoch, Indexes: slices.Clone(f.state.Positions.Indexes)}
+	for _, session := range f.openSessions {
+		if session.isSynchronized() && len(session.dirtyPortIDs) == 0 && len(session.removedTenants) == 0 {
+			response.HostIds = append(response.HostIds, session.hostID)
+		}
+	}
+	return response
+}
+
 // DescribeHost returns what this frontend knows of a host.
 func (f *Frontend) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostResponse {
 	f.advanceTime(now)

@@ -37,6 +37,7 @@ type Request struct {
 	//	*Request_Flows
 	//	*Request_PacketKey
 	//	*Request_DropCounters
+	//	*Request_SettledHosts
 	Query         isRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -124,6 +125,15 @@ func (x *Request) GetDropCounters() *DropCountersRequest {
 	return nil
 }
 
+func (x *Request) GetSettledHosts() *SettledHostsRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Request_SettledHosts); ok {
+			return x.SettledHosts
+		}
+	}
+	return nil
+}
+
 type isRequest_Query interface {
 	isRequest_Query()
 }
@@ -148,6 +158,10 @@ type Request_DropCounters struct {
 	DropCounters *DropCountersRequest `protobuf:"bytes,5,opt,name=drop_counters,json=dropCounters,proto3,oneof"`
 }
 
+type Request_SettledHosts struct {
+	SettledHosts *SettledHostsRequest `protobuf:"bytes,7,opt,name=settled_hosts,json=settledHosts,proto3,oneof"`
+}
+
 func (*Request_Wait) isRequest_Query() {}
 
 func (*Request_Host) isRequest_Query() {}
@@ -157,6 +171,8 @@ func (*Request_Flows) isRequest_Query() {}
 func (*Request_PacketKey) isRequest_Query() {}
 
 func (*Request_DropCounters) isRequest_Query() {}
+
+func (*Request_SettledHosts) isRequest_Query() {}
 
 // Response has the result that corresponds to the query.
 type Response struct {
@@ -168,6 +184,7 @@ type Response struct {
 	//	*Response_Flows
 	//	*Response_PacketKey
 	//	*Response_DropCounters
+	//	*Response_SettledHosts
 	Result isResponse_Result `protobuf_oneof:"result"`
 	// The time since the responder last heard from a source in touch with a quorum.
 	StalenessMs   uint32 `protobuf:"varint,6,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
@@ -257,6 +274,15 @@ func (x *Response) GetDropCounters() *DropCountersResponse {
 	return nil
 }
 
+func (x *Response) GetSettledHosts() *SettledHostsResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_SettledHosts); ok {
+			return x.SettledHosts
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetStalenessMs() uint32 {
 	if x != nil {
 		return x.StalenessMs
@@ -288,6 +314,10 @@ type Response_DropCounters struct {
 	DropCounters *DropCountersResponse `protobuf:"bytes,5,opt,name=drop_counters,json=dropCounters,proto3,oneof"`
 }
 
+type Response_SettledHosts struct {
+	SettledHosts *SettledHostsResponse `protobuf:"bytes,7,opt,name=settled_hosts,json=settledHosts,proto3,oneof"`
+}
+
 func (*Response_Wait) isResponse_Result() {}
 
 func (*Response_Host) isResponse_Result() {}
@@ -297,6 +327,8 @@ func (*Response_Flows) isResponse_Result() {}
 func (*Response_PacketKey) isResponse_Result() {}
 
 func (*Response_DropCounters) isResponse_Result() {}
+
+func (*Response_SettledHosts) isResponse_Result() {}
 
 // WaitRequest asks which hosts enforce a tenant version. The frontend responds
 // as soon as it has that version and none of its connected hosts is pending, or
@@ -439,6 +471,105 @@ func (x *WaitResponse) GetPendingHostIds() []uint64 {
 	return nil
 }
 
+// SettledHostsRequest asks which hosts hold no tenant that has left them.
+type SettledHostsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettledHostsRequest) Reset() {
+	*x = SettledHostsRequest{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettledHostsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettledHostsRequest) ProtoMessage() {}
+
+func (x *SettledHostsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettledHostsRequest.ProtoReflect.Descriptor instead.
+func (*SettledHostsRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{4}
+}
+
+// SettledHostsResponse lists the connected hosts that have acknowledged the removal
+// of every tenant that lost its last port on them at or before these positions.
+type SettledHostsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Indexes       []uint64               `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	HostIds       []uint64               `protobuf:"varint,3,rep,packed,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettledHostsResponse) Reset() {
+	*x = SettledHostsResponse{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettledHostsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettledHostsResponse) ProtoMessage() {}
+
+func (x *SettledHostsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettledHostsResponse.ProtoReflect.Descriptor instead.
+func (*SettledHostsResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SettledHostsResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SettledHostsResponse) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+func (x *SettledHostsResponse) GetHostIds() []uint64 {
+	if x != nil {
+		return x.HostIds
+	}
+	return nil
+}
+
 // HostRequest asks for the state of one host.
 type HostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -449,7 +580,7 @@ type HostRequest struct {
 
 func (x *HostRequest) Reset() {
 	*x = HostRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[4]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +592,7 @@ func (x *HostRequest) String() string {
 func (*HostRequest) ProtoMessage() {}
 
 func (x *HostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[4]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +605,7 @@ func (x *HostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRequest.ProtoReflect.Descriptor instead.
 func (*HostRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HostRequest) GetHostId() uint64 {
@@ -507,7 +638,7 @@ type HostResponse struct {
 
 func (x *HostResponse) Reset() {
 	*x = HostResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +650,7 @@ func (x *HostResponse) String() string {
 func (*HostResponse) ProtoMessage() {}
 
 func (x *HostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +663,7 @@ func (x *HostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostResponse.ProtoReflect.Descriptor instead.
 func (*HostResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostResponse) GetKnown() bool {
@@ -612,7 +743,7 @@ type TenantVersions struct {
 
 func (x *TenantVersions) Reset() {
 	*x = TenantVersions{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +755,7 @@ func (x *TenantVersions) String() string {
 func (*TenantVersions) ProtoMessage() {}
 
 func (x *TenantVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +768,7 @@ func (x *TenantVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantVersions.ProtoReflect.Descriptor instead.
 func (*TenantVersions) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TenantVersions) GetTenantId() uint64 {
@@ -682,7 +813,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +825,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +838,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Flow) GetTenantId() uint64 {
@@ -797,7 +928,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +940,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +953,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FlowsRequest) GetTenantId() uint64 {
@@ -872,7 +1003,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +1015,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +1028,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FlowsResponse) GetFlows() []*Flow {
@@ -925,7 +1056,7 @@ type PacketKeyRequest struct {
 
 func (x *PacketKeyRequest) Reset() {
 	*x = PacketKeyRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1068,7 @@ func (x *PacketKeyRequest) String() string {
 func (*PacketKeyRequest) ProtoMessage() {}
 
 func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1081,7 @@ func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyRequest.ProtoReflect.Descriptor instead.
 func (*PacketKeyRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PacketKeyRequest) GetKeySetVersion() uint64 {
@@ -971,7 +1102,7 @@ type PacketKeyResponse struct {
 
 func (x *PacketKeyResponse) Reset() {
 	*x = PacketKeyResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1114,7 @@ func (x *PacketKeyResponse) String() string {
 func (*PacketKeyResponse) ProtoMessage() {}
 
 func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1127,7 @@ func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyResponse.ProtoReflect.Descriptor instead.
 func (*PacketKeyResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PacketKeyResponse) GetAcknowledgedHostIds() []uint64 {
@@ -1017,7 +1148,7 @@ type DropCountersRequest struct {
 
 func (x *DropCountersRequest) Reset() {
 	*x = DropCountersRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1160,7 @@ func (x *DropCountersRequest) String() string {
 func (*DropCountersRequest) ProtoMessage() {}
 
 func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1173,7 @@ func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersRequest.ProtoReflect.Descriptor instead.
 func (*DropCountersRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DropCountersRequest) GetTenantId() uint64 {
@@ -1064,7 +1195,7 @@ type DropCountersResponse struct {
 
 func (x *DropCountersResponse) Reset() {
 	*x = DropCountersResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1207,7 @@ func (x *DropCountersResponse) String() string {
 func (*DropCountersResponse) ProtoMessage() {}
 
 func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1220,7 @@ func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersResponse.ProtoReflect.Descriptor instead.
 func (*DropCountersResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DropCountersResponse) GetCounters() []*DropCounter {
@@ -1113,7 +1244,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1256,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1269,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DropCounter) GetTenantId() uint64 {
@@ -1166,22 +1297,24 @@ var File_fathom_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\"\xc2\x02\n" +
+	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\"\x8f\x03\n" +
 	"\aRequest\x122\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1c.fathom.query.v1.WaitRequestH\x00R\x04wait\x122\n" +
 	"\x04host\x18\x02 \x01(\v2\x1c.fathom.query.v1.HostRequestH\x00R\x04host\x125\n" +
 	"\x05flows\x18\x03 \x01(\v2\x1d.fathom.query.v1.FlowsRequestH\x00R\x05flows\x12B\n" +
 	"\n" +
 	"packet_key\x18\x04 \x01(\v2!.fathom.query.v1.PacketKeyRequestH\x00R\tpacketKey\x12K\n" +
-	"\rdrop_counters\x18\x05 \x01(\v2$.fathom.query.v1.DropCountersRequestH\x00R\fdropCountersB\a\n" +
-	"\x05query\"\xec\x02\n" +
+	"\rdrop_counters\x18\x05 \x01(\v2$.fathom.query.v1.DropCountersRequestH\x00R\fdropCounters\x12K\n" +
+	"\rsettled_hosts\x18\a \x01(\v2$.fathom.query.v1.SettledHostsRequestH\x00R\fsettledHostsB\a\n" +
+	"\x05query\"\xba\x03\n" +
 	"\bResponse\x123\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1d.fathom.query.v1.WaitResponseH\x00R\x04wait\x123\n" +
 	"\x04host\x18\x02 \x01(\v2\x1d.fathom.query.v1.HostResponseH\x00R\x04host\x126\n" +
 	"\x05flows\x18\x03 \x01(\v2\x1e.fathom.query.v1.FlowsResponseH\x00R\x05flows\x12C\n" +
 	"\n" +
 	"packet_key\x18\x04 \x01(\v2\".fathom.query.v1.PacketKeyResponseH\x00R\tpacketKey\x12L\n" +
-	"\rdrop_counters\x18\x05 \x01(\v2%.fathom.query.v1.DropCountersResponseH\x00R\fdropCounters\x12!\n" +
+	"\rdrop_counters\x18\x05 \x01(\v2%.fathom.query.v1.DropCountersResponseH\x00R\fdropCounters\x12L\n" +
+	"\rsettled_hosts\x18\a \x01(\v2%.fathom.query.v1.SettledHostsResponseH\x00R\fsettledHosts\x12!\n" +
 	"\fstaleness_ms\x18\x06 \x01(\rR\vstalenessMsB\b\n" +
 	"\x06result\"~\n" +
 	"\vWaitRequest\x12\x1b\n" +
@@ -1192,7 +1325,12 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"f\n" +
 	"\fWaitResponse\x12,\n" +
 	"\x12confirmed_host_ids\x18\x01 \x03(\x04R\x10confirmedHostIds\x12(\n" +
-	"\x10pending_host_ids\x18\x02 \x03(\x04R\x0ependingHostIds\"&\n" +
+	"\x10pending_host_ids\x18\x02 \x03(\x04R\x0ependingHostIds\"\x15\n" +
+	"\x13SettledHostsRequest\"a\n" +
+	"\x14SettledHostsResponse\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x19\n" +
+	"\bhost_ids\x18\x03 \x03(\x04R\ahostIds\"&\n" +
 	"\vHostRequest\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\"\x9c\x03\n" +
 	"\fHostResponse\x12\x14\n" +
@@ -1261,45 +1399,49 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 	return file_fathom_query_v1_query_proto_rawDescData
 }
 
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*Request)(nil),              // 0: fathom.query.v1.Request
 	(*Response)(nil),             // 1: fathom.query.v1.Response
 	(*WaitRequest)(nil),          // 2: fathom.query.v1.WaitRequest
 	(*WaitResponse)(nil),         // 3: fathom.query.v1.WaitResponse
-	(*HostRequest)(nil),          // 4: fathom.query.v1.HostRequest
-	(*HostResponse)(nil),         // 5: fathom.query.v1.HostResponse
-	(*TenantVersions)(nil),       // 6: fathom.query.v1.TenantVersions
-	(*Flow)(nil),                 // 7: fathom.query.v1.Flow
-	(*FlowsRequest)(nil),         // 8: fathom.query.v1.FlowsRequest
-	(*FlowsResponse)(nil),        // 9: fathom.query.v1.FlowsResponse
-	(*PacketKeyRequest)(nil),     // 10: fathom.query.v1.PacketKeyRequest
-	(*PacketKeyResponse)(nil),    // 11: fathom.query.v1.PacketKeyResponse
-	(*DropCountersRequest)(nil),  // 12: fathom.query.v1.DropCountersRequest
-	(*DropCountersResponse)(nil), // 13: fathom.query.v1.DropCountersResponse
-	(*DropCounter)(nil),          // 14: fathom.query.v1.DropCounter
+	(*SettledHostsRequest)(nil),  // 4: fathom.query.v1.SettledHostsRequest
+	(*SettledHostsResponse)(nil), // 5: fathom.query.v1.SettledHostsResponse
+	(*HostRequest)(nil),          // 6: fathom.query.v1.HostRequest
+	(*HostResponse)(nil),         // 7: fathom.query.v1.HostResponse
+	(*TenantVersions)(nil),       // 8: fathom.query.v1.TenantVersions
+	(*Flow)(nil),                 // 9: fathom.query.v1.Flow
+	(*FlowsRequest)(nil),         // 10: fathom.query.v1.FlowsRequest
+	(*FlowsResponse)(nil),        // 11: fathom.query.v1.FlowsResponse
+	(*PacketKeyRequest)(nil),     // 12: fathom.query.v1.PacketKeyRequest
+	(*PacketKeyResponse)(nil),    // 13: fathom.query.v1.PacketKeyResponse
+	(*DropCountersRequest)(nil),  // 14: fathom.query.v1.DropCountersRequest
+	(*DropCountersResponse)(nil), // 15: fathom.query.v1.DropCountersResponse
+	(*DropCounter)(nil),          // 16: fathom.query.v1.DropCounter
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	2,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
-	4,  // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
-	8,  // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
-	10, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
-	12, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
-	3,  // 5: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	5,  // 6: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	9,  // 7: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	11, // 8: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	13, // 9: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	6,  // 10: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	7,  // 11: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	14, // 12: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	7,  // 13: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	14, // 14: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
+	10, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
+	12, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
+	14, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
+	4,  // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
+	3,  // 6: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
+	7,  // 7: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	11, // 8: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	13, // 9: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	15, // 10: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	5,  // 11: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	8,  // 12: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	9,  // 13: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	16, // 14: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	9,  // 15: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	16, // 16: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -1313,6 +1455,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Request_Flows)(nil),
 		(*Request_PacketKey)(nil),
 		(*Request_DropCounters)(nil),
+		(*Request_SettledHosts)(nil),
 	}
 	file_fathom_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_Wait)(nil),
@@ -1320,6 +1463,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Response_Flows)(nil),
 		(*Response_PacketKey)(nil),
 		(*Response_DropCounters)(nil),
+		(*Response_SettledHosts)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1327,7 +1471,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
