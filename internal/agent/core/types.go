@@ -24,13 +24,15 @@ func (p Path) String() string { return [...]string{"gateway", "direct", "local"}
 type Port struct {
 	ID           uint64       `json:"id"`
 	TenantID     uint64       `json:"tenant_id"`
-	Generation   uint64       `json:"generation"`
+	Generation   uint32       `json:"generation"`
 	BoundVersion uint64       `json:"bound_version"` // tenant version that created this binding
 	Addresses    []netip.Addr `json:"addresses"`
 	// Subnets holds the subnet prefix of each element of Addresses.
-	Subnets      []netip.Prefix `json:"subnets"`
-	MAC          [6]byte        `json:"mac"`
-	IPForwarding bool           `json:"ip_forwarding"`
+	Subnets []netip.Prefix `json:"subnets"`
+	// Routers holds the router address of each element of Subnets.
+	Routers      []netip.Addr `json:"routers"`
+	MAC          [6]byte      `json:"mac"`
+	IPForwarding bool         `json:"ip_forwarding"`
 }
 
 // TenantVersion is a host's applied version of one tenant.
@@ -82,17 +84,21 @@ type PortStatus struct {
 	Counters        map[string]uint64 `json:"counters"`
 }
 
-// DirectRuleStatus describes one direct rule.
+// DirectRuleStatus describes one direct rule between a local port and a peer port.
 type DirectRuleStatus struct {
-	TenantID          uint64         `json:"tenant_id"`
-	Outbound          bool           `json:"outbound"`
-	SourcePortID      uint64         `json:"source_port_id"`
-	DestinationPortID uint64         `json:"destination_port_id"`
-	Source            netip.Addr     `json:"source"`
-	Destination       netip.Prefix   `json:"destination"`
-	Peer              netip.AddrPort `json:"peer"`
-	// Confirmed is true while an outbound rule carries traffic.
+	TenantID   uint64         `json:"tenant_id"`
+	PortID     uint64         `json:"port_id"`
+	PeerPortID uint64         `json:"peer_port_id"`
+	Local      netip.Prefix   `json:"local"`
+	Remote     netip.Prefix   `json:"remote"`
+	Peer       netip.AddrPort `json:"peer"`
+	// Outbound and Inbound say whether packets of that direction resolve to the other port.
+	Outbound bool `json:"outbound"`
+	Inbound  bool `json:"inbound"`
+	// Confirmed is true while outbound packets use the direct path.
 	Confirmed bool `json:"confirmed"`
+	// BytesPerSecond is the last measured rate of the busier direction.
+	BytesPerSecond uint64 `json:"bytes_per_second"`
 }
 
 // GatewayStatus describes one gateway, in the host's preference order.
@@ -104,3 +110,15 @@ type GatewayStatus struct {
 
 // Time is a monotonic timestamp with an arbitrary origin. It must be positive.
 type Time = time.Duration
+
+// Output receives the effects of a call into a Machine. Its methods must not call the Machine.
+type Output interface {
+	// AllocateDatagram returns the buffer of a UDP payload for destination. The Machine fills it before it uses the
+	// Output again.
+	AllocateDatagram(destination netip.AddrPort, length int) []byte
+	// DeliverPacket passes a packet to the VM of portID. The packet is part of the datagram that the caller passed
+	// in, or memory that the Machine does not use again.
+	DeliverPacket(portID uint64, delivery Delivery)
+	// RecordPathChange announces that an outbound flow changed its path.
+	RecordPathChange(change PathChange)
+}

@@ -1,0 +1,134 @@
+package core
+
+import (
+	"bytes"
+	"time"
+
+	"fathom.example/fathom/internal/densemap"
+	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/policy"
+)
+
+const (
+	// fragmentTimeout is how long after its first-seen fragment a datagram is remembered.
+	fragmentTimeout = 2 * time.Second
+	// maxFragmentedDatagrams and maxHeldFragmentBytes are limits per port.
+	maxFragmentedDatagrams = 256
+	maxHeldFragmentBytes   = 256 << 10
+)
+
+type datagramKey struct {
+	addresses addressPair
+	id        uint32
+	// protocol is 0 for IPv6, where it is not part of a datagram's identity.
+	protocol uint32
+}
+
+// fragmentedDatagram is a datagram of which the VM has sent some fragments.
+type fragmentedDatagram struct {
+	expiresAt Time
+	// traffic is the classification of the first fragment, valid if hasFirstFragment is true.
+	traffic          policy.Traffic
+	hasFirstFragment bool
+	// heldFragments were sent before the first fragment.
+	heldFragments [][]byte
+	// seenLength and totalLength count payload bytes; totalLength is 0 before the last fragment.
+	seenLength, totalLength int
+}
+
+// fragmentTracker gives every fragment that a port sends the classification of its datagram's first fragment.
+type fragmentTracker struct {
+	datagrams densemap.Map[datagramKey, fragmentedDatagram]
+	heldBytes int
+}
+
+func makeDatagramKey(info *packet.Info) datagramKey {
+	key := datagramKey{addresses: makeAddressPair(info.Source, info.Destination), id: info.FragmentID}
+	if info.Source.Is4() {
+		key.protocol = uint32(info.Protocol)
+	}
+	return key
+}
+
+// trackFragment adds a fragment's length to its datagram. A full table forgets its oldest datagram.
+func (m *Machine) trackFragment(now Time, p *port, info *packet.Info) *fragmentedDatagram {
+	datagrams, key := &p.fragments.datagrams, makeDatagramKey(info)
+	datagram := datagrams.Find(key)
+	if datagram == nil || datagram.expiresAt <= now {
+		m.expireFragments(now, p)
+		if entries := datagrams.Entries(); len(entries) == maxFragmentedDatagrams {
+			oldestIndex := 0
+			for index := range entries {
+				if entries[index].Value.expiresAt < entries[oldestIndex].Value.expiresAt {
+					oldestIndex = index
+				}
+			}
+			m.dropHeldFragments(now, p, &entries[oldestIndex].Value, packet.DropFragmentLimit)
+			datagrams.DeleteAt(oldestIndex)
+		}
+		datagram = datagrams.Set(key, fragmentedDatagram{expiresAt: now + fragmentTimeout})
+		m.scheduleSweep(now)
+	}
+	length := info.Length - info.TransportOffset
+	datagram.seenLength += length
+	if !info.MoreFragments {
+		datagram.totalLength = int(info.FragmentOffset) + length
+	}
+	return datagram
+}
+
+// forgetIfComplete removes a datagram whose bytes have all been sent, so that a reused ID inherits no verdict.
+func (t *fragmentTracker) forgetIfComplete(datagram *fragmentedDatagram, info *packet.Info) {
+	if datagram.seenLength == datagram.totalLength {
+		t.datagrams.Delete(makeDatagramKey(info))
+	}
+}
+
+// recordFirstFragment stores the datagram's classification and transmits the fragments that waited for it.
+func (m *Machine) recordFirstFragment(now Time, p *port, info *packet.Info, traffic policy.Traffic, output Output) {
+	datagram := m.trackFragment(now, p, info)
+	datagram.traffic, datagram.hasFirstFragment = traffic, true
+	for _, data := range datagram.heldFragments {
+		p.fragments.heldBytes -= len(data)
+		var heldInfo packet.Info
+		_ = heldInfo.Parse(data) // It was parsed before it was held.
+		if reason := m.fragmentAndTransmit(now, p, data, &heldInfo, traffic, output); reason != packet.DropNone {
+			m.dropOnPort(now, p, reason)
+		}
+	}
+	datagram.heldFragments = nil
+	p.fragments.forgetIfComplete(datagram, info)
+}
+
+// sendLaterFragment transmits a non-first fragment, or holds it until the first fragment is sent.
+func (m *Machine) sendLaterFragment(now Time, p *port, data []byte, info *packet.Info, output Output) packet.DropReason {
+	datagram := m.trackFragment(now, p, info)
+	if datagram.hasFirstFragment {
+		traffic := datagram.traffic
+		p.fragments.forgetIfComplete(datagram, info)
+		return m.fragmentAndTransmit(now, p, data, info, traffic, output)
+	}
+	if p.fragments.heldBytes+len(data) > maxHeldFragmentBytes {
+		return packet.DropFragmentLimit
+	}
+	p.fragments.heldBytes += len(data)
+	datagram.heldFragments = append(datagram.heldFragments, bytes.Clone(data))
+	return packet.DropNone
+}
+
+func (m *Machine) expireFragments(now Time, p *port) {
+	p.fragments.datagrams.DeleteFunc(func(_ datagramKey, datagram *fragmentedDatagram) bool {
+		if datagram.expiresAt > now {
+			return false
+		}
+		m.dropHeldFragments(now, p, datagram, packet.DropFragmentTimeout)
+		return true
+	})
+}
+
+func (m *Machine) dropHeldFragments(now Time, p *port, datagram *fragmentedDatagram, reason packet.DropReason) {
+	for _, data := range datagram.heldFragments {
+		p.fragments.heldBytes -= len(data)
+		m.dropOnPort(now, p, reason)
+	}
+}

@@ -1,0 +1,88 @@
+package core
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"fathom.example/fathom/internal/densemap"
+	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/packet"
+)
+
+const (
+	// holdTimeout is how long a payload waits for its binding, or for the VM of a new binding. A packet is then
+	// returned to a gateway once, so it can wait twice.
+	holdTimeout = time.Second
+	// holdExpiryGranularity limits how often the held payloads are scanned for expiry.
+	holdExpiryGranularity = 20 * time.Millisecond
+	// maxHeldPayloads is the limit per host. A tenant may hold as many payloads as there are free slots, so one
+	// tenant takes at most half, and another always finds room.
+	maxHeldPayloads = 16384
+)
+
+type heldPayload struct {
+	header    geneve.Header
+	payload   []byte
+	expiresAt Time
+}
+
+// holdQueue keeps payloads for bindings that the host has not learned yet, in arrival order per tenant.
+type holdQueue struct {
+	byTenant   densemap.Map[uint64, []heldPayload]
+	totalCount int
+	expiresAt  Time
+}
+
+func (m *Machine) holdPayload(now Time, header *geneve.Header, payload []byte) {
+	queue := m.holds.byTenant.Get(header.TenantID)
+	if len(queue) >= maxHeldPayloads-m.holds.totalCount {
+		m.dropOnHost(now, header.TenantID, packet.DropHoldOverflow)
+		return
+	}
+	m.holds.byTenant.Set(header.TenantID, append(queue, heldPayload{*header, bytes.Clone(payload), now + holdTimeout}))
+	m.holds.totalCount++
+	m.holds.expiresAt = getEarlier(m.holds.expiresAt, now+holdTimeout)
+	m.counters.events[counterHeld]++
+}
+
+// releaseHolds dispatches the held payloads of tenantID again.
+func (m *Machine) releaseHolds(now Time, tenantID uint64, output Output) {
+	if queue := m.holds.byTenant.Find(tenantID); queue != nil && m.dispatchHolds(now, queue, output) {
+		m.holds.byTenant.Delete(tenantID)
+	}
+}
+
+// expireHolds dispatches the held payloads of every tenant again, and schedules the next expiry.
+func (m *Machine) expireHolds(now Time, output Output) {
+	m.holds.expiresAt = 0
+	m.holds.byTenant.DeleteFunc(func(_ uint64, queue *[]heldPayload) bool {
+		if m.dispatchHolds(now, queue, output) {
+			return true
+		}
+		m.holds.expiresAt = getEarlier(m.holds.expiresAt, max((*queue)[0].expiresAt, now+holdExpiryGranularity))
+		return false
+	})
+}
+
+// dispatchHolds removes the payloads that can be handled now or have expired, and returns true if none is left.
+func (m *Machine) dispatchHolds(now Time, queue *[]heldPayload, output Output) bool {
+	remaining := (*queue)[:0]
+	for index := range *queue {
+		held := &(*queue)[index]
+		switch {
+		// Direct packets are never held, and only they need their UDP source.
+		case m.dispatchPayload(now, netip.AddrPort{}, &held.header, held.payload, output):
+		case held.expiresAt > now:
+			remaining = append(remaining, *held)
+		case held.header.Control == geneve.ControlNone && held.header.Flags&geneve.FlagReturned == 0:
+			m.returnPacket(now, &held.header, held.payload, output)
+		default:
+			m.dropOnHost(now, held.header.TenantID, packet.DropHoldTimeout)
+		}
+	}
+	clear((*queue)[len(remaining):])
+	m.holds.totalCount -= len(*queue) - len(remaining)
+	*queue = remaining
+	return len(remaining) == 0
+}

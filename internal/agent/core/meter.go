@@ -1,0 +1,146 @@
+package core
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/densemap"
+	"fathom.example/fathom/internal/packet"
+)
+
+const (
+	// maxMeterCount is the limit per port. An empty bucket holds no information and is freed, so metering is exact
+	// unless more flows than this have sent a packet within the time that one packet takes to drain.
+	maxMeterCount = 4096
+	// meterSampleSize is the number of buckets that an insertion examines.
+	meterSampleSize = 4
+	// minRateDuration is the shortest time over which a rate is computed.
+	minRateDuration = 10 * time.Millisecond
+	// minFlowReportInterval bounds Settings.flow_report_interval_ms from below.
+	minFlowReportInterval = 10 * time.Millisecond
+)
+
+// bucket is a leaky bucket that drains at the reporting threshold.
+type bucket struct {
+	level     float64
+	updatedAt Time
+	// byteCount covers the time from countedSince: the last report, or else when the bucket was last empty.
+	byteCount    uint64
+	countedSince Time
+	// reportedRate is 0 before the first report.
+	reportedRate uint64
+}
+
+// meterTable meters the flows of one port that match no direct rule. The key with a zero remote address is the total
+// that a local address sends out of its subnet.
+type meterTable struct {
+	buckets densemap.Map[addressPair, bucket]
+	cursor  int
+}
+
+func (b *bucket) getLevel(now Time, settings *sessionv1.Settings) float64 {
+	return b.level - float64(now-b.updatedAt)*1e-9*float64(settings.GetReportBytesPerSecond())
+}
+
+func computeRate(byteCount uint64, duration time.Duration) uint64 {
+	return uint64(float64(byteCount) / max(duration, minRateDuration).Seconds())
+}
+
+func getFlowReportInterval(settings *sessionv1.Settings) time.Duration {
+	return max(time.Duration(settings.GetFlowReportIntervalMs())*time.Millisecond, minFlowReportInterval)
+}
+
+// addPacket meters length bytes, and returns the flow's rate if it is to be reported now, otherwise 0.
+func (t *meterTable) addPacket(now Time, key addressPair, length int, settings *sessionv1.Settings) uint64 {
+	b := t.buckets.Find(key)
+	if b == nil {
+		t.makeRoom(now, settings)
+		b = t.buckets.Set(key, bucket{})
+	}
+	level := b.getLevel(now, settings)
+	if level <= 0 {
+		// The first packet starts the measured time, so it is not counted in the rate.
+		*b = bucket{level: float64(length), updatedAt: now, countedSince: now}
+		return 0
+	}
+	// The cap lets the reports end soon after the rate falls.
+	burst := float64(settings.ReportBurstBytes)
+	b.level, b.updatedAt = min(level, 2*burst)+float64(length), now
+	b.byteCount += uint64(length)
+	if b.level <= burst || b.reportedRate != 0 && now-b.countedSince < getFlowReportInterval(settings) {
+		return 0
+	}
+	b.reportedRate = max(computeRate(b.byteCount, now-b.countedSince), 1)
+	b.byteCount, b.countedSince = 0, now
+	return b.reportedRate
+}
+
+// makeRoom frees the empty buckets among the next few, or the lowest of them if the table is full.
+func (t *meterTable) makeRoom(now Time, settings *sessionv1.Settings) {
+	lowestIndex, lowestLevel := -1, 0.0
+	for count := min(meterSampleSize, t.buckets.Len()); count > 0; count-- {
+		t.cursor = (t.cursor + 1) % t.buckets.Len()
+		if level := t.buckets.Entries()[t.cursor].Value.getLevel(now, settings); level <= 0 {
+			t.buckets.DeleteAt(t.cursor)
+		} else if lowestIndex < 0 || level < lowestLevel {
+			lowestIndex, lowestLevel = t.cursor, level
+		}
+	}
+	if t.buckets.Len() >= maxMeterCount {
+		t.buckets.DeleteAt(lowestIndex)
+	}
+}
+
+func (t *meterTable) removeEmpty(now Time, settings *sessionv1.Settings) {
+	t.buckets.DeleteFunc(func(_ addressPair, b *bucket) bool {
+		return settings.GetReportBytesPerSecond() == 0 || b.getLevel(now, settings) <= 0
+	})
+}
+
+func (t *meterTable) getReportedRate(key addressPair) uint64 { return t.buckets.Get(key).reportedRate }
+
+// meterPacket meters an outbound packet that matches no direct rule, and reports its flow if that is heavy.
+func (m *Machine) meterPacket(now Time, p *port, info *packet.Info, length int) {
+	if !m.isSynchronized || m.settings.GetReportBytesPerSecond() == 0 {
+		return
+	}
+	m.scheduleSweep(now)
+	key := makeAddressPair(info.Source, info.Destination)
+	if rate := p.meters.addPacket(now, key, length, m.settings); rate != 0 {
+		m.report.addFlow(sessionv1.FlowReport_KIND_UNSPECIFIED, p.ID, makeExactKey(info.Source, info.Destination), rate)
+	}
+	if slices.ContainsFunc(p.Subnets, func(subnet netip.Prefix) bool { return subnet.Contains(info.Destination) }) {
+		return
+	}
+	if rate := p.meters.addPacket(now, addressPair{local: key.local}, length, m.settings); rate != 0 {
+		m.report.addFlow(sessionv1.FlowReport_KIND_ROUTED_TOTAL, p.ID, makeExactKey(info.Source, info.Destination), rate)
+	}
+}
+
+func (m *Machine) scheduleRuleReport(now Time) {
+	if m.ruleReportAt == 0 && m.ruleCount > 0 {
+		m.ruleReportAt = now + getFlowReportInterval(m.settings)
+	}
+}
+
+// reportRules reports the rate of each direct rule that was used. A rule that is younger than half an interval waits
+// for the next report, because its rate would be imprecise.
+func (m *Machine) reportRules(now Time) {
+	for _, entry := range m.ports.Entries() {
+		for rule := range entry.Value.rules.all() {
+			duration := now - rule.meteredSince
+			if duration < getFlowReportInterval(m.settings)/2 {
+				continue
+			}
+			byteCount := max(rule.sentBytes, rule.receivedBytes)
+			rule.bytesPerSecond = computeRate(byteCount, duration)
+			if byteCount > 0 || rule.isSolicited {
+				m.report.addFlow(sessionv1.FlowReport_KIND_RULE, entry.Key, rule.key, rule.bytesPerSecond)
+			}
+			rule.sentBytes, rule.receivedBytes, rule.isSolicited, rule.meteredSince = 0, 0, false, now
+		}
+	}
+	m.scheduleRuleReport(now)
+}

@@ -1,0 +1,178 @@
+package core
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/densemap"
+	"fathom.example/fathom/internal/packet"
+)
+
+const (
+	// maxFlowsPerReport is the protocol's limit. maxPendingFlows bounds the reports that wait for a session; a flow
+	// whose report is discarded is reported again in its next interval.
+	maxFlowsPerReport = 4096
+	maxPendingFlows   = 4 * maxFlowsPerReport
+	// peerRequestWindow is the time in which a peer's flow is requested at most once.
+	peerRequestWindow = 100 * time.Millisecond
+	// dropReportInterval is the period of reports of changed drop counters. A host keeps maxDropCounters of them by
+	// tenant; further drops are counted under tenant 0.
+	dropReportInterval = 2 * time.Second
+	maxDropCounters    = 256 - packet.DropReasonCount
+)
+
+type portFlow struct {
+	portID uint64
+	key    flowKey
+}
+
+type pendingFlowKey struct {
+	portFlow
+	kind sessionv1.FlowReport_Kind
+}
+
+type dropKey struct {
+	tenantID uint64
+	reason   packet.DropReason
+}
+
+type dropCount struct {
+	count, reportedCount uint64
+}
+
+// pendingReport accumulates what the frontend has not been told.
+type pendingReport struct {
+	// hasDurableProgress is true if a save has finished since the last report.
+	hasDurableProgress bool
+	// flows maps to the latest rate in bytes per second.
+	flows       densemap.Map[pendingFlowKey, uint64]
+	attachments densemap.Map[uint64, bool]
+
+	drops       densemap.Map[dropKey, dropCount]
+	dropsDueAt  Time
+	areDropsDue bool
+
+	peerRequests         densemap.Map[portFlow, struct{}]
+	peerRequestWindowEnd Time
+}
+
+func (r *pendingReport) addFlow(kind sessionv1.FlowReport_Kind, portID uint64, key flowKey, bytesPerSecond uint64) {
+	if r.flows.Len() < maxPendingFlows {
+		r.flows.Set(pendingFlowKey{portFlow{portID, key}, kind}, bytesPerSecond)
+	}
+}
+
+func (r *pendingReport) admitPeerRequest(now Time, portID uint64, key flowKey) bool {
+	if now >= r.peerRequestWindowEnd {
+		r.peerRequestWindowEnd, r.peerRequests = now+peerRequestWindow, densemap.Map[portFlow, struct{}]{}
+	}
+	flow := portFlow{portID, key}
+	if r.peerRequests.Len() >= maxFlowsPerReport || r.peerRequests.Find(flow) != nil {
+		return false
+	}
+	r.peerRequests.Set(flow, struct{}{})
+	return true
+}
+
+func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropReason, count uint64) {
+	key := dropKey{tenantID, reason}
+	total := r.drops.Find(key)
+	if total == nil {
+		if r.drops.Len() >= maxDropCounters {
+			key.tenantID = 0
+		}
+		total = r.drops.Set(key, r.drops.Get(key))
+	}
+	total.count += count
+	if r.dropsDueAt == 0 {
+		r.dropsDueAt = now + dropReportInterval
+	}
+}
+
+// HasReport returns true if TakeReport may have something to send.
+func (m *Machine) HasReport() bool {
+	r := &m.report
+	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 || r.attachments.Len() > 0
+}
+
+// TakeReport overwrites report with what changed since the last one, reusing its Versions array. It returns false if
+// report is empty. The caller must send it on the session that StartSession started last.
+func (m *Machine) TakeReport(report *sessionv1.Report) bool {
+	*report = sessionv1.Report{Versions: report.Versions[:0]}
+	r := &m.report
+	if m.sequence.durable > m.sequence.reported {
+		report.AcknowledgedSequence, m.sequence.reported = m.sequence.durable, m.sequence.durable
+	}
+	for _, entry := range m.tenants.Entries() {
+		if version := &entry.Value.version; version.durable > version.reported {
+			report.Versions, version.reported = append(report.Versions, entry.Key, version.durable), version.durable
+		}
+	}
+	r.flows.DeleteFunc(func(flow pendingFlowKey, bytesPerSecond *uint64) bool {
+		if len(report.Flows) == maxFlowsPerReport {
+			return false
+		}
+		report.Flows = append(report.Flows, &sessionv1.FlowReport{Kind: flow.kind, Key: encodeFlowKey(flow.portID, flow.key), BytesPerSecond: *bytesPerSecond})
+		return true
+	})
+	r.attachments.DeleteFunc(func(portID uint64, isAttached *bool) bool {
+		report.Attachments = append(report.Attachments, &sessionv1.Attachment{PortId: portID, Attached: *isAttached})
+		return true
+	})
+	if r.areDropsDue {
+		report.DropCounters = r.takeChangedDrops()
+	}
+	r.hasDurableProgress, r.areDropsDue = false, false
+	return report.AcknowledgedSequence != 0 || len(report.Versions)+len(report.Flows)+len(report.Attachments)+len(report.DropCounters) > 0
+}
+
+func (r *pendingReport) takeChangedDrops() (changed []*sessionv1.DropCounter) {
+	for index := range r.drops.Entries() {
+		if entry := &r.drops.Entries()[index]; entry.Value.count != entry.Value.reportedCount {
+			entry.Value.reportedCount = entry.Value.count
+			changed = append(changed, &sessionv1.DropCounter{TenantId: entry.Key.tenantID, Reason: entry.Key.reason.String(), PacketCount: entry.Value.count})
+		}
+	}
+	return changed
+}
+
+// StartSession abandons the previous session and returns the first message of a new one.
+func (m *Machine) StartSession() *sessionv1.Hello {
+	hello := &sessionv1.Hello{
+		Epochs: slices.Clone(m.epochs), Indexes: slices.Clone(m.indexes),
+		Restarted: !m.isSynchronized, Report: &sessionv1.Report{},
+	}
+	m.sequence = progress{}
+	r := &m.report
+	r.flows, r.attachments = densemap.Map[pendingFlowKey, uint64]{}, densemap.Map[uint64, bool]{}
+	for _, entry := range m.tenants.Entries() {
+		entry.Value.version.reported = 0
+	}
+	for index := range r.drops.Entries() {
+		r.drops.Entries()[index].Value.reportedCount = 0
+	}
+	r.areDropsDue = true
+	for _, entry := range m.ports.Entries() {
+		p := entry.Value
+		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation})
+		if p.isAttached {
+			r.attachments.Set(p.ID, true)
+		}
+		for rule := range p.rules.all() {
+			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator})
+		}
+	}
+	m.TakeReport(hello.Report)
+	return hello
+}
+
+func encodeFlowKey(portID uint64, key flowKey) *sessionv1.FlowKey {
+	return &sessionv1.FlowKey{PortId: portID, LocalPrefix: encodePrefix(key.local), RemotePrefix: encodePrefix(key.remote)}
+}
+
+func encodePrefix(prefix netip.Prefix) []byte {
+	encoded, _ := prefix.MarshalBinary() // It never fails.
+	return encoded
+}

@@ -1,0 +1,164 @@
+package core
+
+import (
+	"iter"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fathom.example/fathom/internal/densemap"
+	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/policy"
+)
+
+// flowKey names the traffic between a range of a port's addresses and a remote range.
+type flowKey struct {
+	local, remote netip.Prefix
+}
+
+func makeExactKey(local, remote netip.Addr) flowKey {
+	return flowKey{netip.PrefixFrom(local, local.BitLen()), netip.PrefixFrom(remote, remote.BitLen())}
+}
+
+func (k flowKey) isExact() bool { return k.local.IsSingleIP() && k.remote.IsSingleIP() }
+
+func (k flowKey) getAddressPair() addressPair {
+	return makeAddressPair(k.local.Addr(), k.remote.Addr())
+}
+
+func (k flowKey) getSpecificity() int { return k.local.Bits() + k.remote.Bits() }
+
+// ruleSpec is the frontend's part of a direct rule.
+type ruleSpec struct {
+	key         flowKey
+	local, peer geneve.Binding
+	peerAddress netip.AddrPort
+	// outbound and inbound are nil if packets of that direction do not resolve to the other port.
+	outbound, inbound *policy.Permissions
+	isRouted          bool
+	isInitiator       bool
+}
+
+// directRule is a direct rule with the state of its outbound path and its meter.
+type directRule struct {
+	ruleSpec
+
+	// isConfirmed is true while outbound packets use the direct path.
+	isConfirmed    bool
+	confirmedSince Time
+	liveness       liveness
+	probeAt        Time
+	probeInterval  time.Duration
+
+	// The counts and isSolicited cover the time from meteredSince.
+	sentBytes, receivedBytes uint64
+	isSolicited              bool
+	meteredSince             Time
+	// bytesPerSecond is the last measured rate, which probes carry to the peer.
+	bytesPerSecond uint64
+}
+
+// acceptsFrom returns true if r is a rule for direct packets from source. r may be nil.
+func (r *directRule) acceptsFrom(source geneve.Binding) bool {
+	return r != nil && r.peer == source && r.inbound != nil
+}
+
+// ruleTable holds the direct rules of one port.
+type ruleTable struct {
+	exact densemap.Map[addressPair, *directRule]
+	// ranged holds the rules for routes, with the longest prefixes first. A port has few, so they are searched linearly.
+	ranged []*directRule
+}
+
+// findByAddress returns the most specific rule that covers both addresses, or nil.
+func (t *ruleTable) findByAddress(local, remote netip.Addr) *directRule {
+	if t.exact.Len() > 0 {
+		if rule := t.exact.Get(makeAddressPair(local, remote)); rule != nil {
+			return rule
+		}
+	}
+	for _, rule := range t.ranged {
+		if rule.key.remote.Contains(remote) && rule.key.local.Contains(local) {
+			return rule
+		}
+	}
+	return nil
+}
+
+// findByKey returns the rule with exactly this key, or nil.
+func (t *ruleTable) findByKey(key flowKey) *directRule {
+	if key.isExact() {
+		return t.exact.Get(key.getAddressPair())
+	}
+	if index := slices.IndexFunc(t.ranged, func(rule *directRule) bool { return rule.key == key }); index >= 0 {
+		return t.ranged[index]
+	}
+	return nil
+}
+
+// findClosest returns the rule with this key, or else one that covers its first addresses, or nil. The two hosts of a
+// flow can hold different prefixes while one of them lags.
+func (t *ruleTable) findClosest(key flowKey) *directRule {
+	if rule := t.findByKey(key); rule != nil {
+		return rule
+	}
+	return t.findByAddress(key.local.Addr(), key.remote.Addr())
+}
+
+func (t *ruleTable) insert(rule *directRule) {
+	if rule.key.isExact() {
+		t.exact.Set(rule.key.getAddressPair(), rule)
+		return
+	}
+	t.ranged = append(t.ranged, rule)
+	slices.SortStableFunc(t.ranged, func(a, b *directRule) int { return b.key.getSpecificity() - a.key.getSpecificity() })
+}
+
+func (t *ruleTable) remove(rule *directRule) {
+	if rule.key.isExact() {
+		t.exact.Delete(rule.key.getAddressPair())
+		return
+	}
+	t.ranged = slices.DeleteFunc(t.ranged, func(other *directRule) bool { return other == rule })
+}
+
+// all iterates over the rules. The table must not change during the iteration.
+func (t *ruleTable) all() iter.Seq[*directRule] {
+	return func(yield func(*directRule) bool) {
+		for _, entry := range t.exact.Entries() {
+			if !yield(entry.Value) {
+				return
+			}
+		}
+		slices.Values(t.ranged)(yield)
+	}
+}
+
+// installRule adds or replaces a rule of p. The path stays confirmed unless the peer changed.
+func (m *Machine) installRule(now Time, p *port, spec *ruleSpec, output Output) {
+	rule := p.rules.findByKey(spec.key)
+	if rule == nil {
+		rule = &directRule{ruleSpec: *spec, meteredSince: now, probeInterval: minPathProbeInterval}
+		rule.bytesPerSecond = p.meters.getReportedRate(spec.key.getAddressPair())
+		p.rules.insert(rule)
+		m.ruleCount++
+		m.scheduleRuleReport(now)
+		m.sendProbe(now, p, rule, output)
+		return
+	}
+	hasPeerChanged := rule.peer != spec.peer || rule.peerAddress != spec.peerAddress
+	if hasPeerChanged || spec.outbound == nil {
+		setConfirmed(now, p, rule, false, output)
+	}
+	rule.ruleSpec = *spec
+	if hasPeerChanged {
+		rule.probeInterval = minPathProbeInterval
+		m.sendProbe(now, p, rule, output)
+	}
+}
+
+func (m *Machine) removeRule(now Time, p *port, rule *directRule, output Output) {
+	setConfirmed(now, p, rule, false, output)
+	p.rules.remove(rule)
+	m.ruleCount--
+}

@@ -1,0 +1,154 @@
+package core
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+)
+
+// savedFormatVersion is the first byte of every saved record.
+const savedFormatVersion = 1
+
+// SavedState is a host's state on disk, as three records that change at different rates. The driver must write the
+// records of one save atomically. An empty record is absent.
+type SavedState struct {
+	// Versions holds a sessionv1.Update with the tenant versions and the feed positions.
+	Versions []byte `json:"versions"`
+	// Slice holds a sessionv1.Update with the ports, gateways, frontends and packet keys. Direct rules are not saved,
+	// because a restarted host uses gateways only.
+	Slice []byte `json:"slice"`
+	// Connections is written by a graceful stop only. For each port it holds the port ID (8 bytes), the length of its
+	// conntrack records (4 bytes) and those records.
+	Connections []byte `json:"connections"`
+}
+
+// Saver encodes saved state into buffers that it reuses. One Saver can serve any number of Machines in turn.
+type Saver struct {
+	update sessionv1.Update
+	state  SavedState
+}
+
+// NeedsSave returns true if the state has changed since the last BeginSave.
+func (m *Machine) NeedsSave() bool { return m.hasUnsavedVersions || m.hasUnsavedSlice }
+
+// BeginSave returns the records that have changed, valid until saver is used again. An empty record is unchanged.
+// The caller must call FinishSave when they are durable, before the next BeginSave.
+func (m *Machine) BeginSave(saver *Saver) SavedState {
+	m.sequence.saving = m.sequence.applied
+	versions := saver.update.Versions[:0]
+	for _, entry := range m.tenants.Entries() {
+		t := entry.Value
+		versions = append(versions, t.id, t.sliceVersion, t.sliceVersion-t.version.applied)
+		if m.isSynchronized {
+			t.version.saving = t.version.applied
+		}
+	}
+	saver.update = sessionv1.Update{Versions: versions, Epochs: m.epochs, Indexes: m.indexes}
+	saver.state.Versions = appendRecord(saver.state.Versions[:0], &saver.update)
+	saver.state.Slice = saver.state.Slice[:0]
+	if m.hasUnsavedSlice {
+		saver.state.Slice = appendRecord(saver.state.Slice, m.buildSavedSlice())
+	}
+	m.hasUnsavedVersions, m.hasUnsavedSlice = false, false
+	return saver.state
+}
+
+// FinishSave makes the versions and the sequence number of the last BeginSave reportable.
+func (m *Machine) FinishSave() {
+	m.sequence.durable = m.sequence.saving
+	for _, entry := range m.tenants.Entries() {
+		entry.Value.version.durable = entry.Value.version.saving
+	}
+	m.report.hasDurableProgress = true
+}
+
+func (m *Machine) buildSavedSlice() *sessionv1.Update {
+	slice := &sessionv1.Update{
+		PacketKeys: m.packetKeys, Frontends: m.frontends,
+		Gateways: &sessionv1.GatewayPool{PreferredCount: uint32(m.gateways.preferredCount)},
+	}
+	for _, entry := range m.ports.Entries() {
+		slice.Ports = append(slice.Ports, entry.Value.message)
+	}
+	for index := range m.gateways.pool {
+		encoded, _ := m.gateways.pool[index].address.MarshalBinary() // It never fails.
+		slice.Gateways.Addresses = append(slice.Gateways.Addresses, encoded)
+	}
+	return slice
+}
+
+func appendRecord(buffer []byte, update *sessionv1.Update) []byte {
+	size := update.SizeVT()
+	buffer = slices.Grow(append(buffer, savedFormatVersion), size)
+	record := buffer[:len(buffer)+size]
+	_, _ = update.MarshalToSizedBufferVT(record[len(buffer):]) // It fails only for a buffer of the wrong size.
+	return record
+}
+
+// ExportConnections returns the Connections record for a graceful restart.
+func (m *Machine) ExportConnections(now Time) []byte {
+	record := []byte{savedFormatVersion}
+	for _, entry := range m.ports.Entries() {
+		if connections := entry.Value.connections; connections != nil {
+			records := connections.AppendRecords(nil, now)
+			record = binary.BigEndian.AppendUint64(record, entry.Key)
+			record = append(binary.BigEndian.AppendUint32(record, uint32(len(records))), records...)
+		}
+	}
+	return record
+}
+
+// Restore loads saved state into a new Machine, which then forwards through gateways and reports no version until it
+// is synchronized. After an error the Machine must be discarded.
+func (m *Machine) Restore(now Time, state SavedState) error {
+	var update sessionv1.Update
+	for _, record := range [][]byte{state.Versions, state.Slice} {
+		content, err := getRecordContent(record)
+		if err = errors.Join(err, update.UnmarshalVT(content)); err != nil {
+			return fmt.Errorf("decode saved state: %w", err)
+		}
+	}
+	decoded, err := m.decodeUpdate(&update)
+	if err != nil {
+		return fmt.Errorf("validate saved state: %w", err)
+	}
+	m.applyHostSettings(&update, &decoded)
+	m.hasUnsavedSlice = false
+	m.epochs, m.indexes = update.Epochs, update.Indexes
+	for fields := range slices.Chunk(update.Versions, versionFieldCount) {
+		m.tenants.Set(fields[0], &tenant{id: fields[0], sliceVersion: fields[1], version: progress{applied: fields[1] - fields[2]}})
+	}
+	for index, description := range decoded.ports {
+		m.applyPort(now, description, update.Ports[index], nil) // Only the removal of a rule has output.
+	}
+	return m.importConnections(now, state.Connections)
+}
+
+func getRecordContent(record []byte) ([]byte, error) {
+	if len(record) == 0 {
+		return nil, nil
+	}
+	if record[0] != savedFormatVersion {
+		return nil, fmt.Errorf("record has format version %d: expected %d", record[0], savedFormatVersion)
+	}
+	return record[1:], nil
+}
+
+func (m *Machine) importConnections(now Time, record []byte) error {
+	const headerLength = 12
+	content, err := getRecordContent(record)
+	for err == nil && len(content) > 0 {
+		if len(content) < headerLength || len(content)-headerLength < int(binary.BigEndian.Uint32(content[8:])) {
+			return fmt.Errorf("saved connections end in a truncated entry of %d bytes", len(content))
+		}
+		end := headerLength + int(binary.BigEndian.Uint32(content[8:]))
+		if p := m.ports.Get(binary.BigEndian.Uint64(content)); p != nil {
+			err = m.getConnections(now, p).ImportRecords(now, content[headerLength:end])
+		}
+		content = content[end:]
+	}
+	return err
+}

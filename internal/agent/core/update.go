@@ -1,0 +1,203 @@
+package core
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+)
+
+// ApplyUpdate applies one message of the current session atomically. If it returns an error nothing has changed, and
+// the caller must end the session. The Machine retains the sub-messages of update, but not its arrays of numbers.
+// havePortsChanged is true if the result of ListPorts may have changed.
+func (m *Machine) ApplyUpdate(now Time, update *sessionv1.Update, output Output) (havePortsChanged bool, err error) {
+	if err := m.validateSequence(update); err != nil {
+		return false, err
+	}
+	decoded, err := m.decodeUpdate(update)
+	if err != nil {
+		return false, fmt.Errorf("update %d: %w", update.Sequence, err)
+	}
+	m.applyHostSettings(update, &decoded)
+	if update.Sequence == 0 {
+		return false, nil
+	}
+	havePortsChanged = update.Replace || len(update.Ports)+len(update.Departures)+len(update.RemovedTenantIds) > 0
+	m.applySlice(now, update, &decoded, output)
+	m.sequence.applied, m.isSynchronized = update.Sequence, true
+	m.hasUnsavedVersions, m.hasUnsavedSlice = true, m.hasUnsavedSlice || havePortsChanged
+	if havePortsChanged && m.holds.totalCount > 0 {
+		m.expireHolds(now, output)
+	}
+	return havePortsChanged, nil
+}
+
+func (m *Machine) validateSequence(update *sessionv1.Update) error {
+	switch {
+	case update.Sequence == 0:
+		return nil
+	case update.Sequence != m.sequence.applied+1:
+		return fmt.Errorf("update has sequence %d: expected %d", update.Sequence, m.sequence.applied+1)
+	case update.Sequence == 1 && !update.Replace:
+		return fmt.Errorf("update has sequence %d without replace", update.Sequence)
+	}
+	return nil
+}
+
+// applyHostSettings applies the parts of update that belong to no tenant.
+func (m *Machine) applyHostSettings(update *sessionv1.Update, decoded *decodedUpdate) {
+	if update.Settings != nil {
+		m.settings = update.Settings
+	}
+	if len(decoded.gateways) > 0 {
+		m.gateways.replacePool(decoded.gateways, int(update.Gateways.PreferredCount))
+		m.hasUnsavedSlice = true
+	}
+	if update.Frontends != nil {
+		m.frontends, m.hasUnsavedSlice = update.Frontends, true
+	}
+	if update.PacketKeys != nil {
+		m.packetKeys, m.keyRing, m.hasUnsavedSlice = update.PacketKeys, decoded.keyRing, true
+	}
+}
+
+func (m *Machine) applySlice(now Time, update *sessionv1.Update, decoded *decodedUpdate, output Output) {
+	for index, departure := range update.Departures {
+		m.applyDeparture(now, departure, decoded.newHosts[index], output)
+	}
+	if update.Replace || len(update.RemovedTenantIds) > 0 {
+		m.removeObsoleteState(now, update, decoded, output)
+	}
+	m.applyVersions(update.Versions)
+	for index, description := range decoded.ports {
+		m.applyPort(now, description, update.Ports[index], output)
+	}
+	for _, flow := range decoded.removedRules {
+		if p := m.ports.Get(flow.portID); p != nil {
+			if rule := p.rules.findByKey(flow.key); rule != nil {
+				m.removeRule(now, p, rule, output)
+			}
+		}
+	}
+	for index := range decoded.rules {
+		spec := &decoded.rules[index]
+		if p := m.ports.Get(spec.local.PortID); p != nil && p.getBinding() == spec.local && p.TenantID == update.Rules[index].TenantId {
+			m.installRule(now, p, spec, output)
+		}
+	}
+	m.indexes = append(m.indexes[:0], update.Indexes...)
+	if len(update.Epochs) > 0 {
+		m.epochs = slices.Clone(update.Epochs)
+	}
+}
+
+// applyVersions raises the versions of the listed tenants. A tenant that is new on the host, and every tenant after a
+// restart, starts at its slice version, which is at or above anything that the host has reported.
+func (m *Machine) applyVersions(versions []uint64) {
+	for fields := range slices.Chunk(versions, versionFieldCount) {
+		tenantID, sliceVersion, lag := fields[0], fields[1], fields[2]
+		t := m.tenants.Get(tenantID)
+		if t == nil || !m.isSynchronized {
+			lag = 0
+		}
+		if t == nil {
+			t = *m.tenants.Set(tenantID, &tenant{id: tenantID})
+		}
+		t.sliceVersion = max(t.sliceVersion, sliceVersion)
+		t.version.applied = max(t.version.applied, sliceVersion-lag)
+	}
+}
+
+func (m *Machine) applyDeparture(now Time, departure *sessionv1.Departure, newHost netip.AddrPort, output Output) {
+	binding := makeBinding(departure.GetPortId(), departure.GetGeneration())
+	if entries := m.tombstones.Entries(); len(entries) >= maxTombstoneCount {
+		m.tombstones.DeleteAt(int(binding.PortID >> 8 % maxTombstoneCount)) // Any entry will do: tombstones only shorten holds.
+	}
+	m.tombstones.Set(binding, tombstone{departure.GetVersion(), now + tombstoneLifetime})
+	m.scheduleSweep(now)
+	if p := m.ports.Get(binding.PortID); p != nil && p.getBinding() == binding {
+		if newHost.IsValid() {
+			m.handOffConnections(now, p, newHost, departure.NewGeneration, output)
+		}
+		m.removePort(now, p, output)
+	}
+}
+
+// removeObsoleteState removes the tenants in removed_tenant_ids and, if update replaces the slice, all that it omits.
+func (m *Machine) removeObsoleteState(now Time, update *sessionv1.Update, decoded *decodedUpdate, output Output) {
+	m.tenants.DeleteFunc(func(tenantID uint64, _ **tenant) bool {
+		return slices.Contains(update.RemovedTenantIds, tenantID) || update.Replace && !isTenantListed(update, tenantID)
+	})
+	listedRules := make(map[portFlow]bool, len(decoded.rules))
+	for _, spec := range decoded.rules {
+		listedRules[portFlow{spec.local.PortID, spec.key}] = true
+	}
+	for _, entry := range slices.Clone(m.ports.Entries()) {
+		p := entry.Value
+		if m.tenants.Find(p.TenantID) == nil || update.Replace && !slices.ContainsFunc(decoded.ports, func(listed *Port) bool { return listed.ID == p.ID }) {
+			m.removePort(now, p, output)
+			continue
+		}
+		for _, rule := range slices.Collect(p.rules.all()) {
+			if update.Replace && !listedRules[portFlow{p.ID, rule.key}] {
+				m.removeRule(now, p, rule, output)
+			}
+		}
+	}
+}
+
+// applyPort adds a binding, or updates it and keeps its connections and rules.
+func (m *Machine) applyPort(now Time, description *Port, message *sessionv1.Port, output Output) {
+	p := m.ports.Get(description.ID)
+	if p != nil && p.Generation == description.Generation && p.TenantID == description.TenantID {
+		if !p.Port.isEqual(description) {
+			p.Port, p.message = description, message
+		}
+		return
+	}
+	if p != nil {
+		m.removePort(now, p, output)
+	}
+	p = &port{
+		Port: description, message: message, tenant: m.tenants.Get(description.TenantID),
+		learnedAt: now, isAttached: m.attachedPorts.Find(description.ID) != nil,
+	}
+	m.ports.Set(p.ID, p)
+	m.tombstones.Delete(p.getBinding())
+	if p.isAttached {
+		m.report.attachments.Set(p.ID, true)
+	}
+}
+
+func (p *Port) isEqual(other *Port) bool {
+	return p.BoundVersion == other.BoundVersion && p.MAC == other.MAC && p.IPForwarding == other.IPForwarding &&
+		slices.Equal(p.Addresses, other.Addresses) && slices.Equal(p.Subnets, other.Subnets)
+}
+
+func (m *Machine) removePort(now Time, p *port, output Output) {
+	for _, rule := range slices.Collect(p.rules.all()) {
+		m.removeRule(now, p, rule, output)
+	}
+	m.counters.add(&p.counters)
+	m.ports.Delete(p.ID)
+	m.report.attachments.Delete(p.ID)
+}
+
+// Settings returns the frontend's parameters, or nil before the first session.
+func (m *Machine) Settings() *sessionv1.Settings { return m.settings }
+
+// Frontends returns the session addresses that the host has learned. The caller must not modify them.
+func (m *Machine) Frontends() []string { return m.frontends.GetAddresses() }
+
+// IsSynchronized returns true once a frontend has sent a slice that it read linearizably after the host's start.
+func (m *Machine) IsSynchronized() bool { return m.isSynchronized }
+
+// ListPorts returns the ports that are bound to the host. They are immutable: a changed port is a new pointer.
+func (m *Machine) ListPorts() []*Port {
+	ports := make([]*Port, m.ports.Len())
+	for index, entry := range m.ports.Entries() {
+		ports[index] = entry.Value.Port
+	}
+	return ports
+}
