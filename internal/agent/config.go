@@ -19,8 +19,7 @@ import (
 type RuntimeConfig struct {
 	// DataDirectory holds the saved state of all hosts of the Runtime. It is created if it is absent.
 	DataDirectory string
-	// PollerCount is the number of goroutines that read underlay sockets and run timers. The default is GOMAXPROCS,
-	// at most 4.
+	// PollerCount is the number of goroutines that read underlay sockets. The default is GOMAXPROCS, at most 4.
 	PollerCount int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -36,6 +35,8 @@ type HostConfig struct {
 	Frontends []string
 	// Dial opens the TCP connection of a session. The default dials from the IP address of UnderlayAddress.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// Limits holds the limits of the host's tables. The zero value selects the defaults.
+	Limits core.Config
 	// Observer receives the host's events.
 	Observer Observer
 }
@@ -55,7 +56,7 @@ type Observer struct {
 	// PathChanged is called when an outbound flow starts or stops using a direct path.
 	PathChanged func(change core.PathChange)
 	// SessionChanged is called with the frontend's address when a session has received its first slice, and with ""
-	// when the host has no session left.
+	// when that session ends.
 	SessionChanged func(frontend string)
 }
 

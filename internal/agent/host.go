@@ -1,66 +1,237 @@
 package agent
 
 import (
-	"errors"
+	"encoding/json"
+	"fmt"
+	"maps"
 	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/wire"
 )
 
-// Runtime owns the pollers, timers and store that its hosts share. It is safe for concurrent use.
-type Runtime struct{}
-
-// NewRuntime opens the store and starts the pollers.
-func NewRuntime(config RuntimeConfig) (*Runtime, error) { return nil, errors.ErrUnsupported }
-
-// NewHost returns a stopped host. Attach VMs and set a filter before or after Start.
-func (r *Runtime) NewHost(config HostConfig) (*Host, error) { return nil, errors.ErrUnsupported }
-
-// Close stops every host gracefully and closes the store.
-func (r *Runtime) Close() error { return errors.ErrUnsupported }
-
 // Host is one host agent. The value, its attachments and its filter outlive Stop and Crash. It is safe for concurrent use.
-type Host struct{}
+type Host struct {
+	runtime  *Runtime
+	id       uint64
+	config   HostConfig
+	poller   *poller
+	endpoint *wire.Endpoint
+	filter   atomic.Pointer[UnderlayFilter]
+
+	// lifecycleMutex serializes starts, stops and replacements of the saved state.
+	lifecycleMutex sync.Mutex
+	// running is nil while the host is stopped.
+	running atomic.Pointer[instance]
+	// announcedPorts holds the ports that the observer knows. Only Start and the session use it, never both at once.
+	announcedPorts map[uint64]*core.Port
+
+	// mutex guards endpoints, and the state machine of the running instance.
+	mutex     sync.Mutex
+	endpoints map[uint64]*Endpoint
+}
+
+// ID returns the host ID.
+func (h *Host) ID() uint64 { return h.id }
 
 // Start loads the saved state, binds the socket and starts forwarding. It connects to a frontend in the background.
-func (h *Host) Start() error { return errors.ErrUnsupported }
+// It does nothing if the host is running.
+func (h *Host) Start() error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	if h.running.Load() != nil {
+		return nil
+	}
+	machine := core.NewMachine(h.config.Limits)
+	state, err := h.runtime.store.Load(h.id)
+	if err == nil {
+		err = machine.Restore(h.runtime.getTime(), state)
+	}
+	if err != nil {
+		h.runtime.logger.Error("saved state is unusable; starting without it", "host_id", h.id, "error", err)
+		machine = core.NewMachine(h.config.Limits)
+	}
+	return startInstance(h, machine, len(state.Connections) > 0)
+}
 
 // Stop saves the state, including tracked connections, and closes the socket and the session.
-func (h *Host) Stop() error { return errors.ErrUnsupported }
+func (h *Host) Stop() error { return h.stop(true) }
 
 // Crash stops the host and discards everything that was not yet handed to the store.
-func (h *Host) Crash() {}
+func (h *Host) Crash() { _ = h.stop(false) } // Only saving can fail.
+
+func (h *Host) stop(isGraceful bool) error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	if running := h.running.Load(); running != nil {
+		return running.stop(isGraceful)
+	}
+	return nil
+}
 
 // ExportSavedState returns a copy of the host's saved state. The host may be running.
-func (h *Host) ExportSavedState() ([]byte, error) { return nil, errors.ErrUnsupported }
+func (h *Host) ExportSavedState() ([]byte, error) {
+	state, err := h.runtime.store.Load(h.id)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(state)
+}
 
 // ReplaceSavedState rolls a stopped host's saved state back to an exported one. A nil state wipes it.
-func (h *Host) ReplaceSavedState(state []byte) error { return errors.ErrUnsupported }
-
-// Attach connects a VM to portID, which need not be bound to the host yet. It fails if portID is already attached.
-func (h *Host) Attach(portID uint64, attachment Attachment) (*Endpoint, error) {
-	return nil, errors.ErrUnsupported
+func (h *Host) ReplaceSavedState(exported []byte) error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	if h.running.Load() != nil {
+		return fmt.Errorf("host %d is running: expected it to be stopped before its saved state is replaced", h.id)
+	}
+	var state core.SavedState
+	if exported != nil {
+		if err := json.Unmarshal(exported, &state); err != nil {
+			return fmt.Errorf("exported state of host %d: %w", h.id, err)
+		}
+	}
+	return h.runtime.store.Replace(h.id, state)
 }
 
 // SetUnderlayFilter installs filter; nil removes it.
-func (h *Host) SetUnderlayFilter(filter UnderlayFilter) {}
+func (h *Host) SetUnderlayFilter(filter UnderlayFilter) { h.filter.Store(&filter) }
+
+func (h *Host) getFilter() UnderlayFilter {
+	if filter := h.filter.Load(); filter != nil {
+		return *filter
+	}
+	return nil
+}
 
 // InjectOutbound sends datagram from the host's socket, bypassing the filter.
-func (h *Host) InjectOutbound(destination netip.AddrPort, datagram []byte) {}
+func (h *Host) InjectOutbound(destination netip.AddrPort, datagram []byte) {
+	if step := h.beginStep(); step != nil {
+		step.filter = nil
+		copy(step.AllocateDatagram(destination, len(datagram)), datagram)
+		step.end()
+	}
+}
 
 // InjectInbound processes datagram as if the socket had received it, bypassing the filter.
-func (h *Host) InjectInbound(source netip.AddrPort, datagram []byte) {}
+func (h *Host) InjectInbound(source netip.AddrPort, datagram []byte) {
+	if step := h.beginStep(); step != nil {
+		step.machine.ReceiveDatagram(step.now, source, datagram, step)
+		step.end()
+	}
+}
 
 // Status returns a copy of the host's tables and counters. It is empty for a stopped host.
-func (h *Host) Status() core.Status { return core.Status{} }
+func (h *Host) Status() core.Status {
+	step := h.beginStep()
+	if step == nil {
+		return core.Status{}
+	}
+	defer step.end()
+	step.instance.countSocketDrops(step.now)
+	return step.machine.Status()
+}
+
+// UnderlayAddress returns the address to which a running host's socket is bound, or else the configured one.
+func (h *Host) UnderlayAddress() netip.AddrPort {
+	if running := h.running.Load(); running != nil {
+		return running.socket.Address()
+	}
+	return h.config.UnderlayAddress
+}
+
+// beginStep starts a step of the running instance, or returns nil if the host is stopped.
+func (h *Host) beginStep() *step {
+	if running := h.running.Load(); running != nil {
+		return running.beginStep()
+	}
+	return nil
+}
+
+// announcePorts tells the observer how ports differs from the ports that it knows.
+func (h *Host) announcePorts(ports []*core.Port) {
+	observer, previous := &h.config.Observer, h.announcedPorts
+	h.announcedPorts = make(map[uint64]*core.Port, len(ports))
+	for _, port := range ports {
+		h.announcedPorts[port.ID] = port
+	}
+	for _, portID := range slices.Sorted(maps.Keys(previous)) {
+		if h.announcedPorts[portID] == nil && observer.PortRemoved != nil {
+			observer.PortRemoved(*previous[portID])
+		}
+	}
+	for _, port := range ports {
+		if known := previous[port.ID]; (known == nil || !known.Equal(port)) && observer.PortAdded != nil {
+			observer.PortAdded(*port)
+		}
+	}
+}
 
 // Endpoint is the host's side of an attachment. It is safe for concurrent use.
-type Endpoint struct{}
+type Endpoint struct {
+	host       *Host
+	portID     uint64
+	attachment Attachment
+	isDetached bool // guarded by host.mutex
+}
 
-// Send forwards IP packets from the VM, synchronously, and neither retains nor modifies them. It returns false if
-// the host is stopped or the port is not bound to it; the packets are then discarded. Consecutive packets of one size
-// and next hop share one system call and one kernel buffer.
-func (e *Endpoint) Send(packets [][]byte) bool { return false }
+// Attach connects a VM to portID, which need not be bound to the host yet. It fails if portID is already attached.
+// Packets that waited for the VM are delivered before Attach returns.
+func (h *Host) Attach(portID uint64, attachment Attachment) (*Endpoint, error) {
+	endpoint := &Endpoint{host: h, portID: portID, attachment: attachment}
+	h.mutex.Lock()
+	if h.endpoints[portID] != nil {
+		h.mutex.Unlock()
+		return nil, fmt.Errorf("port %d is already attached on host %d", portID, h.id)
+	}
+	if h.endpoints == nil {
+		h.endpoints = map[uint64]*Endpoint{}
+	}
+	h.endpoints[portID] = endpoint
+	h.mutex.Unlock()
+	h.publishAttachment(portID)
+	return endpoint, nil
+}
 
 // Detach disconnects the VM. A Deliver call that is in progress may finish after Detach returns.
-func (e *Endpoint) Detach() {}
+func (e *Endpoint) Detach() {
+	e.host.mutex.Lock()
+	if !e.isDetached {
+		e.isDetached = true
+		delete(e.host.endpoints, e.portID)
+	}
+	e.host.mutex.Unlock()
+	e.host.publishAttachment(e.portID)
+}
+
+// publishAttachment tells the state machine whether portID is attached now.
+func (h *Host) publishAttachment(portID uint64) {
+	if step := h.beginStep(); step != nil {
+		step.machine.SetAttached(step.now, portID, h.endpoints[portID] != nil, step)
+		step.end()
+	}
+}
+
+// Send forwards IP packets from the VM, synchronously, and neither retains nor modifies them. It returns false if
+// the host is stopped or the port is not bound to it; the packets are then discarded. Packets of one size and next
+// hop share one system call and one kernel buffer.
+func (e *Endpoint) Send(packets [][]byte) bool {
+	step := e.host.beginStep()
+	if step == nil {
+		return false
+	}
+	defer step.end()
+	return !e.isDetached && step.machine.SendPackets(step.now, e.portID, packets, step)
+}
+
+// CountDrop counts a packet of the port that the attachment discarded itself.
+func (e *Endpoint) CountDrop(reason packet.DropReason) {
+	if step := e.host.beginStep(); step != nil {
+		step.machine.CountDrops(step.now, e.portID, reason, 1)
+		step.end()
+	}
+}

@@ -34,7 +34,7 @@ type Saver struct {
 // NeedsSave returns true if the state has changed since the last BeginSave.
 func (m *Machine) NeedsSave() bool { return m.hasUnsavedVersions || m.hasUnsavedSlice }
 
-// BeginSave returns the records that have changed, valid until saver is used again. An empty record is unchanged.
+// BeginSave returns the records that have changed, valid until saver is used again. A nil record is unchanged.
 // The caller must call FinishSave when they are durable, before the next BeginSave.
 func (m *Machine) BeginSave(saver *Saver) SavedState {
 	m.sequence.saving = m.sequence.applied
@@ -48,12 +48,13 @@ func (m *Machine) BeginSave(saver *Saver) SavedState {
 	}
 	saver.update = sessionv1.Update{Versions: versions, Epochs: m.epochs, Indexes: m.indexes}
 	saver.state.Versions = appendRecord(saver.state.Versions[:0], &saver.update)
-	saver.state.Slice = saver.state.Slice[:0]
+	changed := SavedState{Versions: saver.state.Versions}
 	if m.hasUnsavedSlice {
-		saver.state.Slice = appendRecord(saver.state.Slice, m.buildSavedSlice())
+		saver.state.Slice = appendRecord(saver.state.Slice[:0], m.buildSavedSlice())
+		changed.Slice = saver.state.Slice
 	}
 	m.hasUnsavedVersions, m.hasUnsavedSlice = false, false
-	return saver.state
+	return changed
 }
 
 // FinishSave makes the versions and the sequence number of the last BeginSave reportable.

@@ -151,7 +151,7 @@ func (m *Machine) removeObsoleteState(now Time, update *sessionv1.Update, decode
 func (m *Machine) applyPort(now Time, description *Port, message *sessionv1.Port, output Output) {
 	p := m.ports.Get(description.ID)
 	if p != nil && p.Generation == description.Generation && p.TenantID == description.TenantID {
-		if !p.Port.isEqual(description) {
+		if !p.Equal(description) {
 			p.Port, p.message = description, message
 		}
 		return
@@ -170,8 +170,10 @@ func (m *Machine) applyPort(now Time, description *Port, message *sessionv1.Port
 	}
 }
 
-func (p *Port) isEqual(other *Port) bool {
-	return p.BoundVersion == other.BoundVersion && p.MAC == other.MAC && p.IPForwarding == other.IPForwarding &&
+// Equal returns true if p and other describe the same binding with the same settings.
+func (p *Port) Equal(other *Port) bool {
+	return p == other || p.ID == other.ID && p.Generation == other.Generation &&
+		p.BoundVersion == other.BoundVersion && p.MAC == other.MAC && p.IPForwarding == other.IPForwarding &&
 		slices.Equal(p.Addresses, other.Addresses) && slices.Equal(p.Subnets, other.Subnets)
 }
 
@@ -193,7 +195,7 @@ func (m *Machine) Frontends() []string { return m.frontends.GetAddresses() }
 // IsSynchronized returns true once a frontend has sent a slice that it read linearizably after the host's start.
 func (m *Machine) IsSynchronized() bool { return m.isSynchronized }
 
-// ListPorts returns the ports that are bound to the host. They are immutable: a changed port is a new pointer.
+// ListPorts returns the ports that are bound to the host. They are immutable.
 func (m *Machine) ListPorts() []*Port {
 	ports := make([]*Port, m.ports.Len())
 	for index, entry := range m.ports.Entries() {

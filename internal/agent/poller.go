@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"sync"
+	"time"
+
+	"fathom.example/fathom/internal/underlay"
+)
+
+// poller is a goroutine that reads the underlay sockets of many hosts, one batch from each readable socket in turn.
+type poller struct {
+	sockets *underlay.Poller
+	stopped chan struct{}
+
+	mutex sync.Mutex
+	// instances is indexed by epoll token. A token can be reused, which at worst causes a read of an empty socket.
+	instances  []*instance
+	freeTokens []int
+}
+
+func startPoller() (*poller, error) {
+	sockets, err := underlay.NewPoller()
+	if err != nil {
+		return nil, err
+	}
+	p := &poller{sockets: sockets, stopped: make(chan struct{})}
+	go p.run()
+	return p, nil
+}
+
+func (p *poller) add(running *instance) (token int, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.freeTokens) == 0 {
+		p.freeTokens = append(p.freeTokens, len(p.instances))
+		p.instances = append(p.instances, nil)
+	}
+	token = p.freeTokens[len(p.freeTokens)-1]
+	if err := p.sockets.Add(running.socket, token); err != nil {
+		return 0, err
+	}
+	p.instances[token], p.freeTokens = running, p.freeTokens[:len(p.freeTokens)-1]
+	return token, nil
+}
+
+// remove frees the token of a closed socket.
+func (p *poller) remove(token int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.instances[token], p.freeTokens = nil, append(p.freeTokens, token)
+}
+
+func (p *poller) run() {
+	defer close(p.stopped)
+	reader := underlay.NewReader(readBatchSize)
+	for {
+		tokens, err := p.sockets.Wait(time.Time{})
+		if err != nil {
+			return // The poller was closed.
+		}
+		for _, token := range tokens {
+			p.mutex.Lock()
+			readable := p.instances[token]
+			p.mutex.Unlock()
+			if readable != nil {
+				readable.receiveBatch(reader)
+			}
+		}
+	}
+}
+
+func (p *poller) close() error {
+	err := p.sockets.Close()
+	<-p.stopped
+	return err
+}
