@@ -12,7 +12,7 @@ import (
 	"fathom.example/fathom/internal/wire"
 )
 
-var sessionProtocol = wire.Protocol{Name: "fathom-session/1", MaxFrameSize: 16 << 20}
+var sessionProtocol = wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
 
 // These apply until a frontend has sent its settings.
 const (

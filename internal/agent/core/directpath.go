@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"time"
 
-	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/geneve"
 	"fathom.example/fathom/internal/packet"
 )
@@ -128,7 +127,7 @@ func (m *Machine) receivePathMessage(now Time, source netip.AddrPort, header *ge
 	rule := p.rules.findClosest(message.key)
 	if rule == nil {
 		if message.flags&pathSolicit != 0 {
-			m.requestPeerRule(now, p, &message)
+			m.report.addPeerRequest(now, portFlow{p.ID, message.key}, header.Source.PortID, message.bytesPerSecond)
 		}
 		return
 	}
@@ -160,13 +159,6 @@ func (m *Machine) answerProbe(source netip.AddrPort, p *port, rule *directRule, 
 	}
 	if answer.flags != 0 {
 		m.sendPathMessage(source, p.TenantID, rule.local, rule.peer, answer, output)
-	}
-}
-
-// requestPeerRule asks the frontend for this host's side of a flow that a peer wants to offload.
-func (m *Machine) requestPeerRule(now Time, p *port, probe *pathMessage) {
-	if m.report.admitPeerRequest(now, p.ID, probe.key) {
-		m.report.addFlow(sessionv1.FlowReport_KIND_PEER_REQUEST, p.ID, probe.key, probe.bytesPerSecond)
 	}
 }
 

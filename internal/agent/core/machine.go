@@ -34,7 +34,7 @@ type Machine struct {
 	ports          densemap.Map[uint64, *port]
 	tombstones     densemap.Map[geneve.Binding, tombstone]
 	ruleCount      int
-	epochs         []uint64
+	epoch          uint64
 	indexes        []uint64
 	keyRing        *geneve.KeyRing
 	gateways       gatewaySelector

@@ -31,6 +31,8 @@ type portFlow struct {
 type pendingFlowKey struct {
 	portFlow
 	kind sessionv1.FlowReport_Kind
+	// peerPortID is set for KIND_PEER_REQUEST only.
+	peerPortID uint64
 }
 
 type dropKey struct {
@@ -59,21 +61,24 @@ type pendingReport struct {
 }
 
 func (r *pendingReport) addFlow(kind sessionv1.FlowReport_Kind, portID uint64, key flowKey, bytesPerSecond uint64) {
+	r.setFlow(pendingFlowKey{portFlow: portFlow{portID, key}, kind: kind}, bytesPerSecond)
+}
+
+func (r *pendingReport) setFlow(flow pendingFlowKey, bytesPerSecond uint64) {
 	if r.flows.Len() < maxPendingFlows {
-		r.flows.Set(pendingFlowKey{portFlow{portID, key}, kind}, bytesPerSecond)
+		r.flows.Set(flow, bytesPerSecond)
 	}
 }
 
-func (r *pendingReport) admitPeerRequest(now Time, portID uint64, key flowKey) bool {
+// addPeerRequest asks the frontend for this host's side of a flow that peerPortID wants to offload.
+func (r *pendingReport) addPeerRequest(now Time, flow portFlow, peerPortID, bytesPerSecond uint64) {
 	if now >= r.peerRequestWindowEnd {
 		r.peerRequestWindowEnd, r.peerRequests = now+peerRequestWindow, densemap.Map[portFlow, struct{}]{}
 	}
-	flow := portFlow{portID, key}
-	if r.peerRequests.Len() >= maxFlowsPerReport || r.peerRequests.Find(flow) != nil {
-		return false
+	if r.peerRequests.Len() < maxFlowsPerReport && r.peerRequests.Find(flow) == nil {
+		r.peerRequests.Set(flow, struct{}{})
+		r.setFlow(pendingFlowKey{flow, sessionv1.FlowReport_KIND_PEER_REQUEST, peerPortID}, bytesPerSecond)
 	}
-	r.peerRequests.Set(flow, struct{}{})
-	return true
 }
 
 func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropReason, count uint64) {
@@ -114,7 +119,9 @@ func (m *Machine) TakeReport(report *sessionv1.Report) bool {
 		if len(report.Flows) == maxFlowsPerReport {
 			return false
 		}
-		report.Flows = append(report.Flows, &sessionv1.FlowReport{Kind: flow.kind, Key: encodeFlowKey(flow.portID, flow.key), BytesPerSecond: *bytesPerSecond})
+		report.Flows = append(report.Flows, &sessionv1.FlowReport{
+			Kind: flow.kind, Key: encodeFlowKey(flow.portID, flow.key), BytesPerSecond: *bytesPerSecond, PeerPortId: flow.peerPortID,
+		})
 		return true
 	})
 	r.attachments.DeleteFunc(func(portID uint64, isAttached *bool) bool {
@@ -141,7 +148,7 @@ func (r *pendingReport) takeChangedDrops() (changed []*sessionv1.DropCounter) {
 // StartSession abandons the previous session and returns the first message of a new one.
 func (m *Machine) StartSession() *sessionv1.Hello {
 	hello := &sessionv1.Hello{
-		Epochs: slices.Clone(m.epochs), Indexes: slices.Clone(m.indexes),
+		Epoch: m.epoch, Indexes: slices.Clone(m.indexes),
 		Restarted: !m.isSynchronized, Report: &sessionv1.Report{},
 	}
 	m.sequence = progress{}
@@ -161,7 +168,7 @@ func (m *Machine) StartSession() *sessionv1.Hello {
 			r.attachments.Set(p.ID, true)
 		}
 		for rule := range p.rules.all() {
-			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator})
+			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator, PeerPortId: rule.peer.PortID})
 		}
 	}
 	m.TakeReport(hello.Report)

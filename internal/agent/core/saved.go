@@ -46,7 +46,7 @@ func (m *Machine) BeginSave(saver *Saver) SavedState {
 			t.version.saving = t.version.applied
 		}
 	}
-	saver.update = sessionv1.Update{Versions: versions, Epochs: m.epochs, Indexes: m.indexes}
+	saver.update = sessionv1.Update{Versions: versions, Epoch: m.epoch, Indexes: m.indexes}
 	saver.state.Versions = appendRecord(saver.state.Versions[:0], &saver.update)
 	changed := SavedState{Versions: saver.state.Versions}
 	if m.hasUnsavedSlice {
@@ -118,7 +118,7 @@ func (m *Machine) Restore(now Time, state SavedState) error {
 	}
 	m.applyHostSettings(&update, &decoded)
 	m.hasUnsavedSlice = false
-	m.epochs, m.indexes = update.Epochs, update.Indexes
+	m.epoch, m.indexes = update.Epoch, update.Indexes
 	for fields := range slices.Chunk(update.Versions, versionFieldCount) {
 		m.tenants.Set(fields[0], &tenant{id: fields[0], sliceVersion: fields[1], version: progress{applied: fields[1] - fields[2]}})
 	}

@@ -87,8 +87,8 @@ func (m *Machine) applySlice(now Time, update *sessionv1.Update, decoded *decode
 		}
 	}
 	m.indexes = append(m.indexes[:0], update.Indexes...)
-	if len(update.Epochs) > 0 {
-		m.epochs = slices.Clone(update.Epochs)
+	if update.Replace {
+		m.epoch = update.Epoch
 	}
 }
 
