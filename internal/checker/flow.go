@@ -51,11 +51,13 @@ func (c *checker) judgeFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 	findings.FlowCount++
 	findings.SendCount += int64(len(trace.Sends))
 	findings.DeliveryCount += int64(len(trace.Deliveries))
-	j.judgeIsolation()
 	j.countPathChanges()
 	j.countReordering()
 	if j.flow == nil {
 		findings.addExemptions(exemptNotRecorded, int64(len(trace.Deliveries)))
+		for index := range trace.Deliveries {
+			j.judgeIsolation(&trace.Deliveries[index])
+		}
 	} else {
 		trace.Flow, trace.TenantID, j.isReversed = j.flow.Flow, c.portTenants[j.flow.PortId], c.isReverseOfAnotherFlow(j.flow)
 		j.matchPackets()
@@ -77,20 +79,20 @@ func (j *flowJudge) addViolation(promise Promise, send *history.Send, describe f
 	}
 }
 
-// judgeIsolation checks the tenants of both VMs, as the simulator knew them and as the API history has them.
-func (j *flowJudge) judgeIsolation() {
-	for index := range j.trace.Deliveries {
-		delivery := &j.trace.Deliveries[index]
-		sender, receiver := delivery.Send.Sender, delivery.Receiver
-		senderTenantID := cmp.Or(j.portTenants[sender.PortID], sender.TenantID)
-		receiverTenantID := cmp.Or(j.portTenants[receiver.PortID], receiver.TenantID)
-		if senderTenantID != receiverTenantID || sender.TenantID != receiver.TenantID {
-			j.addViolation(PromiseIsolation, &delivery.Send, func() string {
-				return fmt.Sprintf("%s, a VM of tenant %d (%d in the API history); the sender's tenant in the API history is %d",
-					describeDelivery(delivery), receiver.TenantID, receiverTenantID, senderTenantID)
-			})
-		}
+// judgeIsolation checks the tenants of both VMs, as the simulator knew them and
+// as the API history has them. It reports whether they are the same.
+func (j *flowJudge) judgeIsolation(delivery *history.Delivery) bool {
+	sender, receiver := delivery.Send.Sender, delivery.Receiver
+	senderTenantID := cmp.Or(j.portTenants[sender.PortID], sender.TenantID)
+	receiverTenantID := cmp.Or(j.portTenants[receiver.PortID], receiver.TenantID)
+	if senderTenantID == receiverTenantID && sender.TenantID == receiver.TenantID {
+		return true
 	}
+	j.addViolation(PromiseIsolation, &delivery.Send, func() string {
+		return fmt.Sprintf("%s, a VM of tenant %d (%d in the API history); the sender's tenant in the API history is %d",
+			describeDelivery(delivery), receiver.TenantID, receiverTenantID, senderTenantID)
+	})
+	return false
 }
 
 func (j *flowJudge) countPathChanges() {
@@ -197,7 +199,7 @@ func (j *flowJudge) findVerdict(t *tenant, q *question, first, last uint64, matc
 // judgeDelivery checks that some version at or above the reports of both hosts delivers the packet to that VM.
 func (j *flowJudge) judgeDelivery(delivery *history.Delivery, index int) {
 	send, receiver := &delivery.Send, delivery.Receiver
-	if send.Sender.TenantID != receiver.TenantID {
+	if !j.judgeIsolation(delivery) {
 		return
 	}
 	senderSource, receiverSource := j.sources.findSource(send.Sender.Host), j.sources.findSource(receiver.Host)

@@ -25,6 +25,7 @@ import (
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/daemon"
 	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/wire"
 )
 
 const (
@@ -125,12 +126,10 @@ func (s *simulator) addHost(runtime *agent.Runtime, trust *auth.Trust, entry enr
 	if h.id, err = strconv.ParseUint(h.credentials.Identity().Name, 10, 64); err != nil {
 		return err
 	}
-	localAddress := net.TCPAddrFromAddrPort(netip.AddrPortFrom(entry.UnderlayAddress.Addr(), 0))
 	h.agent, err = runtime.NewHost(agent.HostConfig{
 		Credentials: h.credentials, UnderlayAddress: entry.UnderlayAddress, Frontends: frontends, Observer: h.newObserver(),
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			// The session has its own heartbeats, so TCP keep-alive is off.
-			return h.faults.control.dial(ctx, &net.Dialer{LocalAddr: localAddress, KeepAlive: -1}, address)
+			return h.faults.control.dial(ctx, wire.NewDialer(entry.UnderlayAddress.Addr()), address)
 		},
 	})
 	s.hosts = append(s.hosts, h)
