@@ -20,8 +20,8 @@ const (
 	MaxTenantsPerShard = 1_000_000
 	MaxHostCount       = 4_000_000
 	MaxHostsPerEnroll  = 1000
-	MaxPageSize        = 1000
-	DefaultPageSize    = 100
+	MaxPageSize        = 5000
+	DefaultPageSize    = 500
 )
 
 // Default quotas, and the highest that an operator can set.

@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+func writeOperation(b *testing.B, shard *Shard, operation *fathomv1.Operation) {
+	if _, err := shard.Write(Request{Tenant: "acme", Operations: []*fathomv1.Operation{operation}, HostIDs: testHostIDs}); err != nil {
+		b.Fatal(err)
+	}
+}
+
+func makeBoot(name string) *fathomv1.Operation {
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name, Host: "host-1", Tags: []string{"web"}}}}
+}
+
+func makeRule(index int) *fathomv1.Operation {
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: &fathomv1.FirewallRule{
+		Name: fmt.Sprint("rule-", index), Direction: "ingress", Action: "deny", Protocol: "tcp",
+		Ports: []string{fmt.Sprint(index + 1)}, RemotePrefixes: []string{"10.0.0.0/8"}, TargetTags: []string{"web"},
+	}}}
+}
+
+func newLargeShard(b *testing.B, portCount, ruleCount int) *Shard {
+	shard := newTestShard(b, "10.0.0.0/8")
+	for i := range portCount {
+		writeOperation(b, shard, makeBoot(fmt.Sprint("port-", i)))
+	}
+	for i := range ruleCount {
+		writeOperation(b, shard, makeRule(i))
+	}
+	return shard
+}
+
+// Each iteration is two writes: a deletion and a creation.
+func BenchmarkWrite(b *testing.B) {
+	for _, size := range []struct{ portCount, ruleCount int }{{40, 8}, {40_000, 1000}} {
+		shard := newLargeShard(b, size.portCount, size.ruleCount)
+		b.Run(fmt.Sprintf("port/ports=%d", size.portCount), func(b *testing.B) {
+			for b.Loop() {
+				name := fmt.Sprint("port-", rand.IntN(size.portCount))
+				writeOperation(b, shard, &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: name}}})
+				writeOperation(b, shard, makeBoot(name))
+			}
+		})
+		b.Run(fmt.Sprintf("rule/rules=%d", size.ruleCount), func(b *testing.B) {
+			for b.Loop() {
+				create := makeRule(rand.IntN(size.ruleCount))
+				deletion := &fathomv1.DeleteResource{Name: create.GetCreateRule().Name}
+				writeOperation(b, shard, &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: deletion}})
+				writeOperation(b, shard, create)
+			}
+		})
+	}
+}
+
+func BenchmarkListPortsPage(b *testing.B) {
+	shard := newLargeShard(b, 40_000, 0)
+	for b.Loop() {
+		_, _, err := shard.ListPorts("acme", Page{After: "port-3", Limit: MaxPageSize})
+		require.NoError(b, err)
+	}
+}
