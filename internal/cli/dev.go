@@ -1,0 +1,185 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fathom.example/fathom/internal/demo"
+	"fathom.example/fathom/internal/devcluster"
+	"fathom.example/fathom/internal/inventory"
+)
+
+const (
+	devUpTimeout = 3 * time.Minute
+	// devStartTimeout is short because a started process may need others, still stopped, to become ready.
+	devStartTimeout = 5 * time.Second
+)
+
+func init() { register(newDevCommand) }
+
+func newDevCommand() *cobra.Command {
+	command := &cobra.Command{Use: "dev", Short: "Run a cluster with simulated hosts on this machine"}
+	signalCommand := func(verb, summary string, action func(*devcluster.Cluster, ...string) error) *cobra.Command {
+		return newDevClusterCommand(verb+" NAME...", summary, cobra.MinimumNArgs(1), func(_ *cobra.Command, cluster *devcluster.Cluster, names []string) error {
+			return action(cluster, names...)
+		})
+	}
+	command.AddCommand(newDevUpCommand(), newDevStatusCommand(),
+		newDevClusterCommand("start NAME...", "Start stopped processes", cobra.MinimumNArgs(1), startDevProcesses),
+		signalCommand("kill", "End processes with SIGKILL", (*devcluster.Cluster).Kill),
+		signalCommand("stop", "End processes gracefully", (*devcluster.Cluster).Stop),
+		signalCommand("pause", "Suspend processes", (*devcluster.Cluster).Pause),
+		signalCommand("resume", "Continue suspended processes", (*devcluster.Cluster).Resume),
+		newDevClusterCommand("down", "Stop every process and keep the data", cobra.NoArgs,
+			func(_ *cobra.Command, cluster *devcluster.Cluster, _ []string) error { return cluster.Down() }),
+		&cobra.Command{Use: "demo", Short: "Show the main job on a temporary cluster", Args: cobra.NoArgs,
+			RunE: func(command *cobra.Command, _ []string) error {
+				return demo.Run(command.Context(), command.OutOrStdout())
+			}})
+	return command
+}
+
+func addDevDirectoryFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "dir", "", "directory of the cluster's credentials, data and logs")
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+}
+
+// newDevClusterCommand returns a command that acts on the existing cluster in --dir.
+func newDevClusterCommand(use, summary string, arguments cobra.PositionalArgs, run func(*cobra.Command, *devcluster.Cluster, []string) error) *cobra.Command {
+	var directory string
+	command := &cobra.Command{Use: use, Short: summary, Args: arguments, RunE: func(command *cobra.Command, names []string) error {
+		cluster, err := devcluster.Open(directory)
+		if err != nil {
+			return err
+		}
+		cluster.IsDetached = true
+		return run(command, cluster, names)
+	}}
+	addDevDirectoryFlag(command, &directory)
+	return command
+}
+
+func startDevProcesses(command *cobra.Command, cluster *devcluster.Cluster, names []string) error {
+	if err := cluster.Start(names...); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), devStartTimeout)
+	defer cancel()
+	err := cluster.WaitUntilReady(ctx, names...)
+	if errors.Is(err, context.DeadlineExceeded) {
+		command.PrintErrln("started;", err)
+		return nil
+	}
+	return err
+}
+
+func newDevUpCommand() *cobra.Command {
+	var directory string
+	var size devcluster.Size
+	var isDetached bool
+	command := &cobra.Command{Use: "up", Short: "Create a local cluster, or continue an existing one", Args: cobra.NoArgs}
+	addDevDirectoryFlag(command, &directory)
+	flags := command.Flags()
+	flags.IntVar(&size.Controllers, "controllers", 3, "number of controllers")
+	flags.IntVar(&size.Frontends, "frontends", 2, "number of frontends")
+	flags.IntVar(&size.Gateways, "gateways", 2, "number of gateways")
+	flags.IntVar(&size.Hosts, "hosts", 100, "number of simulated hosts")
+	flags.BoolVar(&isDetached, "detach", false, "return when the cluster is ready, and leave it running")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		cluster, err := openOrCreateDevCluster(command, directory, size)
+		if err != nil {
+			return err
+		}
+		cluster.IsDetached = isDetached
+		ctx, cancel := context.WithTimeout(command.Context(), devUpTimeout)
+		defer cancel()
+		if err := cluster.Up(ctx); err != nil {
+			return errors.Join(err, cluster.Down())
+		}
+		fmt.Fprintf(command.OutOrStdout(), "# The cluster is ready.\nexport FATHOM_CONFIG=%q\n", cluster.GetClientConfigPath())
+		if isDetached {
+			return nil
+		}
+		<-command.Context().Done()
+		return cluster.Down()
+	}
+	return command
+}
+
+// openOrCreateDevCluster refuses a size flag that contradicts an existing cluster.
+func openOrCreateDevCluster(command *cobra.Command, directory string, size devcluster.Size) (*devcluster.Cluster, error) {
+	cluster, err := devcluster.Open(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return devcluster.Create(directory, size)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for name, existingCount := range map[string]int{
+		"controllers": len(cluster.ListByRole(inventory.Controller)), "frontends": len(cluster.ListByRole(inventory.Frontend)),
+		"gateways": len(cluster.ListByRole(inventory.Gateway)), "hosts": cluster.CountHosts(),
+	} {
+		if count, _ := command.Flags().GetInt(name); command.Flags().Changed(name) && count != existingCount {
+			return nil, fmt.Errorf("--%s %d: the cluster in %q has %d; use a new directory for another size", name, count, directory, existingCount)
+		}
+	}
+	return cluster, nil
+}
+
+// devProcessStatus is one row of `dev status`.
+type devProcessStatus struct {
+	Name           string           `json:"name"`
+	Role           inventory.Role   `json:"role"`
+	PID            int              `json:"pid"`
+	State          devcluster.State `json:"state"`
+	Ready          bool             `json:"ready"`
+	NotReadyReason string           `json:"not_ready_reason,omitempty"`
+	Address        string           `json:"address"`
+	MetricsAddress string           `json:"metrics_address"`
+	DataDirectory  string           `json:"data_directory"`
+	LogFile        string           `json:"log_file"`
+}
+
+func getDevProcessStatus(ctx context.Context, cluster *devcluster.Cluster, process inventory.Process) devProcessStatus {
+	status := devProcessStatus{Name: process.Name, Role: process.Role, Address: process.Address.String(),
+		MetricsAddress: process.MetricsAddress.String(), LogFile: cluster.GetLogPath(process.Name)}
+	if process.DataDirectory != "" {
+		status.DataDirectory = filepath.Join(cluster.Directory, process.DataDirectory)
+	}
+	if status.State, status.PID = cluster.GetState(process.Name); status.State == devcluster.Running {
+		err := process.CheckReadiness(ctx)
+		if status.Ready = err == nil; err != nil {
+			status.NotReadyReason = err.Error()
+		}
+	}
+	return status
+}
+
+func newDevStatusCommand() *cobra.Command {
+	var format string
+	command := newDevClusterCommand("status", "List the processes", cobra.NoArgs, func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
+		var statuses []devProcessStatus
+		for _, process := range cluster.Processes {
+			statuses = append(statuses, getDevProcessStatus(command.Context(), cluster, process))
+		}
+		if format == "json" {
+			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"processes": statuses})
+		}
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tPID\tSTATE\tREADY\tMETRICS\tDATA DIRECTORY\tREASON")
+		for _, s := range statuses {
+			fmt.Fprintf(table, "%s\t%d\t%s\t%t\t%s\t%s\t%s\n", s.Name, s.PID, s.State, s.Ready, s.MetricsAddress, s.DataDirectory, s.NotReadyReason)
+		}
+		return table.Flush()
+	})
+	command.Flags().StringVarP(&format, "output", "o", "table", "table or json")
+	return command
+}
