@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"syscall"
@@ -70,10 +69,26 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Store, err
 
 var errLocked = errors.New("directory is in use")
 
+// createDirectory durably creates path and its missing ancestors. Only the owner may read them, because the records
+// contain packet keys.
+func createDirectory(filesystem vfs.FS, path string) error {
+	parentPath := filepath.Dir(path)
+	if _, err := filesystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parentPath == path {
+		return err
+	}
+	if err := errors.Join(createDirectory(filesystem, parentPath), filesystem.MkdirAll(path, 0o700)); err != nil {
+		return err
+	}
+	parent, err := filesystem.OpenDir(parentPath)
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
 // openDatabase opens the database and reads all of it, so that corruption is found now and not by a later compaction.
 func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger) (*pebble.DB, error) {
-	// The records contain packet keys.
-	if err := filesystem.MkdirAll(path, os.FileMode(0o700)); err != nil {
+	if err := createDirectory(filesystem, path); err != nil {
 		return nil, err
 	}
 	lock, err := pebble.LockDirectory(path, filesystem)

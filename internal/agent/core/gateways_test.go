@@ -1,0 +1,92 @@
+package core_test
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/agenttest"
+	"fathom.example/fathom/internal/geneve"
+)
+
+// gatewayTraffic counts what a host sent while runFlows ran.
+type gatewayTraffic struct {
+	dataCounts map[netip.AddrPort]int
+	// checkCount counts probes and in-band requests for confirmation.
+	checkCount int
+}
+
+func (g gatewayTraffic) listUsed() []netip.AddrPort { return slices.Collect(maps.Keys(g.dataCounts)) }
+
+// runFlows sends one packet of a new flow every millisecond. The gateways other than silent answer.
+func runFlows(host *testHost, duration time.Duration, silent ...netip.AddrPort) gatewayTraffic {
+	traffic := gatewayTraffic{dataCounts: map[netip.AddrPort]int{}}
+	for index := range duration / time.Millisecond {
+		host.advance(time.Millisecond)
+		host.send(client, client.BuildUDP(uint16(index), server, 53, 0))
+		for _, datagram := range host.takeDatagrams() {
+			if datagram.header.Control == geneve.ControlNone {
+				traffic.dataCounts[datagram.destination]++
+			}
+			if datagram.header.Control == geneve.ControlNone && datagram.header.Flags&geneve.FlagConfirm == 0 {
+				continue
+			}
+			if traffic.checkCount++; !slices.Contains(silent, datagram.destination) {
+				host.receiveGatewayReply(datagram.destination)
+			}
+		}
+	}
+	return traffic
+}
+
+func TestFlowsSpreadOverFirstGatewaysWithFewChecks(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	traffic := runFlows(host, 10*time.Second)
+	require.ElementsMatch(t, gateways[:2], traffic.listUsed())
+	require.InDelta(t, 5000, traffic.dataCounts[gateways[0]], 250)
+	require.LessOrEqual(t, traffic.checkCount, 200)
+	host.advance(time.Hour)
+	require.Empty(t, host.takeDatagrams(), "an idle host probes nothing")
+}
+
+func TestSilentGatewayIsAvoidedUntilItAnswers(t *testing.T) {
+	for _, test := range []struct{ silent, expected []netip.AddrPort }{
+		{gateways[:1], gateways[1:3]},
+		{gateways[:2], gateways[2:]},
+		{gateways[:3], gateways[3:]},
+		{[]netip.AddrPort{gateways[0], gateways[2]}, []netip.AddrPort{gateways[1], gateways[3]}},
+	} {
+		host := newHost(t, clientHostAddress, client)
+		runFlows(host, time.Second)
+		runFlows(host, 250*time.Millisecond, test.silent...)
+		require.ElementsMatch(t, test.expected, runFlows(host, 5*time.Second, test.silent...).listUsed())
+
+		host.advance(time.Hour)
+		host.apply(&sessionv1.Update{Gateways: agenttest.BuildGatewayPool(gateways...)})
+		require.ElementsMatch(t, test.expected, runFlows(host, time.Second, test.silent...).listUsed(), "a failure outlasts idle time and a new pool")
+
+		runFlows(host, 1100*time.Millisecond)
+		require.ElementsMatch(t, gateways[:2], runFlows(host, time.Second).listUsed())
+	}
+}
+
+func TestLostAnswersDoNotMoveFlowsToDeadGateways(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	runFlows(host, time.Second, gateways[0], gateways[2], gateways[3])
+	require.Equal(t, gateways[1:2], runFlows(host, 5*time.Second, gateways...).listUsed())
+}
+
+func TestNonPreferredGatewaysAreLastResort(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	pool := agenttest.BuildGatewayPool(gateways...)
+	pool.PreferredCount = 1
+	host.apply(&sessionv1.Update{Gateways: pool})
+	require.Equal(t, gateways[:1], runFlows(host, time.Second).listUsed())
+	runFlows(host, 250*time.Millisecond, gateways[0])
+	require.Equal(t, gateways[1:2], runFlows(host, time.Second, gateways[0]).listUsed())
+}

@@ -1,0 +1,110 @@
+package store_test
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/store"
+)
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+type testHost struct {
+	id         uint64
+	changed    core.SavedState
+	isFinished bool
+}
+
+func (h *testHost) BeginSave(*core.Saver) (uint64, core.SavedState) { return h.id, h.changed }
+func (h *testHost) FinishSave()                                     { h.isFinished = true }
+
+func openStore(t *testing.T, filesystem vfs.FS, directory string) *store.Store {
+	opened, err := store.Open(filesystem, directory, discardLogger)
+	require.NoError(t, err)
+	return opened
+}
+
+func loadState(t *testing.T, opened *store.Store, hostID uint64) core.SavedState {
+	state, err := opened.Load(hostID)
+	require.NoError(t, err)
+	return state
+}
+
+func TestFinishedSavesSurvivePowerLoss(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	before := openStore(t, filesystem, "/data")
+	defer before.Close()
+	var saves sync.WaitGroup
+	for id := range uint64(100) {
+		saves.Go(func() {
+			before.Enqueue(&testHost{id: id, changed: core.SavedState{Versions: []byte{0}, Slice: []byte{byte(id)}}})
+			if err := before.SaveAndWait(&testHost{id: id, changed: core.SavedState{Versions: []byte{1}}}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	saves.Wait()
+	after := openStore(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), "/data")
+	defer after.Close()
+	for id := range uint64(100) {
+		require.Equal(t, core.SavedState{Versions: []byte{1}, Slice: []byte{byte(id)}}, loadState(t, after, id))
+	}
+}
+
+func TestFailedSyncFinishesNoSave(t *testing.T) {
+	var isFailing atomic.Bool
+	opened := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) {
+			return syscall.EIO
+		}
+		return nil
+	})), "/data")
+	isFailing.Store(true)
+	for range 2 {
+		host := &testHost{id: 1, changed: core.SavedState{Versions: []byte{1}}}
+		require.ErrorContains(t, opened.SaveAndWait(host), "input/output error")
+		require.False(t, host.isFinished)
+		isFailing.Store(false)
+	}
+	require.Error(t, opened.Close())
+}
+
+func TestCorruptDatabaseIsReplaced(t *testing.T) {
+	for _, pattern := range []string{"*.sst", "MANIFEST-*", "*"} {
+		directory := t.TempDir()
+		for range 2 { // The second start writes the log to a table.
+			opened := openStore(t, vfs.Default, directory)
+			require.NoError(t, opened.Replace(1, core.SavedState{Versions: []byte{1}}))
+			require.NoError(t, opened.Close())
+		}
+		paths, err := filepath.Glob(filepath.Join(directory, "state", pattern))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			require.NoError(t, os.WriteFile(path, []byte("this is not the original content"), 0o600))
+		}
+		opened := openStore(t, vfs.Default, directory)
+		require.Zero(t, loadState(t, opened, 1), pattern)
+		require.DirExists(t, filepath.Join(directory, "state.corrupt"))
+		require.NoError(t, opened.Close())
+	}
+}
+
+func TestDirectoryInUseIsLeftAlone(t *testing.T) {
+	directory := t.TempDir()
+	first := openStore(t, vfs.Default, directory)
+	defer first.Close()
+	_, err := store.Open(vfs.Default, directory, discardLogger)
+	require.ErrorContains(t, err, "in use")
+	require.NoDirExists(t, filepath.Join(directory, "state.corrupt"))
+}
