@@ -60,11 +60,13 @@ type searchState struct {
 	isFenced    bool
 }
 
+func (state *searchState) resetBackoff() { state.failureCount, state.timeoutCount = 0, 0 }
+
 func (state *searchState) recordSessionEnd(address string, hasSlice bool, err error) {
 	var refusal refusalError
 	state.isFenced = errors.As(err, &refusal) && refusal.Reason == sessionv1.Refusal_REASON_FENCED
 	if hasSlice {
-		state.failureCount, state.timeoutCount, state.lastAddress = 0, 0, address
+		state.lastAddress = address
 	} else {
 		state.failureCount++
 	}
@@ -144,7 +146,7 @@ func (s *session) planAttempt(staleCount int) attempt {
 	plan := attempt{reason: s.getSearchReason(s.instance.host.runtime.getTime())}
 	if plan.reason == reasonNone {
 		s.search.isRunning = false
-		s.search.failureCount, s.search.timeoutCount = 0, 0
+		s.search.resetBackoff()
 		return plan
 	}
 	candidates := s.rankFrontends()

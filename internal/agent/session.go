@@ -137,6 +137,7 @@ func (s *session) serve(conn *connection) (hasSlice bool, err error) {
 		}
 		if !hasSlice && update.Sequence != 0 {
 			hasSlice = true
+			s.withLock(s.search.resetBackoff)
 			if observe := s.instance.host.config.Observer.SessionChanged; observe != nil {
 				observe(conn.address)
 			}
