@@ -1,0 +1,60 @@
+// Command fathom-datapath-bench measures the packet path of gateways beside a bare forwarder.
+package main
+
+import (
+	"context"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"fathom.example/fathom/internal/gateway/benchmark"
+)
+
+func main() {
+	if newRootCommand().ExecuteContext(context.Background()) != nil {
+		os.Exit(1)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	var config benchmark.Config
+	bare := newBareCommand()
+	command := &cobra.Command{
+		Use:          "fathom-datapath-bench FATHOM_BINARY...",
+		Short:        "Measure start time, memory, latency and packets per second of the gateway in each binary",
+		Args:         cobra.MinimumNArgs(1),
+		SilenceUsage: true,
+		RunE: func(command *cobra.Command, programs []string) error {
+			executable, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			config.Programs, config.BareCommand, config.Output = programs, []string{executable, bare.Name()}, command.OutOrStdout()
+			return benchmark.Run(command.Context(), config)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&config.CaseNames, "cases", benchmark.ListCaseNames(), "kinds of traffic")
+	flags.IntVar(&config.PortCount, "ports", 2_000_000, "ports in the gateway's state")
+	flags.IntVar(&config.CoreCount, "cores", 1, "CPUs and workers of each forwarder; the load needs twice as many, plus 4")
+	flags.IntVar(&config.ChangeRate, "change-rate", 0, "changes per second that gateways apply while they forward")
+	flags.IntVar(&config.RunCount, "runs", 5, "alternating runs of each forwarder in each case")
+	flags.DurationVar(&config.Duration, "duration", time.Second, "length of one run")
+	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the state and the flows")
+	command.AddCommand(bare)
+	return command
+}
+
+func newBareCommand() *cobra.Command {
+	var address netip.AddrPort
+	var workerCount int
+	command := &cobra.Command{
+		Use: "bare", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return benchmark.RunBareForwarder(address, workerCount) },
+	}
+	command.Flags().TextVar(&address, "underlay-address", netip.AddrPort{}, "UDP address")
+	command.Flags().IntVar(&workerCount, "workers", 1, "forwarding goroutines")
+	return command
+}
