@@ -47,6 +47,7 @@ func writeSyntheticSimulator(b *testing.B, directory string, driver *history.Wri
 			var address string
 			port, address = getPort(tenantIndex, portIndex)
 			changes = append(changes, createPort(fmt.Sprint("port-", portIndex), port, address))
+			writer.AddReports(history.Report{Time: toTime(0), TenantID: port.TenantID, Version: 1, Host: port.Host, Initial: true})
 		}
 		driver.AddWrite(buildWrite(port.TenantID, 1, -100, changes...))
 	}
@@ -90,7 +91,7 @@ func BenchmarkCheck(b *testing.B) {
 	for b.Loop() {
 		result, err = Check(directory, Options{VisitVersion: func(*VersionLatencies) {}})
 		require.NoError(b, err)
-		require.Empty(b, result.Violations)
+		require.Empty(b, result.ViolationsByPromise)
 	}
 	files, err := history.ListFiles(directory)
 	require.NoError(b, err)
