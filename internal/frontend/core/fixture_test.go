@@ -1,0 +1,325 @@
+package core
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/offload"
+	"fathom.example/fathom/internal/replica"
+)
+
+const (
+	testShardCount = 3
+	testTenant     = "acme"
+)
+
+// testCluster is a controller's catalog, one frontend with its replica, and hosts,
+// joined without delay and driven by a simulated clock.
+type testCluster struct {
+	t        testing.TB
+	now      time.Duration
+	registry *catalog.Registry
+	shards   [testShardCount]*catalog.Shard
+	state    *replica.State
+	frontend *Frontend
+	hosts    []*testHost
+	// isStableFrozen stops the stable position from following the writes.
+	isStableFrozen bool
+}
+
+// newTestCluster returns a cluster with testTenant (10.0.0.0/16) and connected hosts named host-0, host-1, ...
+func newTestCluster(t testing.TB, hostCount int) *testCluster {
+	c := &testCluster{t: t, registry: catalog.NewRegistry(), state: replica.NewState(testShardCount, model.Options{IndexHosts: true})}
+	for shard := 1; shard < testShardCount; shard++ {
+		c.shards[shard] = catalog.NewShard(shard)
+	}
+	config := DefaultConfig()
+	config.Name, config.MaxSessionCount = "frontend-0", max(hostCount, config.MaxSessionCount)
+	c.frontend = New(config, c.state)
+	c.applyRegistryChange(c.registry.AddPacketKey(make([]byte, catalog.PacketKeyLength)))
+	for index := range hostCount {
+		name := formatHostName(index)
+		change, err := c.registry.EnrollHosts([]*fathomv1.Host{{Name: name, UnderlayAddress: fmt.Sprintf("192.0.2.1:%d", 1000+index)}})
+		c.applyRegistryChange(change, err)
+		c.hosts = append(c.hosts, newTestHost(c, change.PutHosts[0].Id))
+	}
+	c.write(testTenant, newCreateTenant())
+	for _, host := range c.hosts {
+		host.connect(false)
+	}
+	c.advanceTime(time.Second)
+	return c
+}
+
+func formatHostName(index int) string { return fmt.Sprintf("host-%d", index) }
+
+func (c *testCluster) applyRecord(shard int, change interface{ MarshalVT() ([]byte, error) }) {
+	data, err := change.MarshalVT()
+	require.NoError(c.t, err)
+	index := c.state.Positions.Indexes[shard] + 1
+	require.NoError(c.t, c.state.ApplyBatch(shard, index, []*feed.Record{{Index: index, Data: data}}, c.frontend))
+	if !c.isStableFrozen {
+		c.advanceStablePosition()
+	}
+}
+
+func (c *testCluster) advanceStablePosition() {
+	c.frontend.HandleStatus(feed.Status{Stable: c.state.Positions.Clone()})
+}
+
+func (c *testCluster) applyRegistryChange(change *statev1.RegistryChange, err error) {
+	require.NoError(c.t, err)
+	c.applyRecord(model.SystemShard, change)
+}
+
+// tryWrite commits operations and applies them to the replica, without polling the frontend.
+func (c *testCluster) tryWrite(tenant string, operations ...*fathomv1.Operation) (catalog.Result, error) {
+	hostIDs, err := c.registry.ResolveHosts(operations)
+	if err != nil {
+		return catalog.Result{}, err
+	}
+	shard := model.ShardOfName(tenant, testShardCount-1)
+	result, err := c.shards[shard].Write(catalog.Request{Tenant: tenant, Operations: operations, HostIDs: hostIDs})
+	if err == nil {
+		c.applyRecord(shard, result.Change)
+	}
+	return result, err
+}
+
+// write commits operations and delivers the messages that are due at once.
+func (c *testCluster) write(tenant string, operations ...*fathomv1.Operation) catalog.Result {
+	result, err := c.tryWrite(tenant, operations...)
+	require.NoError(c.t, err)
+	c.deliverMessages()
+	return result
+}
+
+// createPort creates a port of testTenant.
+func (c *testCluster) createPort(name string, hostIndex int, address string) *fathomv1.Port {
+	return c.write(testTenant, newCreatePort(&fathomv1.CreatePort{Name: name, Host: formatHostName(hostIndex), Addresses: []string{address}})).Results[0].GetPort()
+}
+
+// writeUnrelatedChange advances testTenant without touching a bound port or the firewall.
+func (c *testCluster) writeUnrelatedChange() catalog.Result {
+	name := fmt.Sprintf("unbound-%d", c.frontend.counters.ChangeCount)
+	return c.write(testTenant, newCreatePort(&fathomv1.CreatePort{Name: name}))
+}
+
+func (c *testCluster) deliverMessages() {
+	for {
+		session, message := c.frontend.Poll(c.now)
+		if session == nil {
+			require.Greater(c.t, c.frontend.GetNextPollTime(), c.now)
+			return
+		}
+		if host := session.Transport.(*testHost); host.session == session {
+			host.receiveMessage(message.CloneVT())
+		}
+	}
+}
+
+func (c *testCluster) advanceTime(duration time.Duration) {
+	c.deliverMessages()
+	for end := c.now + duration; c.now < end; c.deliverMessages() {
+		nextTick := c.now.Truncate(TickInterval) + TickInterval
+		if c.now = min(end, nextTick, c.frontend.GetNextPollTime()); c.now == nextTick {
+			c.frontend.Tick(c.now, 0)
+		}
+	}
+}
+
+func (c *testCluster) setMembership(membership *feedv1.Membership) {
+	c.frontend.HandleStatus(feed.Status{Membership: membership})
+}
+
+// measureCounters returns the updates and resolutions that action causes.
+func (c *testCluster) measureCounters(action func()) Counters {
+	before := c.frontend.counters
+	action()
+	after := c.frontend.counters
+	return Counters{
+		SliceUpdateCount:    after.SliceUpdateCount - before.SliceUpdateCount,
+		VersionUpdateCount:  after.VersionUpdateCount - before.VersionUpdateCount,
+		RuleResolutionCount: after.RuleResolutionCount - before.RuleResolutionCount,
+	}
+}
+
+// testHost follows the host's side of the protocol, and checks every update against the replica.
+type testHost struct {
+	cluster *testCluster
+	id      uint64
+	session *Session
+	// isSilent suppresses acknowledgements.
+	isSilent, isRestarted bool
+
+	positions       feed.Positions
+	sequence        uint64
+	ports           map[uint64]*sessionv1.Port
+	rules           map[offload.Key]*sessionv1.DirectRule
+	appliedVersions map[uint64]uint64
+	// highestVersions survives the departure of a tenant.
+	highestVersions map[uint64]uint64
+	departures      []*sessionv1.Departure
+	updates         []*sessionv1.Update
+	refusal         *sessionv1.Refusal
+}
+
+func newTestHost(cluster *testCluster, id uint64) *testHost {
+	return &testHost{
+		cluster: cluster, id: id, ports: map[uint64]*sessionv1.Port{}, rules: map[offload.Key]*sessionv1.DirectRule{},
+		appliedVersions: map[uint64]uint64{}, highestVersions: map[uint64]uint64{},
+	}
+}
+
+func (h *testHost) connect(isRestarted bool) {
+	h.sequence, h.refusal, h.isRestarted = 0, nil, h.isRestarted || isRestarted
+	hello := &sessionv1.Hello{Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, Report: h.buildReport()}
+	for _, portID := range sortKeys(h.ports) {
+		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: h.ports[portID].TenantId, PortId: portID, Generation: h.ports[portID].Generation})
+	}
+	for _, rule := range h.rules {
+		hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{Key: rule.Key, Initiator: rule.Initiator, PeerPortId: rule.PeerPortId})
+	}
+	slices.SortFunc(hello.Flows, func(a, b *sessionv1.HeldFlow) int { return slices.Compare(encodeKeyBytes(a.Key), encodeKeyBytes(b.Key)) })
+	h.session = h.cluster.frontend.OpenSession(h.cluster.now, h.id, hello, h)
+}
+
+func encodeKeyBytes(key *sessionv1.FlowKey) []byte {
+	encoded, _ := key.MarshalVT()
+	return encoded
+}
+
+func (h *testHost) disconnect() { h.cluster.frontend.CloseSession(h.cluster.now, h.session) }
+
+func (h *testHost) buildReport() *sessionv1.Report {
+	report := &sessionv1.Report{AcknowledgedSequence: h.sequence}
+	for _, tenantID := range sortKeys(h.appliedVersions) {
+		if !h.isRestarted {
+			report.Versions = append(report.Versions, tenantID, h.appliedVersions[tenantID])
+		}
+	}
+	return report
+}
+
+func (h *testHost) sendReport(report *sessionv1.Report) {
+	h.cluster.frontend.HandleReport(h.cluster.now, h.session, report)
+}
+
+// reportFlow reports a flow of a local port, and delivers the frontend's reaction.
+func (h *testHost) reportFlow(kind sessionv1.FlowReport_Kind, key offload.Key, peerPortID, rate uint64) {
+	h.sendReport(&sessionv1.Report{Flows: []*sessionv1.FlowReport{{Kind: kind, Key: encodeFlowKey(key), PeerPortId: peerPortID, BytesPerSecond: rate}}})
+	h.cluster.deliverMessages()
+}
+
+func (h *testHost) receiveMessage(message *sessionv1.FrontendMessage) {
+	if message.Refusal != nil {
+		h.refusal = message.Refusal
+		h.disconnect()
+		return
+	}
+	update := message.Update
+	h.updates = append(h.updates, update)
+	if update.Sequence == 0 {
+		require.Empty(h.cluster.t, update.Versions)
+		return
+	}
+	require.Equal(h.cluster.t, h.sequence+1, update.Sequence)
+	require.True(h.cluster.t, update.Replace || update.Sequence > 1)
+	h.applyUpdate(update)
+	h.checkSlice()
+	if !h.isSilent {
+		h.sendReport(h.buildReport())
+	}
+}
+
+func (h *testHost) applyUpdate(update *sessionv1.Update) {
+	t := h.cluster.t
+	positions := feed.Positions{Epoch: h.positions.Epoch, Indexes: update.Indexes}
+	for _, departure := range update.Departures {
+		require.Equal(t, h.ports[departure.PortId].GetGeneration(), departure.Generation)
+		delete(h.ports, departure.PortId)
+	}
+	if update.Replace {
+		positions.Epoch = update.Epoch
+		clear(h.ports)
+		clear(h.rules)
+	}
+	require.True(t, positions.Covers(h.positions))
+	h.sequence, h.positions, h.departures = update.Sequence, positions, append(h.departures, update.Departures...)
+	for _, tenantID := range update.RemovedTenantIds {
+		delete(h.appliedVersions, tenantID)
+	}
+	for _, port := range update.Ports {
+		h.ports[port.PortId] = port
+	}
+	for _, key := range update.RemovedRules {
+		delete(h.rules, mustDecodeKey(t, key))
+	}
+	for _, rule := range update.Rules {
+		h.rules[mustDecodeKey(t, rule.Key)] = rule
+	}
+	for triple := range slices.Chunk(update.Versions, 3) {
+		tenantID, version := triple[0], triple[1]
+		require.Equal(t, h.cluster.state.GetTenant(tenantID).Version(), version)
+		if _, isHeld := h.appliedVersions[tenantID]; isHeld && !h.isRestarted {
+			version -= triple[2]
+		}
+		h.appliedVersions[tenantID] = max(h.appliedVersions[tenantID], version)
+		require.GreaterOrEqual(t, h.appliedVersions[tenantID], h.highestVersions[tenantID])
+		h.highestVersions[tenantID] = h.appliedVersions[tenantID]
+	}
+	h.isRestarted = false
+}
+
+// checkSlice requires that the host holds what a fresh computation from the replica gives.
+func (h *testHost) checkSlice() {
+	t, frontend := h.cluster.t, h.cluster.frontend
+	defer func(counters Counters) { frontend.counters = counters }(frontend.counters)
+	expectedTenants, expectedPortCount := map[uint64]bool{}, 0
+	for _, shard := range h.cluster.state.Shards[1:] {
+		for port := range shard.PortsOnHost(h.id) {
+			require.True(t, frontend.encodePort(port).EqualVT(h.ports[port.ID()]), "port %d on host %d", port.ID(), h.id)
+			expectedTenants[port.TenantID()] = true
+			expectedPortCount++
+		}
+	}
+	require.Len(t, h.ports, expectedPortCount)
+	require.Equal(t, sortKeys(expectedTenants), sortKeys(h.appliedVersions))
+	for key, rule := range h.rules {
+		expected := frontend.resolveRule(h.id, key, rule.PeerPortId)
+		require.NotNil(t, expected, "rule %v on host %d", key, h.id)
+		expected.Initiator = rule.Initiator
+		require.True(t, expected.EqualVT(rule), "rule %v on host %d", key, h.id)
+	}
+}
+
+func (h *testHost) getLastUpdate() *sessionv1.Update { return h.updates[len(h.updates)-1] }
+
+func mustDecodeKey(t testing.TB, message *sessionv1.FlowKey) offload.Key {
+	key, err := decodeFlowKey(message)
+	require.NoError(t, err)
+	return key
+}
+
+// newKey returns a flow key from two addresses or prefixes.
+func newKey(portID uint64, local, remote string) offload.Key {
+	parsePrefix := func(text string) netip.Prefix {
+		if address, err := netip.ParseAddr(text); err == nil {
+			return netip.PrefixFrom(address, address.BitLen())
+		}
+		return netip.MustParsePrefix(text)
+	}
+	return offload.Key{PortID: portID, Local: parsePrefix(local), Remote: parsePrefix(remote)}
+}

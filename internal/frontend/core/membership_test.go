@@ -1,0 +1,112 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/offload"
+)
+
+func newServingMembers(role string, count int) []*feedv1.Member {
+	var members []*feedv1.Member
+	for index := range count {
+		members = append(members, &feedv1.Member{
+			Name: fmt.Sprintf("%s-%d", role, index), State: feedv1.MemberState_MEMBER_STATE_SERVING,
+			Info: &feedv1.MemberInfo{Address: fmt.Sprintf("198.51.100.%d:6081", index)},
+		})
+	}
+	return members
+}
+
+// takeUpdates returns and forgets the updates of all hosts that satisfy matches.
+func (c *testCluster) takeUpdates(matches func(*sessionv1.Update) bool) (updates []*sessionv1.Update) {
+	for _, host := range c.hosts {
+		for _, update := range host.updates {
+			if matches(update) {
+				updates = append(updates, update)
+			}
+		}
+		host.updates = nil
+	}
+	return updates
+}
+
+func hasGateways(update *sessionv1.Update) bool { return update.Gateways != nil }
+func hasRedirect(update *sessionv1.Update) bool { return update.RedirectAddress != "" }
+
+func TestGatewayPoolSpreadsHostsAndPutsLaggingLast(t *testing.T) {
+	const hostCount, servingCount = 1000, 4
+	c := newTestCluster(t, hostCount)
+	gateways := newServingMembers("gateway", servingCount+2)
+	gateways[0].State, gateways[1].State = feedv1.MemberState_MEMBER_STATE_LAGGING, feedv1.MemberState_MEMBER_STATE_STARTING
+	c.setMembership(&feedv1.Membership{Gateways: gateways})
+	c.advanceTime(c.frontend.config.VersionInterval)
+
+	firstChoiceCounts := map[string]int{}
+	for _, update := range c.takeUpdates(hasGateways) {
+		pool := update.Gateways
+		require.EqualValues(t, servingCount, pool.PreferredCount)
+		require.Equal(t, [][]byte{c.frontend.membership.gateways[0].address}, pool.Addresses[servingCount:])
+		firstChoiceCounts[string(pool.Addresses[0])]++
+	}
+	require.Len(t, firstChoiceCounts, servingCount)
+	for _, count := range firstChoiceCounts {
+		require.InEpsilon(t, hostCount/servingCount, count, 0.15)
+	}
+
+	gateways[2].Info.Load = 0.1
+	c.setMembership(&feedv1.Membership{Gateways: gateways})
+	c.setMembership(&feedv1.Membership{})
+	c.advanceTime(2 * heartbeatInterval)
+	require.Empty(t, c.takeUpdates(hasGateways), "neither a load nor an empty membership changes the pool")
+}
+
+func TestBusyGatewaysLowerHostsReportingThreshold(t *testing.T) {
+	c := newTestCluster(t, 1)
+	gateways := newServingMembers("gateway", 1)
+	gateways[0].Info.Load = 0.95
+	c.setMembership(&feedv1.Membership{Gateways: gateways})
+	c.advanceTime(2 * time.Second)
+	updates := c.takeUpdates(func(update *sessionv1.Update) bool { return update.Settings != nil })
+	require.EqualValues(t, offload.DefaultThresholdBytesPerSecond/16, updates[len(updates)-1].Settings.ReportBytesPerSecond)
+}
+
+func TestExcessSessionsMoveToUnderloadedFrontend(t *testing.T) {
+	c := newTestCluster(t, 300)
+	frontends := newServingMembers("frontend", 3)
+	frontends[1].Info.SessionCount, frontends[2].Info.SessionCount = 290, 280
+	c.setMembership(&feedv1.Membership{Frontends: frontends})
+	c.advanceTime(time.Second)
+	require.Empty(t, c.takeUpdates(hasRedirect))
+
+	frontends[1].Info.SessionCount, frontends[2].Info.SessionCount = 300, 0
+	c.setMembership(&feedv1.Membership{Frontends: frontends})
+	c.advanceTime(time.Second)
+	redirects := c.takeUpdates(hasRedirect)
+	require.Len(t, redirects, 50)
+	for _, update := range redirects {
+		require.Equal(t, frontends[2].Info.Address, update.RedirectAddress)
+	}
+}
+
+func TestDrainRedirectsEveryHostAndKeepsServingIt(t *testing.T) {
+	c := newTestCluster(t, 2*drainBatchSize)
+	c.setMembership(&feedv1.Membership{Frontends: newServingMembers("frontend", 2)})
+	c.frontend.StartDrain()
+	c.advanceTime(2*TickInterval + c.frontend.config.VersionInterval)
+	require.Len(t, c.takeUpdates(hasRedirect), len(c.hosts))
+	require.Equal(t, sessionv1.Refusal_REASON_UNAVAILABLE, c.frontend.Greet(c.hosts[0].id).Refusal.Reason)
+	port := c.createPort("web", 0, "10.0.0.10")
+	require.Contains(t, c.hosts[0].ports, port.Id)
+
+	for _, host := range c.hosts {
+		require.False(t, c.frontend.IsDrained())
+		host.disconnect()
+	}
+	require.True(t, c.frontend.IsDrained())
+}

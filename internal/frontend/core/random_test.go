@@ -1,0 +1,176 @@
+package core
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/offload"
+)
+
+const randomHostCount = 4
+
+// randomHistory drives a cluster with few names and addresses, so that events collide.
+type randomHistory struct {
+	*testCluster
+	random *rand.Rand
+}
+
+func (r randomHistory) pickName(prefix string, count int) string {
+	return fmt.Sprintf("%s%d", prefix, 2+r.random.IntN(count))
+}
+
+func (r randomHistory) pickAddress() string {
+	return r.pickName([]string{"10.0.0.", "10.0.0.", "172.16.0."}[r.random.IntN(3)], 6)
+}
+
+func (r randomHistory) pickOperation() *fathomv1.Operation {
+	port, tags, hostIndex := r.pickName("port-", 6), []string{r.pickName("tag-", 2)}, r.random.IntN(randomHostCount)
+	isForwarding := r.random.IntN(2) == 0
+	switch choice := r.random.IntN(40); {
+	case choice < 14:
+		return newCreatePort(&fathomv1.CreatePort{Name: port, Host: formatHostName(hostIndex), Tags: tags, IpForwarding: isForwarding})
+	case choice < 17:
+		return newDeletePort(port)
+	case choice < 21:
+		return newMovePort(port, hostIndex)
+	case choice < 24:
+		return newUpdatePort(&fathomv1.UpdatePort{Name: port, Tags: tags, IpForwarding: isForwarding, UpdateFields: []string{"tags", "ip_forwarding"}})
+	case choice < 26:
+		return newUpdatePort(&fathomv1.UpdatePort{Name: port, Addresses: []string{r.pickAddress()}, UpdateFields: []string{"addresses"}})
+	case choice < 28:
+		return newDenyRule(&fathomv1.FirewallRule{Name: r.pickName("rule-", 3), Protocol: "tcp", TargetTags: tags, RemotePrefixes: []string{r.pickAddress() + "/32"}})
+	case choice < 30:
+		return newDenyRule(&fathomv1.FirewallRule{Name: r.pickName("rule-", 3), Protocol: "udp", RemoteTags: tags})
+	case choice < 32:
+		return newDeleteRule(r.pickName("rule-", 3))
+	case choice < 35:
+		return newCreateRoute(r.pickName("route-", 2), r.pickName("172.16.0.0/2", 8), port)
+	case choice < 36:
+		return newDeleteRoute(r.pickName("route-", 2))
+	case choice < 39 || r.random.IntN(4) > 0:
+		return newCreateTenant()
+	}
+	return newDeleteTenant()
+}
+
+func (r randomHistory) reportRandomFlow(host *testHost) {
+	peerPortIDs, portIDs := sortKeys(r.hosts[r.random.IntN(randomHostCount)].ports), sortKeys(host.ports)
+	if len(portIDs) == 0 || len(peerPortIDs) == 0 {
+		return
+	}
+	for range 10 {
+		key := newKey(portIDs[r.random.IntN(len(portIDs))], r.pickAddress(), r.pickAddress())
+		host.sendReport(&sessionv1.Report{Flows: []*sessionv1.FlowReport{{
+			Kind: sessionv1.FlowReport_Kind(r.random.IntN(4)), Key: encodeFlowKey(key),
+			PeerPortId: peerPortIDs[r.random.IntN(len(peerPortIDs))], BytesPerSecond: r.random.Uint64N(heavyRate),
+		}}})
+	}
+}
+
+// checkWait requires that every confirmed host has the tenant's latest version or lacks the tenant.
+func (r randomHistory) checkWait(host *testHost) {
+	for _, tenantID := range sortKeys(host.highestVersions) {
+		version := r.frontend.getTenantVersion(tenantID)
+		response, _ := r.frontend.CheckWait(r.now, &queryv1.WaitRequest{TenantId: tenantID, Version: version, HostIds: []uint64{host.id}})
+		if applied, isHeld := host.appliedVersions[tenantID]; isHeld && len(response.ConfirmedHostIds) > 0 {
+			require.GreaterOrEqual(r.t, applied, version)
+		}
+	}
+}
+
+func (r randomHistory) performStep() {
+	host := r.hosts[r.random.IntN(randomHostCount)]
+	switch choice := r.random.IntN(100); {
+	case choice < 40:
+		_, _ = r.tryWrite(r.pickName("tenant-", 2), r.pickOperation()) // Many random operations are refused.
+	case choice < 60:
+		r.reportRandomFlow(host)
+	case choice < 75:
+		r.advanceTime(time.Duration(r.random.IntN(300)) * time.Millisecond)
+	case choice < 80:
+		r.advanceStablePosition()
+	case choice < 83:
+		host.isSilent = !host.isSilent
+	case choice < 86:
+		host.sendReport(host.buildReport())
+	case choice < 87:
+		host.disconnect()
+	case choice < 91:
+		host.connect(r.random.IntN(3) == 0)
+	case choice < 95:
+		r.completeBarrier()
+	case choice < 96:
+		r.frontend.HandleSnapshot()
+	default:
+		r.checkWait(host)
+	}
+}
+
+func (r randomHistory) completeBarrier() {
+	ticket, _ := r.frontend.GetBarrierTicket()
+	r.frontend.CompleteBarrier(r.now, ticket)
+}
+
+func runRandomHistory(t *testing.T, seed uint64) *testCluster {
+	r := randomHistory{newTestCluster(t, randomHostCount), rand.New(rand.NewPCG(seed, 0))}
+	r.isStableFrozen = true
+	config := offload.DefaultConfig()
+	config.MaxRulesPerPort = 2
+	r.frontend.thresholds = offload.NewThresholds(config)
+	for range 1500 {
+		r.performStep()
+	}
+	for _, host := range r.hosts {
+		if host.isSilent = false; host.session.phase == phaseClosed {
+			host.connect(false)
+		}
+		host.sendReport(host.buildReport())
+	}
+	r.completeBarrier()
+	r.advanceStablePosition()
+	r.advanceTime(time.Second)
+	return r.testCluster
+}
+
+// Each host checks every update that it receives; this test adds convergence and the absence of leaks.
+func TestRandomHistoriesConverge(t *testing.T) {
+	var installedRuleCount uint64
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			c := runRandomHistory(t, seed)
+			installedRuleCount += c.frontend.counters.InstalledRuleCount
+			var entryCount, ruleCount int
+			for _, host := range c.hosts {
+				host.checkSlice()
+				for tenantID, version := range host.appliedVersions {
+					require.Equal(t, c.state.GetTenant(tenantID).Version(), version)
+				}
+				entryCount, ruleCount = entryCount+len(host.appliedVersions), ruleCount+len(host.rules)
+			}
+			for _, tenant := range c.frontend.tenants {
+				entryCount, ruleCount = entryCount-len(tenant.hosts), ruleCount-len(tenant.rules)
+			}
+			require.Zero(t, entryCount)
+			require.Zero(t, ruleCount)
+			require.Empty(t, c.frontend.stable.tenants)
+		})
+	}
+	require.Greater(t, installedRuleCount, uint64(1000))
+}
+
+func TestOutputIsDeterministic(t *testing.T) {
+	first, second := runRandomHistory(t, 1), runRandomHistory(t, 1)
+	for index, host := range first.hosts {
+		require.Len(t, second.hosts[index].updates, len(host.updates))
+		for updateIndex, update := range host.updates {
+			require.True(t, update.EqualVT(second.hosts[index].updates[updateIndex]))
+		}
+	}
+}
