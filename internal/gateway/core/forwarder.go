@@ -5,6 +5,7 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/packet"
 	"fathom.example/fathom/internal/underlay"
 )
@@ -28,9 +29,10 @@ type Forwarder struct {
 	keySet *statev1.PacketKeySet
 
 	// jobs is the current batch.
-	jobs    []job
-	backlog backlog
-	scanned scanResult
+	jobs       []job
+	prefetcher model.Prefetcher
+	backlog    backlog
+	scanned    scanResult
 	// controlBuffer holds the control messages that are queued in output.
 	controlBuffer []byte
 	drops         dropCounters
@@ -42,6 +44,8 @@ type job struct {
 	header   geneve.Header
 	request  request
 	verdict  verdict
+	// isRepeat is true if the previous job has the same request, and so the same verdict. The packets of a heavy flow arrive in runs.
+	isRepeat bool
 }
 
 // NewForwarder returns a Forwarder that sends through output.
@@ -185,8 +189,15 @@ func (f *Forwarder) decideBatch(now time.Time) {
 	defer config.StateLock.Unlock()
 	for index := range f.jobs {
 		current := &f.jobs[index]
-		// The packets of a heavy flow arrive in runs, and the state cannot change during a batch.
-		if index > 0 && current.request == f.jobs[index-1].request {
+		current.isRepeat = index > 0 && current.request == f.jobs[index-1].request
+		if shard := config.State.GetShard(current.request.tenantID); shard != nil && !current.isRepeat {
+			f.prefetcher.Add(shard, current.request.tenantID, current.request.source.PortID, current.request.destinationAddress)
+		}
+	}
+	f.prefetcher.Load(config.State.Registry)
+	for index := range f.jobs {
+		current := &f.jobs[index]
+		if current.isRepeat {
 			current.verdict = f.jobs[index-1].verdict
 		} else {
 			current.verdict = decide(config.State, &current.request)
