@@ -95,6 +95,8 @@ func (g *generator) startFlow(classIndex int, groupPairs []portPair, slot int, d
 	switch {
 	case groupPairs != nil:
 		pair = groupPairs[slot]
+	case class.MeasureGaps:
+		pair.source, pair.destination = g.drawStablePair(g.drawClassTenant(class))
 	case class.Pattern == workload.PatternSameHost:
 		if pair, g.err = g.drawSameHostPair(classIndex); g.err != nil {
 			return
@@ -126,9 +128,13 @@ func (g *generator) startFlow(classIndex int, groupPairs []portPair, slot int, d
 	}
 	index := g.addFlow(classIndex, flow)
 	if class.Heavy {
-		g.heavyFlows = append(g.heavyFlows, index)
 		g.markOffloaded(pair.source, pair.destination)
-	} else {
+	}
+	switch {
+	case class.MeasureGaps:
+	case class.Heavy:
+		g.heavyFlows = append(g.heavyFlows, index)
+	default:
 		g.lightFlows = append(g.lightFlows, index)
 	}
 }

@@ -93,11 +93,12 @@ func (v *validator) checkPeriod(field string, start, end time.Duration) {
 }
 
 func (v *validator) checkCluster(cluster Cluster) {
-	checkRange(v, "cluster.controllers", cluster.Controllers, 1, 9)
-	checkRange(v, "cluster.frontends", cluster.Frontends, 1, 64)
-	checkRange(v, "cluster.gateways", cluster.Gateways, 1, 64)
+	checkRange(v, "cluster.controllers", cluster.Controllers, 1, 7)
+	checkRange(v, "cluster.frontends", cluster.Frontends, 1, 50)
+	checkRange(v, "cluster.gateways", cluster.Gateways, 1, 50)
 	checkRange(v, "cluster.hosts_per_frontend", cluster.HostsPerFrontend, 1, 15_000)
 	checkRange(v, "cluster.hosts_per_simhost", cluster.HostsPerSimhost, 1, 8000)
+	checkRange(v, "cluster.gateway_capacity", cluster.GatewayCapacity, 0, 1e10)
 	for role := range cluster.Arguments {
 		v.checkKeyword("cluster.arguments", role, processRoles...)
 	}
@@ -154,6 +155,7 @@ func (v *validator) checkChanges(w *Workload) {
 	changes := w.Changes
 	checkRange(v, "changes.rate", changes.Rate, 0, maxChangeRate)
 	v.checkKeyword("changes.arrival", changes.Arrival, "poisson", "uniform")
+	checkRange(v, "changes.timeout", changes.Timeout, 100*time.Millisecond, 45*time.Second)
 	checkRange(v, "changes.zipf_exponent", changes.ZipfExponent, 0, 10)
 	checkRange(v, "changes.active_flow_share", changes.ActiveFlowShare, 0, 1)
 	checkRange(v, "changes.mix.boot", changes.Mix.Boot, 0, 1e6)
@@ -194,6 +196,7 @@ func (v *validator) checkTraffic(w *Workload) {
 		default:
 			v.require(class.GroupSize == 0, field+".group_size", class.GroupSize, "does not apply to pattern %s", class.Pattern)
 		}
+		v.require(!class.MeasureGaps || class.Pattern == PatternRandomPairs, field+".measure_gaps", true, "needs pattern %s", PatternRandomPairs)
 		v.checkDistribution(field+".packets_per_second", class.PacketsPerSecond, 0.1, 100_000)
 		checkRange(v, field+".packet_bytes", class.PacketBytes, minPacketBytes, maxPacketBytes)
 		if !class.DurationSeconds.IsZero() {

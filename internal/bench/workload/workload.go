@@ -58,7 +58,7 @@ type LatencyPromises struct {
 	Window string `yaml:"window" json:"window,omitempty"`
 }
 
-// Cluster sizes the local cluster. A run against an inventory ignores it.
+// Cluster sizes the local cluster. A run against an existing cluster uses only GatewayCapacity.
 type Cluster struct {
 	Controllers int `yaml:"controllers"`
 	// Frontends is a minimum; HostsPerFrontend may raise it.
@@ -66,6 +66,8 @@ type Cluster struct {
 	Gateways         int `yaml:"gateways"`
 	HostsPerFrontend int `yaml:"hosts_per_frontend"`
 	HostsPerSimhost  int `yaml:"hosts_per_simhost"`
+	// GatewayCapacity is the packets per second of the whole pool. If set, the time above it is reported.
+	GatewayCapacity float64 `yaml:"gateway_capacity"`
 	// Arguments holds additional command-line arguments by role.
 	Arguments map[Keyword][]string `yaml:"arguments"`
 }
@@ -143,6 +145,8 @@ type Changes struct {
 	Mix          Mix     `yaml:"mix"`
 	// ActiveFlowShare is the fraction of deletions, moves and firewall changes aimed at an active flow.
 	ActiveFlowShare float64 `yaml:"active_flow_share"`
+	// Timeout bounds the client's retries of one change. A change that is not saved by then is refused.
+	Timeout time.Duration `yaml:"timeout"`
 	// Surges multiply Rate for a period.
 	Surges []Surge `yaml:"surges"`
 }
@@ -207,6 +211,8 @@ type TrafficClass struct {
 	End   time.Duration `yaml:"end"`
 	// Heavy marks flows that are expected to be offloaded; changes and faults are aimed at them.
 	Heavy bool `yaml:"heavy"`
+	// MeasureGaps keeps all changes away from the flows, so that a gap in their deliveries is an outage.
+	MeasureGaps bool `yaml:"measure_gaps"`
 }
 
 // Probes sets how the packet latency figures are sampled. A count of 0 disables its figure.
@@ -246,7 +252,7 @@ func getDefaults() Workload {
 			Reuse:  "immediate",
 		},
 		Policy:  Policy{TaggedShare: 0.5, TagCount: 8},
-		Changes: Changes{Arrival: "poisson", ZipfExponent: 1},
+		Changes: Changes{Arrival: "poisson", ZipfExponent: 1, Timeout: 10 * time.Second},
 		Probes:  Probes{MinimumSamples: 1, Interval: 5 * time.Millisecond, Timeout: 2500 * time.Millisecond, OffloadedShare: 0.5},
 	}
 }

@@ -1,0 +1,89 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/bench/plan"
+)
+
+const (
+	// maxOperationsPerWrite is the API's limit.
+	maxOperationsPerWrite = 1000
+	// loadConcurrency is the number of tenants that are loaded, or deleted, at a time.
+	loadConcurrency = 128
+	// loadAttemptCount bounds the attempts of a write of the initial state that the cluster is too busy to save.
+	loadAttemptCount = 20
+)
+
+// LoadInitialState creates all tenants with their initial resources.
+func (d *Driver) LoadInitialState(ctx context.Context) error {
+	return d.forEachTenant(ctx, d.loadTenant)
+}
+
+// DeleteTenants removes the tenants that LoadInitialState created. The deletions are not recorded.
+func (d *Driver) DeleteTenants(ctx context.Context) error {
+	return d.forEachTenant(ctx, func(ctx context.Context, tenant int32) error {
+		if d.tenantIDs[tenant] == 0 {
+			return nil
+		}
+		_, err := d.target.Client.Write(ctx, &fathomv1.WriteRequest{
+			Tenant:     d.plan.Tenants[tenant].Name,
+			Operations: []*fathomv1.Operation{{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}},
+		})
+		return err
+	})
+}
+
+func (d *Driver) forEachTenant(ctx context.Context, action func(context.Context, int32) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(loadConcurrency)
+	for tenant := range int32(len(d.plan.Tenants)) {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return action(ctx, tenant)
+		})
+	}
+	return group.Wait()
+}
+
+func (d *Driver) loadTenant(ctx context.Context, index int32) error {
+	tenant := &d.plan.Tenants[index]
+	operations := []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{tenant.Subnet.String()}}}}}
+	steps := []plan.Change{{Kind: plan.CreatePort, Resources: tenant.Ports}, {Kind: plan.CreateRule, Resources: tenant.Rules}, {Kind: plan.CreateRoute, Resources: tenant.Routes}}
+	for _, step := range steps {
+		operations = append(operations, d.buildOperations(&step)...)
+	}
+	var results []*fathomv1.OperationResult
+	for batch := range slices.Chunk(operations, maxOperationsPerWrite) {
+		response, err := d.writePersistently(ctx, index, "load-"+strconv.Itoa(len(results)), batch)
+		if err != nil {
+			return err
+		}
+		d.tenantIDs[index] = response.TenantId
+		results = append(results, response.Results...)
+	}
+	for _, step := range steps {
+		d.noteSaved(step.Kind, step.Resources, results[1:])
+	}
+	d.LoadedPortCount.Add(int64(tenant.Ports.Count))
+	return nil
+}
+
+// writePersistently repeats a write that was not saved for a temporary reason, each time with a new request ID.
+func (d *Driver) writePersistently(ctx context.Context, tenant int32, requestID string, operations []*fathomv1.Operation) (*fathomv1.WriteResponse, error) {
+	for attempt := 1; ; attempt++ {
+		response, err := d.write(ctx, tenant, requestID+"-"+strconv.Itoa(attempt), 0, operations)
+		if !errors.Is(err, client.ErrNotSaved) || errors.Is(err, client.ErrRefused) || attempt == loadAttemptCount {
+			return response, err
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package monitor
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"fathom.example/fathom/internal/bench/record"
+	"fathom.example/fathom/internal/bench/target"
+	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/notify"
+)
+
+const resourceInterval = 2 * time.Second
+
+// metricsClient bypasses any proxy.
+var metricsClient = &http.Client{Transport: &http.Transport{}}
+
+// usage is the resource use of one process.
+type usage struct {
+	time                                                        time.Time
+	cpuSeconds, residentBytes, goroutines, openFiles, diskBytes float64
+}
+
+// SampleResources measures each role, and the harness, until ctx ends.
+func SampleResources(ctx context.Context, cluster *target.Target) (samples []record.ResourceSample) {
+	roles := make([]string, 0, len(cluster.Processes)+1)
+	for _, process := range cluster.Processes {
+		roles = append(roles, string(process.Role))
+	}
+	roles = append(roles, record.HarnessRole)
+	previous := measureAll(ctx, cluster)
+	for notify.Sleep(ctx, resourceInterval) == nil {
+		now, current, first := history.Now(), measureAll(ctx, cluster), len(samples)
+		if ctx.Err() != nil {
+			break
+		}
+		for index, use := range current {
+			// An inventory lists the processes of a role consecutively.
+			if len(samples) == first || samples[len(samples)-1].Role != roles[index] {
+				samples = append(samples, record.ResourceSample{Time: now, Role: roles[index]})
+			}
+			if use != nil {
+				addUsage(&samples[len(samples)-1], use, previous[index])
+				previous[index] = use
+			}
+		}
+	}
+	return samples
+}
+
+func addUsage(sample *record.ResourceSample, use, previous *usage) {
+	sample.ProcessCount++
+	if previous != nil {
+		sample.Cores += max(0, use.cpuSeconds-previous.cpuSeconds) / use.time.Sub(previous.time).Seconds()
+	}
+	sample.ResidentBytes += use.residentBytes
+	sample.MaxResidentBytes = max(sample.MaxResidentBytes, use.residentBytes)
+	sample.Goroutines += use.goroutines
+	sample.OpenFiles += use.openFiles
+	sample.DiskBytes += use.diskBytes
+}
+
+// measureAll returns the use of each process and then of the harness; nil for a process that did not answer.
+func measureAll(ctx context.Context, cluster *target.Target) []*usage {
+	ctx, cancel := context.WithTimeout(ctx, resourceInterval)
+	defer cancel()
+	uses := make([]*usage, len(cluster.Processes))
+	var scrapers sync.WaitGroup
+	for index, process := range cluster.Processes {
+		scrapers.Go(func() {
+			if metrics, err := fetch(ctx, process, "/metrics"); err == nil {
+				uses[index] = parseUsage(string(metrics))
+				if process.DataDirectory != "" {
+					uses[index].diskBytes = measureDirectory(filepath.Join(cluster.Directory, process.DataDirectory))
+				}
+			}
+		})
+	}
+	scrapers.Wait()
+	return append(uses, measureHarness())
+}
+
+func parseUsage(metrics string) *usage {
+	use := &usage{time: time.Now()}
+	fields := map[string]*float64{
+		"process_cpu_seconds_total": &use.cpuSeconds, "process_resident_memory_bytes": &use.residentBytes,
+		"go_goroutines": &use.goroutines, "process_open_fds": &use.openFiles,
+	}
+	for line := range strings.Lines(metrics) {
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); fields[name] != nil {
+			*fields[name], _ = strconv.ParseFloat(value, 64)
+		}
+	}
+	return use
+}
+
+// measureDirectory returns the size of the files in directory; 0 if it is on another machine.
+func measureDirectory(directory string) (bytes float64) {
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case entry.Name() == "recording": // A simulator's history belongs to the harness.
+			return filepath.SkipDir
+		default:
+			if info, err := entry.Info(); err == nil {
+				bytes += float64(info.Size())
+			}
+		}
+		return nil
+	})
+	return bytes
+}
+
+func measureHarness() *usage {
+	process, err := procfs.Self()
+	if err != nil {
+		return nil
+	}
+	stat, err := process.Stat()
+	if err != nil {
+		return nil
+	}
+	openFileCount, _ := process.FileDescriptorsLen()
+	return &usage{
+		time: time.Now(), cpuSeconds: stat.CPUTime(), residentBytes: float64(stat.ResidentMemory()),
+		goroutines: float64(runtime.NumGoroutine()), openFiles: float64(openFileCount),
+	}
+}
+
+// DescribeMachine returns the processor and the memory of the local machine.
+func DescribeMachine() string {
+	description := fmt.Sprintf("%d cores", runtime.NumCPU())
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if processors, err := proc.CPUInfo(); err == nil && len(processors) > 0 {
+			description += " of " + processors[0].ModelName
+		}
+		if memory, err := proc.Meminfo(); err == nil && memory.MemTotalBytes != nil {
+			description += fmt.Sprintf(", %d GiB", *memory.MemTotalBytes>>30)
+		}
+	}
+	return description
+}
+
+// SaveEndpoint stores the response of each process to a GET of urlPath as directory/NAME+suffix.
+func SaveEndpoint(ctx context.Context, processes []inventory.Process, urlPath, directory, suffix string) error {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	for _, process := range processes {
+		group.Go(func() error {
+			content, err := fetch(ctx, process, urlPath)
+			if err != nil {
+				return err
+			}
+			return os.WriteFile(filepath.Join(directory, process.Name+suffix), content, 0o644)
+		})
+	}
+	return group.Wait()
+}
+
+func fetch(ctx context.Context, process inventory.Process, urlPath string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+process.MetricsAddress.String()+urlPath, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := metricsClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: GET %s: %s", process.Name, urlPath, response.Status)
+	}
+	return io.ReadAll(response.Body)
+}

@@ -1,0 +1,120 @@
+// Package stats computes exact percentiles of latency samples, overall and by window of time.
+package stats
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// Infinite is the latency of a change that was refused, lost or never observed.
+const Infinite = time.Duration(math.MaxInt64)
+
+// WindowLength is the length of the sliding window of Summary.WorstWindowP99. It advances by one second.
+const WindowLength = 10 * time.Second
+
+// Milliseconds is a reported latency. JSON has no infinity, so Infinite becomes the largest
+// float64, which fails every comparison with a limit.
+type Milliseconds float64
+
+// ToMilliseconds converts latency, rounded to microseconds.
+func ToMilliseconds(latency time.Duration) Milliseconds {
+	if latency == Infinite {
+		return math.MaxFloat64
+	}
+	return Milliseconds(latency.Microseconds()) / 1000
+}
+
+// IsInfinite reports whether m stands for Infinite.
+func (m Milliseconds) IsInfinite() bool { return m == math.MaxFloat64 }
+
+// String returns m with one decimal, or "inf".
+func (m Milliseconds) String() string {
+	if m.IsInfinite() {
+		return "inf"
+	}
+	return strconv.FormatFloat(float64(m), 'f', 1, 64)
+}
+
+// Sample is one latency.
+type Sample struct {
+	// Due is the offset of the due time from the start of the measured period.
+	Due     time.Duration
+	Latency time.Duration
+	// Worst is the largest latency observed for the change, if Latency is one drawn from several.
+	Worst    time.Duration
+	TenantID uint64
+}
+
+// Summary describes a set of samples. Without samples all fields are 0.
+type Summary struct {
+	Count          int          `json:"count"`
+	InfiniteCount  int          `json:"infinite_count"`
+	P50            Milliseconds `json:"p50"`
+	P99            Milliseconds `json:"p99"`
+	Max            Milliseconds `json:"max"`
+	WorstWindowP99 Milliseconds `json:"worst_window_p99"`
+}
+
+// Series is a list of samples ordered by due time.
+type Series []Sample
+
+// NewSeries sorts samples in place.
+func NewSeries(samples []Sample) Series {
+	slices.SortFunc(samples, func(a, b Sample) int { return cmp.Compare(a.Due, b.Due) })
+	return samples
+}
+
+// SelectPeriod returns the samples with start <= Due < end.
+func (s Series) SelectPeriod(start, end time.Duration) Series {
+	compare := func(sample Sample, due time.Duration) int { return cmp.Compare(sample.Due, due) }
+	first, _ := slices.BinarySearchFunc(s, start, compare)
+	count, _ := slices.BinarySearchFunc(s[first:], end, compare)
+	return s[first : first+count]
+}
+
+// GetMax returns the largest latency of any sample.
+func (s Series) GetMax() (latency time.Duration) {
+	for _, sample := range s {
+		latency = max(latency, sample.Latency, sample.Worst)
+	}
+	return latency
+}
+
+// SortLatencies returns the latencies in ascending order.
+func (s Series) SortLatencies() []time.Duration {
+	latencies := make([]time.Duration, len(s))
+	for index, sample := range s {
+		latencies[index] = sample.Latency
+	}
+	slices.Sort(latencies)
+	return latencies
+}
+
+// GetPercentile returns the smallest element of sorted that is at or above percent of them, or 0 if it is empty.
+func GetPercentile(sorted []time.Duration, percent int) Milliseconds {
+	if len(sorted) == 0 {
+		return 0
+	}
+	return ToMilliseconds(sorted[(len(sorted)*percent+99)/100-1])
+}
+
+// Summarize describes the samples with start <= Due < end. A period shorter than WindowLength is one window.
+func (s Series) Summarize(start, end time.Duration) Summary {
+	s = s.SelectPeriod(start, end)
+	latencies := s.SortLatencies()
+	finiteCount, _ := slices.BinarySearch(latencies, Infinite)
+	summary := Summary{
+		Count: len(s), InfiniteCount: len(s) - finiteCount,
+		P50: GetPercentile(latencies, 50), P99: GetPercentile(latencies, 99), Max: ToMilliseconds(s.GetMax()),
+	}
+	for windowStart := start; ; windowStart += time.Second {
+		window := s.SelectPeriod(min(windowStart, end-WindowLength), windowStart+WindowLength)
+		summary.WorstWindowP99 = max(summary.WorstWindowP99, GetPercentile(window.SortLatencies(), 99))
+		if windowStart+WindowLength >= end {
+			return summary
+		}
+	}
+}
