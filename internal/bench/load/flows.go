@@ -39,10 +39,10 @@ func (d *Driver) RunFlows(ctx context.Context, origin time.Time) error {
 					d.skippedFlowCount.Add(1)
 				}
 			}
-			response, err := simulator.StartFlows(ctx, connect.NewRequest(request))
+			response, err := simulator.StartFlows(ctx, request)
 			switch {
 			case err == nil:
-				d.lateFlowCount.Add(int64(response.Msg.LateCount))
+				d.lateFlowCount.Add(int64(response.LateCount))
 			case connect.CodeOf(err) == connect.CodeInvalidArgument:
 				return err
 			default:
@@ -58,7 +58,7 @@ func (d *Driver) buildFlow(flow *plan.Flow, origin int64) *simv1.Flow {
 	result := &simv1.Flow{
 		Id: flow.ID, Host: flow.Host, PortId: d.portIDs[flow.Source].Load(),
 		DestinationAddress: flow.Destination.String(), DestinationPort: uint32(flow.DestinationPort), DestinationCount: flow.DestinationCount,
-		PacketsPerSecond: flow.PacketsPerSecond, Size: uint32(flow.PacketBytes), Echo: flow.Replies,
+		PacketsPerSecond: flow.PacketsPerSecond, Size: uint32(flow.PacketBytes), Echo: flow.Replies, BestEffort: flow.BestEffort,
 		StartTime: origin + int64(flow.Start), Duration: int64(flow.Duration), OnPeriod: int64(flow.On), OffPeriod: int64(flow.Off),
 	}
 	if flow.AwaitedPort != plan.None {
@@ -76,7 +76,7 @@ func (d *Driver) buildFlow(flow *plan.Flow, origin int64) *simv1.Flow {
 // StopFlows ends all flows in all simulators.
 func (d *Driver) StopFlows(ctx context.Context) error {
 	return d.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
-		_, err := simulator.StopFlows(ctx, connect.NewRequest(&simv1.StopFlowsRequest{All: true}))
+		_, err := simulator.StopFlows(ctx, &simv1.StopFlowsRequest{All: true})
 		return err
 	})
 }

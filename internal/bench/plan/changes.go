@@ -125,6 +125,10 @@ func (g *generator) appendBurst(arrivals []arrival, burst workload.Burst) []arri
 }
 
 func (g *generator) runArrival(arrival *arrival) {
+	for len(g.probedPorts) > 0 && g.now-g.ports[g.probedPorts[0]].changedAt > g.workload.Probes.Timeout {
+		g.markMutable(g.probedPorts[0])
+		g.probedPorts = g.probedPorts[1:]
+	}
 	tenant, kind := arrival.tenant, arrival.kind
 	mutablePorts := g.tenants[tenant].mutablePorts
 	switch {
@@ -149,8 +153,11 @@ func (g *generator) runArrival(arrival *arrival) {
 		if kind != mixBoot {
 			g.deletionDeficit++
 		}
-		if g.bootPorts(tenant, 1, arrival.probeCount); g.err == nil {
-			g.markMutable(int32(len(g.Ports) - 1))
+		port := int32(len(g.Ports))
+		if g.bootPorts(tenant, 1, arrival.probeCount); arrival.probeCount > 0 {
+			g.probedPorts = append(g.probedPorts, port)
+		} else if g.err == nil {
+			g.markMutable(port)
 		}
 	}
 }

@@ -120,6 +120,7 @@ type Flow struct {
 	DestinationPort  uint16
 	PacketBytes      uint16
 	Replies          bool
+	BestEffort       bool
 	// AwaitedPort, unless None, is the new port whose first reply ends the flow.
 	AwaitedPort int32
 }
@@ -187,6 +188,8 @@ type generator struct {
 	nextHost uint32
 	// deletionDeficit counts deletions that became boots because their tenant had no deletable port.
 	deletionDeficit int
+	// probedPorts holds, oldest first, the new ports that become mutable when their boot probe has ended.
+	probedPorts []int32
 	// heavyFlows and lightFlows index Flows. They include ended flows until a draw removes them.
 	heavyFlows, lightFlows []int32
 	// offloadedPairs holds the pairs of ports, lower index first, that have carried a heavy flow.

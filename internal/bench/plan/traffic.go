@@ -115,7 +115,7 @@ func (g *generator) startFlow(classIndex int, groupPairs []portPair, slot int, d
 		Source: pair.source, DestinationOwner: pair.destination, Destination: g.GetAddress(pair.destination),
 		DestinationPort:  uint16(firstTrafficPort + g.random.IntN(firstProbePort-firstTrafficPort)),
 		PacketsPerSecond: class.PacketsPerSecond.Sample(g.random), PacketBytes: uint16(class.PacketBytes),
-		Replies: class.Replies, AwaitedPort: None,
+		Replies: class.Replies, BestEffort: class.BestEffort, AwaitedPort: None,
 	}
 	switch tenant := g.Ports[pair.source].Tenant; class.Pattern {
 	case workload.PatternDenied:

@@ -58,8 +58,10 @@ type Run struct {
 	Probes       []Probe           `json:"probes"`
 	Generator    Generator         `json:"generator"`
 	Faults       []Fault           `json:"faults"`
-	Fleet        []FleetSample     `json:"fleet"`
-	Resources    []ResourceSample  `json:"resources"`
+	// ExternalFaults were applied by someone else, and declared afterwards.
+	ExternalFaults []Fault          `json:"external_faults"`
+	Fleet          []FleetSample    `json:"fleet"`
+	Resources      []ResourceSample `json:"resources"`
 	// Failures lists what went wrong in the harness or made a process exit. Each makes the run invalid.
 	Failures []string `json:"failures"`
 }
@@ -110,7 +112,7 @@ type Fault struct {
 	// Targets names the processes or hosts, abbreviated if there are many.
 	Targets   string `json:"targets"`
 	StartTime int64  `json:"start_time"`
-	// UndoTime is when the fault was undone, and EndTime when the restarted processes were ready.
+	// UndoTime is when the fault was undone, and EndTime when the restarted processes were ready; 0 if never.
 	UndoTime int64 `json:"undo_time"`
 	EndTime  int64 `json:"end_time"`
 }

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
@@ -108,8 +107,8 @@ func (t *Target) GetStatuses(ctx context.Context) []*simv1.GetStatusResponse {
 	defer cancel()
 	statuses := make([]*simv1.GetStatusResponse, len(t.Simulators))
 	_ = t.ForEachSimulator(func(index int, simulator *Simulator) error {
-		if response, err := simulator.GetStatus(ctx, connect.NewRequest(&simv1.GetStatusRequest{})); err == nil {
-			statuses[index] = response.Msg
+		if response, err := simulator.GetStatus(ctx, &simv1.GetStatusRequest{}); err == nil {
+			statuses[index] = response
 		}
 		return nil
 	})

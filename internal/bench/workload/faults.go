@@ -18,7 +18,9 @@ const (
 // Fault kinds. Every fault is undone after its duration.
 const (
 	// FaultKill is SIGKILL, followed by a start.
-	FaultKill  Keyword = "kill"
+	FaultKill Keyword = "kill"
+	// FaultStop is SIGTERM, followed by a start.
+	FaultStop  Keyword = "stop"
 	FaultPause Keyword = "pause"
 	// FaultPartition drops all packets to and from the target; the next two drop one direction.
 	FaultPartition         Keyword = "partition"
@@ -26,10 +28,12 @@ const (
 	FaultPartitionOutbound Keyword = "partition_outbound"
 	// FaultCutControl separates hosts from all frontends, and leaves their data path intact.
 	FaultCutControl Keyword = "cut_control"
-	FaultLoss       Keyword = "loss"
-	FaultDuplicate  Keyword = "duplicate"
-	FaultDelay      Keyword = "delay"
-	// FaultRollback kills the target and restarts it from an earlier copy of its disk.
+	// FaultCutDirect drops the datagrams between hosts and other hosts, and leaves the gateways reachable.
+	FaultCutDirect Keyword = "cut_direct"
+	FaultLoss      Keyword = "loss"
+	FaultDuplicate Keyword = "duplicate"
+	FaultDelay     Keyword = "delay"
+	// FaultRollback copies the target's disk, kills it after half the duration, and restarts it from the copy.
 	FaultRollback Keyword = "rollback"
 	// FaultWipe kills the target and restarts it with an empty disk.
 	FaultWipe Keyword = "wipe"
@@ -41,8 +45,8 @@ var (
 	FaultRoles = append(slices.Clone(processRoles), RoleHost)
 	// FaultKinds lists every kind of fault.
 	FaultKinds = []Keyword{
-		FaultKill, FaultPause, FaultPartition, FaultPartitionInbound, FaultPartitionOutbound,
-		FaultCutControl, FaultLoss, FaultDuplicate, FaultDelay, FaultRollback, FaultWipe,
+		FaultKill, FaultStop, FaultPause, FaultPartition, FaultPartitionInbound, FaultPartitionOutbound,
+		FaultCutControl, FaultCutDirect, FaultLoss, FaultDuplicate, FaultDelay, FaultRollback, FaultWipe,
 	}
 )
 
@@ -96,6 +100,10 @@ func IsApplicable(kind, role Keyword) bool {
 		return role == RoleController || role == RoleHost
 	case FaultCutControl:
 		return role == RoleHost || role == RoleSimhost
+	case FaultCutDirect:
+		return role == RoleHost
+	case FaultStop:
+		return role != RoleHost
 	default:
 		return true
 	}

@@ -2,12 +2,14 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -29,6 +31,9 @@ type Overrides struct {
 	// ChangeTenant directs all of changes.rate to one named tenant.
 	ChangeTenant string
 	Seed         uint64
+	Controllers  int
+	// Arguments are added to cluster.arguments. Each is ROLE=ARGUMENT.
+	Arguments []string
 }
 
 // Load reads the workload file at path, applies overrides and validates the result. The result has a nonzero seed.
@@ -88,12 +93,10 @@ func (w *Workload) applyOverrides(overrides Overrides) error {
 	if overrides.Scale != 0 {
 		w.applyScale(overrides.Scale)
 	}
-	if overrides.Duration != 0 {
-		w.Duration = overrides.Duration
-	}
-	if overrides.ChangeRate != 0 {
-		w.Changes.Rate = overrides.ChangeRate
-	}
+	w.Duration = cmp.Or(overrides.Duration, w.Duration)
+	w.Changes.Rate = cmp.Or(overrides.ChangeRate, w.Changes.Rate)
+	w.Cluster.Controllers = cmp.Or(overrides.Controllers, w.Cluster.Controllers)
+	w.Seed = cmp.Or(overrides.Seed, w.Seed, 1+rand.Uint64N(1e9))
 	if overrides.ChangeTenant != "" {
 		for index := range w.Tenants.Named {
 			tenant := &w.Tenants.Named[index]
@@ -103,11 +106,15 @@ func (w *Workload) applyOverrides(overrides Overrides) error {
 			}
 		}
 	}
-	if overrides.Seed != 0 {
-		w.Seed = overrides.Seed
-	}
-	if w.Seed == 0 {
-		w.Seed = 1 + rand.Uint64N(1e9)
+	for _, assignment := range overrides.Arguments {
+		role, argument, ok := strings.Cut(assignment, "=")
+		if !ok {
+			return fmt.Errorf("--argument: %q must be ROLE=ARGUMENT", assignment)
+		}
+		if w.Cluster.Arguments == nil {
+			w.Cluster.Arguments = map[Keyword][]string{}
+		}
+		w.Cluster.Arguments[Keyword(role)] = append(w.Cluster.Arguments[Keyword(role)], argument)
 	}
 	return nil
 }

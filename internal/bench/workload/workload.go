@@ -211,6 +211,8 @@ type TrafficClass struct {
 	End   time.Duration `yaml:"end"`
 	// Heavy marks flows that are expected to be offloaded; changes and faults are aimed at them.
 	Heavy bool `yaml:"heavy"`
+	// BestEffort exempts losses, for traffic that exceeds a limit of the product on purpose.
+	BestEffort bool `yaml:"best_effort"`
 	// MeasureGaps keeps all changes away from the flows, so that a gap in their deliveries is an outage.
 	MeasureGaps bool `yaml:"measure_gaps"`
 }

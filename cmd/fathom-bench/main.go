@@ -1,0 +1,131 @@
+// Command fathom-bench drives a cluster with a workload, injects faults, and judges the record.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"fathom.example/fathom/internal/bench"
+	"fathom.example/fathom/internal/bench/analysis"
+	"fathom.example/fathom/internal/bench/report"
+)
+
+// Exit codes.
+const (
+	exitFailedRun = 1
+	exitError     = 2
+)
+
+var errFailedRun = errors.New("the run broke a promise or is invalid")
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	// After the first signal, a second one ends the process immediately.
+	context.AfterFunc(ctx, stop)
+	err := newRootCommand().ExecuteContext(ctx)
+	if err == nil {
+		return
+	}
+	// The process in the network namespace has printed its own error.
+	if child, ok := errors.AsType[*exec.ExitError](err); ok && child.Exited() {
+		os.Exit(child.ExitCode())
+	}
+	fmt.Fprintln(os.Stderr, "fathom-bench:", err)
+	if errors.Is(err, errFailedRun) {
+		os.Exit(exitFailedRun)
+	}
+	os.Exit(exitError)
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "fathom-bench",
+		Short: "Measure a Fathom cluster under a workload, and check its promises",
+		Long: "Measure a Fathom cluster under a workload, and check its promises.\n\n" +
+			"The exit code is 1 for a broken promise or an invalid run, and 2 for any other error.",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(newRunCommand(), newCheckCommand(), newLayoutCommand())
+	return root
+}
+
+// outputFormat is the value of --output.
+type outputFormat string
+
+func (f *outputFormat) String() string { return string(*f) }
+func (f *outputFormat) Type() string   { return "format" }
+
+func (f *outputFormat) Set(value string) error {
+	if *f = outputFormat(strings.ToLower(strings.TrimSpace(value))); *f != "table" && *f != "json" {
+		return errors.New("expected table or json")
+	}
+	return nil
+}
+
+func addOutputFlag(command *cobra.Command) *outputFormat {
+	format := outputFormat("table")
+	command.Flags().VarP(&format, "output", "o", "table or json")
+	return &format
+}
+
+// printResult writes result, and returns errFailedRun unless it passed.
+func (f *outputFormat) printResult(output io.Writer, result *analysis.Result) error {
+	write := report.WriteText
+	if *f == "json" {
+		write = report.WriteJSON
+	}
+	if err := write(output, result); err != nil || result.Passed {
+		return err
+	}
+	return errFailedRun
+}
+
+func newCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check DIR",
+		Short: "Judge a recorded run again, and rewrite its report",
+		Args:  cobra.ExactArgs(1),
+	}
+	format := addOutputFlag(command)
+	faultsPath := command.Flags().String("faults", "", "`FILE` that declares the faults that were applied from outside; it replaces earlier declarations")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		result, err := bench.Check(arguments[0], *faultsPath)
+		if err != nil {
+			return err
+		}
+		return format.printResult(command.OutOrStdout(), result)
+	}
+	return command
+}
+
+func newLayoutCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "layout MACHINES_FILE DIR",
+		Short: "Write the credentials, inventory and start scripts of a cluster on many machines",
+		Long: "Write the credentials, inventory and start scripts of a cluster on many machines.\n\n" +
+			"Copy DIR and the fathom binary to each machine, run DIR/start/ADDRESS.sh there, and pass DIR to run --cluster.",
+		Example: "  # machines.yaml\n  hosts: 4000\n  machines:\n    - {address: 192.0.2.1, roles: [controller, frontend, gateway]}\n" +
+			"    - {address: 192.0.2.2, roles: [simhost, simhost]}\n  arguments: {gateway: [--workers, \"2\"]}",
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := bench.WriteLayout(arguments[0], arguments[1])
+			if err != nil {
+				return err
+			}
+			for _, process := range cluster.Processes {
+				fmt.Fprintln(command.OutOrStdout(), process.Name, process.IP)
+			}
+			return nil
+		},
+	}
+}

@@ -1,0 +1,89 @@
+// Package bench runs a workload against a cluster, records what happens, and judges the record.
+//
+// The stages are separate packages: workload reads the file, plan expands it, load and faults
+// execute the plan against a target, monitor observes, analysis computes the figures from the
+// history and the record, and report presents them.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"fathom.example/fathom/internal/bench/analysis"
+	"fathom.example/fathom/internal/bench/faults"
+	"fathom.example/fathom/internal/bench/record"
+	"fathom.example/fathom/internal/bench/report"
+	"fathom.example/fathom/internal/bench/workload"
+)
+
+// Options configures Run.
+type Options struct {
+	Workload *workload.Workload
+	// Scale labels the run; Workload is already scaled.
+	Scale float64
+	// OutputDirectory must be empty or absent.
+	OutputDirectory string
+	// ClusterDirectory holds the inventory of an existing cluster. If it is empty, Run starts a local one.
+	ClusterDirectory string
+	// FathomPath is the binary of a local cluster.
+	FathomPath string
+	// KeepState keeps a local cluster's data, or the run's tenants in an existing cluster.
+	KeepState bool
+	// Profile saves a CPU profile of the first process of each role.
+	Profile bool
+	// Progress receives a line for each stage and every few seconds.
+	Progress io.Writer
+}
+
+// Run executes the workload and returns its result, which it also saves in the output directory.
+// A broken promise or an invalid run is in the result. The error wraps faults.ErrNeedsNamespace
+// if the workload cannot run in this process's network namespace; nothing has been written then.
+func Run(ctx context.Context, options Options) (*analysis.Result, error) {
+	if err := requireEmptyDirectory("output-dir", options.OutputDirectory); err != nil {
+		return nil, err
+	}
+	r := &runner{Options: options, startTime: time.Now()}
+	if err := errors.Join(r.execute(ctx), r.close(ctx)); err != nil {
+		return nil, err
+	}
+	r.logf("checking the history")
+	result, err := Check(options.OutputDirectory, "")
+	if err == nil {
+		r.logf("wrote %s/%s", options.OutputDirectory, report.HTMLFileName)
+	}
+	return result, err
+}
+
+// Check judges the run recorded in directory, and saves the result there. faultsPath, unless
+// it is empty, declares the faults that were applied from outside the harness.
+func Check(directory, faultsPath string) (*analysis.Result, error) {
+	run, err := record.Load(directory)
+	if err != nil {
+		return nil, err
+	}
+	if faultsPath != "" {
+		if err := faults.Declare(faultsPath, directory, run); err != nil {
+			return nil, err
+		}
+	}
+	result, err := analysis.Analyze(directory, run)
+	if err != nil {
+		return nil, err
+	}
+	return result, report.Save(directory, result)
+}
+
+func requireEmptyDirectory(field, directory string) error {
+	entries, err := os.ReadDir(directory)
+	if len(entries) > 0 {
+		return fmt.Errorf("%s %q: is not empty", field, directory)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s %q: %w", field, directory, err)
+	}
+	return nil
+}

@@ -1,0 +1,168 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/bench/analysis"
+	"fathom.example/fathom/internal/bench/faults"
+	"fathom.example/fathom/internal/bench/load"
+	"fathom.example/fathom/internal/bench/monitor"
+	"fathom.example/fathom/internal/bench/record"
+	"fathom.example/fathom/internal/bench/target"
+	"fathom.example/fathom/internal/bench/workload"
+	"fathom.example/fathom/internal/devcluster"
+	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/notify"
+)
+
+const (
+	// drainPeriod lets the last packets arrive and the last versions be reported.
+	drainPeriod = 3 * time.Second
+	// recoveryTimeout bounds the wait for all hosts after the last fault.
+	recoveryTimeout = time.Minute
+	// maxProfileDuration bounds a CPU profile, which otherwise covers the middle half of the run.
+	maxProfileDuration = 20 * time.Second
+)
+
+// getMinimumSamples returns the required sample count of each figure that w enables.
+func getMinimumSamples(w *workload.Workload) map[string]int {
+	return map[string]int{
+		analysis.FigureBoot:       min(w.Probes.MinimumSamples, w.Probes.Boots),
+		analysis.FigureRevocation: min(w.Probes.MinimumSamples, w.Probes.Revocations),
+		analysis.FigureOffload:    min(w.Probes.MinimumSamples, w.Probes.Offloads),
+		analysis.FigureVersion:    min(w.Probes.MinimumSamples, w.Probes.Boots+w.Probes.Revocations),
+	}
+}
+
+// measure runs the warm-up and the measured period, and collects the simulators' histories.
+// Once the load has started, a failure makes the run invalid but does not end it.
+func (r *runner) measure(ctx context.Context) error {
+	if err := r.startRecording(ctx); err != nil {
+		return err
+	}
+	runtime.GC() // The load's garbage would otherwise be collected during the measurement.
+	origin := time.Now().Add(load.FlowLead + r.Workload.Warmup)
+	r.record.StartTime = origin.UnixNano()
+	r.logf("warming up; the measured period is from %.3f to %.3f in Unix time",
+		float64(origin.UnixMilli())/1e3, float64(origin.Add(r.Workload.Duration).UnixMilli())/1e3)
+
+	monitorContext, stopMonitors := context.WithCancel(ctx)
+	var monitors sync.WaitGroup
+	monitors.Go(func() { r.record.Fleet = monitor.SampleFleet(monitorContext, r.target, r.newProgressLogger(origin)) })
+	monitors.Go(func() { r.record.Resources = monitor.SampleResources(monitorContext, r.target) })
+	monitors.Go(func() { r.driver.RunReads(monitorContext) })
+	if r.cluster == nil {
+		monitors.Go(func() { monitor.SampleClocks(monitorContext, r.target, r.history) })
+	}
+	errs := r.runLoad(ctx, origin)
+	errs = append(errs, r.findExitedProcesses()...)
+	errs = append(errs, r.waitForFleet(ctx, recoveryTimeout, 0), r.driver.StopFlows(ctx))
+	drained := time.Now().Add(drainPeriod)
+	errs = append(errs, r.driver.ReadFinalState(ctx))
+	// A process that an external fault has destroyed has no metrics.
+	_ = monitor.SaveEndpoint(ctx, r.target.Processes, "/metrics", filepath.Join(r.OutputDirectory, "metrics"), ".txt")
+	_ = notify.Sleep(ctx, time.Until(drained))
+	stopMonitors()
+	if monitors.Wait(); ctx.Err() != nil {
+		return ctx.Err()
+	}
+
+	for _, err := range errs {
+		if err != nil {
+			r.record.Failures = append(r.record.Failures, err.Error())
+		}
+	}
+	r.driver.FillRecord(r.record)
+	return r.fetchRecordings(ctx)
+}
+
+func (r *runner) startRecording(ctx context.Context) error {
+	return r.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
+		if r.cluster == nil {
+			if err := monitor.MeasureClock(ctx, simulator, r.history); err != nil {
+				return err
+			}
+		}
+		_, err := simulator.StartRecording(ctx, &simv1.StartRecordingRequest{Source: simulator.Name})
+		return err
+	})
+}
+
+// fetchRecordings stops all recordings before it copies any, so that they end together.
+func (r *runner) fetchRecordings(ctx context.Context) error {
+	r.logf("fetching the simulators' histories")
+	err := r.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
+		_, err := simulator.StopRecording(ctx, &simv1.StopRecordingRequest{})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
+		return simulator.FetchRecording(ctx, r.getHistoryDirectory())
+	})
+}
+
+// runLoad returns when all changes have returned, all faults are undone and the last probe has ended.
+func (r *runner) runLoad(ctx context.Context, origin time.Time) []error {
+	injector := &faults.Injector{Target: r.target, Cluster: r.cluster, Network: r.network, History: r.history, Logf: r.logf}
+	var flowErr, faultErr error
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.driver.RunChanges(ctx, origin) })
+	tasks.Go(func() { flowErr = r.driver.RunFlows(ctx, origin) })
+	tasks.Go(func() { r.record.Faults, faultErr = injector.Run(ctx, origin, r.plan.Faults) })
+	if r.Profile {
+		tasks.Go(func() { r.saveProfiles(ctx, origin) })
+	}
+	_ = notify.Sleep(ctx, time.Until(origin.Add(r.Workload.Duration+r.Workload.Probes.Timeout)))
+	tasks.Wait()
+	return []error{flowErr, faultErr}
+}
+
+func (r *runner) saveProfiles(ctx context.Context, origin time.Time) {
+	var processes []inventory.Process
+	for _, role := range inventory.Roles {
+		processes = append(processes, r.target.ListByRole(role)[0])
+	}
+	_ = notify.Sleep(ctx, time.Until(origin.Add(r.Workload.Duration/4)))
+	path := fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(1, min(r.Workload.Duration/2, maxProfileDuration).Seconds()))
+	if err := monitor.SaveEndpoint(ctx, processes, path, filepath.Join(r.OutputDirectory, "profiles"), ".pprof"); err != nil {
+		r.logf("a profile is missing: %v", err)
+	}
+}
+
+// findExitedProcesses reports each local process that ended without a fault, and starts it again.
+func (r *runner) findExitedProcesses() (errs []error) {
+	if r.cluster == nil {
+		return nil
+	}
+	for _, process := range r.cluster.Processes {
+		if state, _ := r.cluster.GetState(process.Name); state == devcluster.Stopped {
+			errs = append(errs, fmt.Errorf("%s exited by itself; see %s", process.Name, r.cluster.GetLogPath(process.Name)), r.cluster.Start(process.Name))
+		}
+	}
+	return errs
+}
+
+// newProgressLogger returns a function that logs the rates every progressInterval of the measured period.
+func (r *runner) newProgressLogger(origin time.Time) func(record.FleetSample) {
+	var changeCount, packetCount int64
+	lastTime, nextTime := time.Now(), origin
+	return func(sample record.FleetSample) {
+		packetCount += sample.SentPacketCount
+		if time.Now().Before(nextTime) || time.Since(origin) > r.Workload.Duration+time.Second {
+			return
+		}
+		seconds, savedCount := time.Since(lastTime).Seconds(), r.driver.SavedChangeCount.Load()
+		r.logf("%3.0f of %.0f s: %.0f changes/s, %.0f packets/s, %d flows, %d direct rules, %d hosts connected",
+			time.Since(origin).Seconds(), r.Workload.Duration.Seconds(), float64(savedCount-changeCount)/seconds,
+			float64(packetCount)/seconds, sample.FlowCount, sample.DirectRuleCount, sample.ConnectedHostCount)
+		changeCount, packetCount, lastTime, nextTime = savedCount, 0, time.Now(), nextTime.Add(progressInterval)
+	}
+}
