@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
@@ -15,8 +14,5 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	// After the first signal, a second one ends the process immediately.
 	context.AfterFunc(ctx, stop)
-	if err := cli.NewRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "fathom:", err)
-		os.Exit(1)
-	}
+	os.Exit(cli.Execute(ctx, cli.NewRootCommand()))
 }

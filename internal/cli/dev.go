@@ -2,16 +2,15 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/demo"
 	"fathom.example/fathom/internal/devcluster"
 	"fathom.example/fathom/internal/inventory"
@@ -32,7 +31,7 @@ func newDevCommand() *cobra.Command {
 			return action(cluster, names...)
 		})
 	}
-	command.AddCommand(newDevUpCommand(), newDevStatusCommand(),
+	command.AddCommand(newDevUpCommand(), newDevStatusCommand(), newDevPingCommand(),
 		newDevClusterCommand("start NAME...", "Start stopped processes", cobra.MinimumNArgs(1), startDevProcesses),
 		signalCommand("kill", "End processes with SIGKILL", (*devcluster.Cluster).Kill),
 		signalCommand("stop", "End processes gracefully", (*devcluster.Cluster).Stop),
@@ -134,52 +133,36 @@ func openOrCreateDevCluster(command *cobra.Command, directory string, size devcl
 	return cluster, nil
 }
 
-// devProcessStatus is one row of `dev status`.
-type devProcessStatus struct {
-	Name           string           `json:"name"`
-	Role           inventory.Role   `json:"role"`
-	PID            int              `json:"pid"`
-	State          devcluster.State `json:"state"`
-	Ready          bool             `json:"ready"`
-	NotReadyReason string           `json:"not_ready_reason,omitempty"`
-	Address        string           `json:"address"`
-	MetricsAddress string           `json:"metrics_address"`
-	DataDirectory  string           `json:"data_directory"`
-	LogFile        string           `json:"log_file"`
-}
-
-func getDevProcessStatus(ctx context.Context, cluster *devcluster.Cluster, process inventory.Process) devProcessStatus {
-	status := devProcessStatus{Name: process.Name, Role: process.Role, Address: process.Address.String(),
-		MetricsAddress: process.MetricsAddress.String(), LogFile: cluster.GetLogPath(process.Name)}
-	if process.DataDirectory != "" {
-		status.DataDirectory = filepath.Join(cluster.Directory, process.DataDirectory)
+func describeDevProcess(ctx context.Context, cluster *devcluster.Cluster, process inventory.Process) output.Object {
+	state, pid := cluster.GetState(process.Name)
+	status := output.Object{
+		"name": process.Name, "role": process.Role, "pid": pid, "state": state, "ready": false, "not_ready_reason": "",
+		"address": process.Address.String(), "metrics_address": process.MetricsAddress.String(),
+		"data_directory": "", "log_file": cluster.GetLogPath(process.Name),
 	}
-	if status.State, status.PID = cluster.GetState(process.Name); status.State == devcluster.Running {
+	if process.DataDirectory != "" {
+		status["data_directory"] = filepath.Join(cluster.Directory, process.DataDirectory)
+	}
+	if state == devcluster.Running {
 		err := process.CheckReadiness(ctx)
-		if status.Ready = err == nil; err != nil {
-			status.NotReadyReason = err.Error()
+		if status["ready"] = err == nil; err != nil {
+			status["not_ready_reason"] = err.Error()
 		}
 	}
 	return status
 }
 
 func newDevStatusCommand() *cobra.Command {
-	var format string
+	s := &session{}
 	command := newDevClusterCommand("status", "List the processes", cobra.NoArgs, func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
-		var statuses []devProcessStatus
+		var statuses []any
 		for _, process := range cluster.Processes {
-			statuses = append(statuses, getDevProcessStatus(command.Context(), cluster, process))
+			statuses = append(statuses, describeDevProcess(command.Context(), cluster, process))
 		}
-		if format == "json" {
-			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"processes": statuses})
-		}
-		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tPID\tSTATE\tREADY\tMETRICS\tDATA DIRECTORY\tREASON")
-		for _, s := range statuses {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%t\t%s\t%s\t%s\n", s.Name, s.PID, s.State, s.Ready, s.MetricsAddress, s.DataDirectory, s.NotReadyReason)
-		}
-		return table.Flush()
+		s.stdout = command.OutOrStdout()
+		return s.printObject(output.Object{"processes": statuses},
+			output.Table{List: "processes", Columns: "name pid state ready metrics_address data_directory not_ready_reason"})
 	})
-	command.Flags().StringVarP(&format, "output", "o", "table", "table or json")
+	s.addOutputFlag(command)
 	return command
 }

@@ -17,6 +17,7 @@ func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "fathom",
 		Short:         "Private tenant networks: daemons, client commands and a local cluster",
+		Long:          "Fathom runs private tenant networks. Client commands read the endpoints, CA and\ntoken from --config or $FATHOM_CONFIG.\n\n" + exitCodeHelp,
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -1352,12 +1352,13 @@ func (x *CreatePort) GetIpForwarding() bool {
 }
 
 type UpdatePort struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Addresses    []string               `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	Mac          string                 `protobuf:"bytes,3,opt,name=mac,proto3" json:"mac,omitempty"`
-	Tags         []string               `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty"`
-	IpForwarding bool                   `protobuf:"varint,5,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// May be emptied if a later operation of the write sets it, so that ports can exchange addresses.
+	Addresses    []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	Mac          string   `protobuf:"bytes,3,opt,name=mac,proto3" json:"mac,omitempty"`
+	Tags         []string `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty"`
+	IpForwarding bool     `protobuf:"varint,5,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
 	// The fields to replace, such as "tags". Default: those with a non-empty value.
 	UpdateFields  []string `protobuf:"bytes,6,rep,name=update_fields,json=updateFields,proto3" json:"update_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -142,12 +142,22 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 
 func (w *write) replaceAddresses(previous model.Port, port *statev1.Port, values []string) error {
 	if len(values) == 0 {
-		return newInvalidError("addresses", "", "a port needs at least one address")
+		w.clearedPortIDs = append(w.clearedPortIDs, port.Id)
 	}
 	w.releaseAddresses(previous)
 	addresses, err := w.claimAddresses(port.Id, values)
 	model.SetPortAddresses(port, addresses)
 	return err
+}
+
+// checkClearedPorts refuses a write that ends with a port that has no address.
+func (w *write) checkClearedPorts() error {
+	for _, id := range w.clearedPortIDs {
+		if port, found := w.tenant.Port(id); found && len(port.AppendAddresses(nil)) == 0 {
+			return newInvalidError("addresses", "", "port %s needs at least one address", w.PortName(id))
+		}
+	}
+	return nil
 }
 
 func (w *write) movePort(operation *fathomv1.MovePort) (*fathomv1.Port, error) {

@@ -37,6 +37,8 @@ type write struct {
 	tenant      *model.Tenant
 	tenantEntry nameEntry
 	hostIDs     map[string]uint64
+	// clearedPortIDs lists ports whose addresses an operation removed.
+	clearedPortIDs []uint64
 	// rollbackSteps undo the changes to the Shard's own fields.
 	rollbackSteps []func()
 }
@@ -56,6 +58,10 @@ func (s *Shard) Write(request Request) (Result, error) {
 			return Result{}, prefixField(err, "operations", i, len(request.Operations))
 		}
 		result.Results = append(result.Results, resource)
+	}
+	if err := w.checkClearedPorts(); err != nil {
+		w.rollBack()
+		return Result{}, err
 	}
 	if request.DryRun {
 		w.rollBack()

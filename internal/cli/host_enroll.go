@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"crypto"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/cli/output"
+)
+
+const underlayAddressUsage = "`IP:PORT` of the agent's Geneve socket"
+
+// pendingKeyFile holds the key of an unfinished enrolment, so that a retry sends the same request.
+const pendingKeyFile = "pending.key"
+
+func newHostEnrollCommand() *cobra.Command {
+	s, enrollment := &session{}, &fathomv1.HostEnrollment{}
+	var directory string
+	command := s.newCommand("enroll NAME", "Register a host and write its agent's credentials", func(ctx context.Context, arguments []string) error {
+		enrollment.Name = arguments[0]
+		if directory == "" {
+			directory = filepath.Base(enrollment.Name)
+		}
+		return s.enrollHost(ctx, enrollment, directory)
+	})
+	s.addRequestIDFlag()
+	s.flags.StringVar(&enrollment.UnderlayAddress, "underlay-address", "", underlayAddressUsage)
+	s.flags.StringVar(&directory, "credentials", "", "`directory` to write the key and certificates to (default ./NAME)")
+	requireFlags(command, "underlay-address")
+	return command
+}
+
+func (s *session) enrollHost(ctx context.Context, enrollment *fathomv1.HostEnrollment, directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, auth.CertificateFile)); err == nil {
+		return newUsageError("--credentials %q: the directory already holds a certificate", directory)
+	}
+	trust, err := auth.ParseTrust([]byte(s.client.Config().CACertificate))
+	if err != nil {
+		return err
+	}
+	keyPath := filepath.Join(directory, pendingKeyFile)
+	keyDER, publicKeyDER, err := loadOrGenerateKey(keyPath)
+	if err != nil {
+		return err
+	}
+	enrollment.PublicKey = publicKeyDER
+	response, err := s.client.EnrollHosts(ctx, &fathomv1.EnrollHostsRequest{RequestId: s.requestID, Hosts: []*fathomv1.HostEnrollment{enrollment}})
+	if err != nil {
+		return err
+	}
+	host := response.Hosts[0]
+	credentials, err := auth.NewCredentials(trust, host.Certificate, keyDER)
+	if err == nil {
+		err = credentials.Save(directory)
+	}
+	if err == nil {
+		err = os.Remove(keyPath)
+	}
+	if err != nil {
+		return fmt.Errorf("host %s is enrolled, but its credentials were not written: %w", host.Name, err)
+	}
+	object := output.Object{"name": host.Name, "id": fmt.Sprint(host.Id), "credentials": directory, "version": response.Version}
+	return s.printObject(object, output.Table{Columns: "name id credentials version"})
+}
+
+func loadOrGenerateKey(path string) (keyDER, publicKeyDER []byte, err error) {
+	keyDER, err = os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if keyDER, publicKeyDER, err = auth.GenerateKey(); err != nil {
+			return nil, nil, err
+		}
+		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+			return nil, nil, err
+		}
+		return keyDER, publicKeyDER, renameio.WriteFile(path, keyDER, 0o600)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	key, err := x509.ParsePKCS8PrivateKey(keyDER)
+	signer, isSigner := key.(crypto.Signer)
+	if err != nil || !isSigner {
+		return nil, nil, fmt.Errorf("%s is not a PKCS #8 signing key", path)
+	}
+	publicKeyDER, err = x509.MarshalPKIXPublicKey(signer.Public())
+	return keyDER, publicKeyDER, err
+}

@@ -1,0 +1,128 @@
+package manifest
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"slices"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+)
+
+// resource is an element of a section.
+type resource[T any] interface {
+	getName() string
+	// normalize returns the resource with the spellings that the API returns.
+	normalize() (T, error)
+}
+
+func (s Subnet) getName() string { return s.Name }
+func (p Port) getName() string   { return p.Name }
+func (r Rule) getName() string   { return r.Name }
+func (r Route) getName() string  { return r.Name }
+
+func (m *Manifest) normalize() (err error) {
+	m.Tenant, err = catalog.NormalizeName("tenant", m.Tenant)
+	return cmp.Or(err, normalizeSection("subnets", m.Subnets), normalizeSection("ports", m.Ports),
+		normalizeSection("rules", m.Rules), normalizeSection("routes", m.Routes))
+}
+
+func normalizeSection[T resource[T]](field string, section *[]T) error {
+	if section == nil {
+		return nil
+	}
+	isListed := map[string]bool{}
+	for i, element := range *section {
+		normalized, err := element.normalize()
+		if err != nil {
+			return fmt.Errorf("%s[%d].%w", field, i, err)
+		}
+		if isListed[normalized.getName()] {
+			return fmt.Errorf("%s[%d].name %q: is listed twice", field, i, normalized.getName())
+		}
+		(*section)[i], isListed[normalized.getName()] = normalized, true
+	}
+	return nil
+}
+
+func (s Subnet) normalize() (Subnet, error) {
+	name, nameErr := catalog.NormalizeName("name", s.Name)
+	prefix, prefixErr := catalog.ParsePrefix("prefix", s.Prefix)
+	return Subnet{name, prefix.String()}, cmp.Or(nameErr, prefixErr)
+}
+
+func (r Route) normalize() (Route, error) {
+	base, err := Subnet{r.Name, r.Prefix}.normalize()
+	nextHop, nextHopErr := catalog.NormalizeNextHop(r.NextHop)
+	return Route{base.Name, base.Prefix, nextHop}, cmp.Or(err, nextHopErr)
+}
+
+func (r Rule) normalize() (Rule, error) {
+	message, err := catalog.NormalizeRule(r.toMessage())
+	if err != nil {
+		return r, err
+	}
+	return convertRule(message), nil
+}
+
+func (p Port) normalize() (_ Port, err error) {
+	if p.Name, err = catalog.NormalizeName("name", p.Name); err != nil {
+		return p, err
+	}
+	if p.Host != "" {
+		if p.Host, err = catalog.NormalizeName("host", p.Host); err != nil {
+			return p, err
+		}
+	}
+	if p.MAC != "" {
+		mac, err := catalog.ParseMAC("mac", p.MAC)
+		if err != nil {
+			return p, err
+		}
+		p.MAC = mac.String()
+	}
+	addresses := make([]netip.Addr, len(p.Addresses))
+	for i, value := range p.Addresses {
+		if addresses[i], err = catalog.ParseAddress("addresses", value); err != nil {
+			return p, err
+		}
+	}
+	slices.SortStableFunc(addresses, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
+	p.Addresses = convertEach(addresses, netip.Addr.String)
+	p.Tags, err = catalog.NormalizeTags("tags", p.Tags, model.MaxTagsPerPort)
+	return p, err
+}
+
+func (r Rule) toMessage() *fathomv1.FirewallRule {
+	return &fathomv1.FirewallRule{
+		Name: r.Name, Direction: r.Direction, Action: r.Action, Priority: (*uint32)(r.Priority), Protocol: r.Protocol,
+		Ports: r.Ports, RemotePrefixes: r.RemotePrefixes, RemoteTags: r.RemoteTags, TargetTags: r.TargetTags,
+	}
+}
+
+func convertRule(r *fathomv1.FirewallRule) Rule {
+	return Rule{r.Name, r.Direction, r.Action, (*decimal)(r.Priority), r.Protocol, r.Ports, r.RemotePrefixes, r.RemoteTags, r.TargetTags}
+}
+
+func convertEach[From, To any](elements []From, convert func(From) To) []To {
+	var converted []To
+	for _, element := range elements {
+		converted = append(converted, convert(element))
+	}
+	return converted
+}
+
+// FromResources returns the manifest, with every section, of resources read from the API.
+func FromResources(tenant string, subnets []*fathomv1.Subnet, ports []*fathomv1.Port, rules []*fathomv1.FirewallRule, routes []*fathomv1.Route) *Manifest {
+	return &Manifest{
+		FormatVersion: FormatVersion, Tenant: tenant,
+		Subnets: new(convertEach(subnets, func(s *fathomv1.Subnet) Subnet { return Subnet{s.Name, s.Prefix} })),
+		Ports: new(convertEach(ports, func(p *fathomv1.Port) Port {
+			return Port{p.Name, p.Host, p.Addresses, p.Mac, p.Tags, p.IpForwarding}
+		})),
+		Rules:  new(convertEach(rules, convertRule)),
+		Routes: new(convertEach(routes, func(r *fathomv1.Route) Route { return Route{r.Name, r.Prefix, r.NextHop} })),
+	}
+}

@@ -1,0 +1,230 @@
+package manifest
+
+import (
+	"cmp"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/catalog"
+)
+
+// Difference describes the change to one resource.
+type Difference struct {
+	// Action is "create", "update" or "delete".
+	Action, Kind, Name string
+	// Details lists the fields that differ, as "field: old -> new".
+	Details string
+}
+
+// Plan is one atomic write. It has no operations if nothing differs.
+type Plan struct {
+	Operations  []*fathomv1.Operation
+	Differences []Difference
+}
+
+// sectionDiff holds the resources of one section that differ.
+type sectionDiff[T any] struct {
+	created, deleted []T
+	updated          []revision[T]
+}
+
+type revision[T any] struct{ current, desired T }
+
+// ComputePlan returns the write that turns current, which is nil if the tenant
+// does not exist, into desired. current needs the sections that desired has.
+func ComputePlan(current, desired *Manifest) (*Plan, error) {
+	plan := &Plan{}
+	if current == nil {
+		current = FromResources(desired.Tenant, nil, nil, []*fathomv1.FirewallRule{catalog.NewDefaultRule()}, nil)
+		plan.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}})
+		plan.Differences = []Difference{{Action: "create", Kind: "tenant", Name: desired.Tenant}}
+	}
+	if err := checkNextHops(desired); err != nil {
+		return nil, err
+	}
+	subnets := compareSections(plan, "subnet", current.Subnets, desired.Subnets, nil)
+	ports := compareSections(plan, "port", current.Ports, desired.Ports, keepAssignedFields)
+	rules := compareSections(plan, "rule", current.Rules, desired.Rules, nil)
+	routes := compareSections(plan, "route", current.Routes, desired.Routes, nil)
+
+	// The API validates each operation against the result of those before it, so
+	// names, prefixes, addresses and quota are all released before any is claimed.
+	plan.releaseRoutes(routes)
+	plan.releasePorts(ports)
+	plan.changeSubnets(subnets)
+	plan.claimPorts(ports)
+	plan.claimRoutes(routes)
+	plan.changeRules(rules)
+	if count := len(plan.Operations); count > catalog.MaxOperationsPerWrite {
+		return nil, fmt.Errorf("the difference needs %d operations, but one atomic write has at most %d; apply it in smaller steps",
+			count, catalog.MaxOperationsPerWrite)
+	}
+	return plan, nil
+}
+
+// checkNextHops refuses a route to a port that the manifest deletes, which would drop.
+func checkNextHops(desired *Manifest) error {
+	if desired.Ports == nil || desired.Routes == nil {
+		return nil
+	}
+	ports := indexByName(*desired.Ports)
+	for i, route := range *desired.Routes {
+		if _, found := ports[route.NextHop]; !found && route.NextHop != catalog.DropNextHop {
+			return fmt.Errorf("routes[%d].next_hop %q: is not listed in ports", i, route.NextHop)
+		}
+	}
+	return nil
+}
+
+func keepAssignedFields(current, desired Port) Port {
+	desired.Host, desired.MAC = cmp.Or(desired.Host, current.Host), cmp.Or(desired.MAC, current.MAC)
+	if len(desired.Addresses) == 0 {
+		desired.Addresses = current.Addresses
+	}
+	return desired
+}
+
+func indexByName[T resource[T]](elements []T) map[string]T {
+	index := make(map[string]T, len(elements))
+	for _, element := range elements {
+		index[element.getName()] = element
+	}
+	return index
+}
+
+// compareSections adds the differences to plan. complete, unless nil, fills omitted fields of an existing resource.
+func compareSections[T resource[T]](plan *Plan, kind string, current, desired *[]T, complete func(current, desired T) T) (diff sectionDiff[T]) {
+	if desired == nil {
+		return diff
+	}
+	remaining := indexByName(*current)
+	for _, element := range *desired {
+		existing, exists := remaining[element.getName()]
+		delete(remaining, element.getName())
+		if exists && complete != nil {
+			element = complete(existing, element)
+		}
+		switch details := describeFields(existing, element, exists); {
+		case !exists:
+			diff.created = append(diff.created, element)
+			plan.Differences = append(plan.Differences, Difference{"create", kind, element.getName(), details})
+		case details != "":
+			diff.updated = append(diff.updated, revision[T]{existing, element})
+			plan.Differences = append(plan.Differences, Difference{"update", kind, element.getName(), details})
+		}
+	}
+	for _, existing := range *current {
+		if _, isUnlisted := remaining[existing.getName()]; isUnlisted {
+			diff.deleted = append(diff.deleted, existing)
+			plan.Differences = append(plan.Differences, Difference{"delete", kind, existing.getName(), ""})
+		}
+	}
+	return diff
+}
+
+// describeFields lists the fields, other than the name, that differ between two structs.
+func describeFields(before, after any, showsBefore bool) string {
+	format := func(value reflect.Value) string {
+		if value = reflect.Indirect(value); !value.IsValid() {
+			return ""
+		}
+		return fmt.Sprint(value)
+	}
+	var details []string
+	for field, value := range reflect.ValueOf(after).Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
+		oldText, newText := format(reflect.ValueOf(before).FieldByIndex(field.Index)), format(value)
+		if name == "name" || oldText == newText {
+			continue
+		}
+		if showsBefore {
+			newText = cmp.Or(oldText, "none") + " -> " + newText
+		}
+		details = append(details, name+": "+newText)
+	}
+	return strings.Join(details, "; ")
+}
+
+func (p *Plan) add(operation *fathomv1.Operation) { p.Operations = append(p.Operations, operation) }
+
+func (p *Plan) releaseRoutes(routes sectionDiff[Route]) {
+	// An updated route is recreated, so that routes can exchange prefixes.
+	for _, route := range slices.Concat(routes.deleted, convertEach(routes.updated, func(r revision[Route]) Route { return r.current })) {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: route.Name}}})
+	}
+}
+
+func (p *Plan) claimRoutes(routes sectionDiff[Route]) {
+	for _, route := range slices.Concat(routes.created, convertEach(routes.updated, func(r revision[Route]) Route { return r.desired })) {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{
+			CreateRoute: &fathomv1.Route{Name: route.Name, Prefix: route.Prefix, NextHop: route.NextHop},
+		}})
+	}
+}
+
+func (p *Plan) releasePorts(ports sectionDiff[Port]) {
+	for _, port := range ports.deleted {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: port.Name}}})
+	}
+	for _, port := range ports.updated {
+		if !slices.Equal(port.current.Addresses, port.desired.Addresses) {
+			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{
+				UpdatePort: &fathomv1.UpdatePort{Name: port.current.Name, UpdateFields: []string{"addresses"}},
+			}})
+		}
+	}
+}
+
+func (p *Plan) claimPorts(ports sectionDiff[Port]) {
+	for _, update := range ports.updated {
+		port := update.desired
+		if port.Host != update.current.Host {
+			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: port.Name, Host: port.Host}}})
+		}
+		if port.Host = update.current.Host; describeFields(update.current, port, false) != "" {
+			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: &fathomv1.UpdatePort{
+				Name: port.Name, Addresses: port.Addresses, Mac: port.MAC, Tags: port.Tags, IpForwarding: port.IPForwarding,
+				UpdateFields: []string{"addresses", "mac", "tags", "ip_forwarding"},
+			}}})
+		}
+	}
+	// Requested addresses are claimed first, so that allocation does not take them.
+	slices.SortStableFunc(ports.created, func(a, b Port) int { return min(len(b.Addresses), 1) - min(len(a.Addresses), 1) })
+	for _, port := range ports.created {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{
+			Name: port.Name, Host: port.Host, Addresses: port.Addresses, Mac: port.MAC, Tags: port.Tags, IpForwarding: port.IPForwarding,
+		}}})
+	}
+}
+
+func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
+	for _, subnet := range subnets.deleted {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: subnet.Name}}})
+	}
+	for _, subnet := range subnets.updated {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateSubnet{
+			UpdateSubnet: &fathomv1.UpdateSubnet{Name: subnet.desired.Name, Prefix: subnet.desired.Prefix},
+		}})
+	}
+	for _, subnet := range subnets.created {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: &fathomv1.Subnet{Name: subnet.Name, Prefix: subnet.Prefix}}})
+	}
+}
+
+func (p *Plan) changeRules(rules sectionDiff[Rule]) {
+	allFields := []string{"direction", "action", "priority", "protocol", "ports", "remote_prefixes", "remote_tags", "target_tags"}
+	for _, rule := range rules.deleted {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}}})
+	}
+	for _, rule := range rules.updated {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{
+			UpdateRule: &fathomv1.UpdateRule{Rule: rule.desired.toMessage(), UpdateFields: allFields},
+		}})
+	}
+	for _, rule := range rules.created {
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule.toMessage()}})
+	}
+}

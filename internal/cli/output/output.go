@@ -1,0 +1,161 @@
+// Package output prints the results of client commands as tables or JSON.
+package output
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// Object is a command's result. Nested objects are Object values and lists are []any.
+type Object map[string]any
+
+// FromMessage converts every field of message, under its snake_case name. An
+// absent optional field is nil. Unlike in the protobuf JSON mapping, 64-bit integers
+// are numbers; only IDs, which may exceed 2^53, are strings.
+func FromMessage(message proto.Message) Object {
+	reflected := message.ProtoReflect()
+	fields := reflected.Descriptor().Fields()
+	object := make(Object, fields.Len())
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		name, value := string(field.Name()), reflected.Get(field)
+		switch {
+		case field.IsList():
+			elements := make([]any, value.List().Len())
+			for j := range elements {
+				elements[j] = convertValue(field, value.List().Get(j))
+			}
+			object[name] = elements
+		case field.HasPresence() && !reflected.Has(field):
+			object[name] = nil
+		default:
+			object[name] = convertValue(field, value)
+		}
+	}
+	return object
+}
+
+func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) any {
+	switch name := string(field.Name()); {
+	case field.Message() != nil:
+		return FromMessage(value.Message().Interface())
+	case field.Kind() == protoreflect.Uint64Kind && (name == "id" || strings.HasSuffix(name, "_id")):
+		return value.String()
+	default:
+		return value.Interface()
+	}
+}
+
+// get returns the value at a dot-separated path, or nil.
+func (o Object) get(path string) any {
+	name, rest, isNested := strings.Cut(path, ".")
+	if child, _ := o[name].(Object); isNested {
+		return child.get(rest)
+	}
+	return o[name]
+}
+
+// WriteJSON writes the object and a newline.
+func (o Object) WriteJSON(writer io.Writer) error {
+	encoder := json.NewEncoder(writer)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(o)
+}
+
+// Table selects part of an Object for text output.
+type Table struct {
+	// List is the field with a row per element. If it is "", the object is the only row.
+	List string
+	// Columns are paths in a row, separated by spaces. The last part of a path is its heading.
+	Columns string
+	// Title, if set, precedes the table.
+	Title string
+}
+
+// WriteTables writes the tables with empty lines between them. It omits a table
+// without rows unless it is the first.
+func (o Object) WriteTables(writer io.Writer, tables ...Table) error {
+	aligner := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	for i, table := range tables {
+		rows := []any{o}
+		if table.List != "" {
+			rows, _ = o[table.List].([]any)
+		}
+		if i > 0 && len(rows) == 0 {
+			continue
+		}
+		if i > 0 {
+			fmt.Fprintln(aligner)
+		}
+		if table.Title != "" {
+			fmt.Fprintln(aligner, table.Title+":")
+		}
+		writeRows(aligner, rows, strings.Fields(table.Columns))
+	}
+	return aligner.Flush()
+}
+
+// writeRows writes a heading and the rows or, without columns, a line per scalar row.
+func writeRows(writer io.Writer, rows []any, columns []string) {
+	cells := make([]string, len(columns))
+	for i, column := range columns {
+		cells[i] = strings.ToUpper(column[strings.LastIndexByte(column, '.')+1:])
+	}
+	if len(columns) > 0 {
+		fmt.Fprintln(writer, strings.Join(cells, "\t"))
+	}
+	for _, row := range rows {
+		object, isObject := row.(Object)
+		if !isObject {
+			fmt.Fprintln(writer, formatCell(row))
+			continue
+		}
+		for i, column := range columns {
+			cells[i] = formatCell(object.get(column))
+		}
+		fmt.Fprintln(writer, strings.Join(cells, "\t"))
+	}
+}
+
+// formatCell quotes text that would otherwise control the terminal or break the table.
+func formatCell(value any) string {
+	var text string
+	switch value := value.(type) {
+	case nil:
+	case []any:
+		parts := make([]string, len(value))
+		for i, element := range value {
+			parts[i] = formatCell(element)
+		}
+		text = strings.Join(parts, ",")
+	case map[string]uint32:
+		var parts []string
+		for _, key := range slices.Sorted(maps.Keys(value)) {
+			parts = append(parts, fmt.Sprintf("%s=%d", key, value[key]))
+		}
+		text = strings.Join(parts, ",")
+	case float64:
+		text = strconv.FormatFloat(value, 'f', 2, 64)
+	default:
+		text = fmt.Sprint(value)
+	}
+	switch {
+	case text == "":
+		return "-"
+	case strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsPrint(r) }):
+		return strconv.Quote(text)
+	default:
+		return text
+	}
+}

@@ -1,0 +1,81 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/model/catalog"
+)
+
+// pageResponse is the response of a list call.
+type pageResponse interface {
+	proto.Message
+	GetNextPageToken() string
+}
+
+// pageFunc fetches one page of a list.
+type pageFunc func(ctx context.Context, size uint32, token string) (pageResponse, error)
+
+// fetchAllPages returns the last page, with the items of all pages.
+func fetchAllPages(ctx context.Context, fetch pageFunc) (pageResponse, error) {
+	all, err := fetch(ctx, catalog.MaxPageSize, "")
+	for err == nil && all.GetNextPageToken() != "" {
+		var page pageResponse
+		if page, err = fetch(ctx, catalog.MaxPageSize, all.GetNextPageToken()); err == nil {
+			all.ProtoReflect().Clear(all.ProtoReflect().Descriptor().Fields().ByName("next_page_token"))
+			proto.Merge(all, page)
+		}
+	}
+	return all, err
+}
+
+// newListCommand returns a command that prints all pages, or the one that its flags select.
+func (s *session) newListCommand(short string, table output.Table, fetch pageFunc) *cobra.Command {
+	var pageSize uint32
+	var pageToken string
+	command := s.newCommand("list", short, func(ctx context.Context, _ []string) error {
+		if pageSize == 0 && pageToken == "" {
+			return s.printResponse(table)(fetchAllPages(ctx, fetch))
+		}
+		page, err := fetch(ctx, pageSize, pageToken)
+		if err == nil && page.GetNextPageToken() != "" {
+			return s.printResponse(table, output.Table{Columns: "next_page_token"})(page, nil)
+		}
+		return s.printResponse(table)(page, err)
+	})
+	addDecimalFlag(s.flags, &pageSize, "page-size", "print one page of this size instead of the whole list")
+	s.flags.StringVar(&pageToken, "page-token", "", "print the page after the one that returned this next_page_token")
+	return command
+}
+
+func (s *session) makeListRequest(size uint32, token string) *fathomv1.ListRequest {
+	return &fathomv1.ListRequest{Tenant: s.tenant, PageSize: size, PageToken: token}
+}
+
+func (s *session) fetchTenants(ctx context.Context, size uint32, token string) (pageResponse, error) {
+	return s.client.ListTenants(ctx, &fathomv1.ListTenantsRequest{PageSize: size, PageToken: token})
+}
+
+func (s *session) fetchHosts(ctx context.Context, size uint32, token string) (pageResponse, error) {
+	return s.client.ListHosts(ctx, &fathomv1.ListHostsRequest{PageSize: size, PageToken: token})
+}
+
+func (s *session) fetchSubnets(ctx context.Context, size uint32, token string) (pageResponse, error) {
+	return s.client.ListSubnets(ctx, s.makeListRequest(size, token))
+}
+
+func (s *session) fetchPorts(ctx context.Context, size uint32, token string) (pageResponse, error) {
+	return s.client.ListPorts(ctx, s.makeListRequest(size, token))
+}
+
+func (s *session) fetchRules(ctx context.Context, size uint32, token string) (pageResponse, error) {
+	return s.client.ListRules(ctx, s.makeListRequest(size, token))
+}
+
+func (s *session) fetchRoutes(ctx context.Context, size uint32, token string) (pageResponse, error) {
+	return s.client.ListRoutes(ctx, s.makeListRequest(size, token))
+}

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/output"
+)
+
+func init() { register(newPortCommand) }
+
+var portKind = resourceKind{
+	noun: "port", columns: "name id addresses mac tags ip_forwarding host generation", fetchPage: (*session).fetchPorts,
+	get: func(s *session, ctx context.Context, request *fathomv1.GetRequest) (proto.Message, error) {
+		return s.client.GetPort(ctx, request)
+	},
+}
+
+func newPortCommand() *cobra.Command {
+	return newGroupCommand("port", "Manage ports, the network interfaces of VMs",
+		newPortCreateCommand(), portKind.newGetCommand(), newPortListCommand(), newPortUpdateCommand(), newPortMoveCommand(), newPortDeleteCommand())
+}
+
+func (s *session) addHostFlag(command *cobra.Command, host *string, usage string) {
+	s.flags.StringVar(host, "host", "", usage)
+	s.completeFlag(command, "host", "hosts", s.fetchHosts)
+}
+
+func (s *session) addPortFlags(addresses, tags *[]string, mac *string, ipForwarding *bool) {
+	s.flags.StringSliceVar(addresses, "address", nil, "IP `addresses` of the port")
+	s.flags.StringSliceVar(tags, "tag", nil, "`tags` for firewall rules to match")
+	s.flags.StringVar(mac, "mac", "", "Ethernet `address` (default derived from the port ID)")
+	s.flags.BoolVar(ipForwarding, "ip-forwarding", false, "let the port send from addresses that it does not own")
+}
+
+func newPortCreateCommand() *cobra.Command {
+	w, create := &writer{waitsForPort: true}, &fathomv1.CreatePort{}
+	command := portKind.newWriteCommand(w, "create", "Create a port", func(name string) (*fathomv1.Operation, error) {
+		create.Name = name
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: create}}, nil
+	})
+	command.Long = "Create a port. Without --address and --subnet it gets one address of each family\n" +
+		"that has a subnet. --wait waits only for the gateways and the port's host."
+	w.addHostFlag(command, &create.Host, "`name` of the host to bind the port to (operators only)")
+	w.addPortFlags(&create.Addresses, &create.Tags, &create.Mac, &create.IpForwarding)
+	w.flags.StringSliceVar(&create.Subnets, "subnet", nil, "`names` of subnets to allocate one address from each")
+	w.completeFlag(command, "subnet", "subnets", w.fetchSubnets)
+	return command
+}
+
+func newPortUpdateCommand() *cobra.Command {
+	fields := []flagField{{"address", "addresses", false}, {"mac", "mac", true}, {"tag", "tags", true}, {"ip-forwarding", "ip_forwarding", true}}
+	w, update := &writer{}, &fathomv1.UpdatePort{}
+	command := portKind.newWriteCommand(w, "update", "Replace the given fields of a port", func(name string) (_ *fathomv1.Operation, err error) {
+		update.Name = name
+		update.UpdateFields, err = w.listUpdateFields(fields)
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}, err
+	})
+	w.addPortFlags(&update.Addresses, &update.Tags, &update.Mac, &update.IpForwarding)
+	w.addClearFlag(command, fields)
+	return command
+}
+
+// addGenerationFlag returns a function that gives the flag's value, or nil if it is not set.
+func (s *session) addGenerationFlag() func() *uint32 {
+	var generation uint32
+	addDecimalFlag(s.flags, &generation, "expected-generation", "refuse the write unless the port's binding has this generation")
+	return func() *uint32 { return getOptional(s, "expected-generation", generation) }
+}
+
+func newPortMoveCommand() *cobra.Command {
+	w, move := &writer{waitsForPort: true}, &fathomv1.MovePort{}
+	var getGeneration func() *uint32
+	command := portKind.newWriteCommand(w, "move", "Bind a port to another host (operators only)", func(name string) (*fathomv1.Operation, error) {
+		move.Name, move.ExpectedGeneration = name, getGeneration()
+		// After --unbind, the host to wait for is the one that lost the port.
+		w.waitsForPort = !move.Unbind
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: move}}, nil
+	})
+	getGeneration = w.addGenerationFlag()
+	w.addHostFlag(command, &move.Host, "`name` of the new host")
+	w.flags.BoolVar(&move.Unbind, "unbind", false, "leave the port without a host")
+	command.MarkFlagsOneRequired("host", "unbind")
+	command.MarkFlagsMutuallyExclusive("host", "unbind")
+	return command
+}
+
+func newPortDeleteCommand() *cobra.Command {
+	w := &writer{}
+	var getGeneration func() *uint32
+	command := portKind.newWriteCommand(w, "delete", "Delete a port and free its addresses", func(name string) (*fathomv1.Operation, error) {
+		deletion := &fathomv1.DeletePort{Name: name, ExpectedGeneration: getGeneration()}
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: deletion}}, nil
+	})
+	getGeneration = w.addGenerationFlag()
+	return command
+}
+
+func newPortListCommand() *cobra.Command {
+	s := &session{}
+	var host string
+	command := portKind.newListCommand(s, false)
+	command.Short = "List a tenant's ports, or a host's ports with their attachment state"
+	s.addHostFlag(command, &host, "`name` of the host (operators only)")
+	command.MarkFlagsOneRequired("tenant", "host")
+	command.MarkFlagsMutuallyExclusive("host", "page-size")
+	command.MarkFlagsMutuallyExclusive("host", "page-token")
+	listByTenant := command.RunE
+	listByHost := s.makeRunner(func(ctx context.Context, _ []string) error { return s.printHostPorts(ctx, host) })
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if s.flags.Changed("host") {
+			return listByHost(command, arguments)
+		}
+		return listByTenant(command, arguments)
+	}
+	return command
+}
+
+func (s *session) printHostPorts(ctx context.Context, host string) error {
+	response, err := s.client.ListHostPorts(ctx, &fathomv1.GetHostRequest{Name: host})
+	if err != nil {
+		return err
+	}
+	ports := []any{}
+	for _, item := range slices.DeleteFunc(response.Ports, func(item *fathomv1.HostPort) bool {
+		return s.tenant != "" && item.Port.GetTenant() != strings.TrimSpace(s.tenant)
+	}) {
+		port := output.FromMessage(item.Port)
+		port["attachment_state"] = item.AttachmentState
+		ports = append(ports, port)
+	}
+	return s.printObject(output.Object{"ports": ports}, output.Table{List: "ports", Columns: "tenant name id addresses generation attachment_state"})
+}

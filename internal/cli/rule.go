@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/catalog"
+)
+
+func init() { register(newRuleCommand) }
+
+var ruleKind = resourceKind{
+	noun: "rule", columns: "name direction priority action protocol ports remote_prefixes remote_tags target_tags",
+	fetchPage: (*session).fetchRules,
+	get: func(s *session, ctx context.Context, request *fathomv1.GetRequest) (proto.Message, error) {
+		return s.client.GetRule(ctx, request)
+	},
+}
+
+func newRuleCommand() *cobra.Command {
+	deletion := ruleKind.newWriteCommand(&writer{}, "delete", "Delete a rule, which ends the connections that it allowed", func(name string) (*fathomv1.Operation, error) {
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: name}}}, nil
+	})
+	return newGroupCommand("rule", "Manage firewall rules",
+		newRuleCreateCommand(), newRuleUpdateCommand(), deletion, ruleKind.newGetCommand(), ruleKind.newListCommand(&session{}, true))
+}
+
+func (s *session) addRuleFlags(command *cobra.Command, rule *fathomv1.FirewallRule) {
+	s.flags.StringVar(&rule.Direction, "direction", "", "ingress or egress")
+	s.flags.StringVar(&rule.Action, "action", "", "allow or deny")
+	addDecimalFlag(s.flags, rule.Priority, "priority", "0 to 65535; the lowest number wins, and deny wins a tie")
+	s.flags.StringVar(&rule.Protocol, "protocol", "", "any, tcp, udp, icmp, icmpv6 or a protocol number (default any)")
+	s.flags.StringSliceVar(&rule.Ports, "ports", nil, "TCP or UDP destination `ports`, such as 22,8000-8999 (default all)")
+	s.flags.StringSliceVar(&rule.RemotePrefixes, "remote-prefix", nil, "match peers with an address in these `prefixes`")
+	s.flags.StringSliceVar(&rule.RemoteTags, "remote-tag", nil, "match peers with one of these `tags`")
+	s.flags.StringSliceVar(&rule.TargetTags, "target-tag", nil, "apply to ports with one of these `tags` (default all ports)")
+	completeChoices(command, "direction", "ingress", "egress")
+	completeChoices(command, "action", "allow", "deny")
+	completeChoices(command, "protocol", "any", "tcp", "udp", "icmp", "icmpv6")
+}
+
+func newRuleCreateCommand() *cobra.Command {
+	w, rule := &writer{}, &fathomv1.FirewallRule{Priority: new(uint32(catalog.DefaultRulePriority))}
+	command := ruleKind.newWriteCommand(w, "create", "Create a firewall rule", func(name string) (*fathomv1.Operation, error) {
+		rule.Name = name
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, nil
+	})
+	w.addRuleFlags(command, rule)
+	requireFlags(command, "direction", "action")
+	return command
+}
+
+func newRuleUpdateCommand() *cobra.Command {
+	fields := []flagField{
+		{"direction", "direction", false}, {"action", "action", false}, {"priority", "priority", true}, {"protocol", "protocol", true},
+		{"ports", "ports", true}, {"remote-prefix", "remote_prefixes", true}, {"remote-tag", "remote_tags", true}, {"target-tag", "target_tags", true},
+	}
+	w, rule := &writer{}, &fathomv1.FirewallRule{Priority: new(uint32)}
+	command := ruleKind.newWriteCommand(w, "update", "Replace the given fields of a rule", func(name string) (*fathomv1.Operation, error) {
+		rule.Name, rule.Priority = name, getOptional(&w.session, "priority", *rule.Priority)
+		updateFields, err := w.listUpdateFields(fields)
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: &fathomv1.UpdateRule{Rule: rule, UpdateFields: updateFields}}}, err
+	})
+	w.addRuleFlags(command, rule)
+	w.addClearFlag(command, fields)
+	return command
+}

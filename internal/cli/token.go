@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/output"
+)
+
+func init() { register(newTokenCommand) }
+
+const tokenColumns = "name id tenant create_time revoked"
+
+func newTokenCommand() *cobra.Command {
+	s := &session{}
+	list := s.newListCommand("List tokens", output.Table{List: "tokens", Columns: tokenColumns},
+		func(ctx context.Context, size uint32, token string) (pageResponse, error) {
+			return s.client.ListTokens(ctx, &fathomv1.ListTokensRequest{PageSize: size, PageToken: token})
+		})
+	return newGroupCommand("token", "Manage API tokens (operators only)", newTokenCreateCommand(), newTokenRevokeCommand(), list)
+}
+
+func (s *session) printToken(response *fathomv1.TokenWriteResponse, err error) error {
+	if err != nil {
+		return err
+	}
+	tables := []output.Table{{Columns: tokenColumns + " version"}}
+	if response.Secret != "" {
+		tables = append(tables, output.Table{Columns: "secret"})
+	}
+	return s.printObject(flattenField(output.FromMessage(response), "token"), tables...)
+}
+
+func newTokenCreateCommand() *cobra.Command {
+	s := &session{}
+	var isOperator bool
+	command := s.newCommand("create NAME", "Create a token and print its secret, which cannot be read later", func(ctx context.Context, arguments []string) error {
+		request := &fathomv1.CreateTokenRequest{RequestId: s.requestID, Name: arguments[0], Tenant: s.tenant, Operator: isOperator}
+		return s.printToken(s.client.CreateToken(ctx, request))
+	})
+	s.addRequestIDFlag()
+	s.addTenantFlag(command, false)
+	s.flags.BoolVar(&isOperator, "operator", false, "grant access to every tenant and to hosts")
+	command.MarkFlagsOneRequired("tenant", "operator")
+	command.MarkFlagsMutuallyExclusive("tenant", "operator")
+	return command
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	s := &session{}
+	command := s.newCommand("revoke NAME", "Revoke a token", func(ctx context.Context, arguments []string) error {
+		return s.printToken(s.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{RequestId: s.requestID, Name: arguments[0]}))
+	})
+	command.Aliases = []string{"delete"}
+	s.addRequestIDFlag()
+	return command
+}

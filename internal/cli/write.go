@@ -1,0 +1,191 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/cli/output"
+)
+
+func init() { register(newWaitCommand) }
+
+// writer is a session of a command that writes to a tenant.
+type writer struct {
+	session
+	shouldWait, isDryRun, waitForUnreachable bool
+	expectedVersion                          uint64
+	// waitsForPort restricts --wait to the gateways and the host of the written port.
+	waitsForPort bool
+	// clearedFlags holds the value of --clear.
+	clearedFlags []string
+}
+
+func (w *writer) addWriteFlags() {
+	w.addRequestIDFlag()
+	w.flags.BoolVar(&w.shouldWait, "wait", false, "block until the version is in force")
+	w.flags.BoolVar(&w.isDryRun, "dry-run", false, "validate and print the result without saving it")
+	addDecimalFlag(w.flags, &w.expectedVersion, "expected-version", "refuse the write unless the tenant is at this version")
+}
+
+// newWriteCommand returns a command that writes the operation that build returns
+// for its argument, and prints columns of the resulting resource.
+func (w *writer) newWriteCommand(use, short, columns string, build func(name string) (*fathomv1.Operation, error)) *cobra.Command {
+	command := w.newCommand(use, short, func(ctx context.Context, arguments []string) error {
+		operation, err := build(cmp.Or(arguments...))
+		if err != nil {
+			return err
+		}
+		request := w.makeRequest([]*fathomv1.Operation{operation})
+		response, err := w.sendWrite(ctx, request)
+		if err != nil {
+			return err
+		}
+		object := output.Object{}
+		for _, result := range response.Results {
+			for _, resource := range output.FromMessage(result) {
+				if resource != nil {
+					object = resource.(output.Object)
+				}
+			}
+		}
+		object["request_id"] = request.RequestId
+		wait := &fathomv1.WaitForVersionRequest{TenantId: response.TenantId, Version: response.Version}
+		if w.waitsForPort {
+			wait.Ports = arguments
+		}
+		return w.finishWrite(ctx, wait, object, output.Table{Columns: columns})
+	})
+	w.addWriteFlags()
+	return command
+}
+
+func (w *writer) makeRequest(operations []*fathomv1.Operation) *fathomv1.WriteRequest {
+	return &fathomv1.WriteRequest{
+		Tenant: w.tenant, RequestId: cmp.Or(w.requestID, client.NewRequestID()), Operations: operations,
+		ExpectedVersion: getOptional(&w.session, "expected-version", w.expectedVersion), DryRun: w.isDryRun,
+	}
+}
+
+func (w *writer) sendWrite(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
+	response, err := w.client.Write(ctx, request)
+	if err == nil && !request.DryRun {
+		openPortCache(w.getConfigDirectory(), request.Tenant).record(response.Results)
+	}
+	return response, err
+}
+
+// finishWrite waits if --wait is set, and prints object with the version even if the wait fails.
+func (w *writer) finishWrite(ctx context.Context, wait *fathomv1.WaitForVersionRequest, object output.Object, table output.Table) error {
+	object["version"], object["dry_run"] = wait.Version, w.isDryRun
+	summary := output.Table{Columns: "version"}
+	var waitErr error
+	if w.isDryRun {
+		summary.Columns += " dry_run"
+	} else if w.shouldWait {
+		summary.Columns, object["in_force"] = waitColumns, false
+		if waitErr = w.waitForVersion(ctx, wait, object); waitErr != nil {
+			waitErr = exitError{fmt.Errorf("saved as version %d, but %w", wait.Version, waitErr), ExitHostsPending}
+		}
+	}
+	return cmp.Or(w.printObject(object, table, summary), waitErr)
+}
+
+const waitColumns = "version in_force pending_hosts pending_gateways"
+
+// waitForVersion adds the response's fields to object, and returns an error unless the version is in force.
+func (w *writer) waitForVersion(ctx context.Context, request *fathomv1.WaitForVersionRequest, object output.Object) error {
+	request.Tenant, request.TimeoutMs = w.tenant, uint32(w.timeout.Milliseconds())
+	request.WaitForUnreachableHosts = w.waitForUnreachable
+	response, err := w.client.WaitForVersion(ctx, request)
+	if err != nil {
+		return fmt.Errorf("the wait failed: %w", err)
+	}
+	maps.Copy(object, output.FromMessage(response))
+	if response.InForce {
+		return nil
+	}
+	message := fmt.Sprintf("%d hosts and %d gateways are pending", response.PendingHostCount, response.PendingGatewayCount)
+	const maxListedNameCount = 10
+	if names := slices.Concat(response.PendingHosts, response.PendingGateways); len(names) > maxListedNameCount {
+		message += ": " + strings.Join(names[:maxListedNameCount], ", ") + ", ..."
+	} else if len(names) > 0 {
+		message += ": " + strings.Join(names, ", ")
+	}
+	return exitError{errors.New(message), ExitHostsPending}
+}
+
+func newWaitCommand() *cobra.Command {
+	w := &writer{session: session{timeoutIsWait: true}}
+	request := &fathomv1.WaitForVersionRequest{}
+	command := w.newCommand("wait", "Block until a tenant version is in force", func(ctx context.Context, _ []string) error {
+		if !w.flags.Changed("version") {
+			tenant, err := w.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: w.tenant})
+			if err != nil {
+				return err
+			}
+			request.Version = tenant.Version
+		}
+		object := output.Object{"version": request.Version}
+		waitErr := w.waitForVersion(ctx, request, object)
+		if _, isAnswered := object["in_force"]; !isAnswered {
+			return waitErr
+		}
+		return cmp.Or(w.printObject(object, output.Table{Columns: waitColumns}), waitErr)
+	})
+	w.addTenantFlag(command, true)
+	w.flags.Lookup("timeout").Usage = "limit on the wait; 0s reports the current state"
+	addDecimalFlag(w.flags, &request.Version, "version", "tenant version (default the current one)")
+	w.flags.StringSliceVar(&request.Ports, "port", nil, "wait only for the gateways and the hosts of these ports")
+	w.flags.BoolVar(&w.waitForUnreachable, "wait-for-unreachable", false, "keep waiting for disconnected hosts until the timeout")
+	return command
+}
+
+// flagField pairs a flag of an update command with the API field that it replaces.
+type flagField struct {
+	flag, field string
+	isClearable bool
+}
+
+func listClearableFlags(fields []flagField) (flags []string) {
+	for _, field := range fields {
+		if field.isClearable {
+			flags = append(flags, field.flag)
+		}
+	}
+	return flags
+}
+
+func (w *writer) addClearFlag(command *cobra.Command, fields []flagField) {
+	flags := listClearableFlags(fields)
+	w.flags.StringSliceVar(&w.clearedFlags, "clear", nil, "`flags` to reset to their defaults: "+strings.Join(flags, ", "))
+	completeChoices(command, "clear", flags...)
+}
+
+// listUpdateFields returns the API fields whose flags are set or cleared.
+func (w *writer) listUpdateFields(fields []flagField) ([]string, error) {
+	clearable := listClearableFlags(fields)
+	for _, flag := range w.clearedFlags {
+		if !slices.Contains(clearable, flag) || w.flags.Changed(flag) {
+			return nil, newUsageError("--clear %q: must be one of %s, and not also be set", flag, strings.Join(clearable, ", "))
+		}
+	}
+	var selected []string
+	for _, field := range fields {
+		if w.flags.Changed(field.flag) || slices.Contains(w.clearedFlags, field.flag) {
+			selected = append(selected, field.field)
+		}
+	}
+	if len(selected) == 0 {
+		return nil, newUsageError("no flag selects a field to update")
+	}
+	return selected, nil
+}
