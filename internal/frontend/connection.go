@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +12,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/core"
+	"fathom.example/fathom/internal/sessiondatagram"
 	"fathom.example/fathom/internal/wire"
 )
 
@@ -23,7 +25,8 @@ const (
 // hostConnection is the sending half of a session. Frames are queued under the
 // server's lock, which orders them, and written outside it.
 type hostConnection struct {
-	conn *wire.Conn
+	conn  *wire.Conn
+	codec *sessiondatagram.Codec
 
 	mutex sync.Mutex
 	// queued and spare are swapped for each write.
@@ -80,6 +83,15 @@ func (s *server) openSession(conn *wire.Conn) (session *core.Session, err error)
 	} else {
 		s.callCore(func(time.Duration) { greeting = s.core.Greet(hostID) })
 	}
+	key := make([]byte, sessiondatagram.KeyLength)
+	rand.Read(key)
+	codec, err := sessiondatagram.NewCodec(key, hostID, sessiondatagram.Frontend)
+	if err != nil {
+		return nil, err
+	}
+	if greeting.Greeting != nil && s.transport == TransportDatagram {
+		greeting.Greeting.DatagramKey = key
+	}
 	if err := conn.WriteMessage(greeting); err != nil {
 		return nil, err
 	}
@@ -94,7 +106,7 @@ func (s *server) openSession(conn *wire.Conn) (session *core.Session, err error)
 		return nil, errors.New("the first message is not a hello")
 	}
 	s.callCore(func(now time.Duration) {
-		session = s.core.OpenSession(now, hostID, message.Hello, &hostConnection{conn: conn})
+		session = s.core.OpenSession(now, hostID, message.Hello, &hostConnection{conn: conn, codec: codec})
 	})
 	signalChannel(s.barrierRequests)
 	return session, nil

@@ -23,11 +23,24 @@ import (
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/notify"
 	"fathom.example/fathom/internal/replica"
+	"fathom.example/fathom/internal/underlay"
 	"fathom.example/fathom/internal/wire"
 )
 
 // drainTimeout bounds the time that a stopping frontend waits for its hosts to move.
 const drainTimeout = 3 * time.Second
+
+// Transport selects how updates that only advance versions travel. Everything else
+// always uses the TLS connection. journal/session-transport.md compares the two.
+type Transport string
+
+const (
+	// TransportDatagram sends them, and receives their reports, as encrypted UDP datagrams.
+	TransportDatagram Transport = "datagram"
+	// TransportTLS sends them on the connection. It needs no UDP between frontends and
+	// hosts, but costs more CPU on both. Use it where that traffic is blocked.
+	TransportTLS Transport = "tls"
+)
 
 // Config configures a frontend.
 type Config struct {
@@ -35,9 +48,10 @@ type Config struct {
 	Monitor     *daemon.Monitor
 	// Controllers and Peers are the feed addresses of controllers and of other frontends.
 	Controllers, Peers []string
-	// SessionAddress serves hosts and FeedAddress serves peers. Each is an IP:PORT that
-	// is both listened on and advertised.
+	// SessionAddress serves hosts, on TCP and UDP, and FeedAddress serves peers. Each is
+	// an IP:PORT that is both listened on and advertised.
 	SessionAddress, FeedAddress string
+	Transport                   Transport
 	// Core holds the parameters of sessions and offload. Its Name is taken from Credentials.
 	Core core.Config
 }
@@ -50,7 +64,11 @@ type server struct {
 	startedAt time.Time
 
 	sessionAddress, feedAddress string
+	transport                   Transport
+	datagramSocket              *underlay.Socket
 	sender                      *sender
+	// invalidDatagramCount is guarded by the lock.
+	invalidDatagramCount uint64
 	// barrierRequests holds a token while a session may await a linearizable read.
 	barrierRequests chan struct{}
 }
@@ -60,6 +78,9 @@ func Run(ctx context.Context, config Config) error {
 	config.Core.Name = config.Credentials.Identity().Name
 	if err := config.Core.Validate(); err != nil {
 		return err
+	}
+	if config.Transport != TransportDatagram && config.Transport != TransportTLS {
+		return fmt.Errorf("version-transport %q: expected datagram or tls", config.Transport)
 	}
 	sessionListener, err := openListener("session-address", config.SessionAddress)
 	if err != nil {
@@ -71,7 +92,12 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer feedListener.Close()
-	s := newServer(config, sessionListener, feedListener)
+	datagramSocket, err := underlay.Listen(netip.MustParseAddrPort(sessionListener.Addr().String()), underlay.Options{})
+	if err != nil {
+		return fmt.Errorf("session-address %q: %w", config.SessionAddress, err)
+	}
+	defer datagramSocket.Close()
+	s := newServer(config, datagramSocket, feedListener)
 
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -80,6 +106,7 @@ func Run(ctx context.Context, config Config) error {
 	endpoint := wire.NewEndpoint(config.Credentials, protocol, auth.RoleHost)
 	group.Go(func() error { return endpoint.Serve(serveContext, bufferingListener{sessionListener}, s.serveHost) })
 	group.Go(func() error { return s.follower.Run(serveContext) })
+	group.Go(func() error { return s.receiveDatagrams(serveContext) })
 	group.Go(func() error { s.runTicker(serveContext); return nil })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
 	// One processor is left for the feed and the reports.
@@ -106,10 +133,12 @@ func openListener(flagName, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func newServer(config Config, sessionListener, feedListener net.Listener) *server {
+func newServer(config Config, datagramSocket *underlay.Socket, feedListener net.Listener) *server {
 	s := &server{
 		startedAt:       time.Now(),
-		sessionAddress:  sessionListener.Addr().String(),
+		sessionAddress:  datagramSocket.Address().String(),
+		datagramSocket:  datagramSocket,
+		transport:       config.Transport,
 		feedAddress:     feedListener.Addr().String(),
 		barrierRequests: make(chan struct{}, 1),
 	}

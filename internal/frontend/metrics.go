@@ -11,7 +11,7 @@ func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
 
 func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	c.follower.RLock()
-	statistics := c.core.CollectStatistics()
+	statistics, invalidDatagramCount := c.core.CollectStatistics(), c.invalidDatagramCount
 	c.follower.RUnlock()
 	emit := func(kind prometheus.ValueType, name, help string, value float64) {
 		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("fathom_frontend_"+name, help, nil, nil), kind, value)
@@ -24,8 +24,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter("hosts_reprogrammed_total", "Updates that changed a host's ports or direct rules.", statistics.SliceUpdateCount)
 	emitCounter("slice_replacements_total", "Updates that held a host's whole slice.", statistics.ReplaceUpdateCount)
 	emitCounter("version_messages_total", "Coalesced updates that changed no port or direct rule.", statistics.VersionUpdateCount)
+	emitCounter("datagrams_total", "Version messages sent as datagrams.", statistics.DatagramCount)
+	emitCounter("datagram_timeouts_total", "Datagrams that were not acknowledged in time.", statistics.DatagramTimeoutCount)
+	emitCounter("invalid_datagrams_total", "Received datagrams that belong to no open session.", invalidDatagramCount)
 	emitCounter("heartbeats_total", "Heartbeats sent to idle hosts.", statistics.HeartbeatCount)
-	emitCounter("sent_bytes_total", "Bytes of updates sent to hosts, without TLS and TCP.", c.sender.sentByteCount.Load())
+	emitCounter("sent_bytes_total", "Bytes of updates sent to hosts, without TLS, TCP and UDP.", c.sender.sentByteCount.Load())
 	emitCounter("reports_total", "Reports received from hosts.", statistics.ReportCount)
 	emitCounter("sessions_opened_total", "Sessions opened.", statistics.OpenedSessionCount)
 	emitCounter("refusals_total", "Connections and sessions that the frontend refused or ended.", statistics.RefusalCount)

@@ -5,6 +5,9 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"fathom.example/fathom/internal/sessiondatagram"
+	"fathom.example/fathom/internal/underlay"
 )
 
 const (
@@ -46,33 +49,40 @@ func (s *sender) scheduleWakeUp(now time.Duration) {
 }
 
 func (s *sender) runWorker(ctx context.Context) {
-	batch := make([]*hostConnection, 0, sendBatchSize)
+	batch, datagrams := make([]*hostConnection, 0, sendBatchSize), underlay.NewWriter()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.wakeUps:
 		}
-		batch = s.takeBatch(batch[:0])
+		batch = s.takeBatch(batch[:0], datagrams)
 		for _, connection := range batch {
 			s.sentByteCount.Add(uint64(connection.flushFrames()))
 		}
 		clear(batch)
+		datagrams.Flush()
 	}
 }
 
-// takeBatch queues due messages on their connections, and appends those to batch.
-// If more are due, callCore wakes another worker.
-func (s *sender) takeBatch(batch []*hostConnection) []*hostConnection {
+// takeBatch queues due messages on datagrams or on their connections, and appends
+// those connections to batch. If more are due, callCore wakes another worker.
+func (s *sender) takeBatch(batch []*hostConnection, datagrams *underlay.Writer) []*hostConnection {
 	s.server.callCore(func(now time.Duration) {
-		for len(batch) < sendBatchSize {
-			session, message := s.server.core.Poll(now)
-			if session == nil {
+		for range sendBatchSize {
+			output := s.server.core.Poll(now)
+			if output.Session == nil {
 				return
 			}
-			connection := session.Transport.(*hostConnection)
-			connection.queueFrame(message)
-			batch = append(batch, connection)
+			connection := output.Session.Transport.(*hostConnection)
+			if output.IsDatagram {
+				length, address := output.Message.Update.SizeVT()+sessiondatagram.Overhead, s.server.core.FindHostAddress(output.Session.HostID())
+				connection.codec.Seal(datagrams.Allocate(s.server.datagramSocket, address, length), output.Message.Update)
+				s.sentByteCount.Add(uint64(length))
+			} else {
+				connection.queueFrame(output.Message)
+				batch = append(batch, connection)
+			}
 		}
 	})
 	return batch

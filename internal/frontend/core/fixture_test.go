@@ -119,13 +119,19 @@ func (c *testCluster) writeUnrelatedChange() catalog.Result {
 
 func (c *testCluster) deliverMessages() {
 	for {
-		session, message := c.frontend.Poll(c.now)
-		if session == nil {
+		output := c.frontend.Poll(c.now)
+		if output.Session == nil {
 			require.Greater(c.t, c.frontend.GetNextPollTime(), c.now)
 			return
 		}
-		if host := session.Transport.(*testHost); host.session == session {
-			host.receiveMessage(message.CloneVT())
+		host := output.Session.Transport.(*testHost)
+		if host.session != output.Session {
+			continue
+		}
+		if output.IsDatagram {
+			host.receiveDatagram(output.Message.CloneVT())
+		} else {
+			host.receiveMessage(output.Message.CloneVT())
 		}
 	}
 }
@@ -163,6 +169,10 @@ type testHost struct {
 	session *Session
 	// isSilent suppresses acknowledgements.
 	isSilent, isRestarted bool
+	// losesUpdates and losesReports apply to datagrams.
+	acceptsDatagrams, losesUpdates, losesReports bool
+	// lostSequence is that of the last lost datagram, whose retransmission may be older than the replica.
+	lostSequence uint64
 
 	positions       feed.Positions
 	sequence        uint64
@@ -184,15 +194,17 @@ func newTestHost(cluster *testCluster, id uint64) *testHost {
 }
 
 func (h *testHost) connect(isRestarted bool) {
-	h.sequence, h.refusal, h.isRestarted = 0, nil, h.isRestarted || isRestarted
-	hello := &sessionv1.Hello{Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, Report: h.buildReport()}
+	h.sequence, h.lostSequence, h.refusal, h.isRestarted = 0, 0, nil, h.isRestarted || isRestarted
+	hello := &sessionv1.Hello{Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, AcceptsDatagrams: h.acceptsDatagrams, Report: h.buildReport()}
 	for _, portID := range sortKeys(h.ports) {
 		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: h.ports[portID].TenantId, PortId: portID, Generation: h.ports[portID].Generation})
 	}
 	for _, rule := range h.rules {
 		hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{Key: rule.Key, Initiator: rule.Initiator, PeerPortId: rule.PeerPortId})
 	}
-	slices.SortFunc(hello.Flows, func(a, b *sessionv1.HeldFlow) int { return slices.Compare(encodeKeyBytes(a.Key), encodeKeyBytes(b.Key)) })
+	slices.SortFunc(hello.Flows, func(a, b *sessionv1.HeldFlow) int {
+		return slices.Compare(encodeKeyBytes(a.Key), encodeKeyBytes(b.Key))
+	})
 	h.session = h.cluster.frontend.OpenSession(h.cluster.now, h.id, hello, h)
 }
 
@@ -223,6 +235,18 @@ func (h *testHost) reportFlow(kind sessionv1.FlowReport_Kind, key offload.Key, p
 	h.cluster.deliverMessages()
 }
 
+func (h *testHost) receiveDatagram(message *sessionv1.FrontendMessage) {
+	update := message.Update
+	require.True(h.cluster.t, update.EqualVT(&sessionv1.Update{Sequence: h.sequence + 1, Versions: update.Versions, Indexes: update.Indexes}))
+	if h.losesUpdates {
+		h.lostSequence = update.Sequence
+		return
+	}
+	defer func(isSilent bool) { h.isSilent = isSilent }(h.isSilent)
+	h.isSilent = h.isSilent || h.losesReports
+	h.receiveMessage(message)
+}
+
 func (h *testHost) receiveMessage(message *sessionv1.FrontendMessage) {
 	if message.Refusal != nil {
 		h.refusal = message.Refusal
@@ -235,10 +259,14 @@ func (h *testHost) receiveMessage(message *sessionv1.FrontendMessage) {
 		require.Empty(h.cluster.t, update.Versions)
 		return
 	}
-	require.Equal(h.cluster.t, h.sequence+1, update.Sequence)
-	require.True(h.cluster.t, update.Replace || update.Sequence > 1)
-	h.applyUpdate(update)
-	h.checkSlice()
+	if isRepeated := h.acceptsDatagrams && update.Sequence == h.sequence; !isRepeated {
+		require.Equal(h.cluster.t, h.sequence+1, update.Sequence)
+		require.True(h.cluster.t, update.Replace || update.Sequence > 1)
+		h.applyUpdate(update)
+		if update.Sequence != h.lostSequence {
+			h.checkSlice()
+		}
+	}
 	if !h.isSilent {
 		h.sendReport(h.buildReport())
 	}
@@ -272,7 +300,9 @@ func (h *testHost) applyUpdate(update *sessionv1.Update) {
 	}
 	for triple := range slices.Chunk(update.Versions, 3) {
 		tenantID, version := triple[0], triple[1]
-		require.Equal(t, h.cluster.state.GetTenant(tenantID).Version(), version)
+		if update.Sequence != h.lostSequence {
+			require.Equal(t, h.cluster.state.GetTenant(tenantID).Version(), version)
+		}
 		if _, isHeld := h.appliedVersions[tenantID]; isHeld && !h.isRestarted {
 			version -= triple[2]
 		}

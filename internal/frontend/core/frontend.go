@@ -13,6 +13,7 @@ package core
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
@@ -195,6 +196,12 @@ func (f *Frontend) findPort(portID uint64) (model.Port, bool) {
 		return shard.Port(portID)
 	}
 	return model.Port{}, false
+}
+
+// FindHostAddress returns a registered host's underlay address.
+func (f *Frontend) FindHostAddress(hostID uint64) netip.AddrPort {
+	host, _ := f.state.Registry.Host(hostID)
+	return host.UnderlayAddress
 }
 
 // getTenantVersion returns the tenant's current version, or 0 if the replica has no such tenant.

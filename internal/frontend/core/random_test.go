@@ -92,8 +92,10 @@ func (r randomHistory) performStep() {
 		_, _ = r.tryWrite(r.pickName("tenant-", 2), r.pickOperation()) // Many random operations are refused.
 	case choice < 60:
 		r.reportRandomFlow(host)
-	case choice < 75:
+	case choice < 71:
 		r.advanceTime(time.Duration(r.random.IntN(300)) * time.Millisecond)
+	case choice < 73:
+		host.losesUpdates, host.losesReports = r.random.IntN(3) == 0, r.random.IntN(3) == 0
 	case choice < 80:
 		r.advanceStablePosition()
 	case choice < 83:
@@ -103,6 +105,7 @@ func (r randomHistory) performStep() {
 	case choice < 87:
 		host.disconnect()
 	case choice < 91:
+		host.acceptsDatagrams = r.random.IntN(4) > 0
 		host.connect(r.random.IntN(3) == 0)
 	case choice < 95:
 		r.completeBarrier()

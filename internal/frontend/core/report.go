@@ -81,6 +81,9 @@ func validateReport(session *Session, report *sessionv1.Report) error {
 
 func (f *Frontend) handleAcknowledgement(session *Session, sequence uint64) {
 	session.acknowledgedSequence, session.lastProgressAt = sequence, f.now
+	if sequence == session.sentSequence && session.datagram.isOutstanding() {
+		session.datagram.retransmitAt, session.datagram.suspension = 0, 0
+	}
 	if sequence >= session.keySetSequence {
 		session.acknowledgedKeySetVersion = session.sentKeySetVersion
 	}

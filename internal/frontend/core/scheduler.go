@@ -107,7 +107,7 @@ func (s *Session) canSendSliceChange() bool {
 // canSendCoalescedWork reports whether the session has work that waits for its version interval, and room for it.
 func (s *Session) canSendCoalescedWork() bool {
 	return s.phase == phaseActive && (len(s.dirtyTenants) > 0 || s.dirtyParts&promptParts != 0) &&
-		s.sentSequence-s.acknowledgedSequence < versionWindow
+		s.sentSequence-s.acknowledgedSequence < versionWindow && !s.datagram.isOutstanding()
 }
 
 // getVersionDueTime returns the earliest time for the session's coalesced work.
@@ -130,6 +130,9 @@ func (f *Frontend) scheduleSession(session *Session) {
 	dueAt := schedule.nextHeartbeatAt
 	if session.canSendCoalescedWork() {
 		dueAt = min(dueAt, f.getVersionDueTime(session))
+	}
+	if session.datagram.isOutstanding() {
+		dueAt = min(dueAt, session.datagram.retransmitAt)
 	}
 	if dueAt < f.now {
 		// Overdue sessions are served in the order in which they became due.

@@ -43,6 +43,7 @@ type Session struct {
 	phase     phase
 	listIndex int
 	schedule  sessionSchedule
+	datagram  datagramState
 	// hello is kept until the session becomes active.
 	hello         *sessionv1.Hello
 	barrierTicket uint64
@@ -140,6 +141,7 @@ func (f *Frontend) OpenSession(now time.Duration, hostID uint64, hello *sessionv
 		Transport: transport, hostID: hostID, hello: hello, phaseChangedAt: f.now, dirtyParts: allParts,
 		ports: map[uint64]slicePort{}, tenants: map[uint64]*hostTenant{}, schedule: sessionSchedule{heapIndex: notInHeap},
 	}
+	session.datagram.isAccepted = hello.AcceptsDatagrams
 	f.counters.OpenedSessionCount++
 	f.sessions[hostID] = session
 	f.openSessions.add(session)
@@ -159,6 +161,14 @@ func (f *Frontend) OpenSession(now time.Duration, hostID uint64, hello *sessionv
 		f.waitingSessions = append(f.waitingSessions, session)
 	}
 	return session
+}
+
+// FindOpenSession returns the host's open session, or nil.
+func (f *Frontend) FindOpenSession(hostID uint64) *Session {
+	if session := f.sessions[hostID]; session != nil && session.phase != phaseClosed {
+		return session
+	}
+	return nil
 }
 
 // GetBarrierTicket returns a ticket, and whether a session awaits a linearizable

@@ -10,6 +10,10 @@ type Counters struct {
 	ReplaceUpdateCount, SliceUpdateCount, VersionUpdateCount, HeartbeatCount uint64
 	ReportCount                                                              uint64
 
+	// DatagramCount counts the version updates sent as datagrams, and
+	// DatagramTimeoutCount those that were not acknowledged in time.
+	DatagramCount, DatagramTimeoutCount uint64
+
 	OpenedSessionCount, RefusalCount, RedirectCount uint64
 
 	// RejectedFlowCount counts reported flows that were too light or met a cap.

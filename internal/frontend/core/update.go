@@ -38,25 +38,35 @@ type updateScratch struct {
 	update  sessionv1.Update
 }
 
-// Poll returns the next message that is due and its session, or nil and nil. The
-// message is valid until the next call of any method or change to the replica. The
-// caller delivers a session's messages in order, and closes its connection after a Refusal.
-func (f *Frontend) Poll(now time.Duration) (*Session, *sessionv1.FrontendMessage) {
+// Output is one message for a host.
+type Output struct {
+	Session *Session
+	// Message is valid until the next call of any method or change to the replica.
+	Message *sessionv1.FrontendMessage
+	// IsDatagram is true if Message.Update is to be sent as a datagram, which may be
+	// lost, repeated or late. It is only set if the host's Hello accepts datagrams.
+	IsDatagram bool
+}
+
+// Poll returns the next message that is due; its Session is nil if there is none. The
+// caller writes a session's other messages to its connection in order, and closes that
+// after a Refusal.
+func (f *Frontend) Poll(now time.Duration) Output {
 	f.advanceTime(now)
 	f.refreshStaleRules()
 	for {
 		session := f.scheduler.takeDueSession(f.now)
 		if session == nil {
-			return nil, nil
+			return Output{}
 		}
 		if refusal := session.refusal; refusal != nil {
 			session.refusal = nil
-			return session, &sessionv1.FrontendMessage{Refusal: refusal}
+			return Output{Session: session, Message: &sessionv1.FrontendMessage{Refusal: refusal}}
 		}
 		if session.phase == phaseClosed {
 			continue
 		}
-		update := f.buildUpdate(session)
+		update, isDatagram := f.buildUpdate(session)
 		if update != nil {
 			session.schedule.nextHeartbeatAt = (f.now + heartbeatInterval).Truncate(timerResolution)
 		}
@@ -64,19 +74,22 @@ func (f *Frontend) Poll(now time.Duration) (*Session, *sessionv1.FrontendMessage
 		f.scheduleSession(session)
 		if update != nil {
 			f.scratch.message.Update = update
-			return session, &f.scratch.message
+			return Output{Session: session, Message: &f.scratch.message, IsDatagram: isDatagram}
 		}
 	}
 }
 
 // buildUpdate returns what is due for an open session, or nil if that is nothing.
-func (f *Frontend) buildUpdate(session *Session) *sessionv1.Update {
-	update := &f.scratch.update
+func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDatagram bool) {
+	update = &f.scratch.update
 	*update = sessionv1.Update{Versions: update.Versions[:0], StalenessMs: f.encodeStaleness()}
 	isHeartbeatDue := f.now >= session.schedule.nextHeartbeatAt
 	isLivenessDue := isHeartbeatDue && session.isSynchronized() &&
 		session.acknowledgedSequence == session.sentSequence && f.now-session.lastContactAt >= livenessInterval
+	var hasOnlyVersions bool
 	switch {
+	case f.buildRetransmission(session, update):
+		return update, false
 	case session.canSendSliceChange():
 		f.appendSlice(session, update)
 		if update.Replace {
@@ -85,25 +98,29 @@ func (f *Frontend) buildUpdate(session *Session) *sessionv1.Update {
 			f.counters.SliceUpdateCount++
 		}
 	case isLivenessDue || session.canSendCoalescedWork() && (isHeartbeatDue || f.now >= f.getVersionDueTime(session)):
-		hasParts := session.dirtyParts != 0
+		hasOnlyVersions = session.dirtyParts == 0
 		f.appendSlice(session, update)
-		if len(update.Versions) == 0 && !hasParts && !isHeartbeatDue {
-			return nil
+		if len(update.Versions) == 0 && hasOnlyVersions && !isHeartbeatDue {
+			return nil, false
 		}
 		f.startVersionInterval(session)
 		f.counters.VersionUpdateCount++
 	case isHeartbeatDue:
 		f.appendUnsequencedParts(session, update)
 		f.counters.HeartbeatCount++
-		return update
+		return update, false
 	default:
-		return nil
+		return nil, false
 	}
-	if session.acknowledgedSequence == session.sentSequence {
+	isAlone := session.acknowledgedSequence == session.sentSequence
+	if isAlone {
 		session.lastProgressAt = f.now
 	}
 	session.sentSequence = update.Sequence
-	return update
+	if isDatagram = session.datagram.chooseDatagram(f.now, update, hasOnlyVersions, isAlone); isDatagram {
+		f.counters.DatagramCount++
+	}
+	return update, isDatagram
 }
 
 // appendSlice makes update the session's next sequenced update, with everything that is marked.

@@ -78,9 +78,9 @@ func TestSliceChangePrecedesOverdueVersions(t *testing.T) {
 	c.now += time.Minute
 	_, err = c.tryWrite(testTenant, newCreatePort(&fathomv1.CreatePort{Name: "web", Host: formatHostName(25)}))
 	require.NoError(t, err)
-	session, message := c.frontend.Poll(c.now)
-	require.Equal(t, c.hosts[25].id, session.HostID())
-	require.Len(t, message.Update.Ports, 1)
+	output := c.frontend.Poll(c.now)
+	require.Equal(t, c.hosts[25].id, output.Session.HostID())
+	require.Len(t, output.Message.Update.Ports, 1)
 }
 
 func TestIdleHostGetsHeartbeatsWithStaleness(t *testing.T) {

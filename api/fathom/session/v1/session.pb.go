@@ -19,6 +19,20 @@
 // A host selects a frontend by rendezvous hash of (host ID, address) over the
 // frontends that it knows, and tries the next one after a failure.
 //
+// Datagrams. If Greeting has a datagram_key and Hello sets accepts_datagrams, an
+// Update with only fields 1 to 4 and a nonzero sequence may arrive as a UDP datagram
+// (package sessiondatagram) at the host's underlay address instead. It shares the
+// connection's sequence numbers. The frontend repeats an unacknowledged datagram on
+// the connection before any later Update, so nothing depends on its arrival.
+//  - The host applies a datagram only if its sequence is the next one, and
+//    otherwise ignores it.
+//  - It does not apply an Update from the connection whose sequence it has applied
+//    already. Its next Report then repeats acknowledged_sequence and all versions,
+//    on the connection.
+//  - Otherwise, if the last applied Update was a datagram, a Report that has a
+//    nonzero acknowledged_sequence, versions and nothing else is sent as a datagram
+//    to that datagram's source, if it fits. It is never retransmitted.
+//
 // All addresses are in netip's MarshalBinary form: 4 or 16 bytes for an Addr,
 // followed by 1 byte of length for a Prefix or 2 bytes of port for an AddrPort.
 
@@ -292,7 +306,9 @@ func (x *HostMessage) GetHello() *Hello {
 type Greeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As Update.staleness_ms.
-	StalenessMs   uint32 `protobuf:"varint,1,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	StalenessMs uint32 `protobuf:"varint,1,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// The key of this session's datagrams; empty if the frontend sends none.
+	DatagramKey   []byte `protobuf:"bytes,2,opt,name=datagram_key,json=datagramKey,proto3" json:"datagram_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +348,13 @@ func (x *Greeting) GetStalenessMs() uint32 {
 		return x.StalenessMs
 	}
 	return 0
+}
+
+func (x *Greeting) GetDatagramKey() []byte {
+	if x != nil {
+		return x.DatagramKey
+	}
+	return nil
 }
 
 // Refusal is the last frame of a session, and may take the place of Greeting.
@@ -409,9 +432,11 @@ type Hello struct {
 	// The host's complete reportable state: all applied versions (none if
 	// restarted), attachments and drop counters. Its
 	// acknowledged_sequence is 0.
-	Report        *Report `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Report *Report `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
+	// True if Greeting had a datagram_key and the host will use it.
+	AcceptsDatagrams bool `protobuf:"varint,7,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -484,6 +509,13 @@ func (x *Hello) GetReport() *Report {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *Hello) GetAcceptsDatagrams() bool {
+	if x != nil {
+		return x.AcceptsDatagrams
+	}
+	return false
 }
 
 // HeldPort identifies a binding that the host holds.
@@ -1184,9 +1216,10 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\v2\x1a.fathom.session.v1.RefusalR\arefusal\"p\n" +
 	"\vHostMessage\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12.\n" +
-	"\x05hello\x18\x02 \x01(\v2\x18.fathom.session.v1.HelloR\x05hello\"-\n" +
+	"\x05hello\x18\x02 \x01(\v2\x18.fathom.session.v1.HelloR\x05hello\"P\n" +
 	"\bGreeting\x12!\n" +
-	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\"\xe9\x01\n" +
+	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\x12!\n" +
+	"\fdatagram_key\x18\x02 \x01(\fR\vdatagramKey\"\xe9\x01\n" +
 	"\aRefusal\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.fathom.session.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"\x8a\x01\n" +
@@ -1196,14 +1229,15 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rREASON_BEHIND\x10\x02\x12\x11\n" +
 	"\rREASON_FENCED\x10\x03\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x04\x12\x13\n" +
-	"\x0fREASON_PROTOCOL\x10\x05\"\xee\x01\n" +
+	"\x0fREASON_PROTOCOL\x10\x05\"\x9b\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
 	"\trestarted\x18\x03 \x01(\bR\trestarted\x121\n" +
 	"\x05ports\x18\x04 \x03(\v2\x1b.fathom.session.v1.HeldPortR\x05ports\x121\n" +
 	"\x05flows\x18\x05 \x03(\v2\x1b.fathom.session.v1.HeldFlowR\x05flows\x121\n" +
-	"\x06report\x18\x06 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\"`\n" +
+	"\x06report\x18\x06 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12+\n" +
+	"\x11accepts_datagrams\x18\a \x01(\bR\x10acceptsDatagrams\"`\n" +
 	"\bHeldPort\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +

@@ -62,6 +62,11 @@ func (m *Greeting) CloneVT() *Greeting {
 	}
 	r := new(Greeting)
 	r.StalenessMs = m.StalenessMs
+	if rhs := m.DatagramKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.DatagramKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -99,6 +104,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Epoch = m.Epoch
 	r.Restarted = m.Restarted
 	r.Report = m.Report.CloneVT()
+	r.AcceptsDatagrams = m.AcceptsDatagrams
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -412,6 +418,9 @@ func (this *Greeting) EqualVT(that *Greeting) bool {
 	if this.StalenessMs != that.StalenessMs {
 		return false
 	}
+	if string(this.DatagramKey) != string(that.DatagramKey) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -500,6 +509,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		}
 	}
 	if !this.Report.EqualVT(that.Report) {
+		return false
+	}
+	if this.AcceptsDatagrams != that.AcceptsDatagrams {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1031,6 +1043,13 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DatagramKey) > 0 {
+		i -= len(m.DatagramKey)
+		copy(dAtA[i:], m.DatagramKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DatagramKey)))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.StalenessMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessMs))
 		i--
@@ -1113,6 +1132,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsDatagrams {
+		i--
+		if m.AcceptsDatagrams {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Report != nil {
 		size, err := m.Report.MarshalToSizedBufferVT(dAtA[:i])
@@ -1864,6 +1893,10 @@ func (m *Greeting) SizeVT() (n int) {
 	if m.StalenessMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalenessMs))
 	}
+	l = len(m.DatagramKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1919,6 +1952,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.Report != nil {
 		l = m.Report.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsDatagrams {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2526,6 +2562,40 @@ func (m *Greeting) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatagramKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DatagramKey = append(m.DatagramKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.DatagramKey == nil {
+				m.DatagramKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2914,6 +2984,26 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDatagrams", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDatagrams = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

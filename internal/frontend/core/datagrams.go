@@ -1,0 +1,67 @@
+package core
+
+import (
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/sessiondatagram"
+)
+
+const (
+	// retransmissionTimeout is how long a datagram's acknowledgement may take. It is
+	// far above the usual time, because a retransmission adds load.
+	retransmissionTimeout = 400 * time.Millisecond
+	// After that timeout a session uses only its connection, for a time that doubles
+	// with each consecutive timeout, in case the host gets no datagrams at all.
+	minDatagramSuspension = time.Second
+	maxDatagramSuspension = 10 * time.Minute
+	// streamCheckInterval is the longest time without an update on the connection, so
+	// that datagrams do not hide its failure.
+	streamCheckInterval = 5 * time.Second
+)
+
+// datagramState is the state of a session's datagrams. At most one is unacknowledged.
+// It is sent again on the connection after a timeout or before any other update, so
+// the host sees every update in order whatever happens to datagrams.
+type datagramState struct {
+	isAccepted bool
+	// Datagrams may be sent from suspendedUntil to streamCheckAt.
+	suspendedUntil, streamCheckAt time.Duration
+	suspension                    time.Duration
+
+	// retransmitAt is 0 unless the datagram with these fields is outstanding.
+	retransmitAt      time.Duration
+	versions, indexes []uint64
+}
+
+func (d *datagramState) isOutstanding() bool { return d.retransmitAt != 0 }
+
+// chooseDatagram reports whether a sequenced update, the only unacknowledged one if
+// isAlone, goes as a datagram. If so, it keeps what a retransmission needs.
+func (d *datagramState) chooseDatagram(now time.Duration, update *sessionv1.Update, hasOnlyVersions, isAlone bool) bool {
+	if !d.isAccepted || !hasOnlyVersions || !isAlone || now < d.suspendedUntil || now >= d.streamCheckAt || update.SizeVT() > sessiondatagram.MaxMessageSize {
+		d.streamCheckAt = now + streamCheckInterval
+		return false
+	}
+	d.retransmitAt = (now + retransmissionTimeout).Truncate(timerResolution)
+	d.versions, d.indexes = append(d.versions[:0], update.Versions...), append(d.indexes[:0], update.Indexes...)
+	return true
+}
+
+// buildRetransmission fills update with the session's outstanding datagram, if that
+// must be sent on the connection now, and reports whether it did.
+func (f *Frontend) buildRetransmission(session *Session, update *sessionv1.Update) bool {
+	datagram := &session.datagram
+	hasTimedOut := f.now >= datagram.retransmitAt
+	if !datagram.isOutstanding() || !hasTimedOut && !session.canSendSliceChange() {
+		return false
+	}
+	if hasTimedOut {
+		f.counters.DatagramTimeoutCount++
+		datagram.suspension = min(max(2*datagram.suspension, minDatagramSuspension), maxDatagramSuspension)
+		datagram.suspendedUntil = f.now + datagram.suspension
+	}
+	datagram.retransmitAt = 0
+	update.Sequence, update.Versions, update.Indexes = session.sentSequence, append(update.Versions, datagram.versions...), datagram.indexes
+	return true
+}

@@ -1,0 +1,50 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+)
+
+func newDatagramCluster(t *testing.T) (*testCluster, *testHost) {
+	c := newSpreadCluster(t, 1)
+	c.hosts[0].acceptsDatagrams = true
+	c.hosts[0].connect(false)
+	c.deliverMessages()
+	return c, c.hosts[0]
+}
+
+func TestVersionsUseDatagramsAndCheckConnectionPeriodically(t *testing.T) {
+	c, _ := newDatagramCluster(t)
+	before := c.frontend.counters.VersionUpdateCount
+	for end := c.now + 2*streamCheckInterval + time.Second; c.now < end; c.advanceTime(50 * time.Millisecond) {
+		c.writeUnrelatedChange()
+	}
+	require.EqualValues(t, 2, c.frontend.counters.VersionUpdateCount-before-c.frontend.counters.DatagramCount)
+	require.Zero(t, c.frontend.counters.DatagramTimeoutCount)
+}
+
+func TestLostDatagramIsRepeatedOnConnection(t *testing.T) {
+	for _, losesUpdates := range []bool{true, false} {
+		c, host := newDatagramCluster(t)
+		host.losesUpdates, host.losesReports = losesUpdates, !losesUpdates
+		result := c.writeUnrelatedChange()
+		c.advanceTime(retransmissionTimeout)
+		c.requireWaitResult(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version}, true, []uint64{host.id}, nil)
+
+		result = c.writeUnrelatedChange()
+		require.Equal(t, result.Version, host.appliedVersions[result.TenantID])
+		require.EqualValues(t, 1, c.frontend.counters.DatagramCount, "datagrams are suspended")
+	}
+}
+
+func TestLostDatagramDoesNotDelaySliceChange(t *testing.T) {
+	c, host := newDatagramCluster(t)
+	host.losesUpdates = true
+	c.writeUnrelatedChange()
+	port := c.createPort("web", 0, "10.0.9.9")
+	require.Contains(t, host.ports, port.Id)
+}
