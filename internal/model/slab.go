@@ -21,7 +21,14 @@ type slab[T any] struct {
 
 type slabPages[T any] []*[slabPageSize]T
 
-func (p slabPages[T]) get(slot uint32) *T { return &p[slot/slabPageSize][slot%slabPageSize] }
+func (p slabPages[T]) get(slot uint32) *T {
+	page := p[slot/slabPageSize]
+	// The compiler's implicit nil check would load the page's first byte, which is one more cache miss.
+	if page == nil {
+		panic("model: slab page is nil")
+	}
+	return &page[slot%slabPageSize]
+}
 
 // get returns a record for reading.
 func (s *slab[T]) get(slot uint32) *T { return s.pages.get(slot) }
