@@ -35,6 +35,9 @@ type HostConfig struct {
 	Frontends []string
 	// Dial opens the TCP connection of a session. The default dials from the IP address of UnderlayAddress.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
+	// AllowSessionDatagram, if not nil, is asked for each datagram of the session, which the UnderlayFilter does not
+	// see. It returns false to discard the datagram. It must not block or call the Host.
+	AllowSessionDatagram func(isInbound bool) bool
 	// Limits holds the limits of the host's tables. The zero value selects the defaults.
 	Limits core.Config
 	// Observer receives the host's events.

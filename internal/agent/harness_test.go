@@ -21,6 +21,7 @@ import (
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/sessiondatagram"
 	"fathom.example/fathom/internal/wire"
 )
 
@@ -34,6 +35,7 @@ var (
 	client = agenttest.Port{TenantID: tenantID, ID: 1, Generation: 1, Address: netip.MustParseAddr("10.0.0.10")}
 	server = agenttest.Port{TenantID: tenantID, ID: 2, Generation: 1, Address: netip.MustParseAddr("10.0.0.11")}
 
+	datagramKey     = make([]byte, sessiondatagram.KeyLength)
 	anyLoopbackPort = netip.MustParseAddrPort("127.0.0.1:0")
 )
 
@@ -112,7 +114,7 @@ func (c *testCluster) issueCredentials(role auth.Role, name string) *auth.Creden
 }
 
 func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, conn *wire.Conn) {
-	greeting := &sessionv1.FrontendMessage{Greeting: &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load()}}
+	greeting := &sessionv1.FrontendMessage{Greeting: &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), DatagramKey: datagramKey}}
 	frontend.greetings.Add(1)
 	var message sessionv1.HostMessage
 	if conn.WriteMessage(greeting) == nil && conn.ReadMessage(&message) == nil {

@@ -113,12 +113,18 @@ func (i *instance) receiveBatch(reader *underlay.Reader) bool {
 		i.host.runtime.logger.Debug("underlay read failed", "host_id", i.host.id, "error", err)
 	}
 	if filter := i.host.getFilter(); filter != nil {
-		datagrams = slices.DeleteFunc(datagrams, func(datagram underlay.Datagram) bool { return !filter.AllowInbound(datagram.Source, datagram.Data) })
+		datagrams = slices.DeleteFunc(datagrams, func(datagram underlay.Datagram) bool {
+			return !isSessionDatagram(datagram.Data) && !filter.AllowInbound(datagram.Source, datagram.Data)
+		})
 	}
 	if len(datagrams) > 0 {
 		step := i.beginStep()
 		for index := range datagrams {
-			step.machine.ReceiveDatagram(step.now, datagrams[index].Source, datagrams[index].Data, step)
+			if datagram := &datagrams[index]; isSessionDatagram(datagram.Data) {
+				i.session.receiveDatagram(step, datagram)
+			} else {
+				step.machine.ReceiveDatagram(step.now, datagram.Source, datagram.Data, step)
+			}
 		}
 		step.end()
 	}

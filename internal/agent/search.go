@@ -17,6 +17,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/sessiondatagram"
 	"fathom.example/fathom/internal/wire"
 )
 
@@ -250,7 +251,10 @@ func (s *session) connect(plan attempt) (*connection, time.Duration, error) {
 	case message.Greeting == nil:
 		err = fmt.Errorf("first message from %s is not a Greeting", plan.address)
 	default:
-		return &connection{conn, plan.address}, time.Duration(message.Greeting.StalenessMs) * time.Millisecond, nil
+		greeted := &connection{Conn: conn, address: plan.address}
+		// Without a valid key the session uses no datagrams.
+		greeted.codec, _ = sessiondatagram.NewCodec(message.Greeting.DatagramKey, host.id, sessiondatagram.Host)
+		return greeted, time.Duration(message.Greeting.StalenessMs) * time.Millisecond, nil
 	}
 	socket.Close()
 	return nil, 0, err

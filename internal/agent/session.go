@@ -3,12 +3,14 @@ package agent
 import (
 	"context"
 	"fmt"
-	"slices"
+	"net/netip"
 	"sync"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/sessiondatagram"
+	"fathom.example/fathom/internal/underlay"
 	"fathom.example/fathom/internal/wire"
 )
 
@@ -24,6 +26,8 @@ const (
 type connection struct {
 	*wire.Conn
 	address string
+	// codec is nil if the frontend sends no datagrams.
+	codec *sessiondatagram.Codec
 }
 
 // session keeps a host connected to one frontend. Its goroutine reads and applies updates; reports are written and
@@ -44,9 +48,11 @@ type session struct {
 	// current is the connection from which updates are read; reportable is set to it once Hello is written.
 	current, reportable *connection
 	isWriting           bool
-	health              connectionHealth
-	watchdog            *time.Timer
-	search              searchState
+	// datagramSource is the address from which the last update datagram came.
+	datagramSource netip.AddrPort
+	health         connectionHealth
+	watchdog       *time.Timer
+	search         searchState
 }
 
 // connectionHealth is what the current connection's last frame said.
@@ -158,6 +164,7 @@ func (s *session) sendHello(conn *connection) error {
 			s.current, s.health = conn, connectionHealth{lastFrameAt: s.instance.host.runtime.getTime()}
 			s.watchdog.Reset(s.getSilenceTimeout())
 			hello = s.instance.machine.StartSession()
+			hello.AcceptsDatagrams = conn.codec != nil
 		}
 	})
 	s.observeVersions(hello.GetReport().GetVersions(), nil)
@@ -183,16 +190,7 @@ func (s *session) applyUpdate(update *sessionv1.Update) error {
 	}
 	step := s.instance.beginStep() // It is not nil: an instance stops after its session.
 	havePortsChanged, err := step.machine.ApplyUpdate(step.now, update, step)
-	s.health.lastFrameAt, s.health.staleness = step.now, time.Duration(update.StalenessMs)*time.Millisecond
-	if update.RedirectAddress != "" {
-		s.health.redirectAddress = update.RedirectAddress
-	}
-	if update.Settings != nil {
-		s.watchdog.Reset(s.getSilenceTimeout())
-	}
-	if s.getSearchReason(step.now) != reasonNone {
-		s.startSearch()
-	}
+	s.recordFrame(step.now, update)
 	var ports []*core.Port
 	if havePortsChanged {
 		ports = step.machine.ListPorts()
@@ -202,6 +200,20 @@ func (s *session) applyUpdate(update *sessionv1.Update) error {
 		s.instance.host.announcePorts(ports)
 	}
 	return err
+}
+
+// recordFrame updates the connection's health, and starts a search if that calls for one. host.mutex must be held.
+func (s *session) recordFrame(now core.Time, update *sessionv1.Update) {
+	s.health.lastFrameAt, s.health.staleness = now, time.Duration(update.StalenessMs)*time.Millisecond
+	if update.RedirectAddress != "" {
+		s.health.redirectAddress = update.RedirectAddress
+	}
+	if update.Settings != nil {
+		s.watchdog.Reset(s.getSilenceTimeout())
+	}
+	if s.getSearchReason(now) != reasonNone {
+		s.startSearch()
+	}
 }
 
 func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {
@@ -235,66 +247,26 @@ func (s *session) checkSilence() {
 	})
 }
 
-// scheduleReport starts the writer unless it is running or there is no connection. host.mutex must be held.
-func (s *session) scheduleReport() {
-	if !s.isWriting && s.reportable != nil && s.ctx.Err() == nil {
-		s.isWriting = true
-		s.goroutines.Add(1)
-		go s.writeReports()
-	}
+func isSessionDatagram(data []byte) bool {
+	_, isValid := sessiondatagram.ParseHeader(data, sessiondatagram.Frontend)
+	return isValid
 }
 
-// reportBuffer is the memory in which a writer builds reports.
-type reportBuffer struct {
-	message  sessionv1.HostMessage
-	report   sessionv1.Report
-	versions []core.TenantVersion
+func (s *session) allowDatagram(isInbound bool) bool {
+	allow := s.instance.host.config.AllowSessionDatagram
+	return allow == nil || allow(isInbound)
 }
 
-var reportBuffers = sync.Pool{New: func() any { return new(reportBuffer) }}
-
-// writeReports writes reports until none is left. A blocked write only lets changes accumulate in the state machine.
-func (s *session) writeReports() {
-	defer s.goroutines.Done()
-	buffer := reportBuffers.Get().(*reportBuffer)
-	defer reportBuffers.Put(buffer)
-	buffer.message.Report = &buffer.report
-	for {
-		conn := s.takeReport(buffer)
-		if conn == nil {
-			return
-		}
-		if conn.WriteMessage(&buffer.message) != nil {
-			conn.Close() // The reader then ends the session.
-		}
+// receiveDatagram applies a version update from the underlay socket. The packets that were queued before it have
+// been processed, so the socket needs no draining.
+func (s *session) receiveDatagram(step *step, datagram *underlay.Datagram) {
+	update := &step.update
+	*update = sessionv1.Update{Versions: update.Versions[:0], Indexes: update.Indexes[:0]}
+	if s.current == nil || s.current.codec == nil || !s.allowDatagram(true) || s.current.codec.Open(datagram.Data, update) != nil {
+		return
 	}
-}
-
-// takeReport fills buffer and returns the connection to write it to. If there is no report it ends the writer's turn.
-func (s *session) takeReport(buffer *reportBuffer) (conn *connection) {
-	s.updateMutex.Lock()
-	defer s.updateMutex.Unlock()
-	s.withLock(func() {
-		machine := s.instance.machine
-		if s.isWriting = s.reportable != nil && machine.HasReport() && machine.TakeReport(&buffer.report); s.isWriting {
-			conn = s.reportable
-		}
-	})
-	if conn != nil {
-		buffer.versions = s.observeVersions(buffer.report.Versions, buffer.versions[:0])
+	if step.machine.ApplyDatagramUpdate(step.now, update, step) {
+		s.datagramSource = datagram.Source
+		s.recordFrame(step.now, update)
 	}
-	return conn
-}
-
-// observeVersions passes (tenant ID, version) pairs to the observer, and returns scratch for reuse.
-func (s *session) observeVersions(pairs []uint64, scratch []core.TenantVersion) []core.TenantVersion {
-	observe := s.instance.host.config.Observer.VersionsReported
-	if observe == nil || len(pairs) == 0 {
-		return scratch
-	}
-	for pair := range slices.Chunk(pairs, 2) {
-		scratch = append(scratch, core.TenantVersion{TenantID: pair[0], Version: pair[1]})
-	}
-	observe(scratch)
-	return scratch
 }

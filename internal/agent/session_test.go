@@ -10,6 +10,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent"
 	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/sessiondatagram"
 )
 
 func TestHostMovesToAnotherFrontend(t *testing.T) {
@@ -118,4 +119,31 @@ func TestAllHostsReconnectAndSpreadOverFrontends(t *testing.T) {
 			require.Greater(t, sessionCounts[frontend.address], hostCount/16)
 		}
 	}
+}
+
+func TestVersionUpdateAndReportTravelAsDatagrams(t *testing.T) {
+	cluster := newCluster(t, 1)
+	host := cluster.newHost(agent.Observer{})
+	session := cluster.startHost(host, client)
+	require.True(t, session.hello.AcceptsDatagrams)
+	codec, err := sessiondatagram.NewCodec(datagramKey, host.ID(), sessiondatagram.Frontend)
+	require.NoError(t, err)
+	socket := cluster.gateway
+	for _, update := range []*sessionv1.Update{{Sequence: 3, Versions: []uint64{tenantID, 99, 0}}, {Sequence: 2, Versions: []uint64{tenantID, 11, 0}}} {
+		datagram := make([]byte, update.SizeVT()+sessiondatagram.Overhead)
+		codec.Seal(datagram, update)
+		_, err = socket.WriteToUDPAddrPort(datagram, host.UnderlayAddress())
+		require.NoError(t, err)
+	}
+	buffer := make([]byte, sessiondatagram.MaxMessageSize)
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(eventTimeout)))
+	length, err := socket.Read(buffer)
+	require.NoError(t, err)
+	var report sessionv1.Report
+	require.NoError(t, codec.Open(buffer[:length], &report))
+	expected := &sessionv1.Report{AcknowledgedSequence: 2, Versions: []uint64{tenantID, 11}}
+	require.True(t, expected.EqualVT(&report), "actual: %v", &report)
+
+	repeated := session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}})
+	require.True(t, expected.EqualVT(repeated), "a repeated update is answered on the connection; actual: %v", repeated)
 }

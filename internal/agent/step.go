@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"sync"
 
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/underlay"
 )
@@ -15,6 +16,9 @@ type step struct {
 	machine  *core.Machine
 	now      core.Time
 	filter   UnderlayFilter
+
+	// update is the memory into which session datagrams are decoded.
+	update sessionv1.Update
 
 	writer      *underlay.Writer // nil until the first datagram
 	filtered    []filteredDatagram
@@ -107,7 +111,8 @@ func (s *step) end() {
 	}
 	clear(s.deliveries)
 	clear(s.runs)
-	*s = step{deliveries: s.deliveries[:0], runs: s.runs[:0], pathChanges: s.pathChanges[:0]}
+	s.instance, s.machine, s.filter, s.writer, s.filtered = nil, nil, nil, nil, nil
+	s.deliveries, s.runs, s.pathChanges = s.deliveries[:0], s.runs[:0], s.pathChanges[:0]
 	stepPool.Put(s)
 }
 

@@ -7,7 +7,7 @@
 //     are already queued before each ApplyUpdate, so that they are not returned to a gateway for their age alone.
 //   - Timers: call HandleTimers once NextDeadline has passed. Any other call can move the deadline.
 //   - Session: start each session with StartSession, pass every update to ApplyUpdate, and send TakeReport whenever
-//     HasReport returns true.
+//     HasReport returns true. An update that arrives as a datagram goes to ApplyDatagramUpdate instead.
 //   - Disk: whenever NeedsSave returns true, call BeginSave, make its records durable, then call FinishSave. Versions
 //     and acknowledgements are reported only after that. After a restart, pass the records to Restore.
 package core

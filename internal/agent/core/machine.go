@@ -53,6 +53,10 @@ type Machine struct {
 	report   pendingReport
 	// sequence is that of the session's last Update.
 	sequence progress
+	// connectionSequence is that of the last Update from the connection; those above it arrived as datagrams.
+	connectionSequence uint64
+	// datagramSequence is that of the last Update that arrived as a datagram and has not been repeated, or 0.
+	datagramSequence uint64
 	// hasUnsavedVersions and hasUnsavedSlice say which records the next save writes.
 	hasUnsavedVersions bool
 	hasUnsavedSlice    bool

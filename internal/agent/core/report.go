@@ -145,18 +145,31 @@ func (r *pendingReport) takeChangedDrops() (changed []*sessionv1.DropCounter) {
 	return changed
 }
 
+// CanSendAsDatagram returns true if report, the result of the last TakeReport, may be lost: it only acknowledges the
+// last update, which was a datagram, so the frontend repeats that update if the report does not arrive.
+func (m *Machine) CanSendAsDatagram(report *sessionv1.Report) bool {
+	return m.datagramSequence != 0 && m.datagramSequence == m.sequence.applied && report.AcknowledgedSequence == m.datagramSequence &&
+		len(report.Flows)+len(report.Attachments)+len(report.DropCounters) == 0
+}
+
+// repeatReport makes the next report hold the acknowledgement and all versions, and go on the connection.
+func (m *Machine) repeatReport() {
+	m.datagramSequence, m.sequence.reported, m.report.hasDurableProgress = 0, 0, true
+	for _, entry := range m.tenants.Entries() {
+		entry.Value.version.reported = 0
+	}
+}
+
 // StartSession abandons the previous session and returns the first message of a new one.
 func (m *Machine) StartSession() *sessionv1.Hello {
 	hello := &sessionv1.Hello{
 		Epoch: m.epoch, Indexes: slices.Clone(m.indexes),
 		Restarted: !m.isSynchronized, Report: &sessionv1.Report{},
 	}
-	m.sequence = progress{}
+	m.sequence, m.connectionSequence = progress{}, 0
+	m.repeatReport()
 	r := &m.report
 	r.flows, r.attachments = densemap.Map[pendingFlowKey, uint64]{}, densemap.Map[uint64, bool]{}
-	for _, entry := range m.tenants.Entries() {
-		entry.Value.version.reported = 0
-	}
 	for index := range r.drops.Entries() {
 		r.drops.Entries()[index].Value.reportedCount = 0
 	}

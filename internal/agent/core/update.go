@@ -12,6 +12,18 @@ import (
 // the caller must end the session. The Machine retains the sub-messages of update, but not its arrays of numbers.
 // havePortsChanged is true if the result of ListPorts may have changed.
 func (m *Machine) ApplyUpdate(now Time, update *sessionv1.Update, output Output) (havePortsChanged bool, err error) {
+	if update.Sequence > m.connectionSequence && update.Sequence <= m.sequence.applied {
+		m.connectionSequence = update.Sequence
+		m.repeatReport()
+		return false, nil
+	}
+	if havePortsChanged, err = m.applyNextUpdate(now, update, output); err == nil && update.Sequence != 0 {
+		m.connectionSequence = update.Sequence
+	}
+	return havePortsChanged, err
+}
+
+func (m *Machine) applyNextUpdate(now Time, update *sessionv1.Update, output Output) (havePortsChanged bool, err error) {
 	if err := m.validateSequence(update); err != nil {
 		return false, err
 	}
@@ -31,6 +43,20 @@ func (m *Machine) ApplyUpdate(now Time, update *sessionv1.Update, output Output)
 		m.expireHolds(now, output)
 	}
 	return havePortsChanged, nil
+}
+
+// ApplyDatagramUpdate applies a version update that arrived as a datagram of the current session, and returns true.
+// It ignores one that is out of sequence or invalid, because the frontend repeats it on the connection.
+func (m *Machine) ApplyDatagramUpdate(now Time, update *sessionv1.Update, output Output) bool {
+	if update.Sequence == 0 {
+		return false
+	}
+	versionsOnly := sessionv1.Update{Sequence: update.Sequence, Versions: update.Versions, Indexes: update.Indexes}
+	if _, err := m.applyNextUpdate(now, &versionsOnly, output); err != nil {
+		return false
+	}
+	m.datagramSequence = update.Sequence
+	return true
 }
 
 func (m *Machine) validateSequence(update *sessionv1.Update) error {
