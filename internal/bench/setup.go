@@ -87,9 +87,13 @@ func (r *runner) startLocalCluster(ctx context.Context) (err error) {
 	}
 	r.logf("seed %d: starting %d controllers, %d frontends, %d gateways and %d hosts in %d simulators", r.Workload.Seed, counts[workload.RoleController],
 		counts[workload.RoleFrontend], counts[workload.RoleGateway], counts[workload.RoleHost], counts[workload.RoleSimhost])
+	arguments := convertArguments(r.Workload.Cluster.Arguments)
+	if capacity := r.Workload.Cluster.GatewayCapacity; capacity > 0 {
+		arguments[inventory.Gateway] = append(arguments[inventory.Gateway], fmt.Sprintf("--capacity=%.0f", capacity/float64(counts[workload.RoleGateway])))
+	}
 	r.cluster, err = devcluster.Create(filepath.Join(r.OutputDirectory, "cluster"), devcluster.Size{
 		Controllers: counts[workload.RoleController], Frontends: counts[workload.RoleFrontend], Gateways: counts[workload.RoleGateway],
-		Hosts: r.Workload.Fleet.Hosts, HostsPerSimhost: r.Workload.Cluster.HostsPerSimhost, ExtraArguments: convertArguments(r.Workload.Cluster.Arguments),
+		Hosts: r.Workload.Fleet.Hosts, HostsPerSimhost: r.Workload.GetHostsPerSimhost(), ExtraArguments: arguments,
 	})
 	if err != nil {
 		return err

@@ -127,6 +127,10 @@ func (g *generator) startFlow(classIndex int, groupPairs []portPair, slot int, d
 		flow.DestinationCount, flow.DestinationOwner = uint32(class.GroupSize), None
 	}
 	index := g.addFlow(classIndex, flow)
+	if class.BackgroundPacketsPerSecond > 0 {
+		flow.PacketsPerSecond, flow.PacketBytes, flow.On, flow.Off = class.BackgroundPacketsPerSecond, lightProbeBytes, 0, 0
+		g.addFlow(classIndex, flow)
+	}
 	if class.Heavy {
 		g.markOffloaded(pair.source, pair.destination)
 	}

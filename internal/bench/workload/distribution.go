@@ -27,6 +27,7 @@ func (d *Distribution) UnmarshalYAML(unmarshal func(any) error) error {
 		return nil
 	}
 	type distribution Distribution
+	*d = Distribution{}
 	return unmarshal((*distribution)(d))
 }
 

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -17,6 +18,8 @@ import (
 
 // maxFileBytes bounds a YAML file that DecodeFile reads.
 const maxFileBytes = 1 << 20
+
+const maxExtensionDepth = 4
 
 // fullSamplingScale is the smallest scale at which the probe counts are not reduced.
 const fullSamplingScale = 0.1
@@ -39,7 +42,7 @@ type Overrides struct {
 // Load reads the workload file at path, applies overrides and validates the result. The result has a nonzero seed.
 func Load(path string, overrides Overrides) (*Workload, error) {
 	workload := getDefaults()
-	if err := DecodeFile(path, &workload); err != nil {
+	if err := workload.decode(path, 0); err != nil {
 		return nil, err
 	}
 	if err := workload.Validate(); err != nil {
@@ -52,6 +55,23 @@ func Load(path string, overrides Overrides) (*Workload, error) {
 		return nil, fmt.Errorf("%s with the command-line overrides: %w", path, err)
 	}
 	return &workload, nil
+}
+
+// decode applies the files that path extends, and then path. depth is the number of files that extend path.
+func (w *Workload) decode(path string, depth int) error {
+	var own Workload
+	if err := DecodeFile(path, &own); err != nil {
+		return err
+	}
+	if own.Extends != "" {
+		if depth == maxExtensionDepth {
+			return fmt.Errorf("%s: extends: %q exceeds the limit of %d levels", path, own.Extends, maxExtensionDepth)
+		}
+		if err := w.decode(filepath.Join(filepath.Dir(path), own.Extends), depth+1); err != nil {
+			return err
+		}
+	}
+	return DecodeFile(path, w)
 }
 
 // DecodeFile decodes the single YAML document at path into value, and refuses unknown fields.
@@ -160,12 +180,19 @@ func (w *Workload) HasTenant(name string) bool {
 
 // CountTargets returns the number of processes or hosts of each role in a local cluster for this workload.
 func (w *Workload) CountTargets() map[Keyword]int {
-	divide := func(hostsPerProcess int) int { return (w.Fleet.Hosts + hostsPerProcess - 1) / hostsPerProcess }
 	return map[Keyword]int{
 		RoleController: w.Cluster.Controllers,
-		RoleFrontend:   max(w.Cluster.Frontends, divide(w.Cluster.HostsPerFrontend)),
+		RoleFrontend:   max(w.Cluster.Frontends, w.divideHosts(w.Cluster.HostsPerFrontend)),
 		RoleGateway:    w.Cluster.Gateways,
-		RoleSimhost:    divide(w.Cluster.HostsPerSimhost),
+		RoleSimhost:    w.divideHosts(w.GetHostsPerSimhost()),
 		RoleHost:       w.Fleet.Hosts,
 	}
 }
+
+// GetHostsPerSimhost returns the most hosts in one simulator of a local cluster.
+func (w *Workload) GetHostsPerSimhost() int {
+	return min(w.Cluster.HostsPerSimhost, w.divideHosts(w.Cluster.Simhosts))
+}
+
+// divideHosts divides the number of hosts by divisor, and rounds up.
+func (w *Workload) divideHosts(divisor int) int { return (w.Fleet.Hosts + divisor - 1) / divisor }

@@ -95,6 +95,7 @@ func (v *validator) checkPeriod(field string, start, end time.Duration) {
 func (v *validator) checkCluster(cluster Cluster) {
 	checkRange(v, "cluster.controllers", cluster.Controllers, 1, 7)
 	checkRange(v, "cluster.frontends", cluster.Frontends, 1, 50)
+	checkRange(v, "cluster.simhosts", cluster.Simhosts, 1, 100)
 	checkRange(v, "cluster.gateways", cluster.Gateways, 1, 50)
 	checkRange(v, "cluster.hosts_per_frontend", cluster.HostsPerFrontend, 1, 15_000)
 	checkRange(v, "cluster.hosts_per_simhost", cluster.HostsPerSimhost, 1, 8000)
@@ -198,6 +199,7 @@ func (v *validator) checkTraffic(w *Workload) {
 		}
 		v.require(!class.MeasureGaps || class.Pattern == PatternRandomPairs, field+".measure_gaps", true, "needs pattern %s", PatternRandomPairs)
 		v.checkDistribution(field+".packets_per_second", class.PacketsPerSecond, 0.1, 100_000)
+		checkRange(v, field+".background_packets_per_second", class.BackgroundPacketsPerSecond, 0, 100_000)
 		checkRange(v, field+".packet_bytes", class.PacketBytes, minPacketBytes, maxPacketBytes)
 		if !class.DurationSeconds.IsZero() {
 			v.checkDistribution(field+".duration_seconds", class.DurationSeconds, 0.05, maxDuration.Seconds())

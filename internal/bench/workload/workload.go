@@ -25,8 +25,10 @@ func (k *Keyword) UnmarshalText(text []byte) error {
 
 // Workload is a decoded workload file. All times are offsets from the start of the measured period.
 type Workload struct {
-	FormatVersion int    `yaml:"format_version"`
-	Name          string `yaml:"name"`
+	FormatVersion int `yaml:"format_version"`
+	// Extends is the path, relative to this file, of a workload that supplies the omitted fields. A list is replaced as a whole.
+	Extends string `yaml:"extends"`
+	Name    string `yaml:"name"`
 	// Seed determines the whole plan. 0 selects a fresh seed for each run.
 	Seed     uint64        `yaml:"seed"`
 	Duration time.Duration `yaml:"duration"`
@@ -61,12 +63,14 @@ type LatencyPromises struct {
 // Cluster sizes the local cluster. A run against an existing cluster uses only GatewayCapacity.
 type Cluster struct {
 	Controllers int `yaml:"controllers"`
-	// Frontends is a minimum; HostsPerFrontend may raise it.
+	// Frontends and Simhosts are minimums; HostsPerFrontend and HostsPerSimhost may raise them.
+	Simhosts         int `yaml:"simhosts"`
 	Frontends        int `yaml:"frontends"`
 	Gateways         int `yaml:"gateways"`
 	HostsPerFrontend int `yaml:"hosts_per_frontend"`
 	HostsPerSimhost  int `yaml:"hosts_per_simhost"`
-	// GatewayCapacity is the packets per second of the whole pool. If set, the time above it is reported.
+	// GatewayCapacity is the packets per second of the whole pool. If set, local gateways are limited to it,
+	// and the time above it is reported.
 	GatewayCapacity float64 `yaml:"gateway_capacity"`
 	// Arguments holds additional command-line arguments by role.
 	Arguments map[Keyword][]string `yaml:"arguments"`
@@ -211,6 +215,9 @@ type TrafficClass struct {
 	End   time.Duration `yaml:"end"`
 	// Heavy marks flows that are expected to be offloaded; changes and faults are aimed at them.
 	Heavy bool `yaml:"heavy"`
+	// BackgroundPacketsPerSecond adds to each flow a second one of smallest packets, between the same ports
+	// and without off periods. Its numbered packets are in flight when the pair changes its path.
+	BackgroundPacketsPerSecond float64 `yaml:"background_packets_per_second"`
 	// BestEffort exempts losses, for traffic that exceeds a limit of the product on purpose.
 	BestEffort bool `yaml:"best_effort"`
 	// MeasureGaps keeps all changes away from the flows, so that a gap in their deliveries is an outage.
@@ -246,7 +253,7 @@ func getDefaults() Workload {
 	return Workload{
 		Duration:  time.Minute,
 		Warmup:    3 * time.Second,
-		Cluster:   Cluster{Controllers: 3, Frontends: 2, Gateways: 2, HostsPerFrontend: 5000, HostsPerSimhost: 2500},
+		Cluster:   Cluster{Controllers: 3, Simhosts: 1, Frontends: 2, Gateways: 2, HostsPerFrontend: 5000, HostsPerSimhost: 2500},
 		Tenants:   Tenants{SmallPorts: 100},
 		Placement: Placement{PortsPerHost: 1, Policy: "random"},
 		Addresses: Addresses{

@@ -1,0 +1,30 @@
+# A controller, a frontend and a gateway are each killed while a batch of the boot burst is in flight.
+extends: reference.yaml
+name: failover
+duration: 45s
+
+cluster: {frontends: 3, gateways: 3}
+
+bursts:
+  - {tenant: burst, start: 5s, duration: 13s, ports: 10000, batch_size: 1000}
+  - {tenant: burst, start: 18s, duration: 13s, ports: 10000, batch_size: 1000}
+  - {tenant: burst, start: 31s, duration: 13s, ports: 10000, batch_size: 1000}
+
+traffic:
+  - {name: light, pattern: random_pairs, flows: 108900, packets_per_second: 0.6, packet_bytes: 200, replies: true,
+     duration_seconds: {kind: exponential, mean: 20, min: 2, max: 300}}
+  - {name: heavy, pattern: random_pairs, flows: 1100, packets_per_second: 80, packet_bytes: 1200, heavy: true,
+     duration_seconds: {kind: lognormal, median: 30, sigma: 0.8, min: 2, max: 600}}
+  # These stay on the gateways, and time an outage to 10 ms.
+  - {name: continuity, pattern: random_pairs, flows: 500, packets_per_second: 100, packet_bytes: 64, measure_gaps: true}
+
+faults:
+  timed:
+    - {at: 5005ms, kind: kill, role: controller, count: 1, duration: 6s}
+    - {at: 18005ms, kind: kill, role: frontend, count: 1, duration: 6s}
+    - {at: 31005ms, kind: kill, role: gateway, count: 1, duration: 6s}
+
+windows:
+  - {name: controller-kill, start: 5s, end: 18s}
+  - {name: frontend-kill, start: 18s, end: 31s}
+  - {name: gateway-kill, start: 31s, end: 45s}
