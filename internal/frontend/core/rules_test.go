@@ -30,7 +30,7 @@ type offloadedFlow struct {
 	key, mirrorKey offload.Key
 }
 
-func newOffloadedFlow(t *testing.T) *offloadedFlow {
+func newOffloadedFlow(t testing.TB) *offloadedFlow {
 	c := newTestCluster(t, 3)
 	f := &offloadedFlow{testCluster: c, web: c.createPort("web", 0, "10.0.0.10"), db: c.createPort("db", 1, "10.0.0.11")}
 	c.createPort("other", 2, "10.0.0.12")

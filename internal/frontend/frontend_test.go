@@ -1,0 +1,296 @@
+package frontend
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/auth/authtest"
+	"fathom.example/fathom/internal/daemon"
+	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/frontend/core"
+	"fathom.example/fathom/internal/member"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/sessiondatagram"
+	"fathom.example/fathom/internal/wire"
+)
+
+const (
+	testTimeout     = 30 * time.Second
+	anyLoopbackPort = "127.0.0.1:0"
+)
+
+// testController serves the feed of one tenant shard and one host. Every change is stable at once.
+type testController struct {
+	t         *testing.T
+	authority *auth.Authority
+	address   string
+	source    *feed.Source
+	hub       *member.Hub
+	running   sync.WaitGroup
+
+	hostID     uint64
+	hostSocket *net.UDPConn
+
+	mutex    sync.Mutex
+	registry *catalog.Registry
+	shard    *catalog.Shard
+	indexes  [2]uint64
+}
+
+func startController(t *testing.T) *testController {
+	c := &testController{t: t, authority: authtest.NewAuthority(t), hub: member.NewHub(), registry: catalog.NewRegistry(), shard: catalog.NewShard(1)}
+	t.Cleanup(c.running.Wait)
+	socket, err := net.ListenPacket("udp", anyLoopbackPort)
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	enrollment, err := c.registry.EnrollHosts([]*fathomv1.Host{{Name: "host", UnderlayAddress: socket.LocalAddr().String()}})
+	require.NoError(t, err)
+	c.hostID, c.hostSocket = enrollment.PutHosts[0].Id, socket.(*net.UDPConn)
+
+	c.source = feed.NewSource(feed.SourceConfig{
+		Credentials:  authtest.IssueCredentials(t, c.authority, auth.RoleController, "controller-1"),
+		CaptureShard: c.captureShard, HandleLink: c.hub.HandleLink,
+		GetStaleness: func() time.Duration { return 0 },
+		ReadBarrier:  func(context.Context) error { return nil },
+	})
+	for shard := range c.indexes {
+		c.source.Reset(shard, len(c.indexes), 0, 0)
+	}
+	listener, err := wire.Listen(anyLoopbackPort)
+	require.NoError(t, err)
+	c.address = listener.Addr().String()
+	c.running.Go(func() { _ = c.source.Serve(t.Context(), listener) })
+	c.running.Go(func() {
+		_ = c.hub.Run(t.Context(), member.HubConfig{
+			GetHead: c.source.GetHead, ListControllers: func() []string { return []string{c.address} },
+			SetStatus: func(status feed.Status) {
+				status.Stable, _ = c.source.GetHead()
+				status.StableLag = 0
+				c.source.SetStatus(status)
+			},
+		})
+	})
+	c.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}}})
+	return c
+}
+
+func (c *testController) captureShard(shard int) (feed.ShardSnapshot, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	chunks := c.registry.Capture().Chunks()
+	if shard != model.SystemShard {
+		chunks = c.shard.Replica().Capture().Chunks()
+	}
+	return feed.ShardSnapshot{Index: c.indexes[shard], Encode: feed.NewChunkEncoder(chunks)}, nil
+}
+
+func (c *testController) write(operation *fathomv1.Operation) catalog.Result {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	result, err := c.shard.Write(catalog.Request{Tenant: "acme", Operations: []*fathomv1.Operation{operation}, HostIDs: map[string]uint64{"host": c.hostID}})
+	require.NoError(c.t, err)
+	data, err := result.Change.MarshalVT()
+	require.NoError(c.t, err)
+	c.indexes[1]++
+	c.source.Publish(1, c.indexes[1], []*feed.Record{{Index: c.indexes[1], Data: data}})
+	return result
+}
+
+func (c *testController) createPort(name, host string) catalog.Result {
+	return c.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name, Host: host}}})
+}
+
+// testFrontend is a running frontend.
+type testFrontend struct {
+	member.Member
+	monitor *daemon.Monitor
+	stop    context.CancelFunc
+}
+
+func (c *testController) newFrontendConfig(name string) Config {
+	return Config{
+		Credentials: authtest.IssueCredentials(c.t, c.authority, auth.RoleFrontend, name), Monitor: daemon.NewMonitor(),
+		Controllers: []string{c.address}, SessionAddress: anyLoopbackPort, FeedAddress: anyLoopbackPort,
+		Transport: TransportDatagram, Core: core.DefaultConfig(),
+	}
+}
+
+func (c *testController) startFrontend(name string) (frontend testFrontend) {
+	config := c.newFrontendConfig(name)
+	ctx, stop := context.WithCancel(c.t.Context())
+	c.running.Go(func() {
+		if err := Run(ctx, config); err != nil {
+			c.t.Error(err)
+		}
+	})
+	require.Eventually(c.t, func() bool {
+		for _, candidate := range c.hub.ListMembers(auth.RoleFrontend) {
+			if candidate.Identity.Name == name && candidate.IsResponsive() {
+				frontend = testFrontend{candidate, config.Monitor, stop}
+			}
+		}
+		return frontend.stop != nil
+	}, testTimeout, time.Millisecond)
+	return frontend
+}
+
+func (c *testController) query(frontend testFrontend, request *queryv1.Request) (*queryv1.Response, error) {
+	encoded, err := request.MarshalVT()
+	require.NoError(c.t, err)
+	if encoded, err = c.hub.Query(c.t.Context(), frontend.Identity, encoded); err != nil {
+		return nil, err
+	}
+	response := &queryv1.Response{}
+	return response, response.UnmarshalVT(encoded)
+}
+
+func (c *testController) waitForVersion(frontend testFrontend, result catalog.Result, timeout time.Duration) *queryv1.WaitResponse {
+	request := &queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version, TimeoutMs: uint32(timeout.Milliseconds())}
+	response, err := c.query(frontend, &queryv1.Request{Query: &queryv1.Request_Wait{Wait: request}})
+	require.NoError(c.t, err)
+	return response.GetWait()
+}
+
+// testSession is the host's end of a session.
+type testSession struct {
+	*wire.Conn
+	t     *testing.T
+	codec *sessiondatagram.Codec
+}
+
+func (c *testController) connectHost(frontend testFrontend, hello *sessionv1.Hello) testSession {
+	credentials := authtest.IssueCredentials(c.t, c.authority, auth.RoleHost, strconv.FormatUint(c.hostID, 10))
+	protocol := wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
+	conn, err := wire.NewEndpoint(credentials, protocol, auth.RoleFrontend).Dial(c.t.Context(), frontend.Info.Address)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { conn.Close() })
+	require.NoError(c.t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
+	session := testSession{Conn: conn, t: c.t}
+	greeting := session.readUntil(func(*sessionv1.FrontendMessage) bool { return true }).Greeting
+	session.codec, err = sessiondatagram.NewCodec(greeting.GetDatagramKey(), c.hostID, sessiondatagram.Host)
+	require.NoError(c.t, err)
+	require.NoError(c.t, conn.WriteMessage(&sessionv1.HostMessage{Hello: hello}))
+	return session
+}
+
+func (s testSession) readUntil(matches func(*sessionv1.FrontendMessage) bool) *sessionv1.FrontendMessage {
+	for {
+		message := &sessionv1.FrontendMessage{}
+		require.NoError(s.t, s.ReadMessage(message))
+		if matches(message) {
+			return message
+		}
+	}
+}
+
+func hasPorts(message *sessionv1.FrontendMessage) bool { return len(message.Update.GetPorts()) > 0 }
+
+// buildReport acknowledges update and reports its slice versions.
+func buildReport(update *sessionv1.Update) *sessionv1.Report {
+	return &sessionv1.Report{AcknowledgedSequence: update.Sequence, Versions: update.Versions[:min(2, len(update.Versions))]}
+}
+
+func TestRestartedHostGetsPortAndIsConfirmedByItsReport(t *testing.T) {
+	c := startController(t)
+	frontend := c.startFrontend("frontend-1")
+	session := c.connectHost(frontend, &sessionv1.Hello{Restarted: true})
+	result := c.createPort("web", "host")
+	update := session.readUntil(hasPorts).Update
+	require.Equal(t, result.Results[0].GetPort().Id, update.Ports[0].PortId)
+	require.Equal(t, []uint64{c.hostID}, c.waitForVersion(frontend, result, 10*time.Millisecond).PendingHostIds)
+
+	require.NoError(t, session.WriteMessage(&sessionv1.HostMessage{Report: buildReport(update)}))
+	require.Equal(t, []uint64{c.hostID}, c.waitForVersion(frontend, result, testTimeout).ConfirmedHostIds)
+	response, err := c.query(frontend, &queryv1.Request{Query: &queryv1.Request_Host{Host: &queryv1.HostRequest{HostId: c.hostID}}})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, response.GetHost().PortCount)
+	expectedMetric := "# HELP fathom_frontend_ports Ports on connected hosts.\n# TYPE fathom_frontend_ports gauge\nfathom_frontend_ports 1\n"
+	require.NoError(t, testutil.GatherAndCompare(frontend.monitor.Registry, bytes.NewBufferString(expectedMetric), "fathom_frontend_ports"))
+}
+
+func TestVersionAndReportTravelAsDatagrams(t *testing.T) {
+	c := startController(t)
+	c.createPort("web", "host")
+	frontend := c.startFrontend("frontend-1")
+	session := c.connectHost(frontend, &sessionv1.Hello{AcceptsDatagrams: true})
+	go func() {
+		// Acknowledges everything on the connection but reports no version there.
+		for message := (&sessionv1.FrontendMessage{}); session.ReadMessage(message) == nil; message.Reset() {
+			_ = session.WriteMessage(&sessionv1.HostMessage{Report: &sessionv1.Report{AcknowledgedSequence: message.Update.GetSequence()}})
+		}
+	}()
+	buffer := make([]byte, 1500)
+	for attempt := 0; ; attempt++ {
+		require.Less(t, attempt, 200, "no datagram arrived")
+		result := c.createPort("unbound-"+strconv.Itoa(attempt), "")
+		require.NoError(t, c.hostSocket.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+		length, source, err := c.hostSocket.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			continue
+		}
+		var update sessionv1.Update
+		require.NoError(t, session.codec.Open(buffer[:length], &update))
+		report := buildReport(&update)
+		datagram := make([]byte, report.SizeVT()+sessiondatagram.Overhead)
+		session.codec.Seal(datagram, report)
+		_, err = c.hostSocket.WriteToUDPAddrPort(datagram, source)
+		require.NoError(t, err)
+		result.Version = update.Versions[1]
+		require.Equal(t, []uint64{c.hostID}, c.waitForVersion(frontend, result, testTimeout).ConfirmedHostIds)
+		return
+	}
+}
+
+func TestNewerSessionEndsOlderOne(t *testing.T) {
+	c := startController(t)
+	c.createPort("web", "host")
+	frontend := c.startFrontend("frontend-1")
+	older := c.connectHost(frontend, &sessionv1.Hello{})
+	older.readUntil(hasPorts)
+	c.connectHost(frontend, &sessionv1.Hello{}).readUntil(hasPorts)
+	refusal := older.readUntil(func(message *sessionv1.FrontendMessage) bool { return message.Refusal != nil }).Refusal
+	require.Equal(t, sessionv1.Refusal_REASON_SUPERSEDED, refusal.Reason)
+	require.ErrorIs(t, older.ReadMessage(&sessionv1.FrontendMessage{}), io.EOF)
+}
+
+func TestStoppingFrontendRedirectsHosts(t *testing.T) {
+	c := startController(t)
+	stopping, remaining := c.startFrontend("frontend-1"), c.startFrontend("frontend-2")
+	session := c.connectHost(stopping, &sessionv1.Hello{})
+	session.readUntil(func(message *sessionv1.FrontendMessage) bool {
+		return len(message.Update.GetFrontends().GetAddresses()) == 2
+	})
+	stopping.stop()
+	redirect := session.readUntil(func(message *sessionv1.FrontendMessage) bool { return message.Update.GetRedirectAddress() != "" })
+	require.Equal(t, remaining.Info.Address, redirect.Update.RedirectAddress)
+}
+
+func TestInvalidInputIsNamed(t *testing.T) {
+	c := startController(t)
+	for expected, modify := range map[string]func(*Config){
+		`session-address "0.0.0.0:1"`: func(config *Config) { config.SessionAddress = "0.0.0.0:1" },
+		`feed-address "localhost"`:    func(config *Config) { config.FeedAddress = "localhost" },
+		`version-transport "quic"`:    func(config *Config) { config.Transport = "quic" },
+		"version-interval 1m0s":       func(config *Config) { config.Core.VersionInterval = time.Minute },
+	} {
+		config := c.newFrontendConfig("frontend-1")
+		modify(&config)
+		require.ErrorContains(t, Run(t.Context(), config), expected)
+	}
+	_, err := c.query(c.startFrontend("frontend-1"), &queryv1.Request{Query: &queryv1.Request_Wait{Wait: &queryv1.WaitRequest{TimeoutMs: 60_001}}})
+	require.ErrorContains(t, err, "timeout_ms 60001")
+}
