@@ -17,7 +17,7 @@ const maxHeldOutput = 4 << 20
 
 var errHeldOutputFull = errors.New("simulated partition: the send buffer is full")
 
-// controlGate simulates a partition of a host's TCP connections. As in a real
+// controlGate simulates a partition of a host's sessions. As in a real
 // partition, data and the closing of a connection are delayed until it heals,
 // and a dial gets no answer.
 type controlGate struct {
@@ -56,6 +56,14 @@ func (g *controlGate) watchChange() <-chan struct{} {
 }
 
 func (g *controlGate) isCut() bool { return g.cutIn.Load() || g.cutOut.Load() }
+
+// allowDatagram reports whether a datagram of the session passes.
+func (g *controlGate) allowDatagram(isInbound bool) bool {
+	if isInbound {
+		return !g.cutIn.Load()
+	}
+	return !g.cutOut.Load()
+}
 
 func (g *controlGate) dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	for changed := g.watchChange(); g.isCut(); changed = g.watchChange() {

@@ -128,6 +128,7 @@ func (s *simulator) addHost(runtime *agent.Runtime, trust *auth.Trust, entry enr
 	}
 	h.agent, err = runtime.NewHost(agent.HostConfig{
 		Credentials: h.credentials, UnderlayAddress: entry.UnderlayAddress, Frontends: frontends, Observer: h.newObserver(),
+		AllowSessionDatagram: h.faults.control.allowDatagram,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return h.faults.control.dial(ctx, wire.NewDialer(entry.UnderlayAddress.Addr()), address)
 		},
