@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/bench/target"
 	"fathom.example/fathom/internal/bench/workload"
 	"fathom.example/fathom/internal/devcluster"
+	"fathom.example/fathom/internal/history"
 	"fathom.example/fathom/internal/inventory"
 	"fathom.example/fathom/internal/notify"
 )
@@ -48,7 +49,7 @@ func (r *runner) measure(ctx context.Context) error {
 	}
 	runtime.GC() // The load's garbage would otherwise be collected during the measurement.
 	origin := time.Now().Add(load.FlowLead + r.Workload.Warmup)
-	r.record.StartTime = origin.UnixNano()
+	r.record.StartTime = history.Now() + int64(time.Until(origin))
 	r.logf("warming up; the measured period is from %.3f to %.3f in Unix time",
 		float64(origin.UnixMilli())/1e3, float64(origin.Add(r.Workload.Duration).UnixMilli())/1e3)
 
@@ -114,8 +115,8 @@ func (r *runner) runLoad(ctx context.Context, origin time.Time) []error {
 	injector := &faults.Injector{Target: r.target, Cluster: r.cluster, Network: r.network, History: r.history, Logf: r.logf}
 	var flowErr, faultErr error
 	var tasks sync.WaitGroup
-	tasks.Go(func() { r.driver.RunChanges(ctx, origin) })
-	tasks.Go(func() { flowErr = r.driver.RunFlows(ctx, origin) })
+	tasks.Go(func() { r.driver.RunChanges(ctx, r.record.StartTime) })
+	tasks.Go(func() { flowErr = r.driver.RunFlows(ctx, r.record.StartTime) })
 	tasks.Go(func() { r.record.Faults, faultErr = injector.Run(ctx, origin, r.plan.Faults) })
 	if r.Profile {
 		tasks.Go(func() { r.saveProfiles(ctx, origin) })

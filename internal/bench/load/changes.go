@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/bench/stats"
+	"fathom.example/fathom/internal/history"
 )
 
 type changeState struct {
@@ -19,14 +20,14 @@ type changeState struct {
 
 // RunChanges makes each change of the plan at origin plus its due time, however many earlier
 // ones are in progress. It returns when all have returned.
-func (d *Driver) RunChanges(ctx context.Context, origin time.Time) {
+func (d *Driver) RunChanges(ctx context.Context, origin int64) {
 	// An idle worker takes the next change, because its stack has already grown. Otherwise a new one starts.
 	queue := make(chan int)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	defer close(queue)
 	for index := range d.plan.Changes {
-		if !sleepUntil(ctx, origin.Add(d.plan.Changes[index].Due)) {
+		if !sleepUntil(ctx, origin+int64(d.plan.Changes[index].Due)) {
 			return
 		}
 		d.changes[index].returned.Add(1)
@@ -42,10 +43,10 @@ func (d *Driver) RunChanges(ctx context.Context, origin time.Time) {
 	}
 }
 
-func (d *Driver) runChange(ctx context.Context, index int, origin time.Time) {
+func (d *Driver) runChange(ctx context.Context, index int, origin int64) {
 	change, state := &d.plan.Changes[index], &d.changes[index]
 	defer state.returned.Done()
-	state.lateness = time.Since(origin) - change.Due
+	state.lateness = time.Duration(history.Now()-origin) - change.Due
 	for _, prerequisite := range change.Prerequisites {
 		d.changes[prerequisite].returned.Wait()
 	}
@@ -56,7 +57,7 @@ func (d *Driver) runChange(ctx context.Context, index int, origin time.Time) {
 	}
 	var dueTime int64
 	if change.Due >= 0 {
-		dueTime = origin.UnixNano() + int64(change.Due)
+		dueTime = origin + int64(change.Due)
 	}
 	response, err := d.write(ctx, change.Tenant, strconv.Itoa(index), dueTime, operations)
 	if err != nil {

@@ -26,7 +26,7 @@ import (
 // the retention of request IDs, so that a retry cannot take effect a second time.
 const resolutionTimeout = 55 * time.Second
 
-// Driver executes one plan.
+// Driver executes one plan. An origin is the value of history.Now at the start of the measured period.
 type Driver struct {
 	plan    *plan.Plan
 	target  *target.Target
@@ -80,7 +80,7 @@ func (d *Driver) write(ctx context.Context, tenant int32, requestID string, dueT
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		remaining := resolutionTimeout - time.Duration(history.Now()-entry.InvokeTime)
 		retryContext, cancel := context.WithTimeout(client.WithEarlierAttempt(ctx), remaining)
-		for errors.Is(err, client.ErrOutcomeUnknown) && sleepUntil(retryContext, time.Now().Add(10*time.Millisecond)) {
+		for errors.Is(err, client.ErrOutcomeUnknown) && notify.Sleep(retryContext, 10*time.Millisecond) == nil {
 			response, err = d.target.Client.Write(retryContext, request)
 		}
 		cancel()
@@ -135,9 +135,9 @@ func (d *Driver) FillRecord(run *record.Run) {
 	run.Generator.LatenessP99Milliseconds, run.Generator.LatenessMaxMilliseconds = d.measureLateness()
 }
 
-// sleepUntil returns false if ctx ends before deadline.
-func sleepUntil(ctx context.Context, deadline time.Time) bool {
-	if delay := time.Until(deadline); delay > 0 {
+// sleepUntil returns false if ctx ends before deadline, a value of history.Now.
+func sleepUntil(ctx context.Context, deadline int64) bool {
+	if delay := time.Duration(deadline - history.Now()); delay > 0 {
 		return notify.Sleep(ctx, delay) == nil
 	}
 	return ctx.Err() == nil

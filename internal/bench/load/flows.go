@@ -9,6 +9,7 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/bench/plan"
 	"fathom.example/fathom/internal/bench/target"
+	"fathom.example/fathom/internal/history"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 
 // RunFlows passes each flow of the plan to its simulator shortly before it starts. A simulator
 // that does not answer misses those flows. The error is for a flow that a simulator refuses as invalid.
-func (d *Driver) RunFlows(ctx context.Context, origin time.Time) error {
+func (d *Driver) RunFlows(ctx context.Context, origin int64) error {
 	return d.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
 		var flows []*plan.Flow
 		for index := range d.plan.Flows {
@@ -30,10 +31,10 @@ func (d *Driver) RunFlows(ctx context.Context, origin time.Time) error {
 				flows = append(flows, &d.plan.Flows[index])
 			}
 		}
-		for len(flows) > 0 && sleepUntil(ctx, origin.Add(flows[0].Start-FlowLead+flowBatchPeriod)) {
+		for len(flows) > 0 && sleepUntil(ctx, origin+int64(flows[0].Start-FlowLead+flowBatchPeriod)) {
 			request := &simv1.StartFlowsRequest{}
-			for horizon := time.Since(origin) + FlowLead; len(flows) > 0 && flows[0].Start <= horizon && len(request.Flows) < maxFlowsPerCall; flows = flows[1:] {
-				if flow := d.buildFlow(flows[0], origin.UnixNano()+simulator.ClockOffset.Load()); flow.PortId != 0 {
+			for horizon := time.Duration(history.Now()-origin) + FlowLead; len(flows) > 0 && flows[0].Start <= horizon && len(request.Flows) < maxFlowsPerCall; flows = flows[1:] {
+				if flow := d.buildFlow(flows[0], origin+simulator.ClockOffset.Load()); flow.PortId != 0 {
 					request.Flows = append(request.Flows, flow)
 				} else {
 					d.skippedFlowCount.Add(1)

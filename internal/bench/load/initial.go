@@ -57,7 +57,9 @@ func (d *Driver) forEachTenant(ctx context.Context, action func(context.Context,
 
 func (d *Driver) loadTenant(ctx context.Context, index int32) error {
 	tenant := &d.plan.Tenants[index]
-	operations := []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{tenant.Subnet.String()}}}}}
+	operations := []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{
+		Subnets: []string{tenant.Subnet.String()}, Quota: &fathomv1.Quota{MaxWritesPerSecond: tenant.MaxWritesPerSecond},
+	}}}}
 	steps := []plan.Change{{Kind: plan.CreatePort, Resources: tenant.Ports}, {Kind: plan.CreateRule, Resources: tenant.Rules}, {Kind: plan.CreateRoute, Resources: tenant.Routes}}
 	for _, step := range steps {
 		operations = append(operations, d.buildOperations(&step)...)

@@ -11,6 +11,7 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/notify"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 func (d *Driver) RunReads(ctx context.Context) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
-	for sleepUntil(ctx, time.Now().Add(readInterval)) {
+	for notify.Sleep(ctx, readInterval) == nil {
 		readers.Go(func() {
 			name, invokeTime := d.plan.Tenants[d.lastChangedTenant.Load()].Name, history.Now()
 			if tenant, err := d.target.Client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: name}); err == nil {

@@ -43,6 +43,7 @@ type Tenant struct {
 	// Group is the report group, or empty.
 	Group                string
 	Subnet               netip.Prefix
+	MaxWritesPerSecond   uint32
 	Ports, Rules, Routes Range
 }
 

@@ -31,7 +31,7 @@ type Overrides struct {
 	Duration time.Duration
 	// ChangeRate replaces changes.rate after scaling.
 	ChangeRate float64
-	// ChangeTenant directs all of changes.rate to one named tenant.
+	// ChangeTenant directs all of changes.rate to one named tenant, and lifts its write quota.
 	ChangeTenant string
 	Seed         uint64
 	Controllers  int
@@ -122,7 +122,7 @@ func (w *Workload) applyOverrides(overrides Overrides) error {
 			tenant := &w.Tenants.Named[index]
 			tenant.ChangeShare = 0
 			if tenant.Name == overrides.ChangeTenant {
-				tenant.ChangeShare = 1
+				tenant.ChangeShare, tenant.MaxWritesPerSecond = 1, maxChangeRate
 			}
 		}
 	}

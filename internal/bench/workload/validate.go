@@ -117,6 +117,7 @@ func (v *validator) checkPopulation(w *Workload) {
 		checkRange(v, field+".hosts", tenant.Hosts, 0, min(tenant.Ports, w.Fleet.Hosts))
 		checkRange(v, field+".change_share", tenant.ChangeShare, 0, 1.000001-namedShare)
 		checkRange(v, field+".extra_change_rate", tenant.ExtraChangeRate, 0, maxChangeRate)
+		checkRange(v, field+".max_writes_per_second", tenant.MaxWritesPerSecond, 0, maxChangeRate)
 		if tenant.FirewallRules != nil {
 			checkRange(v, field+".firewall_rules", *tenant.FirewallRules, 0, maxPolicySize)
 		}

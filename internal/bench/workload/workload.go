@@ -103,6 +103,8 @@ type NamedTenant struct {
 	ChangeShare float64 `yaml:"change_share"`
 	// ExtraChangeRate is a number of changes per second on top of changes.rate.
 	ExtraChangeRate float64 `yaml:"extra_change_rate"`
+	// MaxWritesPerSecond is the tenant's quota. 0 is the cluster's default.
+	MaxWritesPerSecond uint32 `yaml:"max_writes_per_second"`
 	// FirewallRules, Routes and Subnet replace the values drawn from policy and addresses when set.
 	FirewallRules *int         `yaml:"firewall_rules"`
 	Routes        *int         `yaml:"routes"`
