@@ -384,7 +384,7 @@ type ReplicaStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// "ready", "starting", "lagging" or "draining".
+	// "ready", "starting", "lagging", "draining" or "unresponsive".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// The log entries that it has not acknowledged, over all shards.
 	LagEntryCount uint64 `protobuf:"varint,4,opt,name=lag_entry_count,json=lagEntryCount,proto3" json:"lag_entry_count,omitempty"`

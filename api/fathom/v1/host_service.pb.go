@@ -588,13 +588,14 @@ type GetHostResponse struct {
 	Host      *Host                  `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
 	Connected bool                   `protobuf:"varint,2,opt,name=connected,proto3" json:"connected,omitempty"`
 	// The frontend that last heard from the host; empty if none has lately.
-	Frontend         string         `protobuf:"bytes,3,opt,name=frontend,proto3" json:"frontend,omitempty"`
-	LastContactAgeMs *uint64        `protobuf:"varint,4,opt,name=last_contact_age_ms,json=lastContactAgeMs,proto3,oneof" json:"last_contact_age_ms,omitempty"`
-	PortCount        uint32         `protobuf:"varint,5,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
-	Tenants          []*HostTenant  `protobuf:"bytes,6,rep,name=tenants,proto3" json:"tenants,omitempty"`
-	DirectRules      []*Flow        `protobuf:"bytes,7,rep,name=direct_rules,json=directRules,proto3" json:"direct_rules,omitempty"`
-	PacketKeyIds     []uint32       `protobuf:"varint,8,rep,packed,name=packet_key_ids,json=packetKeyIds,proto3" json:"packet_key_ids,omitempty"`
-	DropCounters     []*DropCounter `protobuf:"bytes,9,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
+	Frontend         string        `protobuf:"bytes,3,opt,name=frontend,proto3" json:"frontend,omitempty"`
+	LastContactAgeMs *uint64       `protobuf:"varint,4,opt,name=last_contact_age_ms,json=lastContactAgeMs,proto3,oneof" json:"last_contact_age_ms,omitempty"`
+	PortCount        uint32        `protobuf:"varint,5,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	Tenants          []*HostTenant `protobuf:"bytes,6,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	DirectRules      []*Flow       `protobuf:"bytes,7,rep,name=direct_rules,json=directRules,proto3" json:"direct_rules,omitempty"`
+	// The version of the last packet key set that the host acknowledged.
+	PacketKeySetVersion uint64         `protobuf:"varint,8,opt,name=packet_key_set_version,json=packetKeySetVersion,proto3" json:"packet_key_set_version,omitempty"`
+	DropCounters        []*DropCounter `protobuf:"bytes,9,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
 	// The age of the oldest state that the response is based on.
 	StalenessMs   uint64 `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -680,11 +681,11 @@ func (x *GetHostResponse) GetDirectRules() []*Flow {
 	return nil
 }
 
-func (x *GetHostResponse) GetPacketKeyIds() []uint32 {
+func (x *GetHostResponse) GetPacketKeySetVersion() uint64 {
 	if x != nil {
-		return x.PacketKeyIds
+		return x.PacketKeySetVersion
 	}
-	return nil
+	return 0
 }
 
 func (x *GetHostResponse) GetDropCounters() []*DropCounter {
@@ -923,7 +924,7 @@ const file_fathom_v1_host_service_proto_rawDesc = "" +
 	"\x05hosts\x18\x01 \x03(\v2\x0f.fathom.v1.HostR\x05hosts\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"$\n" +
 	"\x0eGetHostRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xc6\x03\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xd5\x03\n" +
 	"\x0fGetHostResponse\x12#\n" +
 	"\x04host\x18\x01 \x01(\v2\x0f.fathom.v1.HostR\x04host\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12\x1a\n" +
@@ -932,8 +933,8 @@ const file_fathom_v1_host_service_proto_rawDesc = "" +
 	"\n" +
 	"port_count\x18\x05 \x01(\rR\tportCount\x12/\n" +
 	"\atenants\x18\x06 \x03(\v2\x15.fathom.v1.HostTenantR\atenants\x122\n" +
-	"\fdirect_rules\x18\a \x03(\v2\x0f.fathom.v1.FlowR\vdirectRules\x12$\n" +
-	"\x0epacket_key_ids\x18\b \x03(\rR\fpacketKeyIds\x12;\n" +
+	"\fdirect_rules\x18\a \x03(\v2\x0f.fathom.v1.FlowR\vdirectRules\x123\n" +
+	"\x16packet_key_set_version\x18\b \x01(\x04R\x13packetKeySetVersion\x12;\n" +
 	"\rdrop_counters\x18\t \x03(\v2\x16.fathom.v1.DropCounterR\fdropCounters\x12!\n" +
 	"\fstaleness_ms\x18\n" +
 	" \x01(\x04R\vstalenessMsB\x16\n" +

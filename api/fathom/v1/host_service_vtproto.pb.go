@@ -241,6 +241,7 @@ func (m *GetHostResponse) CloneVT() *GetHostResponse {
 	r.Connected = m.Connected
 	r.Frontend = m.Frontend
 	r.PortCount = m.PortCount
+	r.PacketKeySetVersion = m.PacketKeySetVersion
 	r.StalenessMs = m.StalenessMs
 	if rhs := m.LastContactAgeMs; rhs != nil {
 		tmpVal := *rhs
@@ -259,11 +260,6 @@ func (m *GetHostResponse) CloneVT() *GetHostResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.DirectRules = tmpContainer
-	}
-	if rhs := m.PacketKeyIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
-		copy(tmpContainer, rhs)
-		r.PacketKeyIds = tmpContainer
 	}
 	if rhs := m.DropCounters; rhs != nil {
 		tmpContainer := make([]*DropCounter, len(rhs))
@@ -674,14 +670,8 @@ func (this *GetHostResponse) EqualVT(that *GetHostResponse) bool {
 			}
 		}
 	}
-	if len(this.PacketKeyIds) != len(that.PacketKeyIds) {
+	if this.PacketKeySetVersion != that.PacketKeySetVersion {
 		return false
-	}
-	for i, vx := range this.PacketKeyIds {
-		vy := that.PacketKeyIds[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if len(this.DropCounters) != len(that.DropCounters) {
 		return false
@@ -1360,25 +1350,10 @@ func (m *GetHostResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if len(m.PacketKeyIds) > 0 {
-		var pksize2 int
-		for _, num := range m.PacketKeyIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.PacketKeyIds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+	if m.PacketKeySetVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacketKeySetVersion))
 		i--
-		dAtA[i] = 0x42
+		dAtA[i] = 0x40
 	}
 	if len(m.DirectRules) > 0 {
 		for iNdEx := len(m.DirectRules) - 1; iNdEx >= 0; iNdEx-- {
@@ -1830,12 +1805,8 @@ func (m *GetHostResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.PacketKeyIds) > 0 {
-		l = 0
-		for _, e := range m.PacketKeyIds {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.PacketKeySetVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PacketKeySetVersion))
 	}
 	if len(m.DropCounters) > 0 {
 		for _, e := range m.DropCounters {
@@ -3440,80 +3411,23 @@ func (m *GetHostResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			iNdEx = postIndex
 		case 8:
-			if wireType == 0 {
-				var v uint32
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint32(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PacketKeySetVersion", wireType)
+			}
+			m.PacketKeySetVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
 				}
-				m.PacketKeyIds = append(m.PacketKeyIds, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
+				if iNdEx >= l {
 					return io.ErrUnexpectedEOF
 				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PacketKeySetVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
 				}
-				elementCount = count
-				if elementCount != 0 && len(m.PacketKeyIds) == 0 {
-					m.PacketKeyIds = make([]uint32, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint32
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint32(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.PacketKeyIds = append(m.PacketKeyIds, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field PacketKeyIds", wireType)
 			}
 		case 9:
 			if wireType != 2 {

@@ -6,7 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
 
 // MinRecordCount is the number of latest records that a tenant keeps. It keeps at most twice as many.
@@ -14,12 +17,24 @@ const MinRecordCount = 1000
 
 // Record describes one write.
 type Record struct {
-	Version uint64
-	Time    time.Time
-	TokenID uint64
-	// OperationField is the number of the first operation's field in fathom.v1.Operation.
-	OperationField int
+	Version        uint64
+	Time           time.Time
+	TokenID        uint64
 	OperationCount int
+	// operationField is the number of the first operation's field in fathom.v1.Operation.
+	operationField protoreflect.FieldNumber
+}
+
+var operationKinds = (&fathomv1.Operation{}).ProtoReflect().Descriptor().Oneofs().ByName("kind")
+
+// NewRecord describes a saved write.
+func NewRecord(version uint64, saveTime time.Time, tokenID uint64, operations []*fathomv1.Operation) Record {
+	return Record{version, saveTime, tokenID, len(operations), operations[0].ProtoReflect().WhichOneof(operationKinds).Number()}
+}
+
+// FirstOperation returns the kind of the write's first operation, such as "create_port".
+func (r Record) FirstOperation() string {
+	return string(operationKinds.Fields().ByNumber(r.operationField).Name())
 }
 
 // tenantLog has two append-only buffers, so a capture shares them without a copy.
@@ -44,7 +59,7 @@ func (l *Log) Append(tenantID uint64, record Record) {
 	if log.newerCount == MinRecordCount {
 		*log = tenantLog{older: log.newer}
 	}
-	for _, value := range [...]uint64{record.Version, uint64(record.Time.UnixMilli()), record.TokenID, uint64(record.OperationField), uint64(record.OperationCount)} {
+	for _, value := range [...]uint64{record.Version, uint64(record.Time.UnixMilli()), record.TokenID, uint64(record.operationField), uint64(record.OperationCount)} {
 		log.newer = binary.AppendUvarint(log.newer, value)
 	}
 	log.newerCount++
@@ -66,7 +81,7 @@ func (l *Log) ListRecords(tenantID uint64) []Record {
 			value, width := binary.Uvarint(data)
 			values[index], data = value, data[width:]
 		}
-		records = append(records, Record{values[0], time.UnixMilli(int64(values[1])), values[2], int(values[3]), int(values[4])})
+		records = append(records, Record{values[0], time.UnixMilli(int64(values[1])), values[2], int(values[4]), protoreflect.FieldNumber(values[3])})
 	}
 	slices.Reverse(records)
 	return records

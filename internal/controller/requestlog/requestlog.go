@@ -58,8 +58,8 @@ func New(clock *commandv1.RequestClock) *Log {
 	return &Log{locations: map[Key]location{}, elapsedMs: clock.GetElapsedMs(), lastUnixMs: clock.GetLastUnixMs()}
 }
 
-// Size returns the number of retained results and their size in bytes.
-func (l *Log) Size() (resultCount, byteCount int) { return len(l.locations), l.byteCount }
+// Size returns the size of the retained results in bytes.
+func (l *Log) Size() int { return l.byteCount }
 
 // Find returns the content hash and the encoded result of a request. The caller must not modify result.
 func (l *Log) Find(key Key) (contentHash uint64, result []byte, ok bool) {

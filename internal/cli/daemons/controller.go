@@ -1,0 +1,45 @@
+package daemons
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/controller"
+	"fathom.example/fathom/internal/controller/bootstrap"
+)
+
+func init() { register(newControllerCommand) }
+
+func newControllerCommand() *cobra.Command {
+	var config controller.Config
+	var bootstrapPath string
+	command := newDaemonCommand("controller", "Run one controller node", auth.RoleController, func(ctx context.Context, shared process) (err error) {
+		for flagName, address := range map[string]string{"api-address": config.APIAddress, "peer-address": config.PeerAddress, "feed-address": config.FeedAddress} {
+			if parsed, err := netip.ParseAddrPort(address); err != nil || parsed.Port() == 0 || parsed.Addr().IsUnspecified() {
+				return fmt.Errorf("%s %q: expected the IP:PORT at which other machines reach this one", flagName, address)
+			}
+		}
+		config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
+		if config.Authority, err = auth.LoadAuthority(shared.CredentialsDirectory); err != nil {
+			return err
+		}
+		if config.Bootstrap, err = bootstrap.LoadFile(cmp.Or(bootstrapPath, filepath.Join(shared.CredentialsDirectory, bootstrap.FileName))); err != nil {
+			return err
+		}
+		return controller.Run(ctx, config)
+	})
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the Raft logs and snapshots")
+	flags.StringVar(&config.APIAddress, "api-address", "", "IP:PORT of the public API")
+	flags.StringVar(&config.PeerAddress, "peer-address", "", "IP:PORT for other controllers")
+	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT for frontends and gateways")
+	flags.StringVar(&bootstrapPath, "bootstrap", "", "bootstrap file written by 'fathom cluster init' (default: "+bootstrap.FileName+" in the credentials directory)")
+	markRequired(command, "data-dir", "api-address", "peer-address", "feed-address")
+	return command
+}

@@ -1,0 +1,118 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+)
+
+// Calls in progress on one controller, for all tokens of one tenant and for all operator tokens.
+const (
+	maxTenantCalls   = 256
+	maxOperatorCalls = 16384
+)
+
+var errInvalidToken = connect.NewError(connect.CodeUnauthenticated, errors.New("authorization: the bearer token is missing, invalid or revoked"))
+
+// caller is the token of an authenticated call.
+type caller struct{ *fathomv1.Token }
+
+func (c caller) isOperator() bool { return c.GetTenantId() == 0 }
+
+type callerKey struct{}
+
+func getCaller(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+
+// requireToken authenticates and authorizes each call before its body is read.
+func (s *server) requireToken(next http.Handler, errorWriter *connect.ErrorWriter) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		caller, err := s.admitCall(request)
+		if err != nil {
+			s.metrics.rejectedCalls.WithLabelValues(connect.CodeOf(err).String()).Inc()
+			_ = errorWriter.Write(writer, request, convertWriteError(newNotSavedError(err)))
+			return
+		}
+		defer s.callLimiter.Release(caller.GetTenantId())
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+	})
+}
+
+// admitCall acquires s.callLimiter unless it returns an error.
+func (s *server) admitCall(request *http.Request) (caller, error) {
+	procedure := request.URL.Path
+	authenticated, err := s.authenticate(request.Context(), procedure, request.Header.Get("Authorization"))
+	if err != nil {
+		return caller{}, err
+	}
+	limit := maxOperatorCalls
+	if !authenticated.isOperator() {
+		limit = maxTenantCalls
+		isTenantProcedure := hasService(procedure, fathomv1connect.NetworkServiceName) ||
+			hasService(procedure, fathomv1connect.DiagnosticServiceName) && procedure != fathomv1connect.DiagnosticServiceGetStatusProcedure
+		if !isTenantProcedure {
+			return caller{}, newError(connect.CodePermissionDenied, "%s needs an operator token", procedure)
+		}
+	}
+	if !s.callLimiter.Acquire(authenticated.GetTenantId(), limit) {
+		return caller{}, newError(connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit)
+	}
+	return authenticated, nil
+}
+
+func hasService(procedure, service string) bool { return strings.HasPrefix(procedure, "/"+service+"/") }
+
+func (s *server) authenticate(ctx context.Context, procedure, authorization string) (caller, error) {
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	tokenID, ok := s.config.Bootstrap.TokenKey.Verify(strings.TrimSpace(secret))
+	if !ok || !strings.EqualFold(scheme, "Bearer") {
+		return caller{}, errInvalidToken
+	}
+	// Diagnostics must work without a quorum, so they accept a stale token table.
+	var err error
+	switch {
+	case procedure == fathomv1connect.DiagnosticServiceGetStatusProcedure:
+	case hasService(procedure, fathomv1connect.DiagnosticServiceName), procedure == fathomv1connect.HostServiceGetHostProcedure:
+		err = s.checkServing(model.SystemShard)
+	default:
+		err = s.checkQuorumContact(model.SystemShard)
+	}
+	if err != nil {
+		return caller{}, err
+	}
+	if s.findToken(tokenID) == nil {
+		// The token may be newer than this replica.
+		if err := s.waitForShard(ctx, model.SystemShard); err != nil {
+			return caller{}, err
+		}
+	}
+	return s.findCaller(tokenID)
+}
+
+// refreshCaller authenticates the caller of a stream again.
+func (s *server) refreshCaller(previous caller) (caller, error) {
+	if err := s.checkQuorumContact(model.SystemShard); err != nil {
+		return caller{}, err
+	}
+	return s.findCaller(previous.GetId())
+}
+
+func (s *server) findCaller(tokenID uint64) (caller, error) {
+	found := s.findToken(tokenID)
+	if found == nil || found.GetRevoked() {
+		return caller{}, errInvalidToken
+	}
+	return caller{found}, nil
+}
+
+func (s *server) findToken(tokenID uint64) (found *fathomv1.Token) {
+	s.system.Read(func(state machine.SystemState) { found = state.Tokens.Find(tokenID) })
+	return found
+}

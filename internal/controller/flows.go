@@ -1,0 +1,154 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"net/netip"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+)
+
+// Values of DropCounter.location.
+const (
+	locationHost    = "host"
+	locationGateway = "gateway"
+)
+
+// ListFlows implements DiagnosticService.
+func (s *server) ListFlows(ctx context.Context, request *fathomv1.ListFlowsRequest) (*fathomv1.ListFlowsResponse, error) {
+	limit, err := parseLimit("limit", request.GetLimit())
+	if err != nil {
+		return nil, err
+	}
+	// Without a host or port filter, both ends would list the same flow.
+	filter := &queryv1.FlowsRequest{Limit: uint32(limit), InitiatorsOnly: request.GetHost() == "" && request.GetPort() == ""}
+	if filter.TenantId, filter.PortId, err = s.resolveFilter(ctx, request.GetTenant(), request.GetPort()); err != nil {
+		return nil, err
+	}
+	if request.GetHost() != "" {
+		if !getCaller(ctx).isOperator() {
+			return nil, newError(connect.CodePermissionDenied, "host %.100q: only an operator token may see hosts", request.GetHost())
+		}
+		host, err := s.findHost(request.GetHost())
+		if err != nil {
+			return nil, err
+		}
+		filter.HostId = host.ID
+	}
+	answers := slices.Collect(s.queryMembers(ctx, auth.RoleFrontend, &queryv1.Request{Query: &queryv1.Request_Flows{Flows: filter}}))
+	response := &fathomv1.ListFlowsResponse{StalenessMs: s.getStalenessMs(answers...), Unresponsive: listUnresponsive(answers)}
+	var flows []*queryv1.Flow
+	for _, answer := range answers {
+		flows = append(flows, answer.response.GetFlows().GetFlows()...)
+		response.TotalCount += answer.response.GetFlows().GetTotalCount()
+	}
+	slices.SortFunc(flows, func(a, b *queryv1.Flow) int { return cmp.Compare(b.GetBytesPerSecond(), a.GetBytesPerSecond()) })
+	response.Flows = s.describeFlows(getCaller(ctx), flows[:min(len(flows), limit)])
+	return response, nil
+}
+
+// resolveFilter returns the IDs of a tenant and one of its ports, or 0 for an
+// empty name. For a tenant token the tenant defaults to its own.
+func (s *server) resolveFilter(ctx context.Context, tenantName, portName string) (tenantID, portID uint64, err error) {
+	if err := s.checkAllServing(); err != nil {
+		return 0, 0, err
+	}
+	s.refreshIfPossible(ctx)
+	tenantName = cmp.Or(tenantName, getCaller(ctx).GetTenant())
+	if tenantName == "" && portName == "" {
+		return 0, 0, nil
+	}
+	err = s.readTenant(ctx, s.acceptStale, tenantName, func(state machine.TenantState, tenant *model.Tenant) error {
+		tenantID = tenant.ID()
+		if portName == "" {
+			return nil
+		}
+		port, err := state.Catalog.GetPort(tenantName, portName)
+		portID = port.GetId()
+		return err
+	})
+	return tenantID, portID, err
+}
+
+func listUnresponsive(answers []queryAnswer) (names []string) {
+	for _, answer := range answers {
+		if answer.response == nil {
+			names = append(names, answer.member.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func (s *server) describeFlows(caller caller, flows []*queryv1.Flow) (described []*fathomv1.Flow) {
+	for _, flow := range flows {
+		described = append(described, &fathomv1.Flow{
+			Tenant: s.getTenantName(flow.GetTenantId()),
+			Port:   s.getPortName(flow.GetPortId()), Host: s.getHostName(caller, flow.GetHostId()), LocalPrefix: decodePrefix(flow.GetLocalPrefix()).String(),
+			PeerPort: s.getPortName(flow.GetPeerPortId()), PeerHost: s.getHostName(caller, flow.GetPeerHostId()), RemotePrefix: decodePrefix(flow.GetRemotePrefix()).String(),
+			BytesPerSecond: flow.GetBytesPerSecond(), AgeMs: flow.GetAgeMs(),
+		})
+	}
+	return described
+}
+
+// decodePrefix returns an invalid prefix for a malformed encoding.
+func decodePrefix(encoded []byte) (prefix netip.Prefix) {
+	_ = prefix.UnmarshalBinary(encoded)
+	return prefix
+}
+
+// ListDropCounters implements DiagnosticService.
+func (s *server) ListDropCounters(ctx context.Context, request *fathomv1.ListDropCountersRequest) (*fathomv1.ListDropCountersResponse, error) {
+	tenantID, _, err := s.resolveFilter(ctx, request.GetTenant(), "")
+	if err != nil {
+		return nil, err
+	}
+	query := &queryv1.Request{Query: &queryv1.Request_DropCounters{DropCounters: &queryv1.DropCountersRequest{TenantId: tenantID}}}
+	var answers []queryAnswer
+	sums := dropSums{}
+	for role, location := range map[auth.Role]string{auth.RoleFrontend: locationHost, auth.RoleGateway: locationGateway} {
+		for answer := range s.queryMembers(ctx, role, query) {
+			answers = append(answers, answer)
+			sums.add(location, answer.response.GetDropCounters().GetCounters())
+		}
+	}
+	return &fathomv1.ListDropCountersResponse{
+		Counters: s.describeDropCounters(sums), StalenessMs: s.getStalenessMs(answers...), Unresponsive: listUnresponsive(answers),
+	}, nil
+}
+
+type dropKey struct {
+	tenantID         uint64
+	reason, location string
+}
+
+// dropSums holds packet counts.
+type dropSums map[dropKey]uint64
+
+func (d dropSums) add(location string, counters []*queryv1.DropCounter) dropSums {
+	for _, counter := range counters {
+		d[dropKey{counter.GetTenantId(), counter.GetReason(), location}] += counter.GetPacketCount()
+	}
+	return d
+}
+
+// describeDropCounters returns the largest sums, in descending order.
+func (s *server) describeDropCounters(sums dropSums) (counters []*fathomv1.DropCounter) {
+	keys := slices.SortedFunc(maps.Keys(sums), func(a, b dropKey) int {
+		return cmp.Or(cmp.Compare(sums[b], sums[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason), cmp.Compare(a.location, b.location))
+	})
+	for _, key := range keys[:min(len(keys), catalog.MaxPageSize)] {
+		counters = append(counters, &fathomv1.DropCounter{Tenant: s.getTenantName(key.tenantID), Reason: key.reason, Location: key.location, PacketCount: sums[key]})
+	}
+	return counters
+}

@@ -1,0 +1,203 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+)
+
+// EnrollHosts implements HostService. Public keys stay out of the log; a retry signs them again.
+func (s *server) EnrollHosts(ctx context.Context, request *fathomv1.EnrollHostsRequest) (*fathomv1.EnrollHostsResponse, error) {
+	hosts := request.GetHosts()
+	if len(hosts) == 0 || len(hosts) > catalog.MaxHostsPerEnroll {
+		return nil, convertWriteError(newRefusal(newError(connect.CodeInvalidArgument, "hosts: has %d elements, expected 1 to %d", len(hosts), catalog.MaxHostsPerEnroll)))
+	}
+	logged := &fathomv1.EnrollHostsRequest{}
+	for index, host := range hosts {
+		if len(host.GetPublicKey()) > 0 {
+			if err := checkPublicKey(fmt.Sprintf("hosts[%d].public_key", index), host.GetPublicKey()); err != nil {
+				return nil, convertWriteError(newRefusal(err))
+			}
+		}
+		logged.Hosts = append(logged.Hosts, &fathomv1.HostEnrollment{Name: host.GetName(), UnderlayAddress: host.GetUnderlayAddress()})
+	}
+	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_EnrollHosts{EnrollHosts: logged}}
+	result, err := s.writeSystem(ctx, request, fmt.Sprintf("%d hosts from %s", len(hosts), hosts[0].GetName()), command, nil)
+	if err != nil {
+		return nil, err
+	}
+	var signers errgroup.Group
+	// Half of the cores stay free for Raft and writes.
+	signers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	for index, host := range result.GetEnrollment().GetHosts() {
+		if publicKey := hosts[index].GetPublicKey(); len(publicKey) > 0 {
+			signers.Go(func() (err error) {
+				host.Certificate, err = s.config.Authority.IssueCertificate(auth.RoleHost, strconv.FormatUint(host.GetId(), 10), publicKey)
+				return err
+			})
+		}
+	}
+	if err := signers.Wait(); err != nil {
+		return nil, newIncompleteError(connect.NewError(connect.CodeInternal, err))
+	}
+	return result.GetEnrollment(), nil
+}
+
+// UpdateHost implements HostService.
+func (s *server) UpdateHost(ctx context.Context, request *fathomv1.UpdateHostRequest) (*fathomv1.HostWriteResponse, error) {
+	result, err := s.writeSystem(ctx, request, request.GetName(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	if request.GetCordoned() || request.GetFence() {
+		barrier := &commandv1.HostBarrier{HostId: result.GetHost().GetHost().GetId()}
+		s.system.Read(func(state machine.SystemState) { barrier.RegistryIndex = state.Position.Index })
+		if _, err := s.proposeHostBarrier(ctx, barrier); err != nil {
+			return nil, newIncompleteError(err)
+		}
+	}
+	return result.GetHost(), nil
+}
+
+// DeleteHost implements HostService. A bind that was resolved before the cordon
+// is either counted by the barrier or rejected after it, so no port is left on a deleted host.
+func (s *server) DeleteHost(ctx context.Context, request *fathomv1.DeleteHostRequest) (*fathomv1.HostWriteResponse, error) {
+	if err := s.waitForShard(ctx, model.SystemShard); err != nil {
+		return nil, err
+	}
+	var host model.Host
+	var refusal error
+	deletion := &commandv1.DeleteHost{Name: request.GetName()}
+	s.system.Read(func(state machine.SystemState) {
+		host, refusal = state.Registry.FindHost(request.GetName())
+		deletion.HostId, deletion.RegistryIndex = host.ID, state.Position.Index
+	})
+	if refusal == nil && !host.Cordoned {
+		refusal = newError(connect.CodeFailedPrecondition, "name %q: the host must be cordoned first", host.Name)
+	}
+	if refusal == nil {
+		portCount, err := s.proposeHostBarrier(ctx, &commandv1.HostBarrier{HostId: host.ID, RegistryIndex: deletion.GetRegistryIndex()})
+		if err != nil {
+			return nil, convertWriteError(newNotSavedError(err))
+		}
+		if portCount > 0 {
+			refusal = newError(connect.CodeFailedPrecondition, "name %q: the host still has %d ports", host.Name, portCount)
+		}
+	}
+	result, err := s.writeSystem(ctx, request, request.GetName(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_DeleteHost{DeleteHost: deletion}}, refusal)
+	return result.GetHost(), err
+}
+
+// proposeHostBarrier saves barrier in every tenant shard, and returns the number of ports on its host.
+func (s *server) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) (int64, error) {
+	command := mustMarshal(&commandv1.TenantCommand{FormatVersion: machine.FormatVersion, HostBarrier: barrier})
+	var portCount atomic.Int64
+	var group errgroup.Group
+	for _, tenants := range s.tenantShards[1:] {
+		group.Go(func() error {
+			result, err := s.propose(ctx, tenants.index, command)
+			if err == nil {
+				portCount.Add(int64(result.Value.(*machine.TenantCommandResult).HostPortCount))
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return portCount.Load(), err
+}
+
+// ListHosts implements HostService.
+func (s *server) ListHosts(ctx context.Context, request *fathomv1.ListHostsRequest) (*fathomv1.ListHostsResponse, error) {
+	err := s.waitForShard(ctx, model.SystemShard)
+	if err != nil {
+		return nil, err
+	}
+	response := &fathomv1.ListHostsResponse{}
+	s.system.Read(func(state machine.SystemState) {
+		response.Hosts, response.NextPageToken, err = state.Registry.ListHosts(newPage(request))
+	})
+	return response, err
+}
+
+// ListHostPorts implements HostService.
+func (s *server) ListHostPorts(ctx context.Context, request *fathomv1.GetHostRequest) (*fathomv1.ListHostPortsResponse, error) {
+	if err := s.waitForAllShards(ctx); err != nil {
+		return nil, err
+	}
+	host, err := s.findHost(request.GetName())
+	if err != nil {
+		return nil, err
+	}
+	session := s.queryHost(ctx, host.ID).response.GetHost()
+	response := &fathomv1.ListHostPortsResponse{}
+	for _, port := range s.listPortsOnHost(host.ID) {
+		port.Host = host.Name
+		attachmentState := "unknown"
+		if slices.Contains(session.GetAttachedPortIds(), port.GetId()) && session.GetConnected() {
+			attachmentState = "attached"
+		} else if session.GetConnected() {
+			attachmentState = "detached"
+		}
+		response.Ports = append(response.Ports, &fathomv1.HostPort{Port: port, AttachmentState: attachmentState})
+	}
+	return response, nil
+}
+
+// GetHost implements HostService.
+func (s *server) GetHost(ctx context.Context, request *fathomv1.GetHostRequest) (*fathomv1.GetHostResponse, error) {
+	if err := s.checkAllServing(); err != nil {
+		return nil, err
+	}
+	s.refreshIfPossible(ctx)
+	host, err := s.findHost(request.GetName())
+	if err != nil {
+		return nil, err
+	}
+	answer := s.queryHost(ctx, host.ID)
+	session := answer.response.GetHost()
+	response := &fathomv1.GetHostResponse{
+		Host: catalog.DescribeHost(host), Connected: session.GetConnected(), Frontend: answer.member.Name,
+		PortCount: uint32(len(s.listPortsOnHost(host.ID))), PacketKeySetVersion: session.GetPacketKeySetVersion(),
+		DirectRules:  s.describeFlows(getCaller(ctx), session.GetFlows()),
+		DropCounters: s.describeDropCounters(dropSums{}.add(locationHost, session.GetDropCounters())),
+		StalenessMs:  s.getStalenessMs(answer),
+	}
+	if session.GetKnown() {
+		response.LastContactAgeMs = new(session.GetLastContactAgeMs())
+	}
+	for _, versions := range session.GetTenants() {
+		described := &fathomv1.HostTenant{TenantId: versions.GetTenantId(), AppliedVersion: versions.GetAppliedVersion(), SliceVersion: versions.GetSliceVersion()}
+		s.readShardOfID(versions.GetTenantId(), func(state machine.TenantState) {
+			if tenant := state.Catalog.Replica().Tenant(versions.GetTenantId()); tenant != nil {
+				described.Tenant, described.CurrentVersion = state.Catalog.TenantName(tenant.ID()), tenant.Version()
+			}
+		})
+		response.Tenants = append(response.Tenants, described)
+	}
+	return response, nil
+}
+
+func (s *server) findHost(name string) (host model.Host, err error) {
+	s.system.Read(func(state machine.SystemState) { host, err = state.Registry.FindHost(name) })
+	return host, err
+}
+
+func (s *server) listPortsOnHost(hostID uint64) (ports []*fathomv1.Port) {
+	for _, tenants := range s.tenantShards[1:] {
+		tenants.Read(func(state machine.TenantState) { ports = append(ports, state.Catalog.ListPortsOnHost(hostID)...) })
+	}
+	return ports
+}

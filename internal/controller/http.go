@@ -1,0 +1,109 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpcreflect"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/apicodec"
+	"fathom.example/fathom/internal/controller/machine"
+)
+
+// serveAPI serves Connect, gRPC and reflection on one TLS listener until ctx ends.
+func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
+	options := connect.WithHandlerOptions(
+		connect.WithCodec(apicodec.Binary{}),
+		connect.WithCodec(apicodec.JSON("json")),
+		connect.WithCodec(apicodec.JSON("json; charset=utf-8")),
+		connect.WithCompression("gzip", nil, nil),
+		connect.WithReadMaxBytes(apicodec.MaxMessageSize),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptUnary)),
+	)
+	mux := http.NewServeMux()
+	addService := func(path string, handler http.Handler) {
+		mux.Handle(path, s.requireToken(handler, connect.NewErrorWriter(options)))
+	}
+	addService(fathomv1connect.NewNetworkServiceHandler(s, options))
+	addService(fathomv1connect.NewHostServiceHandler(s, options))
+	addService(fathomv1connect.NewClusterServiceHandler(s, options))
+	addService(fathomv1connect.NewDiagnosticServiceHandler(s, options))
+	reflector := grpcreflect.NewStaticReflector(fathomv1connect.NetworkServiceName, fathomv1connect.HostServiceName,
+		fathomv1connect.ClusterServiceName, fathomv1connect.DiagnosticServiceName)
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithReadMaxBytes(4096)))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithReadMaxBytes(4096)))
+
+	httpServer := &http.Server{
+		Handler:           mux,
+		TLSConfig:         s.config.Credentials.NewAPIServerConfig(),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams:          1024,
+			MaxReceiveBufferPerConnection: 4<<20 - 1,
+			MaxReceiveBufferPerStream:     2 << 20,
+			SendPingTimeout:               30 * time.Second,
+			WriteByteTimeout:              30 * time.Second,
+		},
+	}
+	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
+	if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// interceptUnary refuses unknown fields, gives errors their status code and records metrics.
+//
+// The error of a call that changes state is marked as not saved unless it has an
+// outcome, so a handler must set one on every error that follows a proposal.
+func (s *server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
+		startTime := time.Now()
+		if err = checkUnknownFields(request.Any().(proto.Message).ProtoReflect()); err == nil {
+			response, err = next(ctx, request)
+		}
+		if err != nil {
+			coded := machine.ConvertError(err)
+			if request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects && len(coded.Details()) == 0 {
+				err = convertWriteError(newNotSavedError(err))
+			} else {
+				err = coded
+			}
+		}
+		s.metrics.observeCall(request.Spec().Procedure, err, time.Since(startTime))
+		return response, err
+	}
+}
+
+// checkUnknownFields refuses a binary message with a field that this build would ignore.
+func checkUnknownFields(message protoreflect.Message) (err error) {
+	if unknown := message.GetUnknown(); len(unknown) > 0 {
+		number, _, _ := protowire.ConsumeTag(unknown)
+		return newError(connect.CodeInvalidArgument, "%s: unknown field number %d", message.Descriptor().FullName(), number)
+	}
+	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case field.Message() == nil:
+		case field.IsList():
+			for index := 0; index < value.List().Len() && err == nil; index++ {
+				err = checkUnknownFields(value.List().Get(index).Message())
+			}
+		default:
+			err = checkUnknownFields(value.Message())
+		}
+		return err == nil
+	})
+	return err
+}

@@ -1,0 +1,42 @@
+package machine
+
+import (
+	"errors"
+
+	"connectrpc.com/connect"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/shard"
+)
+
+var catalogCodes = map[catalog.Code]connect.Code{
+	catalog.InvalidArgument:    connect.CodeInvalidArgument,
+	catalog.NotFound:           connect.CodeNotFound,
+	catalog.AlreadyExists:      connect.CodeAlreadyExists,
+	catalog.FailedPrecondition: connect.CodeFailedPrecondition,
+	catalog.Conflict:           connect.CodeAborted,
+	catalog.QuotaExceeded:      connect.CodeResourceExhausted,
+}
+
+// ConvertError gives err the API's status code.
+func ConvertError(err error) *connect.Error {
+	if coded, ok := errors.AsType[*connect.Error](err); ok {
+		return coded
+	}
+	code := connect.CodeUnavailable
+	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
+		code = catalogCodes[refusal.Code]
+	} else if errors.Is(err, shard.ErrOverloaded) {
+		code = connect.CodeResourceExhausted
+	} else if errors.Is(err, shard.ErrInvalidArgument) {
+		code = connect.CodeInvalidArgument
+	}
+	return connect.NewError(code, err)
+}
+
+// NewWriteError describes a write that failed with err.
+func NewWriteError(outcome fathomv1.Outcome, err error) *fathomv1.WriteError {
+	coded := ConvertError(err)
+	return &fathomv1.WriteError{Outcome: outcome, Code: uint32(coded.Code()), Message: coded.Message()}
+}

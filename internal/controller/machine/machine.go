@@ -1,0 +1,115 @@
+// Package machine implements the controller's replicated state machines: System
+// for shard 0, and Tenants for every other shard. They apply committed commands
+// deterministically and publish the resulting changes in the feed.
+package machine
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/shard"
+)
+
+// FormatVersion is the version of the command and snapshot encodings.
+const FormatVersion = 1
+
+// Publisher receives the changes of every shard. *feed.Source implements it.
+type Publisher interface {
+	Reset(shard, shardCount int, epoch, index uint64)
+	Publish(shard int, index uint64, records []*feed.Record)
+}
+
+// base is what both state machines have.
+type base struct {
+	shardIndex, shardCount int
+	publisher              Publisher
+
+	// mutex guards the following fields and the state of the embedding machine.
+	mutex    sync.RWMutex
+	position shard.Position
+	requests *requestlog.Log
+}
+
+// resetPosition declares a position that does not continue the published changes.
+func (b *base) resetPosition(position shard.Position) {
+	b.position = position
+	b.publisher.Reset(b.shardIndex, b.shardCount, position.Epoch, position.Index)
+}
+
+// advancePosition publishes the records of the entry at index.
+func (b *base) advancePosition(index uint64, records []*feed.Record) {
+	b.position.Index = index
+	b.publisher.Publish(b.shardIndex, index, records)
+}
+
+// GetRequestLogSize returns the size of the retained results in bytes.
+func (b *base) GetRequestLogSize() int {
+	b.mutex.RLock()
+	defer b.mutex.RUnlock()
+	return b.requests.Size()
+}
+
+// executeOnce returns the retained result of the request, or else calls execute
+// and retains its result. Refusals are retained too: a delayed copy of a
+// refused request must not take effect when the state has changed.
+func (b *base) executeOnce(header *commandv1.Header, execute func() (*commandv1.Result, error)) *commandv1.Result {
+	key := requestlog.Key(header.GetKey())
+	if contentHash, encoded, ok := b.requests.Find(key); ok {
+		if contentHash != header.GetContentHash() {
+			return &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, errRequestIDReused)}
+		}
+		result := &commandv1.Result{}
+		mustSucceed(result.UnmarshalVT(encoded))
+		return result
+	}
+	result := &commandv1.Result{Error: header.GetRefusal()}
+	if result.GetError() == nil {
+		var err error
+		if result, err = execute(); err != nil {
+			result = &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err)}
+		}
+	}
+	b.requests.Add(key, header.GetContentHash(), result)
+	return result
+}
+
+var errRequestIDReused = connect.NewError(connect.CodeInvalidArgument, errors.New("request_id: already used by a request with different content"))
+
+// NewHeader returns the header of a request whose ID is unique within scope, and whose encoding is content.
+func NewHeader(scope, requestID string, content []byte, tokenID uint64) *commandv1.Header {
+	key := sha256.Sum256([]byte(scope + "\x00" + requestID))
+	contentHash := sha256.Sum256(content)
+	return &commandv1.Header{Key: key[:requestlog.KeySize], ContentHash: binary.LittleEndian.Uint64(contentHash[:]), TokenId: tokenID}
+}
+
+type command interface {
+	UnmarshalVT([]byte) error
+	GetFormatVersion() uint32
+}
+
+// decodeCommand decodes a committed entry. A replica that cannot do so must
+// stop, because skipping the entry would make it differ from the others.
+func decodeCommand(entry *shard.Entry, message command) {
+	if err := message.UnmarshalVT(entry.Command); err != nil {
+		panic(fmt.Sprintf("log entry %d: %v", entry.Index, err))
+	}
+	if version := message.GetFormatVersion(); version != FormatVersion {
+		panic(fmt.Sprintf("log entry %d has format version %d: this build reads %d", entry.Index, version, FormatVersion))
+	}
+}
+
+// mustSucceed panics on an error that only a defect in this process can cause.
+func mustSucceed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

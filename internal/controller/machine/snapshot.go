@@ -1,0 +1,112 @@
+package machine
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/shard"
+)
+
+const (
+	// recordsPerChunk keeps a chunk of audit logs, the largest records, at a few MB.
+	recordsPerChunk = 256
+	maxChunkSize    = 256 << 20
+)
+
+// newSnapshotFunc captures the request log, and returns a function that encodes
+// it with header, catalogChunks and otherChunks. The caller holds the mutex.
+func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks iter.Seq2[[]byte, error], otherChunks []*commandv1.SnapshotChunk) shard.SnapshotFunc {
+	clock, segments := b.requests.Capture()
+	header.FormatVersion, header.RequestClock = FormatVersion, clock
+	chunks := append([]*commandv1.SnapshotChunk{{Header: header}}, otherChunks...)
+	for _, segment := range segments {
+		chunks = append(chunks, &commandv1.SnapshotChunk{RequestSegment: segment})
+	}
+	return func(output io.Writer) error {
+		var buffer []byte
+		writeChunk := func(chunk *commandv1.SnapshotChunk) error {
+			size := chunk.SizeVT()
+			buffer = slices.Grow(binary.AppendUvarint(buffer[:0], uint64(size)), size)
+			buffer = buffer[:len(buffer)+size]
+			if _, err := chunk.MarshalToSizedBufferVT(buffer); err != nil {
+				return err
+			}
+			_, err := output.Write(buffer)
+			return err
+		}
+		for _, chunk := range chunks {
+			if err := writeChunk(chunk); err != nil {
+				return err
+			}
+		}
+		for encoded, err := range catalogChunks {
+			if err == nil {
+				err = writeChunk(&commandv1.SnapshotChunk{Catalog: encoded})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+// readSnapshot passes the catalog's chunks to loadCatalog. It returns the request
+// log, and one chunk that has the header and the concatenated repeated fields.
+func readSnapshot(input io.Reader, loadCatalog func([]byte) error) (*requestlog.Log, *commandv1.SnapshotChunk, error) {
+	reader := bufio.NewReader(input)
+	var buffer []byte
+	merged, err := readChunk(reader, &buffer)
+	if err != nil {
+		return nil, nil, fmt.Errorf("snapshot header: %w", err)
+	}
+	if version := merged.GetHeader().GetFormatVersion(); version != FormatVersion {
+		return nil, nil, fmt.Errorf("snapshot has format version %d: this build reads %d", version, FormatVersion)
+	}
+	requests := requestlog.New(merged.GetHeader().GetRequestClock())
+	for {
+		chunk, err := readChunk(reader, &buffer)
+		switch {
+		case errors.Is(err, io.EOF):
+			return requests, merged, nil
+		case err != nil:
+		case len(chunk.GetCatalog()) > 0:
+			err = loadCatalog(chunk.GetCatalog())
+		case chunk.GetRequestSegment() != nil:
+			err = requests.LoadSegment(chunk.GetRequestSegment())
+		default:
+			merged.AuditLogs = append(merged.AuditLogs, chunk.GetAuditLogs()...)
+			merged.Departures = append(merged.Departures, chunk.GetDepartures()...)
+			merged.Tokens = append(merged.Tokens, chunk.GetTokens()...)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("snapshot chunk: %w", err)
+		}
+	}
+}
+
+// readChunk returns io.EOF only at a chunk boundary.
+func readChunk(reader *bufio.Reader, buffer *[]byte) (*commandv1.SnapshotChunk, error) {
+	size, err := binary.ReadUvarint(reader)
+	if err != nil {
+		return nil, err
+	}
+	if size > maxChunkSize {
+		return nil, fmt.Errorf("size %d exceeds %d", size, maxChunkSize)
+	}
+	*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
+	if _, err := io.ReadFull(reader, *buffer); errors.Is(err, io.EOF) {
+		return nil, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return nil, err
+	}
+	chunk := &commandv1.SnapshotChunk{}
+	return chunk, chunk.UnmarshalVT(*buffer)
+}

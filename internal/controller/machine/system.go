@@ -1,0 +1,239 @@
+package machine
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/shard"
+)
+
+// Steps of a packet key rotation, in order.
+const (
+	KeyStepAdd      = "add"
+	KeyStepActivate = "activate"
+	KeyStepRetire   = "retire"
+)
+
+// GetNextKeyStep returns the step that follows the registry's phase.
+func GetNextKeyStep(registry *catalog.Registry) string {
+	switch registry.KeyPhase() {
+	case catalog.KeyPhaseDistributing:
+		return KeyStepActivate
+	case catalog.KeyPhaseRetiring:
+		return KeyStepRetire
+	default:
+		return KeyStepAdd
+	}
+}
+
+// SystemState is the state of the system shard, as System.Read shows it.
+type SystemState struct {
+	Registry *catalog.Registry
+	Tokens   *token.Table
+	Position shard.Position
+}
+
+// System is the shard.StateMachine of the system shard: hosts, packet keys and tokens.
+// The shard.Entry.Result of a command with a header is a *commandv1.Result.
+type System struct {
+	base
+	registry          *catalog.Registry
+	tokens            *token.Table
+	lastUncordonIndex uint64
+}
+
+// NewSystem returns the state of a new cluster.
+func NewSystem(shardCount int, publisher Publisher) *System {
+	s := &System{
+		base:     base{shardIndex: model.SystemShard, shardCount: shardCount, publisher: publisher, requests: requestlog.New(nil)},
+		registry: catalog.NewRegistry(),
+		tokens:   token.NewTable(),
+	}
+	s.resetPosition(shard.Position{})
+	return s
+}
+
+// Read calls read with the current state, which it must neither modify nor retain.
+func (s *System) Read(read func(SystemState)) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	read(SystemState{Registry: s.registry, Tokens: s.tokens, Position: s.position})
+}
+
+// Apply implements shard.StateMachine.
+func (s *System) Apply(entries []shard.Entry) {
+	for index := range entries {
+		s.applyEntry(&entries[index])
+	}
+}
+
+func (s *System) applyEntry(entry *shard.Entry) {
+	var command commandv1.SystemCommand
+	if entry.Command != nil {
+		decodeCommand(entry, &command)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var change *statev1.RegistryChange
+	if command.GetHeader() != nil {
+		s.requests.AdvanceClock(entry.Time)
+		entry.Result = s.executeOnce(command.GetHeader(), func() (result *commandv1.Result, err error) {
+			result, change, err = s.execute(entry, &command)
+			return result, err
+		})
+	} else if secret := command.GetInitialPacketKey(); secret != nil && len(s.registry.Replica().PacketKeys().GetKeys()) == 0 {
+		var err error
+		change, err = s.registry.AddPacketKey(secret)
+		mustSucceed(err)
+	}
+	var records []*feed.Record
+	if change != nil {
+		data, err := change.MarshalVT()
+		mustSucceed(err)
+		records = append(records, &feed.Record{Index: entry.Index, Data: data})
+	}
+	s.advancePosition(entry.Index, records)
+}
+
+// execute returns a nil change for a command that replicas do not see, or that fails.
+func (s *System) execute(entry *shard.Entry, command *commandv1.SystemCommand) (*commandv1.Result, *statev1.RegistryChange, error) {
+	switch kind := command.GetKind().(type) {
+	case *commandv1.SystemCommand_EnrollHosts:
+		return s.enrollHosts(kind.EnrollHosts)
+	case *commandv1.SystemCommand_UpdateHost:
+		return s.updateHost(entry.Index, kind.UpdateHost)
+	case *commandv1.SystemCommand_DeleteHost:
+		return s.deleteHost(kind.DeleteHost)
+	case *commandv1.SystemCommand_PacketKeyStep:
+		change, err := s.advancePacketKeys(kind.PacketKeyStep)
+		return &commandv1.Result{PacketKey: &fathomv1.AdvancePacketKeyRotationResponse{Version: change.GetVersion()}}, change, err
+	case *commandv1.SystemCommand_CreateToken:
+		response, err := s.tokens.Create(kind.CreateToken.GetName(), kind.CreateToken.GetTenant(), kind.CreateToken.GetTenantId(), entry.Time)
+		return &commandv1.Result{Token: response}, nil, err
+	case *commandv1.SystemCommand_RevokeTokenName:
+		response, err := s.tokens.Revoke(kind.RevokeTokenName)
+		return &commandv1.Result{Token: response}, nil, err
+	default:
+		panic(fmt.Sprintf("log entry %d has a system command that this build does not know", entry.Index))
+	}
+}
+
+func (s *System) enrollHosts(request *fathomv1.EnrollHostsRequest) (*commandv1.Result, *statev1.RegistryChange, error) {
+	hosts := make([]*fathomv1.Host, len(request.GetHosts()))
+	for index, host := range request.GetHosts() {
+		hosts[index] = &fathomv1.Host{Name: host.GetName(), UnderlayAddress: host.GetUnderlayAddress()}
+	}
+	change, err := s.registry.EnrollHosts(hosts)
+	if err != nil {
+		return nil, nil, err
+	}
+	response := &fathomv1.EnrollHostsResponse{Version: change.GetVersion()}
+	for _, host := range change.GetPutHosts() {
+		response.Hosts = append(response.Hosts, &fathomv1.EnrolledHost{Id: host.GetId(), Name: host.GetName()})
+	}
+	return &commandv1.Result{Enrollment: response}, change, nil
+}
+
+func (s *System) updateHost(index uint64, request *fathomv1.UpdateHostRequest) (*commandv1.Result, *statev1.RegistryChange, error) {
+	change, err := s.registry.UpdateHost(request.GetName(), catalog.HostUpdate{
+		UnderlayAddress: request.GetUnderlayAddress(), Cordoned: request.Cordoned, Fence: request.GetFence(),
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	if request.Cordoned != nil && !request.GetCordoned() {
+		s.lastUncordonIndex = index
+	}
+	host, err := s.registry.GetHost(request.GetName())
+	mustSucceed(err)
+	return &commandv1.Result{Host: &fathomv1.HostWriteResponse{Version: change.GetVersion(), Host: host}}, change, nil
+}
+
+func (s *System) deleteHost(command *commandv1.DeleteHost) (*commandv1.Result, *statev1.RegistryChange, error) {
+	host, err := s.registry.GetHost(command.GetName())
+	if err != nil {
+		return nil, nil, err
+	}
+	// After an uncordon, a port could have been bound since the host was seen empty.
+	if host.GetId() != command.GetHostId() || s.lastUncordonIndex > command.GetRegistryIndex() {
+		return nil, nil, connect.NewError(connect.CodeAborted, fmt.Errorf("name %q: a host was uncordoned or replaced during the deletion; send a new request", command.GetName()))
+	}
+	change, err := s.registry.DeleteHost(command.GetName())
+	return &commandv1.Result{Host: &fathomv1.HostWriteResponse{Version: change.GetVersion(), Host: host}}, change, err
+}
+
+func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.RegistryChange, error) {
+	step := GetNextKeyStep(s.registry)
+	if command.GetStep() != step || command.GetKeySetVersion() != s.registry.Replica().PacketKeys().GetVersion() {
+		return nil, connect.NewError(connect.CodeAborted, fmt.Errorf("step %q: the next step is %q", command.GetStep(), step))
+	}
+	switch step {
+	case KeyStepAdd:
+		return s.registry.AddPacketKey(command.GetSecret())
+	case KeyStepActivate:
+		return s.registry.ActivatePacketKey()
+	default:
+		return s.registry.RetirePacketKey()
+	}
+}
+
+// StartEpoch implements shard.StateMachine.
+func (s *System) StartEpoch(position shard.Position) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.registry.JumpEpoch(position.Epoch)
+	s.tokens.JumpEpoch(position.Epoch)
+	s.lastUncordonIndex = 0
+	s.resetPosition(position)
+}
+
+// Snapshot implements shard.StateMachine.
+func (s *System) Snapshot() shard.SnapshotFunc {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	tokenVersion, allTokens := s.tokens.Capture()
+	var chunks []*commandv1.SnapshotChunk
+	for tokens := range slices.Chunk(allTokens, recordsPerChunk) {
+		chunks = append(chunks, &commandv1.SnapshotChunk{Tokens: tokens})
+	}
+	header := &commandv1.SnapshotHeader{LastUncordonIndex: s.lastUncordonIndex, TokenVersion: tokenVersion}
+	return s.newSnapshotFunc(header, s.registry.Capture().Chunks(), chunks)
+}
+
+// Restore implements shard.StateMachine.
+func (s *System) Restore(position shard.Position, snapshot io.Reader) error {
+	loader := catalog.NewRegistryLoader()
+	requests, loaded, err := readSnapshot(snapshot, loader.Load)
+	if err != nil {
+		return err
+	}
+	registry, err := loader.Finish()
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.registry, s.requests = registry, requests
+	s.tokens = token.LoadTable(loaded.GetHeader().GetTokenVersion(), loaded.GetTokens())
+	s.lastUncordonIndex = loaded.GetHeader().GetLastUncordonIndex()
+	s.resetPosition(position)
+	return nil
+}
+
+// CaptureReplica returns the state that frontends and gateways load.
+func (s *System) CaptureReplica() feed.ShardSnapshot {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return feed.ShardSnapshot{Epoch: s.position.Epoch, Index: s.position.Index, Encode: feed.NewChunkEncoder(s.registry.Capture().Chunks())}
+}

@@ -1,0 +1,287 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/audit"
+	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/shard"
+)
+
+var errHostsChanged = errors.New("a host was cordoned while the write was in progress")
+
+// NewTenantDeniedError is the refusal of a token that does not belong to the tenant with this name.
+func NewTenantDeniedError(tenant string) error {
+	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("tenant %q: the token belongs to another or a deleted tenant", tenant))
+}
+
+// TenantCommandResult is the shard.Entry.Result of a TenantCommand.
+type TenantCommandResult struct {
+	// Writes has an element for each write of the command.
+	Writes []*commandv1.Result
+	// HostPortCount is the result of the command's HostBarrier.
+	HostPortCount int
+}
+
+// TenantState is the state of a tenant shard, as Tenants.Read shows it.
+type TenantState struct {
+	Catalog  *catalog.Shard
+	Audit    *audit.Log
+	Position shard.Position
+	// RegistryIndex is the index of the system shard that has every host that Catalog names.
+	RegistryIndex uint64
+}
+
+// TenantSummary is what admission control needs to know about a tenant.
+type TenantSummary struct {
+	ID              uint64
+	WritesPerSecond int
+}
+
+// Tenants is the shard.StateMachine of one tenant shard.
+type Tenants struct {
+	base
+	// Departures is maintained by Apply and pruned by the caller.
+	Departures Departures
+
+	catalog               *catalog.Shard
+	audit                 *audit.Log
+	requiredRegistryIndex uint64
+	barrierRegistryIndex  uint64
+	// summaries caches a TenantSummary by name, so that admission does not wait for Apply.
+	summaries sync.Map
+}
+
+// NewTenants returns the empty state of the tenant shard at shardIndex.
+func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
+	t := &Tenants{
+		base:    base{shardIndex: shardIndex, shardCount: shardCount, publisher: publisher, requests: requestlog.New(nil)},
+		catalog: catalog.NewShard(shardIndex),
+		audit:   audit.New(),
+	}
+	t.resetPosition(shard.Position{})
+	return t
+}
+
+// Read calls read with the current state, which it must neither modify nor retain.
+func (t *Tenants) Read(read func(TenantState)) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	read(TenantState{Catalog: t.catalog, Audit: t.audit, Position: t.position, RegistryIndex: t.requiredRegistryIndex})
+}
+
+// FindTenant returns the summary of the tenant with this normalized name.
+func (t *Tenants) FindTenant(name string) (TenantSummary, error) {
+	if cached, ok := t.summaries.Load(name); ok {
+		return cached.(TenantSummary), nil
+	}
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	tenant, err := t.catalog.FindTenant(name)
+	if err != nil {
+		return TenantSummary{}, err
+	}
+	summary := TenantSummary{ID: tenant.ID(), WritesPerSecond: int(t.catalog.Quota(tenant.ID()).GetMaxWritesPerSecond())}
+	t.summaries.Store(name, summary)
+	return summary, nil
+}
+
+// DryRun returns what write would do to the current state. request is the decoded write.Request.
+func (t *Tenants) DryRun(write *commandv1.Write, request *fathomv1.WriteRequest) *commandv1.Result {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if failure := t.checkAttempt(write, request); failure != nil {
+		return &commandv1.Result{Error: failure}
+	}
+	if refusal := write.GetHeader().GetRefusal(); refusal != nil {
+		return &commandv1.Result{Error: refusal}
+	}
+	result, err := t.catalog.Write(newCatalogRequest(write, request))
+	if err != nil {
+		return &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err)}
+	}
+	return convertResult(result)
+}
+
+// Apply implements shard.StateMachine. It releases the mutex between entries.
+func (t *Tenants) Apply(entries []shard.Entry) {
+	for index := range entries {
+		t.applyEntry(&entries[index])
+	}
+}
+
+func (t *Tenants) applyEntry(entry *shard.Entry) {
+	var command commandv1.TenantCommand
+	if entry.Command != nil {
+		decodeCommand(entry, &command)
+	}
+	requests := make([]fathomv1.WriteRequest, len(command.GetWrites()))
+	for index, write := range command.GetWrites() {
+		mustSucceed(requests[index].UnmarshalVT(write.GetRequest()))
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if entry.Command != nil {
+		t.requests.AdvanceClock(entry.Time)
+	}
+	result := &TenantCommandResult{Writes: make([]*commandv1.Result, len(requests))}
+	records := make([]*feed.Record, 0, len(requests))
+	for index, write := range command.GetWrites() {
+		if failure := t.checkAttempt(write, &requests[index]); failure != nil {
+			result.Writes[index] = &commandv1.Result{Error: failure}
+			continue
+		}
+		result.Writes[index] = t.executeOnce(write.GetHeader(), func() (*commandv1.Result, error) {
+			written, err := t.executeWrite(entry, write, &requests[index])
+			if err != nil {
+				return nil, err
+			}
+			data, err := written.Change.MarshalVT()
+			mustSucceed(err)
+			records = append(records, &feed.Record{Index: entry.Index, RegistryIndex: write.GetRegistryIndex(), Data: data})
+			return convertResult(written), nil
+		})
+	}
+	if barrier := command.GetHostBarrier(); barrier != nil {
+		t.barrierRegistryIndex = max(t.barrierRegistryIndex, barrier.GetRegistryIndex())
+		result.HostPortCount = len(t.catalog.ListPortIDsOnHost(barrier.GetHostId()))
+	}
+	entry.Result = result
+	t.advancePosition(entry.Index, records)
+}
+
+// checkAttempt returns a failure that depends on the attempt, not on the request, and so is not retained.
+func (t *Tenants) checkAttempt(write *commandv1.Write, request *fathomv1.WriteRequest) *fathomv1.WriteError {
+	if tenantID := write.GetTokenTenantId(); tenantID != 0 && t.catalog.TenantName(tenantID) != request.GetTenant() {
+		return NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, NewTenantDeniedError(request.GetTenant()))
+	}
+	if len(write.GetHostIds()) > 0 && write.GetRegistryIndex() < t.barrierRegistryIndex {
+		return NewWriteError(fathomv1.Outcome_OUTCOME_NOT_SAVED, errHostsChanged)
+	}
+	return nil
+}
+
+func (t *Tenants) executeWrite(entry *shard.Entry, write *commandv1.Write, request *fathomv1.WriteRequest) (catalog.Result, error) {
+	leftHostIDs := t.listHostsBeforeWrite(request)
+	result, err := t.catalog.Write(newCatalogRequest(write, request))
+	if err != nil {
+		return result, err
+	}
+	t.requiredRegistryIndex = max(t.requiredRegistryIndex, write.GetRegistryIndex())
+	for index, operation := range request.GetOperations() {
+		if operation.GetDeletePort() != nil {
+			leftHostIDs = append(leftHostIDs, result.Results[index].GetPort().GetHostId())
+		} else if result.Results[index].GetTenant() != nil {
+			t.summaries.Delete(request.GetTenant())
+		}
+	}
+	for _, hostID := range leftHostIDs {
+		if hostID != 0 {
+			t.Departures.add(result.TenantID, hostID, entry.Index)
+		}
+	}
+	if result.Change.GetDeleteTenant() {
+		t.audit.DeleteTenant(result.TenantID)
+	} else {
+		t.audit.Append(result.TenantID, audit.NewRecord(result.Version, entry.Time, write.GetHeader().GetTokenId(), request.GetOperations()))
+	}
+	return result, nil
+}
+
+// listHostsBeforeWrite returns the current hosts of the ports that request
+// moves, or deletes with their tenant. The write's results do not have them.
+func (t *Tenants) listHostsBeforeWrite(request *fathomv1.WriteRequest) (hostIDs []uint64) {
+	for _, operation := range request.GetOperations() {
+		switch kind := operation.GetKind().(type) {
+		case *fathomv1.Operation_MovePort:
+			if port, err := t.catalog.GetPort(request.GetTenant(), kind.MovePort.GetName()); err == nil {
+				hostIDs = append(hostIDs, port.GetHostId())
+			}
+		case *fathomv1.Operation_DeleteTenant:
+			if tenant, err := t.catalog.FindTenant(request.GetTenant()); err == nil {
+				for port := range tenant.Ports() {
+					hostIDs = append(hostIDs, port.HostID())
+				}
+			}
+		}
+	}
+	return hostIDs
+}
+
+func newCatalogRequest(write *commandv1.Write, request *fathomv1.WriteRequest) catalog.Request {
+	return catalog.Request{
+		Tenant: request.GetTenant(), Operations: request.GetOperations(), ExpectedVersion: request.ExpectedVersion,
+		HostIDs: write.GetHostIds(), DryRun: request.GetDryRun(),
+	}
+}
+
+func convertResult(result catalog.Result) *commandv1.Result {
+	return &commandv1.Result{Write: &fathomv1.WriteResponse{TenantId: result.TenantID, Version: result.Version, Results: result.Results}}
+}
+
+// StartEpoch implements shard.StateMachine.
+func (t *Tenants) StartEpoch(position shard.Position) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.catalog.JumpEpoch(position.Epoch)
+	// Indexes of the previous epoch say nothing about this one.
+	t.requiredRegistryIndex, t.barrierRegistryIndex = 0, 0
+	t.Departures.replace(t.Departures.capture(), position.Index)
+	t.resetPosition(position)
+}
+
+// Snapshot implements shard.StateMachine.
+func (t *Tenants) Snapshot() shard.SnapshotFunc {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	chunks := []*commandv1.SnapshotChunk{{Departures: t.Departures.capture()}}
+	for logs := range slices.Chunk(t.audit.Capture(), recordsPerChunk) {
+		chunks = append(chunks, &commandv1.SnapshotChunk{AuditLogs: logs})
+	}
+	header := &commandv1.SnapshotHeader{RequiredRegistryIndex: t.requiredRegistryIndex, BarrierRegistryIndex: t.barrierRegistryIndex}
+	return t.newSnapshotFunc(header, t.catalog.Capture().Chunks(), chunks)
+}
+
+// Restore implements shard.StateMachine.
+func (t *Tenants) Restore(position shard.Position, snapshot io.Reader) error {
+	loader := catalog.NewLoader(t.shardIndex)
+	requests, loaded, err := readSnapshot(snapshot, loader.Load)
+	if err != nil {
+		return err
+	}
+	restored, err := loader.Finish()
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.catalog, t.requests, t.audit = restored, requests, audit.New()
+	t.audit.Load(loaded.GetAuditLogs())
+	t.Departures.replace(loaded.GetDepartures(), position.Index)
+	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
+	t.barrierRegistryIndex = loaded.GetHeader().GetBarrierRegistryIndex()
+	t.summaries.Clear()
+	t.resetPosition(position)
+	return nil
+}
+
+// CaptureReplica returns the state that frontends and gateways load.
+func (t *Tenants) CaptureReplica() feed.ShardSnapshot {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return feed.ShardSnapshot{
+		Epoch: t.position.Epoch, Index: t.position.Index, RegistryIndex: t.requiredRegistryIndex,
+		Encode: feed.NewChunkEncoder(t.catalog.Replica().Capture().Chunks()),
+	}
+}

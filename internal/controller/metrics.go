@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"path"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/machine"
+)
+
+const metricPrefix = "fathom_controller_"
+
+var outcomeLabels = map[fathomv1.Outcome]string{
+	fathomv1.Outcome_OUTCOME_NOT_SAVED: "not_saved",
+	fathomv1.Outcome_OUTCOME_UNKNOWN:   "unknown",
+	fathomv1.Outcome_OUTCOME_REFUSED:   "refused",
+}
+
+// metrics has no label that a client can choose.
+type metrics struct {
+	calls, rejectedCalls, failedWrites *prometheus.CounterVec
+	callDuration                       *prometheus.HistogramVec
+	writeDuration                      prometheus.Histogram
+	operations                         prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer, s *server) *metrics {
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registerer))
+	buckets := prometheus.ExponentialBuckets(0.00025, 2, 16)
+	addGauge := func(name, help string, labels prometheus.Labels, getValue func() int) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
+	}
+	addGauge("hosts", "Enrolled hosts.", nil, s.countHosts)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "staleness_seconds", Help: "Time since every shard was known to be current."},
+		func() float64 { return s.getClusterStaleness().Seconds() })
+	for _, tenants := range s.tenantShards[1:] {
+		labels := prometheus.Labels{"shard": strconv.Itoa(tenants.index)}
+		addGauge("tenants", "Tenants in the shard.", labels, func() int {
+			tenantCount, _ := tenants.countResources()
+			return tenantCount
+		})
+		addGauge("ports", "Ports in the shard.", labels, func() int {
+			_, portCount := tenants.countResources()
+			return portCount
+		})
+		addGauge("queued_operations", "Operations that wait to be proposed.", labels, tenants.proposer.getQueuedCost)
+		addGauge("request_log_bytes", "Size of the results retained for retries.", labels, tenants.GetRequestLogSize)
+	}
+	return &metrics{
+		calls:         factory.NewCounterVec(prometheus.CounterOpts{Name: "calls_total", Help: "Unary API calls."}, []string{"method", "code"}),
+		rejectedCalls: factory.NewCounterVec(prometheus.CounterOpts{Name: "rejected_calls_total", Help: "API calls rejected before their request was read."}, []string{"code"}),
+		failedWrites:  factory.NewCounterVec(prometheus.CounterOpts{Name: "failed_writes_total", Help: "Write attempts that returned an error."}, []string{"outcome", "code"}),
+		callDuration:  factory.NewHistogramVec(prometheus.HistogramOpts{Name: "call_duration_seconds", Help: "Duration of unary API calls.", Buckets: buckets}, []string{"method"}),
+		writeDuration: factory.NewHistogram(prometheus.HistogramOpts{Name: "write_duration_seconds", Help: "Time from the receipt of a successful write to its result.", Buckets: buckets}),
+		operations:    factory.NewCounter(prometheus.CounterOpts{Name: "operations_total", Help: "Operations in the successful writes that this controller received."}),
+	}
+}
+
+func (m *metrics) observeCall(procedure string, err error, duration time.Duration) {
+	method, code := path.Base(procedure), "ok"
+	if err != nil {
+		code = connect.CodeOf(err).String()
+	}
+	m.calls.WithLabelValues(method, code).Inc()
+	m.callDuration.WithLabelValues(method).Observe(duration.Seconds())
+}
+
+func (m *metrics) observeWrite(failure *fathomv1.WriteError, operationCount int, duration time.Duration) {
+	if failure != nil {
+		m.failedWrites.WithLabelValues(outcomeLabels[failure.GetOutcome()], connect.Code(failure.GetCode()).String()).Inc()
+		return
+	}
+	m.writeDuration.Observe(duration.Seconds())
+	m.operations.Add(float64(operationCount))
+}
+
+func (s *server) countHosts() (hostCount int) {
+	s.system.Read(func(state machine.SystemState) { hostCount = state.Registry.Replica().HostCount() })
+	return hostCount
+}
+
+func (t *tenantShard) countResources() (tenantCount, portCount int) {
+	t.Read(func(state machine.TenantState) {
+		tenantCount, portCount = state.Catalog.Replica().TenantCount(), state.Catalog.Replica().PortCount()
+	})
+	return tenantCount, portCount
+}

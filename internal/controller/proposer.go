@@ -1,0 +1,206 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/admission"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/shard"
+)
+
+// A write's cost is its number of operations, or its size in units of bytesPerCost if that is higher.
+const (
+	bytesPerCost = 256
+	// maxEntryCost closes a log entry; a single write may exceed it.
+	maxEntryCost = 512
+	// maxProposedCost and maxProposedEntries bound what is in the log but not
+	// applied. That part is first in, first out, so it is the delay that one
+	// tenant can impose on another.
+	maxProposedCost    = 2048
+	maxProposedEntries = 8
+
+	quorumCheckInterval = 50 * time.Millisecond
+)
+
+var queueLimits = admission.QueueLimits{TenantCost: 8192, SharedCost: 16384}
+
+var (
+	errQueueFull = connect.NewError(connect.CodeResourceExhausted, errors.New("too many writes are queued; retry later"))
+	errStopping  = errors.New("the controller is stopping")
+)
+
+// queuedWrite is a validated write. done receives its result exactly once, and does not block.
+type queuedWrite struct {
+	command *commandv1.Write
+	cost    int
+	done    func(*commandv1.Result)
+}
+
+// proposal is one log entry of writes.
+type proposal struct {
+	writes []queuedWrite
+	cost   int
+}
+
+// proposer packs the writes of one shard into log entries, in an order that is fair between tenants.
+type proposer struct {
+	propose     func(command []byte, done func(shard.Result, error))
+	checkQuorum func() error
+	hasWork     chan struct{}
+
+	mutex        sync.Mutex
+	queue        *admission.Queue[queuedWrite]
+	proposals    map[*proposal]struct{}
+	proposedCost int
+	isStopped    bool
+}
+
+func newProposer(propose func([]byte, func(shard.Result, error)), checkQuorum func() error) *proposer {
+	return &proposer{
+		propose: propose, checkQuorum: checkQuorum, hasWork: make(chan struct{}, 1),
+		queue: admission.NewQueue[queuedWrite](queueLimits), proposals: map[*proposal]struct{}{},
+	}
+}
+
+// submit queues write without blocking. After an error, write.done is not called.
+func (p *proposer) submit(tenant string, write queuedWrite) error {
+	if err := p.checkQuorum(); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.isStopped {
+		return errStopping
+	}
+	if !p.queue.Push(tenant, write.cost, write) {
+		return errQueueFull
+	}
+	signal(p.hasWork)
+	return nil
+}
+
+func (p *proposer) getQueuedCost() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.queue.Cost()
+}
+
+// signal wakes the receiver of a channel with capacity 1.
+func signal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// run proposes queued writes until ctx ends.
+func (p *proposer) run(ctx context.Context) {
+	ticker := time.NewTicker(quorumCheckInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-p.hasWork:
+			for next := p.startProposal(); next != nil; next = p.startProposal() {
+				p.send(next)
+			}
+		case <-ticker.C:
+			if err := p.checkQuorum(); err != nil {
+				p.failAll(err, false)
+			}
+		case <-ctx.Done():
+			p.failAll(errStopping, true)
+			return
+		}
+	}
+}
+
+// startProposal dequeues the next entry's writes, or returns nil if there is none or no capacity.
+func (p *proposer) startProposal() *proposal {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.queue.Cost() == 0 || p.proposedCost >= maxProposedCost || len(p.proposals) >= maxProposedEntries {
+		return nil
+	}
+	next := &proposal{}
+	for next.cost < maxEntryCost {
+		write, ok := p.queue.Pop()
+		if !ok {
+			break
+		}
+		next.writes = append(next.writes, write)
+		next.cost += write.cost
+	}
+	p.proposals[next] = struct{}{}
+	p.proposedCost += next.cost
+	return next
+}
+
+func (p *proposer) send(next *proposal) {
+	command := commandv1.TenantCommand{FormatVersion: machine.FormatVersion, Writes: make([]*commandv1.Write, len(next.writes))}
+	for index, write := range next.writes {
+		command.Writes[index] = write.command
+	}
+	p.propose(mustMarshal(&command), func(result shard.Result, err error) {
+		switch {
+		case !p.finishProposal(next):
+		case err != nil:
+			failWrites(next.writes, newProposalError(err))
+		default:
+			for index, written := range result.Value.(*machine.TenantCommandResult).Writes {
+				next.writes[index].done(written)
+			}
+		}
+	})
+}
+
+// finishProposal returns false if failAll has already answered the writes of finished.
+func (p *proposer) finishProposal(finished *proposal) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if _, ok := p.proposals[finished]; !ok {
+		return false
+	}
+	delete(p.proposals, finished)
+	p.proposedCost -= finished.cost
+	if p.queue.Cost() > 0 {
+		signal(p.hasWork)
+	}
+	return true
+}
+
+// failAll answers every write now, so that its client can retry on another controller.
+func (p *proposer) failAll(cause error, isStopping bool) {
+	p.mutex.Lock()
+	queue, proposals := p.queue, p.proposals
+	p.queue, p.proposals = admission.NewQueue[queuedWrite](queueLimits), map[*proposal]struct{}{}
+	p.proposedCost, p.isStopped = 0, isStopping
+	p.mutex.Unlock()
+	for write, ok := queue.Pop(); ok; write, ok = queue.Pop() {
+		write.done(&commandv1.Result{Error: newNotSavedError(cause)})
+	}
+	for abandoned := range proposals {
+		failWrites(abandoned.writes, machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause))
+	}
+}
+
+func failWrites(writes []queuedWrite, failure *fathomv1.WriteError) {
+	for _, write := range writes {
+		write.done(&commandv1.Result{Error: failure})
+	}
+}
+
+// mustMarshal encodes a message with its generated method, which cannot fail.
+func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	data, err := message.MarshalVT()
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

@@ -1,0 +1,78 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"fathom.example/fathom/internal/feed"
+)
+
+// maxStaleness is how long a controller may be out of touch with a shard's
+// quorum before it fails that shard's calls, so that clients try another.
+const maxStaleness = 600 * time.Millisecond
+
+// getStaleness returns the time since this controller's replica of a shard was known to be current.
+func (s *server) getStaleness(shardIndex int) time.Duration {
+	return min(time.Since(s.node.ShardStatus(shardIndex).LastQuorumContact), feed.MaxStaleness)
+}
+
+// getClusterStaleness returns the highest staleness of any shard.
+func (s *server) getClusterStaleness() (staleness time.Duration) {
+	for shardIndex := range s.tenantShards {
+		staleness = max(staleness, s.getStaleness(shardIndex))
+	}
+	return staleness
+}
+
+// checkServing returns an error while a shard's local state must not be exposed, even as stale.
+func (s *server) checkServing(shardIndex int) error {
+	if status := s.node.ShardStatus(shardIndex); !status.IsServing {
+		return newError(connect.CodeUnavailable, "%s is not serving shard %d: %s", s.config.Credentials.Identity().Name, shardIndex, status.WaitReason)
+	}
+	return nil
+}
+
+func (s *server) checkAllServing() error {
+	for shardIndex := range s.tenantShards {
+		if err := s.checkServing(shardIndex); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkQuorumContact returns an error unless the shard's local state is at most maxStaleness old.
+func (s *server) checkQuorumContact(shardIndex int) error {
+	if err := s.checkServing(shardIndex); err != nil {
+		return err
+	}
+	if s.getStaleness(shardIndex) > maxStaleness {
+		return newError(connect.CodeUnavailable, "%s has no contact with a quorum of shard %d", s.config.Credentials.Identity().Name, shardIndex)
+	}
+	return nil
+}
+
+// waitForShard makes the following reads of a shard's local state linearizable.
+func (s *server) waitForShard(ctx context.Context, shardIndex int) error {
+	if err := s.checkQuorumContact(shardIndex); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, maxStaleness)
+	defer cancel()
+	if _, err := s.node.ReadBarrier(ctx, shardIndex); err != nil {
+		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read shard %d: %w", shardIndex, err))
+	}
+	return nil
+}
+
+func (s *server) waitForAllShards(ctx context.Context) error {
+	var group errgroup.Group
+	for shardIndex := range s.tenantShards {
+		group.Go(func() error { return s.waitForShard(ctx, shardIndex) })
+	}
+	return group.Wait()
+}

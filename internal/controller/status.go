@@ -1,0 +1,92 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/model"
+)
+
+var memberStateNames = map[feedv1.MemberState]string{
+	feedv1.MemberState_MEMBER_STATE_UNSPECIFIED:  "starting",
+	feedv1.MemberState_MEMBER_STATE_STARTING:     "starting",
+	feedv1.MemberState_MEMBER_STATE_SERVING:      "ready",
+	feedv1.MemberState_MEMBER_STATE_LAGGING:      "lagging",
+	feedv1.MemberState_MEMBER_STATE_DRAINING:     "draining",
+	feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE: "unresponsive",
+}
+
+// GetStatus implements DiagnosticService.
+func (s *server) GetStatus(context.Context, *fathomv1.GetStatusRequest) (*fathomv1.GetStatusResponse, error) {
+	status := s.node.Status()
+	response := &fathomv1.GetStatusResponse{
+		ClusterId: s.config.Bootstrap.ClusterID, Epoch: status.Epoch, Controller: s.config.Credentials.Identity().Name,
+		HostCount: uint64(s.countHosts()), StalenessMs: s.getStalenessMs(),
+	}
+	addProblem := func(format string, arguments ...any) {
+		response.Problems = append(response.Problems, fmt.Sprintf(format, arguments...))
+	}
+	if status.WaitReason != "" {
+		addProblem("controller %s is not serving: %s", response.GetController(), status.WaitReason)
+	}
+	for _, controller := range status.Members {
+		metadata := decodeMetadata(controller.Member)
+		response.Controllers = append(response.Controllers, &fathomv1.Controller{
+			Name: controller.Name, ApiAddress: metadata.APIAddress, PeerAddress: controller.PeerAddress, FeedAddress: metadata.FeedAddress,
+			Reachable: controller.IsReachable, Learner: controller.IsLearner,
+		})
+		if !controller.IsReachable {
+			addProblem("controller %s is unreachable", controller.Name)
+		}
+	}
+	var staleShards []int
+	for shardIndex, shardStatus := range status.Shards {
+		described := &fathomv1.ShardStatus{
+			Index: uint32(shardIndex), Leader: shardStatus.LeaderName, Term: shardStatus.Term,
+			CommitIndex: shardStatus.CommitIndex, AppliedIndex: shardStatus.Applied.Index,
+			Serving: shardStatus.IsServing, WaitReason: shardStatus.WaitReason, StalenessMs: uint64(s.getStaleness(shardIndex).Milliseconds()),
+		}
+		if shardIndex != model.SystemShard {
+			tenantCount, portCount := s.tenantShards[shardIndex].countResources()
+			described.TenantCount, described.PortCount = uint64(tenantCount), uint64(portCount)
+		}
+		if s.getStaleness(shardIndex) > maxStaleness {
+			staleShards = append(staleShards, shardIndex)
+		}
+		response.Shards = append(response.Shards, described)
+	}
+	if len(staleShards) > 0 {
+		addProblem("controller %s has no contact with a quorum of shards %v", response.GetController(), staleShards)
+	}
+	response.Frontends = s.describeReplicas(auth.RoleFrontend, addProblem)
+	response.Gateways = s.describeReplicas(auth.RoleGateway, addProblem)
+	return response, nil
+}
+
+func (s *server) describeReplicas(role auth.Role, addProblem func(string, ...any)) (replicas []*fathomv1.ReplicaStatus) {
+	// While the shards are in different epochs there is no head, and no lag to count.
+	head, _ := s.source.GetHead()
+	for _, member := range s.hub.ListMembers(role) {
+		replica := &fathomv1.ReplicaStatus{
+			Name: member.Identity.Name, Address: member.Info.GetAddress(), State: memberStateNames[member.State],
+			Load: float64(member.Info.GetLoad()), SessionCount: member.Info.GetSessionCount(),
+		}
+		for shardIndex, index := range head.Indexes {
+			if member.Acknowledged.Epoch == head.Epoch && shardIndex < len(member.Acknowledged.Indexes) {
+				index -= min(index, member.Acknowledged.Indexes[shardIndex])
+			}
+			replica.LagEntryCount += index
+		}
+		if member.State != feedv1.MemberState_MEMBER_STATE_SERVING {
+			addProblem("%s %s is %s", role, replica.GetName(), replica.GetState())
+		}
+		replicas = append(replicas, replica)
+	}
+	if len(replicas) == 0 {
+		addProblem("no %s is connected", role)
+	}
+	return replicas
+}

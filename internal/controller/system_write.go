@@ -1,0 +1,67 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+
+	"google.golang.org/protobuf/proto"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/shard"
+)
+
+// systemRequest is an API request that changes the system shard.
+type systemRequest interface {
+	proto.Message
+	MarshalVT() ([]byte, error)
+	GetRequestId() string
+}
+
+// writeSystem saves command as the effect of request, and logs who changed target.
+// If refusal is set, it is the result instead, unless request is a retry.
+func (s *server) writeSystem(ctx context.Context, request systemRequest, target string, command *commandv1.SystemCommand, refusal error) (*commandv1.Result, error) {
+	requestID, err := normalizeRequestID(request.GetRequestId())
+	if err != nil {
+		return nil, convertWriteError(newRefusal(err))
+	}
+	action, caller := string(request.ProtoReflect().Descriptor().Name()), getCaller(ctx)
+	command.Header = machine.NewHeader("", requestID, append(mustMarshal(request), action...), caller.GetId())
+	if refusal != nil {
+		command.Header.Refusal = newRefusal(refusal)
+	}
+	applied, err := s.proposeToSystem(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	result := applied.Value.(*commandv1.Result)
+	if result.GetError() != nil {
+		return nil, convertWriteError(result.GetError())
+	}
+	slog.Info("audit", "action", action, "target", target, "request_id", requestID, "token", caller.GetName())
+	return result, nil
+}
+
+func (s *server) proposeToSystem(ctx context.Context, command *commandv1.SystemCommand) (shard.Result, error) {
+	command.FormatVersion = machine.FormatVersion
+	return s.propose(ctx, model.SystemShard, mustMarshal(command))
+}
+
+// propose saves one command. Its error has an outcome.
+func (s *server) propose(ctx context.Context, shardIndex int, command []byte) (shard.Result, error) {
+	if err := s.checkQuorumContact(shardIndex); err != nil {
+		return shard.Result{}, convertWriteError(newNotSavedError(err))
+	}
+	result, err := s.node.Propose(ctx, shardIndex, command)
+	if err != nil {
+		return result, convertWriteError(newProposalError(err))
+	}
+	return result, nil
+}
+
+// newIncompleteError describes a failure that follows a saved command. A retry completes the call.
+func newIncompleteError(err error) error {
+	return convertWriteError(machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, err))
+}

@@ -1,0 +1,117 @@
+package token
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+const (
+	// InitialName is the name of the token with InitialID.
+	InitialName = "operator"
+	// MaxCount bounds the table. Revoked tokens count, because audit records name them.
+	MaxCount = 1_000_000
+)
+
+// Table is the replicated list of tokens. The tokens that it returns are immutable.
+// It is not safe for concurrent use.
+type Table struct {
+	// tokens is sorted by ID.
+	tokens        []*fathomv1.Token
+	activeIDs     map[string]uint64
+	operatorCount int
+	// version increases with each change, and is the ID of the token that a change creates.
+	version uint64
+}
+
+// NewTable returns the table of a new cluster.
+func NewTable() *Table {
+	return LoadTable(InitialID, []*fathomv1.Token{{Id: InitialID, Name: InitialName}})
+}
+
+// LoadTable is the inverse of Capture.
+func LoadTable(version uint64, tokens []*fathomv1.Token) *Table {
+	table := &Table{activeIDs: map[string]uint64{}, version: version}
+	for _, token := range tokens {
+		table.appendToken(token)
+	}
+	return table
+}
+
+// Capture returns the table's version and tokens.
+func (t *Table) Capture() (uint64, []*fathomv1.Token) { return t.version, slices.Clone(t.tokens) }
+
+// JumpEpoch makes later IDs higher than epoch, so that a token lost in a restore never becomes valid again.
+func (t *Table) JumpEpoch(epoch uint64) { t.version = max(t.version, epoch) }
+
+// Find returns the token with id, or nil.
+func (t *Table) Find(id uint64) *fathomv1.Token {
+	if index, ok := t.findIndex(id); ok {
+		return t.tokens[index]
+	}
+	return nil
+}
+
+// List returns up to limit tokens with an ID above afterID.
+func (t *Table) List(afterID uint64, limit int) []*fathomv1.Token {
+	first, ok := t.findIndex(afterID)
+	if ok {
+		first++
+	}
+	return slices.Clone(t.tokens[first:min(first+limit, len(t.tokens))])
+}
+
+// Create adds a token of a tenant, or an operator token if tenantID is 0.
+func (t *Table) Create(name, tenant string, tenantID uint64, now time.Time) (*fathomv1.TokenWriteResponse, error) {
+	if _, exists := t.activeIDs[name]; exists {
+		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("name %q: a token with this name exists", name))
+	}
+	if len(t.tokens) >= MaxCount {
+		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("name %q: the cluster has the maximum of %d tokens", name, MaxCount))
+	}
+	t.version++
+	token := &fathomv1.Token{Id: t.version, Name: name, Tenant: tenant, TenantId: tenantID, CreateTime: now.UTC().Format(time.RFC3339)}
+	t.appendToken(token)
+	return &fathomv1.TokenWriteResponse{Version: t.version, Token: token}, nil
+}
+
+// Revoke revokes the token with name.
+func (t *Table) Revoke(name string) (*fathomv1.TokenWriteResponse, error) {
+	id, exists := t.activeIDs[name]
+	if !exists {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("name %q: no such token", name))
+	}
+	index, _ := t.findIndex(id)
+	token := t.tokens[index].CloneVT()
+	if token.GetTenantId() == 0 {
+		if t.operatorCount == 1 {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("name %q: the last operator token cannot be revoked", name))
+		}
+		t.operatorCount--
+	}
+	token.Revoked = true
+	t.tokens[index] = token
+	delete(t.activeIDs, name)
+	t.version++
+	return &fathomv1.TokenWriteResponse{Version: t.version, Token: token}, nil
+}
+
+func (t *Table) appendToken(token *fathomv1.Token) {
+	t.tokens = append(t.tokens, token)
+	if token.GetRevoked() {
+		return
+	}
+	t.activeIDs[token.GetName()] = token.GetId()
+	if token.GetTenantId() == 0 {
+		t.operatorCount++
+	}
+}
+
+func (t *Table) findIndex(id uint64) (int, bool) {
+	return slices.BinarySearchFunc(t.tokens, id, func(token *fathomv1.Token, id uint64) int { return cmp.Compare(token.GetId(), id) })
+}

@@ -1,0 +1,77 @@
+package controller
+
+import (
+	"context"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/notify"
+)
+
+// CreateToken implements ClusterService.
+func (s *server) CreateToken(ctx context.Context, request *fathomv1.CreateTokenRequest) (*fathomv1.TokenWriteResponse, error) {
+	name, err := catalog.NormalizeName("name", request.GetName())
+	if err == nil && request.GetOperator() == (request.GetTenant() != "") {
+		err = newError(connect.CodeInvalidArgument, "tenant %.100q, operator %t: exactly one must be set", request.GetTenant(), request.GetOperator())
+	}
+	if err != nil {
+		return nil, convertWriteError(newRefusal(err))
+	}
+	creation := &commandv1.CreateToken{Name: name}
+	var refusal error
+	if !request.GetOperator() {
+		tenant, err := s.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: request.GetTenant()})
+		if err != nil && machine.ConvertError(err).Code() == connect.CodeUnavailable {
+			return nil, err
+		}
+		creation.Tenant, creation.TenantId, refusal = tenant.GetName(), tenant.GetId(), err
+	}
+	result, err := s.writeSystem(ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}}, refusal)
+	if err != nil {
+		return nil, err
+	}
+	response := result.GetToken()
+	response.Secret = s.config.Bootstrap.TokenKey.Sign(response.GetToken().GetId())
+	return response, nil
+}
+
+// RevokeToken implements ClusterService.
+func (s *server) RevokeToken(ctx context.Context, request *fathomv1.RevokeTokenRequest) (*fathomv1.TokenWriteResponse, error) {
+	name, err := catalog.NormalizeName("name", request.GetName())
+	if err != nil {
+		return nil, convertWriteError(newRefusal(err))
+	}
+	result, err := s.writeSystem(ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_RevokeTokenName{RevokeTokenName: name}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	// A controller authenticates only with a table that is at most maxStaleness
+	// old, so after this delay every controller refuses the token.
+	if err := notify.Sleep(ctx, maxStaleness); err != nil {
+		return nil, newIncompleteError(err)
+	}
+	return result.GetToken(), nil
+}
+
+// ListTokens implements ClusterService. The page token is the last listed ID.
+func (s *server) ListTokens(ctx context.Context, request *fathomv1.ListTokensRequest) (*fathomv1.ListTokensResponse, error) {
+	lastID, limit, err := parseNumericPage(request)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.waitForShard(ctx, model.SystemShard); err != nil {
+		return nil, err
+	}
+	var tokens []*fathomv1.Token
+	s.system.Read(func(state machine.SystemState) { tokens = state.Tokens.List(lastID, limit+1) })
+	if len(tokens) > limit {
+		return &fathomv1.ListTokensResponse{Tokens: tokens[:limit], NextPageToken: strconv.FormatUint(tokens[limit-1].GetId(), 10)}, nil
+	}
+	return &fathomv1.ListTokensResponse{Tokens: tokens}, nil
+}

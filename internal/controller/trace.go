@@ -1,0 +1,180 @@
+package controller
+
+import (
+	"context"
+	"math"
+	"net/netip"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sys/unix"
+
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/policy"
+)
+
+// tracedPacket is a TraceRequest with its names resolved.
+type tracedPacket struct {
+	tenantID, sourcePortID            uint64
+	sourceAddress, destinationAddress netip.Addr
+	service                           policy.Service
+	// sourceHostID and destinationHostID are set by evaluate; 0 if there is none.
+	sourceHostID, destinationHostID uint64
+}
+
+// Trace implements DiagnosticService.
+func (s *server) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*fathomv1.TraceResponse, error) {
+	s.refreshIfPossible(ctx)
+	var packet tracedPacket
+	var response *fathomv1.TraceResponse
+	err := s.readTenant(ctx, s.acceptStale, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
+		if err := packet.resolveAddresses(state.Catalog, tenant, request); err != nil {
+			return err
+		}
+		if err := packet.parseService(request); err != nil {
+			return err
+		}
+		response = packet.evaluate(state.Catalog, tenant)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	source := s.describeTraceHost(ctx, packet.tenantID, packet.sourceHostID, response.GetSource())
+	destination := s.describeTraceHost(ctx, packet.tenantID, packet.destinationHostID, response.GetDestination())
+	if response.GetReason() == "" && slices.ContainsFunc(source.response.GetHost().GetFlows(), packet.matchesFlow) {
+		response.Path = "direct"
+	}
+	response.StalenessMs = s.getStalenessMs(source, destination)
+	return response, nil
+}
+
+func (p *tracedPacket) resolveAddresses(state *catalog.Shard, tenant *model.Tenant, request *fathomv1.TraceRequest) error {
+	findPort := func(field, name string) (port model.Port, err error) {
+		if _, err := catalog.NormalizeName(field, name); err != nil {
+			return port, err
+		}
+		described, err := state.GetPort(request.GetTenant(), name)
+		if err != nil {
+			return port, newError(connect.CodeNotFound, "%s %q: no such port", field, name)
+		}
+		port, _ = tenant.Port(described.GetId())
+		return port, nil
+	}
+	source, err := findPort("from", request.GetFrom())
+	if err != nil {
+		return err
+	}
+	p.tenantID, p.sourcePortID = tenant.ID(), source.ID()
+	sources, destinations := source.AppendAddresses(nil), make([]netip.Addr, 1)
+	if request.GetSourceAddress() != "" {
+		sources = make([]netip.Addr, 1)
+		if sources[0], err = catalog.ParseAddress("source_address", request.GetSourceAddress()); err != nil {
+			return err
+		}
+	}
+	if destinations[0], err = catalog.ParseAddress("to", request.GetTo()); err != nil {
+		destination, portErr := findPort("to", request.GetTo())
+		looksLikeAddress := strings.Trim(request.GetTo(), "0123456789. ") == "" || strings.ContainsAny(request.GetTo(), ":/")
+		if portErr != nil && looksLikeAddress {
+			return err
+		} else if portErr != nil {
+			return portErr
+		}
+		destinations = destination.AppendAddresses(nil)
+	}
+	for _, p.destinationAddress = range destinations {
+		if index := slices.IndexFunc(sources, func(address netip.Addr) bool { return address.Is4() == p.destinationAddress.Is4() }); index >= 0 {
+			p.sourceAddress = sources[index]
+			return nil
+		}
+	}
+	return newError(connect.CodeInvalidArgument, "to %q: the source has no address of its family", request.GetTo())
+}
+
+func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
+	protocol, err := catalog.ParseProtocol("protocol", request.GetProtocol())
+	if err != nil {
+		return err
+	}
+	switch isDefault := strings.TrimSpace(request.GetProtocol()) == ""; {
+	case isDefault && p.destinationAddress.Is4():
+		protocol = unix.IPPROTO_ICMP
+	case isDefault:
+		protocol = unix.IPPROTO_ICMPV6
+	case protocol == 0:
+		return newError(connect.CodeInvalidArgument, "protocol %q: a packet has one protocol", request.GetProtocol())
+	}
+	hasPorts := protocol == unix.IPPROTO_TCP || protocol == unix.IPPROTO_UDP
+	if port := request.GetPort(); port > math.MaxUint16 || hasPorts != (port != 0) {
+		return newError(connect.CodeInvalidArgument, "port %d: expected 1 to 65535 for tcp and udp, and none for other protocols", port)
+	}
+	p.service = policy.Service{Protocol: protocol, Port: uint16(request.GetPort())}
+	return nil
+}
+
+// evaluate describes what a gateway does with the packet.
+func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fathomv1.TraceResponse {
+	path := policy.Resolve(tenant, p.sourcePortID, p.sourceAddress, p.destinationAddress)
+	explanation := path.Explain(policy.Traffic{Service: p.service})
+	response := &fathomv1.TraceResponse{
+		Verdict: "drop", Path: "gateway", Version: tenant.Version(),
+		Source:      &fathomv1.TraceEndpoint{Port: state.PortName(p.sourcePortID), Address: p.sourceAddress.String()},
+		Destination: &fathomv1.TraceEndpoint{Address: p.destinationAddress.String()},
+		Protocol:    catalog.FormatProtocol(p.service.Protocol), Port: uint32(p.service.Port),
+	}
+	p.sourceHostID = path.Source.HostID()
+	if route := path.Route; route.ID != 0 {
+		response.Route, response.RoutePrefix = state.RouteName(p.tenantID, route), route.Prefix.String()
+	} else if subnet, ok := tenant.MatchRoute(p.destinationAddress); ok && path.Destination.Exists() {
+		response.Route, response.RoutePrefix = state.RouteName(p.tenantID, subnet), subnet.Prefix.String()
+	}
+	if path.Destination.Exists() {
+		p.destinationHostID = path.Destination.HostID()
+		response.Destination.Port = state.PortName(path.Destination.ID())
+		for endpoint, decision := range map[*fathomv1.TraceEndpoint]policy.Decision{response.Source: explanation.Egress, response.Destination: explanation.Ingress} {
+			endpoint.Rule, endpoint.Action = state.RuleName(p.tenantID, decision.RuleID), "deny"
+			if decision.Allowed {
+				endpoint.Action = "allow"
+			}
+		}
+	}
+	switch {
+	case p.sourceHostID == 0:
+		response.Reason = "source_unbound"
+	case path.Outcome != policy.Resolved:
+		response.Reason = path.Outcome.String()
+	case explanation.Permitted:
+		response.Verdict = "deliver"
+	case !explanation.Egress.Allowed:
+		response.Reason = "egress_denied"
+	default:
+		response.Reason = "ingress_denied"
+	}
+	return response
+}
+
+func (p *tracedPacket) matchesFlow(flow *queryv1.Flow) bool {
+	return flow.GetPortId() == p.sourcePortID &&
+		decodePrefix(flow.GetLocalPrefix()).Contains(p.sourceAddress) && decodePrefix(flow.GetRemotePrefix()).Contains(p.destinationAddress)
+}
+
+// describeTraceHost fills the host's fields of endpoint, and returns its frontend's answer.
+func (s *server) describeTraceHost(ctx context.Context, tenantID, hostID uint64, endpoint *fathomv1.TraceEndpoint) queryAnswer {
+	if hostID == 0 {
+		return queryAnswer{}
+	}
+	endpoint.Host = s.getHostName(getCaller(ctx), hostID)
+	answer := s.queryHost(ctx, hostID)
+	for _, versions := range answer.response.GetHost().GetTenants() {
+		if versions.GetTenantId() == tenantID {
+			endpoint.AppliedVersion = new(versions.GetAppliedVersion())
+		}
+	}
+	return answer
+}

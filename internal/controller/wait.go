@@ -1,0 +1,232 @@
+package controller
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/shard"
+)
+
+const (
+	maxWaitTimeout = 10 * time.Minute
+	// reconnectTime is how long a host may be without a session before it counts as unreachable.
+	reconnectTime = 2 * time.Second
+	// maxRoundTimeout bounds one query to the frontends, between which hosts may change frontends.
+	maxRoundTimeout  = 500 * time.Millisecond
+	minRoundInterval = 50 * time.Millisecond
+	maxHostsPerQuery = 65536
+
+	departurePruneInterval = 5 * time.Second
+)
+
+// versionWait is one WaitForVersion call.
+type versionWait struct {
+	tenantID, version uint64
+	// position is at or after the entry that made the version.
+	position shard.Position
+	// isWholeTenant adds the hosts that only frontends know to hold the tenant.
+	isWholeTenant bool
+	pending       hostSet
+}
+
+// WaitForVersion implements NetworkService.
+func (s *server) WaitForVersion(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*fathomv1.WaitForVersionResponse, error) {
+	timeout := time.Duration(request.GetTimeoutMs()) * time.Millisecond
+	if timeout > maxWaitTimeout {
+		return nil, newError(connect.CodeInvalidArgument, "timeout_ms %d: the limit is %d", request.GetTimeoutMs(), maxWaitTimeout.Milliseconds())
+	}
+	if count := len(request.GetPorts()); count > catalog.MaxOperationsPerWrite {
+		return nil, newError(connect.CodeInvalidArgument, "ports: has %d elements, the limit is %d", count, catalog.MaxOperationsPerWrite)
+	}
+	deadline := time.Now().Add(timeout)
+	wait, err := s.prepareWait(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	isUnreachable := s.waitForHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
+	if isUnreachable && time.Until(deadline) > reconnectTime {
+		deadline = time.Now().Add(reconnectTime)
+	}
+	gatewayContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	shardIndex := model.ShardOfID(wait.tenantID)
+	pendingGateways, gatewayErr := s.hub.WaitForGateways(gatewayContext, shardIndex, wait.position.Epoch, wait.position.Index)
+	if s.node.ShardStatus(shardIndex).Applied.Epoch != wait.position.Epoch {
+		// The retry finds out whether the new epoch discarded the version.
+		return nil, newError(connect.CodeUnavailable, "the cluster started a new epoch during the wait")
+	}
+
+	caller := getCaller(ctx)
+	response := &fathomv1.WaitForVersionResponse{
+		InForce:      gatewayErr == nil && len(wait.pending) == 0,
+		PendingHosts: s.listHostNames(caller, wait.pending), PendingHostCount: uint32(len(wait.pending)),
+		PendingGatewayCount: uint32(len(pendingGateways)),
+	}
+	if caller.isOperator() {
+		response.PendingGateways = pendingGateways
+	}
+	return response, nil
+}
+
+// prepareWait checks that the version exists, and lists the hosts that must confirm it.
+func (s *server) prepareWait(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*versionWait, error) {
+	wait := &versionWait{tenantID: request.GetTenantId(), version: request.GetVersion(), isWholeTenant: len(request.GetPorts()) == 0, pending: hostSet{}}
+	var err error
+	if wait.tenantID == 0 {
+		err = s.readTenant(ctx, s.waitForShard, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
+			wait.tenantID = tenant.ID()
+			return wait.addCurrentHosts(state, request.GetPorts())
+		})
+	} else if caller := getCaller(ctx); !caller.isOperator() && caller.GetTenantId() != wait.tenantID {
+		err = machine.NewTenantDeniedError(formatName("", wait.tenantID))
+	} else if err = s.waitForAllShards(ctx); err == nil {
+		err = newTenantIDError(wait.tenantID)
+		s.readShardOfID(wait.tenantID, func(state machine.TenantState) { err = wait.addCurrentHosts(state, request.GetPorts()) })
+	}
+	if err == nil && wait.isWholeTenant {
+		wait.pending.add(s.tenantShards[model.ShardOfID(wait.tenantID)].Departures.ListHosts(wait.tenantID)...)
+	}
+	wait.pending.remove(0)
+	return wait, err
+}
+
+func newTenantIDError(tenantID uint64) error {
+	return newError(connect.CodeNotFound, "tenant_id %d: no such tenant", tenantID)
+}
+
+// addCurrentHosts adds the hosts of the named ports, or of all the tenant's ports.
+func (w *versionWait) addCurrentHosts(state machine.TenantState, portNames []string) error {
+	w.position = state.Position
+	tenant := state.Catalog.Replica().Tenant(w.tenantID)
+	switch {
+	case w.version == 0:
+		return newError(connect.CodeInvalidArgument, "version 0: versions start at 1")
+	case tenant == nil && state.Catalog.Replica().IsDeleted(w.tenantID) && w.isWholeTenant:
+		return nil
+	case tenant == nil:
+		return newTenantIDError(w.tenantID)
+	case state.Catalog.IsVersionDiscarded(w.tenantID, w.version):
+		return newError(connect.CodeFailedPrecondition, "version %d: discarded by a restore or recovery", w.version)
+	case w.version > tenant.Version():
+		return newError(connect.CodeOutOfRange, "version %d: the tenant is at version %d", w.version, tenant.Version())
+	}
+	for _, name := range portNames {
+		port, err := state.Catalog.GetPort(state.Catalog.TenantName(w.tenantID), name)
+		if err != nil {
+			return err
+		}
+		w.pending.add(port.GetHostId())
+	}
+	if w.isWholeTenant {
+		for port := range tenant.Ports() {
+			w.pending.add(port.HostID())
+		}
+	}
+	return nil
+}
+
+// waitForHosts queries the frontends until no host is pending or deadline has passed.
+// Unless waitsForUnreachable is set, it returns true once only unreachable hosts are pending.
+func (s *server) waitForHosts(ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool) (isUnreachable bool) {
+	if wait.isWholeTenant {
+		s.addFrontendHosts(ctx, wait)
+	}
+	lastProgress := time.Now()
+	for len(wait.pending) > 0 {
+		roundStart := time.Now()
+		if s.runWaitRound(ctx, wait, min(max(time.Until(deadline), 0), maxRoundTimeout)) {
+			lastProgress = time.Now()
+		}
+		if len(wait.pending) == 0 || !time.Now().Before(deadline) {
+			break
+		}
+		if !waitsForUnreachable && time.Since(lastProgress) > reconnectTime {
+			return true
+		}
+		if notify.Sleep(ctx, min(minRoundInterval-time.Since(roundStart), time.Until(deadline))) != nil {
+			break
+		}
+	}
+	return false
+}
+
+// addFrontendHosts merges every frontend's view of the whole tenant into wait.pending.
+func (s *server) addFrontendHosts(ctx context.Context, wait *versionWait) {
+	var confirmed []uint64
+	for answer := range s.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, nil, 0)) {
+		wait.pending.add(answer.response.GetWait().GetPendingHostIds()...)
+		confirmed = append(confirmed, answer.response.GetWait().GetConfirmedHostIds()...)
+	}
+	wait.pending.remove(confirmed...)
+	s.system.Read(func(state machine.SystemState) {
+		maps.DeleteFunc(wait.pending, func(hostID uint64, _ struct{}) bool { return state.Registry.Replica().IsDeleted(hostID) })
+	})
+}
+
+// runWaitRound removes confirmed hosts from wait.pending. It reports whether a pending host had a session.
+func (s *server) runWaitRound(ctx context.Context, wait *versionWait, timeout time.Duration) (hasSession bool) {
+	for hostIDs := range slices.Chunk(slices.Collect(maps.Keys(wait.pending)), maxHostsPerQuery) {
+		for answer := range s.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, hostIDs, timeout)) {
+			progress := answer.response.GetWait()
+			hasSession = hasSession || len(progress.GetPendingHostIds())+len(progress.GetConfirmedHostIds()) > 0
+			if wait.pending.remove(progress.GetConfirmedHostIds()...); len(wait.pending) == 0 {
+				return hasSession
+			}
+		}
+	}
+	return hasSession
+}
+
+func newWaitQuery(wait *versionWait, hostIDs []uint64, timeout time.Duration) *queryv1.Request {
+	return &queryv1.Request{Query: &queryv1.Request_Wait{Wait: &queryv1.WaitRequest{
+		TenantId: wait.tenantID, Version: wait.version, HostIds: hostIDs, TimeoutMs: uint32(timeout.Milliseconds()),
+	}}}
+}
+
+// pruneDepartures forgets the departures that their host has acknowledged, and
+// those of fenced and deleted hosts, until ctx ends.
+func (s *server) pruneDepartures(ctx context.Context) {
+	request := &queryv1.Request{Query: &queryv1.Request_SettledHosts{SettledHosts: &queryv1.SettledHostsRequest{}}}
+	for notify.Sleep(ctx, departurePruneInterval) == nil {
+		if !slices.ContainsFunc(s.tenantShards[1:], func(tenants *tenantShard) bool { return !tenants.Departures.IsEmpty() }) {
+			continue
+		}
+		answerByHost := map[uint64]*queryv1.SettledHostsResponse{}
+		for answer := range s.queryMembers(ctx, auth.RoleFrontend, request) {
+			if settled := answer.response.GetSettledHosts(); len(settled.GetIndexes()) == len(s.tenantShards) {
+				for _, hostID := range settled.GetHostIds() {
+					answerByHost[hostID] = settled
+				}
+			}
+		}
+		for _, tenants := range s.tenantShards[1:] {
+			epoch := s.node.ShardStatus(tenants.index).Applied.Epoch
+			tenants.Departures.Prune(func(hostID, index uint64) bool {
+				if settled := answerByHost[hostID]; settled != nil {
+					return settled.GetEpoch() == epoch && settled.GetIndexes()[tenants.index] >= index
+				}
+				return s.isHostRetired(hostID)
+			})
+		}
+	}
+}
+
+// isHostRetired reports whether a host is fenced or deleted, and so never reports again.
+func (s *server) isHostRetired(hostID uint64) (isRetired bool) {
+	s.system.Read(func(state machine.SystemState) {
+		host, _ := state.Registry.Replica().Host(hostID)
+		isRetired = host.Fenced || state.Registry.Replica().IsDeleted(hostID)
+	})
+	return isRetired
+}

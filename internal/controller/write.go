@@ -1,0 +1,184 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/catalog"
+)
+
+const maxRequestIDLength = 128
+
+// Write implements NetworkService.
+func (s *server) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
+	results := make(chan *commandv1.Result, 1)
+	s.startWrite(ctx, getCaller(ctx), request, func(result *commandv1.Result) { results <- result })
+	select {
+	case result := <-results:
+		if result.GetError() != nil {
+			return nil, convertWriteError(result.GetError())
+		}
+		s.describeResultHosts(getCaller(ctx), result.GetWrite())
+		return result.GetWrite(), nil
+	case <-ctx.Done():
+		return nil, convertWriteError(newProposalError(ctx.Err()))
+	}
+}
+
+// startWrite validates and submits a write without blocking, and may modify
+// request. It calls done exactly once; done must not block.
+func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv1.WriteRequest, done func(*commandv1.Result)) {
+	startTime := time.Now()
+	operationCount := len(request.GetOperations())
+	isTenantDeletion := operationCount == 1 && request.GetOperations()[0].GetDeleteTenant() != nil && !request.GetDryRun()
+	tenant := request.GetTenant()
+	finish := func(result *commandv1.Result) {
+		s.metrics.observeWrite(result.GetError(), operationCount, time.Since(startTime))
+		if isTenantDeletion && result.GetError() == nil {
+			// The tenant's audit records are deleted with it.
+			slog.Info("audit", "action", "delete_tenant", "tenant", tenant, "version", result.GetWrite().GetVersion(), "token", caller.GetName())
+		}
+		done(result)
+	}
+	fail := func(failure *fathomv1.WriteError) { finish(&commandv1.Result{Error: failure}) }
+
+	if err := normalizeWrite(request); err != nil {
+		fail(newRefusal(err))
+		return
+	}
+	tenants := s.getTenantShard(request.GetTenant())
+	if err := s.admitWrite(caller, tenants, request, startTime); err != nil {
+		fail(newNotSavedError(err))
+		return
+	}
+	encoded := mustMarshal(request)
+	write := &commandv1.Write{
+		Header:  machine.NewHeader(request.GetTenant(), request.GetRequestId(), encoded, caller.GetId()),
+		Request: encoded, TokenTenantId: caller.GetTenantId(),
+	}
+	submit := func() {
+		if err := tenants.proposer.submit(request.GetTenant(), queuedWrite{write, max(operationCount, len(encoded)/bytesPerCost), finish}); err != nil {
+			fail(newNotSavedError(err))
+		}
+	}
+	if s.resolveHosts(write, request) && !request.GetDryRun() {
+		submit()
+		return
+	}
+	go func() {
+		// A refusal for an unknown or cordoned host must not come from a stale registry.
+		err := s.waitForShard(ctx, model.SystemShard)
+		if err == nil && request.GetDryRun() {
+			err = s.waitForShard(ctx, tenants.index)
+		}
+		if err != nil {
+			fail(newNotSavedError(err))
+			return
+		}
+		s.resolveHosts(write, request)
+		if request.GetDryRun() {
+			finish(tenants.DryRun(write, request))
+		} else {
+			submit()
+		}
+	}()
+}
+
+// normalizeWrite performs the checks that need no state, and normalizes the tenant name and request ID.
+func normalizeWrite(request *fathomv1.WriteRequest) (err error) {
+	if request == nil {
+		return newError(connect.CodeInvalidArgument, "request: required")
+	}
+	if request.Tenant, err = catalog.NormalizeName("tenant", request.GetTenant()); err != nil {
+		return err
+	}
+	if !request.GetDryRun() {
+		if request.RequestId, err = normalizeRequestID(request.GetRequestId()); err != nil {
+			return err
+		}
+	}
+	if err := catalog.CheckOperationList(request.GetOperations()); err != nil {
+		return err
+	}
+	return checkUnknownFields(request.ProtoReflect())
+}
+
+func normalizeRequestID(requestID string) (string, error) {
+	requestID = strings.TrimSpace(requestID)
+	if requestID == "" || len(requestID) > maxRequestIDLength {
+		return "", newError(connect.CodeInvalidArgument, "request_id %.140q: must have 1 to %d bytes", requestID, maxRequestIDLength)
+	}
+	return requestID, nil
+}
+
+// admitWrite checks the caller's permission and the tenant's rate limit.
+func (s *server) admitWrite(caller caller, tenants *tenantShard, request *fathomv1.WriteRequest, now time.Time) error {
+	// An absent tenant may be new, or this replica may lag. The state machine decides.
+	summary, err := tenants.FindTenant(request.GetTenant())
+	if err != nil {
+		summary.WritesPerSecond = catalog.DefaultWriteRate
+	}
+	if !caller.isOperator() {
+		if caller.GetTenant() != request.GetTenant() || summary.ID > caller.GetTenantId() {
+			return machine.NewTenantDeniedError(request.GetTenant())
+		}
+		if index := slices.IndexFunc(request.GetOperations(), catalog.RequiresOperator); index >= 0 {
+			return newError(connect.CodePermissionDenied, "operations[%d]: only an operator token may change a tenant or bind a port to a host", index)
+		}
+	}
+	if !s.rateLimiter.Allow(request.GetTenant(), summary.WritesPerSecond, now) {
+		return newError(connect.CodeResourceExhausted, "tenant %q: exceeds its limit of %d writes per second", request.GetTenant(), summary.WritesPerSecond)
+	}
+	return nil
+}
+
+// resolveHosts records in write the IDs of the hosts that request names. If that
+// fails it records the refusal, which applies unless the write is a retry, and returns false.
+func (s *server) resolveHosts(write *commandv1.Write, request *fathomv1.WriteRequest) bool {
+	if !slices.ContainsFunc(request.GetOperations(), func(operation *fathomv1.Operation) bool { return catalog.GetBoundHostName(operation) != "" }) {
+		return true
+	}
+	var err error
+	s.system.Read(func(state machine.SystemState) {
+		write.HostIds, err = state.Registry.ResolveHosts(request.GetOperations())
+		write.RegistryIndex = state.Position.Index
+	})
+	write.Header.Refusal = nil
+	if err != nil {
+		write.Header.Refusal = newRefusal(err)
+	}
+	return err == nil
+}
+
+// getTenantShard returns the shard of the tenant with this normalized name.
+func (s *server) getTenantShard(tenant string) *tenantShard {
+	return s.tenantShards[model.ShardOfName(tenant, len(s.tenantShards)-1)]
+}
+
+func (s *server) describeResultHosts(caller caller, response *fathomv1.WriteResponse) {
+	s.system.Read(func(state machine.SystemState) {
+		for _, result := range response.GetResults() {
+			if port := result.GetPort(); port != nil {
+				describePortHost(caller, state, port)
+			}
+		}
+	})
+}
+
+// describePortHost names the port's host for an operator, and hides it from others.
+func describePortHost(caller caller, state machine.SystemState, port *fathomv1.Port) {
+	if !caller.isOperator() {
+		port.HostId = 0
+	} else if host, ok := state.Registry.Replica().Host(port.GetHostId()); ok {
+		port.Host = host.Name
+	}
+}

@@ -1,0 +1,168 @@
+package controller
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/notify"
+)
+
+const (
+	// maxStreamOperations bounds the operations of one stream whose results are
+	// not sent yet. Beyond it the controller stops reading the stream.
+	maxStreamOperations = 64 << 10
+	// maxResponseOperations closes one response message.
+	maxResponseOperations = 2048
+)
+
+type writeStream = connect.BidiStream[fathomv1.StreamWritesRequest, fathomv1.StreamWritesResponse]
+
+// leaderList is the API address of each shard's leader.
+type leaderList struct {
+	addresses atomic.Pointer[[]string]
+	changed   notify.Signal
+}
+
+// watchLeaders keeps s.leaders current until ctx ends.
+func (s *server) watchLeaders(ctx context.Context) {
+	var lastAddresses []string
+	for {
+		addressByName := map[string]string{}
+		for _, controller := range s.node.Members() {
+			addressByName[controller.Name] = decodeMetadata(controller).APIAddress
+		}
+		addresses := make([]string, len(s.tenantShards))
+		for shardIndex := range addresses {
+			addresses[shardIndex] = addressByName[s.node.ShardStatus(shardIndex).LeaderName]
+		}
+		if !slices.Equal(addresses, lastAddresses) {
+			lastAddresses = addresses
+			s.leaders.addresses.Store(&addresses)
+			s.leaders.changed.Broadcast()
+		}
+		if notify.Sleep(ctx, quorumCheckInterval) != nil {
+			return
+		}
+	}
+}
+
+// finishedWrite is a result that waits to be sent.
+type finishedWrite struct {
+	result *fathomv1.StreamedResult
+	weight int64
+}
+
+// resultBuffer passes results from the state machines to a stream's sender.
+type resultBuffer struct {
+	// capacity is held from the receipt of a write until its result has been sent.
+	capacity   *semaphore.Weighted
+	hasResults chan struct{}
+
+	mutex   sync.Mutex
+	results []finishedWrite
+}
+
+func (b *resultBuffer) add(finished finishedWrite) {
+	b.mutex.Lock()
+	b.results = append(b.results, finished)
+	b.mutex.Unlock()
+	signal(b.hasResults)
+}
+
+// take removes the results of one response message, and returns them with their weight.
+func (b *resultBuffer) take() (results []*fathomv1.StreamedResult, weight int64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for len(b.results) > 0 && weight < maxResponseOperations {
+		results, weight = append(results, b.results[0].result), weight+b.results[0].weight
+		b.results[0], b.results = finishedWrite{}, b.results[1:]
+	}
+	if len(b.results) > 0 {
+		signal(b.hasResults)
+	}
+	return results, weight
+}
+
+// StreamWrites implements NetworkService. Results that finish while a message
+// is being sent share the next message.
+func (s *server) StreamWrites(ctx context.Context, stream *writeStream) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	buffer := &resultBuffer{capacity: semaphore.NewWeighted(maxStreamOperations), hasResults: make(chan struct{}, 1)}
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		defer cancel()
+		s.sendResults(ctx, stream, buffer)
+	})
+	err := s.receiveWrites(ctx, stream, buffer)
+	if errors.Is(err, io.EOF) {
+		err = buffer.capacity.Acquire(ctx, maxStreamOperations)
+	}
+	cancel()
+	sender.Wait()
+	return err
+}
+
+func (s *server) receiveWrites(ctx context.Context, stream *writeStream, buffer *resultBuffer) error {
+	for {
+		message, err := stream.Receive()
+		if err != nil {
+			return err
+		}
+		// The token may have been revoked since the previous message.
+		caller, callerErr := s.refreshCaller(getCaller(ctx))
+		for _, write := range message.GetWrites() {
+			sequence := write.GetSequence()
+			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), catalog.MaxOperationsPerWrite))
+			if err := buffer.capacity.Acquire(ctx, weight); err != nil {
+				return err
+			}
+			done := func(result *commandv1.Result) {
+				buffer.add(finishedWrite{&fathomv1.StreamedResult{Sequence: sequence, Response: result.GetWrite(), Error: result.GetError()}, weight})
+			}
+			if callerErr != nil {
+				done(&commandv1.Result{Error: newNotSavedError(callerErr)})
+			} else {
+				s.startWrite(ctx, caller, write.GetRequest(), done)
+			}
+		}
+	}
+}
+
+// sendResults returns when ctx ends or the stream fails.
+func (s *server) sendResults(ctx context.Context, stream *writeStream, buffer *resultBuffer) {
+	var sentLeaders *[]string
+	for {
+		leadersChanged := s.leaders.changed.Next()
+		results, weight := buffer.take()
+		response := &fathomv1.StreamWritesResponse{Results: results}
+		if leaders := s.leaders.addresses.Load(); leaders != sentLeaders {
+			response.LeaderAddresses, sentLeaders = *leaders, leaders
+		}
+		if len(results) > 0 || len(response.GetLeaderAddresses()) > 0 {
+			for _, result := range results {
+				s.describeResultHosts(getCaller(ctx), result.GetResponse())
+			}
+			if stream.Send(response) != nil {
+				return
+			}
+			buffer.capacity.Release(weight)
+		}
+		select {
+		case <-buffer.hasResults:
+		case <-leadersChanged:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
