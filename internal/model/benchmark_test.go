@@ -1,0 +1,163 @@
+package model
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+)
+
+// The reference fleet: 2,000,000 ports of 60,000 tenants on 200,000 hosts.
+const (
+	fleetShardCount      = 8
+	fleetTenantsPerShard = 7500
+	fleetPortsPerShard   = 250_000
+	fleetHostCount       = 200_000
+	fleetRulesPerTenant  = 16
+	fleetRoutesPerTenant = 6
+)
+
+func buildFleetShard() *Shard {
+	shard, random := NewShard(1, Options{}), rand.New(rand.NewPCG(1, 2))
+	tenants := make([]*Tenant, fleetTenantsPerShard)
+	for i := range tenants {
+		transaction := shard.Begin(nil)
+		tenants[i] = transaction.Tenant()
+		for j := range fleetRulesPerTenant {
+			transaction.PutRule(&statev1.Rule{
+				Id: transaction.NextID(), Priority: 100, Protocol: 6, PortRanges: []uint32{PackPortRange(22, 22)}, TargetTagIds: []uint32{1},
+				RemotePrefixes: [][]byte{EncodePrefix(netip.PrefixFrom(makeTestAddress(j), 32))},
+			})
+		}
+		for j := range fleetRoutesPerTenant {
+			transaction.PutRoute(Route{ID: transaction.NextID(), Prefix: netip.PrefixFrom(makeTestAddress(j<<16), 16), Subnet: j == 0})
+		}
+	}
+	for range fleetPortsPerShard {
+		transaction := shard.Begin(tenants[random.IntN(1+random.IntN(len(tenants)))])
+		port := makeTestPort(transaction.NextID(), MakeID(1+random.Uint64N(fleetHostCount), 0), makeTestAddress(transaction.Tenant().PortCount()))
+		port.TagIds = []uint32{1, 2}
+		transaction.PutPort(port)
+	}
+	return shard
+}
+
+var getFleetChunks = sync.OnceValue(func() (chunks [][]byte) {
+	for chunk := range buildFleetShard().Capture().Chunks() {
+		chunks = append(chunks, chunk)
+	}
+	return chunks
+})
+
+// measureFleetLoad calls load for each shard in turn, and reports the resident
+// memory at the end, the live heap, and the duration of a full collection.
+func measureFleetLoad[T any](b *testing.B, load func(chunks [][]byte) T) {
+	chunks := getFleetChunks()
+	var shards []T
+	for b.Loop() {
+		b.StopTimer()
+		shards = nil
+		debug.FreeOSMemory()
+		b.StartTimer()
+		for range fleetShardCount {
+			shards = append(shards, load(chunks))
+		}
+	}
+	process, err := procfs.Self()
+	require.NoError(b, err)
+	status, err := process.NewStatus()
+	require.NoError(b, err)
+	runtime.GC()
+	start := time.Now()
+	runtime.GC()
+	b.ReportMetric(float64(time.Since(start).Milliseconds()), "gc-ms")
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/1e6, "heap-MB")
+	b.ReportMetric(float64(status.VmRSS)/1e6, "rss-MB")
+	runtime.KeepAlive(shards)
+}
+
+func BenchmarkLoadFleet(b *testing.B) {
+	for _, options := range []Options{{}, {IndexHosts: true}} {
+		b.Run(fmt.Sprint("index_hosts=", options.IndexHosts), func(b *testing.B) {
+			measureFleetLoad(b, func(chunks [][]byte) *Shard {
+				loader := NewLoader(1, options)
+				for _, chunk := range chunks {
+					require.NoError(b, loader.Load(chunk))
+				}
+				shard, err := loader.Finish()
+				require.NoError(b, err)
+				return shard
+			})
+		})
+	}
+	// The alternative of journal/replica-layout.md: decoded messages in Go maps.
+	b.Run("maps_of_pointers", func(b *testing.B) {
+		type pointerTenant struct {
+			*statev1.Tenant
+			byID      map[uint64]*statev1.Port
+			byAddress map[netip.Addr]*statev1.Port
+		}
+		measureFleetLoad(b, func(chunks [][]byte) map[uint64]*pointerTenant {
+			tenants := map[uint64]*pointerTenant{}
+			for _, encoded := range chunks {
+				var chunk statev1.ShardChunk
+				require.NoError(b, chunk.UnmarshalVT(encoded))
+				for _, tenant := range chunk.Tenants {
+					tenants[tenant.Id] = &pointerTenant{tenant, map[uint64]*statev1.Port{}, map[netip.Addr]*statev1.Port{}}
+				}
+				for _, port := range chunk.Ports {
+					tenant := tenants[port.TenantId]
+					tenant.byID[port.Id], tenant.byAddress[netip.AddrFrom4([4]byte(port.Ipv4Addresses))] = port, port
+				}
+			}
+			return tenants
+		})
+	})
+}
+
+func BenchmarkSnapshotShard(b *testing.B) {
+	shard := buildFleetShard()
+	b.Run("capture", func(b *testing.B) {
+		for b.Loop() {
+			shard.Capture()
+		}
+	})
+	b.Run("encode", func(b *testing.B) {
+		byteCount := 0
+		for b.Loop() {
+			for chunk := range shard.Capture().Chunks() {
+				byteCount += len(chunk)
+			}
+		}
+		b.ReportMetric(float64(byteCount/b.N)/1e6, "MB")
+	})
+}
+
+// Each iteration is one change that moves a random port.
+func BenchmarkApply(b *testing.B) {
+	shard := loadSnapshot(b, buildFleetShard().Capture())
+	var delta Delta
+	for b.Loop() {
+		port := shard.ports.get(1 + rand.Uint32N(fleetPortsPerShard))
+		message := port.Encode()
+		message.HostId = MakeID(1+rand.Uint64N(fleetHostCount), 0)
+		change := &statev1.Change{
+			TenantId: port.TenantID(), Version: shard.Tenant(port.TenantID()).Version() + 1,
+			Mutations: []*statev1.Mutation{makePortMutation(0, message)},
+		}
+		if err := shard.Apply(change, &delta); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

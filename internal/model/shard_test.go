@@ -1,0 +1,206 @@
+package model
+
+import (
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+)
+
+func makeTestAddress(index int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, byte(index >> 16), byte(index >> 8), byte(index)})
+}
+
+func makeTestPort(id, hostID uint64, addresses ...netip.Addr) *statev1.Port {
+	port := &statev1.Port{Id: id, HostId: hostID, Generation: 1, Mac: []byte{2, 0, 0, 0, 0, 1}}
+	SetPortAddresses(port, addresses)
+	return port
+}
+
+func loadSnapshot(t require.TestingT, snapshot *Snapshot) *Shard {
+	loader := NewLoader(1, Options{IndexHosts: true})
+	for chunk, err := range snapshot.Chunks() {
+		require.NoError(t, err)
+		require.NoError(t, loader.Load(chunk))
+	}
+	shard, err := loader.Finish()
+	require.NoError(t, err)
+	return shard
+}
+
+func collectPortIDs(ports iter.Seq[Port]) []uint64 {
+	var ids []uint64
+	for port := range ports {
+		ids = append(ids, port.ID())
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+const testHostCount = 40
+
+// requirePorts checks every index of shard against expected, whose messages have TenantId set.
+func requirePorts(t require.TestingT, shard *Shard, expected map[uint64]*statev1.Port) {
+	require.Equal(t, len(expected), shard.PortCount())
+	idsByHost, idsByTenant, addressCount := map[uint64][]uint64{}, map[uint64][]uint64{}, 0
+	for _, id := range slices.Sorted(maps.Keys(expected)) {
+		port, found := shard.Port(id)
+		require.True(t, found)
+		message := port.Encode()
+		message.TenantId = port.TenantID()
+		require.True(t, message.EqualVT(expected[id]), "port %v, expected %v", message, expected[id])
+		for _, address := range port.AppendAddresses(nil) {
+			owner, _ := shard.Tenant(port.TenantID()).PortByAddress(address)
+			require.True(t, owner == port, "owner of %s", address)
+			addressCount++
+		}
+		idsByHost[port.HostID()] = append(idsByHost[port.HostID()], id)
+		idsByTenant[port.TenantID()] = append(idsByTenant[port.TenantID()], id)
+	}
+	require.Equal(t, addressCount, shard.ports.byAddress.count)
+	for hostID := uint64(1); hostID < testHostCount; hostID++ {
+		require.Equal(t, idsByHost[hostID], collectPortIDs(shard.PortsOnHost(hostID)))
+	}
+	for tenant := range shard.Tenants() {
+		require.Equal(t, idsByTenant[tenant.ID()], collectPortIDs(tenant.Ports()))
+	}
+}
+
+// churnPorts applies random puts and deletions, over the same addresses in every tenant.
+func churnPorts(random *rand.Rand, tenant *Tenant, changeCount int, expected map[uint64]*statev1.Port) {
+	transaction := tenant.shard.Begin(tenant)
+	for range changeCount {
+		index := random.IntN(400)
+		previous, exists := tenant.PortByAddress(makeTestAddress(index))
+		id := transaction.NextID()
+		if exists {
+			id = previous.ID()
+		}
+		if exists && random.IntN(2) == 0 {
+			transaction.DeletePort(id)
+			delete(expected, id)
+			continue
+		}
+		addresses := []netip.Addr{
+			makeTestAddress(index), netip.AddrFrom16([16]byte{0xfd, byte(index >> 8), byte(index)}), makeTestAddress(1000 + index),
+		}
+		port := makeTestPort(id, random.Uint64N(testHostCount), addresses[:1+random.IntN(3)]...)
+		port.TenantId, port.TagIds = tenant.ID(), []uint32{5, 4, 3, 2, 1, 0}[:random.IntN(7)]
+		transaction.PutPort(port)
+		expected[id] = port
+	}
+	transaction.Commit()
+}
+
+func TestIndexesAndCapturesMatchMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+		shard, expected := NewShard(1, Options{IndexHosts: true}), map[uint64]*statev1.Port{}
+		tenants := []*Tenant{shard.Begin(nil).Tenant(), shard.Begin(nil).Tenant()}
+		for _, changeCount := range rapid.SliceOfN(rapid.IntRange(0, 800), 1, 6).Draw(t, "change counts") {
+			snapshot, expectedAtCapture := shard.Capture(), maps.Clone(expected)
+			// Encoding overlaps the changes, so the race detector checks the copy-on-write.
+			var churn sync.WaitGroup
+			churn.Go(func() { churnPorts(random, tenants[random.IntN(2)], changeCount, expected) })
+			loadedDuringChurn := loadSnapshot(t, snapshot)
+			churn.Wait()
+			requirePorts(t, shard, expected)
+			requirePorts(t, loadedDuringChurn, expectedAtCapture)
+			requirePorts(t, loadSnapshot(t, snapshot), expectedAtCapture)
+		}
+	})
+}
+
+func TestDelta(t *testing.T) {
+	shard, tenantID, portID := NewShard(1, Options{}), MakeID(1, 1), MakeID(2, 1)
+	var delta Delta
+	applyChange := func(change *statev1.Change, mutations ...*statev1.Mutation) {
+		change.TenantId, change.Version, change.Mutations = tenantID, delta.Version+1, mutations
+		require.NoError(t, shard.Apply(change, &delta))
+	}
+	listPortChanges := func() [3]bool {
+		require.Len(t, delta.Ports, 1)
+		return [3]bool{delta.Ports[0].BindingChanged(), delta.Ports[0].AddressesChanged(), delta.Ports[0].TagsChanged()}
+	}
+	require.False(t, shard.IsDeleted(tenantID))
+	subnet := Route{ID: MakeID(3, 1), Prefix: netip.MustParsePrefix("10.0.0.0/8"), Subnet: true}
+	applyChange(&statev1.Change{CreateTenant: true}, makeRouteMutation(subnet.Prefix, subnet.Encode()))
+	require.Equal(t, Delta{TenantID: tenantID, Version: 1, TenantCreated: true, SubnetsChanged: true}, delta)
+
+	route := Route{ID: MakeID(4, 1), Prefix: netip.MustParsePrefix("::/0")}
+	applyChange(&statev1.Change{}, makeRouteMutation(route.Prefix, route.Encode()), makeRuleMutation(0, &statev1.Rule{Id: MakeID(5, 1)}))
+	require.Equal(t, Delta{TenantID: tenantID, Version: 2, RulesChanged: true, RoutesChanged: true}, delta)
+
+	port := makeTestPort(portID, 7, makeTestAddress(2))
+	applyChange(&statev1.Change{}, makePortMutation(portID, port))
+	require.Equal(t, [3]bool{true, true, true}, listPortChanges())
+	port.HostId, port.Generation = 8, 2
+	applyChange(&statev1.Change{}, makePortMutation(portID, port))
+	require.Equal(t, [3]bool{true, false, false}, listPortChanges())
+	move := delta.Ports[0]
+	port.TagIds = []uint32{1}
+	applyChange(&statev1.Change{}, makePortMutation(portID, port))
+	require.Equal(t, [3]bool{false, false, true}, listPortChanges())
+	require.False(t, shard.IsDeleted(portID))
+
+	applyChange(&statev1.Change{DeleteTenant: true})
+	require.True(t, delta.TenantDeleted)
+	require.Equal(t, portID, delta.Ports[0].Before.ID())
+	require.False(t, delta.Ports[0].After.Exists())
+	require.Equal(t, []uint64{7, 8}, []uint64{move.Before.HostID(), move.After.HostID()})
+	shard = loadSnapshot(t, shard.Capture())
+	require.True(t, shard.IsDeleted(tenantID))
+	require.True(t, shard.IsDeleted(portID))
+	require.False(t, shard.IsDeleted(MakeID(6, 1)))
+}
+
+func TestApplyRefusesChangeThatDoesNotFollow(t *testing.T) {
+	tenantID, foreignPortID := MakeID(1, 1), MakeID(3, 1)
+	wrapMutation := func(mutation *statev1.Mutation) *statev1.Change {
+		return &statev1.Change{TenantId: tenantID, Version: 2, Mutations: []*statev1.Mutation{mutation}}
+	}
+	for message, change := range map[string]*statev1.Change{
+		"which exists":         {TenantId: tenantID, Version: 1, CreateTenant: true},
+		"which does not exist": {TenantId: MakeID(9, 1), Version: 2},
+		"is at version 1":      {TenantId: tenantID, Version: 3},
+		"unknown kind":         wrapMutation(&statev1.Mutation{}),
+		"belongs to tenant":    wrapMutation(makePortMutation(0, makeTestPort(foreignPortID, 0))),
+		"port 769 does not":    wrapMutation(makePortMutation(foreignPortID, nil)),
+		"3 IPv4 bytes":         wrapMutation(makePortMutation(0, &statev1.Port{Id: 9, Ipv4Addresses: []byte{1, 2, 3}})),
+		"rule 9 does not":      wrapMutation(makeRuleMutation(9, nil)),
+		"01 is malformed":      wrapMutation(makeRuleMutation(0, &statev1.Rule{Id: 9, RemotePrefixes: [][]byte{{1}}})),
+		"route ::/0 does not":  wrapMutation(makeRouteMutation(netip.MustParsePrefix("::/0"), nil)),
+	} {
+		shard := NewShard(1, Options{})
+		shard.Begin(nil)
+		shard.Begin(nil).PutPort(makeTestPort(foreignPortID, 0))
+		require.ErrorContains(t, shard.Apply(change, nil), message)
+	}
+}
+
+func TestLoaderRefusesForeignSnapshot(t *testing.T) {
+	for message, header := range map[string]*statev1.SnapshotHeader{
+		"does not start with a header": nil,
+		"format version 2, expected 1": {FormatVersion: 2, ShardIndex: 1},
+		"shard 2, expected 1":          {FormatVersion: 1, ShardIndex: 2},
+	} {
+		chunk, err := (&statev1.ShardChunk{Header: header}).MarshalVT()
+		require.NoError(t, err)
+		require.ErrorContains(t, NewLoader(1, Options{}).Load(chunk), message)
+	}
+}
+
+// The documented memory per port and per rule depends on these sizes.
+func TestRecordSizes(t *testing.T) {
+	require.EqualValues(t, 80, unsafe.Sizeof(portRecord{}))
+	require.EqualValues(t, 24, unsafe.Sizeof(ruleRecord{}))
+}
