@@ -2,20 +2,24 @@ package model
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 )
 
-// Delta describes the effect of one change.
+// Delta describes the effect of one change. The next Apply with this Delta reuses its slices.
 type Delta struct {
 	TenantID, Version                           uint64
 	TenantCreated, TenantDeleted                bool
 	RulesChanged, RoutesChanged, SubnetsChanged bool
 	// Ports has an element per port mutation, in order, so a port may appear more
-	// than once. A tenant's deletion lists all its ports. The next Apply with this
-	// Delta reuses the slice.
+	// than once. A tenant's deletion lists all its ports.
 	Ports []PortDelta
+	// Rules has the old and the new form of each changed rule.
+	Rules []*statev1.Rule
+	// RoutePrefixes has the prefix of each route or subnet that was put or deleted.
+	RoutePrefixes []netip.Prefix
 }
 
 // Apply applies the tenant's next version and, unless delta is nil, overwrites
@@ -37,7 +41,8 @@ func (s *Shard) Apply(change *statev1.Change, delta *Delta) error {
 	tenant.version = change.Version
 	if delta != nil {
 		*delta = Delta{
-			TenantID: tenant.id, Version: tenant.version, Ports: delta.Ports[:0],
+			TenantID: tenant.id, Version: tenant.version,
+			Ports: delta.Ports[:0], Rules: delta.Rules[:0], RoutePrefixes: delta.RoutePrefixes[:0],
 			TenantCreated: change.CreateTenant, TenantDeleted: change.DeleteTenant,
 		}
 	}
@@ -70,9 +75,7 @@ func (t *Tenant) applyMutation(mutation *statev1.Mutation, delta *Delta) error {
 		t.removePort(t.shard.ports.findByID(kind.DeletePortId), delta)
 		return nil
 	case *statev1.Mutation_PutRule:
-		t.removeRule(kind.PutRule.Id, delta)
-		t.shard.recordID(kind.PutRule.Id)
-		return t.rules.insert(kind.PutRule)
+		return t.putRule(kind.PutRule, delta)
 	case *statev1.Mutation_DeleteRuleId:
 		if !t.removeRule(kind.DeleteRuleId, delta) {
 			return fmt.Errorf("rule %d does not exist", kind.DeleteRuleId)
@@ -115,14 +118,22 @@ func (t *Tenant) removePort(slot uint32, delta *Delta) {
 	t.shard.ports.remove(t, slot)
 }
 
+func (t *Tenant) putRule(message *statev1.Rule, delta *Delta) error {
+	t.removeRule(message.Id, delta)
+	if err := t.rules.insert(message); err != nil {
+		return err
+	}
+	t.shard.recordID(message.Id)
+	delta.recordRuleChange(t.rules.get(t.RuleCount() - 1))
+	return nil
+}
+
 // removeRule prepares the rules for a change, and removes the rule with this ID if it exists.
 func (t *Tenant) removeRule(id uint64, delta *Delta) bool {
 	t.unshareTables()
-	if delta != nil {
-		delta.RulesChanged = true
-	}
 	position := t.rules.find(id)
 	if position >= 0 {
+		delta.recordRuleChange(t.rules.get(position))
 		t.rules.remove(position)
 	}
 	return position >= 0
@@ -136,7 +147,7 @@ func (t *Tenant) putRoute(message *statev1.Route, delta *Delta) error {
 	t.unshareTables()
 	t.routes.put(prefix, message)
 	t.shard.recordID(message.Id)
-	delta.recordRouteChange(message.Subnet)
+	delta.recordRouteChange(prefix, message.Subnet)
 	return nil
 }
 
@@ -149,14 +160,21 @@ func (t *Tenant) removeRoute(encodedPrefix []byte, delta *Delta) error {
 	if !found {
 		return fmt.Errorf("route %s does not exist", prefix)
 	}
-	delta.recordRouteChange(t.routes[index].toRoute().Subnet)
+	delta.recordRouteChange(prefix, t.routes[index].toRoute().Subnet)
 	t.unshareTables()
 	t.routes = slices.Delete(t.routes, index, index+1)
 	return nil
 }
 
-func (d *Delta) recordRouteChange(isSubnet bool) {
+func (d *Delta) recordRuleChange(rule Rule) {
 	if d != nil {
+		d.RulesChanged, d.Rules = true, append(d.Rules, rule.Encode())
+	}
+}
+
+func (d *Delta) recordRouteChange(prefix netip.Prefix, isSubnet bool) {
+	if d != nil {
+		d.RoutePrefixes = append(d.RoutePrefixes, prefix)
 		d.SubnetsChanged = d.SubnetsChanged || isSubnet
 		d.RoutesChanged = d.RoutesChanged || !isSubnet
 	}

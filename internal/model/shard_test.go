@@ -134,11 +134,15 @@ func TestDelta(t *testing.T) {
 	require.False(t, shard.IsDeleted(tenantID))
 	subnet := Route{ID: MakeID(3, 1), Prefix: netip.MustParsePrefix("10.0.0.0/8"), Subnet: true}
 	applyChange(&statev1.Change{CreateTenant: true}, makeRouteMutation(subnet.Prefix, subnet.Encode()))
-	require.Equal(t, Delta{TenantID: tenantID, Version: 1, TenantCreated: true, SubnetsChanged: true}, delta)
+	require.Equal(t, Delta{TenantID: tenantID, Version: 1, TenantCreated: true, SubnetsChanged: true, RoutePrefixes: []netip.Prefix{subnet.Prefix}}, delta)
 
 	route := Route{ID: MakeID(4, 1), Prefix: netip.MustParsePrefix("::/0")}
-	applyChange(&statev1.Change{}, makeRouteMutation(route.Prefix, route.Encode()), makeRuleMutation(0, &statev1.Rule{Id: MakeID(5, 1)}))
-	require.Equal(t, Delta{TenantID: tenantID, Version: 2, RulesChanged: true, RoutesChanged: true}, delta)
+	allow, deny := &statev1.Rule{Id: MakeID(5, 1)}, &statev1.Rule{Id: MakeID(5, 1), Deny: true}
+	applyChange(&statev1.Change{}, makeRouteMutation(route.Prefix, route.Encode()), makeRuleMutation(0, allow), makeRuleMutation(0, deny))
+	require.Equal(t, Delta{
+		TenantID: tenantID, Version: 2, RulesChanged: true, RoutesChanged: true,
+		Rules: []*statev1.Rule{allow, allow, deny}, RoutePrefixes: []netip.Prefix{route.Prefix},
+	}, delta)
 
 	port := makeTestPort(portID, 7, makeTestAddress(2))
 	applyChange(&statev1.Change{}, makePortMutation(portID, port))
@@ -193,7 +197,7 @@ func TestLoaderRefusesForeignSnapshot(t *testing.T) {
 		"format version 2, expected 1": {FormatVersion: 2, ShardIndex: 1},
 		"shard 2, expected 1":          {FormatVersion: 1, ShardIndex: 2},
 	} {
-		chunk, err := (&statev1.ShardChunk{Header: header}).MarshalVT()
+		chunk, err := (&statev1.ShardChunk{Header: header, Tenants: []*statev1.Tenant{{}}}).MarshalVT()
 		require.NoError(t, err)
 		require.ErrorContains(t, NewLoader(1, Options{}).Load(chunk), message)
 	}

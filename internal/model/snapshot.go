@@ -1,8 +1,6 @@
 package model
 
 import (
-	"errors"
-	"fmt"
 	"iter"
 	"slices"
 
@@ -105,86 +103,4 @@ func (s *Snapshot) encodePorts(pages slabPages[portRecord], messages []statev1.P
 		}
 	}
 	return chunk
-}
-
-// Loader builds a Shard from the chunks of a snapshot.
-type Loader struct {
-	shard  *Shard
-	header *statev1.SnapshotHeader
-}
-
-// NewLoader returns a Loader for the tenant shard with this index.
-func NewLoader(index int, options Options) *Loader { return &Loader{shard: NewShard(index, options)} }
-
-// Load adds the next chunk, and does not retain it.
-func (l *Loader) Load(encoded []byte) error {
-	var chunk statev1.ShardChunk
-	if err := chunk.UnmarshalVT(encoded); err != nil {
-		return fmt.Errorf("decode snapshot chunk: %w", err)
-	}
-	if l.header == nil {
-		if err := checkHeader(chunk.Header, l.shard.index); err != nil {
-			return err
-		}
-		l.header, l.shard.nextCounter = chunk.Header, chunk.Header.NextCounter
-	}
-	for _, tenant := range chunk.Tenants {
-		if err := l.loadTenant(tenant); err != nil {
-			return fmt.Errorf("snapshot tenant %d: %w", tenant.Id, err)
-		}
-	}
-	for _, port := range chunk.Ports {
-		tenant := l.shard.tenants[port.TenantId]
-		if tenant == nil {
-			return fmt.Errorf("snapshot port %d names unknown tenant %d", port.Id, port.TenantId)
-		}
-		if err := tenant.putPort(port, nil); err != nil {
-			return fmt.Errorf("snapshot tenant %d: %w", tenant.id, err)
-		}
-	}
-	return nil
-}
-
-func (l *Loader) loadTenant(message *statev1.Tenant) error {
-	if l.shard.tenants[message.Id] != nil {
-		return errors.New("tenant appears twice")
-	}
-	tenant := l.shard.addTenant(message.Id, message.Version)
-	tenant.rules.records = make([]ruleRecord, 0, len(message.Rules))
-	tenant.routes = make(routeTable, 0, len(message.Routes))
-	for _, rule := range message.Rules {
-		if err := tenant.rules.insert(rule); err != nil {
-			return err
-		}
-	}
-	for _, route := range message.Routes {
-		if err := tenant.putRoute(route, nil); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Finish returns the shard, or an error if chunks are missing.
-func (l *Loader) Finish() (*Shard, error) {
-	if err := checkHeader(l.header, l.shard.index); err != nil {
-		return nil, err
-	}
-	if uint64(l.shard.TenantCount()) != l.header.TenantCount || uint64(l.shard.PortCount()) != l.header.PortCount {
-		return nil, fmt.Errorf("snapshot has %d tenants and %d ports, expected %d and %d",
-			l.shard.TenantCount(), l.shard.PortCount(), l.header.TenantCount, l.header.PortCount)
-	}
-	return l.shard, nil
-}
-
-func checkHeader(header *statev1.SnapshotHeader, shardIndex int) error {
-	switch {
-	case header == nil:
-		return errors.New("snapshot does not start with a header")
-	case header.FormatVersion != SnapshotFormatVersion:
-		return fmt.Errorf("snapshot has format version %d, expected %d", header.FormatVersion, SnapshotFormatVersion)
-	case int(header.ShardIndex) != shardIndex:
-		return fmt.Errorf("snapshot is of shard %d, expected %d", header.ShardIndex, shardIndex)
-	}
-	return nil
 }
