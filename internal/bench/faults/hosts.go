@@ -68,9 +68,7 @@ func (i *Injector) applyToHosts(ctx context.Context, fault plan.Fault) error {
 			_ = notify.Sleep(ctx, duration) // The next call fails if ctx has ended.
 		}
 		err := callSimulator(ctx, simulator.SetHostFault, &simv1.SetHostFaultRequest{Hosts: hosts, Fault: buildHostFault(fault)})
-		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
-			return nil // The simulator was restarted, and lost the snapshot.
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		_ = notify.Sleep(ctx, duration)
