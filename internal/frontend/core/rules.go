@@ -17,7 +17,8 @@ type directRule struct {
 	listIndex int
 	flow      *offload.Flow[*directRule]
 	// message is the stored result of resolveRule. It is nil after removal.
-	message *sessionv1.DirectRule
+	message    *sessionv1.DirectRule
+	dependency policy.Dependency
 	// isStale means that message must be resolved again; isDirty, that the host has not been sent it.
 	isStale, isDirty bool
 }
@@ -42,17 +43,31 @@ func (x *ruleIndex) markStale(rule *directRule) {
 }
 
 // markAffectedRules marks the rules whose result delta may change. A rule depends on
-// its two ports and on the tenant's firewall and routing table; a change to another
-// port cannot affect it, because tags are matched on the two ports alone.
+// its two ports and on the firewall rules and routes that select them; a change to
+// another port cannot affect it, because tags are matched on the two ports alone.
 func (f *Frontend) markAffectedRules(delta *model.Delta) {
 	for _, port := range delta.Ports {
 		for _, rule := range f.rules.byPort[port.ID] {
 			f.rules.markStale(rule)
 		}
 	}
-	if tenant := f.tenants[delta.TenantID]; tenant != nil && (delta.RulesChanged || delta.RoutesChanged || delta.SubnetsChanged) {
+	tenant := f.tenants[delta.TenantID]
+	if tenant == nil || len(tenant.rules) == 0 {
+		return
+	}
+	for _, changed := range delta.Rules {
+		selector := policy.NewRuleSelector(changed)
 		for _, rule := range tenant.rules {
-			f.rules.markStale(rule)
+			if !rule.isStale && rule.dependency.IncludesRule(&selector) {
+				f.rules.markStale(rule)
+			}
+		}
+	}
+	for _, prefix := range delta.RoutePrefixes {
+		for _, rule := range tenant.rules {
+			if !rule.isStale && rule.dependency.IncludesRoute(prefix) {
+				f.rules.markStale(rule)
+			}
 		}
 	}
 }
@@ -94,6 +109,7 @@ func (f *Frontend) refreshStaleRules() {
 			f.withdrawRule(rule)
 			continue
 		}
+		f.updateDependency(rule)
 		if message.Initiator = rule.message.Initiator; !message.EqualVT(rule.message) {
 			rule.message = message
 			f.counters.SliceChangeCount++
@@ -102,6 +118,14 @@ func (f *Frontend) refreshStaleRules() {
 	}
 	clear(f.rules.stale)
 	f.rules.stale = f.rules.stale[:0]
+}
+
+// updateDependency is called after a rule has resolved, so both its ports exist.
+func (f *Frontend) updateDependency(rule *directRule) {
+	key := rule.flow.Key
+	port, _ := f.findPort(key.PortID)
+	peer, _ := f.findPort(rule.message.PeerPortId)
+	rule.dependency = policy.NewDependency(port, key.Local, peer, key.Remote)
 }
 
 func (s *Session) listFlows() []*offload.Flow[*directRule] {
@@ -176,6 +200,7 @@ func (f *Frontend) installRule(session *Session, key offload.Key, peerPortID, ra
 	message.Initiator = isInitiator
 	rule := &directRule{session: session, tenant: f.ensureHostTenant(session, message.TenantId).tenant, flow: flow, message: message}
 	flow.Value = rule
+	f.updateDependency(rule)
 	rule.tenant.rules.add(rule)
 	for _, portID := range []uint64{key.PortID, peerPortID} {
 		f.rules.byPort[portID] = append(f.rules.byPort[portID], rule)

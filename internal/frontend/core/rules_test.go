@@ -81,8 +81,11 @@ func TestFirewallChangeReprogramsOnlyAffectedHosts(t *testing.T) {
 
 	counters = f.measureCounters(func() {
 		f.write(testTenant, newDenyRule(&fathomv1.FirewallRule{Name: "unrelated", TargetTags: []string{"cache"}}))
+		f.write(testTenant, newDenyRule(&fathomv1.FirewallRule{Name: "remote", RemotePrefixes: []string{"10.0.1.0/24"}}))
+		f.write(testTenant, newCreateRoute("blackhole", "172.16.0.0/12", "drop"))
 	})
 	require.Zero(t, counters.SliceUpdateCount)
+	require.Zero(t, counters.RuleResolutionCount)
 
 	f.write(testTenant, newDenyRule(&fathomv1.FirewallRule{Name: "deny-all"}))
 	require.Empty(t, f.hosts[0].rules)
