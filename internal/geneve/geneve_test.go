@@ -58,7 +58,15 @@ func TestOpenReturnsWhatWasSealed(t *testing.T) {
 
 func TestOpenRefusesEveryChangedBitAndLength(t *testing.T) {
 	ring := newTestRing(t, 1, firstKey)
-	datagram := sealPayload(ring, sampleHeader, ipv4Payload)
+	for _, length := range []int{HeadLength, maxUnsplitLength, maxUnsplitLength + 1, 1000} {
+		requireTamperingFails(t, ring, sealPayload(ring, sampleHeader, make([]byte, length-HeaderLength)))
+	}
+	var codec Codec
+	require.Equal(t, packet.DropNone, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, TenantMTU))))
+	require.Equal(t, packet.DropMalformed, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, TenantMTU+1))))
+}
+
+func requireTamperingFails(t *testing.T, ring *KeyRing, datagram []byte) {
 	var codec Codec
 	for bit := range len(datagram) * 8 {
 		changed := slices.Clone(datagram)
@@ -69,8 +77,21 @@ func TestOpenRefusesEveryChangedBitAndLength(t *testing.T) {
 		require.NotEqual(t, packet.DropNone, codec.Open(ring, new(Header), datagram[:length]), "length %d", length)
 	}
 	require.Equal(t, packet.DropAuthentication, codec.Open(ring, new(Header), append(datagram, 0)))
-	require.Equal(t, packet.DropNone, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, TenantMTU))))
-	require.Equal(t, packet.DropMalformed, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, TenantMTU+1))))
+}
+
+func TestResealAuthenticatesTheChangedHead(t *testing.T) {
+	oldRing := newTestRing(t, 1, firstKey)
+	for _, ring := range []*KeyRing{oldRing, newTestRing(t, 2, firstKey, secondKey)} {
+		var codec Codec
+		var digest TailDigest
+		for _, length := range []int{TenantMTU, 20, 1000} {
+			datagram := sealPayload(oldRing, sampleHeader, bytes.Repeat([]byte{byte(length)}, length))
+			require.Equal(t, packet.DropNone, codec.Verify(ring, datagram, &digest))
+			datagram[HeadLength-1]++
+			codec.Reseal(ring, &Header{Version: 9}, datagram, &digest)
+			require.Equal(t, packet.DropNone, codec.Open(ring, new(Header), datagram))
+		}
+	}
 }
 
 func TestKeyRotation(t *testing.T) {
@@ -91,7 +112,7 @@ func TestNewKeyRing(t *testing.T) {
 	for message, keys := range map[string][]Key{
 		"send key ID 1 is not among": {secondKey},
 		"key ID 1 occurs twice":      {firstKey, firstKey},
-		"invalid key size 3":         {{1, []byte("abc")}},
+		"has 3 bytes":                {{1, []byte("abc")}},
 	} {
 		_, err := NewKeyRing(keys, 1)
 		require.ErrorContains(t, err, message)
@@ -121,7 +142,7 @@ func TestAddHopStopsAtTheLimit(t *testing.T) {
 
 func TestSealAndOpenDoNotAllocate(t *testing.T) {
 	ring, codec := newTestRing(t, 1, firstKey), new(Codec)
-	datagram := sealPayload(ring, sampleHeader, ipv4Payload)
+	datagram := sealPayload(ring, sampleHeader, make([]byte, TenantMTU))
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		var header Header
 		if codec.Open(ring, &header, datagram) != packet.DropNone {

@@ -3,29 +3,35 @@ package geneve
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
 	"weak"
 )
 
+const minSecretLength = 16
+
 // Key is one cluster packet key.
 type Key struct {
 	ID uint32
-	// Secret is an AES key of 16 or 32 bytes.
+	// Secret is at least 16 random bytes.
 	Secret []byte
 }
 
 // KeyRing holds the keys that are accepted and the one that is used for sending. It is immutable
 // and safe for concurrent use. A nil KeyRing accepts nothing.
 type KeyRing struct {
-	keys    []ringKey
-	sendKey ringKey
+	keys    []*ringKey
+	sendKey *ringKey
 }
 
 type ringKey struct {
-	id  uint32
-	mac cipher.AEAD
+	id uint32
+	// headMAC and tailMAC have independent keys; see Codec.
+	headMAC, tailMAC cipher.AEAD
 }
 
 // sharedRings maps the arguments of NewKeyRing to a weak.Pointer[KeyRing].
@@ -57,30 +63,41 @@ func buildKeyRing(keys []Key, sendKeyID uint32) (*KeyRing, error) {
 		if ring.findKey(key.ID) != nil {
 			return nil, fmt.Errorf("packet key ID %d occurs twice", key.ID)
 		}
-		block, err := aes.NewCipher(key.Secret)
-		if err != nil {
+		if len(key.Secret) < minSecretLength {
+			return nil, fmt.Errorf("packet key %d has %d bytes, expected at least %d", key.ID, len(key.Secret), minSecretLength)
+		}
+		headMAC, headError := deriveMAC(key.Secret, "fathom packet head 1")
+		tailMAC, tailError := deriveMAC(key.Secret, "fathom packet tail 1")
+		if err := errors.Join(headError, tailError); err != nil {
 			return nil, fmt.Errorf("packet key %d: %w", key.ID, err)
 		}
-		mac, err := cipher.NewGCM(block)
-		if err != nil {
-			return nil, fmt.Errorf("packet key %d: %w", key.ID, err)
-		}
-		ring.keys = append(ring.keys, ringKey{key.ID, mac})
+		ring.keys = append(ring.keys, &ringKey{key.ID, headMAC, tailMAC})
 	}
-	ring.sendKey = ringKey{sendKeyID, ring.findKey(sendKeyID)}
-	if ring.sendKey.mac == nil {
+	if ring.sendKey = ring.findKey(sendKeyID); ring.sendKey == nil {
 		return nil, fmt.Errorf("send key ID %d is not among the %d packet keys", sendKeyID, len(keys))
 	}
 	return ring, nil
 }
 
-func (ring *KeyRing) findKey(id uint32) cipher.AEAD {
+func deriveMAC(secret []byte, label string) (cipher.AEAD, error) {
+	key, err := hkdf.Expand(sha256.New, secret, label, minSecretLength)
+	if err != nil {
+		return nil, err
+	}
+	block, err := aes.NewCipher(key)
+	if err != nil {
+		return nil, err
+	}
+	return cipher.NewGCM(block)
+}
+
+func (ring *KeyRing) findKey(id uint32) *ringKey {
 	if ring == nil {
 		return nil
 	}
 	for _, key := range ring.keys {
 		if key.id == id {
-			return key.mac
+			return key
 		}
 	}
 	return nil

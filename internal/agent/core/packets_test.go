@@ -207,7 +207,7 @@ func TestKeyRotation(t *testing.T) {
 		host.save()
 		require.Equal(t, stage.expected, []int{countAccepted(1), countAccepted(2)})
 		host.send(server, server.BuildUDP(1, client, 2, 0))
-		require.Equal(t, packet.DropNone, new(geneve.Codec).Verify(agenttest.BuildKeyRing(stage.keyIDs[0]), host.takeDatagram().data))
+		require.Equal(t, packet.DropNone, new(geneve.Codec).Open(agenttest.BuildKeyRing(stage.keyIDs[0]), new(geneve.Header), host.takeDatagram().data))
 	}
 	host.restart()
 	require.Equal(t, []int{0, 1}, []int{countAccepted(1), countAccepted(2)})

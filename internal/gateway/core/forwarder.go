@@ -42,6 +42,7 @@ type Forwarder struct {
 type job struct {
 	datagram []byte
 	header   geneve.Header
+	digest   geneve.TailDigest
 	request  request
 	verdict  verdict
 	// isRepeat is true if the previous job has the same request, and so the same verdict. The packets of a heavy flow arrive in runs.
@@ -93,9 +94,10 @@ func (f *Forwarder) takeDatagrams(now time.Time, datagrams []underlay.Datagram, 
 	f.updateKeys()
 	var receivedCount uint64
 	var header geneve.Header
+	var digest geneve.TailDigest
 	for index := range datagrams {
 		datagram := &datagrams[index]
-		if !f.authenticate(&header, datagram.Data) {
+		if !f.authenticate(&header, &digest, datagram.Data) {
 			continue
 		}
 		if header.Control != geneve.ControlNone {
@@ -111,7 +113,7 @@ func (f *Forwarder) takeDatagrams(now time.Time, datagrams []underlay.Datagram, 
 		}
 		if immediateCount > 0 {
 			immediateCount--
-			f.addJob(now, &header, datagram.Data)
+			f.addJob(now, &header, &digest, datagram.Data)
 		} else if !f.backlog.push(header.TenantID, datagram.Data) {
 			f.drops.add(header.TenantID, packet.DropOverload)
 		}
@@ -121,7 +123,7 @@ func (f *Forwarder) takeDatagrams(now time.Time, datagrams []underlay.Datagram, 
 }
 
 // authenticate decodes and verifies datagram, or counts its drop and returns false.
-func (f *Forwarder) authenticate(header *geneve.Header, datagram []byte) bool {
+func (f *Forwarder) authenticate(header *geneve.Header, digest *geneve.TailDigest, datagram []byte) bool {
 	var tenantID uint64
 	var reason packet.DropReason
 	switch {
@@ -133,7 +135,7 @@ func (f *Forwarder) authenticate(header *geneve.Header, datagram []byte) bool {
 		// The packet is dropped whatever its tag is, so a flood costs no authentication.
 		tenantID, reason = header.TenantID, packet.DropOverload
 	default:
-		reason = f.codec.Verify(f.ring, datagram)
+		reason = f.codec.Verify(f.ring, datagram, digest)
 	}
 	if reason != packet.DropNone {
 		f.drops.add(tenantID, reason)
@@ -160,7 +162,7 @@ func (f *Forwarder) updateKeys() {
 }
 
 // addJob adds an authenticated data packet to the batch.
-func (f *Forwarder) addJob(now time.Time, header *geneve.Header, datagram []byte) {
+func (f *Forwarder) addJob(now time.Time, header *geneve.Header, digest *geneve.TailDigest, datagram []byte) {
 	var info packet.Info
 	if info.Parse(datagram[geneve.HeaderLength:]) != nil {
 		f.drops.add(header.TenantID, packet.DropMalformed)
@@ -168,7 +170,7 @@ func (f *Forwarder) addJob(now time.Time, header *geneve.Header, datagram []byte
 	}
 	f.jobs = f.jobs[:len(f.jobs)+1]
 	added := &f.jobs[len(f.jobs)-1]
-	added.datagram, added.header = datagram, *header
+	added.datagram, added.header, added.digest = datagram, *header, *digest
 	added.request.set(header, &info)
 	if len(f.jobs) == batchSize {
 		f.runBatch(now)
@@ -233,7 +235,7 @@ func (f *Forwarder) sendBatch() {
 			f.drops.add(header.TenantID, reason)
 			continue
 		}
-		f.codec.Seal(f.ring, header, current.datagram)
+		f.codec.Reseal(f.ring, header, current.datagram, &current.digest)
 		f.output.Send(current.verdict.nextHop, current.datagram)
 	}
 	f.Counters.Forwarded.Add(forwardedCount)
@@ -252,7 +254,7 @@ func (f *Forwarder) forwardQueued(now time.Time, packets []*queuedPacket) {
 	var header geneve.Header
 	for _, queued := range packets {
 		_ = header.Decode(queued.data) // It succeeded before the packet was queued.
-		f.addJob(now, &header, queued.data)
+		f.addJob(now, &header, &geneve.TailDigest{}, queued.data)
 	}
 	f.flush(now)
 	for index, queued := range packets {
