@@ -45,6 +45,14 @@ type Controller struct {
 	PeerAddress netip.AddrPort
 }
 
+// ListMembers converts controllers to the members of a shard.Bootstrap.
+func ListMembers(controllers []Controller) (members []shard.Member) {
+	for _, controller := range controllers {
+		members = append(members, shard.Member{Name: controller.Name, PeerAddress: controller.PeerAddress.String()})
+	}
+	return members
+}
+
 // Options describes a new cluster.
 type Options struct {
 	Controllers []Controller
@@ -72,14 +80,13 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 	}
 	file := &File{
 		FormatVersion: formatVersion,
-		Bootstrap:     shard.Bootstrap{ClusterID: authority.ClusterID(), ShardCount: options.TenantShardCount + 1},
+		Bootstrap:     shard.Bootstrap{ClusterID: authority.ClusterID(), ShardCount: options.TenantShardCount + 1, Members: ListMembers(options.Controllers)},
 		TokenKey:      make(token.Key, token.KeySize),
 	}
 	rand.Read(file.TokenKey)
 	config := client.Config{CACertificate: string(authority.EncodePEM()), Token: file.TokenKey.Sign(token.InitialID)}
 	outputNames := []string{ClientConfigFileName, auth.AuthorityCertificateFile}
 	for _, controller := range options.Controllers {
-		file.Members = append(file.Members, shard.Member{Name: controller.Name, PeerAddress: controller.PeerAddress.String()})
 		config.Endpoints = append(config.Endpoints, controller.APIAddress.String())
 		outputNames = append(outputNames, filepath.Join(controller.Name, auth.KeyFile))
 	}

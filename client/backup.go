@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"connectrpc.com/connect"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+// DownloadBackup writes a backup of the cluster to output and returns its size.
+// It tries other controllers until the first byte arrives. After an error the output is incomplete.
+func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) (byteCount int64, err error) {
+	retryContext, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	var stream *connect.ServerStreamForClient[fathomv1.BackupResponse]
+	failure := runAttempts(retryContext, "", func() *WriteError {
+		if stream, err = c.Backup(ctx, &fathomv1.BackupRequest{}); err != nil {
+			return classifyError(err)
+		}
+		if stream.Receive() {
+			return nil
+		}
+		defer stream.Close()
+		if stream.Err() == nil {
+			return classifyError(io.ErrUnexpectedEOF)
+		}
+		return classifyError(stream.Err())
+	})
+	if failure != nil {
+		return 0, failure.Cause
+	}
+	defer stream.Close()
+	for hasMessage := true; hasMessage; hasMessage = stream.Receive() {
+		count, err := output.Write(stream.Msg().GetData())
+		if byteCount += int64(count); err != nil {
+			return byteCount, fmt.Errorf("write backup: %w", err)
+		}
+	}
+	return byteCount, stream.Err()
+}

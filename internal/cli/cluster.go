@@ -1,0 +1,198 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/controller/bootstrap"
+	"fathom.example/fathom/internal/model/catalog"
+)
+
+func init() { register(newClusterCommand) }
+
+// A controller's peer and feed ports follow its API port.
+const (
+	defaultAPIPort = 7440
+	peerPortOffset = 1
+	feedPortOffset = 2
+
+	controllerSyntax  = "NAME=IP[:PORT], where the API uses PORT (default 7440), peers PORT+1 and the feed PORT+2"
+	controllerColumns = "name credentials api_address peer_address feed_address"
+)
+
+func newClusterCommand() *cobra.Command {
+	return newGroupCommand("cluster", "Create, resize, back up and repair the controller cluster",
+		newClusterInitCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(),
+		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterRecoverCommand())
+}
+
+// newOfflineCommand is newCommand for a command that uses only local files.
+func (s *session) newOfflineCommand(use, short string, run runFunc) *cobra.Command {
+	command := &cobra.Command{
+		Use: use, Short: short, Args: cobra.ExactArgs(len(strings.Fields(use)) - 1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			s.stdout = command.OutOrStdout()
+			return run(command.Context(), arguments)
+		},
+	}
+	s.flags = command.Flags()
+	s.addOutputFlag(command)
+	return command
+}
+
+func parseControllers(specifications []string) ([]bootstrap.Controller, error) {
+	controllers := make([]bootstrap.Controller, len(specifications))
+	for index, specification := range specifications {
+		name, address, _ := strings.Cut(specification, "=")
+		name, nameErr := catalog.NormalizeName("name", name)
+		address = strings.TrimSpace(address)
+		apiAddress, err := netip.ParseAddrPort(address)
+		if ip, ipErr := netip.ParseAddr(address); ipErr == nil {
+			apiAddress, err = netip.AddrPortFrom(ip, defaultAPIPort), nil
+		}
+		if nameErr != nil || err != nil || apiAddress.Addr().IsUnspecified() || apiAddress.Port() == 0 || apiAddress.Port() > math.MaxUint16-feedPortOffset {
+			return nil, newUsageError("controller %q: expected %s", specification, controllerSyntax)
+		}
+		controllers[index] = bootstrap.Controller{Name: name, APIAddress: apiAddress, PeerAddress: offsetPort(apiAddress, peerPortOffset)}
+	}
+	return controllers, nil
+}
+
+func offsetPort(address netip.AddrPort, offset uint16) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr(), address.Port()+offset)
+}
+
+// describeController returns the values of the flags of `fathom controller`.
+func describeController(controller bootstrap.Controller, credentialsDirectory string) output.Object {
+	return output.Object{
+		"name": controller.Name, "credentials": credentialsDirectory, "api_address": controller.APIAddress.String(),
+		"peer_address": controller.PeerAddress.String(), "feed_address": offsetPort(controller.APIAddress, feedPortOffset).String(),
+	}
+}
+
+func newClusterInitCommand() *cobra.Command {
+	s := &session{}
+	var directory string
+	var specifications []string
+	var tenantShardCount uint32 = bootstrap.DefaultTenantShardCount
+	command := s.newOfflineCommand("init", "Write the CA, the controllers' credentials and client.yaml of a new cluster", func(context.Context, []string) error {
+		controllers, err := parseControllers(specifications)
+		if err != nil {
+			return err
+		}
+		if tenantShardCount == 0 {
+			return newUsageError("--tenant-shards 0: must be positive")
+		}
+		authority, err := bootstrap.CreateCluster(directory, bootstrap.Options{Controllers: controllers, TenantShardCount: int(tenantShardCount)})
+		if err != nil {
+			return err
+		}
+		var described []any
+		for _, controller := range controllers {
+			described = append(described, describeController(controller, filepath.Join(directory, controller.Name)))
+		}
+		object := output.Object{"cluster_id": authority.ClusterID(), "client_config": filepath.Join(directory, bootstrap.ClientConfigFileName), "controllers": described}
+		return s.printObject(object, output.Table{Columns: "cluster_id client_config"}, output.Table{List: "controllers", Columns: controllerColumns})
+	})
+	s.flags.StringVar(&directory, "dir", "", "`directory` to write to; it will hold the cluster's secrets")
+	s.flags.StringSliceVar(&specifications, "controller", nil, "an initial controller, repeatable: "+controllerSyntax)
+	addDecimalFlag(s.flags, &tenantShardCount, "tenant-shards", "number of tenant shards; it cannot change later")
+	requireFlags(command, "dir", "controller")
+	return command
+}
+
+// controllerAddition holds the flags of a command that adds a controller.
+type controllerAddition struct {
+	*session
+	sourceDirectory, credentialsDirectory string
+}
+
+func (a *controllerAddition) addFlags(command *cobra.Command) {
+	command.Long = command.Short + ".\n\nThe new controller is given as " + controllerSyntax + ".\n" +
+		"Start it with the written credentials and an empty data directory. It votes once it has caught up."
+	a.flags.StringVar(&a.sourceDirectory, "from", "", "credentials `directory` of any existing controller")
+	a.flags.StringVar(&a.credentialsDirectory, "credentials", "", "`directory` to write the new controller's credentials to")
+	requireFlags(command, "from", "credentials")
+}
+
+// addController writes the new controller's credentials, removes replacedName unless it is empty, and adds the controller.
+func (a *controllerAddition) addController(ctx context.Context, specification, replacedName string) error {
+	controllers, err := parseControllers([]string{specification})
+	if err != nil {
+		return err
+	}
+	controller := controllers[0]
+	if err := a.writeCredentials(controller); err != nil {
+		return err
+	}
+	if replacedName != "" {
+		if _, err := a.client.RemoveController(ctx, &fathomv1.RemoveControllerRequest{Name: replacedName}); err != nil {
+			return err
+		}
+	}
+	if _, err := a.client.AddController(ctx, &fathomv1.AddControllerRequest{Name: controller.Name, PeerAddress: controller.PeerAddress.String()}); err != nil {
+		if replacedName != "" {
+			// The command as a whole had an effect, whatever the outcome of this call.
+			return exitError{fmt.Errorf("%s is removed; finish with 'fathom cluster add': %w", replacedName, err), ExitFailure}
+		}
+		return err
+	}
+	return a.printObject(describeController(controller, a.credentialsDirectory), output.Table{Columns: controllerColumns})
+}
+
+func (a *controllerAddition) writeCredentials(controller bootstrap.Controller) error {
+	authority, err := auth.LoadAuthority(a.sourceDirectory)
+	if err != nil {
+		return err
+	}
+	file, err := bootstrap.LoadFile(filepath.Join(a.sourceDirectory, bootstrap.FileName))
+	if err != nil {
+		return err
+	}
+	// A repeated command may replace its own output, but no other process's.
+	if _, err := os.Stat(filepath.Join(a.credentialsDirectory, auth.CertificateFile)); err == nil {
+		existing, err := auth.LoadCredentials(a.credentialsDirectory, auth.RoleController)
+		if err != nil || existing.Identity() != (auth.Identity{ClusterID: file.ClusterID, Role: auth.RoleController, Name: controller.Name}) {
+			return newUsageError("--credentials %q: the directory holds another process's certificate", a.credentialsDirectory)
+		}
+	}
+	return file.WriteControllerDirectory(a.credentialsDirectory, authority, controller)
+}
+
+func newClusterAddCommand() *cobra.Command {
+	addition := &controllerAddition{session: &session{}}
+	command := addition.newCommand("add NAME=IP[:PORT]", "Add a controller while the cluster serves", func(ctx context.Context, arguments []string) error {
+		return addition.addController(ctx, arguments[0], "")
+	})
+	addition.addFlags(command)
+	return command
+}
+
+func newClusterReplaceCommand() *cobra.Command {
+	addition := &controllerAddition{session: &session{}}
+	command := addition.newCommand("replace OLD_NAME NAME=IP[:PORT]", "Remove a controller and add another", func(ctx context.Context, arguments []string) error {
+		return addition.addController(ctx, arguments[1], arguments[0])
+	})
+	addition.addFlags(command)
+	return command
+}
+
+func newClusterRemoveCommand() *cobra.Command {
+	s := &session{}
+	return s.newCommand("remove NAME", "Remove a controller while the cluster serves", func(ctx context.Context, arguments []string) error {
+		if _, err := s.client.RemoveController(ctx, &fathomv1.RemoveControllerRequest{Name: arguments[0]}); err != nil {
+			return err
+		}
+		return s.printObject(output.Object{"removed": arguments[0]}, output.Table{Columns: "removed"})
+	})
+}

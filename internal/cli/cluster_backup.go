@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/controller/bootstrap"
+	"fathom.example/fathom/internal/shard"
+)
+
+func newClusterBackupCommand() *cobra.Command {
+	s := &session{}
+	command := s.newCommand("backup FILE", "Write a backup while the cluster serves", func(ctx context.Context, arguments []string) error {
+		file, err := renameio.NewPendingFile(arguments[0], renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(arguments[0])))
+		if err != nil {
+			return err
+		}
+		defer func() { _ = file.Cleanup() }()
+		byteCount, err := s.client.DownloadBackup(ctx, file)
+		if err != nil {
+			return err
+		}
+		if err := file.CloseAtomicallyReplace(); err != nil {
+			return err
+		}
+		return s.printObject(output.Object{"file": arguments[0], "byte_count": byteCount}, output.Table{Columns: "file byte_count"})
+	})
+	command.Long = command.Short + ".\n\nIt holds every write acknowledged before the command, and the packet keys.\n" +
+		"A restore also needs a controller's credentials directory, which the backup does not hold."
+	command.ValidArgsFunction = nil
+	return command
+}
+
+func newClusterRestoreCommand() *cobra.Command {
+	s := &session{}
+	var credentialsDirectory, dataDirectory string
+	var specifications []string
+	command := s.newOfflineCommand("restore FILE", "Prepare one stopped controller to start a new epoch from a backup", func(_ context.Context, arguments []string) error {
+		credentials, err := auth.LoadCredentials(credentialsDirectory, auth.RoleController)
+		if err != nil {
+			return err
+		}
+		file, err := bootstrap.LoadFile(filepath.Join(credentialsDirectory, bootstrap.FileName))
+		if err != nil {
+			return err
+		}
+		controllers, err := parseControllers(specifications)
+		if err != nil {
+			return err
+		}
+		if len(controllers) > 0 {
+			file.Members = bootstrap.ListMembers(controllers)
+		}
+		backup, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer backup.Close()
+		return s.printEpoch(shard.Restore(shard.RestoreConfig{Name: credentials.Identity().Name, DataDirectory: dataDirectory, Bootstrap: file.Bootstrap}, backup))
+	})
+	command.Long = command.Short + ".\n\nStop every controller, run this on one of them, then start them all. Writes made after\n" +
+		"the backup are discarded. Versions and IDs continue above any that were issued."
+	s.flags.StringVar(&credentialsDirectory, "credentials", "", "the controller's credentials `directory`")
+	s.flags.StringVar(&dataDirectory, "data-dir", "", "the controller's data `directory`, which must be empty")
+	s.flags.StringSliceVar(&specifications, "controller", nil, "a member after the restore, repeatable (default: the initial members): "+controllerSyntax)
+	requireFlags(command, "credentials", "data-dir")
+	return command
+}
+
+func newClusterRecoverCommand() *cobra.Command {
+	s := &session{}
+	var config shard.RecoverConfig
+	command := s.newOfflineCommand("recover", "Prepare one stopped controller to start a new epoch with the surviving controllers", func(context.Context, []string) error {
+		return s.printEpoch(shard.Recover(config))
+	})
+	command.Long = command.Short + ".\n\nUse it only when 'fathom status' says that the cluster cannot prove safety and the missing\n" +
+		"controllers will not return. Writes that only they hold are lost. Then start all survivors."
+	s.flags.StringVar(&config.DataDirectory, "data-dir", "", "the controller's data `directory`")
+	s.flags.StringSliceVar(&config.MemberNames, "survivors", nil, "`names` of the controllers that remain, including this one")
+	requireFlags(command, "data-dir", "survivors")
+	return command
+}
+
+func (s *session) printEpoch(epoch uint64, err error) error {
+	if err != nil {
+		return err
+	}
+	return s.printObject(output.Object{"epoch": epoch}, output.Table{Columns: "epoch"})
+}
