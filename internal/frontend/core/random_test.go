@@ -47,7 +47,7 @@ func (r randomHistory) pickOperation() *fathomv1.Operation {
 	case choice < 28:
 		return newDenyRule(&fathomv1.FirewallRule{Name: r.pickName("rule-", 3), Protocol: "tcp", TargetTags: tags, RemotePrefixes: []string{r.pickAddress() + "/32"}})
 	case choice < 30:
-		return newDenyRule(&fathomv1.FirewallRule{Name: r.pickName("rule-", 3), Protocol: "udp", RemoteTags: tags})
+		return newDenyRule(&fathomv1.FirewallRule{Name: r.pickName("rule-", 3), Protocol: "udp", RemoteTags: tags, TargetTags: []string{r.pickName("tag-", 2)}[:r.random.IntN(2)]})
 	case choice < 32:
 		return newDeleteRule(r.pickName("rule-", 3))
 	case choice < 35:
