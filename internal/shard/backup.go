@@ -1,0 +1,165 @@
+package shard
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/shard/storage"
+)
+
+// BackupFormatVersion is the version of the format that shardv1.BackupHeader describes.
+const BackupFormatVersion = 1
+
+// Backup writes every shard's state, each after a ReadBarrier. Shard 0 is
+// captured last, so it is at least as recent as the others.
+func (n *Node) Backup(ctx context.Context, output io.Writer) error {
+	system, err := n.getGroup(0)
+	if err != nil {
+		return err
+	}
+	e := system.engine
+	header := &shardv1.BackupHeader{
+		FormatVersion: BackupFormatVersion, ClusterId: n.config.Bootstrap.ClusterID, ShardCount: uint32(len(e.groups)),
+	}
+	if _, err := protodelim.MarshalTo(output, header); err != nil {
+		return err
+	}
+	for shardIndex := len(e.groups) - 1; shardIndex >= 0; shardIndex-- {
+		if err := e.groups[shardIndex].writeBackup(ctx, output); err != nil {
+			return fmt.Errorf("back up shard %d: %w", shardIndex, err)
+		}
+	}
+	return nil
+}
+
+// writeBackup stages the snapshot in a file, because its size and checksum come
+// first. A slow output then retains no captured state in memory either.
+func (g *group) writeBackup(ctx context.Context, output io.Writer) error {
+	if _, err := g.engine.node.ReadBarrier(ctx, g.index); err != nil {
+		return err
+	}
+	captures := make(chan capturedSnapshot, 1)
+	g.engine.post(func() { g.captureSnapshot(func(captured capturedSnapshot) { captures <- captured }) })
+	var captured capturedSnapshot
+	select {
+	case captured = <-captures:
+	case <-g.engine.ctx.Done():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if captured.encode == nil {
+		return newUnavailableError("the node is stopping or catching up")
+	}
+	store := g.engine.store
+	file, err := store.CreateSnapshot(captured.encode)
+	if err != nil {
+		return err
+	}
+	defer store.RemoveSnapshot(file)
+	captured.snapshot.File = file
+	if _, err := protodelim.MarshalTo(output, captured.snapshot); err != nil {
+		return err
+	}
+	return store.ReadSnapshot(file, func(input io.Reader) error {
+		_, err := io.Copy(output, input)
+		return err
+	})
+}
+
+// RestoreConfig configures Restore.
+type RestoreConfig struct {
+	// Name is the member that will use DataDirectory, which must be empty.
+	Name          string
+	DataDirectory string
+	// Bootstrap lists the members of the new epoch.
+	Bootstrap Bootstrap
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+}
+
+// Restore prepares one stopped node to start a new epoch from a backup, and
+// returns the epoch. The other members may start with empty or old data
+// directories. The cluster serves once all members are running.
+func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
+	input := bufio.NewReader(backup)
+	if err := validateRestore(config, input); err != nil {
+		return 0, err
+	}
+	directory, err := storage.OpenDirectory(cmp.Or(config.FS, vfs.Default), config.DataDirectory)
+	if err != nil {
+		return 0, err
+	}
+	defer directory.Close()
+	if manifest, err := directory.ReadManifest(); manifest != nil || err != nil {
+		return 0, errors.Join(newInvalidArgumentError("data directory %q is not empty", config.DataDirectory), err)
+	}
+	if _, err := directory.DiscardData(); err != nil {
+		return 0, err
+	}
+	backupEpoch, err := importSnapshots(directory, config.Bootstrap.ShardCount, input)
+	if err != nil {
+		return 0, err
+	}
+	cluster, err := newCluster(config.Bootstrap, chooseEpoch(backupEpoch))
+	if err != nil {
+		return 0, err
+	}
+	// The manifest comes last: without it, no node uses the imported data.
+	return cluster.Roster.Epoch, directory.WriteManifest(&shardv1.Manifest{MemberName: config.Name, Cluster: cluster})
+}
+
+// validateRestore checks config against the backup's header.
+func validateRestore(config RestoreConfig, input *bufio.Reader) error {
+	bootstrap := config.Bootstrap
+	if err := bootstrap.Validate(); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(bootstrap.Members, func(member Member) bool { return member.Name == config.Name }) {
+		return newInvalidArgumentError("name %q is not among the bootstrap members", config.Name)
+	}
+	header := new(shardv1.BackupHeader)
+	switch err := protodelim.UnmarshalFrom(input, header); {
+	case err != nil:
+		return newInvalidArgumentError("the backup has no valid header: %v", err)
+	case header.FormatVersion != BackupFormatVersion:
+		return newInvalidArgumentError("the backup has format version %d, expected %d", header.FormatVersion, BackupFormatVersion)
+	case header.ClusterId != bootstrap.ClusterID || int(header.ShardCount) != bootstrap.ShardCount:
+		return newInvalidArgumentError("the backup is of cluster %q with %d shards, expected %q with %d",
+			header.ClusterId, header.ShardCount, bootstrap.ClusterID, bootstrap.ShardCount)
+	}
+	return nil
+}
+
+// importSnapshots stores the backup's snapshots and returns their highest epoch.
+func importSnapshots(directory *storage.Directory, shardCount int, input *bufio.Reader) (epoch uint64, err error) {
+	store, err := directory.OpenStore(slog.Default(), func(error) {})
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	var updates []storage.Update
+	for shardIndex := shardCount - 1; shardIndex >= 0; shardIndex-- {
+		snapshot := new(shardv1.Snapshot)
+		if err := protodelim.UnmarshalFrom(input, snapshot); err != nil || snapshot.File == nil || snapshot.State == nil {
+			return 0, newInvalidArgumentError("the backup is truncated or damaged at shard %d", shardIndex)
+		}
+		if snapshot.File, err = store.ImportSnapshot(snapshot.File, input); err != nil {
+			return 0, fmt.Errorf("restore shard %d: %w", shardIndex, err)
+		}
+		epoch = max(epoch, snapshot.State.Epoch)
+		hardState := &raftpb.HardState{Term: &snapshot.Term, Commit: &snapshot.Index}
+		updates = append(updates, storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true})
+	}
+	return epoch, store.Write(updates)
+}
