@@ -22,7 +22,7 @@ const (
 	deviceName = "faults0"
 	deviceMTU  = 65535
 	// queueLength bounds the packets in the device's queue, and the delayed packets of one process.
-	queueLength = 100_000
+	queueLength = 30_000
 	// The rules that select routingTable precede the rule for local addresses.
 	routingTable      = 100
 	faultRulePriority = 10

@@ -62,7 +62,7 @@ func describeRun(r *analysis.Result) []string {
 		fmt.Sprintf("Traffic: %.0f concurrent flows; %.2f%% of the bytes of %d long heavy flows crossed a gateway; gateway peak %.0f packets/s, %s ms above capacity",
 			r.ConcurrentFlows, 100*r.HeavyGatewayByteShare, r.HeavyFlowCount, r.PeakGatewayPacketsPerSecond, r.GatewayOverloadMilliseconds),
 		fmt.Sprintf("Offload: %.3f direct rules per host, at most %d; %d path changes, %d packets lost in them, %d reordered, %d duplicated",
-			r.DirectRulesPerHost, r.Traffic.MaxDirectRulesPerHost, r.PathChangeCount, r.TransitionLossCount, r.ReorderedCount, r.DuplicateCount),
+			r.DirectRulesPerHost, r.MaxDirectRulesPerHost, r.PathChangeCount, r.TransitionLossCount, r.ReorderedCount, r.DuplicateCount),
 		fmt.Sprintf("Checked: %d writes, %d reads, %d reports, %d sends, %d deliveries", r.WriteCount, r.ReadCount, r.ReportCount, r.SendCount, r.DeliveryCount),
 	}
 	for _, code := range slices.Sorted(maps.Keys(r.Generator.Refusals)) {
