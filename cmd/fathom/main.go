@@ -2,17 +2,9 @@
 package main
 
 import (
-	"context"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"fathom.example/fathom/internal/cli"
 )
 
-func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
-	// After the first signal, a second one ends the process immediately.
-	context.AfterFunc(ctx, stop)
-	os.Exit(cli.Execute(ctx, cli.NewRootCommand()))
-}
+func main() { os.Exit(cli.Main()) }

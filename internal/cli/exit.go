@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +37,14 @@ type exitError struct {
 
 func newUsageError(format string, arguments ...any) error {
 	return exitError{fmt.Errorf(format, arguments...), ExitUsage}
+}
+
+// Main runs the command line of the process and returns its exit code.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	// After the first signal, a second one ends the process immediately.
+	context.AfterFunc(ctx, stop)
+	return Execute(ctx, NewRootCommand())
 }
 
 // Execute runs root, prints any error to its standard error, and returns the exit code.

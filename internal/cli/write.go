@@ -21,8 +21,8 @@ func init() { register(newWaitCommand) }
 // writer is a session of a command that writes to a tenant.
 type writer struct {
 	session
-	shouldWait, isDryRun, waitForUnreachable bool
-	expectedVersion                          uint64
+	shouldWait, isDryRun, returnsIfUnreachable bool
+	expectedVersion                            uint64
 	// waitsForPort restricts --wait to the gateways and the host of the written port.
 	waitsForPort bool
 	// clearedFlags holds the value of --clear.
@@ -104,7 +104,7 @@ const waitColumns = "version in_force pending_hosts pending_gateways"
 // waitForVersion adds the response's fields to object, and returns an error unless the version is in force.
 func (w *writer) waitForVersion(ctx context.Context, request *fathomv1.WaitForVersionRequest, object output.Object) error {
 	request.Tenant, request.TimeoutMs = w.tenant, uint32(w.timeout.Milliseconds())
-	request.WaitForUnreachableHosts = w.waitForUnreachable
+	request.WaitForUnreachableHosts = !w.returnsIfUnreachable
 	response, err := w.client.WaitForVersion(ctx, request)
 	if err != nil {
 		return fmt.Errorf("the wait failed: %w", err)
@@ -145,7 +145,7 @@ func newWaitCommand() *cobra.Command {
 	w.flags.Lookup("timeout").Usage = "limit on the wait; 0s reports the current state"
 	addDecimalFlag(w.flags, &request.Version, "version", "tenant version (default the current one)")
 	w.flags.StringSliceVar(&request.Ports, "port", nil, "wait only for the gateways and the hosts of these ports")
-	w.flags.BoolVar(&w.waitForUnreachable, "wait-for-unreachable", false, "keep waiting for disconnected hosts until the timeout")
+	w.flags.BoolVar(&w.returnsIfUnreachable, "return-if-unreachable", false, "return before the timeout if every pending host is disconnected")
 	return command
 }
 

@@ -8,7 +8,7 @@ import (
 
 // maxUnindexedRuleCount is the table size up to which a scan replaces the
 // index; see journal/rule-lookup.md.
-const maxUnindexedRuleCount = 48
+const maxUnindexedRuleCount = 32
 
 const (
 	protocolBucketCount = 6 // The smallest modulus that separates TCP, UDP, ICMP and ICMPv6.

@@ -1,10 +1,6 @@
 package policy
 
-import (
-	"net/netip"
-
-	"fathom.example/fathom/internal/model"
-)
+import "fathom.example/fathom/internal/model"
 
 // Service is an IP protocol and, for TCP and UDP, a destination port.
 type Service struct {
@@ -24,27 +20,15 @@ type Traffic struct {
 
 func (t Traffic) isReplyTo(portID uint64) bool { return t.Reply && t.OpenerPortID == portID }
 
-// endpoint is one end of a path.
-type endpoint struct {
-	port    model.Port
-	address netip.Addr
-}
-
-// getEndpoints returns the ends of the packet's own direction, or of the opposite one.
-func (p *Path) getEndpoints(isReversed bool) (sender, receiver endpoint) {
-	sender, receiver = endpoint{p.Source, p.sourceAddress}, endpoint{p.Destination, p.destinationAddress}
-	if isReversed {
-		return receiver, sender
-	}
-	return sender, receiver
-}
-
-// setQuery selects the sender's egress rules or the receiver's ingress rules.
+// setQuery selects the sender's egress rules or the receiver's ingress rules, of
+// the packet's own direction or of the reversed one.
 func (p *Path) setQuery(query *model.RuleQuery, isReversed, isEgress bool) {
-	// For ingress the target is the receiver, which reverses the ends once more.
-	target, remote := p.getEndpoints(isReversed == isEgress)
-	query.Egress, query.TargetTags = isEgress, target.port.Tags()
-	query.RemoteTags, query.RemoteAddress = remote.port.Tags(), remote.address
+	query.Egress = isEgress
+	if isTargetSource := isEgress != isReversed; isTargetSource {
+		query.TargetTags, query.RemoteTags, query.RemoteAddress = p.Source.Tags(), p.Destination.Tags(), p.destinationAddress
+	} else {
+		query.TargetTags, query.RemoteTags, query.RemoteAddress = p.Destination.Tags(), p.Source.Tags(), p.sourceAddress
+	}
 }
 
 // Permits reports whether the packet is delivered: the path is Resolved, and the

@@ -98,23 +98,24 @@ func TestPacketPathDoesNotAllocate(t *testing.T) {
 	}
 }
 
-// Every iteration is a different flow of a tenant with 40,000 ports.
+// Every iteration is a random flow. The ports fit in the CPU cache, so the time is that of the lookup itself.
 func BenchmarkResolve(b *testing.B) {
-	const portCount = 40_000
+	const portCount = 1000
+	random := rand.New(rand.NewPCG(3, 4))
 	for _, size := range []int{1, 8, 16, 32, 48, 64, 200, 1000} {
 		transaction, portIDs := buildTenant(model.NewShard(1, model.Options{}), portCount, size, size)
 		runFlows := func(name string, isRouted bool, use func(Path)) {
 			b.Run(fmt.Sprintf("%s/rules=%d", name, size), func(b *testing.B) {
 				for b.Loop() {
-					source, destination := rand.IntN(portCount), makePortAddress(rand.IntN(portCount))
+					source, destination := random.IntN(portCount), makePortAddress(random.IntN(portCount))
 					if isRouted {
-						destination = makeRoutedAddress(rand.IntN(size))
+						destination = makeRoutedAddress(random.IntN(size))
 					}
 					use(Resolve(transaction.Tenant(), portIDs[source], makePortAddress(source), destination))
 				}
 			})
 		}
-		checkPacket := func(path Path) { path.Permits(Traffic{Service: Service{6, uint16(rand.IntN(10000))}}) }
+		checkPacket := func(path Path) { path.Permits(Traffic{Service: Service{6, uint16(random.IntN(10000))}}) }
 		runFlows("packet", false, checkPacket)
 		runFlows("routed_packet", true, checkPacket)
 		runFlows("permissions", false, func(path Path) { path.Permissions() })

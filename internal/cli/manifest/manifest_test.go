@@ -1,0 +1,150 @@
+package manifest
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"fathom.example/fathom/internal/model/catalog"
+)
+
+func readSample(t *testing.T) string {
+	content, err := os.ReadFile("testdata/acme.yaml")
+	require.NoError(t, err)
+	return string(content)
+}
+
+func mustParse(t *testing.T, text string) *Manifest {
+	manifest, err := Parse(strings.NewReader(text))
+	require.NoError(t, err)
+	return manifest
+}
+
+// exportTenant returns the manifest of "acme", or nil if the tenant does not exist.
+func exportTenant(t *testing.T, shard *catalog.Shard) *Manifest {
+	if _, err := shard.GetTenant("acme"); err != nil {
+		return nil
+	}
+	subnets, _, subnetErr := shard.ListSubnets("acme", catalog.Page{})
+	ports, _, portErr := shard.ListPorts("acme", catalog.Page{})
+	rules, _, ruleErr := shard.ListRules("acme", catalog.Page{})
+	routes, _, routeErr := shard.ListRoutes("acme", catalog.Page{})
+	require.NoError(t, cmp.Or(subnetErr, portErr, ruleErr, routeErr))
+	for _, port := range ports {
+		port.Host = fmt.Sprint("host-", port.HostId)
+	}
+	return FromResources("acme", subnets, ports, rules, routes)
+}
+
+// applyText applies a manifest, requires a second apply to be empty, and returns the differences.
+func applyText(t *testing.T, shard *catalog.Shard, text string) []string {
+	plan, err := ComputePlan(exportTenant(t, shard), mustParse(t, text))
+	require.NoError(t, err)
+	_, err = shard.Write(catalog.Request{Tenant: "acme", Operations: plan.Operations, HostIDs: map[string]uint64{"host-1": 1, "host-2": 2}})
+	require.NoError(t, err)
+	repeated, err := ComputePlan(exportTenant(t, shard), mustParse(t, text))
+	require.NoError(t, err)
+	require.Equal(t, &Plan{}, repeated)
+	return convertEach(plan.Differences, func(d Difference) string {
+		return strings.TrimSpace(fmt.Sprintln(d.Action, d.Kind, d.Name, d.Details))
+	})
+}
+
+func TestApplyConverges(t *testing.T) {
+	shard, sample := catalog.NewShard(1), readSample(t)
+	require.Len(t, applyText(t, shard, sample), 8)
+	require.Equal(t, stringList{"10.0.0.3", "fd00::2"}, (*exportTenant(t, shard).Ports)[0].Addresses)
+
+	exchanged := strings.NewReplacer("10.0.0.2]", "10.0.0.10]", "10.0.0.10]", "10.0.0.2]", "host-2", "host-1",
+		"    target_tags: [web]\n", "", "next_hop: nat", "next_hop: drop", "10.0.0.0/16", "10.0.0.0/15").Replace(sample)
+	require.Equal(t, []string{
+		"update subnet main prefix: 10.0.0.0/16 -> 10.0.0.0/15",
+		"update port db host: host-2 -> host-1",
+		"update port nat addresses: [10.0.0.2] -> [10.0.0.10]",
+		"update port web addresses: [10.0.0.10] -> [10.0.0.2]",
+		"update rule no-ssh target_tags: [web] -> []",
+		"update route egress next_hop: nat -> drop",
+	}, applyText(t, shard, exchanged))
+
+	require.Equal(t, []string{"delete rule allow-internal", "delete rule no-ssh"}, applyText(t, shard, "tenant: acme\nrules: []"))
+
+	require.Equal(t, []string{
+		"create subnet other prefix: 192.168.0.0/24", "delete subnet main", "delete subnet main6",
+		"update port web addresses: [10.0.0.2] -> [192.168.0.2]; tags: [public web] -> []", "delete port db", "delete port nat",
+	}, applyText(t, shard, "{tenant: acme, subnets: [{name: other, prefix: 192.168.0.0/24}], ports: [{name: web, addresses: 192.168.0.2}]}"))
+}
+
+func TestExportRoundTrips(t *testing.T) {
+	for _, text := range []string{readSample(t), "{tenant: acme, rules: []}",
+		`{tenant: acme, subnets: [{name: "007", prefix: 10.0.0.0/8}], ports: [{name: "null", host: host-1, tags: ["true", "1e3"]}]}`} {
+		shard := catalog.NewShard(1)
+		applyText(t, shard, text)
+		exported := exportTenant(t, shard)
+		var encodedYAML bytes.Buffer
+		require.NoError(t, exported.WriteYAML(&encodedYAML))
+		values, err := exported.ToMap()
+		require.NoError(t, err)
+		encodedJSON, err := json.MarshalIndent(values, "", "\t")
+		require.NoError(t, err)
+		for _, encoded := range []string{encodedYAML.String(), string(encodedJSON)} {
+			restored := catalog.NewShard(1)
+			applyText(t, restored, encoded)
+			require.Equal(t, exported, exportTenant(t, restored))
+		}
+	}
+}
+
+func TestOrdinarySpellingsGiveTheSameManifest(t *testing.T) {
+	sample := readSample(t)
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(sample)
+	require.NoError(t, err)
+	for _, text := range []string{
+		utf16, "\ufeff" + strings.ReplaceAll(sample, "\n", " \r\n"), "---\n" + sample + "---\n# end\n",
+		strings.NewReplacer("tcp", "TCP", "ingress", "Ingress", "fd00::", "FD00:0::", "[web]", `" web "`, ": 100", `: "100"`).Replace(sample),
+	} {
+		require.Equal(t, mustParse(t, sample), mustParse(t, text))
+	}
+}
+
+func TestAmbiguousInputIsRefused(t *testing.T) {
+	sample := readSample(t)
+	replace := func(old, replacement string) string { return strings.Replace(sample, old, replacement, 1) }
+	for message, text := range map[string]string{
+		"the file is empty":                 "# nothing\n",
+		`tenant "": is required`:            "rules: []",
+		`format_version "2"`:                "format_version: 2\n" + sample,
+		"a second document":                 sample + "---\n" + sample,
+		`"rules" already defined`:           sample + "rules: []\n",
+		`line 2: rules "": has no value`:    "tenant: acme\nrules:\n",
+		`remote_prefixes "~": has no value`: replace("[10.0.0.0/8]", "[~]"),
+		"field target_tag not found":        replace("target_tags", "target_tag"),
+		`value "0100"`:                      replace(": 100", ": 0100"),
+		`rules[1].ports "022"`:              replace("[22,", "[022,"),
+		`subnets[0].prefix "10.0.0.5/16"`:   replace("10.0.0.0/16", "10.0.0.5/16"),
+		`ports[1].addresses "010.0.0.2"`:    replace("[10.0.0.2]", "[010.0.0.2]"),
+		`ports[2].name "db": is listed`:     replace("name: web", "name: db"),
+		`routes[0].next_hop "old": is not`:  replace("next_hop: nat", "next_hop: old"),
+		"one atomic write has at most 1000": "tenant: acme\nports:\n" + listPorts(catalog.MaxOperationsPerWrite),
+	} {
+		manifest, err := Parse(strings.NewReader(text))
+		if err == nil {
+			_, err = ComputePlan(nil, manifest)
+		}
+		require.ErrorContains(t, err, message)
+	}
+}
+
+func listPorts(count int) string {
+	var text strings.Builder
+	for i := range count {
+		fmt.Fprintf(&text, "- name: port-%d\n", i)
+	}
+	return text.String()
+}
