@@ -1,0 +1,177 @@
+package controller_test
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/cli"
+)
+
+// newTenantClient creates a token named after tenant, and a client that uses it.
+func (c *testCluster) newTenantClient(t testing.TB, tenant string) *client.Client {
+	created, err := c.client.CreateToken(t.Context(), &fathomv1.CreateTokenRequest{Name: tenant, Tenant: tenant})
+	require.NoError(t, err)
+	return c.newClient(t, func(config *client.Config) { config.Token = created.Secret })
+}
+
+func getError[T any](_ T, err error) error { return err }
+
+func testTenantToken(t *testing.T, c *testCluster) {
+	ctx := t.Context()
+	written := c.mustWrite(t, "own", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-2"))
+	foreign := c.mustWrite(t, "foreign", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"))
+	tenantClient := c.newTenantClient(t, "own")
+
+	for index, err := range []error{
+		getError(tenantClient.Write(ctx, newWrite("own", newPortCreation("bound", "host-1")))),
+		getError(tenantClient.Write(ctx, newWrite("own", newTenantDeletion()))),
+		getError(tenantClient.Write(ctx, newWrite("foreign", newPortDeletion("web")))),
+		getError(tenantClient.GetPort(ctx, &fathomv1.GetRequest{Tenant: "foreign", Name: "web"})),
+		getError(tenantClient.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "absent"})),
+		getError(tenantClient.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{TenantId: foreign.TenantId, Version: 1})),
+		getError(tenantClient.Trace(ctx, &fathomv1.TraceRequest{Tenant: "foreign", From: "web", To: "web"})),
+		getError(tenantClient.ListFlows(ctx, &fathomv1.ListFlowsRequest{Host: "host-1"})),
+		getError(tenantClient.ListDropCounters(ctx, &fathomv1.ListDropCountersRequest{Tenant: "foreign"})),
+		getError(tenantClient.GetStatus(ctx, &fathomv1.GetStatusRequest{})),
+		getError(tenantClient.GetHost(ctx, &fathomv1.GetHostRequest{Name: "host-1"})),
+		getError(tenantClient.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "escalated", Operator: true})),
+	} {
+		require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err), "call %d: %v", index, err)
+	}
+
+	tenants, err := tenantClient.ListTenants(ctx, &fathomv1.ListTenantsRequest{})
+	require.NoError(t, err)
+	require.Len(t, tenants.Tenants, 1)
+	require.Equal(t, written.TenantId, tenants.Tenants[0].Id)
+	trace, err := tenantClient.Trace(ctx, &fathomv1.TraceRequest{Tenant: "own", From: "web", To: "db"})
+	require.NoError(t, err)
+	require.Empty(t, trace.Source.Host+trace.Destination.Host)
+	ports, err := tenantClient.ListPorts(ctx, &fathomv1.ListRequest{Tenant: "own"})
+	require.NoError(t, err)
+	deleted, err := tenantClient.Write(ctx, newWrite("own", newPortDeletion("web")))
+	require.NoError(t, err)
+	for _, port := range append(ports.Ports, deleted.Results[0].GetPort()) {
+		require.Empty(t, port.Host)
+		require.Zero(t, port.HostId)
+	}
+
+	c.mustWrite(t, "own", newTenantDeletion())
+	c.mustWrite(t, "own", newTenantCreation("10.0.0.0/24"))
+	requireError(t, getError(tenantClient.Write(ctx, newWrite("own", newPortCreation("web", "")))), connect.CodePermissionDenied, "deleted tenant")
+	requireError(t, getError(tenantClient.ListPorts(ctx, &fathomv1.ListRequest{Tenant: "own"})), connect.CodePermissionDenied, "deleted tenant")
+}
+
+func testTokenLifecycle(t *testing.T, c *testCluster) {
+	ctx := t.Context()
+	requireError(t, getError(c.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{Name: "operator"})), connect.CodeFailedPrecondition, "last operator token")
+	requireError(t, getError(c.client.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "neither"})), connect.CodeInvalidArgument, "exactly one")
+	requireError(t, getError(c.client.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "orphan", Tenant: "absent"})), connect.CodeNotFound, `"absent"`)
+
+	request := &fathomv1.CreateTokenRequest{Name: "second", Operator: true, RequestId: "second"}
+	created, err := c.client.CreateToken(ctx, request)
+	require.NoError(t, err)
+	retried, err := c.client.CreateToken(ctx, request)
+	require.NoError(t, err)
+	require.Equal(t, created.Secret, retried.Secret)
+
+	useToken := func(config *client.Config) { config.Token = created.Secret }
+	withOpenStreams := c.newClient(t, useToken)
+	require.NoError(t, getError(withOpenStreams.Write(ctx, newWrite("revoked", newTenantCreation("10.0.0.0/24")))))
+	require.NoError(t, getError(c.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{Name: "second"})))
+	for _, revoked := range []*client.Client{withOpenStreams, c.newClient(t, useToken)} {
+		err := getError(revoked.Write(ctx, newWrite("revoked", newTenantDeletion())))
+		require.ErrorIs(t, err, client.ErrNotSaved)
+		requireError(t, err, connect.CodeUnauthenticated, "revoked")
+		requireError(t, getError(revoked.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "revoked"})), connect.CodeUnauthenticated, "revoked")
+	}
+	tokens, err := c.client.ListTokens(ctx, &fathomv1.ListTokensRequest{PageSize: 1})
+	require.NoError(t, err)
+	require.Equal(t, "operator", tokens.Tokens[0].Name)
+	require.NotEmpty(t, tokens.NextPageToken)
+}
+
+func testAudit(t *testing.T, c *testCluster) {
+	c.mustWrite(t, "audited", newTenantCreation("10.0.0.0/24"), newPortCreation("web", ""))
+	require.NoError(t, getError(c.newTenantClient(t, "audited").Write(t.Context(), newWrite("audited", newPortDeletion("web")))))
+	request := &fathomv1.ListRequest{Tenant: "audited", PageSize: 1}
+	for _, expected := range []*fathomv1.AuditRecord{
+		{Version: 2, TokenName: "audited", Operation: "delete_port", OperationCount: 1},
+		{Version: 1, TokenName: "operator", Operation: "create_tenant", OperationCount: 2},
+	} {
+		page, err := c.client.ListAuditRecords(t.Context(), request)
+		require.NoError(t, err)
+		require.Len(t, page.Records, 1)
+		record := page.Records[0]
+		require.NoError(t, getError(time.Parse(time.RFC3339Nano, record.Time)))
+		record.Time, record.TokenId = "", 0
+		require.True(t, expected.EqualVT(record), record)
+		request.PageToken = page.NextPageToken
+	}
+	require.Empty(t, request.PageToken)
+}
+
+// A tenant above its rate gets retryable refusals that change nothing, and its shard keeps serving others.
+func testRateLimit(t *testing.T, c *testCluster) {
+	creation := newTenantCreation("10.0.0.0/16")
+	creation.GetCreateTenant().Quota = &fathomv1.Quota{MaxWritesPerSecond: 1}
+	c.mustWrite(t, "limited", creation)
+	c.mustWrite(t, "unlimited", newTenantCreation("10.0.0.0/16"))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	// The unary call shows each attempt's own error after the short timeout.
+	shortTimeoutClient := c.newClient(t, func(config *client.Config) { config.Timeout = 300 * time.Millisecond })
+	for index := 0; ; index++ {
+		require.NoError(t, ctx.Err(), "no write was refused")
+		err := getError(shortTimeoutClient.NetworkServiceClient.Write(ctx, newWrite("limited", newPortCreation(formatPortName(index), ""))))
+		if connect.CodeOf(err) != connect.CodeResourceExhausted || !errors.Is(err, client.ErrNotSaved) {
+			continue
+		}
+		require.ErrorContains(t, err, "limit of 1 writes per second")
+		require.NotErrorIs(t, err, client.ErrRefused)
+		requireError(t, getError(c.client.GetPort(ctx, &fathomv1.GetRequest{Tenant: "limited", Name: formatPortName(index)})), connect.CodeNotFound, "port")
+		break
+	}
+	c.mustWrite(t, "unlimited", newPortCreation("web", ""))
+	c.mustWrite(t, "limited", newPortCreation("after-backoff", ""))
+}
+
+func testCertificates(t *testing.T, c *testCluster) {
+	c.enrollHost(t, "certified", "127.0.2.1:1000")
+	for role, name := range map[auth.Role]string{auth.RoleFrontend: "frontend-9", auth.RoleGateway: "gateway-9", auth.RoleHost: "certified"} {
+		directory := filepath.Join(t.TempDir(), name)
+		c.mustRunCommand(t, "certificate", "issue", string(role), name, "--credentials", directory)
+		requireRenewal(t, c, directory, role)
+	}
+	requireRenewal(t, c, filepath.Join(c.Directory, "controller-1"), auth.RoleController)
+
+	require.NoError(t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: "certified", Fence: true})))
+	for _, arguments := range [][]string{{"host", "certified"}, {"host", "absent"}, {"operator", "name"}} {
+		exitCode, _ := c.runCommand(t, "certificate", "issue", arguments[0], arguments[1], "--credentials", t.TempDir())
+		require.Equal(t, cli.ExitFailure, exitCode)
+	}
+}
+
+func requireRenewal(t *testing.T, c *testCluster, directory string, role auth.Role) {
+	loadCredentials := func() *auth.Credentials {
+		credentials, err := auth.LoadCredentials(directory, role)
+		require.NoError(t, err)
+		require.NoError(t, getError(credentials.Trust().VerifyCertificate(credentials.Certificate(), role)))
+		return credentials
+	}
+	before := loadCredentials()
+	certificate := before.Certificate()
+	c.mustRunCommand(t, "certificate", "renew", "--credentials", directory)
+	after := loadCredentials()
+	require.Equal(t, before.Identity(), after.Identity())
+	require.Equal(t, certificate.IPAddresses, after.Certificate().IPAddresses)
+	require.NotEqual(t, certificate.SerialNumber, after.Certificate().SerialNumber)
+}
