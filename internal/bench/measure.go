@@ -53,9 +53,16 @@ func (r *runner) measure(ctx context.Context) error {
 	r.logf("warming up; the measured period is from %.3f to %.3f in Unix time",
 		float64(origin.UnixMilli())/1e3, float64(origin.Add(r.Workload.Duration).UnixMilli())/1e3)
 
+	// A status visits every host, so it is frequent only if a recovery is to be timed.
+	statusInterval := time.Second
+	if len(r.Workload.Faults.Timed) > 0 {
+		statusInterval /= 4
+	}
 	monitorContext, stopMonitors := context.WithCancel(ctx)
 	var monitors sync.WaitGroup
-	monitors.Go(func() { r.record.Fleet = monitor.SampleFleet(monitorContext, r.target, r.newProgressLogger(origin)) })
+	monitors.Go(func() {
+		r.record.Fleet = monitor.SampleFleet(monitorContext, r.target, statusInterval, r.newProgressLogger(origin))
+	})
 	monitors.Go(func() { r.record.Resources = monitor.SampleResources(monitorContext, r.target) })
 	monitors.Go(func() { r.driver.RunReads(monitorContext) })
 	if r.cluster == nil {

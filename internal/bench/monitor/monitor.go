@@ -14,15 +14,12 @@ import (
 	"fathom.example/fathom/internal/notify"
 )
 
-const (
-	fleetInterval = 250 * time.Millisecond
-	clockInterval = time.Second
-)
+const clockInterval = time.Second
 
-// SampleFleet sums the simulators' status until ctx ends. It passes each sample to observe, and returns all.
-func SampleFleet(ctx context.Context, cluster *target.Target, observe func(record.FleetSample)) (samples []record.FleetSample) {
+// SampleFleet sums the simulators' status every interval until ctx ends. It passes each sample to observe, and returns all.
+func SampleFleet(ctx context.Context, cluster *target.Target, interval time.Duration, observe func(record.FleetSample)) (samples []record.FleetSample) {
 	previous := cluster.GetStatuses(ctx)
-	for notify.Sleep(ctx, fleetInterval) == nil {
+	for notify.Sleep(ctx, interval) == nil {
 		sample := record.FleetSample{Time: history.Now()}
 		for index, status := range cluster.GetStatuses(ctx) {
 			if status == nil {

@@ -8,10 +8,11 @@ import (
 )
 
 const (
-	// probeLead is how long a probe runs before its change is due.
-	probeLead = 50 * time.Millisecond
-	// offloadedProbeLead leaves time for the flow of an offloaded revocation to go direct.
-	offloadedProbeLead = 700 * time.Millisecond
+	// A probe starts this long before its change is due. A flow that is to be revoked needs
+	// time to be delivered, or to go direct.
+	bootProbeLead       = 50 * time.Millisecond
+	revocationProbeLead = 250 * time.Millisecond
+	offloadedProbeLead  = 700 * time.Millisecond
 	// offloadProbeDuration bounds an offload sample; it is infinite afterwards.
 	offloadProbeDuration = time.Second
 	// offloadProbeFactor is the rate of an offload probe, as a multiple of the threshold.
@@ -57,7 +58,7 @@ func (g *generator) selectProbes(arrivals []arrival, kind mixKind, count int, dr
 func (g *generator) probeBoot(change, port int32) {
 	for range maxDrawCount {
 		if source := g.drawStablePort(g.Ports[port].Tenant); g.ports[source].host != g.ports[port].host {
-			flow := g.newProbeFlow(source, port, probeLead)
+			flow := g.newProbeFlow(source, port, bootProbeLead)
 			flow.Replies, flow.AwaitedPort = true, port
 			g.addProbe(ProbeBoot, flow, change)
 			return
@@ -68,7 +69,7 @@ func (g *generator) probeBoot(change, port int32) {
 // probeRevocation adds a flow that starts before now, and a change that denies it.
 func (g *generator) probeRevocation(tenant int32) {
 	source, destination := g.drawStablePair(tenant)
-	kind, flow := ProbeRevocation, g.newProbeFlow(source, destination, probeLead)
+	kind, flow := ProbeRevocation, g.newProbeFlow(source, destination, revocationProbeLead)
 	if g.random.Float64() < g.workload.Probes.OffloadedShare {
 		kind, flow = ProbeOffloadedRevocation, g.newProbeFlow(source, destination, offloadedProbeLead)
 		flow.PacketBytes = heavyProbeBytes

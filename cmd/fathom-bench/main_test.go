@@ -1,0 +1,177 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/bench/analysis"
+	"fathom.example/fathom/internal/bench/record"
+)
+
+// binaryDirectory holds fathom and fathom-bench, built by TestMain.
+var binaryDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "fathom-bench-test"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDirectory)
+	if output, err := exec.Command("go", "build", "-o", binaryDirectory, ".", "../fathom").CombinedOutput(); err != nil {
+		panic(fmt.Sprintf("go build: %v\n%s", err, output))
+	}
+	m.Run()
+}
+
+// runBench returns the output and the exit code of fathom-bench.
+func runBench(t *testing.T, arguments ...string) (stdout []byte, stderr string, exitCode int) {
+	t.Helper()
+	var errorOutput bytes.Buffer
+	command := exec.Command(filepath.Join(binaryDirectory, "fathom-bench"), arguments...)
+	command.Stderr = &errorOutput
+	stdout, err := command.Output()
+	require.NotNil(t, command.ProcessState, err)
+	return stdout, errorOutput.String(), command.ProcessState.ExitCode()
+}
+
+// result is the part of the JSON output that the tests read.
+type result struct {
+	analysis.Figures
+	Passed         bool
+	ViolationCount int `json:"violation_count"`
+	DeliveryCount  int `json:"delivery_count"`
+	Violations     []struct{ Description string }
+	Faults         []analysis.Recovery
+}
+
+// runAndCheck requires a run without violations. It does not require a pass, which depends on the machine's load.
+func runAndCheck(t *testing.T, arguments ...string) (result, []byte) {
+	t.Helper()
+	stdout, stderr, exitCode := runBench(t, append(arguments, "-o", "json")...)
+	var decoded result
+	require.NoError(t, json.Unmarshal(stdout, &decoded), stderr)
+	require.Zero(t, decoded.ViolationCount, "%v\n%s", decoded.Violations, stderr)
+	require.Positive(t, decoded.DeliveryCount)
+	require.Equal(t, map[bool]int{true: 0, false: exitFailedRun}[decoded.Passed], exitCode)
+	return decoded, stdout
+}
+
+func writeFile(t *testing.T, content string) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "input.yaml")
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o644))
+	return path
+}
+
+func TestRandomFaultsBreakNoPromise(t *testing.T) {
+	device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
+	if err != nil {
+		t.Skipf("needs a TUN device: %v", err)
+	}
+	require.NoError(t, device.Close())
+	directory := t.TempDir()
+	decoded, _ := runAndCheck(t, "run", "../../workloads/faults.yaml", "--scale", "0.002", "--duration", "12s", "--output-dir", directory)
+	require.Greater(t, len(decoded.Faults), 5)
+	run, err := record.Load(directory)
+	require.NoError(t, err)
+	require.Empty(t, run.Failures, "seed %d", run.Seed)
+}
+
+// startLayout starts a cluster from the scripts that layout writes, with loopback addresses for machines.
+func startLayout(t *testing.T) (directory string) {
+	directory = filepath.Join(t.TempDir(), "cluster with spaces")
+	machines := writeFile(t, fmt.Sprintf(`hosts: 100
+machines:
+  - {address: %[1]s.1, roles: [controller, frontend, gateway]}
+  - {address: %[1]s.2, roles: [Simhost, simhost]}`, fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(255))))
+	_, stderr, exitCode := runBench(t, "layout", machines, directory)
+	require.Zero(t, exitCode, stderr)
+	t.Cleanup(func() {
+		paths, _ := filepath.Glob(filepath.Join(directory, "logs", "*.pid"))
+		for _, path := range paths {
+			content, _ := os.ReadFile(path)
+			if pid, err := strconv.Atoi(strings.TrimSpace(string(content))); err == nil {
+				require.NoError(t, syscall.Kill(pid, syscall.SIGKILL), path)
+				// The lock is released when the process has exited.
+				require.NoError(t, exec.Command("flock", strings.TrimSuffix(path, ".pid")+".lock", "true").Run())
+			}
+		}
+	})
+	scripts, err := filepath.Glob(filepath.Join(directory, "start", "*.sh"))
+	require.NoError(t, err)
+	require.Len(t, scripts, 2)
+	// The second execution of a script finds its processes running.
+	for _, script := range append(scripts, scripts...) {
+		command := exec.Command(script)
+		command.Env = append(os.Environ(), "FATHOM="+filepath.Join(binaryDirectory, "fathom"))
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
+	return directory
+}
+
+func TestRunOnExistingClusterAndCheckAgain(t *testing.T) {
+	cluster, directory := startLayout(t), t.TempDir()
+	_, stderr, _ := runBench(t, "run", "../../workloads/failover.yaml", "--scale", "0.0005", "--cluster", cluster, "--output-dir", directory)
+	require.Contains(t, stderr, "kill of a controller needs a local cluster")
+
+	decoded, output := runAndCheck(t, "run", "../../workloads/reference.yaml", "--scale", "0.0005", "--duration", "3s", "--cluster", cluster, "--output-dir", directory)
+	for _, name := range analysis.FigureNames {
+		require.Greater(t, decoded.Get(name).Count, decoded.Get(name).InfiniteCount, name)
+	}
+	var fields map[string]any
+	require.NoError(t, json.Unmarshal(output, &fields))
+	for _, name := range []string{"host_count", "port_count", "tenant_count", "changes_per_second", "transition_loss_count", "gateway_byte_share"} {
+		require.Contains(t, fields, name)
+	}
+	require.FileExists(t, filepath.Join(directory, "latency.svg"))
+	_, repeatedOutput := runAndCheck(t, "check", directory)
+	require.JSONEq(t, string(output), string(repeatedOutput))
+
+	run, err := record.Load(directory)
+	require.NoError(t, err)
+	declare := func(target string) string {
+		return writeFile(t, fmt.Sprintf("faults: [{kind: pause, targets: [%s], start: %d, end: %d}]", target, run.StartTime/1e9+1, run.StartTime/1e9+2))
+	}
+	for _, target := range []string{"frontend-1", "gateway-1"} {
+		declared, _ := runAndCheck(t, "check", directory, "--faults", declare(target))
+		require.Len(t, declared.Faults, 1)
+		require.Equal(t, target, declared.Faults[0].Targets)
+	}
+	page, err := os.ReadFile(filepath.Join(directory, "report.html"))
+	require.NoError(t, err)
+	require.Contains(t, string(page), "<td>gateway-1</td>")
+	_, stderr, _ = runBench(t, "check", directory, "--faults", declare("router-1"))
+	require.Contains(t, stderr, `faults[0].targets: "router-1"`)
+}
+
+func TestBadInputIsRefused(t *testing.T) {
+	const reference = "../../workloads/reference.yaml"
+	absent := filepath.Join(t.TempDir(), "absent")
+	for expected, arguments := range map[string][]string{
+		`--scale: "0" must be positive`:  {"run", reference, "--scale", "0"},
+		"expected table or json":         {"run", reference, "-o", "xml"},
+		"is not empty":                   {"run", reference, "--output-dir", binaryDirectory},
+		"no cluster in directory":        {"run", reference, "--cluster", absent, "--output-dir", absent},
+		"run.json":                       {"check", absent},
+		"none has the role frontend":     {"layout", writeFile(t, "machines: [{address: 127.0.0.1, roles: [controller]}]"), absent},
+		`machines[0].roles: "router"`:    {"layout", writeFile(t, "machines: [{address: 127.0.0.1, roles: [router]}]"), absent},
+		`machines[0].address: "0.0.0.0"`: {"layout", writeFile(t, "machines: [{address: 0.0.0.0}]"), absent},
+	} {
+		_, stderr, exitCode := runBench(t, arguments...)
+		require.Contains(t, stderr, expected)
+		require.Equal(t, exitError, exitCode)
+		require.NoDirExists(t, absent)
+	}
+}
