@@ -136,6 +136,16 @@ func (h *Host) Status() core.Status {
 	return step.machine.Status()
 }
 
+// DirectRuleCount returns the number of direct rules. It is much cheaper than Status.
+func (h *Host) DirectRuleCount() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if running := h.running.Load(); running != nil {
+		return running.machine.DirectRuleCount()
+	}
+	return 0
+}
+
 // UnderlayAddress returns the address to which a running host's socket is bound, or else the configured one.
 func (h *Host) UnderlayAddress() netip.AddrPort {
 	if running := h.running.Load(); running != nil {

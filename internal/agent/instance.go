@@ -18,12 +18,9 @@ const (
 	maxDrainBatches = 256
 )
 
-// drainReaders serves the sessions that find packets queued on their host's socket.
-var drainReaders = sync.Pool{New: func() any { return underlay.NewReader(readBatchSize) }}
-
 // instance is a host between one start and the next stop.
 //
-// Lock order: session.updateMutex, receiveMutex, socketMutex, host.mutex.
+// Lock order: session.updateMutex, poller.drainer.mutex, receiveMutex, socketMutex, host.mutex.
 type instance struct {
 	host    *Host
 	socket  *underlay.Socket
@@ -139,10 +136,14 @@ func (i *instance) drainSocket() {
 	if statistics.QueuedBytes == 0 {
 		return
 	}
-	reader := drainReaders.Get().(*underlay.Reader)
-	defer drainReaders.Put(reader)
+	drainer := &i.host.poller.drainer
+	drainer.mutex.Lock()
+	defer drainer.mutex.Unlock()
+	if drainer.reader == nil {
+		drainer.reader = underlay.NewReader(readBatchSize)
+	}
 	for range maxDrainBatches {
-		if i.receiveBatch(reader) {
+		if i.receiveBatch(drainer.reader) {
 			return
 		}
 	}
@@ -205,10 +206,14 @@ func (i *instance) BeginSave(saver *core.Saver) (hostID uint64, changed core.Sav
 // FinishSave implements store.Saveable.
 func (i *instance) FinishSave() {
 	i.host.mutex.Lock()
-	defer i.host.mutex.Unlock()
+	isWriter := false
 	if !i.isStopped {
 		i.machine.FinishSave()
-		i.session.scheduleReport()
+		isWriter = i.session.claimWriter()
+	}
+	i.host.mutex.Unlock()
+	if isWriter {
+		i.session.writeReportsWithoutBlocking()
 	}
 }
 

@@ -11,6 +11,11 @@ import (
 type poller struct {
 	sockets *underlay.Poller
 	stopped chan struct{}
+	// drainer serves the sessions that find packets queued on one of the sockets. A Reader takes 2 MiB, so they share one.
+	drainer struct {
+		mutex  sync.Mutex
+		reader *underlay.Reader
+	}
 
 	mutex sync.Mutex
 	// instances is indexed by epoll token. A token can be reused, which at worst causes a read of an empty socket.

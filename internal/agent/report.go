@@ -10,71 +10,103 @@ import (
 	"fathom.example/fathom/internal/sessiondatagram"
 )
 
-// scheduleReport starts the writer unless it is running or there is no connection. host.mutex must be held.
+// claimWriter returns true if the caller has become the session's only writer, and must call writeReports or
+// writeReportsWithoutBlocking. It returns false if there is a writer or no connection. host.mutex must be held.
+func (s *session) claimWriter() bool {
+	if s.isWriting || s.reportable == nil || s.ctx.Err() != nil {
+		return false
+	}
+	s.isWriting = true
+	s.goroutines.Add(1)
+	return true
+}
+
+// scheduleReport makes sure that the pending report is written. host.mutex must be held.
 func (s *session) scheduleReport() {
-	if !s.isWriting && s.reportable != nil && s.ctx.Err() == nil {
-		s.isWriting = true
-		s.goroutines.Add(1)
-		go s.writeReports()
+	if s.claimWriter() {
+		go s.writeReports(reportBuffers.Get().(*reportBuffer))
 	}
 }
 
-// reportBuffer is the memory in which a writer builds reports.
+// reportBuffer holds a report between the state machine and the network.
 type reportBuffer struct {
 	message  sessionv1.HostMessage
 	report   sessionv1.Report
 	versions []core.TenantVersion
-	// datagramDestination is valid if the report may be sent as a datagram.
+	// conn is nil if the buffer holds no report.
+	conn *connection
+	// datagramDestination is valid if the report is to be sent as a datagram.
 	datagramDestination netip.AddrPort
 }
 
 var reportBuffers = sync.Pool{New: func() any { return new(reportBuffer) }}
 
-// writeReports writes reports until none is left. A blocked write only lets changes accumulate in the state machine.
-func (s *session) writeReports() {
-	defer s.goroutines.Done()
-	buffer := reportBuffers.Get().(*reportBuffer)
-	defer reportBuffers.Put(buffer)
-	buffer.message.Report = &buffer.report
+// writeReports writes the report in buffer, if there is one, and then all pending ones. A blocked write only lets
+// changes accumulate in the state machine.
+func (s *session) writeReports(buffer *reportBuffer) {
 	for {
-		conn := s.takeReport(buffer)
-		if conn == nil {
+		if buffer.conn != nil {
+			s.writeReport(buffer)
+		}
+		s.updateMutex.Lock()
+		if !s.takeReportAndUnlock(buffer) {
 			return
 		}
-		if size := buffer.report.SizeVT(); buffer.datagramDestination.IsValid() && size <= sessiondatagram.MaxMessageSize {
-			s.sendReportDatagram(conn, buffer, size)
-		} else if conn.WriteMessage(&buffer.message) != nil {
-			conn.Close() // The reader then ends the session.
+	}
+}
+
+// writeReportsWithoutBlocking sends the reports that are datagrams, and leaves all that could block to a new goroutine.
+func (s *session) writeReportsWithoutBlocking() {
+	buffer := reportBuffers.Get().(*reportBuffer)
+	for s.updateMutex.TryLock() {
+		if !s.takeReportAndUnlock(buffer) {
+			return
 		}
+		if !buffer.datagramDestination.IsValid() {
+			break
+		}
+		s.writeReport(buffer)
 	}
+	go s.writeReports(buffer)
 }
 
-func (s *session) sendReportDatagram(conn *connection, buffer *reportBuffer, size int) {
-	if !s.allowDatagram(false) {
-		return
-	}
-	step := s.instance.beginStep() // It is not nil: an instance stops after its session.
-	conn.codec.Seal(step.getWriter().Allocate(s.instance.socket, buffer.datagramDestination, size+sessiondatagram.Overhead), &buffer.report)
-	step.end()
-}
-
-// takeReport fills buffer and returns the connection to write it to. If there is no report it ends the writer's turn.
-func (s *session) takeReport(buffer *reportBuffer) (conn *connection) {
-	s.updateMutex.Lock()
+// takeReportAndUnlock fills buffer, tells the observer, and unlocks updateMutex. If there is no report it releases
+// buffer, ends the writer's claim and returns false.
+func (s *session) takeReportAndUnlock(buffer *reportBuffer) bool {
 	defer s.updateMutex.Unlock()
 	s.withLock(func() {
 		machine := s.instance.machine
-		if s.isWriting = s.reportable != nil && machine.HasReport() && machine.TakeReport(&buffer.report); s.isWriting {
-			conn, buffer.datagramDestination = s.reportable, netip.AddrPort{}
-			if machine.CanSendAsDatagram(&buffer.report) {
-				buffer.datagramDestination = s.datagramSource
-			}
+		if s.isWriting = s.reportable != nil && machine.HasReport() && machine.TakeReport(&buffer.report); !s.isWriting {
+			return
+		}
+		buffer.conn, buffer.datagramDestination = s.reportable, netip.AddrPort{}
+		if machine.CanSendAsDatagram(&buffer.report) && buffer.report.SizeVT() <= sessiondatagram.MaxMessageSize {
+			buffer.datagramDestination = s.datagramSource
 		}
 	})
-	if conn != nil {
-		buffer.versions = s.observeVersions(buffer.report.Versions, buffer.versions[:0])
+	if buffer.conn == nil {
+		reportBuffers.Put(buffer)
+		s.goroutines.Done()
+		return false
 	}
-	return conn
+	buffer.versions = s.observeVersions(buffer.report.Versions, buffer.versions[:0])
+	return true
+}
+
+func (s *session) writeReport(buffer *reportBuffer) {
+	conn := buffer.conn
+	buffer.conn, buffer.message.Report = nil, &buffer.report
+	switch {
+	case !buffer.datagramDestination.IsValid():
+		if conn.WriteMessage(&buffer.message) != nil {
+			conn.Close() // The reader then ends the session.
+		}
+	case s.allowDatagram(false):
+		step := s.instance.beginStep() // It is not nil: an instance stops after its session.
+		length := buffer.report.SizeVT() + sessiondatagram.Overhead
+		conn.codec.Seal(step.getWriter().Allocate(s.instance.socket, buffer.datagramDestination, length), &buffer.report)
+		step.end()
+	}
 }
 
 // observeVersions passes (tenant ID, version) pairs to the observer, and returns scratch for reuse.

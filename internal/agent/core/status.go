@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// DirectRuleCount returns the number of direct rules.
+func (m *Machine) DirectRuleCount() int { return m.ruleCount }
+
 // Status returns a copy of the host's tables and counters, with tenants and ports in the order of their IDs.
 func (m *Machine) Status() Status {
 	status := Status{Synchronized: m.isSynchronized}

@@ -16,7 +16,7 @@ const minCommitInterval = 5 * time.Millisecond
 type Saveable interface {
 	// BeginSave returns the host's ID and its changed records; a nil record is unchanged. It must not call the Store.
 	BeginSave(saver *core.Saver) (hostID uint64, changed core.SavedState)
-	// FinishSave is called when those records are durable. It is not called if the commit failed.
+	// FinishSave is called when those records are durable. It must not block. It is not called if the commit failed.
 	FinishSave()
 }
 
