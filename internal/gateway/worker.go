@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/netip"
-	"os"
 	"sync/atomic"
 	"time"
 
@@ -23,8 +22,6 @@ type worker struct {
 	reader    *underlay.Reader
 	writer    *underlay.Writer
 	forwarder *core.Forwarder
-	// xdp is set in the AF_XDP experiment (journal/af-xdp.sh).
-	xdp *underlay.XDPSocket
 
 	// passCount is incremented before and after each pass, so it is odd while a decided packet may be unsent.
 	passCount atomic.Uint64
@@ -48,12 +45,6 @@ func newWorker(address netip.AddrPort, gateway *core.Gateway) (*worker, error) {
 	if err := poller.Add(socket, 0); err != nil {
 		return nil, errors.Join(err, w.close())
 	}
-	if name := os.Getenv("FATHOM_XDP_INTERFACE"); name != "" {
-		if w.xdp, err = underlay.ListenXDP(name, address); err != nil {
-			return nil, err
-		}
-		return w, poller.AddDescriptor(w.xdp.Descriptor(), 1)
-	}
 	return w, nil
 }
 
@@ -61,18 +52,11 @@ func (w *worker) close() error { return errors.Join(w.poller.Close(), w.socket.C
 
 // Send implements core.Output.
 func (w *worker) Send(destination netip.AddrPort, datagram []byte) {
-	if w.xdp == nil || !w.xdp.Send(destination, datagram) {
-		w.writer.WriteInPlace(w.socket, destination, datagram)
-	}
+	w.writer.WriteInPlace(w.socket, destination, datagram)
 }
 
 // Flush implements core.Output.
-func (w *worker) Flush() {
-	if w.xdp != nil {
-		w.xdp.Flush()
-	}
-	w.writer.Flush()
-}
+func (w *worker) Flush() { w.writer.Flush() }
 
 func (w *worker) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, w.poller.Wake)()
@@ -98,11 +82,6 @@ func (w *worker) run(ctx context.Context) error {
 // queue to the forwarder's backlog instead, because the kernel would soon drop packets of all tenants alike.
 func (w *worker) receive(now time.Time) (isDrained bool, err error) {
 	var datagrams []underlay.Datagram
-	if w.xdp != nil {
-		datagrams, isDrained = w.xdp.Read()
-		w.forwarder.Receive(now, datagrams)
-		return isDrained, nil
-	}
 	if !w.forwarder.HasBacklog() {
 		if datagrams, isDrained, err = w.reader.Read(w.socket); len(datagrams) > 0 {
 			w.forwarder.Receive(now, datagrams)
