@@ -2,10 +2,13 @@ package shard
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"log/slog"
 	"slices"
@@ -29,6 +32,8 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	e := system.engine
+	digest := sha256.New()
+	output = io.MultiWriter(output, digest)
 	header := &shardv1.BackupHeader{
 		FormatVersion: BackupFormatVersion, ClusterId: n.config.Bootstrap.ClusterID, ShardCount: uint32(len(e.groups)),
 	}
@@ -40,7 +45,33 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 			return fmt.Errorf("back up shard %d: %w", shardIndex, err)
 		}
 	}
-	return nil
+	_, err = output.Write(digest.Sum(nil))
+	return err
+}
+
+// backupReader hashes exactly the bytes that have been consumed.
+type backupReader struct {
+	input  *bufio.Reader
+	digest hash.Hash
+}
+
+func (r backupReader) Read(buffer []byte) (int, error) {
+	return io.TeeReader(r.input, r.digest).Read(buffer)
+}
+
+func (r backupReader) ReadByte() (byte, error) {
+	var buffer [1]byte
+	_, err := io.ReadFull(r, buffer[:])
+	return buffer[0], err
+}
+
+// verifyDigest checks that the digest, and nothing else, remains.
+func (r backupReader) verifyDigest() error {
+	remaining, err := io.ReadAll(io.LimitReader(r.input, sha256.Size+1))
+	if err == nil && !bytes.Equal(remaining, r.digest.Sum(nil)) {
+		err = newInvalidArgumentError("the backup is truncated or damaged: its SHA-256 digest does not match")
+	}
+	return err
 }
 
 // writeBackup stages the snapshot in a file, because its size and checksum come
@@ -92,7 +123,7 @@ type RestoreConfig struct {
 // returns the epoch. The other members may start with empty or old data
 // directories. The cluster serves once all members are running.
 func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
-	input := bufio.NewReader(backup)
+	input := backupReader{bufio.NewReader(backup), sha256.New()}
 	if err := validateRestore(config, input); err != nil {
 		return 0, err
 	}
@@ -120,7 +151,7 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 }
 
 // validateRestore checks config against the backup's header.
-func validateRestore(config RestoreConfig, input *bufio.Reader) error {
+func validateRestore(config RestoreConfig, input backupReader) error {
 	bootstrap := config.Bootstrap
 	if err := bootstrap.Validate(); err != nil {
 		return err
@@ -142,7 +173,7 @@ func validateRestore(config RestoreConfig, input *bufio.Reader) error {
 }
 
 // importSnapshots stores the backup's snapshots and returns their highest epoch.
-func importSnapshots(directory *storage.Directory, shardCount int, input *bufio.Reader) (epoch uint64, err error) {
+func importSnapshots(directory *storage.Directory, shardCount int, input backupReader) (epoch uint64, err error) {
 	store, err := directory.OpenStore(slog.Default(), func(error) {})
 	if err != nil {
 		return 0, err
@@ -160,6 +191,9 @@ func importSnapshots(directory *storage.Directory, shardCount int, input *bufio.
 		epoch = max(epoch, snapshot.State.Epoch)
 		hardState := &raftpb.HardState{Term: &snapshot.Term, Commit: &snapshot.Index}
 		updates = append(updates, storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true})
+	}
+	if err := input.verifyDigest(); err != nil {
+		return 0, err
 	}
 	return epoch, store.Write(updates)
 }

@@ -189,6 +189,14 @@ func (e *engine) runEventLoop(shutdown context.Context) {
 func (e *engine) tick() {
 	isPollTick := e.tickCount%pollTicks == 0
 	e.tickCount++
+	for id, p := range e.peers {
+		if p.isSendingFragments {
+			p.isSendingFragments = false
+			for _, g := range e.groups {
+				g.substituteHeartbeat(id)
+			}
+		}
+	}
 	isReady := !e.isDraining
 	for _, g := range e.groups {
 		g.tick(isPollTick)

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	"fathom.example/fathom/internal/shard/storage"
@@ -14,6 +15,7 @@ import (
 // Flow control of one shard.
 const (
 	maxAppendBytes      = 1 << 20
+	maxProbeBytes       = 64 << 10
 	maxInflightCount    = 1024
 	maxInflightBytes    = 4 << 20
 	maxUncommittedBytes = 64 << 20
@@ -258,11 +260,33 @@ func (g *group) deliver(message *raftpb.Message) {
 		g.step(message)
 	case message.GetType() == raftpb.MsgSnap:
 		g.sendSnapshot(message)
-	case !g.engine.send(message.GetTo(), peerMessage{shardIndex: g.index, raftMessage: message}):
-		if message.GetType() == raftpb.MsgApp {
-			g.raft.ReportUnreachable(message.GetTo())
-		}
+	case message.GetType() == raftpb.MsgApp:
+		g.sendAppend(message)
+	default:
+		g.engine.send(message.GetTo(), peerMessage{shardIndex: g.index, raftMessage: message})
 	}
+}
+
+// sendAppend sends a large probe without its entries. The library repeats a probe
+// after every heartbeat, and the copies would delay the answer that ends them.
+func (g *group) sendAppend(message *raftpb.Message) {
+	outgoing := peerMessage{shardIndex: g.index, raftMessage: message}
+	if outgoing.estimateSize() > maxProbeBytes && g.getProgress(message.GetTo()).State == tracker.StateProbe {
+		message.Entries = nil
+	}
+	if !g.engine.send(message.GetTo(), outgoing) {
+		g.raft.ReportUnreachable(message.GetTo())
+	}
+}
+
+// getProgress returns the leader's record of a follower, or the zero value.
+func (g *group) getProgress(id uint64) (result tracker.Progress) {
+	g.raft.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if progressID == id {
+			result = progress
+		}
+	})
+	return result
 }
 
 // sendEnvelope returns false if envelope was certainly not sent.

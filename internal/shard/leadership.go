@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -77,6 +78,22 @@ func (g *group) handlePeerLoss(id uint64) {
 	}
 }
 
+// substituteHeartbeat stands in for a heartbeat, or its response, that is queued
+// behind a peer's bulk data. It carries no commit index and no read context, so it
+// affects only the election and check-quorum timers.
+func (g *group) substituteHeartbeat(senderID uint64) {
+	message := &raftpb.Message{From: &senderID, To: new(g.engine.selfID), Term: new(g.hardState.GetTerm())}
+	switch g.leaderID {
+	case senderID:
+		message.Type = raftpb.MsgHeartbeat.Enum()
+	case g.engine.selfID:
+		message.Type = raftpb.MsgHeartbeatResp.Enum()
+	default:
+		return
+	}
+	g.step(message)
+}
+
 func (g *group) tickLeadership() {
 	if tick := g.leadership.campaignTick; tick != 0 && g.engine.tickCount >= tick {
 		g.leadership.campaignTick = 0
@@ -117,13 +134,8 @@ func (g *group) isCaughtUp(id uint64) bool {
 	if p := g.engine.peers[id]; p == nil || p.readyTime.IsZero() {
 		return false
 	}
-	isCaughtUp := false
-	g.raft.WithProgress(func(progressID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progressID == id {
-			isCaughtUp = progress.State == tracker.StateReplicate && progress.Match+maxCaughtUpLag >= g.lastEntry.index
-		}
-	})
-	return isCaughtUp
+	progress := g.getProgress(id)
+	return progress.State == tracker.StateReplicate && progress.Match+maxCaughtUpLag >= g.lastEntry.index
 }
 
 // needsDraining reports whether stopping now would cost a failover or an unknown outcome.

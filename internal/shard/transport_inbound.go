@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -98,8 +100,7 @@ func (e *engine) readBatches(conn *wire.Conn, senderID uint64) error {
 		return err
 	}
 	for {
-		batch := new(shardv1.Batch)
-		err := conn.ReadMessage(batch)
+		batch, err := e.readBatch(conn, senderID)
 		if err != nil {
 			return err
 		}
@@ -115,4 +116,25 @@ func (e *engine) readBatches(conn *wire.Conn, senderID uint64) error {
 			}
 		})
 	}
+}
+
+// readBatch returns the next batch, which it reassembles if it is fragmented.
+func (e *engine) readBatch(conn *wire.Conn, senderID uint64) (*shardv1.Batch, error) {
+	var fragments [][]byte
+	for len(fragments)*fragmentSize < peerProtocol.MaxFrameSize {
+		batch := new(shardv1.Batch)
+		if err := conn.ReadMessage(batch); err != nil || batch.Fragment == nil {
+			return batch, err
+		}
+		e.post(func() {
+			if p := e.peers[senderID]; p != nil {
+				p.isSendingFragments = true
+			}
+		})
+		if fragments = append(fragments, batch.Fragment); batch.IsLastFragment {
+			whole := new(shardv1.Batch)
+			return whole, whole.UnmarshalVT(bytes.Join(fragments, nil))
+		}
+	}
+	return nil, fmt.Errorf("fragmented batch exceeds the limit of %d bytes", peerProtocol.MaxFrameSize)
 }

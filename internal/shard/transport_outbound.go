@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 )
 
 const (
-	redialDelay = 50 * time.Millisecond
+	redialDelay  = 50 * time.Millisecond
+	fragmentSize = 128 << 10
 	// maxOutboundBytes bounds the messages that wait for one connection.
 	maxOutboundBytes = 128 << 20
 )
@@ -27,6 +29,8 @@ type peer struct {
 	lastError error
 	// readyTime is when the peer became ready, or zero if it is not.
 	readyTime time.Time
+	// isSendingFragments is set if a fragment has arrived since the last tick.
+	isSendingFragments bool
 	// pending holds the messages of the current iteration of the event loop.
 	pending []peerMessage
 }
@@ -166,12 +170,28 @@ func (s *outboundStream) writeBatches(ctx context.Context, conn *wire.Conn) erro
 				batch.Envelopes = append(batch.Envelopes, remaining[0].encode())
 				size += remaining[0].estimateSize()
 			}
-			if err := conn.WriteMessage(batch); err != nil {
+			if err := writeBatch(conn, batch); err != nil {
 				return err
 			}
 			s.queuedBytes.Add(-size)
 		}
 	}
+}
+
+// writeBatch sends a large batch in fragments. Each shows the receiver that the
+// sender is alive, although its heartbeats are queued behind the batch.
+func writeBatch(conn *wire.Conn, batch *shardv1.Batch) error {
+	if batch.SizeVT() <= fragmentSize {
+		return conn.WriteMessage(batch)
+	}
+	remaining := mustEncode(batch.MarshalVT())
+	for fragment := range slices.Chunk(remaining, fragmentSize) {
+		remaining = remaining[len(fragment):]
+		if err := conn.WriteMessage(&shardv1.Batch{Fragment: fragment, IsLastFragment: len(remaining) == 0}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // describePeer names a member, with the reason if it is not connected.

@@ -187,10 +187,13 @@ func (x *SnapshotChunk) GetData() []byte {
 
 // Batch holds the messages of all shards that were queued together.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Envelopes     []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// Set instead of envelopes: the next part of a large encoded Batch.
+	Fragment       []byte `protobuf:"bytes,2,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	IsLastFragment bool   `protobuf:"varint,3,opt,name=is_last_fragment,json=isLastFragment,proto3" json:"is_last_fragment,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -228,6 +231,20 @@ func (x *Batch) GetEnvelopes() []*Envelope {
 		return x.Envelopes
 	}
 	return nil
+}
+
+func (x *Batch) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *Batch) GetIsLastFragment() bool {
+	if x != nil {
+		return x.IsLastFragment
+	}
+	return false
 }
 
 // Envelope is one message to one shard.
@@ -725,9 +742,11 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"PeerStatus\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\"#\n" +
 	"\rSnapshotChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"@\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x86\x01\n" +
 	"\x05Batch\x127\n" +
-	"\tenvelopes\x18\x01 \x03(\v2\x19.fathom.shard.v1.EnvelopeR\tenvelopes\"\xb5\x03\n" +
+	"\tenvelopes\x18\x01 \x03(\v2\x19.fathom.shard.v1.EnvelopeR\tenvelopes\x12\x1a\n" +
+	"\bfragment\x18\x02 \x01(\fR\bfragment\x12(\n" +
+	"\x10is_last_fragment\x18\x03 \x01(\bR\x0eisLastFragment\"\xb5\x03\n" +
 	"\bEnvelope\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12#\n" +

@@ -592,7 +592,7 @@ func (x *Snapshot) GetFile() *SnapshotFile {
 
 // BackupHeader is the first length-delimited message of a backup. For each
 // shard, in descending index order, a length-delimited Snapshot and the content
-// of its file follow.
+// of its file follow. The SHA-256 digest of all that ends the backup.
 type BackupHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
