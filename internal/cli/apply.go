@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
+	"strconv"
 
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
@@ -165,11 +168,27 @@ func (r *tenantReader) applyManifest(ctx context.Context, desired *manifest.Mani
 		}
 		response, err := r.sendWrite(ctx, request)
 		if err != nil {
-			return err
+			return explainOperationIndex(err, plan.Operations)
 		}
 		wait.TenantId, wait.Version, object["request_id"] = response.TenantId, response.Version, request.RequestId
 	}
 	return r.finishWrite(ctx, wait, object, output.Table{List: "changes", Columns: "action kind name details"})
+}
+
+var operationIndexPattern = regexp.MustCompile(`operations\[(\d+)\]`)
+
+// explainOperationIndex names the operation that a refusal refers to, because its index is not in the file.
+func explainOperationIndex(err error, operations []*fathomv1.Operation) error {
+	match := operationIndexPattern.FindStringSubmatch(err.Error())
+	if match == nil {
+		return err
+	}
+	index, parseErr := strconv.Atoi(match[1])
+	if parseErr != nil || index >= len(operations) {
+		return err
+	}
+	kind, fields := getOneofField(operations[index])
+	return fmt.Errorf("%w (%s is %s %v)", err, match[0], kind, cmp.Or(flattenField(fields, "rule")["name"], ""))
 }
 
 func describeDifferences(differences []manifest.Difference) []any {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -81,7 +82,15 @@ func (p *pinger) ping(ctx context.Context, _ []string) error {
 		return err
 	}
 	defer simulator.Close()
-	response, err := simulator.Ping(ctx, &simv1.PingRequest{Flow: p.flow, ReplyTimeout: int64(p.replyTimeout)})
+	pingContext := ctx
+	// The simulator refuses a rate that is not positive.
+	if rate := p.flow.PacketsPerSecond; rate > 0 {
+		sendDuration := time.Duration(min(float64(p.flow.PacketCount)/rate, math.MaxInt32) * float64(time.Second))
+		var cancel context.CancelFunc
+		pingContext, cancel = context.WithTimeout(ctx, sendDuration+max(p.replyTimeout, 0)+p.timeout)
+		defer cancel()
+	}
+	response, err := simulator.Ping(pingContext, &simv1.PingRequest{Flow: p.flow, ReplyTimeout: int64(p.replyTimeout)})
 	if err != nil {
 		return err
 	}

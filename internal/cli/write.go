@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
@@ -51,11 +52,7 @@ func (w *writer) newWriteCommand(use, short, columns string, build func(name str
 		}
 		object := output.Object{}
 		for _, result := range response.Results {
-			for _, resource := range output.FromMessage(result) {
-				if resource != nil {
-					object = resource.(output.Object)
-				}
-			}
+			_, object = getOneofField(result)
 		}
 		object["request_id"] = request.RequestId
 		wait := &fathomv1.WaitForVersionRequest{TenantId: response.TenantId, Version: response.Version}
@@ -66,6 +63,16 @@ func (w *writer) newWriteCommand(use, short, columns string, build func(name str
 	})
 	w.addWriteFlags()
 	return command
+}
+
+// getOneofField returns the name and value of the field that is set in a message that is one oneof of messages.
+func getOneofField(message proto.Message) (string, output.Object) {
+	for name, value := range output.FromMessage(message) {
+		if value != nil {
+			return name, value.(output.Object)
+		}
+	}
+	return "", output.Object{}
 }
 
 func (w *writer) makeRequest(operations []*fathomv1.Operation) *fathomv1.WriteRequest {
@@ -95,6 +102,10 @@ func (w *writer) finishWrite(ctx context.Context, wait *fathomv1.WaitForVersionR
 		if waitErr = w.waitForVersion(ctx, wait, object); waitErr != nil {
 			waitErr = exitError{fmt.Errorf("saved as version %d, but %w", wait.Version, waitErr), ExitHostsPending}
 		}
+	}
+	if table.List == "" && summary.Columns == "version" {
+		table.Columns = strings.Replace(table.Columns, " version", "", 1) + " version"
+		return w.printObject(object, table)
 	}
 	return cmp.Or(w.printObject(object, table, summary), waitErr)
 }

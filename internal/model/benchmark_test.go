@@ -52,7 +52,10 @@ func buildFleetShard() *Shard {
 }
 
 var getFleetChunks = sync.OnceValue(func() (chunks [][]byte) {
-	for chunk := range buildFleetShard().Capture().Chunks() {
+	for chunk, err := range buildFleetShard().Capture().Chunks() {
+		if err != nil {
+			panic(err)
+		}
 		chunks = append(chunks, chunk)
 	}
 	return chunks
@@ -136,7 +139,8 @@ func BenchmarkSnapshotShard(b *testing.B) {
 	b.Run("encode", func(b *testing.B) {
 		byteCount := 0
 		for b.Loop() {
-			for chunk := range shard.Capture().Chunks() {
+			for chunk, err := range shard.Capture().Chunks() {
+				require.NoError(b, err)
 				byteCount += len(chunk)
 			}
 		}

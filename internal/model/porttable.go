@@ -54,7 +54,10 @@ func (t *portTable) findHostHead(hostID uint64) uint32 {
 
 func (t *portTable) iterateList(lists *slotLists, head uint32) iter.Seq[Port] {
 	return func(yield func(Port) bool) {
-		for slot := head; slot != 0 && yield(t.get(slot)); slot = lists.next(slot) {
+		for slot := head; slot != 0; slot = lists.next(slot) {
+			if !yield(t.get(slot)) {
+				return
+			}
 		}
 	}
 }

@@ -128,7 +128,10 @@ func (t *ruleTable) get(position int) Rule { return Rule{&t.records[position], t
 
 func (t *ruleTable) iterate() iter.Seq[Rule] {
 	return func(yield func(Rule) bool) {
-		for i := 0; i < len(t.records) && yield(t.get(i)); i++ {
+		for i := range t.records {
+			if !yield(t.get(i)) {
+				return
+			}
 		}
 	}
 }

@@ -82,7 +82,21 @@ func (t *Tenant) RouteCount() int { return len(t.routes) }
 // Routes iterates over the routing table, subnets included, ordered by prefix.
 func (t *Tenant) Routes() iter.Seq[Route] {
 	return func(yield func(Route) bool) {
-		for i := 0; i < len(t.routes) && yield(t.routes[i].toRoute()); i++ {
+		for i := range t.routes {
+			if !yield(t.routes[i].toRoute()) {
+				return
+			}
+		}
+	}
+}
+
+// Subnets iterates over the subnets, ordered by prefix, IPv4 first.
+func (t *Tenant) Subnets() iter.Seq[Route] {
+	return func(yield func(Route) bool) {
+		for i := range t.routes {
+			if t.routes[i].nextHopPortID == subnetMarker && !yield(t.routes[i].toRoute()) {
+				return
+			}
 		}
 	}
 }

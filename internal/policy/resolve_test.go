@@ -14,7 +14,9 @@ import (
 
 const testTagCount = 50
 
-func makePortAddress(index int) netip.Addr { return netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)}) }
+func makePortAddress(index int) netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 0, byte(index >> 8), byte(index)})
+}
 
 func makeRoutedAddress(index int) netip.Addr {
 	return netip.AddrFrom4([4]byte{172, 16 + byte(index>>8), byte(index), 0})

@@ -1201,11 +1201,13 @@ func (x *DeleteResource) GetName() string {
 	return ""
 }
 
-// Changes a subnet's prefix. A subnet with ports can only grow, at the same network address.
+// Replaces the non-empty fields among prefix and new_name. A subnet with ports
+// can only grow, at the same network address.
 type UpdateSubnet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	NewName       string                 `protobuf:"bytes,3,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1252,13 @@ func (x *UpdateSubnet) GetName() string {
 func (x *UpdateSubnet) GetPrefix() string {
 	if x != nil {
 		return x.Prefix
+	}
+	return ""
+}
+
+func (x *UpdateSubnet) GetNewName() string {
+	if x != nil {
+		return x.NewName
 	}
 	return ""
 }
@@ -1913,10 +1922,11 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x05quota\x18\x01 \x01(\v2\x10.fathom.v1.QuotaR\x05quota\"\x0e\n" +
 	"\fDeleteTenant\"$\n" +
 	"\x0eDeleteResource\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\":\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"U\n" +
 	"\fUpdateSubnet\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\tR\x06prefix\"\xb7\x01\n" +
+	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x19\n" +
+	"\bnew_name\x18\x03 \x01(\tR\anewName\"\xb7\x01\n" +
 	"\n" +
 	"CreatePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

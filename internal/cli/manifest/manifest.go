@@ -17,7 +17,7 @@ import (
 const FormatVersion = 1
 
 // MaxFileSize is the limit on a manifest in bytes. It holds a tenant at the default quotas.
-const MaxFileSize = 64 << 20
+const MaxFileSize = 32 << 20
 
 // Manifest describes a tenant. A nil section leaves that kind of resource alone;
 // any other section lists all resources of its kind.

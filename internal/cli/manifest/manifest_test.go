@@ -75,8 +75,11 @@ func TestApplyConverges(t *testing.T) {
 
 	require.Equal(t, []string{"delete rule allow-internal", "delete rule no-ssh"}, applyText(t, shard, "tenant: acme\nrules: []"))
 
+	require.Equal(t, []string{"create subnet renamed prefix: fd00::/64", "delete subnet main6"},
+		applyText(t, shard, "{tenant: acme, subnets: [{name: main, prefix: 10.0.0.0/15}, {name: renamed, prefix: 'fd00::/64'}]}"))
+
 	require.Equal(t, []string{
-		"create subnet other prefix: 192.168.0.0/24", "delete subnet main", "delete subnet main6",
+		"create subnet other prefix: 192.168.0.0/24", "delete subnet main", "delete subnet renamed",
 		"update port web addresses: [10.0.0.2] -> [192.168.0.2]; tags: [public web] -> []", "delete port db", "delete port nat",
 	}, applyText(t, shard, "{tenant: acme, subnets: [{name: other, prefix: 192.168.0.0/24}], ports: [{name: web, addresses: 192.168.0.2}]}"))
 }

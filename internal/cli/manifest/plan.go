@@ -202,6 +202,14 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 
 func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 	for _, subnet := range subnets.deleted {
+		// A subnet that returns under another name is renamed, because ports may be using it.
+		if index := slices.IndexFunc(subnets.created, func(created Subnet) bool { return created.Prefix == subnet.Prefix }); index >= 0 {
+			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateSubnet{
+				UpdateSubnet: &fathomv1.UpdateSubnet{Name: subnet.Name, NewName: subnets.created[index].Name},
+			}})
+			subnets.created = slices.Delete(subnets.created, index, index+1)
+			continue
+		}
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: subnet.Name}}})
 	}
 	for _, subnet := range subnets.updated {

@@ -106,15 +106,10 @@ func (w *write) allocateInSubnets(names []string) ([]netip.Addr, error) {
 func (w *write) allocatePerFamily() ([]netip.Addr, error) {
 	var addresses []netip.Addr
 	var fullSubnet netip.Prefix
-	remainingCount := w.subnetCounts[w.tenant.ID()]
-	if remainingCount == 0 {
+	if w.subnetCounts[w.tenant.ID()] == 0 {
 		return nil, newError(FailedPrecondition, "addresses", "", "the tenant has no subnet to allocate from")
 	}
-	// IPv4 entries precede IPv6 entries.
-	for route := range w.tenant.Routes() {
-		if !route.Subnet {
-			continue
-		}
+	for route := range w.tenant.Subnets() {
 		isIPv4 := route.Prefix.Addr().Is4()
 		if fullSubnet.IsValid() && fullSubnet.Addr().Is4() != isIPv4 {
 			break
@@ -124,9 +119,6 @@ func (w *write) allocatePerFamily() ([]netip.Addr, error) {
 			if address, ok := w.allocateAddress(route); ok {
 				addresses, fullSubnet = append(addresses, address), netip.Prefix{}
 			}
-		}
-		if remainingCount--; remainingCount == 0 {
-			break
 		}
 	}
 	if fullSubnet.IsValid() {

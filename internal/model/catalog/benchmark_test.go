@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -18,6 +19,10 @@ func writeOperation(b *testing.B, shard *Shard, operation *fathomv1.Operation) {
 
 func makeBoot(name string) *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name, Host: "host-1", Tags: []string{"web"}}}}
+}
+
+func makeDeletion(name string) *fathomv1.Operation {
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: name}}}
 }
 
 func makeRule(index int) *fathomv1.Operation {
@@ -45,7 +50,7 @@ func BenchmarkWrite(b *testing.B) {
 		b.Run(fmt.Sprintf("port/ports=%d", size.portCount), func(b *testing.B) {
 			for b.Loop() {
 				name := fmt.Sprint("port-", rand.IntN(size.portCount))
-				writeOperation(b, shard, &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: name}}})
+				writeOperation(b, shard, makeDeletion(name))
 				writeOperation(b, shard, makeBoot(name))
 			}
 		})
@@ -57,6 +62,23 @@ func BenchmarkWrite(b *testing.B) {
 				writeOperation(b, shard, create)
 			}
 		})
+	}
+}
+
+// Each iteration is one write that boots 1,000 ports in a tenant of 20,000.
+func BenchmarkBootBatch(b *testing.B) {
+	shard := newLargeShard(b, 20_000, 0)
+	boots, deletions := Request{Tenant: "acme", HostIDs: testHostIDs}, Request{Tenant: "acme"}
+	for i := range MaxOperationsPerWrite {
+		name := fmt.Sprint("burst-", i)
+		boots.Operations, deletions.Operations = append(boots.Operations, makeBoot(name)), append(deletions.Operations, makeDeletion(name))
+	}
+	for b.Loop() {
+		_, bootErr := shard.Write(boots)
+		b.StopTimer()
+		_, deletionErr := shard.Write(deletions)
+		require.NoError(b, errors.Join(bootErr, deletionErr))
+		b.StartTimer()
 	}
 }
 

@@ -26,6 +26,7 @@ func drawOperation(t *rapid.T) string {
 		fmt.Sprintf(`{"move_port": {"name": %q, "host": %q}}`, name, host),
 		fmt.Sprintf(`{"delete_%s": {"name": %q}}`, choose("port", "rule", "route", "subnet"), name),
 		fmt.Sprintf(`{"%s_subnet": {"name": %q, "prefix": %q}}`, choose("create", "update"), name, prefix),
+		fmt.Sprintf(`{"update_subnet": {"name": %q, "new_name": %q}}`, choose("a", "subnet-1"), name),
 		fmt.Sprintf(`{"%s_route": {"name": %q, "prefix": %q, "next_hop": %q}}`, choose("create", "update"), name, prefix, nextHop),
 		fmt.Sprintf(`{"create_rule": {"name": %q, "direction": "egress", "action": "deny", "target_tags": [%s], "remote_prefixes": [%q]}}`, name, tags, prefix),
 		fmt.Sprintf(`{"update_rule": {"rule": {"name": %q, "remote_tags": [%s]}, "update_fields": ["remote_tags"]}}`, name, tags),

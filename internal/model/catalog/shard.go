@@ -77,10 +77,8 @@ func (s *Shard) countTenantUse(tenant *model.Tenant, delta int32) {
 			s.countTagUse(tagKey{tenant.ID(), uint64(id)}, delta)
 		}
 	}
-	for route := range tenant.Routes() {
-		if route.Subnet {
-			addCount(s.subnetCounts, tenant.ID(), delta)
-		}
+	for range tenant.Subnets() {
+		addCount(s.subnetCounts, tenant.ID(), delta)
 	}
 	for rule := range tenant.Rules() {
 		countTags(listRuleTags(rule))

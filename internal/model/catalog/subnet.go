@@ -71,19 +71,36 @@ func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet
 	if err != nil {
 		return nil, err
 	}
-	previous, _ := w.tenant.Route(entry.id)
-	w.transaction.DeleteRoute(previous.Prefix)
-	prefix, err := w.parseSubnetPrefix("prefix", operation.GetPrefix())
+	err = replaceFields(nil, []updatableField{
+		{"prefix", operation.Prefix != "", func() error { return w.replaceSubnetPrefix(entry, operation.Prefix) }},
+		{"new_name", operation.NewName != "", func() (err error) {
+			w.removeName(entry)
+			if entry.name, err = w.names.checkUnused(entry.scope, "new_name", operation.NewName); err == nil {
+				w.addName(entry)
+			}
+			return err
+		}},
+	})
 	if err != nil {
 		return nil, err
 	}
+	return w.describeSubnet(entry), nil
+}
+
+func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
+	previous, _ := w.tenant.Route(entry.id)
+	w.transaction.DeleteRoute(previous.Prefix)
+	prefix, err := w.parseSubnetPrefix("prefix", value)
+	if err != nil {
+		return err
+	}
 	// Guests keep their router address, and allocated offsets keep their meaning.
 	if w.addressCounts[entry.id] > 0 && (prefix.Addr() != previous.Prefix.Addr() || prefix.Bits() > previous.Prefix.Bits()) {
-		return nil, newError(FailedPrecondition, "prefix", prefix,
+		return newError(FailedPrecondition, "prefix", prefix,
 			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name, previous.Prefix)
 	}
 	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true})
-	return w.describeSubnet(entry), nil
+	return nil
 }
 
 func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
