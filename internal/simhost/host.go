@@ -133,7 +133,7 @@ func (h *host) recordInitialVersions(writer *history.Writer) {
 func (h *host) getStatus(details bool) *simv1.HostStatus {
 	status := &simv1.HostStatus{
 		Host: h.number, HostId: h.id, Connected: h.connected.Load(), Fault: h.faults.current.Load(),
-		DirectRuleCount: uint32(len(h.agent.Status().DirectRules)),
+		DirectRuleCount: uint32(h.agent.DirectRuleCount()),
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
