@@ -52,12 +52,16 @@ func (w *write) countSubnets(delta int32) {
 	w.onRollback(func() { addCount(w.subnetCounts, w.tenant.ID(), -delta) })
 }
 
-func (w *write) createSubnet(name, field, value string) (*fathomv1.Subnet, error) {
-	entry, err := w.registerResource(kindSubnet, name, int(w.subnetCounts[w.tenant.ID()]), w.Quota(w.tenant.ID()).MaxSubnets)
+// createSubnet reports an invalid prefix under the name field.
+func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.Subnet, error) {
+	if subnet.GetRouterAddress() != "" {
+		return nil, newInvalidError("router_address", subnet.RouterAddress, "is output only; the router has the address after the network address")
+	}
+	entry, err := w.registerResource(kindSubnet, subnet.GetName(), int(w.subnetCounts[w.tenant.ID()]), w.Quota(w.tenant.ID()).MaxSubnets)
 	if err != nil {
 		return nil, err
 	}
-	prefix, err := w.parseSubnetPrefix(field, value)
+	prefix, err := w.parseSubnetPrefix(field, subnet.Prefix)
 	if err != nil {
 		return nil, err
 	}

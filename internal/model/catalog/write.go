@@ -142,7 +142,7 @@ func (w *write) execute(operation *fathomv1.Operation) (*fathomv1.OperationResul
 	case *fathomv1.Operation_DeleteTenant:
 		return w.makeTenantResult(nil)
 	case *fathomv1.Operation_CreateSubnet:
-		return makeSubnetResult(w.createSubnet(kind.CreateSubnet.GetName(), "prefix", kind.CreateSubnet.GetPrefix()))
+		return makeSubnetResult(w.createSubnet(kind.CreateSubnet, "prefix"))
 	case *fathomv1.Operation_UpdateSubnet:
 		return makeSubnetResult(w.updateSubnet(kind.UpdateSubnet))
 	case *fathomv1.Operation_DeleteSubnet:
@@ -205,7 +205,7 @@ func (w *write) createTenant(operation *fathomv1.CreateTenant) error {
 		return err
 	}
 	for i, prefix := range operation.GetSubnets() {
-		if _, err := w.createSubnet(fmt.Sprintf("subnet-%d", i+1), "subnets", prefix); err != nil {
+		if _, err := w.createSubnet(&fathomv1.Subnet{Name: fmt.Sprintf("subnet-%d", i+1), Prefix: prefix}, "subnets"); err != nil {
 			return err
 		}
 	}

@@ -60,6 +60,8 @@ func TestRefusalNamesFieldAndValueAndChangesNothing(t *testing.T) {
 		{`{"delete_port": {"name": "db"}}`, NotFound, `name "db": no such port`},
 		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.5/24"}}`, InvalidArgument, `use 10.1.0.0/24`},
 		{`{"create_subnet": {"name": "new", "prefix": "::ffff:10.1.0.0/120"}}`, InvalidArgument, `use 10.1.0.0/24`},
+		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.0/24", "router_address": "10.1.0.254"}}`, InvalidArgument, `is output only`},
+		{`{"update_subnet": {"name": "subnet-1", "new_name": "subnet-2"}}`, AlreadyExists, `new_name "subnet-2"`},
 		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.0/31"}}`, InvalidArgument, `too small`},
 		{`{"create_subnet": {"name": "new", "prefix": "127.1.0.0/16"}}`, InvalidArgument, `reserved range 127.0.0.0/8`},
 		{`{"create_subnet": {"name": "new", "prefix": "10.0.0.0/8"}}`, AlreadyExists, `overlaps subnet subnet-1`},

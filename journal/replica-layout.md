@@ -1,0 +1,48 @@
+# Memory layout of the replica
+
+Every gateway and frontend holds all 2,000,000 ports. It must be ready in 3 s, stay under 600 MB, and
+forward packets while the garbage collector runs. Controllers and frontends must also capture a snapshot
+without stopping writes.
+
+All figures: `go test ./internal/model -run xxx -bench LoadFleet/CASE -benchtime 1x`, one process per case,
+pinned to 2 cores of a shared AMD EPYC machine under other load. The state is 2,000,000 ports, 60,000 tenants,
+960,000 rules and 360,000 routes and subnets. The 8 shards load one after another on one goroutine. Resident
+memory is read at the end of the load, with the default `GOGC`.
+
+## Layout
+
+| Layout | Load | Live heap | Resident | Full GC |
+|---|---:|---:|---:|---:|
+| Decoded messages in Go maps per tenant (`maps_of_pointers`, one run) | 4.0 s | 888 MB | 1,079 MB | 831 ms |
+| Slabs without pointers (one run) | 2.1 s | 321 MB | 524 MB | 9 ms |
+
+The slab layout is the one in use. A port is an 80-byte record with one address of each family and four tags
+inline; the rare larger port has a second record. The indexes by ID, address and host are open-addressing
+tables of (hash, slot) pairs, and the ports of a tenant and of a host are linked lists of slots. A rule is 24 bytes
+plus its terms in a per-tenant array. Names stay on the controller, and tags travel as 16-bit IDs.
+
+An 80-byte record spans two cache lines. Moving IPv6 to the second record would give 64 bytes, but a
+dual-stack fleet would then pay 160 more bytes for every port. That variant was not built.
+
+## Loading
+
+The live heap met the goal, but the resident size was 200 MB above it. Ranges are of three alternating runs.
+Each row adds to the one before.
+
+| Step | Gateway: load | Resident | Frontend (with host index): load | Resident |
+|---|---:|---:|---:|---:|
+| Decode whole chunks | 2.1-2.6 s | 521-526 MB | 2.7-3.2 s | 532-565 MB |
+| Size the hash tables from the header | 2.1-2.6 s | 488-498 MB | 2.7-3.0 s | 546-550 MB |
+| Decode one record at a time into a reused message | 2.0-2.1 s | 355 MB | 2.6-3.0 s | 380 MB |
+
+The guess that rehashing cost much of the time was wrong: sizing the tables saved none. The garbage of decoded
+messages was the cause of the extra memory, and removing it saved little time. Shards are independent, so a
+subscriber that loads them in parallel divides the time by up to 8.
+
+## Capture and apply
+
+Slab pages of 256 records and each tenant's rule and route arrays are copy-on-write. For one shard of 250,000 ports and
+7,500 tenants (`-bench 'SnapshotShard|Apply'`), a capture takes 0.36 ms under the read lock, and encoding its 13 MB
+takes 85 ms outside the lock. Moving a random port, with its delta and the construction of the change, takes 2.4 µs.
+
+Deleting a tenant is the one change that costs O(ports of the tenant).
