@@ -40,6 +40,7 @@ func newRootCommand() *cobra.Command {
 	flags.IntVar(&config.PortCount, "ports", 2_000_000, "ports in the gateway's state")
 	flags.IntVar(&config.CoreCount, "cores", 1, "CPUs and workers of each forwarder; the load needs twice as many, plus 4")
 	flags.IntVar(&config.ChangeRate, "change-rate", 0, "changes per second that gateways apply while they forward")
+	flags.IntSliceVar(&config.FloodThreadCounts, "flood-threads", []int{2, 8}, "threads with which one tenant floods, for each overload measurement")
 	flags.IntVar(&config.RunCount, "runs", 5, "alternating runs of each forwarder in each case")
 	flags.DurationVar(&config.Duration, "duration", time.Second, "length of one run")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the state and the flows")

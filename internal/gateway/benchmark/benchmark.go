@@ -42,9 +42,11 @@ type Config struct {
 	CoreCount int
 	// ChangeRate is the number of changes per second that gateways apply while they forward.
 	ChangeRate int
-	RunCount   int
-	Duration   time.Duration
-	Seed       uint64
+	// FloodThreadCounts has the number of flooding threads of each overload measurement.
+	FloodThreadCounts []int
+	RunCount          int
+	Duration          time.Duration
+	Seed              uint64
 	// Output receives the tables.
 	Output io.Writer
 }
@@ -57,6 +59,8 @@ func (c *Config) validate(cpuCount int) (cases []Case, err error) {
 		return nil, fmt.Errorf("cores %d: expected at least 1, and fewer than the %d available CPUs", c.CoreCount, cpuCount)
 	case c.ChangeRate < 0:
 		return nil, fmt.Errorf("change-rate %d: expected 0 or more", c.ChangeRate)
+	case slices.ContainsFunc(c.FloodThreadCounts, func(count int) bool { return count < 1 }):
+		return nil, fmt.Errorf("flood-threads %v: expected positive numbers", c.FloodThreadCounts)
 	case c.RunCount < 1:
 		return nil, fmt.Errorf("runs %d: expected at least 1", c.RunCount)
 	case c.Duration <= 0:
@@ -119,7 +123,10 @@ func Run(ctx context.Context, config Config) error {
 	if err := s.reportLatency(flows); err != nil {
 		return err
 	}
-	return s.reportThroughput(ctx, cases)
+	if err := s.reportThroughput(ctx, cases); err != nil {
+		return err
+	}
+	return s.reportOverload(ctx, flows)
 }
 
 func (s *session) startForwarders(ctx context.Context, probe *flow) error {
@@ -170,12 +177,7 @@ func (s *session) addForwarder(ctx context.Context, name string, arguments []str
 	}
 	startDuration := time.Since(forwarder.startedAt)
 	// Probes that were queued during the start arrive meanwhile, and the process returns unused memory.
-	if err := notify.Sleep(ctx, s.Duration); err != nil {
-		return err
-	}
-	for isDrained := false; !isDrained && err == nil; {
-		_, isDrained, err = prober.reader.Read(s.hosts.sinksByPort[probe.sinkPort])
-	}
+	err = errors.Join(notify.Sleep(ctx, s.Duration), s.hosts.drainSinks(ctx))
 	used, usageError := forwarder.readUsage()
 	printRow(s.Output, name, fmt.Sprintf("%.2f", startDuration.Seconds()), fmt.Sprint(used.residentBytes/1e6), fmt.Sprint(used.peakResidentBytes/1e6))
 	return errors.Join(err, usageError)

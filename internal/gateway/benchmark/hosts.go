@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,6 @@ const (
 	packetsInFlightPerWorker  = 4096
 	// lossTimeout is how long a packet may take before it counts as lost.
 	lossTimeout = 5 * time.Second
-	// latencyProbeInterval is long enough for an idle forwarder to go to sleep.
-	latencyProbeInterval = 200 * time.Microsecond
 )
 
 // hosts are the sockets that send to a forwarder and receive from it. Sinks are polled without
@@ -75,23 +74,25 @@ func (h *hosts) listSinkAddresses() (addresses []netip.AddrPort) {
 	return addresses
 }
 
-// load is closed-loop traffic that saturates one forwarder without loss.
+// load is traffic that saturates one forwarder. It is closed-loop, and so without loss, unless floodThreadCount is set.
 type load struct {
 	*hosts
 	traffic     Case
 	flows       []flow
 	target      netip.AddrPort
 	workerCount int
+	// floodThreadCount is the number of threads that send as fast as they can.
+	floodThreadCount int
 
 	sentCount, receivedCount atomic.Int64
 }
 
-// run keeps the traffic flowing while measure runs, and fails if a packet was lost.
+// run keeps the traffic flowing while measure runs, and fails if closed-loop traffic lost a packet.
 func (l *load) run(ctx context.Context, measure func() error) error {
 	receiveContext, stopReceiving := context.WithCancel(ctx)
 	sendContext, stopSending := context.WithCancel(ctx)
 	var senders, receivers errgroup.Group
-	threadCount := min(l.workerCount+2, max(len(l.cpus)/2, 1))
+	threadCount := min(cmp.Or(l.floodThreadCount, l.workerCount+2), max(len(l.cpus)/2, 1))
 	for thread := range threadCount {
 		senders.Go(func() error { return l.send(sendContext, l.cpus[2*thread%len(l.cpus)]) })
 		receivers.Go(func() error { return l.receive(receiveContext, l.cpus[(2*thread+1)%len(l.cpus)], thread, threadCount) })
@@ -99,7 +100,7 @@ func (l *load) run(ctx context.Context, measure func() error) error {
 	err := measure()
 	stopSending()
 	err = errors.Join(err, senders.Wait())
-	for deadline := time.Now().Add(lossTimeout); err == nil && l.receivedCount.Load() < l.sentCount.Load(); {
+	for deadline := time.Now().Add(lossTimeout); err == nil && l.floodThreadCount == 0 && l.receivedCount.Load() < l.sentCount.Load(); {
 		if err = notify.Sleep(ctx, time.Millisecond); time.Now().After(deadline) {
 			err = fmt.Errorf("%d of %d packets were lost", l.sentCount.Load()-l.receivedCount.Load(), l.sentCount.Load())
 		}
@@ -116,7 +117,7 @@ func (l *load) send(ctx context.Context, cpu int) error {
 	writer := underlay.NewWriter()
 	window := int64(l.workerCount * min(messagesInFlightPerWorker*l.traffic.BurstLength, packetsInFlightPerWorker))
 	for ctx.Err() == nil {
-		if l.sentCount.Load()-l.receivedCount.Load() >= window {
+		if l.floodThreadCount == 0 && l.sentCount.Load()-l.receivedCount.Load() >= window {
 			continue
 		}
 		l.sentCount.Add(int64(l.traffic.BurstLength))
@@ -158,55 +159,4 @@ func (l *load) receive(ctx context.Context, cpu, thread, threadCount int) error 
 		l.receivedCount.Add(int64(count))
 	}
 	return nil
-}
-
-// prober sends one packet at a time.
-type prober struct {
-	*hosts
-	codec  geneve.Codec
-	reader *underlay.Reader
-	writer *underlay.Writer
-}
-
-func (h *hosts) newProber() *prober {
-	return &prober{hosts: h, reader: underlay.NewReader(1), writer: underlay.NewWriter()}
-}
-
-// measureDelay returns the time from sending a packet of chosen to target until its sink has it, or false after timeout.
-func (p *prober) measureDelay(chosen *flow, target netip.AddrPort, timeout time.Duration) (time.Duration, bool, error) {
-	chosen.writeDatagram(&p.codec, p.ring, p.writer.Allocate(p.sources[0], target, geneve.HeaderLength+smallPacketLength))
-	start := time.Now()
-	p.writer.Flush()
-	for time.Since(start) < timeout {
-		if datagrams, _, err := p.reader.Read(p.sinksByPort[chosen.sinkPort]); err != nil || len(datagrams) > 0 {
-			return time.Since(start), true, err
-		}
-	}
-	return 0, false, nil
-}
-
-// measureAddedDelays returns, in ascending order, by how much target delays packets of random flows
-// beyond the median time of a packet sent straight to its sink.
-func (h *hosts) measureAddedDelays(flows []flow, target netip.AddrPort, duration time.Duration) (delays []time.Duration, err error) {
-	if err := pinGoroutine(h.cpus[0]); err != nil {
-		return nil, err
-	}
-	var directDelays []time.Duration
-	for p, end := h.newProber(), time.Now().Add(duration); len(delays) == 0 || time.Now().Before(end); {
-		chosen, nextProbeAt := &flows[rand.N(len(flows))], time.Now().Add(latencyProbeInterval)
-		directDelay, _, directError := p.measureDelay(chosen, h.sinksByPort[chosen.sinkPort].Address(), lossTimeout)
-		delay, isReceived, err := p.measureDelay(chosen, target, lossTimeout)
-		if err != nil || directError != nil || !isReceived {
-			return nil, errors.Join(errors.New("a latency probe was lost"), err, directError)
-		}
-		delays, directDelays = append(delays, delay), append(directDelays, directDelay)
-		for time.Now().Before(nextProbeAt) { // Sleeping would add this thread's wake-up to the next sample.
-		}
-	}
-	slices.Sort(delays)
-	slices.Sort(directDelays)
-	for index := range delays {
-		delays[index] -= directDelays[len(directDelays)/2]
-	}
-	return delays, nil
 }

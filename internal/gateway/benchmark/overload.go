@@ -1,0 +1,96 @@
+package benchmark
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/underlay"
+)
+
+// victimPacketsPerMillisecond is far below the fair share of the second tenant.
+const victimPacketsPerMillisecond = 5
+
+// reportOverload floods each forwarder from the largest tenant, and counts what another tenant loses.
+func (s *session) reportOverload(ctx context.Context, flows []flow) error {
+	floodTenantID := s.fleet.tenants[0].id
+	victim := flows[slices.IndexFunc(flows, func(f flow) bool { return f.tenantID != floodTenantID })]
+	flows = slices.DeleteFunc(slices.Clone(flows), func(f flow) bool { return f.tenantID != floodTenantID || f.sinkPort == victim.sinkPort })
+	printHeader(s.Output, "Flooding threads", "Forwarder", "Offered kpackets/s", "Forwarded kpackets/s", "Other tenant's loss per 10,000")
+	for _, threadCount := range s.FloodThreadCounts {
+		results := make([]struct{ offered, forwarded, loss samples }, len(s.forwarders))
+		for range s.RunCount {
+			for index, forwarder := range s.forwarders {
+				flood := &load{hosts: s.hosts, traffic: Cases[0], flows: flows, target: forwarder.address, floodThreadCount: threadCount}
+				err := flood.run(ctx, func() error {
+					start, result := time.Now(), &results[index]
+					loss, err := s.measureLoss(ctx, &victim, forwarder)
+					milliseconds := time.Since(start).Seconds() * 1e3
+					result.offered = append(result.offered, float64(flood.sentCount.Load())/milliseconds)
+					result.forwarded = append(result.forwarded, float64(flood.receivedCount.Load())/milliseconds)
+					result.loss = append(result.loss, loss*1e4)
+					return err
+				})
+				if err = errors.Join(err, s.hosts.drainSinks(ctx)); err != nil {
+					return fmt.Errorf("%s under overload: %w", forwarder.name, err)
+				}
+			}
+		}
+		for index, result := range results {
+			printRow(s.Output, fmt.Sprint(threadCount), s.forwarders[index].name, result.offered.String(), result.forwarded.String(), result.loss.String())
+		}
+	}
+	return nil
+}
+
+// measureLoss sends the victim's packets for the duration of a run, and returns the share that has
+// not arrived after as long again.
+func (s *session) measureLoss(ctx context.Context, victim *flow, forwarder *forwarderProcess) (float64, error) {
+	p := s.hosts.newProber()
+	var sentCount, receivedCount int
+	for start := time.Now(); time.Since(start) < 2*s.Duration; {
+		for elapsed := min(time.Since(start), s.Duration); sentCount <= int(elapsed.Milliseconds())*victimPacketsPerMillisecond; sentCount++ {
+			victim.writeDatagram(&p.codec, p.ring, p.writer.Allocate(p.sources[0], forwarder.address, geneve.HeaderLength+smallPacketLength))
+			p.writer.Flush()
+		}
+		count, err := discardDatagrams(p.reader, p.sinksByPort[victim.sinkPort])
+		if err = errors.Join(err, notify.Sleep(ctx, time.Millisecond)); err != nil {
+			return 0, err
+		}
+		receivedCount += count
+	}
+	return 1 - float64(receivedCount)/float64(sentCount), nil
+}
+
+// drainSinks discards datagrams until none has arrived for warmUpDuration.
+func (h *hosts) drainSinks(ctx context.Context) error {
+	reader := underlay.NewReader(underlay.DefaultBatchSize)
+	for total := 1; total > 0; {
+		if err := notify.Sleep(ctx, warmUpDuration); err != nil {
+			return err
+		}
+		total = 0
+		for _, sink := range h.sinks {
+			count, err := discardDatagrams(reader, sink)
+			if err != nil {
+				return err
+			}
+			total += count
+		}
+	}
+	return nil
+}
+
+// discardDatagrams empties the queue of socket and returns the number of datagrams.
+func discardDatagrams(reader *underlay.Reader, socket *underlay.Socket) (count int, err error) {
+	for isDrained := false; !isDrained && err == nil; {
+		var datagrams []underlay.Datagram
+		datagrams, isDrained, err = reader.Read(socket)
+		count += len(datagrams)
+	}
+	return count, err
+}
