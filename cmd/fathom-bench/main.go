@@ -55,7 +55,7 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newLayoutCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newLayoutCommand(), newDatapathCommand())
 	return root
 }
 

@@ -1,5 +1,5 @@
 // Package benchmark measures gateway processes beside a bare forwarder on loopback: start time,
-// memory, added latency and packets per second. docs/performance-datapath.md describes the method.
+// memory, added latency and packets per second. docs/gateway.md describes the method.
 package benchmark
 
 import (
@@ -130,7 +130,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (s *session) startForwarders(ctx context.Context, probe *flow) error {
-	directory, err := os.MkdirTemp("", "fathom-datapath-bench-")
+	directory, err := os.MkdirTemp("", "fathom-bench-datapath-")
 	if err != nil {
 		return err
 	}

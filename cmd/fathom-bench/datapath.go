@@ -1,8 +1,6 @@
-// Command fathom-datapath-bench measures the packet path of gateways beside a bare forwarder.
 package main
 
 import (
-	"context"
 	"net/netip"
 	"os"
 	"time"
@@ -12,20 +10,13 @@ import (
 	"fathom.example/fathom/internal/gateway/benchmark"
 )
 
-func main() {
-	if newRootCommand().ExecuteContext(context.Background()) != nil {
-		os.Exit(1)
-	}
-}
-
-func newRootCommand() *cobra.Command {
+func newDatapathCommand() *cobra.Command {
 	var config benchmark.Config
 	bare := newBareCommand()
 	command := &cobra.Command{
-		Use:          "fathom-datapath-bench FATHOM_BINARY...",
-		Short:        "Measure start time, memory, latency and packets per second of the gateway in each binary",
-		Args:         cobra.MinimumNArgs(1),
-		SilenceUsage: true,
+		Use:   "datapath FATHOM_BINARY...",
+		Short: "Measure start time, memory, latency and packets per second of the gateway in each binary",
+		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, programs []string) error {
 			executable, err := os.Executable()
 			if err != nil {
