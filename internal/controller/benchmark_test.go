@@ -1,0 +1,301 @@
+package controller_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/devcluster"
+	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/inventory"
+)
+
+var (
+	benchmarkScale       = flag.Float64("scale", 1, "share of 200,000 hosts, 60,000 tenants and 2,000,000 ports")
+	benchmarkControllers = flag.Int("controllers", 5, "number of controllers")
+	benchmarkDuration    = flag.Duration("duration", 10*time.Second, "duration of each write load")
+)
+
+// fleet is a loaded cluster of controllers only, and a subscriber of its feed.
+type fleet struct {
+	*testCluster
+	hostCount, tenantCount int
+	feedTimes              feedTimes
+	nextPort               atomic.Int64
+}
+
+// BenchmarkController measures the controllers alone. Run it with -benchtime 1x.
+func BenchmarkController(b *testing.B) {
+	f := &fleet{hostCount: int(200_000 * *benchmarkScale), tenantCount: int(60_000 * *benchmarkScale)}
+	f.testCluster = startSizedCluster(b, devcluster.Size{Controllers: *benchmarkControllers, Frontends: 1, Gateways: 1})
+	require.NoError(b, f.Kill("frontend-1", "gateway-1"))
+	b.Logf("metrics of controller-1: %s", f.Processes[0].MetricsAddress)
+	b.Run("Load", func(b *testing.B) {
+		f.measureCPU(b, func() int { return f.loadState(b) })
+		f.subscribe(b)
+		for _, load := range []writeLoad{
+			{name: "5000PerSecond", rate: 5000},
+			{name: "5000PerSecondWithBatches", rate: 5000, batchesPerSecond: 3},
+			{name: "10000PerSecondInOneTenant", rate: 10_000, isOneTenant: true},
+			{name: "50000PerSecond", rate: 50_000},
+			{name: "100000PerSecond", rate: 100_000},
+			{name: "5000PerSecondUnary", rate: 5000, isUnary: true},
+			{name: "Flood", rate: 5000, floodWriterCount: 64},
+			{name: "Kill", rate: 5000, fail: f.Kill, recover: f.Start},
+			{name: "Pause", rate: 5000, fail: f.Pause, recover: f.Resume},
+		} {
+			b.Run(load.name, func(b *testing.B) { f.measureCPU(b, func() int { return f.runLoad(b, load) }) })
+		}
+	})
+}
+
+// measureCPU reports the CPU time for each of the operations that run counts, and the largest controller's memory.
+func (f *fleet) measureCPU(b *testing.B, run func() (operationCount int)) {
+	readUsage := func() (seconds map[int]float64, maxResident int) {
+		seconds = map[int]float64{}
+		pids := []int{os.Getpid()}
+		for _, name := range f.ListNames(inventory.Controller) {
+			_, pid := f.GetState(name)
+			pids = append(pids, pid)
+		}
+		for index, pid := range pids {
+			process, err := procfs.NewProc(pid)
+			require.NoError(b, err)
+			stat, err := process.Stat()
+			require.NoError(b, err)
+			if seconds[pid] = stat.CPUTime(); index > 0 {
+				maxResident = max(maxResident, stat.ResidentMemory())
+			}
+		}
+		return seconds, maxResident
+	}
+	before, _ := readUsage()
+	operationCount := float64(run())
+	after, maxResident := readUsage()
+	var controllerSeconds float64
+	for pid, seconds := range after {
+		if pid != os.Getpid() {
+			controllerSeconds += seconds - before[pid]
+		}
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(1e6*controllerSeconds/operationCount, "controllers-cpu-µs/op")
+	b.ReportMetric(1e6*(after[os.Getpid()]-before[os.Getpid()])/operationCount, "client-cpu-µs/op")
+	b.ReportMetric(float64(maxResident>>20), "resident-MiB")
+}
+
+func formatTenantName(index int) string { return fmt.Sprintf("tenant-%d", index) }
+
+func (f *fleet) newRandomPortCreation() *fathomv1.Operation {
+	return newPortCreation(formatPortName(int(f.nextPort.Add(1))), fmt.Sprintf("host-%d", rand.IntN(f.hostCount)))
+}
+
+// loadState enrolls the hosts and creates ten ports for each. Tenant sizes follow a power law.
+func (f *fleet) loadState(b *testing.B) (portCount int) {
+	_, publicKey, err := auth.GenerateKey()
+	require.NoError(b, err)
+	startTime := time.Now()
+	var group errgroup.Group
+	group.SetLimit(*benchmarkControllers)
+	for first := 0; first < f.hostCount; first += 1000 {
+		group.Go(func() error {
+			request := &fathomv1.EnrollHostsRequest{}
+			for index := first; index < min(first+1000, f.hostCount); index++ {
+				address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(index >> 16), byte(index >> 8), byte(index)}), 6081)
+				request.Hosts = append(request.Hosts, &fathomv1.HostEnrollment{Name: fmt.Sprintf("host-%d", index), UnderlayAddress: address.String(), PublicKey: publicKey})
+			}
+			return getError(f.client.EnrollHosts(b.Context(), request))
+		})
+	}
+	require.NoError(b, group.Wait())
+	enrolledTime := time.Now()
+	group.SetLimit(256)
+	for tenant := range f.tenantCount {
+		size := int(40_000**benchmarkScale)/(tenant+1) + 26
+		portCount += size
+		group.Go(func() error {
+			operations := []*fathomv1.Operation{newTenantCreation("10.0.0.0/12")}
+			for range size {
+				operations = append(operations, f.newRandomPortCreation())
+			}
+			for batch := range slices.Chunk(operations, 1000) {
+				if _, err := f.client.Write(b.Context(), newWrite(formatTenantName(tenant), batch...)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(b, group.Wait())
+	b.Logf("%d hosts enrolled in %.1f s; %d ports loaded in %.1f s", f.hostCount, enrolledTime.Sub(startTime).Seconds(), portCount, time.Since(enrolledTime).Seconds())
+	return portCount
+}
+
+// feedTimes is a feed.Sink that records when each version arrives.
+type feedTimes struct {
+	mutex sync.Mutex
+	// times is keyed by tenant ID and version.
+	times map[[2]uint64]time.Duration
+}
+
+var benchmarkStart = time.Now()
+
+func (*feedTimes) AddChunk(int, []byte) error   { return nil }
+func (*feedTimes) Install(feed.Positions) error { return nil }
+func (*feedTimes) ApplyStatus(feed.Status)      {}
+func (f *feedTimes) NewLoader(int) feed.Loader  { return f }
+
+func (f *feedTimes) ApplyBatch(shardIndex int, _ uint64, records []*feed.Record) error {
+	now := time.Since(benchmarkStart)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, record := range records {
+		if change := (&statev1.Change{}); shardIndex != feed.SystemShard && change.UnmarshalVT(record.Data) == nil {
+			f.times[[2]uint64{change.TenantId, change.Version}] = now
+		}
+	}
+	return nil
+}
+
+func (f *fleet) subscribe(b *testing.B) {
+	credentials, err := auth.LoadCredentials(filepath.Join(f.Directory, "gateway-1"), auth.RoleGateway)
+	require.NoError(b, err)
+	f.feedTimes.times = map[[2]uint64]time.Duration{}
+	subscriber := feed.NewSubscriber(feed.SubscriberConfig{Credentials: credentials, Controllers: []string{f.Processes[0].FeedAddress.String()}, Sink: &f.feedTimes})
+	go func() { _ = subscriber.Run(b.Context()) }()
+	require.NoError(b, subscriber.WaitUntilReady(b.Context()))
+}
+
+// writeLoad is an open-loop load of single-operation writes, half creations and half deletions.
+type writeLoad struct {
+	name                 string
+	rate                 int
+	isOneTenant, isUnary bool
+	// batchesPerSecond adds writes of 1,000 operations, and floodWriterCount a closed loop of them, in tenant 1.
+	batchesPerSecond, floodWriterCount int
+	// fail and recover are applied to controller-2 after one and two thirds of the duration.
+	fail, recover func(...string) error
+}
+
+// writeSample holds times since benchmarkStart.
+type writeSample struct {
+	due, acknowledged time.Duration
+	version           [2]uint64
+}
+
+func (f *fleet) runLoad(b *testing.B, load writeLoad) (writeCount int) {
+	ctx, cancel := context.WithCancel(b.Context())
+	var background, writers sync.WaitGroup
+	f.startBackgroundLoad(ctx, b, load, &background)
+	write := f.client.Write
+	if load.isUnary {
+		write = f.client.NetworkServiceClient.Write
+	}
+	samples := make([]writeSample, int(float64(load.rate)*benchmarkDuration.Seconds()))
+	deletions := make(chan *fathomv1.WriteRequest, len(samples))
+	start := time.Since(benchmarkStart)
+	for index := range samples {
+		sample := &samples[index]
+		sample.due = start + time.Duration(index)*time.Second/time.Duration(load.rate)
+		time.Sleep(sample.due - time.Since(benchmarkStart))
+		writers.Go(func() {
+			request := newWrite(formatTenantName(0), f.newRandomPortCreation())
+			if !load.isOneTenant {
+				request.Tenant = formatTenantName(2 + rand.IntN(f.tenantCount-2))
+			}
+			if index%2 == 1 {
+				select {
+				case request = <-deletions:
+				default:
+				}
+			}
+			response, err := write(ctx, request)
+			if err != nil {
+				b.Error(err)
+				return
+			}
+			sample.acknowledged, sample.version = time.Since(benchmarkStart), [2]uint64{response.TenantId, response.Version}
+			if creation := request.Operations[0].GetCreatePort(); creation != nil {
+				deletions <- newWrite(request.Tenant, newPortDeletion(creation.Name))
+			}
+		})
+	}
+	writers.Wait()
+	cancel()
+	background.Wait()
+	f.startAll(b)
+	f.reportLatency(b, samples)
+	return len(samples)
+}
+
+func (f *fleet) startBackgroundLoad(ctx context.Context, b *testing.B, load writeLoad, background *sync.WaitGroup) {
+	writeBatch := func() {
+		var creations, deletions []*fathomv1.Operation
+		for range 500 {
+			creation := f.newRandomPortCreation()
+			creations, deletions = append(creations, creation), append(deletions, newPortDeletion(creation.GetCreatePort().Name))
+		}
+		// A flood is expected to be refused.
+		_, _ = f.client.Write(ctx, newWrite(formatTenantName(1), append(creations, deletions...)...))
+	}
+	for range load.floodWriterCount {
+		background.Go(func() {
+			for ctx.Err() == nil {
+				writeBatch()
+			}
+		})
+	}
+	if load.batchesPerSecond > 0 {
+		background.Go(func() {
+			for ticks := time.Tick(time.Second / time.Duration(load.batchesPerSecond)); ctx.Err() == nil; <-ticks {
+				writeBatch()
+			}
+		})
+	}
+	if load.fail != nil {
+		background.Go(func() {
+			for _, action := range []func(...string) error{load.fail, load.recover} {
+				time.Sleep(*benchmarkDuration / 3)
+				if err := action("controller-2"); err != nil {
+					b.Error(err)
+				}
+			}
+		})
+	}
+}
+
+func (f *fleet) reportLatency(b *testing.B, samples []writeSample) {
+	// The feed delivers the last versions within this time.
+	time.Sleep(time.Second)
+	f.feedTimes.mutex.Lock()
+	defer f.feedTimes.mutex.Unlock()
+	latencies := map[string][]time.Duration{}
+	for _, sample := range samples {
+		arrival, ok := f.feedTimes.times[sample.version]
+		require.True(b, ok, "the feed lacks version %v", sample.version)
+		latencies["ack"], latencies["feed"] = append(latencies["ack"], sample.acknowledged-sample.due), append(latencies["feed"], arrival-sample.due)
+	}
+	clear(f.feedTimes.times)
+	for name, sorted := range latencies {
+		slices.Sort(sorted)
+		for label, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1} {
+			b.ReportMetric(sorted[int(quantile*float64(len(sorted)-1))].Seconds()*1000, name+"-"+label+"-ms")
+		}
+	}
+}
