@@ -5,17 +5,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/bench"
-	"fathom.example/fathom/internal/bench/analysis"
 	"fathom.example/fathom/internal/bench/report"
 )
 
@@ -78,13 +78,19 @@ func addOutputFlag(command *cobra.Command) *outputFormat {
 	return &format
 }
 
-// printResult writes result, and returns errFailedRun unless it passed.
-func (f *outputFormat) printResult(output io.Writer, result *analysis.Result) error {
+// checkRun judges the run in directory and prints the result. It returns errFailedRun unless the run passed.
+func checkRun(command *cobra.Command, directory, faultsPath string, format outputFormat) error {
+	start := time.Now()
+	result, err := bench.Check(directory, faultsPath)
+	if err != nil {
+		return err
+	}
+	command.PrintErrf("checked the history in %.1f s and wrote %s\n", time.Since(start).Seconds(), filepath.Join(directory, report.HTMLFileName))
 	write := report.WriteText
-	if *f == "json" {
+	if format == "json" {
 		write = report.WriteJSON
 	}
-	if err := write(output, result); err != nil || result.Passed {
+	if err := write(command.OutOrStdout(), result); err != nil || result.Passed {
 		return err
 	}
 	return errFailedRun
@@ -99,11 +105,7 @@ func newCheckCommand() *cobra.Command {
 	format := addOutputFlag(command)
 	faultsPath := command.Flags().String("faults", "", "`FILE` that declares the faults that were applied from outside; it replaces earlier declarations")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		result, err := bench.Check(arguments[0], *faultsPath)
-		if err != nil {
-			return err
-		}
-		return format.printResult(command.OutOrStdout(), result)
+		return checkRun(command, arguments[0], *faultsPath, *format)
 	}
 	return command
 }

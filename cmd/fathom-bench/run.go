@@ -19,6 +19,8 @@ import (
 	"fathom.example/fathom/internal/bench/workload"
 )
 
+const maxStartDelay = time.Hour
+
 func newRunCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "run WORKLOAD_FILE",
@@ -44,6 +46,8 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.FathomPath, "fathom", "", "`FILE` of the fathom binary (default: beside this binary, or in PATH)")
 	flags.BoolVar(&options.KeepState, "keep-state", false, "keep the local cluster's data, or the run's tenants in an existing cluster")
 	flags.BoolVar(&options.Profile, "profile", false, "save a CPU profile of the first process of each role")
+	flags.BoolVar(&options.ExternalFaults, "external-faults", false, "omit the workload's faults of processes, and the check: apply faults yourself, then use check --faults")
+	startTime := flags.Int64("start-time", 0, "Unix time in `SECONDS` at which the measured period starts (default: as soon as the state is loaded)")
 	for _, name := range []string{"controllers", "argument", "fathom"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
 	}
@@ -66,13 +70,17 @@ func newRunCommand() *cobra.Command {
 			options.OutputDirectory = filepath.Join("results", fmt.Sprintf("%s-%s-%d", options.Workload.Name, time.Now().Format("20060102-150405"), options.Workload.Seed))
 		}
 		options.Scale, options.Progress = overrides.Scale, command.ErrOrStderr()
-		result, err := bench.Run(command.Context(), options)
-		if errors.Is(err, faults.ErrNeedsNamespace) {
+		if *startTime != 0 {
+			if options.MeasurementStart = time.Unix(*startTime, 0); time.Until(options.MeasurementStart) < 0 || time.Until(options.MeasurementStart) > maxStartDelay {
+				return fmt.Errorf("--start-time: %d must be within the next %s", *startTime, maxStartDelay)
+			}
+		}
+		if err := bench.Run(command.Context(), options); errors.Is(err, faults.ErrNeedsNamespace) {
 			return repeatInNamespace(command.Context(), options.Workload.Seed)
-		} else if err != nil {
+		} else if err != nil || options.ExternalFaults {
 			return err
 		}
-		return format.printResult(command.OutOrStdout(), result)
+		return checkRun(command, options.OutputDirectory, "", *format)
 	}
 	return command
 }

@@ -35,27 +35,23 @@ type Options struct {
 	KeepState bool
 	// Profile saves a CPU profile of the first process of each role.
 	Profile bool
+	// ExternalFaults means that another program applies the faults of processes. Run omits those of
+	// the workload, and records when each process was not ready.
+	ExternalFaults bool
+	// MeasurementStart, unless it is zero, is when the measured period starts.
+	MeasurementStart time.Time
 	// Progress receives a line for each stage and every few seconds.
 	Progress io.Writer
 }
 
-// Run executes the workload and returns its result, which it also saves in the output directory.
-// A broken promise or an invalid run is in the result. The error wraps faults.ErrNeedsNamespace
-// if the workload cannot run in this process's network namespace; nothing has been written then.
-func Run(ctx context.Context, options Options) (*analysis.Result, error) {
+// Run executes the workload and records it in the output directory, for Check. The error wraps
+// faults.ErrNeedsNamespace if the workload cannot run in this process's network namespace; nothing has been written then.
+func Run(ctx context.Context, options Options) error {
 	if err := requireEmptyDirectory("output-dir", options.OutputDirectory); err != nil {
-		return nil, err
+		return err
 	}
 	r := &runner{Options: options, startTime: time.Now()}
-	if err := errors.Join(r.execute(ctx), r.close(ctx)); err != nil {
-		return nil, err
-	}
-	r.logf("checking the history")
-	result, err := Check(options.OutputDirectory, "")
-	if err == nil {
-		r.logf("wrote %s/%s", options.OutputDirectory, report.HTMLFileName)
-	}
-	return result, err
+	return errors.Join(r.execute(ctx), r.close(ctx))
 }
 
 // Check judges the run recorded in directory, and saves the result there. faultsPath, unless

@@ -27,6 +27,8 @@ const (
 	drainPeriod = 3 * time.Second
 	// recoveryTimeout bounds the wait for all hosts after the last fault.
 	recoveryTimeout = time.Minute
+	// callTimeout bounds a control call to all processes.
+	callTimeout = 15 * time.Second
 	// maxProfileDuration bounds a CPU profile, which otherwise covers the middle half of the run.
 	maxProfileDuration = 20 * time.Second
 )
@@ -44,18 +46,18 @@ func getMinimumSamples(w *workload.Workload) map[string]int {
 // measure runs the warm-up and the measured period, and collects the simulators' histories.
 // Once the load has started, a failure makes the run invalid but does not end it.
 func (r *runner) measure(ctx context.Context) error {
+	runtime.GC() // The load's garbage would otherwise be collected during the measurement.
 	if err := r.startRecording(ctx); err != nil {
 		return err
 	}
-	runtime.GC() // The load's garbage would otherwise be collected during the measurement.
-	origin := time.Now().Add(load.FlowLead + r.Workload.Warmup)
+	origin := r.selectOrigin()
 	r.record.StartTime = history.Now() + int64(time.Until(origin))
 	r.logf("warming up; the measured period is from %.3f to %.3f in Unix time",
 		float64(origin.UnixMilli())/1e3, float64(origin.Add(r.Workload.Duration).UnixMilli())/1e3)
 
 	// A status visits every host, so it is frequent only if a recovery is to be timed.
 	statusInterval := time.Second
-	if len(r.Workload.Faults.Timed) > 0 {
+	if len(r.Workload.Faults.Timed) > 0 || r.ExternalFaults {
 		statusInterval /= 4
 	}
 	monitorContext, stopMonitors := context.WithCancel(ctx)
@@ -68,16 +70,19 @@ func (r *runner) measure(ctx context.Context) error {
 	if r.cluster == nil {
 		monitors.Go(func() { monitor.SampleClocks(monitorContext, r.target, r.history) })
 	}
+	if r.ExternalFaults {
+		monitors.Go(func() { r.record.Outages = monitor.WatchReadiness(monitorContext, r.target.Processes) })
+	}
 	errs := r.runLoad(ctx, origin)
 	errs = append(errs, r.findExitedProcesses()...)
-	errs = append(errs, r.waitForFleet(ctx, recoveryTimeout, 0), r.driver.StopFlows(ctx))
+	errs = append(errs, r.waitForFleet(ctx, recoveryTimeout, 0), callWithTimeout(ctx, r.driver.StopFlows))
 	drained := time.Now().Add(drainPeriod)
 	errs = append(errs, r.driver.ReadFinalState(ctx))
-	// A process that an external fault has destroyed has no metrics.
-	_ = monitor.SaveEndpoint(ctx, r.target.Processes, "/metrics", filepath.Join(r.OutputDirectory, "metrics"), ".txt")
+	_ = callWithTimeout(ctx, r.saveMetrics) // A process that an external fault has destroyed has none.
 	_ = notify.Sleep(ctx, time.Until(drained))
 	stopMonitors()
-	if monitors.Wait(); ctx.Err() != nil {
+	monitors.Wait()
+	if errs = append(errs, r.fetchRecordings(ctx)); ctx.Err() != nil {
 		return ctx.Err()
 	}
 
@@ -87,7 +92,28 @@ func (r *runner) measure(ctx context.Context) error {
 		}
 	}
 	r.driver.FillRecord(r.record)
-	return r.fetchRecordings(ctx)
+	return nil
+}
+
+// selectOrigin returns the start of the measured period.
+func (r *runner) selectOrigin() time.Time {
+	earliest := time.Now().Add(load.FlowLead + r.Workload.Warmup)
+	delay := r.MeasurementStart.Sub(earliest)
+	if !r.MeasurementStart.IsZero() && delay < 0 {
+		r.logf("the state was loaded too late: the measured period starts %.1f s after --start-time", -delay.Seconds())
+	}
+	return earliest.Add(max(0, delay))
+}
+
+// callWithTimeout bounds a call to processes that a fault may have destroyed.
+func callWithTimeout(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+func (r *runner) saveMetrics(ctx context.Context) error {
+	return monitor.SaveEndpoint(ctx, r.target.Processes, "/metrics", filepath.Join(r.OutputDirectory, "metrics"), ".txt")
 }
 
 func (r *runner) startRecording(ctx context.Context) error {
@@ -105,14 +131,17 @@ func (r *runner) startRecording(ctx context.Context) error {
 // fetchRecordings stops all recordings before it copies any, so that they end together.
 func (r *runner) fetchRecordings(ctx context.Context) error {
 	r.logf("fetching the simulators' histories")
-	err := r.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
-		_, err := simulator.StopRecording(ctx, &simv1.StopRecordingRequest{})
-		return err
+	stopErrors := make([]error, len(r.target.Simulators))
+	_ = callWithTimeout(ctx, func(ctx context.Context) error {
+		return r.target.ForEachSimulator(func(index int, simulator *target.Simulator) error {
+			_, stopErrors[index] = simulator.StopRecording(ctx, &simv1.StopRecordingRequest{})
+			return nil
+		})
 	})
-	if err != nil {
-		return err
-	}
-	return r.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
+	return r.target.ForEachSimulator(func(index int, simulator *target.Simulator) error {
+		if stopErrors[index] != nil {
+			return stopErrors[index]
+		}
 		return simulator.FetchRecording(ctx, r.getHistoryDirectory())
 	})
 }

@@ -75,9 +75,16 @@ func (r *runner) getHistoryDirectory() string {
 	return filepath.Join(r.OutputDirectory, record.HistoryDirectoryName)
 }
 
+func (r *runner) generatePlan(targetCounts map[workload.Keyword]int) (err error) {
+	if r.plan, err = plan.Generate(r.Workload, targetCounts); err == nil && r.ExternalFaults {
+		r.plan.Faults = slices.DeleteFunc(r.plan.Faults, faults.NeedsCluster)
+	}
+	return err
+}
+
 func (r *runner) startLocalCluster(ctx context.Context) (err error) {
 	counts := r.Workload.CountTargets()
-	if r.plan, err = plan.Generate(r.Workload, counts); err != nil {
+	if err = r.generatePlan(counts); err != nil {
 		return err
 	}
 	if slices.ContainsFunc(r.plan.Faults, faults.NeedsNetwork) {
@@ -123,11 +130,11 @@ func (r *runner) openExistingCluster(ctx context.Context) (err error) {
 	if hostCount := r.target.CountHosts(); hostCount < r.Workload.Fleet.Hosts {
 		return fmt.Errorf("fleet.hosts: %d is more than the %d hosts of the cluster in %s; use a smaller --scale", r.Workload.Fleet.Hosts, hostCount, r.ClusterDirectory)
 	}
-	if r.plan, err = plan.Generate(r.Workload, r.target.CountTargets()); err != nil {
+	if err = r.generatePlan(r.target.CountTargets()); err != nil {
 		return err
 	}
 	if index := slices.IndexFunc(r.plan.Faults, faults.NeedsCluster); index >= 0 {
-		return fmt.Errorf("faults: %s of a %s needs a local cluster; remove it from the workload, apply it yourself, and declare it with check --faults",
+		return fmt.Errorf("faults: %s of a %s needs a local cluster; pass --external-faults, apply it yourself, and declare it with check --faults",
 			r.plan.Faults[index].Kind, r.plan.Faults[index].Role)
 	}
 	r.logf("seed %d: waiting for %d processes", r.Workload.Seed, len(r.target.Processes))

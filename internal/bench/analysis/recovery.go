@@ -33,7 +33,10 @@ func measureRecoveries(run *record.Run, writes, versions, gaps stats.Series) []R
 			HostsCurrent:      stats.ToMilliseconds(versions.SelectPeriod(start, end).GetMax()),
 			HostsConnected:    stats.ToMilliseconds(measureReconnection(run, getOffset(fault.StartTime), end)),
 			ForwardingGap:     stats.ToMilliseconds(gaps.SelectPeriod(start, end).GetMax()),
-			Ready:             stats.ToMilliseconds(time.Duration(fault.EndTime - fault.UndoTime)),
+			Ready:             stats.ToMilliseconds(stats.Infinite),
+		}
+		if fault.EndTime != 0 {
+			recoveries[index].Ready = stats.ToMilliseconds(time.Duration(fault.EndTime - fault.UndoTime))
 		}
 	}
 	return recoveries

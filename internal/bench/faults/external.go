@@ -1,12 +1,14 @@
 package faults
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +24,11 @@ const externalSource = "external-faults"
 // declarationTolerance is how far outside the measured period a declared fault may start.
 const declarationTolerance = time.Hour
 
+// outageTolerance is how long after a restart the harness may first have seen the process as not ready.
+const outageTolerance = time.Second
+
+var restartKinds = []workload.Keyword{workload.FaultKill, workload.FaultStop, workload.FaultRollback, workload.FaultWipe}
+
 var processNamePattern = regexp.MustCompile(`^(controller|frontend|gateway|simhost)-[1-9][0-9]*$`)
 
 // declaration is one fault that someone else applied. Times are Unix seconds on the driver's clock.
@@ -30,7 +37,7 @@ type declaration struct {
 	Targets []string         `yaml:"targets"`
 	// Start is a time before the injection.
 	Start float64 `yaml:"start"`
-	// End is a time after the targets were ready again; 0 if they never were.
+	// End is a time after the fault was undone or the targets were started again; 0 if that never happened.
 	End float64 `yaml:"end"`
 	// Snapshot, for a rollback, is a time before the disk was copied.
 	Snapshot float64       `yaml:"snapshot"`
@@ -58,10 +65,24 @@ func (d declaration) convert(run *record.Run) (intervals []*simv1.Fault, err err
 		}
 		intervals = append(intervals, &simv1.Fault{
 			Kind: historyKinds[d.Kind], Role: historyRoles[getRole(name)], Targets: []string{name}, Delay: int64(d.Delay),
-			StartTime: startTime, EndTime: convertUnixSeconds(d.End), SnapshotTime: convertUnixSeconds(d.Snapshot),
+			StartTime: startTime, EndTime: d.findEndTime(name, run), SnapshotTime: convertUnixSeconds(d.Snapshot),
 		})
 	}
 	return intervals, nil
+}
+
+// findEndTime returns when the fault of the named process ended. For a restart that is when the process was ready, or 0 if it never was.
+func (d declaration) findEndTime(name string, run *record.Run) int64 {
+	undoTime := convertUnixSeconds(d.End)
+	if undoTime == 0 || !slices.Contains(restartKinds, d.Kind) {
+		return undoTime
+	}
+	for _, outage := range run.Outages {
+		if outage.Process == name && outage.StartTime < undoTime+int64(outageTolerance) && (outage.EndTime == 0 || outage.EndTime > undoTime) {
+			return outage.EndTime
+		}
+	}
+	return undoTime
 }
 
 func getRole(processName string) workload.Keyword {
@@ -85,9 +106,12 @@ func Declare(path, directory string, run *record.Run) error {
 			return fmt.Errorf("%s: faults[%d].%w", path, index, err)
 		}
 		intervals = append(intervals, converted...)
+		last := slices.MaxFunc(converted, func(a, b *simv1.Fault) int {
+			return cmp.Compare(cmp.Or(a.EndTime, math.MaxInt64), cmp.Or(b.EndTime, math.MaxInt64))
+		})
 		entries = append(entries, record.Fault{
 			Kind: fault.Kind, Role: getRole(fault.Targets[0]), Targets: describeTargets(fault.Targets),
-			StartTime: converted[0].StartTime, UndoTime: converted[0].EndTime, EndTime: converted[0].EndTime,
+			StartTime: last.StartTime, UndoTime: convertUnixSeconds(fault.End), EndTime: last.EndTime,
 		})
 	}
 	// A fixed start time gives the file a fixed name.

@@ -59,9 +59,11 @@ type Run struct {
 	Generator    Generator         `json:"generator"`
 	Faults       []Fault           `json:"faults"`
 	// ExternalFaults were applied by someone else, and declared afterwards.
-	ExternalFaults []Fault          `json:"external_faults"`
-	Fleet          []FleetSample    `json:"fleet"`
-	Resources      []ResourceSample `json:"resources"`
+	ExternalFaults []Fault `json:"external_faults"`
+	// Outages is recorded only in a run that expects external faults.
+	Outages   []Outage         `json:"outages"`
+	Fleet     []FleetSample    `json:"fleet"`
+	Resources []ResourceSample `json:"resources"`
 	// Failures lists what went wrong in the harness or made a process exit. Each makes the run invalid.
 	Failures []string `json:"failures"`
 }
@@ -115,6 +117,13 @@ type Fault struct {
 	// UndoTime is when the fault was undone, and EndTime when the restarted processes were ready; 0 if never.
 	UndoTime int64 `json:"undo_time"`
 	EndTime  int64 `json:"end_time"`
+}
+
+// Outage is a period in which a process was not ready. EndTime is 0 if it lasted until the end of the run.
+type Outage struct {
+	Process   string `json:"process"`
+	StartTime int64  `json:"start_time"`
+	EndTime   int64  `json:"end_time"`
 }
 
 // FleetSample sums the simulators' status at one time.
