@@ -22,7 +22,7 @@ func newDatapathCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config.Programs, config.BareCommand, config.Output = programs, []string{executable, bare.Name()}, command.OutOrStdout()
+			config.Programs, config.BareCommand, config.Output = programs, []string{executable, command.Name(), bare.Name()}, command.OutOrStdout()
 			return benchmark.Run(command.Context(), config)
 		},
 	}
