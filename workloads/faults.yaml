@@ -22,6 +22,8 @@ traffic:
   - {name: routed, pattern: routed, flows: 600, packets_per_second: {kind: uniform, min: 5, max: 50}, packet_bytes: 1000, duration_seconds: 10}
   - {name: denied, pattern: denied, flows: 600, packets_per_second: 20, packet_bytes: 1200, duration_seconds: 10}
 
+probes: {wait_interval: 50ms}
+
 faults:
   random:
     - {roles: [controller], gap_seconds: &gap {kind: exponential, mean: 3, min: 0.5, max: 10},

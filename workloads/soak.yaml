@@ -1,5 +1,17 @@
-# Half an hour of random faults. Memory, disk, goroutines and open files are reported for each
-# third of the run, and are level between the last two if nothing leaks.
+# Half an hour of random faults. The report says whether memory, disk, goroutines and open files level off.
+# A restart would hide a leak, so the first process of each role has every fault except those that restart it.
 extends: faults.yaml
 name: soak
 duration: 30m
+
+faults:
+  random:
+    - {roles: [controller, frontend], kinds: &surviving [pause, partition, partition_inbound, partition_outbound, loss, duplicate, delay],
+       gap_seconds: {kind: exponential, mean: 2, min: 0.5, max: 10},
+       duration_seconds: &duration {kind: lognormal, median: 2.5, sigma: 0.8, min: 0.2, max: 10}, probability: 0.2, delay: 80ms}
+    - {roles: [controller, frontend], kinds: &restarting [kill, stop, rollback, wipe], exclude_first: true,
+       gap_seconds: {kind: exponential, mean: 7, min: 0.5, max: 20}, duration_seconds: *duration}
+    - {roles: [gateway, simhost], kinds: *surviving, gap_seconds: {kind: uniform, min: 4, max: 12}, duration_seconds: *duration, probability: 0.2, delay: 80ms}
+    - {roles: [gateway, simhost], kinds: *restarting, exclude_first: true, gap_seconds: {kind: uniform, min: 20, max: 50}, duration_seconds: *duration}
+    - {roles: [host], kinds: [cut_control], count: 3, reuse_address: true, gap_seconds: 0.3, duration_seconds: {kind: uniform, min: 2, max: 12}}
+    - {roles: [host], count: 3, reuse_address: true, gap_seconds: 0.3, duration_seconds: *duration, probability: 0.2, delay: 80ms}

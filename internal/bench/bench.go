@@ -11,10 +11,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"fathom.example/fathom/internal/bench/analysis"
 	"fathom.example/fathom/internal/bench/faults"
+	"fathom.example/fathom/internal/bench/monitor"
 	"fathom.example/fathom/internal/bench/record"
 	"fathom.example/fathom/internal/bench/report"
 	"fathom.example/fathom/internal/bench/workload"
@@ -66,6 +68,8 @@ func Check(directory, faultsPath string) (*analysis.Result, error) {
 			return nil, err
 		}
 	}
+	// Without a limit, the heap grows to twice the size of a large history.
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), monitor.GetMemoryBytes()/4*3))
 	result, err := analysis.Analyze(directory, run)
 	if err != nil {
 		return nil, err

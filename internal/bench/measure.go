@@ -67,6 +67,9 @@ func (r *runner) measure(ctx context.Context) error {
 	})
 	monitors.Go(func() { r.record.Resources = monitor.SampleResources(monitorContext, r.target) })
 	monitors.Go(func() { r.driver.RunReads(monitorContext) })
+	if interval := r.Workload.Probes.WaitInterval; interval > 0 {
+		monitors.Go(func() { r.driver.RunWaits(monitorContext, interval) })
+	}
 	if r.cluster == nil {
 		monitors.Go(func() { monitor.SampleClocks(monitorContext, r.target, r.history) })
 	}

@@ -142,6 +142,14 @@ func (b *builder) read(milliseconds int, read *simv1.Read) {
 	b.driver.AddRead(read)
 }
 
+// wait records an answer of WaitForVersion for acme that names pendingHosts.
+func (b *builder) wait(milliseconds int, version uint64, pendingHosts ...uint32) {
+	b.driver.AddEvent(&simv1.Event{Event: &simv1.Event_Wait{Wait: &simv1.Wait{
+		InvokeTime: toTime(milliseconds - 1), ReturnTime: toTime(milliseconds), TenantId: acme, Version: version,
+		InForce: len(pendingHosts) == 0, PendingHosts: pendingHosts, PendingHostCount: uint32(len(pendingHosts)),
+	}}})
+}
+
 func (b *builder) report(host uint32, milliseconds int, version uint64) {
 	b.hosts[host].AddReports(history.Report{Time: toTime(milliseconds) + b.offsets[host], TenantID: acme, Version: version, Host: host})
 }

@@ -74,6 +74,10 @@ func (c *checker) readEvents() error {
 					c.total.ReadCount++
 					owner := c.getOrAddTenant(record.Read.TenantId)
 					owner.reads = append(owner.reads, record.Read)
+				case *simv1.Event_Wait:
+					c.total.WaitCount++
+					owner := c.getOrAddTenant(record.Wait.TenantId)
+					owner.waits = append(owner.waits, record.Wait)
 				case *simv1.Event_ClockSample:
 					c.sources.addClockSample(record.ClockSample)
 				case *simv1.Event_Fault:
@@ -87,7 +91,7 @@ func (c *checker) readEvents() error {
 			if err != nil {
 				return err
 			}
-			origin.localEndTime = endTime
+			origin.fileEndTimes = append(origin.fileEndTimes, endTime)
 		}
 	}
 	c.sources.calibrateClocks()

@@ -91,6 +91,16 @@ func TestPlantedViolationIsFound(t *testing.T) {
 			b.write(acme, 100, denyIngress("db"))
 			b.silentHosts[2] = true
 		}},
+		{"wait omits a cut-off host", PromiseReports, "omits 1 hosts that had not reported the version, such as host-2", func(b *builder) {
+			b.addFault(newHostFault(2, partition, simv1.Plane_PLANE_CONTROL), 0, 9000)
+			b.write(acme, 100, denyIngress("db"))
+			b.wait(300, 2, 1)
+		}},
+		{"deleted port receives after its deletion was in force", PromiseEnforcement, "WaitForVersion version 2", func(b *builder) {
+			b.write(acme, 100, deletePort("web"), deletePort("db"))
+			b.wait(300, 2)
+			b.deliver(b.send(301), db, direct)
+		}},
 		{"denied after the source's report", PromiseEnforcement, `the firewall denies it by rule "deny-db"`, func(b *builder) {
 			b.write(acme, 100, denyIngress("db"))
 			b.report(1, 200, 2)
@@ -210,6 +220,14 @@ func TestLegalHistoryPasses(t *testing.T) {
 		{"delivery before either host reported the denial", "", func(b *builder) {
 			b.write(acme, 100, denyIngress("db"))
 			b.deliver(b.send(5000), db, direct)
+		}},
+		{"wait names both hosts of a stale direct rule", "", func(b *builder) {
+			b.write(acme, 100, denyIngress("db"))
+			b.wait(300, 2, 1, 2)
+			b.deliver(b.send(400), db, direct)
+			b.report(1, 500, 2)
+			b.report(2, 500, 2)
+			b.wait(501, 2)
 		}},
 		{"delivery within the clock error of a report", "", func(b *builder) {
 			skewHost2(b)

@@ -209,10 +209,14 @@ func (j *flowJudge) judgeDelivery(delivery *history.Delivery, index int) {
 		j.findings.addExemptions(exemptUnknownState, 1)
 		return
 	}
-	senderReport, _ := j.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
-	receiverReport, _ := j.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host, t.id),
+	senderReport, senderIsCurrent := j.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
+	receiverReport, receiverIsCurrent := j.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host, t.id),
 		send.Time-senderSource.getRelativeError(receiverSource, send.Time), latestTime)
-	first, last := max(senderReport.version, receiverReport.version, 1), t.getNewestVersion(latestTime)
+	var inForce report
+	if senderIsCurrent && receiverIsCurrent {
+		inForce = t.versionsInForce.findLastBefore(send.Time - senderSource.getClockError(send.Time))
+	}
+	first, last := max(senderReport.version, receiverReport.version, inForce.version, 1), t.getNewestVersion(latestTime)
 
 	q := j.buildQuestion(send, index)
 	if j.isReversed && !send.Reply {
@@ -227,8 +231,8 @@ func (j *flowJudge) judgeDelivery(delivery *history.Delivery, index int) {
 		j.findings.addExemptions(exemptUnknownState, 1)
 	default:
 		j.addViolation(PromiseEnforcement, send, func() string {
-			return fmt.Sprintf("%s. The source host reported %s, the destination host %s. %s",
-				describeDelivery(delivery), senderReport, receiverReport, j.describeVerdicts(t, q, first, last))
+			return fmt.Sprintf("%s. The source host reported %s, the destination host %s, WaitForVersion %s. %s",
+				describeDelivery(delivery), senderReport, receiverReport, inForce, j.describeVerdicts(t, q, first, last))
 		})
 	}
 }

@@ -76,6 +76,9 @@ type tenant struct {
 	savedWrites        []*simv1.Write
 	unknownInvokeTimes []int64
 	reads              []*simv1.Read
+	waits              []*simv1.Wait
+	// versionsInForce holds the times at which WaitForVersion returned with in_force.
+	versionsInForce reportTimeline
 
 	// commits[v-1] made version v. It ends before the first version that no recorded write explains.
 	commits []commit

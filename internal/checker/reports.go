@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
@@ -25,34 +24,16 @@ type hostTenant struct {
 	tenantID uint64
 }
 
-type report struct {
-	time    int64
-	version uint64
-}
-
-// reportTimeline holds the reports of one host for one tenant, ordered by time and by version.
-type reportTimeline struct{ reports []report }
-
-func (s *source) getReports(host uint32, tenantID uint64) []report {
-	if timeline := s.reports[hostTenant{host, tenantID}]; timeline != nil {
-		return timeline.reports
-	}
-	return nil
-}
-
-// findReportBefore returns the last element of reports before the given time, or the zero report.
-func findReportBefore(reports []report, before int64) report {
-	if index := sort.Search(len(reports), func(i int) bool { return reports[i].time >= before }); index > 0 {
-		return reports[index-1]
-	}
-	return report{}
+// getReports returns nil if host never reported a version of the tenant.
+func (s *source) getReports(host uint32, tenantID uint64) *reportTimeline {
+	return s.reports[hostTenant{host, tenantID}]
 }
 
 // findBindingReport returns the report that binds host for a packet sent at
 // sendTime and handled by arrivalTime. If the host lost its disk and has not
 // resynchronized, that is the report that the disk had, and isCurrent is false.
-func (c *checker) findBindingReport(host uint32, reports []report, sendTime, arrivalTime int64) (binding report, isCurrent bool) {
-	last := findReportBefore(reports, sendTime)
+func (c *checker) findBindingReport(host uint32, reports *reportTimeline, sendTime, arrivalTime int64) (binding report, isCurrent bool) {
+	last := reports.findLastBefore(sendTime)
 	binding, isCurrent = last, true
 	c.faults.hasHostFault(host, func(f *fault) bool {
 		isWipe := f.kind == simv1.FaultKind_FAULT_KIND_DISK_WIPE
@@ -61,7 +42,7 @@ func (c *checker) findBindingReport(host uint32, reports []report, sendTime, arr
 			isCurrent = false
 			if isWipe {
 				binding = report{}
-			} else if saved := findReportBefore(reports, f.snapshotTime); saved.version < binding.version {
+			} else if saved := reports.findLastBefore(f.snapshotTime); saved.version < binding.version {
 				binding = saved
 			}
 		}
@@ -80,6 +61,7 @@ func (c *checker) judgeReports() error {
 		for _, stay := range residences {
 			c.judgeFinalReport(t, stay, findings)
 		}
+		c.judgeWaits(t, residences, findings)
 		if c.options.VisitVersion != nil {
 			c.measureReportLatencies(t, residences)
 		}
@@ -90,8 +72,10 @@ func (c *checker) judgeReports() error {
 // readReports builds the timelines of one source, and checks that each report is monotonic and names an existing version.
 func (c *checker) readReports(origin *source, findings *tally) error {
 	origin.reports = map[hostTenant]*reportTimeline{}
+	var fileEndTime *int64
 	visit := func(record history.Report) {
 		findings.ReportCount++
+		*fileEndTime = max(*fileEndTime, record.Time)
 		next := report{origin.convertTime(record.Time), record.Version}
 		origin.endTime = max(origin.endTime, next.time)
 		key := hostTenant{record.Host, record.TenantID}
@@ -103,19 +87,19 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 		describe := func() string {
 			return fmt.Sprintf("host-%d reported version %d of tenant %d at %s", record.Host, record.Version, record.TenantID, formatTime(next.time))
 		}
-		if count := len(timeline.reports); count > 0 && next.version < timeline.reports[count-1].version {
-			previous := timeline.reports[count-1]
+		if previous := timeline.last; next.version < previous.version {
 			findings.addViolation(PromiseReports, next.time, func() string {
 				return fmt.Sprintf("%s, after version %d at %s", describe(), previous.version, formatTime(previous.time))
 			})
 			return
 		}
-		timeline.reports = append(timeline.reports, next)
+		timeline.addReport(next)
 		if t := c.tenants[record.TenantID]; t != nil && !t.canVersionExist(next.version, next.time+origin.getClockError(next.time)) {
 			findings.addViolation(PromiseReports, next.time, func() string { return describe() + ", before any write could have made it" })
 		}
 	}
-	for _, file := range origin.files {
+	for index, file := range origin.files {
+		fileEndTime = &origin.fileEndTimes[index]
 		if _, err := file.Read(history.Visitor{Report: visit}); err != nil {
 			return err
 		}
@@ -170,7 +154,7 @@ func (c *checker) judgeFinalReport(t *tenant, stay residence, findings *tally) {
 	for expected > 0 && t.commits[expected-1].returnTime > deadline {
 		expected--
 	}
-	last := findReportBefore(origin.getReports(stay.host, t.id), endless)
+	last := origin.getReports(stay.host, t.id).findLastBefore(endless)
 	if expected < stay.from || last.version >= expected {
 		return
 	}
@@ -219,12 +203,10 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 // of version. The pair does not count if the host is unreachable, left the tenant first, or was not recorded for long enough.
 func (c *checker) measureReportLatency(tenantID uint64, stay residence, version uint64, dueTime int64) (latency time.Duration, counts bool) {
 	origin := c.sources.findSource(stay.host)
-	reports := origin.getReports(stay.host, tenantID)
-	index := sort.Search(len(reports), func(i int) bool { return reports[i].version >= version })
-	if index == len(reports) || reports[index].version >= stay.to {
+	first := origin.getReports(stay.host, tenantID).findFirstOf(version)
+	if first.version == 0 || first.version >= stay.to {
 		deadline := dueTime + promisedReportLatency
 		return NeverReported, stay.to == noEnd && deadline <= origin.endTime && c.faults.isReachable(stay.host, dueTime, endless)
 	}
-	reportTime := reports[index].time
-	return time.Duration(max(reportTime-dueTime, 0)), c.faults.isReachable(stay.host, dueTime, reportTime)
+	return time.Duration(max(first.time-dueTime, 0)), c.faults.isReachable(stay.host, dueTime, first.time)
 }

@@ -81,6 +81,7 @@ type Violation struct {
 type Counts struct {
 	WriteCount    int64 `json:"write_count"`
 	ReadCount     int64 `json:"read_count"`
+	WaitCount     int64 `json:"wait_count"`
 	ReportCount   int64 `json:"report_count"`
 	FlowCount     int64 `json:"flow_count"`
 	SendCount     int64 `json:"send_count"`

@@ -17,8 +17,9 @@ type source struct {
 	hostCount uint32
 	// samples is ordered by time; it is empty if the source shares the driver's clock.
 	samples []*simv1.ClockSample
-	// localEndTime is the end of the last file on the source's clock, or 0 if that file is truncated.
-	localEndTime int64
+	// fileEndTimes holds the end of each file on the source's clock. For a truncated file it is 0, and
+	// then the time of its last report once the reports are read.
+	fileEndTimes []int64
 	// startTime and endTime bound the recording.
 	startTime, endTime int64
 	// reports holds the version reports of the source's hosts.
@@ -66,7 +67,7 @@ func (s *sourceSet) calibrateClocks() {
 	for _, origin := range s.all {
 		slices.SortFunc(origin.samples, func(a, b *simv1.ClockSample) int { return cmp.Compare(a.Time, b.Time) })
 		origin.startTime = origin.convertTime(origin.files[0].Header.StartTime)
-		origin.endTime = max(origin.startTime, origin.convertTime(origin.localEndTime))
+		origin.endTime = max(origin.startTime, origin.convertTime(origin.fileEndTimes[len(origin.files)-1]))
 	}
 }
 
@@ -77,6 +78,16 @@ func (s *sourceSet) findSource(host uint32) *source {
 		return &s.unrecorded
 	}
 	return s.simulators[index]
+}
+
+// hasAllRecords reports whether one file of the source covers the period between the two converted times.
+func (s *source) hasAllRecords(startTime, endTime int64) bool {
+	for index, file := range s.files {
+		if s.convertTime(file.Header.StartTime) <= startTime && endTime <= s.convertTime(s.fileEndTimes[index])-int64(history.FlushInterval) {
+			return true
+		}
+	}
+	return false
 }
 
 // findSamples returns the samples around index, which are the same one at either end.

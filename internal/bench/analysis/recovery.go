@@ -42,14 +42,14 @@ func measureRecoveries(run *record.Run, writes, versions, gaps stats.Series) []R
 	return recoveries
 }
 
-// measureReconnection returns the time from start until the first sample with all hosts connected
-// that follows the last one, before end, without. It is 0 if no host was seen disconnected.
+// measureReconnection returns the time from start until the first sample with all hosts connected that
+// follows the one, before end, with the fewest. It is 0 if no host was seen disconnected.
 func measureReconnection(run *record.Run, start, end time.Duration) (latency time.Duration) {
+	lowestCount := run.HostCount
 	for _, sample := range run.Fleet {
-		offset, isComplete := time.Duration(sample.Time-run.StartTime), sample.ConnectedHostCount >= run.HostCount
-		if offset >= start && offset < end && !isComplete {
-			latency = stats.Infinite
-		} else if isComplete && latency == stats.Infinite {
+		if offset := time.Duration(sample.Time - run.StartTime); offset >= start && offset < end && sample.ConnectedHostCount < lowestCount {
+			lowestCount, latency = sample.ConnectedHostCount, stats.Infinite
+		} else if sample.ConnectedHostCount >= run.HostCount && latency == stats.Infinite {
 			latency = offset - start
 		}
 	}

@@ -129,16 +129,16 @@ type RoleResources struct {
 	PeakProcessMegabytes  float64 `json:"peak_process_resident_mb"`
 	// KilobytesPerHost is set for simhosts.
 	KilobytesPerHost float64 `json:"resident_kb_per_host,omitempty"`
-	// Thirds holds the means of each third of the run. They are level if nothing leaks.
-	Thirds [3]Levels `json:"thirds"`
+	// Levels is set for a run of at least ten minutes.
+	Levels []Level `json:"levels,omitempty"`
 }
 
-// Levels holds mean amounts of the resources that can leak, per process.
-type Levels struct {
-	ResidentMegabytes float64 `json:"resident_mb"`
-	DiskMegabytes     float64 `json:"disk_mb"`
-	Goroutines        float64 `json:"goroutines"`
-	OpenFiles         float64 `json:"open_files"`
+// Level shows whether a role leaks one resource.
+type Level struct {
+	Resource string `json:"resource"`
+	// Thirds holds, for each third of the run, the median amount of the process that has the most.
+	Thirds    [3]float64 `json:"thirds"`
+	LevelsOff bool       `json:"levels_off"`
 }
 
 // Timeline holds the measurements of a run over time.

@@ -80,11 +80,20 @@ func (i *Injector) Run(ctx context.Context, origin time.Time, faults []plan.Faul
 	i.affected = map[string]bool{}
 	applied, errs := make([]record.Fault, len(faults)), make([]error, len(faults))
 	var running sync.WaitGroup
+	var activeGenerators sync.Map
 	for index, fault := range faults {
 		if notify.Sleep(ctx, time.Until(origin.Add(fault.At))) != nil {
 			break
 		}
-		running.Go(func() { applied[index], errs[index] = i.apply(ctx, fault) })
+		// A random fault is omitted until the previous one of its generator has ended. Otherwise
+		// a slow recovery could leave a majority of the controllers without their disks.
+		if _, isActive := activeGenerators.LoadOrStore(fault.Generator, true); isActive && fault.Generator != 0 {
+			continue
+		}
+		running.Go(func() {
+			defer activeGenerators.Delete(fault.Generator)
+			applied[index], errs[index] = i.apply(ctx, fault)
+		})
 	}
 	running.Wait()
 	return slices.DeleteFunc(applied, func(fault record.Fault) bool { return fault.StartTime == 0 }), errors.Join(errs...)

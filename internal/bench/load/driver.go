@@ -45,6 +45,7 @@ type Driver struct {
 	changes                 []changeState
 	// lastChangedTenant directs reads at tenants that are being written.
 	lastChangedTenant atomic.Int32
+	lastSavedWrite    atomic.Pointer[simv1.Write]
 
 	// LoadedPortCount and SavedChangeCount show progress.
 	LoadedPortCount, SavedChangeCount                   atomic.Int64
@@ -89,6 +90,7 @@ func (d *Driver) write(ctx context.Context, tenant int32, requestID string, dueT
 	switch {
 	case err == nil:
 		entry.Outcome, entry.TenantId, entry.Version, entry.Results = simv1.Outcome_OUTCOME_SAVED, response.TenantId, response.Version, response.Results
+		d.lastSavedWrite.Store(entry)
 	case errors.Is(err, client.ErrNotSaved):
 		entry.Outcome = simv1.Outcome_OUTCOME_NOT_SAVED
 	default:

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/bench/record"
 	"fathom.example/fathom/internal/bench/target"
@@ -69,9 +70,9 @@ func addUsage(sample *record.ResourceSample, use, previous *usage) {
 	}
 	sample.ResidentBytes += use.residentBytes
 	sample.MaxResidentBytes = max(sample.MaxResidentBytes, use.residentBytes)
-	sample.Goroutines += use.goroutines
-	sample.OpenFiles += use.openFiles
-	sample.DiskBytes += use.diskBytes
+	sample.Goroutines = max(sample.Goroutines, use.goroutines)
+	sample.OpenFiles = max(sample.OpenFiles, use.openFiles)
+	sample.DiskBytes = max(sample.DiskBytes, use.diskBytes)
 }
 
 // measureAll returns the use of each process and then of the harness; nil for a process that did not answer.
@@ -148,11 +149,15 @@ func DescribeMachine() string {
 		if processors, err := proc.CPUInfo(); err == nil && len(processors) > 0 {
 			description += " of " + processors[0].ModelName
 		}
-		if memory, err := proc.Meminfo(); err == nil && memory.MemTotalBytes != nil {
-			description += fmt.Sprintf(", %d GiB", *memory.MemTotalBytes>>30)
-		}
 	}
-	return description
+	return fmt.Sprintf("%s, %d GiB", description, GetMemoryBytes()>>30)
+}
+
+// GetMemoryBytes returns the size of the local machine's memory.
+func GetMemoryBytes() int64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // It fails only for an invalid pointer.
+	return int64(info.Totalram) * int64(info.Unit)
 }
 
 // SaveEndpoint stores the response of each process to a GET of urlPath as directory/NAME+suffix.

@@ -30,20 +30,35 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 		}
 		g.addFault(fault)
 	}
-	for _, random := range g.workload.Faults.Random {
+	for index, random := range g.workload.Faults.Random {
 		for at := convertSeconds(random.GapSeconds.Sample(g.random)); at < g.workload.Duration; at += convertSeconds(random.GapSeconds.Sample(g.random)) {
 			role := random.Roles[g.random.IntN(len(random.Roles))]
 			kinds := random.ListKinds(role)
 			fault := Fault{
 				At: at, Duration: convertSeconds(random.DurationSeconds.Sample(g.random)),
-				Kind: kinds[g.random.IntN(len(kinds))], Role: role,
-				Targets: g.drawTargets(1, targetCounts[role]), FaultParameters: random.FaultParameters,
+				Kind: kinds[g.random.IntN(len(kinds))], Role: role, Generator: index + 1,
+				Targets: g.drawRandomTargets(random, targetCounts[role]), FaultParameters: random.FaultParameters,
 			}
 			g.addFault(fault)
 			at += fault.Duration
 		}
 	}
 	return nil
+}
+
+func (g *generator) drawRandomTargets(random workload.RandomFaults, targetCount int) []uint32 {
+	count, excludedCount := 1, 0
+	if !random.Count.IsZero() {
+		count = random.Count.SampleInt(g.random)
+	}
+	if random.ExcludeFirst {
+		excludedCount = 1
+	}
+	targets := g.drawTargets(min(count, targetCount-excludedCount), targetCount-excludedCount)
+	for index := range targets {
+		targets[index] += uint32(excludedCount)
+	}
+	return targets
 }
 
 func (g *generator) drawTargets(count, targetCount int) []uint32 {

@@ -147,8 +147,9 @@ type ResourceSample struct {
 	Role         string `json:"role"`
 	ProcessCount int    `json:"process_count"`
 	// Cores is the CPU time per second since the previous sample.
-	Cores            float64 `json:"cores"`
-	ResidentBytes    float64 `json:"resident_bytes"`
+	Cores         float64 `json:"cores"`
+	ResidentBytes float64 `json:"resident_bytes"`
+	// The other amounts are those of the process that has the most.
 	MaxResidentBytes float64 `json:"max_resident_bytes"`
 	Goroutines       float64 `json:"goroutines"`
 	OpenFiles        float64 `json:"open_files"`

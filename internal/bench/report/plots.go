@@ -15,7 +15,6 @@ import (
 	"fathom.example/fathom/internal/bench/analysis"
 	"fathom.example/fathom/internal/bench/record"
 	"fathom.example/fathom/internal/bench/stats"
-	"fathom.example/fathom/internal/bench/workload"
 )
 
 const (
@@ -155,10 +154,7 @@ func (c chart) draw(result *analysis.Result) (*plot.Plot, error) {
 // addFaults shades the faults of processes, and those of hosts if all faults can be labelled.
 func addFaults(p *plot.Plot, result *analysis.Result) error {
 	hasLabels := len(result.Faults) <= maxFaultLabels
-	for _, fault := range result.Faults {
-		if fault.Role == workload.RoleHost && !hasLabels {
-			continue
-		}
+	for _, fault := range selectFaults(result) {
 		start, end := max(0, fault.AtSeconds), result.DurationSeconds
 		if fault.EndTime != 0 {
 			end = min(end, fault.AtSeconds+time.Duration(fault.EndTime-fault.StartTime).Seconds())

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/bench/analysis"
+	"fathom.example/fathom/internal/bench/workload"
 )
 
 // maxPrintedViolations limits the text; the JSON holds all examples.
@@ -63,7 +64,8 @@ func describeRun(r *analysis.Result) []string {
 			r.ConcurrentFlows, 100*r.HeavyGatewayByteShare, r.HeavyFlowCount, r.PeakGatewayPacketsPerSecond, r.GatewayOverloadMilliseconds),
 		fmt.Sprintf("Offload: %.3f direct rules per host, at most %d; %d path changes, %d packets lost in them, %d reordered, %d duplicated",
 			r.DirectRulesPerHost, r.MaxDirectRulesPerHost, r.PathChangeCount, r.TransitionLossCount, r.ReorderedCount, r.DuplicateCount),
-		fmt.Sprintf("Checked: %d writes, %d reads, %d reports, %d sends, %d deliveries", r.WriteCount, r.ReadCount, r.ReportCount, r.SendCount, r.DeliveryCount),
+		fmt.Sprintf("Checked: %d writes, %d reads, %d waits, %d reports, %d sends, %d deliveries, under %d faults",
+			r.WriteCount, r.ReadCount, r.WaitCount, r.ReportCount, r.SendCount, r.DeliveryCount, len(r.Faults)),
 	}
 	for _, code := range slices.Sorted(maps.Keys(r.Generator.Refusals)) {
 		lines = append(lines, fmt.Sprintf("Refused with %s: %d, such as %s", code, r.Generator.Refusals[code].Count, r.Generator.Refusals[code].Example))
@@ -100,7 +102,7 @@ func buildTables(r *analysis.Result) []*table {
 	for _, reason := range slices.Sorted(maps.Keys(r.Exemptions)) {
 		exemptions.addRow("%s|%d", reason, r.Exemptions[reason])
 	}
-	tables := []*table{buildLatencyTable(r), buildTrafficTable(r), buildFaultTable(r), buildResourceTable(r), exemptions}
+	tables := []*table{buildLatencyTable(r), buildTrafficTable(r), buildFaultTable(r), buildResourceTable(r), buildLevelTable(r), exemptions}
 	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
@@ -141,9 +143,14 @@ func buildTrafficTable(r *analysis.Result) *table {
 	return t
 }
 
+// selectFaults omits the faults of single hosts from a run that has many faults.
+func selectFaults(r *analysis.Result) []analysis.Recovery {
+	return slices.DeleteFunc(slices.Clone(r.Faults), func(f analysis.Recovery) bool { return f.Role == workload.RoleHost && len(r.Faults) > maxFaultLabels })
+}
+
 func buildFaultTable(r *analysis.Result) *table {
 	t := newTable("Faults", "at s", "fault", "targets", "for s", "writes unavailable ms", "hosts current ms", "hosts connected ms", "forwarding gap ms", "ready ms")
-	for _, f := range r.Faults {
+	for _, f := range selectFaults(r) {
 		t.addRow("%.2f|%s|%s|%.2f|%s|%s|%s|%s|%s", f.AtSeconds, f.Kind, f.Targets, max(0, time.Duration(f.UndoTime-f.StartTime).Seconds()),
 			f.WritesUnavailable, f.HostsCurrent, f.HostsConnected, f.ForwardingGap, f.Ready)
 	}
@@ -151,13 +158,19 @@ func buildFaultTable(r *analysis.Result) *table {
 }
 
 func buildResourceTable(r *analysis.Result) *table {
-	t := newTable("Resources", "role", "processes", "cores", "peak MB", "largest MB", "kB/host", "MB by third", "disk MB by third", "goroutines by third", "files by third")
+	t := newTable("Resources", "role", "processes", "cores", "peak MB", "largest MB", "kB/host")
 	for _, role := range r.Resources {
-		a, b, c := role.Thirds[0], role.Thirds[1], role.Thirds[2]
-		t.addRow("%s|%d|%.2f|%.0f|%.0f|%.0f|%.0f %.0f %.0f|%.0f %.0f %.0f|%.0f %.0f %.0f|%.0f %.0f %.0f",
-			role.Role, role.ProcessCount, role.MeanCores, role.PeakResidentMegabytes, role.PeakProcessMegabytes, role.KilobytesPerHost,
-			a.ResidentMegabytes, b.ResidentMegabytes, c.ResidentMegabytes, a.DiskMegabytes, b.DiskMegabytes, c.DiskMegabytes,
-			a.Goroutines, b.Goroutines, c.Goroutines, a.OpenFiles, b.OpenFiles, c.OpenFiles)
+		t.addRow("%s|%d|%.2f|%.0f|%.0f|%.0f", role.Role, role.ProcessCount, role.MeanCores, role.PeakResidentMegabytes, role.PeakProcessMegabytes, role.KilobytesPerHost)
+	}
+	return t
+}
+
+func buildLevelTable(r *analysis.Result) *table {
+	t := newTable("Resource levels of the largest process", "role", "resource", "first third", "second third", "last third", "levels off")
+	for _, role := range r.Resources {
+		for _, level := range role.Levels {
+			t.addRow("%s|%s|%.0f|%.0f|%.0f|%t", role.Role, level.Resource, level.Thirds[0], level.Thirds[1], level.Thirds[2], level.LevelsOff)
+		}
 	}
 	return t
 }

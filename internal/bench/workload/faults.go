@@ -82,12 +82,16 @@ type TimedFault struct {
 	FaultParameters `yaml:",inline"`
 }
 
-// RandomFaults draws one single-target fault after another from the seed.
+// RandomFaults draws one fault after another from the seed.
 // Faults of one generator do not overlap; those of different generators do.
 type RandomFaults struct {
 	Roles []Keyword `yaml:"roles"`
 	// Kinds defaults to every kind that applies to the role.
-	Kinds           []Keyword    `yaml:"kinds"`
+	Kinds []Keyword `yaml:"kinds"`
+	// Count is the number of targets of each fault, at most all of the role; unset means 1.
+	Count Distribution `yaml:"count"`
+	// ExcludeFirst spares the role's first process or host, so that it accumulates what a restart would reset.
+	ExcludeFirst    bool         `yaml:"exclude_first"`
 	GapSeconds      Distribution `yaml:"gap_seconds"`
 	DurationSeconds Distribution `yaml:"duration_seconds"`
 	FaultParameters `yaml:",inline"`
@@ -146,6 +150,9 @@ func (v *validator) checkFaults(faults Faults) {
 			v.checkKeyword(field+".roles", role, FaultRoles...)
 			v.require(len(random.ListKinds(role)) > 0, field+".kinds", random.Kinds, "has no kind that applies to role %s", role)
 			v.checkFaultParameters(field, random.FaultParameters, role, random.ListKinds(role))
+		}
+		if !random.Count.IsZero() {
+			v.checkDistribution(field+".count", random.Count, 1, maxHosts)
 		}
 		v.checkDistribution(field+".gap_seconds", random.GapSeconds, 0, maxDuration.Seconds())
 		v.checkDistribution(field+".duration_seconds", random.DurationSeconds, 0.01, maxDuration.Seconds())

@@ -222,4 +222,7 @@ func (v *validator) checkProbes(probes Probes) {
 	checkRange(v, "probes.timeout", probes.Timeout, 2200*time.Millisecond, 2*time.Minute)
 	checkRange(v, "probes.offloaded_share", probes.OffloadedShare, 0, 1)
 	checkRange(v, "probes.offload_threshold", probes.OffloadThreshold, 0, 1e7)
+	if probes.WaitInterval != 0 {
+		checkRange(v, "probes.wait_interval", probes.WaitInterval, time.Millisecond, time.Minute)
+	}
 }

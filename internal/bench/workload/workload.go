@@ -241,6 +241,8 @@ type Probes struct {
 	OffloadedShare float64 `yaml:"offloaded_share"`
 	// OffloadThreshold is the cluster's threshold in bytes per second. 0 is the frontend's default.
 	OffloadThreshold float64 `yaml:"offload_threshold"`
+	// WaitInterval is the time between calls of WaitForVersion, whose answers the checker judges. 0 makes none.
+	WaitInterval time.Duration `yaml:"wait_interval"`
 }
 
 // Window is a named part of the measured period with figures of its own.

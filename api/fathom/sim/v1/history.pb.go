@@ -389,6 +389,7 @@ type Event struct {
 	//	*Event_Write
 	//	*Event_Read
 	//	*Event_ClockSample
+	//	*Event_Wait
 	//	*Event_Fault
 	//	*Event_Flow
 	Event         isEvent_Event `protobuf_oneof:"event"`
@@ -460,6 +461,15 @@ func (x *Event) GetClockSample() *ClockSample {
 	return nil
 }
 
+func (x *Event) GetWait() *Wait {
+	if x != nil {
+		if x, ok := x.Event.(*Event_Wait); ok {
+			return x.Wait
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetFault() *Fault {
 	if x != nil {
 		if x, ok := x.Event.(*Event_Fault); ok {
@@ -495,6 +505,10 @@ type Event_ClockSample struct {
 	ClockSample *ClockSample `protobuf:"bytes,3,opt,name=clock_sample,json=clockSample,proto3,oneof"`
 }
 
+type Event_Wait struct {
+	Wait *Wait `protobuf:"bytes,6,opt,name=wait,proto3,oneof"`
+}
+
 type Event_Fault struct {
 	// Written by the driver for processes, and by a simulator for its hosts.
 	Fault *Fault `protobuf:"bytes,4,opt,name=fault,proto3,oneof"`
@@ -510,6 +524,8 @@ func (*Event_Write) isEvent_Event() {}
 func (*Event_Read) isEvent_Event() {}
 
 func (*Event_ClockSample) isEvent_Event() {}
+
+func (*Event_Wait) isEvent_Event() {}
 
 func (*Event_Fault) isEvent_Event() {}
 
@@ -750,6 +766,100 @@ func (x *Read) GetAllRoutes() bool {
 	return false
 }
 
+// Wait is one successful call of WaitForVersion for all hosts of a tenant.
+type Wait struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	InvokeTime int64                  `protobuf:"varint,1,opt,name=invoke_time,json=invokeTime,proto3" json:"invoke_time,omitempty"`
+	ReturnTime int64                  `protobuf:"varint,2,opt,name=return_time,json=returnTime,proto3" json:"return_time,omitempty"`
+	TenantId   uint64                 `protobuf:"varint,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Version    uint64                 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	InForce    bool                   `protobuf:"varint,5,opt,name=in_force,json=inForce,proto3" json:"in_force,omitempty"`
+	// The numbers of the hosts that the answer names; it may count more.
+	PendingHosts     []uint32 `protobuf:"varint,6,rep,packed,name=pending_hosts,json=pendingHosts,proto3" json:"pending_hosts,omitempty"`
+	PendingHostCount uint32   `protobuf:"varint,7,opt,name=pending_host_count,json=pendingHostCount,proto3" json:"pending_host_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Wait) Reset() {
+	*x = Wait{}
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wait) ProtoMessage() {}
+
+func (x *Wait) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wait.ProtoReflect.Descriptor instead.
+func (*Wait) Descriptor() ([]byte, []int) {
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Wait) GetInvokeTime() int64 {
+	if x != nil {
+		return x.InvokeTime
+	}
+	return 0
+}
+
+func (x *Wait) GetReturnTime() int64 {
+	if x != nil {
+		return x.ReturnTime
+	}
+	return 0
+}
+
+func (x *Wait) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *Wait) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Wait) GetInForce() bool {
+	if x != nil {
+		return x.InForce
+	}
+	return false
+}
+
+func (x *Wait) GetPendingHosts() []uint32 {
+	if x != nil {
+		return x.PendingHosts
+	}
+	return nil
+}
+
+func (x *Wait) GetPendingHostCount() uint32 {
+	if x != nil {
+		return x.PendingHostCount
+	}
+	return 0
+}
+
 // ClockSample relates the clock of a source to the driver's. A source without
 // samples shares the driver's clock. Offsets are interpolated between samples.
 type ClockSample struct {
@@ -767,7 +877,7 @@ type ClockSample struct {
 
 func (x *ClockSample) Reset() {
 	*x = ClockSample{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +889,7 @@ func (x *ClockSample) String() string {
 func (*ClockSample) ProtoMessage() {}
 
 func (x *ClockSample) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[5]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +902,7 @@ func (x *ClockSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
 func (*ClockSample) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{5}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClockSample) GetSource() string {
@@ -849,7 +959,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +971,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[6]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +984,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{6}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fault) GetKind() FaultKind {
@@ -955,11 +1065,12 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"host_count\x18\x04 \x01(\rR\thostCount\":\n" +
 	"\n" +
 	"EventBatch\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\x83\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xae\x02\n" +
 	"\x05Event\x12,\n" +
 	"\x05write\x18\x01 \x01(\v2\x14.fathom.sim.v1.WriteH\x00R\x05write\x12)\n" +
 	"\x04read\x18\x02 \x01(\v2\x13.fathom.sim.v1.ReadH\x00R\x04read\x12?\n" +
-	"\fclock_sample\x18\x03 \x01(\v2\x1a.fathom.sim.v1.ClockSampleH\x00R\vclockSample\x12,\n" +
+	"\fclock_sample\x18\x03 \x01(\v2\x1a.fathom.sim.v1.ClockSampleH\x00R\vclockSample\x12)\n" +
+	"\x04wait\x18\x06 \x01(\v2\x13.fathom.sim.v1.WaitH\x00R\x04wait\x12,\n" +
 	"\x05fault\x18\x04 \x01(\v2\x14.fathom.sim.v1.FaultH\x00R\x05fault\x12)\n" +
 	"\x04flow\x18\x05 \x01(\v2\x13.fathom.sim.v1.FlowH\x00R\x04flowB\a\n" +
 	"\x05event\"\xd8\x02\n" +
@@ -992,7 +1103,17 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\tall_rules\x18\t \x01(\bR\ballRules\x12\x1d\n" +
 	"\n" +
 	"all_routes\x18\n" +
-	" \x01(\bR\tallRoutes\"g\n" +
+	" \x01(\bR\tallRoutes\"\xed\x01\n" +
+	"\x04Wait\x12\x1f\n" +
+	"\vinvoke_time\x18\x01 \x01(\x03R\n" +
+	"invokeTime\x12\x1f\n" +
+	"\vreturn_time\x18\x02 \x01(\x03R\n" +
+	"returnTime\x12\x1b\n" +
+	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x19\n" +
+	"\bin_force\x18\x05 \x01(\bR\ainForce\x12#\n" +
+	"\rpending_hosts\x18\x06 \x03(\rR\fpendingHosts\x12,\n" +
+	"\x12pending_host_count\x18\a \x01(\rR\x10pendingHostCount\"g\n" +
 	"\vClockSample\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
@@ -1053,7 +1174,7 @@ func file_fathom_sim_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_sim_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(Outcome)(0),               // 0: fathom.sim.v1.Outcome
 	(Role)(0),                  // 1: fathom.sim.v1.Role
@@ -1064,36 +1185,38 @@ var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(*Event)(nil),              // 6: fathom.sim.v1.Event
 	(*Write)(nil),              // 7: fathom.sim.v1.Write
 	(*Read)(nil),               // 8: fathom.sim.v1.Read
-	(*ClockSample)(nil),        // 9: fathom.sim.v1.ClockSample
-	(*Fault)(nil),              // 10: fathom.sim.v1.Fault
-	(*Flow)(nil),               // 11: fathom.sim.v1.Flow
-	(*v1.Operation)(nil),       // 12: fathom.v1.Operation
-	(*v1.OperationResult)(nil), // 13: fathom.v1.OperationResult
-	(*v1.Port)(nil),            // 14: fathom.v1.Port
-	(*v1.FirewallRule)(nil),    // 15: fathom.v1.FirewallRule
-	(*v1.Route)(nil),           // 16: fathom.v1.Route
+	(*Wait)(nil),               // 9: fathom.sim.v1.Wait
+	(*ClockSample)(nil),        // 10: fathom.sim.v1.ClockSample
+	(*Fault)(nil),              // 11: fathom.sim.v1.Fault
+	(*Flow)(nil),               // 12: fathom.sim.v1.Flow
+	(*v1.Operation)(nil),       // 13: fathom.v1.Operation
+	(*v1.OperationResult)(nil), // 14: fathom.v1.OperationResult
+	(*v1.Port)(nil),            // 15: fathom.v1.Port
+	(*v1.FirewallRule)(nil),    // 16: fathom.v1.FirewallRule
+	(*v1.Route)(nil),           // 17: fathom.v1.Route
 }
 var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	6,  // 0: fathom.sim.v1.EventBatch.events:type_name -> fathom.sim.v1.Event
 	7,  // 1: fathom.sim.v1.Event.write:type_name -> fathom.sim.v1.Write
 	8,  // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
-	9,  // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
-	10, // 4: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
-	11, // 5: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
-	0,  // 6: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
-	12, // 7: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
-	13, // 8: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
-	14, // 9: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
-	15, // 10: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
-	16, // 11: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
-	2,  // 12: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
-	1,  // 13: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
-	3,  // 14: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
+	9,  // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
+	11, // 5: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
+	12, // 6: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
+	0,  // 7: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
+	13, // 8: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
+	14, // 9: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
+	15, // 10: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
+	16, // 11: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
+	17, // 12: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
+	2,  // 13: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
+	1,  // 14: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
+	3,  // 15: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_fathom_sim_v1_history_proto_init() }
@@ -1106,6 +1229,7 @@ func file_fathom_sim_v1_history_proto_init() {
 		(*Event_Write)(nil),
 		(*Event_Read)(nil),
 		(*Event_ClockSample)(nil),
+		(*Event_Wait)(nil),
 		(*Event_Fault)(nil),
 		(*Event_Flow)(nil),
 	}
@@ -1115,7 +1239,7 @@ func file_fathom_sim_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_sim_v1_history_proto_rawDesc), len(file_fathom_sim_v1_history_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

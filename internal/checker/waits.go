@@ -1,0 +1,50 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+)
+
+// judgeWaits checks that each answer of WaitForVersion names every host that lacked the version,
+// and records in t.versionsInForce the versions that the API declared to be in force.
+func (c *checker) judgeWaits(t *tenant, residences []residence, findings *tally) {
+	slices.SortFunc(t.waits, func(a, b *simv1.Wait) int { return cmp.Compare(a.ReturnTime, b.ReturnTime) })
+	for _, wait := range t.waits {
+		if wait.InForce && wait.Version > t.versionsInForce.last.version {
+			t.versionsInForce.addReport(report{wait.ReturnTime, wait.Version})
+		}
+		if t.unknownTime <= wait.ReturnTime || wait.Version > uint64(len(t.commits)) {
+			findings.addExemptions(exemptUnknownState, 1)
+			continue
+		}
+		omitted := c.listOmittedHosts(t, residences, wait)
+		// An answer names at most 1,000 hosts, and counts the others.
+		if len(omitted) > int(wait.PendingHostCount)-len(wait.PendingHosts) {
+			findings.addViolation(PromiseReports, wait.ReturnTime, func() string {
+				return fmt.Sprintf("tenant %d: WaitForVersion(%d), invoked at %s, returned at %s with in_force %t and %d pending hosts, but omits %d hosts that had not reported the version, such as host-%d",
+					t.id, wait.Version, formatTime(wait.InvokeTime), formatTime(wait.ReturnTime), wait.InForce, wait.PendingHostCount, len(omitted), omitted[0])
+			})
+		}
+	}
+}
+
+// listOmittedHosts returns the hosts that wait does not name, although they had a port of the tenant
+// from its version until it returned, and had not reported that version.
+func (c *checker) listOmittedHosts(t *tenant, residences []residence, wait *simv1.Wait) (hosts []uint32) {
+	newestVersion := t.getNewestVersion(wait.ReturnTime)
+	for _, stay := range residences {
+		if !stay.contains(wait.Version) || !stay.contains(newestVersion) {
+			continue
+		}
+		origin := c.sources.findSource(stay.host)
+		returnTime := wait.ReturnTime + origin.getClockError(wait.ReturnTime)
+		if origin.getReports(stay.host, t.id).findLastBefore(returnTime).version < wait.Version &&
+			origin.hasAllRecords(t.commits[wait.Version-1].earliestTime, returnTime) && !slices.Contains(wait.PendingHosts, stay.host) {
+			hosts = append(hosts, stay.host)
+		}
+	}
+	return hosts
+}
