@@ -2,11 +2,19 @@
 // sequence of operations, which deterministic state machines require, and entries can be sampled by index.
 package densemap
 
-import "slices"
+import (
+	"iter"
+	"slices"
+	"unsafe"
+)
 
-// maxLinearLength is the largest map that is searched linearly. Most tables of a host are this small, and they then
-// need no hash index.
-const maxLinearLength = 8
+// maxLinearBytes is the size of the largest map that is searched linearly. Most tables of a host are this small and
+// not in the CPU cache, where a sequential scan is faster than the dependent loads of a hash index.
+const maxLinearBytes = 1024
+
+func (m *Map[K, V]) getMaxLinearLength() int {
+	return maxLinearBytes / int(unsafe.Sizeof(Entry[K, V]{}))
+}
 
 // Entry is a key with its value.
 type Entry[K comparable, V any] struct {
@@ -26,6 +34,17 @@ func (m *Map[K, V]) Len() int { return len(m.entries) }
 
 // Entries returns the map's own storage. Callers may modify values, but not keys.
 func (m *Map[K, V]) Entries() []Entry[K, V] { return m.entries }
+
+// All iterates over the keys with pointers to their values. The loop must not insert or delete.
+func (m *Map[K, V]) All() iter.Seq2[K, *V] {
+	return func(yield func(K, *V) bool) {
+		for index := range m.entries {
+			if !yield(m.entries[index].Key, &m.entries[index].Value) {
+				return
+			}
+		}
+	}
+}
 
 func (m *Map[K, V]) findIndex(key K) int {
 	if m.indexes != nil {
@@ -68,7 +87,7 @@ func (m *Map[K, V]) Set(key K, value V) *V {
 	last := len(m.entries) - 1
 	if m.indexes != nil {
 		m.indexes[key] = int32(last)
-	} else if len(m.entries) > maxLinearLength {
+	} else if len(m.entries) > m.getMaxLinearLength() {
 		m.rebuildIndexes()
 	}
 	return &m.entries[last].Value
@@ -101,7 +120,7 @@ func (m *Map[K, V]) DeleteFunc(shouldDelete func(key K, value *V) bool) {
 			m.DeleteAt(index)
 		}
 	}
-	if cap(m.entries) > maxLinearLength && len(m.entries) < cap(m.entries)/4 {
+	if cap(m.entries) > m.getMaxLinearLength() && len(m.entries) < cap(m.entries)/4 {
 		m.entries = slices.Clone(m.entries)
 		m.rebuildIndexes()
 	}
@@ -109,7 +128,7 @@ func (m *Map[K, V]) DeleteFunc(shouldDelete func(key K, value *V) bool) {
 
 func (m *Map[K, V]) rebuildIndexes() {
 	m.indexes = nil
-	if len(m.entries) <= maxLinearLength {
+	if len(m.entries) <= m.getMaxLinearLength() {
 		return
 	}
 	m.indexes = make(map[K]int32, len(m.entries))

@@ -14,10 +14,10 @@ func TestMapMatchesBuiltinMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var actual densemap.Map[int, int]
 		expected := map[int]int{}
-		keys := rapid.IntRange(0, 60)
+		keys := rapid.IntRange(0, 200)
 		t.Repeat(map[string]func(*rapid.T){
 			"set": func(t *rapid.T) {
-				for value, key := range rapid.SliceOf(keys).Draw(t, "keys") {
+				for value, key := range rapid.SliceOfN(keys, 30, 100).Draw(t, "keys") {
 					actual.Set(key, value)
 					expected[key] = value
 				}
@@ -34,7 +34,7 @@ func TestMapMatchesBuiltinMap(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				require.Equal(t, len(expected), actual.Len())
-				for key := range 61 {
+				for key := range 201 {
 					value, found := expected[key]
 					require.Equal(t, found, actual.Find(key) != nil)
 					require.Equal(t, value, actual.Get(key))

@@ -61,7 +61,7 @@ func (m *Machine) validateVersions(update *sessionv1.Update) error {
 		if lag > sliceVersion {
 			return fmt.Errorf("tenant %d has lag %d: expected at most its slice version %d", tenantID, lag, sliceVersion)
 		}
-		if t := m.tenants.Get(tenantID); t != nil && sliceVersion < t.sliceVersion {
+		if t := m.tenants.Find(tenantID); t != nil && sliceVersion < t.sliceVersion {
 			return fmt.Errorf("tenant %d has slice version %d: expected at least %d", tenantID, sliceVersion, t.sliceVersion)
 		}
 	}

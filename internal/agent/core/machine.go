@@ -30,7 +30,7 @@ type Machine struct {
 	codec  geneve.Codec
 
 	// The slice.
-	tenants        densemap.Map[uint64, *tenant]
+	tenants        densemap.Map[uint64, tenant]
 	ports          densemap.Map[uint64, *port]
 	tombstones     densemap.Map[geneve.Binding, tombstone]
 	ruleCount      int
@@ -72,7 +72,6 @@ type progress struct {
 
 // tenant is a tenant with a port on the host.
 type tenant struct {
-	id           uint64
 	sliceVersion uint64
 	version      progress
 }
@@ -82,7 +81,6 @@ type port struct {
 	*Port
 	// message is the form in which the port is saved.
 	message    *sessionv1.Port
-	tenant     *tenant
 	learnedAt  Time
 	isAttached bool
 

@@ -71,7 +71,7 @@ func (m *Machine) receiveFromGateway(now Time, header *geneve.Header, payload []
 		}
 		return hasDeparted
 	}
-	if header.Version < p.tenant.version.applied && header.Flags&geneve.FlagReturned == 0 {
+	if header.Version < m.tenants.Find(p.TenantID).version.applied && header.Flags&geneve.FlagReturned == 0 {
 		m.returnPacket(now, header, payload, output)
 		return true
 	}
@@ -158,7 +158,7 @@ func (m *Machine) findDepartureVersion(header *geneve.Header) (version uint64, h
 	if record := m.tombstones.Find(header.Destination); record != nil && (record.version == 0 || record.version > header.Version) {
 		return record.version, true
 	}
-	if t := m.tenants.Get(header.TenantID); t != nil && t.sliceVersion > header.Version {
+	if t := m.tenants.Find(header.TenantID); t != nil && t.sliceVersion > header.Version {
 		return t.sliceVersion, true
 	}
 	return 0, false
@@ -176,7 +176,7 @@ func (m *Machine) returnAfterDeparture(now Time, header *geneve.Header, payload 
 // returnPacket sends a packet that the host must not deliver to a gateway, to be decided again at the host's applied
 // version or later.
 func (m *Machine) returnPacket(now Time, header *geneve.Header, payload []byte, output Output) {
-	if t := m.tenants.Get(header.TenantID); t != nil {
+	if t := m.tenants.Find(header.TenantID); t != nil {
 		header.Version = max(header.Version, t.version.applied)
 	}
 	header.Flags = header.Flags&(geneve.FlagReply|geneve.FlagRouted) | geneve.FlagReturned

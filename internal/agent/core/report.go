@@ -110,9 +110,9 @@ func (m *Machine) TakeReport(report *sessionv1.Report) bool {
 	if m.sequence.durable > m.sequence.reported {
 		report.AcknowledgedSequence, m.sequence.reported = m.sequence.durable, m.sequence.durable
 	}
-	for _, entry := range m.tenants.Entries() {
-		if version := &entry.Value.version; version.durable > version.reported {
-			report.Versions, version.reported = append(report.Versions, entry.Key, version.durable), version.durable
+	for tenantID, t := range m.tenants.All() {
+		if version := &t.version; version.durable > version.reported {
+			report.Versions, version.reported = append(report.Versions, tenantID, version.durable), version.durable
 		}
 	}
 	r.flows.DeleteFunc(func(flow pendingFlowKey, bytesPerSecond *uint64) bool {
@@ -136,10 +136,10 @@ func (m *Machine) TakeReport(report *sessionv1.Report) bool {
 }
 
 func (r *pendingReport) takeChangedDrops() (changed []*sessionv1.DropCounter) {
-	for index := range r.drops.Entries() {
-		if entry := &r.drops.Entries()[index]; entry.Value.count != entry.Value.reportedCount {
-			entry.Value.reportedCount = entry.Value.count
-			changed = append(changed, &sessionv1.DropCounter{TenantId: entry.Key.tenantID, Reason: entry.Key.reason.String(), PacketCount: entry.Value.count})
+	for key, total := range r.drops.All() {
+		if total.count != total.reportedCount {
+			total.reportedCount = total.count
+			changed = append(changed, &sessionv1.DropCounter{TenantId: key.tenantID, Reason: key.reason.String(), PacketCount: total.count})
 		}
 	}
 	return changed
@@ -155,8 +155,8 @@ func (m *Machine) CanSendAsDatagram(report *sessionv1.Report) bool {
 // repeatReport makes the next report hold the acknowledgement and all versions, and go on the connection.
 func (m *Machine) repeatReport() {
 	m.datagramSequence, m.sequence.reported, m.report.hasDurableProgress = 0, 0, true
-	for _, entry := range m.tenants.Entries() {
-		entry.Value.version.reported = 0
+	for _, t := range m.tenants.All() {
+		t.version.reported = 0
 	}
 }
 
@@ -170,8 +170,8 @@ func (m *Machine) StartSession() *sessionv1.Hello {
 	m.repeatReport()
 	r := &m.report
 	r.flows, r.attachments = densemap.Map[pendingFlowKey, uint64]{}, densemap.Map[uint64, bool]{}
-	for index := range r.drops.Entries() {
-		r.drops.Entries()[index].Value.reportedCount = 0
+	for _, total := range r.drops.All() {
+		total.reportedCount = 0
 	}
 	r.areDropsDue = true
 	for _, entry := range m.ports.Entries() {

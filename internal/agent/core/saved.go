@@ -39,9 +39,8 @@ func (m *Machine) NeedsSave() bool { return m.hasUnsavedVersions || m.hasUnsaved
 func (m *Machine) BeginSave(saver *Saver) SavedState {
 	m.sequence.saving = m.sequence.applied
 	versions := saver.update.Versions[:0]
-	for _, entry := range m.tenants.Entries() {
-		t := entry.Value
-		versions = append(versions, t.id, t.sliceVersion, t.sliceVersion-t.version.applied)
+	for tenantID, t := range m.tenants.All() {
+		versions = append(versions, tenantID, t.sliceVersion, t.sliceVersion-t.version.applied)
 		if m.isSynchronized {
 			t.version.saving = t.version.applied
 		}
@@ -60,8 +59,8 @@ func (m *Machine) BeginSave(saver *Saver) SavedState {
 // FinishSave makes the versions and the sequence number of the last BeginSave reportable.
 func (m *Machine) FinishSave() {
 	m.sequence.durable = m.sequence.saving
-	for _, entry := range m.tenants.Entries() {
-		entry.Value.version.durable = entry.Value.version.saving
+	for _, t := range m.tenants.All() {
+		t.version.durable = t.version.saving
 	}
 	m.report.hasDurableProgress = true
 }
@@ -120,7 +119,7 @@ func (m *Machine) Restore(now Time, state SavedState) error {
 	m.hasUnsavedSlice = false
 	m.epoch, m.indexes = update.Epoch, update.Indexes
 	for fields := range slices.Chunk(update.Versions, versionFieldCount) {
-		m.tenants.Set(fields[0], &tenant{id: fields[0], sliceVersion: fields[1], version: progress{applied: fields[1] - fields[2]}})
+		m.tenants.Set(fields[0], tenant{sliceVersion: fields[1], version: progress{applied: fields[1] - fields[2]}})
 	}
 	for index, description := range decoded.ports {
 		m.applyPort(now, description, update.Ports[index], nil) // Only the removal of a rule has output.

@@ -99,7 +99,7 @@ func (m *Machine) fragmentAndTransmit(now Time, p *port, data []byte, info *pack
 func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, traffic policy.Traffic, output Output) packet.DropReason {
 	header := geneve.Header{
 		TenantID:      p.TenantID,
-		Version:       max(p.tenant.version.applied, p.BoundVersion),
+		Version:       max(m.tenants.Find(p.TenantID).version.applied, p.BoundVersion),
 		Source:        p.getBinding(),
 		Service:       geneve.Service(traffic.Service),
 		OpenerPortID:  traffic.OpenerPortID,

@@ -123,12 +123,12 @@ func (m *Machine) applySlice(now Time, update *sessionv1.Update, decoded *decode
 func (m *Machine) applyVersions(versions []uint64) {
 	for fields := range slices.Chunk(versions, versionFieldCount) {
 		tenantID, sliceVersion, lag := fields[0], fields[1], fields[2]
-		t := m.tenants.Get(tenantID)
+		t := m.tenants.Find(tenantID)
 		if t == nil || !m.isSynchronized {
 			lag = 0
 		}
 		if t == nil {
-			t = *m.tenants.Set(tenantID, &tenant{id: tenantID})
+			t = m.tenants.Set(tenantID, tenant{})
 		}
 		t.sliceVersion = max(t.sliceVersion, sliceVersion)
 		t.version.applied = max(t.version.applied, sliceVersion-lag)
@@ -152,7 +152,7 @@ func (m *Machine) applyDeparture(now Time, departure *sessionv1.Departure, newHo
 
 // removeObsoleteState removes the tenants in removed_tenant_ids and, if update replaces the slice, all that it omits.
 func (m *Machine) removeObsoleteState(now Time, update *sessionv1.Update, decoded *decodedUpdate, output Output) {
-	m.tenants.DeleteFunc(func(tenantID uint64, _ **tenant) bool {
+	m.tenants.DeleteFunc(func(tenantID uint64, _ *tenant) bool {
 		return slices.Contains(update.RemovedTenantIds, tenantID) || update.Replace && !isTenantListed(update, tenantID)
 	})
 	listedRules := make(map[portFlow]bool, len(decoded.rules))
@@ -186,7 +186,7 @@ func (m *Machine) applyPort(now Time, description *Port, message *sessionv1.Port
 		m.removePort(now, p, output)
 	}
 	p = &port{
-		Port: description, message: message, tenant: m.tenants.Get(description.TenantID),
+		Port: description, message: message,
 		learnedAt: now, isAttached: m.attachedPorts.Find(description.ID) != nil,
 	}
 	m.ports.Set(p.ID, p)
