@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"time"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/auth"
@@ -21,6 +22,10 @@ type RuntimeConfig struct {
 	DataDirectory string
 	// PollerCount is the number of goroutines that read underlay sockets. The default is GOMAXPROCS, at most 4.
 	PollerCount int
+	// PollInterval, if positive, is the minimum time between two polls of the sockets, and so the longest delay that
+	// it adds to a datagram. With thousands of hosts it saves the wake-up that nearly every datagram would otherwise
+	// cause; a single host should leave it 0. See journal/agent-runtime.md.
+	PollInterval time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

@@ -9,7 +9,7 @@ import (
 
 // poller is a goroutine that reads the underlay sockets of many hosts, one batch from each readable socket in turn.
 type poller struct {
-	sockets *underlay.Poller
+	sockets *underlay.CoalescingPoller
 	stopped chan struct{}
 	// drainer serves the sessions that find packets queued on one of the sockets. A Reader takes 2 MiB, so they share one.
 	drainer struct {
@@ -23,8 +23,8 @@ type poller struct {
 	freeTokens []int
 }
 
-func startPoller() (*poller, error) {
-	sockets, err := underlay.NewPoller()
+func startPoller(interval time.Duration) (*poller, error) {
+	sockets, err := underlay.NewCoalescingPoller(interval)
 	if err != nil {
 		return nil, err
 	}
@@ -58,17 +58,18 @@ func (p *poller) remove(token int) {
 func (p *poller) run() {
 	defer close(p.stopped)
 	reader := underlay.NewReader(readBatchSize)
-	for {
-		tokens, err := p.sockets.Wait(time.Time{})
+	for hasBacklog := false; ; {
+		tokens, err := p.sockets.Wait(hasBacklog)
 		if err != nil {
 			return // The poller was closed.
 		}
+		hasBacklog = false
 		for _, token := range tokens {
 			p.mutex.Lock()
 			readable := p.instances[token]
 			p.mutex.Unlock()
-			if readable != nil {
-				readable.receiveBatch(reader)
+			if readable != nil && !readable.receiveBatch(reader) {
+				hasBacklog = true
 			}
 		}
 	}

@@ -51,7 +51,7 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		startedAt: time.Now().Add(-time.Second), hosts: map[uint64]*Host{},
 	}
 	for range config.PollerCount {
-		started, err := startPoller()
+		started, err := startPoller(config.PollInterval)
 		if err != nil {
 			return nil, errors.Join(err, r.Close())
 		}

@@ -93,7 +93,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	runtime, err := agent.NewRuntime(agent.RuntimeConfig{DataDirectory: filepath.Join(config.DataDirectory, "state")})
+	runtime, err := agent.NewRuntime(agent.RuntimeConfig{DataDirectory: filepath.Join(config.DataDirectory, "state"), PollInterval: time.Millisecond})
 	if err != nil {
 		return err
 	}
