@@ -78,11 +78,7 @@ func (s *server) openSession(conn *wire.Conn) (session *core.Session, err error)
 		return nil, fmt.Errorf("certificate name %q: expected a host ID", conn.Peer.Name)
 	}
 	var greeting *sessionv1.FrontendMessage
-	if err := s.follower.CheckReadiness(); err != nil {
-		greeting = &sessionv1.FrontendMessage{Refusal: &sessionv1.Refusal{Reason: sessionv1.Refusal_REASON_UNAVAILABLE, Detail: err.Error()}}
-	} else {
-		s.callCore(func(time.Duration) { greeting = s.core.Greet(hostID) })
-	}
+	s.callCore(func(time.Duration) { greeting = s.core.Greet(hostID) })
 	key := make([]byte, sessiondatagram.KeyLength)
 	rand.Read(key)
 	codec, err := sessiondatagram.NewCodec(key, hostID, sessiondatagram.Frontend)

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -10,54 +9,45 @@ import (
 	"fathom.example/fathom/internal/underlay"
 )
 
-// reportPollDelay separates two reads of an emptied socket. No host waits for the
-// processing of a report, and one wake-up then serves many.
-const reportPollDelay = 2 * time.Millisecond
+// maxReportReadCount bounds the reads of one receiveReports, so that a flood does not stop the timers.
+const maxReportReadCount = 32
 
-// receiveDatagrams applies the reports that arrive as datagrams, until ctx ends.
-func (s *server) receiveDatagrams(ctx context.Context) error {
-	poller, err := underlay.NewPoller()
-	if err != nil {
-		return err
-	}
-	defer poller.Close()
-	if err := poller.Add(s.datagramSocket, 0); err != nil {
-		return err
-	}
-	defer context.AfterFunc(ctx, poller.Wake)()
-	reader := underlay.NewReader(underlay.DefaultBatchSize)
-	var report sessionv1.Report
-	for ctx.Err() == nil {
-		datagrams, isDrained, err := reader.Read(s.datagramSocket)
-		if err == nil && len(datagrams) == 0 {
-			_, err = poller.Wait(time.Time{})
-		}
+// reportReceiver reads the reports that arrive as datagrams. Its socket is polled by the
+// clock goroutine and is in no epoll set, where each arrival would wake a thread.
+type reportReceiver struct {
+	*server
+	reader *underlay.Reader
+	report sessionv1.Report
+}
+
+// receiveReports applies the queued reports, without blocking.
+func (r *reportReceiver) receiveReports() error {
+	for range maxReportReadCount {
+		datagrams, isDrained, err := r.reader.Read(r.datagramSocket)
 		if err != nil {
-			return fmt.Errorf("receive reports on %s: %w", s.sessionAddress, err)
+			return fmt.Errorf("receive reports on %s: %w", r.sessionAddress, err)
 		}
-		if len(datagrams) == 0 {
-			continue
+		now := r.readClock()
+		r.follower.Lock()
+		for _, datagram := range datagrams {
+			r.handleDatagram(now, datagram.Data)
 		}
-		s.callCore(func(now time.Duration) {
-			for _, datagram := range datagrams {
-				report = sessionv1.Report{Versions: report.Versions[:0]}
-				s.handleDatagram(now, datagram.Data, &report)
-			}
-		})
+		r.follower.Unlock()
 		if isDrained {
-			time.Sleep(reportPollDelay)
+			break
 		}
 	}
 	return nil
 }
 
 // handleDatagram applies a datagram if an open session's host sent it. The caller holds the lock.
-func (s *server) handleDatagram(now time.Duration, datagram []byte, report *sessionv1.Report) {
+func (r *reportReceiver) handleDatagram(now time.Duration, datagram []byte) {
 	hostID, _ := sessiondatagram.ParseHeader(datagram, sessiondatagram.Host)
-	session := s.core.FindOpenSession(hostID)
-	if session == nil || session.Transport.(*hostConnection).codec.Open(datagram, report) != nil {
-		s.invalidDatagramCount++
+	session := r.core.FindOpenSession(hostID)
+	r.report = sessionv1.Report{Versions: r.report.Versions[:0]}
+	if session == nil || session.Transport.(*hostConnection).codec.Open(datagram, &r.report) != nil {
+		r.invalidDatagramCount++
 		return
 	}
-	s.core.HandleReport(now, session, report)
+	r.core.HandleReport(now, session, &r.report)
 }

@@ -36,9 +36,11 @@ type Transport string
 
 const (
 	// TransportDatagram sends them, and receives their reports, as encrypted UDP datagrams.
+	// It is the default.
 	TransportDatagram Transport = "datagram"
 	// TransportTLS sends them on the connection. It needs no UDP between frontends and
-	// hosts, but costs more CPU on both. Use it where that traffic is blocked.
+	// hosts, but costs more CPU and packets. Use it where that traffic is blocked for most hosts;
+	// a single blocked host falls back to its connection by itself.
 	TransportTLS Transport = "tls"
 )
 
@@ -104,12 +106,12 @@ func Run(ctx context.Context, config Config) error {
 	group, serveContext := errgroup.WithContext(serveContext)
 	protocol := wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
 	endpoint := wire.NewEndpoint(config.Credentials, protocol, auth.RoleHost)
-	group.Go(func() error { return endpoint.Serve(serveContext, bufferingListener{sessionListener}, s.serveHost) })
+	listener := bufferingListener{gatedListener{sessionListener, s.follower.CheckReadiness}}
+	group.Go(func() error { return endpoint.Serve(serveContext, listener, s.serveHost) })
 	group.Go(func() error { return s.follower.Run(serveContext) })
-	group.Go(func() error { return s.receiveDatagrams(serveContext) })
-	group.Go(func() error { s.runTicker(serveContext); return nil })
+	group.Go(func() error { return s.sender.runClock(serveContext) })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
-	// One processor is left for the feed and the reports.
+	// One processor is left for the feed and the clock goroutine.
 	for range max(1, runtime.GOMAXPROCS(0)-1) {
 		group.Go(func() error { s.sender.runWorker(serveContext); return nil })
 	}
@@ -173,13 +175,6 @@ func (s *server) getMemberInfo() *feedv1.MemberInfo {
 	defer s.follower.RUnlock()
 	info.IsDraining, info.SessionCount = s.core.IsDraining(), uint32(s.core.GetSessionCount())
 	return info
-}
-
-func (s *server) runTicker(ctx context.Context) {
-	for notify.Sleep(ctx, core.TickInterval) == nil {
-		staleness := s.follower.GetStaleness()
-		s.callCore(func(now time.Duration) { s.core.Tick(now, staleness) })
-	}
 }
 
 // runBarriers performs one linearizable read at a time, each for all the restarted agents that wait.

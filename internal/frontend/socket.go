@@ -12,6 +12,23 @@ import (
 // keeps a working host far below it.
 const maxBacklogSize = 32 << 20
 
+// gatedListener closes connections until checkReadiness returns nil. Refusing them after a TLS
+// handshake would take the processors from loading the snapshot when a whole fleet retries.
+type gatedListener struct {
+	net.Listener
+	checkReadiness func() error
+}
+
+func (l gatedListener) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil || l.checkReadiness() == nil {
+			return conn, err
+		}
+		conn.Close()
+	}
+}
+
 // bufferingListener accepts TCP connections whose writes never block.
 type bufferingListener struct{ net.Listener }
 

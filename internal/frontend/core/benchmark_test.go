@@ -47,6 +47,7 @@ func (c *testCluster) acknowledgeDueMessages() (messageCount int) {
 		report.AcknowledgedSequence = output.Message.Update.Sequence
 		c.frontend.HandleReport(c.now, output.Session, &report)
 		messageCount++
+		c.frontend.scheduler.pacer.fullAt = 0 // The benchmarks measure CPU time, not the rate limit.
 	}
 	return messageCount
 }
@@ -101,7 +102,7 @@ func BenchmarkVersionMessage(b *testing.B) {
 	var delta model.Delta
 	var messageCount int
 	for iteration := 0; b.Loop(); iteration++ {
-		c.now += timerResolution
+		c.now += TimerResolution
 		c.applyMutation(tenantID, newRuleMutation(iteration), &delta)
 		messageCount += c.acknowledgeDueMessages()
 	}

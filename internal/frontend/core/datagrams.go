@@ -11,13 +11,15 @@ const (
 	// retransmissionTimeout is how long a datagram's acknowledgement may take. It is
 	// far above the usual time, because a retransmission adds load.
 	retransmissionTimeout = 400 * time.Millisecond
-	// After that timeout a session uses only its connection, for a time that doubles
-	// with each consecutive timeout, in case the host gets no datagrams at all.
-	minDatagramSuspension = time.Second
-	maxDatagramSuspension = 10 * time.Minute
+	// After that timeout a session uses only its connection, for a time that grows by
+	// suspensionGrowthFactor with each consecutive timeout. A single loss thus adds few packets
+	// to a congested network, and a host that gets no datagrams is rarely delayed by one.
+	minDatagramSuspension  = 125 * time.Millisecond
+	suspensionGrowthFactor = 8
+	maxDatagramSuspension  = 10 * time.Minute
 	// streamCheckInterval is the longest time without an update on the connection, so
-	// that datagrams do not hide its failure.
-	streamCheckInterval = 5 * time.Second
+	// that datagrams do not hide its failure. Each host uses between half and all of it.
+	streamCheckInterval = 30 * time.Second
 )
 
 // datagramState is the state of a session's datagrams. At most one is unacknowledged.
@@ -38,12 +40,13 @@ func (d *datagramState) isOutstanding() bool { return d.retransmitAt != 0 }
 
 // chooseDatagram reports whether a sequenced update, the only unacknowledged one if
 // isAlone, goes as a datagram. If so, it keeps what a retransmission needs.
-func (d *datagramState) chooseDatagram(now time.Duration, update *sessionv1.Update, hasOnlyVersions, isAlone bool) bool {
+func (s *Session) chooseDatagram(now time.Duration, update *sessionv1.Update, hasOnlyVersions, isAlone bool) bool {
+	d := &s.datagram
 	if !d.isAccepted || !hasOnlyVersions || !isAlone || now < d.suspendedUntil || now >= d.streamCheckAt || update.SizeVT() > sessiondatagram.MaxMessageSize {
-		d.streamCheckAt = now + streamCheckInterval
+		d.streamCheckAt = now + streamCheckInterval - time.Duration(mixHash(s.hostID, s.sentSequence)%uint64(streamCheckInterval/2))
 		return false
 	}
-	d.retransmitAt = (now + retransmissionTimeout).Truncate(timerResolution)
+	d.retransmitAt = (now + retransmissionTimeout).Truncate(TimerResolution)
 	d.versions, d.indexes = append(d.versions[:0], update.Versions...), append(d.indexes[:0], update.Indexes...)
 	return true
 }
@@ -58,7 +61,7 @@ func (f *Frontend) buildRetransmission(session *Session, update *sessionv1.Updat
 	}
 	if hasTimedOut {
 		f.counters.DatagramTimeoutCount++
-		datagram.suspension = min(max(2*datagram.suspension, minDatagramSuspension), maxDatagramSuspension)
+		datagram.suspension = min(max(suspensionGrowthFactor*datagram.suspension, minDatagramSuspension), maxDatagramSuspension)
 		datagram.suspendedUntil = f.now + datagram.suspension
 	}
 	datagram.retransmitAt = 0

@@ -23,7 +23,8 @@ func TestVersionsUseDatagramsAndCheckConnectionPeriodically(t *testing.T) {
 	for end := c.now + 2*streamCheckInterval + time.Second; c.now < end; c.advanceTime(50 * time.Millisecond) {
 		c.writeUnrelatedChange()
 	}
-	require.EqualValues(t, 2, c.frontend.counters.VersionUpdateCount-before-c.frontend.counters.DatagramCount)
+	streamCheckCount := c.frontend.counters.VersionUpdateCount - before - c.frontend.counters.DatagramCount
+	require.Contains(t, []uint64{2, 3, 4}, streamCheckCount)
 	require.Zero(t, c.frontend.counters.DatagramTimeoutCount)
 }
 
@@ -47,4 +48,19 @@ func TestLostDatagramDoesNotDelaySliceChange(t *testing.T) {
 	c.writeUnrelatedChange()
 	port := c.createPort("web", 0, "10.0.9.9")
 	require.Contains(t, host.ports, port.Id)
+}
+
+func TestHostWithBlockedDatagramsStaysCurrentOnConnection(t *testing.T) {
+	const changeInterval, changeCount = 100 * time.Millisecond, 1200
+	for _, losesUpdates := range []bool{true, false} {
+		c, host := newDatagramCluster(t)
+		host.losesUpdates, host.losesReports = losesUpdates, !losesUpdates
+		for range changeCount {
+			result := c.writeUnrelatedChange()
+			c.advanceTime(changeInterval)
+			reportedVersion := host.session.tenants[result.TenantID].reportedVersion
+			require.LessOrEqual(t, result.Version-reportedVersion, uint64(retransmissionTimeout/changeInterval)+1)
+		}
+		require.LessOrEqual(t, c.frontend.counters.DatagramTimeoutCount, uint64(5))
+	}
 }

@@ -31,6 +31,7 @@ type Config struct {
 	// Name is this frontend's name in the membership.
 	Name string
 	// VersionInterval is the time between two updates to one host that only advance versions.
+	// A frontend with few sessions uses a shorter one. journal/version-interval.md compares values.
 	VersionInterval time.Duration
 	// MaxSessionCount is the number of connected hosts beyond which others are refused.
 	MaxSessionCount int
@@ -77,6 +78,7 @@ type Frontend struct {
 	tenants    map[uint64]*tenantIndex
 	stable     stableTracker
 	scheduler  scheduler
+	wakeUps    wakeUpLimiter
 	rules      ruleIndex
 	thresholds *offload.Thresholds
 	membership membership
@@ -171,6 +173,7 @@ func (f *Frontend) HandleStatus(status feed.Status) {
 func (f *Frontend) Tick(now, staleness time.Duration) {
 	f.advanceTime(now)
 	f.staleness = staleness
+	f.scheduler.pacer.setRate(len(f.openSessions), f.config.VersionInterval)
 	f.activateWaitingSessions()
 	f.redirectForDrain()
 	if f.thresholds.ObserveGatewayLoad(f.now, f.membership.gatewayLoad) {

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A frontend is underloaded below underloadPercent of the mean session count, less underloadSlack.
-	underloadPercent = 90
-	underloadSlack   = 8
+	// A frontend is balanced within imbalancePercent, plus imbalanceSlack, of the mean session count.
+	imbalancePercent = 10
+	imbalanceSlack   = 8
 	// rebalanceRate is the number of hosts per second that all frontends together
 	// redirect to one underloaded frontend; it limits that one's TLS handshakes.
 	rebalanceRate = 1000
@@ -149,8 +149,9 @@ func (f *Frontend) redirectForDrain() {
 	}
 }
 
-// rebalanceSessions moves part of this frontend's excess to underloaded peers, such
-// as one that has just started. It is called once per second.
+// rebalanceSessions moves part of this frontend's excess to underloaded peers, such as one
+// that has just started. An overloaded frontend, such as the first one that was ready after a
+// restart of all, uses every peer below the mean. It is called once per second.
 func (f *Frontend) rebalanceSessions() {
 	peers := f.membership.peers
 	totalCount := len(f.openSessions)
@@ -158,11 +159,16 @@ func (f *Frontend) rebalanceSessions() {
 		totalCount += int(peer.GetSessionCount())
 	}
 	meanCount := totalCount / (len(peers) + 1)
-	targets := slices.DeleteFunc(slices.Clone(peers), func(peer *feedv1.MemberInfo) bool {
-		return int(peer.GetSessionCount()) >= meanCount*underloadPercent/100-underloadSlack
-	})
+	excessCount, tolerance := len(f.openSessions)-meanCount, meanCount*imbalancePercent/100+imbalanceSlack
+	listPeersBelow := func(count int) []*feedv1.MemberInfo {
+		return slices.DeleteFunc(slices.Clone(peers), func(peer *feedv1.MemberInfo) bool { return int(peer.GetSessionCount()) >= count })
+	}
+	targets := listPeersBelow(meanCount - tolerance)
+	if len(targets) == 0 && excessCount > tolerance {
+		targets = listPeersBelow(meanCount)
+	}
 	// Without a quorum the session counts in the membership may be old.
-	if excessCount := len(f.openSessions) - meanCount; excessCount > 0 && f.staleness < maxStaleness {
+	if excessCount > 0 && f.staleness < maxStaleness {
 		senderCount := len(peers) + 1 - len(targets)
 		f.redirectSessions(min((excessCount+1)/2, 1+rebalanceRate*len(targets)/senderCount), targets)
 	}

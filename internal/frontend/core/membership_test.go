@@ -110,3 +110,14 @@ func TestDrainRedirectsEveryHostAndKeepsServingIt(t *testing.T) {
 	}
 	require.True(t, c.frontend.IsDrained())
 }
+
+func TestOverloadedFrontendShedsToPeersNearMean(t *testing.T) {
+	c := newTestCluster(t, 300)
+	frontends := newServingMembers("frontend", 21)
+	for _, frontend := range frontends[1:] {
+		frontend.Info.SessionCount = 90
+	}
+	c.setMembership(&feedv1.Membership{Frontends: frontends})
+	c.advanceTime(time.Second)
+	require.Len(t, c.takeUpdates(hasRedirect), 100)
+}

@@ -54,7 +54,7 @@ func (f *Frontend) CheckWait(now time.Duration, request *queryv1.WaitRequest) (r
 	}
 	if len(pendingSessions) <= maxExpeditedHostCount {
 		for _, session := range pendingSessions {
-			session.schedule.expeditedUntil = f.now + expediteDuration
+			session.times.expeditedUntil = f.now + expediteDuration
 			f.scheduleSession(session)
 		}
 	}

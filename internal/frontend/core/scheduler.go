@@ -2,35 +2,23 @@ package core
 
 import (
 	"container/heap"
+	"math"
 	"time"
 )
 
 const (
-	// heartbeatInterval is the longest time between two messages to a host.
-	heartbeatInterval = time.Second
-	// livenessInterval is the silence after which a heartbeat asks for an acknowledgement.
-	livenessInterval = 5 * time.Second
-	// timerResolution groups due times, so that one wake-up serves many sessions.
-	timerResolution = 4 * time.Millisecond
-	// A host is sent no version advance while versionWindow updates are
-	// unacknowledged, and no slice change while sliceWindow are.
-	versionWindow = 4
-	sliceWindow   = 64
+	// TimerResolution groups due times, so that one wake-up serves many sessions.
+	TimerResolution = 4 * time.Millisecond
+	// maxTimedDelay is the delay beyond which timed messages alternate with slice changes,
+	// so that no host reaches its silence timeout.
+	maxTimedDelay = 400 * time.Millisecond
 
+	never     = time.Duration(math.MaxInt64)
 	notInHeap = -1
 )
 
-// sessionSchedule holds the times that decide a session's next message.
-type sessionSchedule struct {
-	// nextHeartbeatAt and nextVersionAt are the latest time of the next message and
-	// the earliest time of the next coalesced one.
-	nextHeartbeatAt, nextVersionAt time.Duration
-	// expeditedUntil ends a period without coalescing.
-	expeditedUntil time.Duration
-	// wasIdle is true if coalesced work arrived after nextVersionAt.
-	wasIdle bool
-
-	dueAt     time.Duration
+// schedulerPosition is a session's position in the scheduler.
+type schedulerPosition struct {
 	heapIndex int
 	isUrgent  bool
 }
@@ -41,151 +29,108 @@ type sessionSchedule struct {
 type scheduler struct {
 	urgent []*Session
 	timed  sessionHeap
+	pacer  pacer
+	// wasLastUrgent is true if the last session was taken from urgent.
+	wasLastUrgent bool
 }
 
 func (s *scheduler) enqueueUrgent(session *Session) {
-	if !session.schedule.isUrgent {
-		session.schedule.isUrgent = true
+	if !session.position.isUrgent {
+		session.position.isUrgent = true
 		s.urgent = append(s.urgent, session)
 	}
 }
 
+// getDueTime returns the time at which the session is taken, or never.
+func (s *scheduler) getDueTime(session *Session) time.Duration {
+	if session.position.heapIndex == notInHeap {
+		return never
+	}
+	return s.timed[session.position.heapIndex].dueAt
+}
+
 func (s *scheduler) setDueTime(session *Session, dueAt time.Duration) {
-	schedule := &session.schedule
-	switch {
-	case schedule.heapIndex == notInHeap:
-		schedule.dueAt = dueAt
-		heap.Push(&s.timed, session)
-	case schedule.dueAt != dueAt:
-		schedule.dueAt = dueAt
-		heap.Fix(&s.timed, schedule.heapIndex)
+	if index := session.position.heapIndex; index == notInHeap {
+		heap.Push(&s.timed, timedSession{dueAt, session})
+	} else {
+		s.timed[index].dueAt = dueAt
+		heap.Fix(&s.timed, index)
 	}
 }
 
 func (s *scheduler) cancel(session *Session) {
-	if session.schedule.heapIndex != notInHeap {
-		heap.Remove(&s.timed, session.schedule.heapIndex)
+	if session.position.heapIndex != notInHeap {
+		heap.Remove(&s.timed, session.position.heapIndex)
 	}
+}
+
+// getNextTimes returns the times at which the next urgent and the next timed session may be taken.
+func (s *scheduler) getNextTimes() (urgentAt, timedAt time.Duration) {
+	urgentAt, timedAt = never, never
+	if len(s.urgent) > 0 {
+		urgentAt = s.pacer.getSendTime(urgentBurstSize)
+	}
+	if len(s.timed) > 0 {
+		timedAt = max(s.timed[0].dueAt, s.pacer.getSendTime(timedBurstSize))
+	}
+	return urgentAt, timedAt
 }
 
 // takeDueSession returns the next session that is due, or nil. A timed session
 // stays in the heap until the caller schedules it again.
 func (s *scheduler) takeDueSession(now time.Duration) *Session {
-	if len(s.urgent) > 0 {
-		session := s.urgent[0]
-		s.urgent[0], s.urgent = nil, s.urgent[1:]
-		session.schedule.isUrgent = false
-		return session
+	urgentAt, timedAt := s.getNextTimes()
+	if min(urgentAt, timedAt) > now {
+		return nil
 	}
-	if len(s.timed) > 0 && s.timed[0].schedule.dueAt <= now {
-		return s.timed[0]
+	isTimedStarved := s.wasLastUrgent && len(s.timed) > 0 && now-s.timed[0].dueAt > maxTimedDelay
+	if s.wasLastUrgent = urgentAt <= now && !isTimedStarved; !s.wasLastUrgent {
+		return s.timed[0].session
 	}
-	return nil
+	session := s.urgent[0]
+	s.urgent[0], s.urgent = nil, s.urgent[1:]
+	session.position.isUrgent = false
+	return session
 }
 
 // GetNextPollTime returns the earliest time at which Poll may have output, unless
 // another call comes first. A time in the past means at once.
 func (f *Frontend) GetNextPollTime() time.Duration {
-	switch {
-	case len(f.scheduler.urgent) > 0 || f.rules.hasStaleRules():
-		return 0
-	case len(f.scheduler.timed) > 0:
-		return f.scheduler.timed[0].schedule.dueAt
-	}
-	return f.now + heartbeatInterval
-}
-
-func (s *Session) hasSliceChange() bool {
-	return s.needsReplace || len(s.dirtyPortIDs) > 0 || len(s.dirtyRuleKeys) > 0
-}
-
-// canSendSliceChange reports whether the session has a slice change and room for it.
-func (s *Session) canSendSliceChange() bool {
-	return s.phase == phaseActive && s.hasSliceChange() && s.sentSequence-s.acknowledgedSequence < sliceWindow
-}
-
-// canSendCoalescedWork reports whether the session has work that waits for its version interval, and room for it.
-func (s *Session) canSendCoalescedWork() bool {
-	return s.phase == phaseActive && (len(s.dirtyTenants) > 0 || s.dirtyParts&promptParts != 0) &&
-		s.sentSequence-s.acknowledgedSequence < versionWindow && !s.datagram.isOutstanding()
-}
-
-// getVersionDueTime returns the earliest time for the session's coalesced work.
-func (f *Frontend) getVersionDueTime(session *Session) time.Duration {
-	if f.now < session.schedule.expeditedUntil {
+	urgentAt, timedAt := f.scheduler.getNextTimes()
+	dueAt := min(urgentAt, timedAt, f.now+heartbeatInterval)
+	if dueAt <= f.now || f.rules.hasStaleRules() {
 		return 0
 	}
-	return session.schedule.nextVersionAt
+	return (dueAt + TimerResolution - 1).Truncate(TimerResolution)
 }
 
-// scheduleSession gives a session its position in the scheduler, after any change to its work.
-func (f *Frontend) scheduleSession(session *Session) {
-	if session.phase == phaseCatchingUp || session.phase == phaseClosed {
-		return
-	}
-	schedule := &session.schedule
-	if session.canSendSliceChange() {
-		f.scheduler.enqueueUrgent(session)
-	}
-	dueAt := schedule.nextHeartbeatAt
-	if session.canSendCoalescedWork() {
-		dueAt = min(dueAt, f.getVersionDueTime(session))
-	}
-	if session.datagram.isOutstanding() {
-		dueAt = min(dueAt, session.datagram.retransmitAt)
-	}
-	if dueAt < f.now {
-		// Overdue sessions are served in the order in which they became due.
-		if schedule.heapIndex != notInHeap && schedule.dueAt <= f.now {
-			return
-		}
-		dueAt, schedule.wasIdle = f.now, true
-	}
-	f.scheduler.setDueTime(session, dueAt)
-}
-
-// startVersionInterval is called when a session is sent coalesced work. One change
-// wakes many idle hosts together, so their first interval has a random length of
-// one half to one; that spreads their later messages.
-func (f *Frontend) startVersionInterval(session *Session) {
-	interval := f.config.VersionInterval
-	if session.schedule.wasIdle {
-		interval -= time.Duration(mixHash(session.hostID, session.sentSequence) % uint64(interval/2+1))
-	}
-	session.schedule.nextVersionAt, session.schedule.wasIdle = (f.now + interval).Truncate(timerResolution), false
-}
-
-// mixHash returns a well-distributed hash of two numbers.
-func mixHash(a, b uint64) uint64 {
-	const multiplier = 0x9e3779b97f4a7c15
-	hash := a*multiplier ^ b
-	for range 2 {
-		hash = (hash ^ hash>>32) * multiplier
-	}
-	return hash ^ hash>>29
+// timedSession holds its due time itself, so that comparisons read no Session.
+type timedSession struct {
+	dueAt   time.Duration
+	session *Session
 }
 
 // sessionHeap implements heap.Interface, by due time.
-type sessionHeap []*Session
+type sessionHeap []timedSession
 
 func (h sessionHeap) Len() int           { return len(h) }
-func (h sessionHeap) Less(i, j int) bool { return h[i].schedule.dueAt < h[j].schedule.dueAt }
+func (h sessionHeap) Less(i, j int) bool { return h[i].dueAt < h[j].dueAt }
 
 func (h sessionHeap) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].schedule.heapIndex, h[j].schedule.heapIndex = i, j
+	h[i].session.position.heapIndex, h[j].session.position.heapIndex = i, j
 }
 
 func (h *sessionHeap) Push(value any) {
-	session := value.(*Session)
-	session.schedule.heapIndex = len(*h)
-	*h = append(*h, session)
+	entry := value.(timedSession)
+	entry.session.position.heapIndex = len(*h)
+	*h = append(*h, entry)
 }
 
 func (h *sessionHeap) Pop() any {
 	lastIndex := len(*h) - 1
-	session := (*h)[lastIndex]
-	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
-	session.schedule.heapIndex = notInHeap
-	return session
+	entry := (*h)[lastIndex]
+	(*h)[lastIndex], *h = timedSession{}, (*h)[:lastIndex]
+	entry.session.position.heapIndex = notInHeap
+	return entry
 }

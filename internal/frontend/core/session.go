@@ -42,7 +42,8 @@ type Session struct {
 	hostID    uint64
 	phase     phase
 	listIndex int
-	schedule  sessionSchedule
+	position  schedulerPosition
+	times     sessionTimes
 	datagram  datagramState
 	// hello is kept until the session becomes active.
 	hello         *sessionv1.Hello
@@ -139,7 +140,8 @@ func (f *Frontend) OpenSession(now time.Duration, hostID uint64, hello *sessionv
 	refusal := f.checkAdmission(hostID)
 	session := &Session{
 		Transport: transport, hostID: hostID, hello: hello, phaseChangedAt: f.now, dirtyParts: allParts,
-		ports: map[uint64]slicePort{}, tenants: map[uint64]*hostTenant{}, schedule: sessionSchedule{heapIndex: notInHeap},
+		ports: map[uint64]slicePort{}, tenants: map[uint64]*hostTenant{},
+		position: schedulerPosition{heapIndex: notInHeap}, times: sessionTimes{versionAt: never},
 	}
 	session.datagram.isAccepted = hello.AcceptsDatagrams
 	f.counters.OpenedSessionCount++

@@ -68,10 +68,13 @@ func (f *Frontend) Poll(now time.Duration) Output {
 		}
 		update, isDatagram := f.buildUpdate(session)
 		if update != nil {
-			session.schedule.nextHeartbeatAt = (f.now + heartbeatInterval).Truncate(timerResolution)
+			session.times.heartbeatAt = (f.now + heartbeatInterval).Truncate(TimerResolution)
+			f.scheduler.pacer.recordMessage(f.now)
 		}
-		f.scheduler.setDueTime(session, session.schedule.nextHeartbeatAt)
-		f.scheduleSession(session)
+		f.scheduler.setDueTime(session, f.computeDueTime(session))
+		if session.canSendSliceChange() { // The update was a retransmission.
+			f.scheduler.enqueueUrgent(session)
+		}
 		if update != nil {
 			f.scratch.message.Update = update
 			return Output{Session: session, Message: &f.scratch.message, IsDatagram: isDatagram}
@@ -83,7 +86,7 @@ func (f *Frontend) Poll(now time.Duration) Output {
 func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDatagram bool) {
 	update = &f.scratch.update
 	*update = sessionv1.Update{Versions: update.Versions[:0], StalenessMs: f.encodeStaleness()}
-	isHeartbeatDue := f.now >= session.schedule.nextHeartbeatAt
+	isHeartbeatDue := f.now >= session.times.heartbeatAt
 	isLivenessDue := isHeartbeatDue && session.isSynchronized() &&
 		session.acknowledgedSequence == session.sentSequence && f.now-session.lastContactAt >= livenessInterval
 	var hasOnlyVersions bool
@@ -97,13 +100,13 @@ func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDa
 		} else {
 			f.counters.SliceUpdateCount++
 		}
-	case isLivenessDue || session.canSendCoalescedWork() && (isHeartbeatDue || f.now >= f.getVersionDueTime(session)):
+	case isLivenessDue || session.canSendCoalescedWork() && (isHeartbeatDue || f.now >= session.times.versionAt):
 		hasOnlyVersions = session.dirtyParts == 0
 		f.appendSlice(session, update)
 		if len(update.Versions) == 0 && hasOnlyVersions && !isHeartbeatDue {
 			return nil, false
 		}
-		f.startVersionInterval(session)
+		session.times.idleAt = f.now + idleIntervalCount*f.getVersionInterval()
 		f.counters.VersionUpdateCount++
 	case isHeartbeatDue:
 		f.appendUnsequencedParts(session, update)
@@ -117,7 +120,7 @@ func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDa
 		session.lastProgressAt = f.now
 	}
 	session.sentSequence = update.Sequence
-	if isDatagram = session.datagram.chooseDatagram(f.now, update, hasOnlyVersions, isAlone); isDatagram {
+	if isDatagram = session.chooseDatagram(f.now, update, hasOnlyVersions, isAlone); isDatagram {
 		f.counters.DatagramCount++
 	}
 	return update, isDatagram

@@ -51,7 +51,7 @@ func TestAppliedVersionFollowsStablePosition(t *testing.T) {
 func TestVersionsAreCoalescedAndStaggered(t *testing.T) {
 	const hostCount, intervalCount, changesPerInterval = 100, 10, 20
 	c := newSpreadCluster(t, hostCount)
-	interval := c.frontend.config.VersionInterval
+	interval := c.frontend.getVersionInterval()
 	var versions []uint64
 	var messageCount uint64
 	for step := range intervalCount * changesPerInterval {
