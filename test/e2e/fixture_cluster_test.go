@@ -1,0 +1,164 @@
+package e2e
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/devcluster"
+	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/simhost/simclient"
+)
+
+const (
+	// waitTimeout bounds a wait for something that must happen. It is not a performance limit.
+	waitTimeout  = client.MaxTimeout
+	pollInterval = 100 * time.Millisecond
+	// offloadThreshold is in bytes per second. It is far from the rates of both light and heavy flows.
+	offloadThreshold = 100_000
+	// defaultHostCount gives each packetPath two hosts in each of two simulators.
+	defaultHostCount = 24
+)
+
+// clusterSemaphore limits the clusters that run at once.
+var clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+
+// cluster is a running cluster with an operator's client, bound to one test or subtest.
+type cluster struct {
+	*devcluster.Cluster
+	t          *testing.T
+	api        *client.Client
+	simulators map[string]*simclient.Client
+	recording  *recording
+}
+
+// startCluster marks t as parallel and starts a cluster. The zero size is 3 controllers, 2 frontends,
+// 2 gateways and 2 tenant shards. The hosts are always divided between 2 simulators.
+func startCluster(t *testing.T, size devcluster.Size) *cluster {
+	t.Parallel()
+	clusterSemaphore <- struct{}{}
+	t.Cleanup(func() { <-clusterSemaphore })
+
+	size.Controllers, size.Frontends, size.Gateways = cmp.Or(size.Controllers, 3), cmp.Or(size.Frontends, 2), cmp.Or(size.Gateways, 2)
+	size.Hosts, size.TenantShardCount = cmp.Or(size.Hosts, defaultHostCount), cmp.Or(size.TenantShardCount, 2)
+	size.HostsPerSimhost = size.Hosts / 2
+	size.ExtraArguments = map[inventory.Role][]string{
+		inventory.Gateway:  size.ExtraArguments[inventory.Gateway],
+		inventory.Frontend: slices.Concat(size.ExtraArguments[inventory.Frontend], []string{"--offload-threshold", strconv.Itoa(offloadThreshold)}),
+	}
+	processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), size)
+	require.NoError(t, err)
+	c := &cluster{Cluster: processes, t: t, simulators: map[string]*simclient.Client{}}
+	t.Cleanup(c.killProcesses)
+	c.startProcesses()
+
+	c.api = c.newClient(func(*client.Config) {})
+	trust, err := auth.ParseTrust([]byte(c.api.Config().CACertificate))
+	require.NoError(t, err)
+	for _, process := range c.ListByRole(inventory.Simhost) {
+		c.simulators[process.Name] = simclient.New(process.Address.String(), trust, c.api.Config().Token)
+	}
+	c.startRecording()
+	return c
+}
+
+// bindTo returns the same cluster with its failures reported to t.
+func (c *cluster) bindTo(t *testing.T) *cluster {
+	bound := *c
+	bound.t = t
+	return &bound
+}
+
+// startProcesses starts every stopped process, and waits until all are ready.
+func (c *cluster) startProcesses() {
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(c.t, c.Up(ctx))
+}
+
+// killProcesses also fails the test if a process has panicked, and prints the end of each log of a failed test.
+func (c *cluster) killProcesses() {
+	const printedByteCount = 1500
+	names := c.ListNames(inventory.Roles...)
+	assert.NoError(c.t, c.Kill(names...))
+	for _, name := range names {
+		log, err := os.ReadFile(c.GetLogPath(name))
+		assert.NoError(c.t, err)
+		for _, marker := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE"} {
+			if index := bytes.Index(log, []byte(marker)); index >= 0 {
+				c.t.Errorf("%s: %s", name, log[index:min(len(log), index+4*printedByteCount)])
+			}
+		}
+		if c.t.Failed() {
+			c.t.Logf("end of the log of %s:\n%s", name, log[max(0, len(log)-printedByteCount):])
+		}
+	}
+}
+
+func (c *cluster) getProcess(name string) inventory.Process {
+	process, err := c.GetProcess(name)
+	require.NoError(c.t, err)
+	return process
+}
+
+func (c *cluster) getDataDirectory(name string) string {
+	return filepath.Join(c.Directory, c.getProcess(name).DataDirectory)
+}
+
+func (c *cluster) getSimulator(host uint32) *simclient.Client {
+	process, err := c.FindSimhost(int(host))
+	require.NoError(c.t, err)
+	return c.simulators[process.Name]
+}
+
+func (c *cluster) newClient(modify func(*client.Config)) *client.Client {
+	config, err := client.LoadConfig(c.GetClientConfigPath())
+	require.NoError(c.t, err)
+	config.Timeout = waitTimeout
+	modify(&config)
+	created, err := client.New(config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(created.Close)
+	return created
+}
+
+// newPinnedClient returns a client that knows only the named controller.
+func (c *cluster) newPinnedClient(name string, timeout time.Duration) *client.Client {
+	return c.newClient(func(config *client.Config) {
+		config.Endpoints, config.Timeout, config.FailoverTimeout = []string{c.getProcess(name).Address.String()}, timeout, timeout
+	})
+}
+
+// runCommand runs fathom in the cluster's directory, requires expectedExitCode, and returns the JSON output.
+func (c *cluster) runCommand(expectedExitCode int, arguments ...string) (object map[string]any) {
+	c.t.Helper()
+	var stderr bytes.Buffer
+	command := exec.CommandContext(c.t.Context(), c.Command[0], append(arguments, "-o", "json")...)
+	command.Dir, command.Stderr, command.Env = c.Directory, &stderr, []string{client.ConfigVariable + "=" + c.GetClientConfigPath()}
+	stdout, err := command.Output()
+	require.Equal(c.t, expectedExitCode, command.ProcessState.ExitCode(), "fathom %s: %v: %s%s", arguments, err, stdout, &stderr)
+	require.NoError(c.t, json.Unmarshal(stdout, &object))
+	return object
+}
+
+// waitUntil repeats check until it passes.
+func (c *cluster) waitUntil(check func(*assert.CollectT)) {
+	c.t.Helper()
+	require.EventuallyWithT(c.t, check, waitTimeout, pollInterval)
+}
+
+func getError[Response any](_ Response, err error) error { return err }

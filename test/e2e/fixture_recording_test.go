@@ -1,0 +1,137 @@
+package e2e
+
+import (
+	"context"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/checker"
+	"fathom.example/fathom/internal/history"
+)
+
+// maxTransitTime exceeds the time for which a gateway may hold a packet.
+const maxTransitTime = 2200 * time.Millisecond
+
+// recording is the history of one cluster.
+type recording struct {
+	*history.Writer
+	directory  string
+	lastFlowID atomic.Uint64
+	isFinished bool
+
+	// mutex guards the simulators' files in directory, and the fields below.
+	mutex    sync.Mutex
+	latest   *records
+	readTime time.Time
+}
+
+// records is what the simulators have recorded so far.
+type records struct {
+	// exchanges is indexed by flow ID, then by sequence number.
+	exchanges map[uint64][]exchange
+	reports   []history.Report
+}
+
+// exchange is one packet of a flow, and every delivery that it caused.
+type exchange struct {
+	sequence uint32
+	// sendTime is 0 if the packet was not sent.
+	sendTime          int64
+	requests, replies []history.Delivery
+}
+
+func (c *cluster) startRecording() {
+	c.recording = &recording{directory: filepath.Join(c.t.ArtifactDir(), "history")}
+	for name, simulator := range c.simulators {
+		require.NoError(c.t, getError(simulator.StartRecording(c.t.Context(), &simv1.StartRecordingRequest{Source: name})))
+	}
+	var err error
+	c.recording.Writer, err = history.Create(c.recording.directory, &simv1.Header{Source: "driver"})
+	require.NoError(c.t, err)
+	c.t.Cleanup(c.judgeRecording)
+}
+
+// judgeRecording ends all flows and runs the checker, once. The simulators continue to record.
+func (c *cluster) judgeRecording() {
+	if c.recording.isFinished {
+		return
+	}
+	c.recording.isFinished = true
+	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
+	defer cancel()
+	defer c.logDiagnostics()
+	for _, simulator := range c.simulators {
+		require.NoError(c.t, getError(simulator.StopFlows(ctx, &simv1.StopFlowsRequest{All: true})))
+	}
+	time.Sleep(maxTransitTime)
+	c.recording.mutex.Lock()
+	defer c.recording.mutex.Unlock()
+	for name, simulator := range c.simulators {
+		require.NoError(c.t, getError(simulator.StopRecording(ctx, &simv1.StopRecordingRequest{})))
+		require.NoError(c.t, simulator.FetchRecording(ctx, c.recording.directory))
+		require.NoError(c.t, getError(simulator.StartRecording(ctx, &simv1.StartRecordingRequest{Source: name})))
+	}
+	require.NoError(c.t, c.recording.Close())
+	result, err := checker.Check(c.recording.directory, checker.Options{})
+	require.NoError(c.t, err)
+	c.t.Logf("checker: %+v, exemptions %v", result.Counts, result.Exemptions)
+	for _, violation := range result.Violations {
+		c.t.Errorf("violation of %s: %s", violation.Promise, violation.Description)
+	}
+}
+
+// readRecords returns records that are at most pollInterval old.
+func (c *cluster) readRecords() (*records, error) {
+	r := c.recording
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.readTime) < pollInterval {
+		return r.latest, nil
+	}
+	for _, simulator := range c.simulators {
+		if err := simulator.FetchRecording(c.t.Context(), r.directory); err != nil {
+			return nil, err
+		}
+	}
+	files, err := history.ListFiles(r.directory)
+	if err != nil {
+		return nil, err
+	}
+	read := &records{exchanges: map[uint64][]exchange{}}
+	visitor := history.Visitor{
+		Report:   func(report history.Report) { read.reports = append(read.reports, report) },
+		Send:     func(send history.Send) { read.addSend(send) },
+		Delivery: read.addDelivery,
+	}
+	for _, file := range files {
+		if _, err := file.Read(visitor); err != nil {
+			return nil, err
+		}
+	}
+	r.latest, r.readTime = read, time.Now()
+	return read, nil
+}
+
+func (r *records) addSend(send history.Send) *exchange {
+	for len(r.exchanges[send.FlowID]) <= int(send.Sequence) {
+		r.exchanges[send.FlowID] = append(r.exchanges[send.FlowID], exchange{})
+	}
+	added := &r.exchanges[send.FlowID][send.Sequence]
+	if !send.Reply && send.Hop == 0 {
+		added.sequence, added.sendTime = send.Sequence, send.Time
+	}
+	return added
+}
+
+func (r *records) addDelivery(delivery history.Delivery) {
+	if cause := r.addSend(delivery.Send); delivery.Send.Reply {
+		cause.replies = append(cause.replies, delivery)
+	} else {
+		cause.requests = append(cause.requests, delivery)
+	}
+}

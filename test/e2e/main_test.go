@@ -1,0 +1,58 @@
+// Package e2e tests whole clusters of real processes with simulated VMs.
+//
+// Each test has its own cluster, and records every write, version report and packet. A test asserts
+// the result that it is about; when it ends, the checker also judges the whole record against
+// docs/guarantees.md. A failed test keeps its logs and record if `go test` has the flag -artifacts.
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/vishvananda/netlink"
+
+	"fathom.example/fathom/internal/bench/faults"
+	"fathom.example/fathom/internal/cli"
+)
+
+// namespaceErr is nil if the tests run in their own network namespace, where they may filter packets.
+var namespaceErr error
+
+// TestMain lets the test binary act as the fathom command, and runs the tests in a new network namespace if it can.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
+		os.Exit(cli.Main())
+	}
+	exitCode, err := runInNamespace(m)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		exitCode = 1
+	}
+	os.Exit(exitCode)
+}
+
+func runInNamespace(m *testing.M) (exitCode int, err error) {
+	loopback, err := netlink.LinkByName("lo")
+	if err != nil {
+		return 0, err
+	}
+	// Only a new namespace has its loopback device down.
+	if loopback.Attrs().Flags&net.FlagUp == 0 {
+		if err := netlink.LinkSetUp(loopback); err != nil {
+			return 0, err
+		}
+		return m.Run(), nil
+	}
+	command, err := faults.NewNamespaceCommand(os.Args[1:]...)
+	if err != nil {
+		return 0, err
+	}
+	command.Stdout, command.Stderr = os.Stdout, os.Stderr
+	if namespaceErr = command.Start(); namespaceErr != nil {
+		return m.Run(), nil
+	}
+	return 0, command.Wait()
+}

@@ -1,0 +1,61 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/history"
+)
+
+// A tenant's path selects the rate at which its flow starts: 1.1 times the threshold if direct, otherwise 0.9 times.
+func TestRateNearTheThresholdDoesNotFlap(t *testing.T) {
+	const packetSize, period, duration = 1000, 6 * time.Second, time.Minute
+	runOnEachPath(t, func(t *testing.T, n *tenant) {
+		definition := n.newServerFlow(80)
+		definition.Size, definition.PacketsPerSecond = packetSize, 0.9*offloadThreshold/packetSize
+		steady := n.startFlow(definition)
+		definition.SourcePort++
+		definition.PacketsPerSecond, definition.OnPeriod, definition.OffPeriod = 0.2*offloadThreshold/packetSize, int64(period), int64(period)
+		if n.path == history.PathGateway {
+			definition.StartTime = history.Now() + int64(period)
+		}
+		intermittent := n.startFlow(definition)
+		time.Sleep(duration)
+
+		paths := listPaths(steady.requireNoLoss(0, n.server))
+		require.Contains(t, paths, history.PathDirect)
+		require.LessOrEqual(t, len(paths)-1, 2, "path changes: %v", paths)
+		intermittent.requireNoLoss(0, n.server)
+	})
+}
+
+func TestOffloadAndWithdrawalLoseNoPacket(t *testing.T) {
+	runOnEachPath(t, func(_ *testing.T, n *tenant) {
+		n.enforce(newHTTPOnlyPolicy()...)
+		// A direct rule covers both directions, so the heavy flow runs with the light one or against it.
+		heavySender, heavyReceiver := n.client, n.server
+		if n.path == history.PathGateway {
+			heavySender, heavyReceiver = n.server, n.client
+		}
+		n.path = history.PathGateway
+		light := n.openConnection(80)
+
+		n.path = history.PathDirect
+		definition := n.newFlow(heavySender, heavyReceiver.Addresses[0], 80)
+		definition.SourcePort++
+		heavy := n.startFlow(definition)
+		light.waitForPath(n.server, history.PathDirect)
+		heavy.requireNoLoss(0, heavyReceiver)
+
+		heavy.stop()
+		light.waitForPath(n.server, history.PathGateway)
+		n.waitUntil(func(t *assert.CollectT) {
+			require.Empty(t, n.listDirectRules(t))
+			require.Zero(t, n.getSimulatedHost(t, n.clientHost).DirectRuleCount+n.getSimulatedHost(t, n.serverHost).DirectRuleCount)
+		})
+		light.requireNoLoss(0, n.server)
+	})
+}
