@@ -64,10 +64,11 @@ func (c *hostConnection) flushFrames() (byteCount int) {
 
 // serveHost runs the session of one connection.
 func (s *server) serveHost(_ context.Context, conn *wire.Conn) {
+	conn.NetConn().(*admittedSocket).finishHandshake()
 	session, err := s.openSession(conn)
 	if err == nil {
 		err = s.readReports(conn, session)
-		s.callCore(func(now time.Duration) { s.core.CloseSession(now, session) })
+		s.callCoreForConnection(func(now time.Duration) { s.core.CloseSession(now, session) })
 	}
 	slog.Debug("session ended", "host_id", conn.Peer.Name, "error", err)
 }
@@ -78,7 +79,7 @@ func (s *server) openSession(conn *wire.Conn) (session *core.Session, err error)
 		return nil, fmt.Errorf("certificate name %q: expected a host ID", conn.Peer.Name)
 	}
 	var greeting *sessionv1.FrontendMessage
-	s.callCore(func(time.Duration) { greeting = s.core.Greet(hostID) })
+	s.callCoreForConnection(func(time.Duration) { greeting = s.core.Greet(hostID) })
 	key := make([]byte, sessiondatagram.KeyLength)
 	rand.Read(key)
 	codec, err := sessiondatagram.NewCodec(key, hostID, sessiondatagram.Frontend)
@@ -101,7 +102,7 @@ func (s *server) openSession(conn *wire.Conn) (session *core.Session, err error)
 	if message.Hello == nil {
 		return nil, errors.New("the first message is not a hello")
 	}
-	s.callCore(func(now time.Duration) {
+	s.callCoreForConnection(func(now time.Duration) {
 		session = s.core.OpenSession(now, hostID, message.Hello, &hostConnection{conn: conn, codec: codec})
 	})
 	signalChannel(s.barrierRequests)
@@ -117,6 +118,6 @@ func (s *server) readReports(conn *wire.Conn, session *core.Session) error {
 		if message.Report == nil {
 			return errors.New("a message after the hello is not a report")
 		}
-		s.callCore(func(now time.Duration) { s.core.HandleReport(now, session, message.Report) })
+		s.callCoreForConnection(func(now time.Duration) { s.core.HandleReport(now, session, message.Report) })
 	}
 }

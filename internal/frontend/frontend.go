@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,11 +65,15 @@ type server struct {
 	follower  *replica.Follower
 	core      *core.Frontend
 	startedAt time.Time
+	// connectionMutex lets one connection's goroutine at a time wait for that lock, so
+	// that the feed never queues behind thousands of them.
+	connectionMutex sync.Mutex
 
 	sessionAddress, feedAddress string
 	transport                   Transport
 	datagramSocket              *underlay.Socket
 	sender                      *sender
+	listener                    *admissionListener
 	// invalidDatagramCount is guarded by the lock.
 	invalidDatagramCount uint64
 	// barrierRequests holds a token while a session may await a linearizable read.
@@ -99,15 +104,14 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("session-address %q: %w", config.SessionAddress, err)
 	}
 	defer datagramSocket.Close()
-	s := newServer(config, datagramSocket, feedListener)
+	s := newServer(config, datagramSocket, sessionListener, feedListener)
 
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	group, serveContext := errgroup.WithContext(serveContext)
 	protocol := wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
 	endpoint := wire.NewEndpoint(config.Credentials, protocol, auth.RoleHost)
-	listener := bufferingListener{gatedListener{sessionListener, s.follower.CheckReadiness}}
-	group.Go(func() error { return endpoint.Serve(serveContext, listener, s.serveHost) })
+	group.Go(func() error { return endpoint.Serve(serveContext, s.listener, s.serveHost) })
 	group.Go(func() error { return s.follower.Run(serveContext) })
 	group.Go(func() error { return s.sender.runClock(serveContext) })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
@@ -135,7 +139,7 @@ func openListener(flagName, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func newServer(config Config, datagramSocket *underlay.Socket, feedListener net.Listener) *server {
+func newServer(config Config, datagramSocket *underlay.Socket, sessionListener, feedListener net.Listener) *server {
 	s := &server{
 		startedAt:       time.Now(),
 		sessionAddress:  datagramSocket.Address().String(),
@@ -152,6 +156,11 @@ func newServer(config Config, datagramSocket *underlay.Socket, feedListener net.
 	})
 	s.core = core.New(config.Core, s.follower.State)
 	s.sender = newSender(s)
+	s.listener = &admissionListener{
+		Listener: sessionListener, checkReadiness: s.follower.CheckReadiness,
+		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
+		handshakeSlots:     make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+	}
 	config.Monitor.Registry.MustRegister(collector{s})
 	config.Monitor.SetReadinessCheck(s.follower.CheckReadiness)
 	return s
@@ -167,6 +176,13 @@ func (s *server) callCore(call func(now time.Duration)) {
 	defer s.follower.Unlock()
 	call(now)
 	s.sender.scheduleWakeUp(now)
+}
+
+// callCoreForConnection is callCore for the goroutine of a host's connection.
+func (s *server) callCoreForConnection(call func(now time.Duration)) {
+	s.connectionMutex.Lock()
+	defer s.connectionMutex.Unlock()
+	s.callCore(call)
 }
 
 func (s *server) getMemberInfo() *feedv1.MemberInfo {

@@ -12,38 +12,6 @@ import (
 // keeps a working host far below it.
 const maxBacklogSize = 32 << 20
 
-// gatedListener closes connections until checkReadiness returns nil. Refusing them after a TLS
-// handshake would take the processors from loading the snapshot when a whole fleet retries.
-type gatedListener struct {
-	net.Listener
-	checkReadiness func() error
-}
-
-func (l gatedListener) Accept() (net.Conn, error) {
-	for {
-		conn, err := l.Listener.Accept()
-		if err != nil || l.checkReadiness() == nil {
-			return conn, err
-		}
-		conn.Close()
-	}
-}
-
-// bufferingListener accepts TCP connections whose writes never block.
-type bufferingListener struct{ net.Listener }
-
-func (l bufferingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	raw, err := conn.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, conn.Close())
-	}
-	return &bufferingSocket{Conn: conn, raw: raw}, nil
-}
-
 // bufferingSocket writes what the kernel takes at once, and leaves the rest to a
 // goroutine that exists only while there is a backlog. So a host that does not read
 // delays no other, and an idle one needs no writing goroutine.
@@ -54,6 +22,12 @@ type bufferingSocket struct {
 	mutex      sync.Mutex
 	backlog    []byte
 	isDraining bool
+}
+
+// newBufferingSocket wraps a TCP connection so that its writes never block.
+func newBufferingSocket(conn net.Conn) (*bufferingSocket, error) {
+	raw, err := conn.(*net.TCPConn).SyscallConn()
+	return &bufferingSocket{Conn: conn, raw: raw}, err
 }
 
 func (s *bufferingSocket) Write(data []byte) (int, error) {

@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"crypto/rand"
-	"errors"
 	"io"
 	"net"
 	"slices"
@@ -19,7 +18,9 @@ func connectSockets(t *testing.T) (buffering, peer net.Conn) {
 	defer listener.Close()
 	peer, err = net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
-	buffering, err = bufferingListener{listener}.Accept()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	buffering, err = newBufferingSocket(accepted)
 	require.NoError(t, err)
 	t.Cleanup(func() { buffering.Close(); peer.Close() })
 	return buffering, peer
@@ -47,26 +48,4 @@ func TestBacklogIsBounded(t *testing.T) {
 		_, err = socket.Write(chunk)
 	}
 	require.ErrorContains(t, err, "bytes are unsent")
-}
-
-func TestListenerClosesConnectionsUntilReady(t *testing.T) {
-	listener, err := wire.Listen(anyLoopbackPort)
-	require.NoError(t, err)
-	defer listener.Close()
-	var peers [2]net.Conn
-	for index := range peers {
-		peers[index], err = net.Dial("tcp", listener.Addr().String())
-		require.NoError(t, err)
-		defer peers[index].Close()
-	}
-	readinessErr := errors.New("loading")
-	accepted, err := gatedListener{listener, func() (err error) {
-		err, readinessErr = readinessErr, nil
-		return err
-	}}.Accept()
-	require.NoError(t, err)
-	defer accepted.Close()
-	require.Equal(t, peers[1].LocalAddr().String(), accepted.RemoteAddr().String())
-	_, err = peers[0].Read(make([]byte, 1))
-	require.ErrorIs(t, err, io.EOF)
 }

@@ -19,7 +19,10 @@ const (
 	imbalanceSlack   = 8
 	// rebalanceRate is the number of hosts per second that all frontends together
 	// redirect to one underloaded frontend; it limits that one's TLS handshakes.
-	rebalanceRate = 1000
+	rebalanceRate = 500
+	// minPeerServingTime is how long a peer must have served without lagging to be sent hosts
+	// for balance. A peer that its hosts left because it is slow is thus not refilled.
+	minPeerServingTime = 3 * time.Second
 	// drainBatchSize is the number of hosts that a draining frontend redirects per tick.
 	drainBatchSize = 250
 	// redirectRetryDelay is the time after which a host that has not left may be redirected again.
@@ -40,6 +43,12 @@ type gateway struct {
 	rank    int
 }
 
+// peer is another frontend, which has been serving since servingSince.
+type peer struct {
+	*feedv1.MemberInfo
+	servingSince time.Duration
+}
+
 // membership is what the frontend derives from the cluster's membership.
 type membership struct {
 	latest   *feedv1.Membership
@@ -49,7 +58,7 @@ type membership struct {
 	// frontendList is nil until a frontend is serving.
 	frontendList *sessionv1.FrontendList
 	// peers holds the other serving frontends.
-	peers      []*feedv1.MemberInfo
+	peers      []peer
 	isDraining bool
 }
 
@@ -61,7 +70,7 @@ func (f *Frontend) updateMembership(latest *feedv1.Membership) {
 	if f.membership.updateGateways(latest.Gateways) {
 		f.broadcast(partGateways)
 	}
-	if f.membership.updateFrontends(latest.Frontends, f.config.Name) {
+	if f.membership.updateFrontends(f.now, latest.Frontends, f.config.Name) {
 		f.broadcast(partFrontends)
 	}
 }
@@ -93,8 +102,9 @@ func (m *membership) updateGateways(members []*feedv1.Member) bool {
 }
 
 // updateFrontends reports whether the list for hosts changes.
-func (m *membership) updateFrontends(members []*feedv1.Member, ownName string) bool {
+func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member, ownName string) bool {
 	var addresses []string
+	previousPeers := m.peers
 	m.peers = nil
 	for _, member := range members {
 		if member.State != feedv1.MemberState_MEMBER_STATE_SERVING && member.State != feedv1.MemberState_MEMBER_STATE_LAGGING {
@@ -102,7 +112,11 @@ func (m *membership) updateFrontends(members []*feedv1.Member, ownName string) b
 		}
 		addresses = append(addresses, member.Info.GetAddress())
 		if member.Name != ownName && member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
-			m.peers = append(m.peers, member.Info)
+			current := peer{member.Info, now}
+			if index := slices.IndexFunc(previousPeers, func(p peer) bool { return p.GetAddress() == current.GetAddress() }); index >= 0 {
+				current.servingSince = previousPeers[index].servingSince
+			}
+			m.peers = append(m.peers, current)
 		}
 	}
 	if len(addresses) == 0 || slices.Equal(addresses, m.frontendList.GetAddresses()) {
@@ -160,8 +174,10 @@ func (f *Frontend) rebalanceSessions() {
 	}
 	meanCount := totalCount / (len(peers) + 1)
 	excessCount, tolerance := len(f.openSessions)-meanCount, meanCount*imbalancePercent/100+imbalanceSlack
-	listPeersBelow := func(count int) []*feedv1.MemberInfo {
-		return slices.DeleteFunc(slices.Clone(peers), func(peer *feedv1.MemberInfo) bool { return int(peer.GetSessionCount()) >= count })
+	listPeersBelow := func(count int) []peer {
+		return slices.DeleteFunc(slices.Clone(peers), func(p peer) bool {
+			return int(p.GetSessionCount()) >= count || f.now-p.servingSince < minPeerServingTime
+		})
 	}
 	targets := listPeersBelow(meanCount - tolerance)
 	if len(targets) == 0 && excessCount > tolerance {
@@ -169,13 +185,20 @@ func (f *Frontend) rebalanceSessions() {
 	}
 	// Without a quorum the session counts in the membership may be old.
 	if excessCount > 0 && f.staleness < maxStaleness {
-		senderCount := len(peers) + 1 - len(targets)
-		f.redirectSessions(min((excessCount+1)/2, 1+rebalanceRate*len(targets)/senderCount), targets)
+		// Each frontend above the mean fills its share of the targets' room.
+		totalExcessCount, roomCount := excessCount, 0
+		for _, p := range peers {
+			totalExcessCount += max(0, int(p.GetSessionCount())-meanCount)
+		}
+		for _, target := range targets {
+			roomCount += min(rebalanceRate, (meanCount-int(target.GetSessionCount())+1)/2)
+		}
+		f.redirectSessions(max(1, roomCount*excessCount/totalExcessCount), targets)
 	}
 }
 
 // redirectSessions asks up to limit hosts to move to one of targets.
-func (f *Frontend) redirectSessions(limit int, targets []*feedv1.MemberInfo) {
+func (f *Frontend) redirectSessions(limit int, targets []peer) {
 	for _, session := range f.openSessions {
 		if limit == 0 || len(targets) == 0 {
 			return

@@ -81,7 +81,7 @@ func TestExcessSessionsMoveToUnderloadedFrontend(t *testing.T) {
 	frontends := newServingMembers("frontend", 3)
 	frontends[1].Info.SessionCount, frontends[2].Info.SessionCount = 290, 280
 	c.setMembership(&feedv1.Membership{Frontends: frontends})
-	c.advanceTime(time.Second)
+	c.advanceTime(minPeerServingTime + time.Second)
 	require.Empty(t, c.takeUpdates(hasRedirect))
 
 	frontends[1].Info.SessionCount, frontends[2].Info.SessionCount = 300, 0
@@ -118,6 +118,8 @@ func TestOverloadedFrontendShedsToPeersNearMean(t *testing.T) {
 		frontend.Info.SessionCount = 90
 	}
 	c.setMembership(&feedv1.Membership{Frontends: frontends})
+	c.advanceTime(minPeerServingTime)
+	require.Empty(t, c.takeUpdates(hasRedirect), "the peers have only just started serving")
 	c.advanceTime(time.Second)
 	require.Len(t, c.takeUpdates(hasRedirect), 100)
 }

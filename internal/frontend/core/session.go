@@ -18,7 +18,7 @@ const (
 	// A closed session is kept, so that queries can name a host that is cut off,
 	// for closedSessionRetention or until maxClosedSessionCount newer ones exist.
 	closedSessionRetention = time.Hour
-	maxClosedSessionCount  = 50_000
+	maxClosedSessionCount  = 20_000
 )
 
 type phase uint8
@@ -228,6 +228,7 @@ func (f *Frontend) closeSession(session *Session) {
 	f.dropAllRules(session)
 	session.phase, session.phaseChangedAt = phaseClosed, f.now
 	session.hello, session.dirtyPortIDs, session.dirtyRuleKeys, session.dirtyTenants = nil, nil, nil, nil
+	session.datagram = datagramState{}
 	f.scheduler.cancel(session)
 	f.openSessions.remove(session)
 	f.closedSessions = append(f.closedSessions, session)

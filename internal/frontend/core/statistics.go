@@ -8,7 +8,7 @@ type Counters struct {
 	// Updates by content: a whole slice, a difference in ports or rules (one host
 	// reprogrammed), coalesced versions, and unacknowledged heartbeats.
 	ReplaceUpdateCount, SliceUpdateCount, VersionUpdateCount, HeartbeatCount uint64
-	ReportCount                                                              uint64
+	SliceUpdateByteCount, ReportCount                                        uint64
 
 	// DatagramCount counts the version updates sent as datagrams, and
 	// DatagramTimeoutCount those that were not acknowledged in time.

@@ -99,6 +99,7 @@ func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDa
 			f.counters.ReplaceUpdateCount++
 		} else {
 			f.counters.SliceUpdateCount++
+			f.counters.SliceUpdateByteCount += uint64(update.SizeVT())
 		}
 	case isLivenessDue || session.canSendCoalescedWork() && (isHeartbeatDue || f.now >= session.times.versionAt):
 		hasOnlyVersions = session.dirtyParts == 0

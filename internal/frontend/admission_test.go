@@ -1,0 +1,91 @@
+package frontend
+
+import (
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/wire"
+)
+
+// testListener accepts in the background, with one handshake slot.
+type testListener struct {
+	admissionListener
+	t        *testing.T
+	isReady  atomic.Bool
+	accepted chan *admittedSocket
+}
+
+func startListener(t *testing.T, maxConnectionCount int64) *testListener {
+	inner, err := wire.Listen(anyLoopbackPort)
+	require.NoError(t, err)
+	t.Cleanup(func() { inner.Close() })
+	l := &testListener{t: t, accepted: make(chan *admittedSocket, maxConnectionCount)}
+	l.Listener, l.maxConnectionCount, l.handshakeSlots = inner, maxConnectionCount, make(chan struct{}, 1)
+	l.isReady.Store(true)
+	l.checkReadiness = func() error {
+		if !l.isReady.Load() {
+			return errors.New("loading")
+		}
+		return nil
+	}
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			l.accepted <- conn.(*admittedSocket)
+		}
+	}()
+	return l
+}
+
+func (l *testListener) dialPeer() net.Conn {
+	peer, err := net.Dial("tcp", l.Addr().String())
+	require.NoError(l.t, err)
+	l.t.Cleanup(func() { peer.Close() })
+	require.NoError(l.t, peer.SetDeadline(time.Now().Add(testTimeout)))
+	return peer
+}
+
+func (l *testListener) requireAccepted(peer net.Conn) *admittedSocket {
+	socket := <-l.accepted
+	l.t.Cleanup(func() { socket.Close() })
+	require.Equal(l.t, peer.LocalAddr().String(), socket.RemoteAddr().String())
+	return socket
+}
+
+func (l *testListener) requireRejected(peer net.Conn) {
+	_, err := peer.Read(make([]byte, 1))
+	require.ErrorIs(l.t, err, io.EOF)
+}
+
+func TestConnectionsAreRejectedUntilReadyAndBeyondLimit(t *testing.T) {
+	l := startListener(t, 1)
+	l.isReady.Store(false)
+	l.requireRejected(l.dialPeer())
+
+	l.isReady.Store(true)
+	first := l.requireAccepted(l.dialPeer())
+	l.requireRejected(l.dialPeer())
+
+	require.NoError(t, first.Close())
+	require.Error(t, first.Close())
+	l.requireAccepted(l.dialPeer())
+	l.requireRejected(l.dialPeer())
+}
+
+func TestHandshakeHoldsSlotOnlyWhileComputing(t *testing.T) {
+	l := startListener(t, 3)
+	first := l.requireAccepted(l.dialPeer())
+	secondPeer, abandonedPeer, thirdPeer := l.dialPeer(), l.dialPeer(), l.dialPeer()
+	require.NoError(t, abandonedPeer.Close())
+	require.Never(t, func() bool { return len(l.accepted) > 0 }, 50*time.Millisecond, time.Millisecond)
+
+	go func() { _, _ = first.Read(make([]byte, 1)) }()
+	l.requireAccepted(secondPeer).finishHandshake()
+	l.requireAccepted(thirdPeer)
+	require.EqualValues(t, 1, l.rejectedCount.Load())
+}
