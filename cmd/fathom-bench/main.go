@@ -17,6 +17,8 @@ import (
 
 	"fathom.example/fathom/internal/bench"
 	"fathom.example/fathom/internal/bench/report"
+	"fathom.example/fathom/internal/checker"
+	"fathom.example/fathom/internal/history"
 )
 
 // Exit codes.
@@ -96,15 +98,36 @@ func checkRun(command *cobra.Command, directory, faultsPath string, format outpu
 	return errFailedRun
 }
 
+// checkHistory judges the history files that another driver recorded in directory, and prints the verdict.
+func checkHistory(command *cobra.Command, directory string, format outputFormat) error {
+	verdict, err := checker.Check(directory, checker.Options{})
+	if err != nil {
+		return err
+	}
+	if format == "json" {
+		err = report.WriteJSON(command.OutOrStdout(), verdict)
+	} else {
+		err = report.WriteVerdict(command.OutOrStdout(), verdict)
+	}
+	if err != nil || verdict.ViolationCount == 0 {
+		return err
+	}
+	return errFailedRun
+}
+
 func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check DIR",
 		Short: "Judge a recorded run again, and rewrite its report",
+		Long:  "Judge a recorded run again, and rewrite its report.\n\nDIR may instead hold only the history files of another driver; then the verdict has no figures.",
 		Args:  cobra.ExactArgs(1),
 	}
 	format := addOutputFlag(command)
 	faultsPath := command.Flags().String("faults", "", "`FILE` that declares the faults that were applied from outside; it replaces earlier declarations")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if files, _ := history.ListFiles(arguments[0]); len(files) > 0 && *faultsPath == "" {
+			return checkHistory(command, arguments[0], *format)
+		}
 		return checkRun(command, arguments[0], *faultsPath, *format)
 	}
 	return command

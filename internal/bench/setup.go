@@ -204,7 +204,7 @@ func (r *runner) newRecord() *record.Run {
 			Workload: w.Name, Scale: r.Scale, Seed: w.Seed, HostCount: r.target.CountHosts(), PortCount: w.Fleet.Ports, TenantCount: w.Fleet.Tenants,
 			MachineCount: 1, DriverMachine: monitor.DescribeMachine(),
 		},
-		Duration: w.Duration, Windows: w.Windows, LatencyPromises: w.LatencyPromises,
+		Duration: w.Duration, Windows: w.Windows, LatencyPromises: w.LatencyPromises, FullFanOut: r.plan.ComputeFullFanOut(w.Fleet.Hosts),
 		OffloadedShare: w.Probes.OffloadedShare, GatewayCapacity: w.Cluster.GatewayCapacity, MinimumSamples: getMinimumSamples(w),
 	}
 	machines := map[netip.Addr]bool{}

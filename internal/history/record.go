@@ -19,14 +19,7 @@ package history
 import (
 	"encoding/binary"
 	"net/netip"
-	"time"
 )
-
-var processStart = time.Now()
-
-// Now returns the current time as recorded in a history: the wall time at the start
-// of the process plus the monotonic time since, so that a clock step has no effect on it.
-func Now() int64 { return processStart.UnixNano() + int64(time.Since(processStart)) }
 
 // Report is one tenant's entry in a version report, at the time the host sent it.
 // The reports of one host and tenant keep their order in a file.

@@ -42,7 +42,7 @@ const (
 type Config struct {
 	// Client has the operator token, which enrolls the hosts and authorizes calls of the control API.
 	Client client.Config
-	// DataDirectory holds credentials/, state/ (the hosts' disks) and recording/.
+	// DataDirectory holds credentials/, state/ (the hosts' disks), recording/ and clock.
 	DataDirectory string
 	// Frontends lists session addresses.
 	Frontends []string
@@ -91,6 +91,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer listener.Close()
 	enrolled, enrolledCount, err := enrollHosts(ctx, &config, filepath.Join(config.DataDirectory, "credentials"))
 	if err != nil {
+		return err
+	}
+	if err := history.ContinueClock(filepath.Join(config.DataDirectory, "clock")); err != nil {
 		return err
 	}
 	runtime, err := agent.NewRuntime(agent.RuntimeConfig{DataDirectory: filepath.Join(config.DataDirectory, "state"), PollInterval: time.Millisecond})

@@ -118,6 +118,7 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		Description: run.Description, DurationSeconds: run.Duration.Seconds(), Result: verdict, Generator: run.Generator,
 		Figures: *summarizeFigures(series, 0, run.Duration), Groups: map[string]*Figures{}, Windows: map[string]*Figures{},
 		ClockErrorMilliseconds: stats.GetPercentile(c.clockErrors, 99),
+		FanOut:                 measureFanOut(run, series[FigureWrite]),
 		Resources:              summarizeResources(run),
 		Timeline:               Timeline{Run: run, Latencies: series, Traffic: c.traffic.bins},
 	}

@@ -59,6 +59,7 @@ type Result struct {
 	Classes map[string]*TrafficFigures `json:"traffic_classes"`
 	*checker.Result
 
+	FanOut    FanOut           `json:"fan_out"`
 	Faults    []Recovery       `json:"faults"`
 	Resources []RoleResources  `json:"resources"`
 	Generator record.Generator `json:"generator"`

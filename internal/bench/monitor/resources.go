@@ -30,10 +30,20 @@ const resourceInterval = 2 * time.Second
 // metricsClient bypasses any proxy.
 var metricsClient = &http.Client{Transport: &http.Transport{}}
 
+// The metrics of every process.
+const (
+	cpuMetric        = "process_cpu_seconds_total"
+	residentMetric   = "process_resident_memory_bytes"
+	goroutinesMetric = "go_goroutines"
+	openFilesMetric  = "process_open_fds"
+)
+
 // usage is the resource use of one process.
 type usage struct {
-	time                                                        time.Time
-	cpuSeconds, residentBytes, goroutines, openFiles, diskBytes float64
+	time time.Time
+	// metrics holds the process's unlabelled Prometheus metrics by name.
+	metrics   map[string]float64
+	diskBytes float64
 }
 
 // SampleResources measures each role, and the harness, until ctx ends.
@@ -63,16 +73,28 @@ func SampleResources(ctx context.Context, cluster *target.Target) (samples []rec
 	return samples
 }
 
+// addUsage adds use to sample. previous is nil if the process has not answered before.
 func addUsage(sample *record.ResourceSample, use, previous *usage) {
 	sample.ProcessCount++
-	if previous != nil {
-		sample.Cores += max(0, use.cpuSeconds-previous.cpuSeconds) / use.time.Sub(previous.time).Seconds()
-	}
-	sample.ResidentBytes += use.residentBytes
-	sample.MaxResidentBytes = max(sample.MaxResidentBytes, use.residentBytes)
-	sample.Goroutines = max(sample.Goroutines, use.goroutines)
-	sample.OpenFiles = max(sample.OpenFiles, use.openFiles)
+	sample.ResidentBytes += use.metrics[residentMetric]
+	sample.MaxResidentBytes = max(sample.MaxResidentBytes, use.metrics[residentMetric])
+	sample.Goroutines = max(sample.Goroutines, use.metrics[goroutinesMetric])
+	sample.OpenFiles = max(sample.OpenFiles, use.metrics[openFilesMetric])
 	sample.DiskBytes = max(sample.DiskBytes, use.diskBytes)
+	if previous == nil {
+		return
+	}
+	// The counters of a restarted process start again at 0.
+	getIncrease := func(name string) float64 { return max(0, use.metrics[name]-previous.metrics[name]) }
+	sample.Cores += getIncrease(cpuMetric) / use.time.Sub(previous.time).Seconds()
+	sample.Frontend.Add(record.FrontendCounts{
+		Entries:            use.metrics["fathom_frontend_ports"] + use.metrics["fathom_frontend_direct_rules"],
+		MaxEntriesPerHost:  use.metrics["fathom_frontend_max_entries_per_host"],
+		ReprogrammedHosts:  getIncrease("fathom_frontend_hosts_reprogrammed_total"),
+		ReprogrammingBytes: getIncrease("fathom_frontend_reprogramming_bytes_total"),
+		VersionMessages:    getIncrease("fathom_frontend_version_messages_total"),
+		SentBytes:          getIncrease("fathom_frontend_sent_bytes_total"),
+	})
 }
 
 // measureAll returns the use of each process and then of the harness; nil for a process that did not answer.
@@ -96,14 +118,10 @@ func measureAll(ctx context.Context, cluster *target.Target) []*usage {
 }
 
 func parseUsage(metrics string) *usage {
-	use := &usage{time: time.Now()}
-	fields := map[string]*float64{
-		"process_cpu_seconds_total": &use.cpuSeconds, "process_resident_memory_bytes": &use.residentBytes,
-		"go_goroutines": &use.goroutines, "process_open_fds": &use.openFiles,
-	}
+	use := &usage{time: time.Now(), metrics: map[string]float64{}}
 	for line := range strings.Lines(metrics) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); fields[name] != nil {
-			*fields[name], _ = strconv.ParseFloat(value, 64)
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); !strings.ContainsAny(name, "#{") {
+			use.metrics[name], _ = strconv.ParseFloat(value, 64)
 		}
 	}
 	return use
@@ -136,10 +154,10 @@ func measureHarness() *usage {
 		return nil
 	}
 	openFileCount, _ := process.FileDescriptorsLen()
-	return &usage{
-		time: time.Now(), cpuSeconds: stat.CPUTime(), residentBytes: float64(stat.ResidentMemory()),
-		goroutines: float64(runtime.NumGoroutine()), openFiles: float64(openFileCount),
-	}
+	return &usage{time: time.Now(), metrics: map[string]float64{
+		cpuMetric: stat.CPUTime(), residentMetric: float64(stat.ResidentMemory()),
+		goroutinesMetric: float64(runtime.NumGoroutine()), openFilesMetric: float64(openFileCount),
+	}}
 }
 
 // DescribeMachine returns the processor and the memory of the local machine.

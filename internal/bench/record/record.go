@@ -49,10 +49,11 @@ type Run struct {
 	Windows         []workload.Window        `json:"windows"`
 	LatencyPromises workload.LatencyPromises `json:"latency_promises"`
 	// MinimumSamples holds the required sample count by figure name.
-	MinimumSamples  map[string]int `json:"minimum_samples"`
-	OffloadedShare  float64        `json:"offloaded_share"`
-	GatewayCapacity float64        `json:"gateway_capacity"`
-	Classes         []Class        `json:"classes"`
+	MinimumSamples  map[string]int  `json:"minimum_samples"`
+	OffloadedShare  float64         `json:"offloaded_share"`
+	GatewayCapacity float64         `json:"gateway_capacity"`
+	Classes         []Class         `json:"classes"`
+	FullFanOut      plan.FullFanOut `json:"full_fan_out"`
 	// TenantGroups holds the report group by tenant ID, for the tenants that have one.
 	TenantGroups map[uint64]string `json:"tenant_groups"`
 	Probes       []Probe           `json:"probes"`
@@ -155,6 +156,28 @@ type ResourceSample struct {
 	OpenFiles        float64 `json:"open_files"`
 	// DiskBytes is measured only in a local cluster.
 	DiskBytes float64 `json:"disk_bytes"`
+	// Frontend is set for that role.
+	Frontend FrontendCounts `json:"frontend,omitzero"`
+}
+
+// FrontendCounts holds the ports and direct rules on the hosts of some frontends, and what those sent since the previous sample.
+type FrontendCounts struct {
+	Entries            float64 `json:"entries"`
+	MaxEntriesPerHost  float64 `json:"max_entries_per_host"`
+	ReprogrammedHosts  float64 `json:"reprogrammed_hosts"`
+	ReprogrammingBytes float64 `json:"reprogramming_bytes"`
+	VersionMessages    float64 `json:"version_messages"`
+	SentBytes          float64 `json:"sent_bytes"`
+}
+
+// Add adds other to c.
+func (c *FrontendCounts) Add(other FrontendCounts) {
+	c.Entries += other.Entries
+	c.MaxEntriesPerHost = max(c.MaxEntriesPerHost, other.MaxEntriesPerHost)
+	c.ReprogrammedHosts += other.ReprogrammedHosts
+	c.ReprogrammingBytes += other.ReprogrammingBytes
+	c.VersionMessages += other.VersionMessages
+	c.SentBytes += other.SentBytes
 }
 
 // Save writes run.json in directory.

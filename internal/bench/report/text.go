@@ -13,6 +13,7 @@ import (
 
 	"fathom.example/fathom/internal/bench/analysis"
 	"fathom.example/fathom/internal/bench/workload"
+	"fathom.example/fathom/internal/checker"
 )
 
 // maxPrintedViolations limits the text; the JSON holds all examples.
@@ -33,7 +34,7 @@ func (t *table) addRow(format string, arguments ...any) {
 }
 
 // WriteJSON writes result as one JSON object.
-func WriteJSON(output io.Writer, result *analysis.Result) error {
+func WriteJSON[Result *analysis.Result | *checker.Result](output io.Writer, result Result) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(result)
@@ -64,8 +65,7 @@ func describeRun(r *analysis.Result) []string {
 			r.ConcurrentFlows, 100*r.HeavyGatewayByteShare, r.HeavyFlowCount, r.PeakGatewayPacketsPerSecond, r.GatewayOverloadMilliseconds),
 		fmt.Sprintf("Offload: %.3f direct rules per host, at most %d; %d path changes, %d packets lost in them, %d reordered, %d duplicated",
 			r.DirectRulesPerHost, r.MaxDirectRulesPerHost, r.PathChangeCount, r.TransitionLossCount, r.ReorderedCount, r.DuplicateCount),
-		fmt.Sprintf("Checked: %d writes, %d reads, %d waits, %d reports, %d sends, %d deliveries, under %d faults",
-			r.WriteCount, r.ReadCount, r.WaitCount, r.ReportCount, r.SendCount, r.DeliveryCount, len(r.Faults)),
+		fmt.Sprintf("%s, under %d faults", describeCounts(r.Counts), len(r.Faults)),
 	}
 	for _, code := range slices.Sorted(maps.Keys(r.Generator.Refusals)) {
 		lines = append(lines, fmt.Sprintf("Refused with %s: %d, such as %s", code, r.Generator.Refusals[code].Count, r.Generator.Refusals[code].Example))
@@ -84,16 +84,38 @@ func describeVerdict(r *analysis.Result) (lines []string) {
 	for _, promise := range r.MissedPromises {
 		lines = append(lines, "Missed: "+promise)
 	}
-	verdict := "FAILED"
-	if r.Passed {
-		verdict = "PASSED"
-	}
-	verdict += fmt.Sprintf(": %d violations", r.ViolationCount)
-	for _, promise := range slices.Sorted(maps.Keys(r.ViolationsByPromise)) {
-		verdict += fmt.Sprintf(", %d of %s", r.ViolationsByPromise[promise], promise)
-	}
 	return append(lines, fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, offload %s ms",
-		verdict, r.Boot.P99, r.Revocation.P99, r.Version.P99, r.Offload.P99))
+		summarizeVerdict(r.Passed, r.Result), r.Boot.P99, r.Revocation.P99, r.Version.P99, r.Offload.P99))
+}
+
+func summarizeVerdict(passed bool, verdict *checker.Result) string {
+	summary := "FAILED"
+	if passed {
+		summary = "PASSED"
+	}
+	summary += fmt.Sprintf(": %d violations", verdict.ViolationCount)
+	for _, promise := range slices.Sorted(maps.Keys(verdict.ViolationsByPromise)) {
+		summary += fmt.Sprintf(", %d of %s", verdict.ViolationsByPromise[promise], promise)
+	}
+	return summary
+}
+
+func describeCounts(c checker.Counts) string {
+	return fmt.Sprintf("Checked: %d writes, %d reads, %d waits, %d reports, %d sends, %d deliveries",
+		c.WriteCount, c.ReadCount, c.WaitCount, c.ReportCount, c.SendCount, c.DeliveryCount)
+}
+
+// WriteVerdict writes the verdict on a history that has no run record.
+func WriteVerdict(output io.Writer, verdict *checker.Result) error {
+	lines := []string{describeCounts(verdict.Counts)}
+	for _, reason := range slices.Sorted(maps.Keys(verdict.Exemptions)) {
+		lines = append(lines, fmt.Sprintf("Exempt as %s: %d", reason, verdict.Exemptions[reason]))
+	}
+	for _, violation := range verdict.Violations {
+		lines = append(lines, fmt.Sprintf("Violation of %s: %s", violation.Promise, violation.Description))
+	}
+	_, err := fmt.Fprintf(output, "%s\n%s\n", strings.Join(lines, "\n"), summarizeVerdict(verdict.ViolationCount == 0, verdict))
+	return err
 }
 
 // buildTables returns the tables that have rows.
@@ -102,7 +124,7 @@ func buildTables(r *analysis.Result) []*table {
 	for _, reason := range slices.Sorted(maps.Keys(r.Exemptions)) {
 		exemptions.addRow("%s|%d", reason, r.Exemptions[reason])
 	}
-	tables := []*table{buildLatencyTable(r), buildTrafficTable(r), buildFaultTable(r), buildResourceTable(r), buildLevelTable(r), exemptions}
+	tables := []*table{buildLatencyTable(r), buildTrafficTable(r), buildFanOutTable(r), buildFaultTable(r), buildResourceTable(r), buildLevelTable(r), exemptions}
 	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
@@ -140,6 +162,20 @@ func buildTrafficTable(r *analysis.Result) *table {
 	if len(r.Classes) > 1 {
 		addRow("all", &r.TrafficFigures)
 	}
+	return t
+}
+
+func buildFanOutTable(r *analysis.Result) *table {
+	t, f := newTable("Fan-out", "cost", "measured", "with full fan-out"), r.FanOut
+	t.addRow("entries per host|%.1f|%.0f", f.EntryCount/float64(r.HostCount), float64(f.Full.EntryCount)/float64(r.HostCount))
+	t.addRow("most entries on one host|%.0f|%d", f.MaxEntriesPerHost, f.Full.MaxEntriesPerHost)
+	t.addRow("hosts reprogrammed per change|%.2f|%.0f", f.HostsPerChange, f.Full.HostsPerChange)
+	if f.HostsPerChange > 0 {
+		// Full fan-out is credited with updates of the measured size.
+		t.addRow("bytes of those updates per change|%.0f|%.0f", f.BytesPerChange, f.BytesPerChange/f.HostsPerChange*f.Full.HostsPerChange)
+	}
+	t.addRow("version messages per host and second|%.2f|", f.VersionMessagesPerSecond/float64(r.HostCount))
+	t.addRow("all bytes per host and second|%.0f|", f.BytesPerSecond/float64(r.HostCount))
 	return t
 }
 
