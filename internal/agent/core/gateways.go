@@ -17,6 +17,12 @@ const (
 	minGatewayProbeInterval = 20 * time.Millisecond
 	maxGatewayProbeInterval = time.Second
 	maxProbedGateways       = 4
+	// An answer to each packet of sparse traffic would double what the gateways send. While a frontend keeps the pool
+	// current, packets that are more than minSparsePacketGap apart request a confirmation only after
+	// sparseConfirmPacketCount packets or sparseConfirmInterval.
+	minSparsePacketGap       = 150 * time.Millisecond
+	sparseConfirmPacketCount = 10
+	sparseConfirmInterval    = 15 * time.Second
 )
 
 type gatewayState uint8
@@ -31,6 +37,21 @@ type gateway struct {
 	address  netip.AddrPort
 	state    gatewayState
 	liveness liveness
+	sentAt   Time
+	// sentCount is the number of data packets since the last answer.
+	sentCount int
+}
+
+// recordPacket records a data packet that is sent at now, and returns true if it is to request a confirmation.
+func (g *gateway) recordPacket(now Time, isPoolCurrent bool) bool {
+	isSparse := now-g.sentAt > minSparsePacketGap
+	g.sentAt = now
+	g.sentCount++
+	if isPoolCurrent && isSparse && g.state == gatewayUp && g.liveness.unansweredSince == 0 &&
+		g.sentCount < sparseConfirmPacketCount && now-g.liveness.confirmedAt < sparseConfirmInterval {
+		return false
+	}
+	return g.liveness.requestConfirmation(now)
 }
 
 // gatewaySelector selects the gateways that a host uses. It has no timer: packets drive it, so an idle host sends nothing.
@@ -38,6 +59,8 @@ type gatewaySelector struct {
 	// pool is in preference order; the first preferredCount are current and not draining.
 	pool           []gateway
 	preferredCount int
+	// currentUntil is the time until which a frontend is expected to announce the loss of a gateway.
+	currentUntil Time
 	// active holds indexes into pool. It is empty only if pool is.
 	active []int
 	// isDegraded is true while a gateway that the host would use first has failed.
@@ -112,6 +135,7 @@ func (s *gatewaySelector) recordReply(now Time, source netip.AddrPort) {
 		return
 	}
 	replying.liveness.recordConfirmation(now)
+	replying.sentCount = 0
 	if replying.state != gatewayUp {
 		replying.state = gatewayUp
 		s.selectActive()
@@ -135,7 +159,7 @@ func (m *Machine) sendToGateway(now Time, header *geneve.Header, payload []byte,
 		s.probeAt, s.probeInterval = 0, minGatewayProbeInterval
 		s.selectActive()
 	}
-	if selected.liveness.requestConfirmation(now) {
+	if selected.recordPacket(now, now < s.currentUntil) {
 		header.Flags |= geneve.FlagConfirm
 	}
 	m.sendDatagram(selected.address, header, payload, output)

@@ -25,9 +25,13 @@ func (g gatewayTraffic) listUsed() []netip.AddrPort { return slices.Collect(maps
 
 // runFlows sends one packet of a new flow every millisecond. The gateways other than silent answer.
 func runFlows(host *testHost, duration time.Duration, silent ...netip.AddrPort) gatewayTraffic {
+	return runFlowsAtInterval(host, time.Millisecond, duration, silent...)
+}
+
+func runFlowsAtInterval(host *testHost, interval, duration time.Duration, silent ...netip.AddrPort) gatewayTraffic {
 	traffic := gatewayTraffic{dataCounts: map[netip.AddrPort]int{}}
-	for index := range duration / time.Millisecond {
-		host.advance(time.Millisecond)
+	for index := range duration / interval {
+		host.advance(interval)
 		host.send(client, client.BuildUDP(uint16(index), server, 53, 0))
 		for _, datagram := range host.takeDatagrams() {
 			if datagram.header.Control == geneve.ControlNone {
@@ -89,4 +93,21 @@ func TestNonPreferredGatewaysAreLastResort(t *testing.T) {
 	require.Equal(t, gateways[:1], runFlows(host, time.Second).listUsed())
 	runFlows(host, 250*time.Millisecond, gateways[0])
 	require.Equal(t, gateways[1:2], runFlows(host, time.Second, gateways[0]).listUsed())
+}
+
+func TestSparseTrafficIsRarelyConfirmedWhilePoolIsCurrent(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	host.apply(&sessionv1.Update{Settings: &sessionv1.Settings{SilenceTimeoutMs: uint32(time.Hour.Milliseconds())}})
+	require.Less(t, runFlowsAtInterval(host, time.Second, 1000*time.Second).checkCount, 150)
+
+	runFlowsAtInterval(host, time.Second, 30*time.Second, gateways[0])
+	require.ElementsMatch(t, gateways[1:3], runFlowsAtInterval(host, time.Second, time.Minute, gateways[0]).listUsed())
+	runFlows(host, 2*time.Second)
+
+	runFlowsAtInterval(host, 10*time.Millisecond, 300*time.Millisecond, gateways[0])
+	require.NotContains(t, runFlows(host, time.Second, gateways[0]).listUsed(), gateways[0], "busy traffic is checked as often as before")
+	runFlows(host, 2*time.Second)
+
+	host.advance(time.Hour)
+	require.Equal(t, 100, runFlowsAtInterval(host, time.Second, 100*time.Second).checkCount, "without a frontend every sparse packet is checked")
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 )
@@ -32,6 +33,9 @@ func (m *Machine) applyNextUpdate(now Time, update *sessionv1.Update, output Out
 		return false, fmt.Errorf("update %d: %w", update.Sequence, err)
 	}
 	m.applyHostSettings(update, &decoded)
+	if update.StalenessMs == 0 {
+		m.gateways.currentUntil = now + time.Duration(m.settings.GetSilenceTimeoutMs())*time.Millisecond
+	}
 	if update.Sequence == 0 {
 		return false, nil
 	}
@@ -51,7 +55,7 @@ func (m *Machine) ApplyDatagramUpdate(now Time, update *sessionv1.Update, output
 	if update.Sequence == 0 {
 		return false
 	}
-	versionsOnly := sessionv1.Update{Sequence: update.Sequence, Versions: update.Versions, Indexes: update.Indexes}
+	versionsOnly := sessionv1.Update{Sequence: update.Sequence, Versions: update.Versions, Indexes: update.Indexes, StalenessMs: update.StalenessMs}
 	if _, err := m.applyNextUpdate(now, &versionsOnly, output); err != nil {
 		return false
 	}
