@@ -24,13 +24,24 @@ import (
 const (
 	// dialTimeout is below the kernel's first SYN retransmission, so a healed partition is noticed by a new attempt.
 	dialTimeout = 900 * time.Millisecond
-	// The time allowed for the handshake and the Greeting doubles between these bounds each time that every frontend
-	// has exceeded it. A paused frontend is thus skipped quickly, and overloaded ones still complete handshakes.
+	// The time allowed for the handshake and the Greeting doubles between these bounds with each timeout.
+	// A paused frontend is thus skipped quickly, and overloaded ones still complete handshakes.
 	minHandshakeTimeout = time.Second
 	maxHandshakeTimeout = 8 * time.Second
 	// The time between the starts of two attempts doubles between these bounds, and is jittered.
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = time.Second
+	// An attempt that reached a frontend and failed, or whose session was short, cost that frontend a handshake and
+	// suggests overload. The time to the next attempt then doubles between these bounds. One doubling is undone for
+	// each stableSessionDuration that a session lasts.
+	minOverloadRetryDelay = 250 * time.Millisecond
+	maxOverloadRetryDelay = 4 * time.Second
+	stableSessionDuration = 5 * time.Second
+	// minSilentRetryDelay lets a host that was itself stalled read the frames that arrived meanwhile.
+	minSilentRetryDelay = 100 * time.Millisecond
+	// Each session tolerates a random multiple of Settings.max_staleness_ms, from 1 to maxStalenessFactor, so that a
+	// lagging frontend loses hosts in proportion to its lag and not all at once.
+	maxStalenessFactor = 4
 	// When the frontend is stale the others usually are too, so attempts to find a fresher one are much rarer.
 	minStaleRetryDelay = time.Second
 	maxStaleRetryDelay = 30 * time.Second
@@ -52,16 +63,35 @@ const (
 type searchState struct {
 	// isRunning is true from the start of a search until it is abandoned or the session adopts its connection.
 	isRunning bool
-	// wake interrupts the delay of a running search whose reason may have changed.
-	wake chan struct{}
+	// reason is that of the planned attempt. wake interrupts its delay when the reason changes.
+	reason searchReason
+	wake   chan struct{}
 	// failureCount and timeoutCount count attempts since the host last had a slice from a frontend.
 	failureCount, timeoutCount int
+	// overloadCount counts recent handshakes that led to no lasting session.
+	overloadCount int
 	// lastAddress is the frontend that the host used last. It is tried after all others.
 	lastAddress string
 	isFenced    bool
 }
 
 func (state *searchState) resetBackoff() { state.failureCount, state.timeoutCount = 0, 0 }
+
+// recordHandshake records a handshake whose session lasted for sessionDuration, which is 0 if the handshake failed.
+func (state *searchState) recordHandshake(sessionDuration time.Duration) {
+	if sessionDuration >= stableSessionDuration {
+		state.overloadCount = max(0, state.overloadCount-int(sessionDuration/stableSessionDuration))
+	} else if state.getOverloadDelay() < maxOverloadRetryDelay {
+		state.overloadCount++
+	}
+}
+
+func (state *searchState) getOverloadDelay() time.Duration {
+	if state.overloadCount == 0 {
+		return 0
+	}
+	return computeBackoff(minOverloadRetryDelay, maxOverloadRetryDelay, state.overloadCount-1)
+}
 
 func (state *searchState) recordSessionEnd(address string, hasSlice bool, err error) {
 	var refusal refusalError
@@ -82,7 +112,7 @@ func (s *session) getSearchReason(now core.Time) searchReason {
 		return reasonSilent
 	case s.health.redirectAddress != "":
 		return reasonRedirected
-	case s.health.staleness > s.getMaxStaleness():
+	case float64(s.health.staleness) > s.health.stalenessFactor*float64(s.getMaxStaleness()):
 		return reasonStale
 	}
 	return reasonNone
@@ -96,7 +126,7 @@ func (s *session) startSearch() {
 	if !s.search.isRunning {
 		s.search.isRunning, s.search.wake = true, make(chan struct{}, 1)
 		s.goroutines.Go(s.runSearch)
-	} else if s.getSearchReason(s.instance.host.runtime.getTime()) != reasonStale {
+	} else if s.getSearchReason(s.instance.host.runtime.getTime()) != s.search.reason {
 		select {
 		case s.search.wake <- struct{}{}:
 		default:
@@ -116,10 +146,11 @@ type attempt struct {
 func (s *session) runSearch() {
 	host := s.instance.host
 	var lastDuration time.Duration
+	var lastErr error
 	for staleCount := 0; s.ctx.Err() == nil; {
 		var plan attempt
 		var wake chan struct{}
-		s.withLock(func() { plan, wake = s.planAttempt(staleCount), s.search.wake })
+		s.withLock(func() { plan, wake = s.planAttempt(staleCount, lastErr), s.search.wake })
 		if plan.reason == reasonNone {
 			return
 		}
@@ -130,21 +161,28 @@ func (s *session) runSearch() {
 			continue
 		case <-time.After(plan.delay - lastDuration):
 		}
+		var reason searchReason
+		s.withLock(func() { reason = s.getSearchReason(host.runtime.getTime()) })
+		if reason != plan.reason {
+			continue
+		}
 		startedAt := time.Now()
 		conn, staleness, err := s.connect(plan)
 		if s.concludeAttempt(plan, conn, staleness, err) {
 			return
 		}
 		host.runtime.logger.Debug("frontend not used", "host_id", host.id, "frontend", plan.address, "staleness", staleness, "error", err)
-		if lastDuration = time.Since(startedAt); plan.reason == reasonStale {
+		if lastDuration, lastErr = time.Since(startedAt), err; plan.reason == reasonStale {
 			staleCount++
 		}
 	}
 }
 
-// planAttempt selects the next frontend, or ends the search if it has no reason any more. host.mutex must be held.
-func (s *session) planAttempt(staleCount int) attempt {
+// planAttempt selects the next frontend, or ends the search if it has no reason any more. staleCount is the number
+// of attempts that found no fresher frontend, and lastErr the result of the last attempt. host.mutex must be held.
+func (s *session) planAttempt(staleCount int, lastErr error) attempt {
 	plan := attempt{reason: s.getSearchReason(s.instance.host.runtime.getTime())}
+	s.search.reason = plan.reason
 	if plan.reason == reasonNone {
 		s.search.isRunning = false
 		s.search.resetBackoff()
@@ -153,14 +191,19 @@ func (s *session) planAttempt(staleCount int) attempt {
 	candidates := s.rankFrontends()
 	plan.address = candidates[(s.search.failureCount+staleCount)%len(candidates)]
 	plan.delay = computeBackoff(minRetryDelay, maxRetryDelay, s.search.failureCount)
-	plan.handshakeTimeout = computeBackoff(minHandshakeTimeout, maxHandshakeTimeout, s.search.timeoutCount/len(candidates))
+	plan.handshakeTimeout = computeBackoff(minHandshakeTimeout, maxHandshakeTimeout, s.search.timeoutCount)
+	if !errors.Is(lastErr, errUnreachable) {
+		plan.delay = max(plan.delay, s.search.getOverloadDelay())
+	}
 	switch {
 	case s.search.isFenced:
 		plan.delay = fencedRetryDelay
 	case plan.reason == reasonRedirected:
 		plan.address = s.health.redirectAddress
 	case plan.reason == reasonStale:
-		plan.delay = computeBackoff(minStaleRetryDelay, maxStaleRetryDelay, staleCount)
+		plan.delay = max(plan.delay, computeBackoff(minStaleRetryDelay, maxStaleRetryDelay, 2*staleCount))
+	case plan.reason == reasonSilent:
+		plan.delay = max(plan.delay, minSilentRetryDelay)
 	}
 	plan.delay = plan.delay/4 + rand.N(plan.delay*3/4)
 	return plan
@@ -214,6 +257,9 @@ func (s *session) concludeAttempt(plan attempt, conn *connection, staleness time
 			conn.Close()
 		case plan.reason != reasonStale:
 			s.search.recordSessionEnd(plan.address, false, err)
+			if !errors.Is(err, errUnreachable) {
+				s.search.recordHandshake(0)
+			}
 			if errors.Is(err, errHandshakeTimeout) {
 				s.search.timeoutCount++
 			}
@@ -222,7 +268,10 @@ func (s *session) concludeAttempt(plan attempt, conn *connection, staleness time
 	return isAccepted
 }
 
-var errHandshakeTimeout = errors.New("no Greeting within the handshake timeout")
+var (
+	errUnreachable      = errors.New("frontend is unreachable")
+	errHandshakeTimeout = errors.New("no Greeting within the handshake timeout")
+)
 
 // connect opens a connection and returns it with the staleness in its Greeting.
 func (s *session) connect(plan attempt) (*connection, time.Duration, error) {
@@ -231,7 +280,7 @@ func (s *session) connect(plan attempt) (*connection, time.Duration, error) {
 	defer cancelDial()
 	socket, err := host.config.Dial(dialCtx, plan.address)
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, fmt.Errorf("%w: %w", errUnreachable, err)
 	}
 	defer host.runtime.handshakes.acquire(s.ctx)()
 	ctx, cancel := context.WithTimeoutCause(s.ctx, plan.handshakeTimeout, errHandshakeTimeout)

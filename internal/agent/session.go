@@ -3,6 +3,7 @@ package agent
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
@@ -60,6 +61,8 @@ type connectionHealth struct {
 	lastFrameAt     core.Time
 	staleness       time.Duration
 	redirectAddress string
+	// stalenessFactor is fixed for the connection; see maxStalenessFactor.
+	stalenessFactor float64
 }
 
 func newSession(i *instance) *session {
@@ -106,11 +109,13 @@ func (s *session) run() {
 		case <-s.ctx.Done():
 			return
 		case next := <-s.replacements:
+			startedAt := time.Now()
 			hasSlice, err := s.serve(next)
 			next.Close()
 			host.runtime.logger.Debug("session ended", "host_id", host.id, "frontend", next.address, "error", err)
 			s.withLock(func() {
 				s.current, s.reportable = nil, nil
+				s.search.recordHandshake(time.Since(startedAt))
 				s.search.recordSessionEnd(next.address, hasSlice, err)
 				s.startSearch()
 			})
@@ -162,6 +167,7 @@ func (s *session) sendHello(conn *connection) error {
 		s.search.isRunning = false
 		if s.ctx.Err() == nil {
 			s.current, s.health = conn, connectionHealth{lastFrameAt: s.instance.host.runtime.getTime()}
+			s.health.stalenessFactor = 1 + (maxStalenessFactor-1)*rand.Float64()
 			s.watchdog.Reset(s.getSilenceTimeout())
 			hello = s.instance.machine.StartSession()
 			hello.AcceptsDatagrams = conn.codec != nil

@@ -147,3 +147,16 @@ func TestVersionUpdateAndReportTravelAsDatagrams(t *testing.T) {
 	repeated := session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}})
 	require.True(t, expected.EqualVT(repeated), "a repeated update is answered on the connection; actual: %v", repeated)
 }
+
+func TestShortSessionsIncreaseRetryDelay(t *testing.T) {
+	cluster := newCluster(t, 1)
+	session := cluster.startHost(cluster.newHost(agent.Observer{}), client)
+	startedAt := time.Now()
+	for range 4 {
+		session.Close()
+		session = receiveEvent(t, cluster.sessions)
+		session.applyUpdate(cluster.buildSlice(10, client))
+	}
+	// Jitter shortens a delay to a quarter at most.
+	require.Greater(t, time.Since(startedAt), (250+500+1000+2000)*time.Millisecond/4)
+}
