@@ -25,8 +25,8 @@ const (
 	// dialTimeout is below the kernel's first SYN retransmission, so a healed partition is noticed by a new attempt.
 	dialTimeout = 900 * time.Millisecond
 	// The time allowed for the handshake and the Greeting doubles between these bounds with each timeout.
-	// A paused frontend is thus skipped quickly, and overloaded ones still complete handshakes.
-	minHandshakeTimeout = time.Second
+	// The minimum exceeds the time that a connection waits in the listen backlog of a busy frontend.
+	minHandshakeTimeout = 3 * time.Second
 	maxHandshakeTimeout = 8 * time.Second
 	// The time between the starts of two attempts doubles between these bounds, and is jittered.
 	minRetryDelay = 20 * time.Millisecond
