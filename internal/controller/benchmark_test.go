@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -40,7 +41,8 @@ type fleet struct {
 	nextPort               atomic.Int64
 }
 
-// BenchmarkController measures the controllers alone. Run it with -benchtime 1x.
+// BenchmarkController measures the controllers alone. Run it with -benchtime 1x,
+// and in a network namespace of its own for an exact count of TCP segments.
 func BenchmarkController(b *testing.B) {
 	f := &fleet{hostCount: int(200_000 * *benchmarkScale), tenantCount: int(60_000 * *benchmarkScale)}
 	f.testCluster = startSizedCluster(b, devcluster.Size{Controllers: *benchmarkControllers, Frontends: 1, Gateways: 1})
@@ -51,18 +53,43 @@ func BenchmarkController(b *testing.B) {
 		f.subscribe(b)
 		for _, load := range []writeLoad{
 			{name: "5000PerSecond", rate: 5000},
-			{name: "5000PerSecondWithBatches", rate: 5000, batchesPerSecond: 3},
+			{name: "Batches", rate: 5000, batchesPerSecond: 10},
 			{name: "10000PerSecondInOneTenant", rate: 10_000, isOneTenant: true},
 			{name: "50000PerSecond", rate: 50_000},
 			{name: "100000PerSecond", rate: 100_000},
+			{name: "200000PerSecond", rate: 200_000},
 			{name: "5000PerSecondUnary", rate: 5000, isUnary: true},
 			{name: "Flood", rate: 5000, floodWriterCount: 64},
 			{name: "Kill", rate: 5000, fail: f.Kill, recover: f.Start},
+			{name: "KillAt50000PerSecond", rate: 50_000, fail: f.Kill, recover: f.Start},
 			{name: "Pause", rate: 5000, fail: f.Pause, recover: f.Resume},
 		} {
 			b.Run(load.name, func(b *testing.B) { f.measureCPU(b, func() int { return f.runLoad(b, load) }) })
 		}
+		b.Run("Restart", f.measureRestart)
 	})
+}
+
+// measureRestart kills all controllers, and reports the time from their start until every shard has saved a write.
+func (f *fleet) measureRestart(b *testing.B) {
+	names := f.ListNames(inventory.Controller)
+	require.NoError(b, f.Kill(names...))
+	startTime := time.Now()
+	require.NoError(b, f.Start(names...))
+	for tenant := range min(f.tenantCount, 64) {
+		f.mustWrite(b, formatTenantName(tenant), f.newRandomPortCreation())
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(time.Since(startTime).Seconds(), "s")
+}
+
+// countSegments returns the TCP segments sent in this network namespace.
+func countSegments(b *testing.B) float64 {
+	process, err := procfs.Self()
+	require.NoError(b, err)
+	counters, err := process.Snmp()
+	require.NoError(b, err)
+	return *counters.OutSegs
 }
 
 // measureCPU reports the CPU time for each of the operations that run counts, and the largest controller's memory.
@@ -86,7 +113,9 @@ func (f *fleet) measureCPU(b *testing.B, run func() (operationCount int)) {
 		return seconds, maxResident
 	}
 	before, _ := readUsage()
+	segmentCount := countSegments(b)
 	operationCount := float64(run())
+	b.ReportMetric((countSegments(b)-segmentCount)/operationCount, "segments/op")
 	after, maxResident := readUsage()
 	var controllerSeconds float64
 	for pid, seconds := range after {
@@ -177,9 +206,13 @@ func (f *fleet) subscribe(b *testing.B) {
 	credentials, err := auth.LoadCredentials(filepath.Join(f.Directory, "gateway-1"), auth.RoleGateway)
 	require.NoError(b, err)
 	f.feedTimes.times = map[[2]uint64]time.Duration{}
-	subscriber := feed.NewSubscriber(feed.SubscriberConfig{Credentials: credentials, Controllers: []string{f.Processes[0].FeedAddress.String()}, Sink: &f.feedTimes})
+	arguments := f.Processes[0].Arguments
+	feedAddress := arguments[slices.Index(arguments, "--feed-address")+1]
+	subscriber := feed.NewSubscriber(feed.SubscriberConfig{Credentials: credentials, Controllers: []string{feedAddress}, Sink: &f.feedTimes})
 	go func() { _ = subscriber.Run(b.Context()) }()
-	require.NoError(b, subscriber.WaitUntilReady(b.Context()))
+	ctx, cancel := context.WithTimeout(b.Context(), testTimeout)
+	defer cancel()
+	require.NoError(b, subscriber.WaitUntilReady(ctx))
 }
 
 // writeLoad is an open-loop load of single-operation writes, half creations and half deletions.
@@ -203,6 +236,10 @@ func (f *fleet) runLoad(b *testing.B, load writeLoad) (writeCount int) {
 	ctx, cancel := context.WithCancel(b.Context())
 	var background, writers sync.WaitGroup
 	f.startBackgroundLoad(ctx, b, load, &background)
+	var batchSamples []writeSample
+	if load.batchesPerSecond > 0 {
+		background.Go(func() { batchSamples = f.runBatches(b, load.batchesPerSecond) })
+	}
 	write := f.client.Write
 	if load.isUnary {
 		write = f.client.NetworkServiceClient.Write
@@ -239,32 +276,45 @@ func (f *fleet) runLoad(b *testing.B, load writeLoad) (writeCount int) {
 	writers.Wait()
 	cancel()
 	background.Wait()
-	f.startAll(b)
-	f.reportLatency(b, samples)
+	require.NoError(b, f.WaitUntilReady(b.Context(), f.ListNames(inventory.Controller)...))
+	// The feed delivers the last versions within this time.
+	time.Sleep(time.Second)
+	f.reportLatency(b, map[string][]writeSample{"": samples, "batch-": batchSamples})
 	return len(samples)
 }
 
-func (f *fleet) startBackgroundLoad(ctx context.Context, b *testing.B, load writeLoad, background *sync.WaitGroup) {
-	writeBatch := func() {
-		var creations, deletions []*fathomv1.Operation
-		for range 500 {
-			creation := f.newRandomPortCreation()
-			creations, deletions = append(creations, creation), append(deletions, newPortDeletion(creation.GetCreatePort().Name))
+// runBatches creates 1,000 ports in one write and deletes them in the next. It samples the creations.
+func (f *fleet) runBatches(b *testing.B, batchesPerSecond int) (samples []writeSample) {
+	ticks := time.Tick(time.Second / time.Duration(batchesPerSecond))
+	for range batchesPerSecond * int(benchmarkDuration.Seconds()) / 2 {
+		creations, deletions := f.newBatch(1000)
+		<-ticks
+		due := time.Since(benchmarkStart)
+		response, creationErr := f.client.Write(b.Context(), newWrite(formatTenantName(1), creations...))
+		samples = append(samples, writeSample{due, time.Since(benchmarkStart), [2]uint64{response.GetTenantId(), response.GetVersion()}})
+		<-ticks
+		if err := errors.Join(creationErr, getError(f.client.Write(b.Context(), newWrite(formatTenantName(1), deletions...)))); err != nil {
+			b.Error(err)
 		}
-		// A flood is expected to be refused.
-		_, _ = f.client.Write(ctx, newWrite(formatTenantName(1), append(creations, deletions...)...))
 	}
+	return samples
+}
+
+func (f *fleet) newBatch(portCount int) (creations, deletions []*fathomv1.Operation) {
+	for range portCount {
+		creation := f.newRandomPortCreation()
+		creations, deletions = append(creations, creation), append(deletions, newPortDeletion(creation.GetCreatePort().Name))
+	}
+	return creations, deletions
+}
+
+func (f *fleet) startBackgroundLoad(ctx context.Context, b *testing.B, load writeLoad, background *sync.WaitGroup) {
 	for range load.floodWriterCount {
 		background.Go(func() {
 			for ctx.Err() == nil {
-				writeBatch()
-			}
-		})
-	}
-	if load.batchesPerSecond > 0 {
-		background.Go(func() {
-			for ticks := time.Tick(time.Second / time.Duration(load.batchesPerSecond)); ctx.Err() == nil; <-ticks {
-				writeBatch()
+				creations, deletions := f.newBatch(500)
+				// A flood is expected to be refused.
+				_, _ = f.client.Write(ctx, newWrite(formatTenantName(1), append(creations, deletions...)...))
 			}
 		})
 	}
@@ -280,16 +330,17 @@ func (f *fleet) startBackgroundLoad(ctx context.Context, b *testing.B, load writ
 	}
 }
 
-func (f *fleet) reportLatency(b *testing.B, samples []writeSample) {
-	// The feed delivers the last versions within this time.
-	time.Sleep(time.Second)
+func (f *fleet) reportLatency(b *testing.B, samplesByPrefix map[string][]writeSample) {
 	f.feedTimes.mutex.Lock()
 	defer f.feedTimes.mutex.Unlock()
 	latencies := map[string][]time.Duration{}
-	for _, sample := range samples {
-		arrival, ok := f.feedTimes.times[sample.version]
-		require.True(b, ok, "the feed lacks version %v", sample.version)
-		latencies["ack"], latencies["feed"] = append(latencies["ack"], sample.acknowledged-sample.due), append(latencies["feed"], arrival-sample.due)
+	for prefix, samples := range samplesByPrefix {
+		for _, sample := range samples {
+			arrival, ok := f.feedTimes.times[sample.version]
+			require.True(b, ok, "the feed lacks version %v", sample.version)
+			latencies[prefix+"ack"] = append(latencies[prefix+"ack"], sample.acknowledged-sample.due)
+			latencies[prefix+"feed"] = append(latencies[prefix+"feed"], arrival-sample.due)
+		}
 	}
 	clear(f.feedTimes.times)
 	for name, sorted := range latencies {

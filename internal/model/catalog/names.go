@@ -1,10 +1,12 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
+	"math/bits"
 
-	"github.com/google/btree"
+	"fathom.example/fathom/internal/model/packedmap"
 )
 
 // kind is the kind of a named object. The values are stored in snapshots.
@@ -47,47 +49,93 @@ type nameEntry struct {
 	name  string
 }
 
-const nameTreeDegree = 32
+// keyBuffer holds the longest key or value of a nameTable.
+type keyBuffer [1 + 8 + MaxNameLength]byte
+
+// appendNumber appends a length and that many big-endian bytes, which sort as the numbers do.
+func appendNumber(buffer []byte, number uint64) []byte {
+	length := (bits.Len64(number) + 7) / 8
+	buffer = append(buffer, byte(length))
+	for shift := 8 * (length - 1); shift >= 0; shift -= 8 {
+		buffer = append(buffer, byte(number>>shift))
+	}
+	return buffer
+}
+
+// splitNumber decodes the output of appendNumber, and returns the bytes after it.
+func splitNumber(data []byte) (number uint64, rest []byte) {
+	end := 1 + int(data[0])
+	for _, digit := range data[1:end] {
+		number = number<<8 | uint64(digit)
+	}
+	return number, data[end:]
+}
+
+func (b *keyBuffer) encodeName(namespace scope, name string) []byte {
+	return append(appendNumber(b[:0], uint64(namespace)), name...)
+}
+
+func (b *keyBuffer) encodeID(namespace scope, id uint64) []byte {
+	return appendNumber(appendNumber(b[:0], uint64(namespace)), id)
+}
 
 // nameTable maps names to IDs and back, and lists each scope in name order.
+// Every key starts with its scope. The zero value is an empty table.
 type nameTable struct {
-	byName, byID *btree.BTreeG[nameEntry]
+	byName, byID packedmap.Map
 }
 
-func newNameTable() nameTable {
-	return nameTable{
-		byName: btree.NewG(nameTreeDegree, func(a, b nameEntry) bool {
-			return a.scope < b.scope || a.scope == b.scope && a.name < b.name
-		}),
-		byID: btree.NewG(nameTreeDegree, func(a, b nameEntry) bool {
-			return a.scope < b.scope || a.scope == b.scope && a.id < b.id
-		}),
-	}
+func (t *nameTable) insert(entry nameEntry) {
+	var key, value keyBuffer
+	t.byName.Insert(key.encodeName(entry.scope, entry.name), appendNumber(value[:0], entry.id))
+	t.byID.Insert(key.encodeID(entry.scope, entry.id), append(value[:0], entry.name...))
 }
 
-func (t nameTable) insert(entry nameEntry) {
-	t.byName.ReplaceOrInsert(entry)
-	t.byID.ReplaceOrInsert(entry)
-}
-
-func (t nameTable) remove(entry nameEntry) {
-	t.byName.Delete(entry)
-	t.byID.Delete(entry)
+func (t *nameTable) remove(entry nameEntry) {
+	var key keyBuffer
+	t.byName.Delete(key.encodeName(entry.scope, entry.name))
+	t.byID.Delete(key.encodeID(entry.scope, entry.id))
 }
 
 // getName returns the name of id, or "".
-func (t nameTable) getName(namespace scope, id uint64) string {
-	entry, _ := t.byID.Get(nameEntry{scope: namespace, id: id})
-	return entry.name
+func (t *nameTable) getName(namespace scope, id uint64) string {
+	var key keyBuffer
+	name, _ := t.byID.Get(key.encodeID(namespace, id))
+	return string(name)
+}
+
+// getEntry returns the entry with this normalized name.
+func (t *nameTable) getEntry(namespace scope, name string) (entry nameEntry, found bool) {
+	var key keyBuffer
+	value, found := t.byName.Get(key.encodeName(namespace, name))
+	if !found {
+		return nameEntry{}, false
+	}
+	id, _ := splitNumber(value)
+	return nameEntry{namespace, id, name}, true
+}
+
+// capture returns an iterator over the current entries, which may run concurrently with changes.
+func (t *nameTable) capture() iter.Seq[nameEntry] {
+	captured := t.byID.Capture()
+	return func(yield func(nameEntry) bool) {
+		for key, name := range captured {
+			namespace, encodedID := splitNumber(key)
+			id, _ := splitNumber(encodedID)
+			if !yield(nameEntry{scope(namespace), id, string(name)}) {
+				return
+			}
+		}
+	}
 }
 
 // find returns the entry for the user input value of field.
-func (t nameTable) find(namespace scope, field, value string) (nameEntry, error) {
+func (t *nameTable) find(namespace scope, field, value string) (nameEntry, error) {
 	name, err := NormalizeName(field, value)
 	if err != nil {
 		return nameEntry{}, err
 	}
-	entry, found := t.byName.Get(nameEntry{scope: namespace, name: name})
+	entry, found := t.getEntry(namespace, name)
 	if !found {
 		return nameEntry{}, newError(NotFound, field, name, "no such %s", namespace.kind())
 	}
@@ -95,18 +143,29 @@ func (t nameTable) find(namespace scope, field, value string) (nameEntry, error)
 }
 
 // checkUnused returns the normalized user input value, unless the scope has that name.
-func (t nameTable) checkUnused(namespace scope, field, value string) (string, error) {
+func (t *nameTable) checkUnused(namespace scope, field, value string) (string, error) {
 	name, err := NormalizeName(field, value)
-	if err == nil && t.byName.Has(nameEntry{scope: namespace, name: name}) {
+	if err != nil {
+		return "", err
+	}
+	if _, found := t.getEntry(namespace, name); found {
 		return "", newError(AlreadyExists, field, name, "a %s with this name already exists", namespace.kind())
 	}
-	return name, err
+	return name, nil
 }
 
 // iterate yields the scope's entries whose names are greater than after, in name order.
-func (t nameTable) iterate(namespace scope, after string) iter.Seq[nameEntry] {
+func (t *nameTable) iterate(namespace scope, after string) iter.Seq[nameEntry] {
 	return func(yield func(nameEntry) bool) {
-		t.byName.AscendRange(nameEntry{scope: namespace, name: after + "\x00"}, nameEntry{scope: namespace + 1}, yield)
+		var first keyBuffer
+		prefix := appendNumber(nil, uint64(namespace))
+		for key, value := range t.byName.AscendFrom(first.encodeName(namespace, after+"\x00")) {
+			name, isInScope := bytes.CutPrefix(key, prefix)
+			id, _ := splitNumber(value)
+			if !isInScope || !yield(nameEntry{namespace, id, string(name)}) {
+				return
+			}
+		}
 	}
 }
 
@@ -126,7 +185,7 @@ func checkPageLimit(limit int) (int, error) {
 }
 
 // listPage returns one page and the cursor of the next, which is "" after the last.
-func listPage[T any](names nameTable, namespace scope, page Page, describe func(nameEntry) T) ([]T, string, error) {
+func listPage[T any](names *nameTable, namespace scope, page Page, describe func(nameEntry) T) ([]T, string, error) {
 	limit, err := checkPageLimit(page.Limit)
 	if err != nil {
 		return nil, "", err

@@ -57,7 +57,7 @@ func (s *Shard) GetTenant(name string) (*fathomv1.Tenant, error) {
 
 // ListTenants returns a page of the shard's tenants and the next page's cursor, or "".
 func (s *Shard) ListTenants(page Page) ([]*fathomv1.Tenant, string, error) {
-	return listPage(s.names, tenantScope, page, s.describeTenant)
+	return listPage(&s.names, tenantScope, page, s.describeTenant)
 }
 
 func getResource[T any](s *Shard, resource kind, tenantName, name string, describe func(nameEntry) *T) (*T, error) {
@@ -77,7 +77,7 @@ func listResources[T any](s *Shard, resource kind, tenantName string, page Page,
 	if err != nil {
 		return nil, "", err
 	}
-	return listPage(s.names, makeScope(tenant.ID(), resource), page, describe)
+	return listPage(&s.names, makeScope(tenant.ID(), resource), page, describe)
 }
 
 // GetSubnet returns a tenant's subnet.

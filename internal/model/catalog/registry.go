@@ -22,7 +22,7 @@ type Registry struct {
 func NewRegistry() *Registry { return indexRegistry(model.NewRegistry()) }
 
 func indexRegistry(replica *model.Registry) *Registry {
-	registry := &Registry{replica, newNameTable(), make(map[netip.AddrPort]uint64, replica.HostCount())}
+	registry := &Registry{replica: replica, hostIDsByAddress: make(map[netip.AddrPort]uint64, replica.HostCount())}
 	for host := range replica.Hosts() {
 		registry.indexHost(host)
 	}
@@ -104,7 +104,7 @@ func (r *Registry) GetHost(name string) (*fathomv1.Host, error) {
 
 // ListHosts returns a page of hosts and the next page's cursor, or "".
 func (r *Registry) ListHosts(page Page) ([]*fathomv1.Host, string, error) {
-	return listPage(r.names, hostScope, page, func(entry nameEntry) *fathomv1.Host {
+	return listPage(&r.names, hostScope, page, func(entry nameEntry) *fathomv1.Host {
 		host, _ := r.replica.Host(entry.id)
 		return DescribeHost(host)
 	})

@@ -9,7 +9,6 @@ package catalog
 
 import (
 	"slices"
-	"sync"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
@@ -22,8 +21,6 @@ type Shard struct {
 	// settings has an immutable value for each tenant that differs from the defaults.
 	settings map[uint64]*statev1.TenantSettings
 	epoch    uint64
-	// captureMutex serializes captures, because cloning a B-tree writes to it.
-	captureMutex sync.Mutex
 
 	// The remaining fields are derived from the replica.
 
@@ -39,7 +36,7 @@ var replicaOptions = model.Options{IndexHosts: true}
 // NewShard returns the empty state of the tenant shard with this index.
 func NewShard(index int) *Shard {
 	return &Shard{
-		replica: model.NewShard(index, replicaOptions), names: newNameTable(),
+		replica:  model.NewShard(index, replicaOptions),
 		settings: map[uint64]*statev1.TenantSettings{}, allocator: allocator{}, tagUseCounts: map[tagKey]int32{},
 		addressCounts: map[uint64]int32{}, subnetCounts: map[uint64]int32{},
 	}

@@ -7,28 +7,24 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/google/btree"
-
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 )
 
 // entriesPerChunk is the number of names or settings in a snapshot chunk.
-const entriesPerChunk = 8192
+const entriesPerChunk = 1024
 
 // Snapshot is an immutable capture of a Shard. Its format version is the replica's.
 type Snapshot struct {
 	replica  *model.Snapshot
-	names    *btree.BTreeG[nameEntry]
+	names    iter.Seq[nameEntry]
 	settings []*statev1.TenantSettings
 	epoch    uint64
 }
 
 // Capture returns the current state, at the cost of model.Shard.Capture.
 func (s *Shard) Capture() *Snapshot {
-	s.captureMutex.Lock()
-	defer s.captureMutex.Unlock()
-	return &Snapshot{s.replica.Capture(), s.names.byID.Clone(), slices.Collect(maps.Values(s.settings)), s.epoch}
+	return &Snapshot{s.replica.Capture(), s.names.capture(), slices.Collect(maps.Values(s.settings)), s.epoch}
 }
 
 // Chunks iterates over encoded statev1.CatalogChunk messages, which the caller
@@ -48,19 +44,20 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 				return
 			}
 		}
-		chunk, isActive := &statev1.CatalogChunk{}, true
-		s.names.Ascend(func(entry nameEntry) bool {
-			chunk.Names = append(chunk.Names, &statev1.Name{Scope: uint64(entry.scope), Id: entry.id, Name: entry.name})
-			if len(chunk.Names) == entriesPerChunk {
-				isActive = yield(chunk.MarshalVT())
+		chunk, messages, nameCount := &statev1.CatalogChunk{}, make([]statev1.Name, entriesPerChunk), uint64(0)
+		for entry := range s.names {
+			message := &messages[len(chunk.Names)]
+			message.Scope, message.Id, message.Name = uint64(entry.scope), entry.id, entry.name
+			nameCount++
+			if chunk.Names = append(chunk.Names, message); len(chunk.Names) == entriesPerChunk {
+				if !yield(chunk.MarshalVT()) {
+					return
+				}
 				chunk.Names = chunk.Names[:0]
 			}
-			return isActive
-		})
-		if isActive {
-			chunk.Last, chunk.NameCount, chunk.Epoch = true, uint64(s.names.Len()), s.epoch
-			yield(chunk.MarshalVT())
 		}
+		chunk.Last, chunk.NameCount, chunk.Epoch = true, nameCount, s.epoch
+		yield(chunk.MarshalVT())
 	}
 }
 

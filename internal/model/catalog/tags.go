@@ -38,7 +38,7 @@ func (w *write) changeTagUse(tagID uint64, delta int32) int32 {
 func (w *write) acquireTags(field string, tags []string) ([]uint32, error) {
 	var ids []uint32
 	for _, tag := range tags {
-		entry, found := w.names.byName.Get(nameEntry{scope: w.getScope(kindTag), name: tag})
+		entry, found := w.names.getEntry(w.getScope(kindTag), tag)
 		if !found {
 			entry = nameEntry{w.getScope(kindTag), uint64(w.allocator.findLowestFree(w.tenant.ID())), tag}
 			if entry.id >= MaxTagsPerTenant {

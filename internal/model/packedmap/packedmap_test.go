@@ -1,0 +1,89 @@
+package packedmap
+
+import (
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+type pair struct{ key, value string }
+
+func collectPairs(sequence iter.Seq2[[]byte, []byte]) (pairs []pair) {
+	for key, value := range sequence {
+		pairs = append(pairs, pair{string(key), string(value)})
+	}
+	return pairs
+}
+
+func listPairsFrom(reference map[string]string, first string) (pairs []pair) {
+	for _, key := range slices.Sorted(maps.Keys(reference)) {
+		if key >= first {
+			pairs = append(pairs, pair{key, reference[key]})
+		}
+	}
+	return pairs
+}
+
+// makeRandomKey returns short keys, keys that differ only in trailing zeros, and keys with equal 16-byte prefixes.
+func makeRandomKey(random *rand.Rand) string {
+	prefix := []string{"", strings.Repeat("k", 20), strings.Repeat("z", MaxLength-6)}[random.IntN(3)]
+	return fmt.Sprint(prefix, random.IntN(2000)) + strings.Repeat("\x00", random.IntN(2))
+}
+
+func TestMapAgreesWithBuiltinMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var packed Map
+	reference := map[string]string{}
+	for _, insertionPercent := range []int{90, 50, 5, 0, 0, 80} {
+		capture, expectedCapture := packed.Capture(), listPairsFrom(reference, "")
+		for range 60_000 {
+			key := makeRandomKey(random)
+			expectedValue, exists := reference[key]
+			value, found := packed.Get([]byte(key))
+			require.Equal(t, exists, found)
+			require.Equal(t, expectedValue, string(value))
+			if random.IntN(100) >= insertionPercent {
+				require.Equal(t, exists, packed.Delete([]byte(key)))
+				delete(reference, key)
+				continue
+			}
+			newValue := strings.Repeat("v", []int{0, 8, MaxLength}[random.IntN(3)])
+			require.Equal(t, !exists, packed.Insert([]byte(key), []byte(newValue)))
+			if !exists {
+				reference[key] = newValue
+			}
+		}
+		require.Equal(t, len(reference), packed.Len())
+		require.Equal(t, expectedCapture, collectPairs(capture), "a capture changed with the map")
+		for _, first := range []string{"", makeRandomKey(random), "\xff"} {
+			require.Equal(t, listPairsFrom(reference, first), collectPairs(packed.AscendFrom([]byte(first))))
+		}
+	}
+}
+
+func TestDeletionReleasesLeaves(t *testing.T) {
+	const keyCount, survivorInterval = 100_000, 50
+	var packed Map
+	formatKey := func(index int) []byte { return fmt.Appendf(nil, "port-%06d", index) }
+	for index := range keyCount {
+		packed.Insert(formatKey(index), nil)
+	}
+	for index := range keyCount {
+		if index%survivorInterval != 0 {
+			packed.Delete(formatKey(index))
+		}
+	}
+	recordBytes := packed.Len() * (recordHeaderSize + len(formatKey(0)))
+	require.Less(t, len(slices.Concat(packed.branches...))*leafCapacity, 4*recordBytes)
+
+	for index := 0; index < keyCount; index += survivorInterval {
+		packed.Delete(formatKey(index))
+	}
+	require.Empty(t, packed.branches)
+}
