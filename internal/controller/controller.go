@@ -68,9 +68,10 @@ type server struct {
 	// tenantShards is indexed by shard index; element 0 is nil.
 	tenantShards []*tenantShard
 
-	rateLimiter admission.RateLimiter
-	callLimiter admission.ConcurrencyLimiter
-	leaders     leaderList
+	rateLimiter     admission.RateLimiter
+	callLimiter     admission.ConcurrencyLimiter
+	leaders         leaderList
+	hasQueuedWrites notify.Signal
 }
 
 // tenantShard is a tenant shard's state and the writes that wait to enter its log.
@@ -108,10 +109,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		return s.hub.Run(ctx, member.HubConfig{GetHead: s.source.GetHead, SetStatus: s.source.SetStatus, ListControllers: s.listFeedAddresses})
 	})
-	tasks := []func(context.Context){s.createInitialPacketKey, s.watchLeaders, s.pruneDepartures}
-	for _, tenants := range s.tenantShards[1:] {
-		tasks = append(tasks, tenants.proposer.run)
-	}
+	tasks := []func(context.Context){s.createInitialPacketKey, s.watchLeaders, s.pruneDepartures, s.runProposers}
 	for _, task := range tasks {
 		group.Go(func() error {
 			task(ctx)
@@ -143,6 +141,7 @@ func newServer(config Config, peerListener net.Listener) (*server, error) {
 		s.tenantShards[index] = &tenantShard{Tenants: tenants, index: index, proposer: newProposer(
 			func(command []byte, done func(shard.Result, error)) { s.node.ProposeAsync(index, command, done) },
 			func() error { return s.checkQuorumContact(index) },
+			&s.hasQueuedWrites,
 		)}
 	}
 	metadata, err := json.Marshal(memberMetadata{APIAddress: config.APIAddress, FeedAddress: config.FeedAddress})

@@ -10,9 +10,6 @@ import (
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpcreflect"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/internal/apicodec"
@@ -71,7 +68,7 @@ func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 func (s *server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		startTime := time.Now()
-		if err = checkUnknownFields(request.Any().(proto.Message).ProtoReflect()); err == nil {
+		if _, err = encodeRequest(request.Any().(generatedMessage)); err == nil {
 			response, err = next(ctx, request)
 		}
 		if err != nil {
@@ -85,25 +82,4 @@ func (s *server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		s.metrics.observeCall(request.Spec().Procedure, err, time.Since(startTime))
 		return response, err
 	}
-}
-
-// checkUnknownFields refuses a binary message with a field that this build would ignore.
-func checkUnknownFields(message protoreflect.Message) (err error) {
-	if unknown := message.GetUnknown(); len(unknown) > 0 {
-		number, _, _ := protowire.ConsumeTag(unknown)
-		return newError(connect.CodeInvalidArgument, "%s: unknown field number %d", message.Descriptor().FullName(), number)
-	}
-	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		switch {
-		case field.Message() == nil:
-		case field.IsList():
-			for index := 0; index < value.List().Len() && err == nil; index++ {
-				err = checkUnknownFields(value.List().Get(index).Message())
-			}
-		default:
-			err = checkUnknownFields(value.Message())
-		}
-		return err == nil
-	})
-	return err
 }

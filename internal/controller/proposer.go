@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/notify"
 	"fathom.example/fathom/internal/shard"
 )
 
@@ -25,8 +27,12 @@ const (
 	// tenant can impose on another.
 	maxProposedCost    = 2048
 	maxProposedEntries = 8
+)
 
-	quorumCheckInterval = 50 * time.Millisecond
+const (
+	// proposalInterval bounds the packets and fsyncs per second, whatever the write rate. See journal/raft-packets.md.
+	proposalInterval    = 2 * time.Millisecond
+	quorumCheckInterval = 100 * time.Millisecond
 )
 
 var queueLimits = admission.QueueLimits{TenantCost: 8192, SharedCost: 16384}
@@ -53,7 +59,8 @@ type proposal struct {
 type proposer struct {
 	propose     func(command []byte, done func(shard.Result, error))
 	checkQuorum func() error
-	hasWork     chan struct{}
+	// hasWork is shared by the proposers of all shards.
+	hasWork *notify.Signal
 
 	mutex        sync.Mutex
 	queue        *admission.Queue[queuedWrite]
@@ -62,9 +69,9 @@ type proposer struct {
 	isStopped    bool
 }
 
-func newProposer(propose func([]byte, func(shard.Result, error)), checkQuorum func() error) *proposer {
+func newProposer(propose func([]byte, func(shard.Result, error)), checkQuorum func() error, hasWork *notify.Signal) *proposer {
 	return &proposer{
-		propose: propose, checkQuorum: checkQuorum, hasWork: make(chan struct{}, 1),
+		propose: propose, checkQuorum: checkQuorum, hasWork: hasWork,
 		queue: admission.NewQueue[queuedWrite](queueLimits), proposals: map[*proposal]struct{}{},
 	}
 }
@@ -82,7 +89,7 @@ func (p *proposer) submit(tenant string, write queuedWrite) error {
 	if !p.queue.Push(tenant, write.cost, write) {
 		return errQueueFull
 	}
-	signal(p.hasWork)
+	p.hasWork.Broadcast()
 	return nil
 }
 
@@ -92,33 +99,36 @@ func (p *proposer) getQueuedCost() int {
 	return p.queue.Cost()
 }
 
-// signal wakes the receiver of a channel with capacity 1.
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
+// runProposers proposes the queued writes of all shards together, so that they share
+// packets and fsyncs, until ctx ends. A write that follows an idle interval does not wait.
+func (s *server) runProposers(ctx context.Context) {
+	var sends []func()
+	_ = s.hasQueuedWrites.RunCoalesced(ctx, proposalInterval, quorumCheckInterval, func() error {
+		for _, tenants := range s.tenantShards[1:] {
+			sends = tenants.proposer.prepareProposals(sends)
+		}
+		for _, send := range sends {
+			send()
+		}
+		sends = slices.Delete(sends, 0, len(sends))
+		return nil
+	})
+	for _, tenants := range s.tenantShards[1:] {
+		tenants.proposer.failAll(errStopping, true)
 	}
 }
 
-// run proposes queued writes until ctx ends.
-func (p *proposer) run(ctx context.Context) {
-	ticker := time.NewTicker(quorumCheckInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-p.hasWork:
-			for next := p.startProposal(); next != nil; next = p.startProposal() {
-				p.send(next)
-			}
-		case <-ticker.C:
-			if err := p.checkQuorum(); err != nil {
-				p.failAll(err, false)
-			}
-		case <-ctx.Done():
-			p.failAll(errStopping, true)
-			return
-		}
+// prepareProposals encodes the entries that may enter the log now, and appends
+// to sends a function that proposes each. Without a quorum it fails all writes.
+func (p *proposer) prepareProposals(sends []func()) []func() {
+	if err := p.checkQuorum(); err != nil {
+		p.failAll(err, false)
+		return sends
 	}
+	for next := p.startProposal(); next != nil; next = p.startProposal() {
+		sends = append(sends, p.encodeProposal(next))
+	}
+	return sends
 }
 
 // startProposal dequeues the next entry's writes, or returns nil if there is none or no capacity.
@@ -142,22 +152,25 @@ func (p *proposer) startProposal() *proposal {
 	return next
 }
 
-func (p *proposer) send(next *proposal) {
+func (p *proposer) encodeProposal(next *proposal) (send func()) {
 	command := commandv1.TenantCommand{FormatVersion: machine.FormatVersion, Writes: make([]*commandv1.Write, len(next.writes))}
 	for index, write := range next.writes {
 		command.Writes[index] = write.command
 	}
-	p.propose(mustMarshal(&command), func(result shard.Result, err error) {
-		switch {
-		case !p.finishProposal(next):
-		case err != nil:
-			failWrites(next.writes, newProposalError(err))
-		default:
-			for index, written := range result.Value.(*machine.TenantCommandResult).Writes {
-				next.writes[index].done(written)
-			}
+	encoded := mustMarshal(&command)
+	return func() { p.propose(encoded, func(result shard.Result, err error) { p.answerWrites(next, result, err) }) }
+}
+
+func (p *proposer) answerWrites(finished *proposal, result shard.Result, err error) {
+	switch {
+	case !p.finishProposal(finished):
+	case err != nil:
+		failWrites(finished.writes, newProposalError(err))
+	default:
+		for index, written := range result.Value.(*machine.TenantCommandResult).Writes {
+			finished.writes[index].done(written)
 		}
-	})
+	}
 }
 
 // finishProposal returns false if failAll has already answered the writes of finished.
@@ -170,7 +183,7 @@ func (p *proposer) finishProposal(finished *proposal) bool {
 	delete(p.proposals, finished)
 	p.proposedCost -= finished.cost
 	if p.queue.Cost() > 0 {
-		signal(p.hasWork)
+		p.hasWork.Broadcast()
 	}
 	return true
 }
@@ -194,13 +207,4 @@ func failWrites(writes []queuedWrite, failure *fathomv1.WriteError) {
 	for _, write := range writes {
 		write.done(&commandv1.Result{Error: failure})
 	}
-}
-
-// mustMarshal encodes a message with its generated method, which cannot fail.
-func mustMarshal(message interface{ MarshalVT() ([]byte, error) }) []byte {
-	data, err := message.MarshalVT()
-	if err != nil {
-		panic(err)
-	}
-	return data
 }

@@ -51,7 +51,8 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 	}
 	fail := func(failure *fathomv1.WriteError) { finish(&commandv1.Result{Error: failure}) }
 
-	if err := normalizeWrite(request); err != nil {
+	encoded, err := encodeWrite(request)
+	if err != nil {
 		fail(newRefusal(err))
 		return
 	}
@@ -60,7 +61,6 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 		fail(newNotSavedError(err))
 		return
 	}
-	encoded := mustMarshal(request)
 	write := &commandv1.Write{
 		Header:  machine.NewHeader(request.GetTenant(), request.GetRequestId(), encoded, caller.GetId()),
 		Request: encoded, TokenTenantId: caller.GetTenantId(),
@@ -93,23 +93,23 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 	}()
 }
 
-// normalizeWrite performs the checks that need no state, and normalizes the tenant name and request ID.
-func normalizeWrite(request *fathomv1.WriteRequest) (err error) {
+// encodeWrite performs the checks that need no state, normalizes the tenant name and request ID, and encodes request.
+func encodeWrite(request *fathomv1.WriteRequest) (encoded []byte, err error) {
 	if request == nil {
-		return newError(connect.CodeInvalidArgument, "request: required")
+		return nil, newError(connect.CodeInvalidArgument, "request: required")
 	}
 	if request.Tenant, err = catalog.NormalizeName("tenant", request.GetTenant()); err != nil {
-		return err
+		return nil, err
 	}
 	if !request.GetDryRun() {
 		if request.RequestId, err = normalizeRequestID(request.GetRequestId()); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	if err := catalog.CheckOperationList(request.GetOperations()); err != nil {
-		return err
+		return nil, err
 	}
-	return checkUnknownFields(request.ProtoReflect())
+	return encodeRequest(request)
 }
 
 func normalizeRequestID(requestID string) (string, error) {

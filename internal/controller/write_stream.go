@@ -76,7 +76,14 @@ func (b *resultBuffer) add(finished finishedWrite) {
 	b.mutex.Lock()
 	b.results = append(b.results, finished)
 	b.mutex.Unlock()
-	signal(b.hasResults)
+	b.wakeSender()
+}
+
+func (b *resultBuffer) wakeSender() {
+	select {
+	case b.hasResults <- struct{}{}:
+	default:
+	}
 }
 
 // take removes the results of one response message, and returns them with their weight.
@@ -88,7 +95,7 @@ func (b *resultBuffer) take() (results []*fathomv1.StreamedResult, weight int64)
 		b.results[0], b.results = finishedWrite{}, b.results[1:]
 	}
 	if len(b.results) > 0 {
-		signal(b.hasResults)
+		b.wakeSender()
 	}
 	return results, weight
 }

@@ -16,10 +16,9 @@ import (
 
 // Timers, in ticks. A tick is 20 ms at the default election timeout.
 const (
-	electionTicks  = 20
-	heartbeatTicks = 3
-	// pollTicks separates quorum probes, rejoin requests and maintenance.
-	pollTicks = 5
+	electionTicks = 20
+	// pollTicks separates heartbeats, quorum probes, rejoin requests and maintenance.
+	pollTicks = 3
 )
 
 // maxDrainDuration bounds the leadership transfer at shutdown.
@@ -63,6 +62,7 @@ type engine struct {
 	peers             map[uint64]*peer
 	tickCount         uint64
 	pendingWrites     []logWrite
+	isWriteDue        bool
 	isWritingSnapshot bool
 	isDraining        bool
 }
@@ -189,7 +189,9 @@ func (e *engine) runEventLoop(shutdown context.Context) {
 func (e *engine) tick() {
 	isPollTick := e.tickCount%pollTicks == 0
 	e.tickCount++
+	e.isWriteDue = e.isWriteDue || isPollTick
 	for id, p := range e.peers {
+		p.isFlushDue = p.isFlushDue || isPollTick
 		if p.isSendingFragments {
 			p.isSendingFragments = false
 			for _, g := range e.groups {
@@ -214,13 +216,16 @@ func (e *engine) flush() {
 		}
 	}
 	for _, p := range e.peers {
-		p.flush()
+		if p.isFlushDue {
+			p.flush()
+		}
 	}
-	if len(e.pendingWrites) > 0 {
+	if e.isWriteDue && len(e.pendingWrites) > 0 {
 		e.writes.push(e.pendingWrites...)
 		clear(e.pendingWrites)
 		e.pendingWrites = e.pendingWrites[:0]
 	}
+	e.isWriteDue = false
 }
 
 func (e *engine) getRoster() *shardv1.Roster { return e.node.cluster.Load().Roster }

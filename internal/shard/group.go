@@ -2,6 +2,7 @@ package shard
 
 import (
 	"log/slog"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -33,7 +34,7 @@ type group struct {
 	// raft is nil while the replica is silent: see rejoin.go.
 	raft *raft.RawNode
 	// log holds the entries that are on disk, and some before the snapshot.
-	log *raft.MemoryStorage
+	log memoryLog
 	// hardState and lastEntry include what is still queued for the log writer.
 	hardState *raftpb.HardState
 	lastEntry entryID
@@ -62,7 +63,6 @@ func newGroup(e *engine, shardIndex int, log storage.Log) *group {
 		index:     shardIndex,
 		replica:   e.node.replicas[shardIndex],
 		logger:    e.node.logger.With("shard", shardIndex),
-		log:       raft.NewMemoryStorage(),
 		hardState: log.HardState,
 		isDirty:   true,
 		rejoin:    rejoinState{reports: make(map[uint64]*shardv1.RejoinReport)},
@@ -71,8 +71,8 @@ func newGroup(e *engine, shardIndex int, log storage.Log) *group {
 	}
 	g.applier = &applier{group: g, tasks: newQueue[applyTask]()}
 	g.resetToSnapshot(log.Snapshot)
-	mustSucceed(g.log.ApplySnapshot(newRaftSnapshot(g.snapshots.current)))
-	mustSucceed(g.log.Append(log.Entries))
+	g.log.base = g.lastEntry
+	g.log.appendEntries(log.Entries)
 	if len(log.Entries) > 0 {
 		g.lastEntry = getEntryID(log.Entries[len(log.Entries)-1])
 	}
@@ -82,7 +82,7 @@ func newGroup(e *engine, shardIndex int, log storage.Log) *group {
 
 // raftStorage is the view that the Raft library has of a group.
 type raftStorage struct {
-	*raft.MemoryStorage
+	*memoryLog
 	group *group
 }
 
@@ -98,8 +98,8 @@ func (g *group) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        g.engine.selfID,
 		ElectionTick:              electionTicks,
-		HeartbeatTick:             heartbeatTicks,
-		Storage:                   raftStorage{g.log, g},
+		HeartbeatTick:             pollTicks,
+		Storage:                   raftStorage{&g.log, g},
 		Applied:                   g.dispatched.index,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,
@@ -169,7 +169,7 @@ func (g *group) receive(senderID uint64, message peerMessage) {
 }
 
 func (g *group) stepPeerMessage(message *raftpb.Message) {
-	if g.permitsMessage(message) {
+	if g.permitsMessage(message) && !g.holdProbe(message) {
 		g.step(message)
 	}
 }
@@ -237,20 +237,33 @@ func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 		}
 		g.lastEntry = getEntryID(message.Entries[len(message.Entries)-1])
 	}
-	if replaced == nil && len(message.Entries) == 0 && len(message.Responses) == 0 {
-		g.enqueueWrite(update, nil)
-		return
-	}
-	g.enqueueWrite(update, func() {
+	onWritten := func() {
 		if replaced != nil {
-			mustSucceed(g.log.ApplySnapshot(message.Snapshot))
+			g.log = memoryLog{base: entryID{update.Snapshot.Term, update.Snapshot.Index}}
 			g.removeSnapshotFile(replaced)
 		}
-		mustSucceed(g.log.Append(message.Entries))
+		g.log.appendEntries(message.Entries)
 		for _, response := range message.Responses {
 			g.deliver(response)
 		}
-	})
+	}
+	if update.MustSync || len(message.Entries) > 0 || slices.ContainsFunc(message.Responses, isAwaitedResponse) {
+		g.enqueueWrite(update, onWritten)
+	} else {
+		g.enqueueDeferredWrite(update, onWritten)
+	}
+}
+
+// isAwaitedResponse reports whether the response to a write without entries tells
+// its recipient anything new. A repeated acknowledgement does not.
+func isAwaitedResponse(response *raftpb.Message) bool {
+	return response.GetReject() || response.GetType() != raftpb.MsgAppResp && response.GetType() != raftpb.MsgStorageAppendResp
+}
+
+// isDeferrable reports whether message may wait for the next poll. A leader's own
+// probe sends a heartbeat, which has a context, at every poll.
+func isDeferrable(message *raftpb.Message) bool {
+	return isProbeMessage(message) || message.GetType() == raftpb.MsgHeartbeat && len(message.Context) == 0
 }
 
 // deliver routes a message that Raft has produced.
@@ -263,7 +276,7 @@ func (g *group) deliver(message *raftpb.Message) {
 	case message.GetType() == raftpb.MsgApp:
 		g.sendAppend(message)
 	default:
-		g.engine.send(message.GetTo(), peerMessage{shardIndex: g.index, raftMessage: message})
+		g.engine.send(message.GetTo(), peerMessage{shardIndex: g.index, raftMessage: message, isDeferrable: isDeferrable(message)})
 	}
 }
 

@@ -16,6 +16,12 @@ type logWrite struct {
 
 // enqueueWrite adds an update to the next group commit.
 func (g *group) enqueueWrite(update storage.Update, onWritten func()) {
+	g.enqueueDeferredWrite(update, onWritten)
+	g.engine.isWriteDue = true
+}
+
+// enqueueDeferredWrite adds an update that waits for the next enqueueWrite or poll.
+func (g *group) enqueueDeferredWrite(update storage.Update, onWritten func()) {
 	update.ShardIndex = g.index
 	g.engine.pendingWrites = append(g.engine.pendingWrites, logWrite{update, onWritten})
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // rosterPollInterval separates checks of a membership change's progress.
-const rosterPollInterval = 50 * time.Millisecond
+const rosterPollInterval = 100 * time.Millisecond
 
 // AddMember adds a learner, which becomes a voter when it has caught up. The
 // node may be started before or after. Adding an existing member again succeeds.

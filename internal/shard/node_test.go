@@ -123,7 +123,7 @@ func TestSnapshotsBoundTheDiskAndRestoreALaggingFollower(t *testing.T) {
 	lagIndex := leader.getProcess().ShardStatus(0).CommitIndex + 10
 	c.waitUntil(func() error {
 		c.write(leader, 20)
-		if firstIndex, _ := leader.getProcess().engine.Load().groups[0].log.FirstIndex(); firstIndex <= lagIndex {
+		if firstIndex := getFirstIndex(leader.getProcess().engine.Load().groups[0]); firstIndex <= lagIndex {
 			return fmt.Errorf("the log starts at index %d, expected above %d", firstIndex, lagIndex)
 		}
 		return nil

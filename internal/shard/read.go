@@ -8,10 +8,19 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // readTimeout bounds ReadBarrier.
 const readTimeout = 3 * time.Second
+
+// A read request is incarnation (8) | sequence (8). A probe is a request that no
+// call waits for. It has probeSuffix, and travels only in the packets of heartbeats
+// and other messages. See journal/raft-packets.md.
+const (
+	readRequestSize = 16
+	probeSuffix     = 1
+)
 
 // readBatch is the ReadBarrier calls that share one round trip.
 type readBatch struct {
@@ -36,9 +45,11 @@ type readState struct {
 	// Only the event loop uses the following fields.
 	batches      []*readBatch
 	lastSequence uint64
-	// isRequestDue is set when a request should be made once none is in flight.
+	// isRequestDue is set when a request should be made once none, other than a probe, is in flight.
 	isRequestDue      bool
 	isRequestInFlight bool
+	// heldProbes are from followers, and share the leader's next round of heartbeats.
+	heldProbes        []*raftpb.Message
 	lastQuorumContact time.Time
 }
 
@@ -74,23 +85,27 @@ func (s *readState) joinWaitingBatch() (batch *readBatch, isNew bool) {
 }
 
 // takeWaitingReads closes the waiting batch to new calls. Without any calls the
-// batch is a probe, which only advances lastQuorumContact.
-func (g *group) takeWaitingReads() {
+// batch only advances lastQuorumContact.
+func (g *group) takeWaitingReads() (hasCalls bool) {
 	s := &g.reads
 	s.mutex.Lock()
 	batch := s.waiting
 	s.waiting = nil
 	s.mutex.Unlock()
-	if batch == nil {
+	if hasCalls = batch != nil; !hasCalls {
 		batch = &readBatch{done: make(chan struct{})}
 	}
 	batch.startTime, batch.sequence = time.Now(), s.lastSequence+1
 	s.batches = append(s.batches, batch)
+	return hasCalls
 }
 
 // pollReads makes a probe due, which also repeats a lost request.
 func (g *group) pollReads(now time.Time) {
-	g.reads.isRequestDue, g.reads.isRequestInFlight = true, false
+	for _, probe := range g.reads.heldProbes {
+		g.step(probe)
+	}
+	g.reads.isRequestDue, g.reads.isRequestInFlight, g.reads.heldProbes = true, false, nil
 	if !g.canRequestReadIndex() {
 		g.takeWaitingReads()
 	}
@@ -115,10 +130,30 @@ func (g *group) requestReadIndex() {
 	if !s.isRequestDue || s.isRequestInFlight || !g.canRequestReadIndex() {
 		return
 	}
-	g.takeWaitingReads()
+	// A replica that is out of contact asks at once, so that it serves again sooner.
+	isProbe := !g.takeWaitingReads() && time.Since(s.lastQuorumContact) < g.engine.node.config.ElectionTimeout/2
 	s.lastSequence++
-	s.isRequestDue, s.isRequestInFlight = false, true
-	g.raft.ReadIndex(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.engine.incarnation), s.lastSequence))
+	s.isRequestDue, s.isRequestInFlight = false, !isProbe
+	request := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.engine.incarnation), s.lastSequence)
+	if isProbe {
+		request = append(request, probeSuffix)
+	}
+	g.raft.ReadIndex(request)
+}
+
+// isProbeMessage reports whether message is a follower's probe, or the answer to one.
+func isProbeMessage(message *raftpb.Message) bool {
+	isRead := message.GetType() == raftpb.MsgReadIndex || message.GetType() == raftpb.MsgReadIndexResp
+	return isRead && len(message.Entries) == 1 && len(message.Entries[0].Data) > readRequestSize
+}
+
+// holdProbe returns true if it has postponed message until the next poll.
+func (g *group) holdProbe(message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgReadIndex || !isProbeMessage(message) {
+		return false
+	}
+	g.reads.heldProbes = append(g.reads.heldProbes, message)
+	return true
 }
 
 // confirmReads gives the index of a response to all batches that precede its request.

@@ -36,11 +36,20 @@ func (n *testNode) corruptFiles(directory, suffix string) {
 	require.NotZero(t, corruptedCount, "no file in %s has suffix %q", directory, suffix)
 }
 
+// getFirstIndex returns the first index of the log in memory, or 0 if the engine has stopped.
+func getFirstIndex(g *group) uint64 {
+	result := make(chan uint64, 1)
+	if !g.engine.post(func() { result <- g.log.base.index + 1 }) {
+		return 0
+	}
+	return <-result
+}
+
 func (c *testCluster) waitForSnapshots(n *testNode) {
 	c.waitUntil(func() error {
 		c.write(n, 5)
 		for _, g := range n.getProcess().engine.Load().groups {
-			if firstIndex, _ := g.log.FirstIndex(); firstIndex == 1 {
+			if getFirstIndex(g) <= 1 {
 				return fmt.Errorf("shard %d has not compacted its log", g.index)
 			}
 		}

@@ -1,11 +1,9 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
@@ -121,8 +119,8 @@ func (g *group) writeSnapshot(captured capturedSnapshot) {
 	})
 }
 
-// compactLog replaces the stored entries up to snapshot. Memory keeps the entries
-// since the previous snapshot, so that a lagging follower needs no transfer.
+// compactLog replaces the stored entries up to snapshot. Memory keeps the last
+// of them, so that a lagging follower needs no transfer.
 func (g *group) compactLog(snapshot *shardv1.Snapshot) {
 	previous := g.snapshots.current
 	if snapshot.File == nil || snapshot.Index <= previous.Index {
@@ -131,9 +129,7 @@ func (g *group) compactLog(snapshot *shardv1.Snapshot) {
 	}
 	g.snapshots.current = snapshot
 	g.enqueueWrite(storage.Update{Snapshot: snapshot, MustSync: true}, func() {
-		if err := g.log.Compact(previous.Index); !errors.Is(err, raft.ErrCompacted) {
-			mustSucceed(err)
-		}
+		g.log.discardEntries(snapshot.Index, g.engine.node.config.SnapshotThreshold/2)
 		g.removeSnapshotFile(previous)
 	})
 }

@@ -24,7 +24,7 @@ type ShardStatus struct {
 	Applied     Position
 	// LastQuorumContact is a local time at which the state machine was
 	// current: it has applied every entry that was committed before then. It
-	// advances about every 100 ms while a quorum is reachable, and is zero
+	// advances about every 60 ms while a quorum is reachable, and is zero
 	// while IsServing is false.
 	LastQuorumContact time.Time
 

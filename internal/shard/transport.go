@@ -20,7 +20,7 @@ var peerProtocol = wire.Protocol{Name: "fathom-shard/1", MaxFrameSize: 4 * MaxCo
 
 const (
 	// peerStatusInterval separates the heartbeats of a connection.
-	peerStatusInterval = 100 * time.Millisecond
+	peerStatusInterval = 250 * time.Millisecond
 	// peerTimeout bounds a handshake, and the silence of a connection.
 	peerTimeout = 2 * time.Second
 )
@@ -32,6 +32,14 @@ type peerMessage struct {
 	// Exactly one of raftMessage and envelope is set.
 	raftMessage *raftpb.Message
 	envelope    *shardv1.Envelope
+	// isDeferrable lets the message share a packet with the next other one, or wait for the next poll.
+	isDeferrable bool
+}
+
+// supersedes reports whether m makes an unsent earlier message unnecessary.
+func (m peerMessage) supersedes(earlier peerMessage) bool {
+	return m.shardIndex == earlier.shardIndex && !m.isDeferrable &&
+		m.raftMessage.GetType() == raftpb.MsgHeartbeat && earlier.raftMessage.GetType() == raftpb.MsgHeartbeat
 }
 
 func (m peerMessage) encode() *shardv1.Envelope {

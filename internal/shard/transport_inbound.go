@@ -6,7 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	"fathom.example/fathom/internal/wire"
@@ -104,6 +107,7 @@ func (e *engine) readBatches(conn *wire.Conn, senderID uint64) error {
 		if err != nil {
 			return err
 		}
+		delayAcknowledgements(conn)
 		messages := make([]peerMessage, len(batch.Envelopes))
 		for i, envelope := range batch.Envelopes {
 			if messages[i], err = e.decodeEnvelope(envelope); err != nil {
@@ -115,6 +119,19 @@ func (e *engine) readBatches(conn *wire.Conn, senderID uint64) error {
 				e.groups[message.shardIndex].receive(senderID, message)
 			}
 		})
+	}
+}
+
+// delayAcknowledgements makes TCP acknowledge every second segment instead of each
+// one, as it does on a connection that carries no replies. The kernel resets the option.
+func delayAcknowledgements(conn *wire.Conn) {
+	if socket, ok := conn.NetConn().(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			// A failure costs only packets.
+			_ = raw.Control(func(descriptor uintptr) {
+				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+			})
+		}
 	}
 }
 

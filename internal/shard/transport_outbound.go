@@ -31,8 +31,9 @@ type peer struct {
 	readyTime time.Time
 	// isSendingFragments is set if a fragment has arrived since the last tick.
 	isSendingFragments bool
-	// pending holds the messages of the current iteration of the event loop.
-	pending []peerMessage
+	// pending holds messages until an iteration of the event loop ends with isFlushDue set.
+	pending    []peerMessage
+	isFlushDue bool
 }
 
 // outboundStream is the queue of one connection. Its messages end with it.
@@ -47,12 +48,18 @@ func (e *engine) send(recipientID uint64, message peerMessage) bool {
 	if p == nil || p.stream == nil || p.stream.queuedBytes.Load() > maxOutboundBytes {
 		return false
 	}
+	p.isFlushDue = p.isFlushDue || !message.isDeferrable
+	if last := len(p.pending) - 1; last >= 0 && message.supersedes(p.pending[last]) {
+		p.pending[last] = message
+		return true
+	}
 	p.stream.queuedBytes.Add(message.estimateSize())
 	p.pending = append(p.pending, message)
 	return true
 }
 
 func (p *peer) flush() {
+	p.isFlushDue = false
 	if len(p.pending) > 0 {
 		p.stream.messages.push(p.pending...)
 		clear(p.pending)
