@@ -1,82 +1,94 @@
 package machine
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 )
 
+// departure says that a port of the tenant left the host at a log index.
+type departure struct{ tenantID, hostID, index uint64 }
+
 // Departures lists the hosts that lost a port and may not know it yet, which a
 // wait for a version must still count. Each controller prunes its own list; it
 // never affects the result of a command. It is safe for concurrent use.
 type Departures struct {
+	// rewriteMutex is held while list is replaced, so that only additions happen meanwhile.
+	rewriteMutex sync.Mutex
+
 	mutex sync.Mutex
-	// indexes holds the log index of the latest departure, by tenant ID and host ID.
-	indexes map[uint64]map[uint64]uint64
+	// list is in order of index. Its elements are immutable, so captures share them.
+	list []departure
 }
 
-func (d *Departures) add(tenantID, hostID, index uint64) {
+func (d *Departures) add(added departure) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.indexes == nil {
-		d.indexes = map[uint64]map[uint64]uint64{}
-	}
-	if d.indexes[tenantID] == nil {
-		d.indexes[tenantID] = map[uint64]uint64{}
-	}
-	d.indexes[tenantID][hostID] = index
+	d.list = append(d.list, added)
 }
 
-// ListHosts returns the hosts that a port of the tenant has left.
-func (d *Departures) ListHosts(tenantID uint64) []uint64 {
+func (d *Departures) capture() []departure {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return slices.Collect(maps.Keys(d.indexes[tenantID]))
-}
-
-// Prune forgets the departures for which isSettled returns true. It blocks the
-// state machine for one tenant's departures at a time.
-func (d *Departures) Prune(isSettled func(hostID, index uint64) bool) {
-	d.mutex.Lock()
-	tenantIDs := slices.Collect(maps.Keys(d.indexes))
-	d.mutex.Unlock()
-	for _, tenantID := range tenantIDs {
-		d.mutex.Lock()
-		if maps.DeleteFunc(d.indexes[tenantID], isSettled); len(d.indexes[tenantID]) == 0 {
-			delete(d.indexes, tenantID)
-		}
-		d.mutex.Unlock()
-	}
+	return slices.Clip(d.list)
 }
 
 // IsEmpty reports whether there is nothing to prune.
-func (d *Departures) IsEmpty() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return len(d.indexes) == 0
-}
+func (d *Departures) IsEmpty() bool { return len(d.capture()) == 0 }
 
-func (d *Departures) capture() []*commandv1.Departure {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	var departures []*commandv1.Departure
-	for tenantID, indexes := range d.indexes {
-		for hostID, index := range indexes {
-			departures = append(departures, &commandv1.Departure{TenantId: tenantID, HostId: hostID, Index: index})
+// ListHosts returns the hosts that a port of the tenant has left, possibly more than once.
+func (d *Departures) ListHosts(tenantID uint64) (hostIDs []uint64) {
+	for _, listed := range d.capture() {
+		if listed.tenantID == tenantID {
+			hostIDs = append(hostIDs, listed.hostID)
 		}
 	}
-	return departures
+	return hostIDs
 }
 
-// replace installs departures, with their indexes lowered to maxIndex.
-func (d *Departures) replace(departures []*commandv1.Departure, maxIndex uint64) {
-	var loaded Departures
-	for _, departure := range departures {
-		loaded.add(departure.GetTenantId(), departure.GetHostId(), min(departure.GetIndex(), maxIndex))
+// Prune forgets the departures for which isSettled returns true, and all but the
+// latest of each tenant and host. It does not block the state machine meanwhile.
+func (d *Departures) Prune(isSettled func(hostID, index uint64) bool) {
+	d.rewriteMutex.Lock()
+	defer d.rewriteMutex.Unlock()
+	captured := d.capture()
+	var remaining []departure
+	isListed := map[[2]uint64]bool{}
+	for _, listed := range slices.Backward(captured) {
+		if key := [2]uint64{listed.tenantID, listed.hostID}; !isListed[key] && !isSettled(listed.hostID, listed.index) {
+			remaining, isListed[key] = append(remaining, listed), true
+		}
 	}
+	slices.Reverse(remaining)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.indexes = loaded.indexes
+	d.list = append(remaining, d.list[len(captured):]...)
+}
+
+// replace installs a copy of departures, with their indexes lowered to maxIndex.
+func (d *Departures) replace(departures []departure, maxIndex uint64) {
+	departures = slices.Clone(departures)
+	for i := range departures {
+		departures[i].index = min(departures[i].index, maxIndex)
+	}
+	d.rewriteMutex.Lock()
+	defer d.rewriteMutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.list = departures
+}
+
+func encodeDepartures(departures []departure) (messages []*commandv1.Departure) {
+	for _, listed := range departures {
+		messages = append(messages, &commandv1.Departure{TenantId: listed.tenantID, HostId: listed.hostID, Index: listed.index})
+	}
+	return messages
+}
+
+func decodeDepartures(messages []*commandv1.Departure) (departures []departure) {
+	for _, message := range messages {
+		departures = append(departures, departure{message.GetTenantId(), message.GetHostId(), message.GetIndex()})
+	}
+	return departures
 }

@@ -21,11 +21,11 @@ const (
 )
 
 // newSnapshotFunc captures the request log, and returns a function that encodes
-// it with header, catalogChunks and otherChunks. The caller holds the mutex.
-func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks iter.Seq2[[]byte, error], otherChunks []*commandv1.SnapshotChunk) shard.SnapshotFunc {
+// it with header, catalogChunks and the result of listChunks. The caller holds the mutex.
+func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks iter.Seq2[[]byte, error], listChunks func() []*commandv1.SnapshotChunk) shard.SnapshotFunc {
 	clock, segments := b.requests.Capture()
 	header.FormatVersion, header.RequestClock = FormatVersion, clock
-	chunks := append([]*commandv1.SnapshotChunk{{Header: header}}, otherChunks...)
+	chunks := []*commandv1.SnapshotChunk{{Header: header}}
 	for _, segment := range segments {
 		chunks = append(chunks, &commandv1.SnapshotChunk{RequestSegment: segment})
 	}
@@ -41,7 +41,7 @@ func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks i
 			_, err := output.Write(buffer)
 			return err
 		}
-		for _, chunk := range chunks {
+		for _, chunk := range append(chunks, listChunks()...) {
 			if err := writeChunk(chunk); err != nil {
 				return err
 			}

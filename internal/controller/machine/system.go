@@ -203,12 +203,14 @@ func (s *System) Snapshot() shard.SnapshotFunc {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	tokenVersion, allTokens := s.tokens.Capture()
-	var chunks []*commandv1.SnapshotChunk
-	for tokens := range slices.Chunk(allTokens, recordsPerChunk) {
-		chunks = append(chunks, &commandv1.SnapshotChunk{Tokens: tokens})
+	listChunks := func() (chunks []*commandv1.SnapshotChunk) {
+		for tokens := range slices.Chunk(allTokens, recordsPerChunk) {
+			chunks = append(chunks, &commandv1.SnapshotChunk{Tokens: tokens})
+		}
+		return chunks
 	}
 	header := &commandv1.SnapshotHeader{LastUncordonIndex: s.lastUncordonIndex, TokenVersion: tokenVersion}
-	return s.newSnapshotFunc(header, s.registry.Capture().Chunks(), chunks)
+	return s.newSnapshotFunc(header, s.registry.Capture().Chunks(), listChunks)
 }
 
 // Restore implements shard.StateMachine.

@@ -188,7 +188,7 @@ func (t *Tenants) executeWrite(entry *shard.Entry, write *commandv1.Write, reque
 	}
 	for _, hostID := range leftHostIDs {
 		if hostID != 0 {
-			t.Departures.add(result.TenantID, hostID, entry.Index)
+			t.Departures.add(departure{result.TenantID, hostID, entry.Index})
 		}
 	}
 	if result.Change.GetDeleteTenant() {
@@ -245,12 +245,18 @@ func (t *Tenants) StartEpoch(position shard.Position) {
 func (t *Tenants) Snapshot() shard.SnapshotFunc {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	chunks := []*commandv1.SnapshotChunk{{Departures: t.Departures.capture()}}
-	for logs := range slices.Chunk(t.audit.Capture(), recordsPerChunk) {
-		chunks = append(chunks, &commandv1.SnapshotChunk{AuditLogs: logs})
+	departures, auditLogs := t.Departures.capture(), t.audit.Capture()
+	listChunks := func() (chunks []*commandv1.SnapshotChunk) {
+		for part := range slices.Chunk(departures, recordsPerChunk) {
+			chunks = append(chunks, &commandv1.SnapshotChunk{Departures: encodeDepartures(part)})
+		}
+		for part := range slices.Chunk(auditLogs, recordsPerChunk) {
+			chunks = append(chunks, &commandv1.SnapshotChunk{AuditLogs: part})
+		}
+		return chunks
 	}
 	header := &commandv1.SnapshotHeader{RequiredRegistryIndex: t.requiredRegistryIndex, BarrierRegistryIndex: t.barrierRegistryIndex}
-	return t.newSnapshotFunc(header, t.catalog.Capture().Chunks(), chunks)
+	return t.newSnapshotFunc(header, t.catalog.Capture().Chunks(), listChunks)
 }
 
 // Restore implements shard.StateMachine.
@@ -268,7 +274,7 @@ func (t *Tenants) Restore(position shard.Position, snapshot io.Reader) error {
 	defer t.mutex.Unlock()
 	t.catalog, t.requests, t.audit = restored, requests, audit.New()
 	t.audit.Load(loaded.GetAuditLogs())
-	t.Departures.replace(loaded.GetDepartures(), position.Index)
+	t.Departures.replace(decodeDepartures(loaded.GetDepartures()), position.Index)
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barrierRegistryIndex = loaded.GetHeader().GetBarrierRegistryIndex()
 	t.summaries.Clear()
