@@ -53,8 +53,14 @@ func (f *Frontend) resolveRule(hostID uint64, key offload.Key, peerPortID uint64
 	if !found || peerHost.Fenced {
 		return nil
 	}
-	outbound, isRouted := resolveDirection(tenant, key.PortID, key.Local, peerPortID, key.Remote)
-	inbound, _ := resolveDirection(tenant, peerPortID, key.Remote, key.PortID, key.Local)
+	outboundPath := policy.Resolve(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr())
+	// A key has one peer. A rule for inbound packets alone would keep the outbound flow from being offloaded
+	// to another port that receives it, or that may take the free address later.
+	if outboundPath.Destination.Exists() && outboundPath.Destination.ID() != peerPortID || outboundPath.Outcome == policy.NoPort {
+		return nil
+	}
+	inboundPath := policy.Resolve(tenant, peerPortID, key.Remote.Addr(), key.Local.Addr())
+	outbound, inbound := encodePermissions(&outboundPath, peerPortID, key.Remote), encodePermissions(&inboundPath, key.PortID, key.Local)
 	// Only the direction towards a prefix shows that all its addresses have one result.
 	if outbound == nil && !key.Remote.IsSingleIP() || inbound == nil && !key.Local.IsSingleIP() {
 		return nil
@@ -65,20 +71,19 @@ func (f *Frontend) resolveRule(hostID uint64, key offload.Key, peerPortID uint64
 	return &sessionv1.DirectRule{
 		Key: encodeFlowKey(key), TenantId: tenant.ID(), Generation: port.Generation(),
 		PeerPortId: peerPortID, PeerGeneration: peer.Generation(), PeerHostId: peerHost.ID, PeerAddress: encodeAddress(peerHost.UnderlayAddress),
-		Outbound: outbound, Inbound: inbound, OutboundRouted: isRouted,
+		Outbound: outbound, Inbound: inbound, OutboundRouted: outbound != nil && outboundPath.Route.ID != 0,
 	}
 }
 
-// resolveDirection returns the permissions of the packets from source to destination,
-// or nil unless all of destination resolves to destinationPortID alike.
-func resolveDirection(tenant *model.Tenant, sourcePortID uint64, source netip.Prefix, destinationPortID uint64, destination netip.Prefix) (_ *sessionv1.Permissions, isRouted bool) {
-	path := policy.Resolve(tenant, sourcePortID, source.Addr(), destination.Addr())
+// encodePermissions returns the permissions of path, or nil unless all of destination
+// resolves to destinationPortID alike.
+func encodePermissions(path *policy.Path, destinationPortID uint64, destination netip.Prefix) *sessionv1.Permissions {
 	if path.Outcome != policy.Resolved || path.Destination.ID() != destinationPortID {
-		return nil, false
+		return nil
 	}
 	if !destination.IsSingleIP() && path.Scope().Bits() > destination.Bits() {
-		return nil, false
+		return nil
 	}
 	permissions := path.Permissions()
-	return &sessionv1.Permissions{Forward: permissions.Forward, Reply: permissions.Reply}, path.Route.ID != 0
+	return &sessionv1.Permissions{Forward: permissions.Forward, Reply: permissions.Reply}
 }

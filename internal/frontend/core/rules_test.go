@@ -137,6 +137,18 @@ func TestRoutedFlowIsOffloadedByPrefixUntilRouteSplitsIt(t *testing.T) {
 	require.NotContains(t, f.hosts[1].rules, mirrorKey)
 }
 
+func TestRuleWithPreviousNextHopIsWithdrawn(t *testing.T) {
+	f := newOffloadedFlow(t)
+	router := f.write(testTenant, newCreatePort(&fathomv1.CreatePort{Name: "router", Host: formatHostName(2), IpForwarding: true})).Results[0].GetPort()
+	f.write(testTenant, newCreateRoute("egress", "172.16.0.0/12", "router"))
+	replyKey := newKey(f.web.Id, "10.0.0.10", "172.16.0.1")
+	f.hosts[0].reportFlow(kindPeer, replyKey, router.Id, heavyRate)
+	require.Contains(t, f.hosts[0].rules, replyKey)
+
+	f.write(testTenant, newDeleteRoute("egress"), newCreateRoute("egress", "172.16.0.0/12", "db"))
+	require.NotContains(t, f.hosts[0].rules, replyKey)
+}
+
 func TestRulesSurviveReconnect(t *testing.T) {
 	f := newOffloadedFlow(t)
 	f.hosts[0].connect(false)
