@@ -10,9 +10,10 @@ const (
 	// withdrawDivisor sets the rate below which an offloaded flow counts as light.
 	withdrawDivisor = 4
 
-	// The threshold halves every halvingInterval while the gateways' utilization
-	// is above highLoad, and doubles every doublingInterval while it is below
-	// lowLoad. Between the two it stays, so the loop does not oscillate.
+	// The threshold halves while the gateways' utilization is above highLoad, and doubles
+	// every doublingInterval while it is below lowLoad. Between the two it stays, so the
+	// loop does not oscillate. Above saturatedLoad it halves every halvingInterval.
+	saturatedLoad    = 0.9
 	highLoad         = 0.6
 	lowLoad          = 0.3
 	halvingInterval  = 250 * time.Millisecond
@@ -44,7 +45,7 @@ func (t *Thresholds) ObserveGatewayLoad(now time.Duration, load float64) bool {
 		t.lowLoadSince = now
 	}
 	switch {
-	case load > highLoad && t.halvings < maxHalvings && now-t.lastHalving >= halvingInterval:
+	case load > highLoad && t.halvings < maxHalvings && now-t.lastHalving >= t.computeHalvingDelay(load):
 		t.halvings++
 		t.lastHalving = now
 	case t.halvings > 0 && now-t.lowLoadSince >= doublingInterval:
@@ -54,6 +55,16 @@ func (t *Thresholds) ObserveGatewayLoad(now time.Duration, load float64) bool {
 		return false
 	}
 	return true
+}
+
+// computeHalvingDelay returns the shortest time between the last halving and the next. Unless
+// packets are being dropped, that is the time in which the last one takes effect: a flow at 1.5 times
+// the current threshold fills its bucket. Otherwise the threshold would fall further than needed.
+func (t *Thresholds) computeHalvingDelay(load float64) time.Duration {
+	if load > saturatedLoad || t.halvings == 0 {
+		return halvingInterval
+	}
+	return 2 * burstDuration << t.halvings
 }
 
 // OffloadRate returns the rate, in bytes per second, at which a flow is
