@@ -16,15 +16,10 @@ func (l *indexedList[E]) add(element E) {
 }
 
 func (l *indexedList[E]) remove(element E) {
-	lastIndex := len(*l) - 1
-	l.swap(*element.getListIndex(), lastIndex)
-	clear((*l)[lastIndex:])
-	*l = (*l)[:lastIndex]
-}
-
-func (l indexedList[E]) swap(i, j int) {
-	l[i], l[j] = l[j], l[i]
-	*l[i].getListIndex(), *l[j].getListIndex() = i, j
+	index, lastIndex := *element.getListIndex(), len(*l)-1
+	last := (*l)[lastIndex]
+	(*l)[index], *last.getListIndex() = last, index
+	*l = slices.Delete(*l, lastIndex, lastIndex+1)
 }
 
 // snapshot returns a copy, for a loop that may remove elements.

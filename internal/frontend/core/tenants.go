@@ -9,13 +9,12 @@ import (
 
 // tenantIndex lists what this frontend's sessions hold of one tenant.
 type tenantIndex struct {
-	id uint64
-	// hosts is partitioned. The first currentCount elements have been sent the
-	// tenant's stable version; the rest are marked already. A version advance visits
-	// only the first part, so each visit is paid for by one earlier message, and a
-	// change costs the same in a tenant of any size.
-	hosts        indexedList[*hostTenant]
-	currentCount int
+	id    uint64
+	hosts indexedList[*hostTenant]
+	// currentHosts have been sent the tenant's stable version; the others are marked already.
+	// A version advance visits only these, so each visit is paid for by one earlier
+	// message, and a change costs the same in a tenant of any size.
+	currentHosts indexedList[*currentHost]
 	rules        indexedList[*directRule]
 }
 
@@ -25,6 +24,9 @@ type hostTenant struct {
 	session   *Session
 	tenant    *tenantIndex
 	listIndex int
+	// currentIndex is the index in tenant.currentHosts, if isCurrent.
+	currentIndex int
+	isCurrent    bool
 	// portCount counts the ports that the host has been sent.
 	portCount int
 	// isSliceChanged makes the next update list the tenant, even if its applied version stays.
@@ -37,19 +39,20 @@ type hostTenant struct {
 
 func (h *hostTenant) getListIndex() *int { return &h.listIndex }
 
-func (h *hostTenant) isCurrent() bool { return h.listIndex < h.tenant.currentCount }
+// currentHost is a hostTenant as an element of tenantIndex.currentHosts.
+type currentHost hostTenant
+
+func (h *currentHost) getListIndex() *int { return &h.currentIndex }
 
 func (h *hostTenant) setCurrent(isCurrent bool) {
-	tenant := h.tenant
 	switch {
-	case isCurrent == h.isCurrent():
+	case isCurrent == h.isCurrent:
 	case isCurrent:
-		tenant.hosts.swap(h.listIndex, tenant.currentCount)
-		tenant.currentCount++
+		h.tenant.currentHosts.add((*currentHost)(h))
 	default:
-		tenant.currentCount--
-		tenant.hosts.swap(h.listIndex, tenant.currentCount)
+		h.tenant.currentHosts.remove((*currentHost)(h))
 	}
+	h.isCurrent = isCurrent
 }
 
 func sortKeys[V any](values map[uint64]V) []uint64 { return slices.Sorted(maps.Keys(values)) }
@@ -87,7 +90,9 @@ func (f *Frontend) markTenantAdvance(tenantID uint64) {
 	if tenant == nil {
 		return
 	}
-	for _, entry := range tenant.hosts[:tenant.currentCount] {
+	for _, current := range tenant.currentHosts {
+		entry := (*hostTenant)(current)
+		entry.isCurrent = false
 		if session := entry.session; session.phase != phaseClosed {
 			session.dirtyTenants = append(session.dirtyTenants, entry)
 			if len(session.dirtyTenants) == 1 {
@@ -95,13 +100,14 @@ func (f *Frontend) markTenantAdvance(tenantID uint64) {
 			}
 		}
 	}
-	tenant.currentCount = 0
+	clear(tenant.currentHosts)
+	tenant.currentHosts = tenant.currentHosts[:0]
 }
 
 // markTenantSliceChange makes the session's next update list the tenant.
 func (f *Frontend) markTenantSliceChange(session *Session, tenantID uint64) {
 	entry := f.ensureHostTenant(session, tenantID)
-	if entry.isCurrent() || entry.removalSequence != 0 {
+	if entry.isCurrent || entry.removalSequence != 0 {
 		entry.setCurrent(false)
 		session.dirtyTenants = append(session.dirtyTenants, entry)
 	}
