@@ -96,10 +96,12 @@ func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropRe
 	}
 }
 
-// HasReport returns true if TakeReport may have something to send.
+// HasReport returns true if TakeReport may have something to send. Attachments wait for an acknowledgement that is
+// about to be sent, so that a boot causes one report.
 func (m *Machine) HasReport() bool {
 	r := &m.report
-	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 || r.attachments.Len() > 0
+	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 ||
+		r.attachments.Len() > 0 && m.sequence.durable == m.sequence.applied
 }
 
 // TakeReport overwrites report with what changed since the last one, reusing its Versions array. It returns false if
