@@ -3,13 +3,12 @@ package agent
 import (
 	"encoding/json"
 	"fmt"
-	"maps"
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/densemap"
 	"fathom.example/fathom/internal/packet"
 	"fathom.example/fathom/internal/wire"
 )
@@ -28,11 +27,11 @@ type Host struct {
 	// running is nil while the host is stopped.
 	running atomic.Pointer[instance]
 	// announcedPorts holds the ports that the observer knows. Only Start and the session use it, never both at once.
-	announcedPorts map[uint64]*core.Port
+	announcedPorts densemap.Map[uint64, *core.Port]
 
 	// mutex guards endpoints, and the state machine of the running instance.
 	mutex     sync.Mutex
-	endpoints map[uint64]*Endpoint
+	endpoints densemap.Map[uint64, *Endpoint]
 }
 
 // ID returns the host ID.
@@ -165,17 +164,18 @@ func (h *Host) beginStep() *step {
 // announcePorts tells the observer how ports differs from the ports that it knows.
 func (h *Host) announcePorts(ports []*core.Port) {
 	observer, previous := &h.config.Observer, h.announcedPorts
-	h.announcedPorts = make(map[uint64]*core.Port, len(ports))
+	h.announcedPorts = densemap.Map[uint64, *core.Port]{}
+	h.announcedPorts.Grow(len(ports))
 	for _, port := range ports {
-		h.announcedPorts[port.ID] = port
+		h.announcedPorts.Set(port.ID, port)
 	}
-	for _, portID := range slices.Sorted(maps.Keys(previous)) {
-		if h.announcedPorts[portID] == nil && observer.PortRemoved != nil {
-			observer.PortRemoved(*previous[portID])
+	for _, entry := range previous.Entries() {
+		if h.announcedPorts.Get(entry.Key) == nil && observer.PortRemoved != nil {
+			observer.PortRemoved(*entry.Value)
 		}
 	}
 	for _, port := range ports {
-		if known := previous[port.ID]; (known == nil || !known.Equal(port)) && observer.PortAdded != nil {
+		if known := previous.Get(port.ID); (known == nil || !known.Equal(port)) && observer.PortAdded != nil {
 			observer.PortAdded(*port)
 		}
 	}
@@ -194,14 +194,11 @@ type Endpoint struct {
 func (h *Host) Attach(portID uint64, attachment Attachment) (*Endpoint, error) {
 	endpoint := &Endpoint{host: h, portID: portID, attachment: attachment}
 	h.mutex.Lock()
-	if h.endpoints[portID] != nil {
+	if h.endpoints.Get(portID) != nil {
 		h.mutex.Unlock()
 		return nil, fmt.Errorf("port %d is already attached on host %d", portID, h.id)
 	}
-	if h.endpoints == nil {
-		h.endpoints = map[uint64]*Endpoint{}
-	}
-	h.endpoints[portID] = endpoint
+	h.endpoints.Set(portID, endpoint)
 	h.mutex.Unlock()
 	h.publishAttachment(portID)
 	return endpoint, nil
@@ -212,7 +209,7 @@ func (e *Endpoint) Detach() {
 	e.host.mutex.Lock()
 	if !e.isDetached {
 		e.isDetached = true
-		delete(e.host.endpoints, e.portID)
+		e.host.endpoints.Delete(e.portID)
 	}
 	e.host.mutex.Unlock()
 	e.host.publishAttachment(e.portID)
@@ -221,7 +218,7 @@ func (e *Endpoint) Detach() {
 // publishAttachment tells the state machine whether portID is attached now.
 func (h *Host) publishAttachment(portID uint64) {
 	if step := h.beginStep(); step != nil {
-		step.machine.SetAttached(step.now, portID, h.endpoints[portID] != nil, step)
+		step.machine.SetAttached(step.now, portID, h.endpoints.Get(portID) != nil, step)
 		step.end()
 	}
 }

@@ -56,7 +56,7 @@ func startInstance(h *Host, machine *core.Machine, hasSavedConnections bool) err
 	ports := machine.ListPorts()
 
 	step := i.beginStep()
-	for portID := range h.endpoints {
+	for portID := range h.endpoints.All() {
 		machine.SetAttached(step.now, portID, true, step)
 	}
 	h.running.Store(i)

@@ -78,7 +78,7 @@ func (s *step) getWriter() *underlay.Writer {
 // DeliverPacket implements core.Output.
 func (s *step) DeliverPacket(portID uint64, delivery core.Delivery) {
 	if len(s.runs) == 0 || s.runs[len(s.runs)-1].portID != portID {
-		s.runs = append(s.runs, deliveryRun{portID: portID, endpoint: s.instance.host.endpoints[portID]})
+		s.runs = append(s.runs, deliveryRun{portID: portID, endpoint: s.instance.host.endpoints.Get(portID)})
 	}
 	s.runs[len(s.runs)-1].count++
 	s.deliveries = append(s.deliveries, delivery)

@@ -2,7 +2,6 @@ package simhost
 
 import (
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,6 +10,7 @@ import (
 	"fathom.example/fathom/internal/agent"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/densemap"
 	"fathom.example/fathom/internal/history"
 )
 
@@ -26,8 +26,8 @@ type host struct {
 
 	// mutex guards vms and tenants.
 	mutex   sync.Mutex
-	vms     map[uint64]*vm
-	tenants map[uint64]hostTenant
+	vms     densemap.Map[uint64, *vm]
+	tenants densemap.Map[uint64, hostTenant]
 }
 
 // hostTenant is a tenant that has a VM on the host.
@@ -56,7 +56,7 @@ func (h *host) setFrontend(frontend string) {
 func (h *host) findVM(portID uint64) *vm {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.vms[portID]
+	return h.vms.Get(portID)
 }
 
 // addPort starts the VM of a new port, or updates the addresses of a running one.
@@ -79,10 +79,10 @@ func (h *host) addPort(port core.Port) {
 
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.vms[port.ID] = guest
-	tenant := h.tenants[port.TenantID]
+	h.vms.Set(port.ID, guest)
+	tenant := h.tenants.Get(port.TenantID)
 	tenant.vmCount++
-	h.tenants[port.TenantID] = tenant
+	h.tenants.Set(port.TenantID, tenant)
 }
 
 func (h *host) removePort(port core.Port) {
@@ -94,12 +94,10 @@ func (h *host) removePort(port core.Port) {
 
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	delete(h.vms, port.ID)
-	tenant := h.tenants[port.TenantID]
+	h.vms.Delete(port.ID)
+	tenant := h.tenants.Find(port.TenantID)
 	if tenant.vmCount--; tenant.vmCount == 0 {
-		delete(h.tenants, port.TenantID)
-	} else {
-		h.tenants[port.TenantID] = tenant
+		h.tenants.Delete(port.TenantID)
 	}
 }
 
@@ -110,9 +108,8 @@ func (h *host) recordVersions(versions []core.TenantVersion) {
 	defer h.mutex.Unlock()
 	for _, entry := range versions {
 		reports = append(reports, history.Report{Time: now, TenantID: entry.TenantID, Version: entry.Version, Host: h.number})
-		if tenant, hasVM := h.tenants[entry.TenantID]; hasVM {
+		if tenant := h.tenants.Find(entry.TenantID); tenant != nil {
 			tenant.reportedVersion = entry.Version
-			h.tenants[entry.TenantID] = tenant
 		}
 	}
 	h.simulator.recorder.recordReports(reports)
@@ -123,7 +120,7 @@ func (h *host) recordInitialVersions(writer *history.Writer) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	now := history.Now()
-	for tenantID, tenant := range h.tenants {
+	for tenantID, tenant := range h.tenants.All() {
 		if tenant.reportedVersion != 0 {
 			writer.AddReports(history.Report{Time: now, TenantID: tenantID, Version: tenant.reportedVersion, Host: h.number, Initial: true})
 		}
@@ -137,11 +134,14 @@ func (h *host) getStatus(details bool) *simv1.HostStatus {
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	status.VmCount = uint32(len(h.vms))
+	status.VmCount = uint32(h.vms.Len())
 	if details {
-		status.PortIds = slices.Sorted(maps.Keys(h.vms))
+		for portID := range h.vms.All() {
+			status.PortIds = append(status.PortIds, portID)
+		}
+		slices.Sort(status.PortIds)
 		status.ReportedVersions = map[uint64]uint64{}
-		for tenantID, tenant := range h.tenants {
+		for tenantID, tenant := range h.tenants.All() {
 			if tenant.reportedVersion != 0 {
 				status.ReportedVersions[tenantID] = tenant.reportedVersion
 			}

@@ -122,7 +122,7 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (s *simulator) addHost(runtime *agent.Runtime, trust *auth.Trust, entry enrolledHost, frontends []string) (err error) {
-	h := &host{simulator: s, number: entry.Number, vms: map[uint64]*vm{}, tenants: map[uint64]hostTenant{}}
+	h := &host{simulator: s, number: entry.Number}
 	if h.credentials, err = auth.NewCredentials(trust, entry.Certificate, entry.Key); err != nil {
 		return err
 	}

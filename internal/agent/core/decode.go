@@ -83,9 +83,17 @@ func isTenantListed(update *sessionv1.Update, tenantID uint64) bool {
 }
 
 func decodePort(message *sessionv1.Port) (*Port, error) {
-	decoded := &Port{
+	// A port with one address is one allocation, which a packet reads without further cache misses.
+	storage := new(struct {
+		port            Port
+		address, router [1]netip.Addr
+		subnet          [1]netip.Prefix
+	})
+	decoded := &storage.port
+	*decoded = Port{
 		ID: message.GetPortId(), TenantID: message.GetTenantId(), Generation: message.GetGeneration(),
 		BoundVersion: message.GetBoundVersion(), IPForwarding: message.GetIpForwarding(),
+		Addresses: storage.address[:0], Subnets: storage.subnet[:0], Routers: storage.router[:0],
 	}
 	if len(message.GetMac()) != len(decoded.MAC) {
 		return nil, fmt.Errorf("mac %x: expected %d bytes", message.GetMac(), len(decoded.MAC))

@@ -38,6 +38,7 @@ type Machine struct {
 	indexes        []uint64
 	keyRing        *geneve.KeyRing
 	gateways       gatewaySelector
+	gatewayPool    *sessionv1.GatewayPool
 	settings       *sessionv1.Settings
 	packetKeys     *sessionv1.PacketKeys
 	frontends      *sessionv1.FrontendList
@@ -79,8 +80,6 @@ type tenant struct {
 // port is a binding on this host with its per-port state. A new generation is a new port value.
 type port struct {
 	*Port
-	// message is the form in which the port is saved.
-	message    *sessionv1.Port
 	learnedAt  Time
 	isAttached bool
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 	"slices"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -27,8 +28,10 @@ type SavedState struct {
 
 // Saver encodes saved state into buffers that it reuses. One Saver can serve any number of Machines in turn.
 type Saver struct {
-	update sessionv1.Update
-	state  SavedState
+	update    sessionv1.Update
+	port      sessionv1.Port
+	addresses []*sessionv1.PortAddress
+	state     SavedState
 }
 
 // NeedsSave returns true if the state has changed since the last BeginSave.
@@ -46,10 +49,10 @@ func (m *Machine) BeginSave(saver *Saver) SavedState {
 		}
 	}
 	saver.update = sessionv1.Update{Versions: versions, Epoch: m.epoch, Indexes: m.indexes}
-	saver.state.Versions = appendRecord(saver.state.Versions[:0], &saver.update)
+	saver.state.Versions = appendUpdate(append(saver.state.Versions[:0], savedFormatVersion), &saver.update)
 	changed := SavedState{Versions: saver.state.Versions}
 	if m.hasUnsavedSlice {
-		saver.state.Slice = appendRecord(saver.state.Slice[:0], m.buildSavedSlice())
+		saver.state.Slice = m.appendSlice(saver.state.Slice[:0], saver)
 		changed.Slice = saver.state.Slice
 	}
 	m.hasUnsavedVersions, m.hasUnsavedSlice = false, false
@@ -65,26 +68,36 @@ func (m *Machine) FinishSave() {
 	m.report.hasDurableProgress = true
 }
 
-func (m *Machine) buildSavedSlice() *sessionv1.Update {
-	slice := &sessionv1.Update{
-		PacketKeys: m.packetKeys, Frontends: m.frontends,
-		Gateways: &sessionv1.GatewayPool{PreferredCount: uint32(m.gateways.preferredCount)},
-	}
+// appendSlice appends the Slice record. It is encoded in parts, because concatenated messages decode as one.
+func (m *Machine) appendSlice(record []byte, saver *Saver) []byte {
+	record = appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{PacketKeys: m.packetKeys, Frontends: m.frontends, Gateways: m.gatewayPool})
 	for _, entry := range m.ports.Entries() {
-		slice.Ports = append(slice.Ports, entry.Value.message)
+		record = appendUpdate(record, &sessionv1.Update{Ports: []*sessionv1.Port{saver.encodePort(entry.Value.Port)}})
 	}
-	for index := range m.gateways.pool {
-		encoded, _ := m.gateways.pool[index].address.MarshalBinary() // It never fails.
-		slice.Gateways.Addresses = append(slice.Gateways.Addresses, encoded)
-	}
-	return slice
+	return record
 }
 
-func appendRecord(buffer []byte, update *sessionv1.Update) []byte {
-	size := update.SizeVT()
-	buffer = slices.Grow(append(buffer, savedFormatVersion), size)
-	record := buffer[:len(buffer)+size]
-	_, _ = update.MarshalToSizedBufferVT(record[len(buffer):]) // It fails only for a buffer of the wrong size.
+// encodePort is the inverse of decodePort. The result is valid until the next call.
+func (s *Saver) encodePort(p *Port) *sessionv1.Port {
+	for index, address := range p.Addresses {
+		if index == len(s.addresses) {
+			s.addresses = append(s.addresses, new(sessionv1.PortAddress))
+		}
+		encoded := s.addresses[index] // AppendBinary never fails for netip values.
+		encoded.Prefix, _ = netip.PrefixFrom(address, p.Subnets[index].Bits()).AppendBinary(encoded.Prefix[:0])
+		encoded.Router, _ = p.Routers[index].AppendBinary(encoded.Router[:0])
+	}
+	s.port = sessionv1.Port{
+		TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation, BoundVersion: p.BoundVersion,
+		Mac: p.MAC[:], Addresses: s.addresses[:len(p.Addresses)], IpForwarding: p.IPForwarding,
+	}
+	return &s.port
+}
+
+func appendUpdate(record []byte, update *sessionv1.Update) []byte {
+	start, size := len(record), update.SizeVT()
+	record = slices.Grow(record, size)[:start+size]
+	_, _ = update.MarshalToSizedBufferVT(record[start:]) // It fails only for a buffer of the wrong size.
 	return record
 }
 
@@ -121,8 +134,8 @@ func (m *Machine) Restore(now Time, state SavedState) error {
 	for fields := range slices.Chunk(update.Versions, versionFieldCount) {
 		m.tenants.Set(fields[0], tenant{sliceVersion: fields[1], version: progress{applied: fields[1] - fields[2]}})
 	}
-	for index, description := range decoded.ports {
-		m.applyPort(now, description, update.Ports[index], nil) // Only the removal of a rule has output.
+	for _, description := range decoded.ports {
+		m.applyPort(now, description, nil) // Only the removal of a rule has output.
 	}
 	return m.importConnections(now, state.Connections)
 }

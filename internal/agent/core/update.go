@@ -82,7 +82,7 @@ func (m *Machine) applyHostSettings(update *sessionv1.Update, decoded *decodedUp
 	}
 	if len(decoded.gateways) > 0 {
 		m.gateways.replacePool(decoded.gateways, int(update.Gateways.PreferredCount))
-		m.hasUnsavedSlice = true
+		m.gatewayPool, m.hasUnsavedSlice = update.Gateways, true
 	}
 	if update.Frontends != nil {
 		m.frontends, m.hasUnsavedSlice = update.Frontends, true
@@ -100,8 +100,8 @@ func (m *Machine) applySlice(now Time, update *sessionv1.Update, decoded *decode
 		m.removeObsoleteState(now, update, decoded, output)
 	}
 	m.applyVersions(update.Versions)
-	for index, description := range decoded.ports {
-		m.applyPort(now, description, update.Ports[index], output)
+	for _, description := range decoded.ports {
+		m.applyPort(now, description, output)
 	}
 	for _, flow := range decoded.removedRules {
 		if p := m.ports.Get(flow.portID); p != nil {
@@ -178,21 +178,18 @@ func (m *Machine) removeObsoleteState(now Time, update *sessionv1.Update, decode
 }
 
 // applyPort adds a binding, or updates it and keeps its connections and rules.
-func (m *Machine) applyPort(now Time, description *Port, message *sessionv1.Port, output Output) {
+func (m *Machine) applyPort(now Time, description *Port, output Output) {
 	p := m.ports.Get(description.ID)
 	if p != nil && p.Generation == description.Generation && p.TenantID == description.TenantID {
 		if !p.Equal(description) {
-			p.Port, p.message = description, message
+			p.Port = description
 		}
 		return
 	}
 	if p != nil {
 		m.removePort(now, p, output)
 	}
-	p = &port{
-		Port: description, message: message,
-		learnedAt: now, isAttached: m.attachedPorts.Find(description.ID) != nil,
-	}
+	p = &port{Port: description, learnedAt: now, isAttached: m.attachedPorts.Find(description.ID) != nil}
 	m.ports.Set(p.ID, p)
 	m.tombstones.Delete(p.getBinding())
 	if p.isAttached {
