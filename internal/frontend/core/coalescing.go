@@ -109,7 +109,7 @@ func (f *Frontend) computeDueTime(session *Session) time.Duration {
 // scheduleSession is called after any change to a session's work. It never postpones
 // the session, because Poll does that for one that it takes too early.
 func (f *Frontend) scheduleSession(session *Session) {
-	if session.phase == phaseCatchingUp || session.phase == phaseClosed {
+	if session.phase == phaseClosed {
 		return
 	}
 	if session.canSendSliceChange() {

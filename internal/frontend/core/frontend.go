@@ -26,6 +26,10 @@ import (
 // TickInterval is the period at which the caller calls Tick.
 const TickInterval = 50 * time.Millisecond
 
+// maxWaitingSessionsPerBatch is the number of waiting sessions beyond which only Tick checks
+// them, so that they do not slow the replica for which they wait.
+const maxWaitingSessionsPerBatch = 64
+
 // Config holds the parameters of a Frontend.
 type Config struct {
 	// Name is this frontend's name in the membership.
@@ -62,6 +66,8 @@ type Frontend struct {
 	// now is the latest time that the caller passed.
 	now       time.Duration
 	staleness time.Duration
+	// lastBatchAt is the time at which the replica last advanced.
+	lastBatchAt time.Duration
 
 	// sessions holds each host's latest session, open or closed.
 	sessions map[uint64]*Session
@@ -157,8 +163,11 @@ func (f *Frontend) handleHostChange(hostID uint64) {
 
 // HandleBatchEnd is called after the replica's position in a shard has advanced.
 func (f *Frontend) HandleBatchEnd(int) {
+	f.lastBatchAt = f.now
 	f.advanceStableVersions()
-	f.activateWaitingSessions()
+	if len(f.waitingSessions) <= maxWaitingSessionsPerBatch {
+		f.activateWaitingSessions()
+	}
 }
 
 // HandleStatus takes the stable positions and the membership from the feed.

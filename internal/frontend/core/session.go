@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// catchUpTimeout is how long a host waits for this replica to reach its positions.
-	catchUpTimeout = time.Second
+	// catchUpTimeout is how long a host waits for this replica to reach its positions. While
+	// the replica advances it waits up to maxCatchUpDuration, because a refusal costs another handshake.
+	catchUpTimeout     = time.Second
+	maxCatchUpDuration = 10 * time.Second
 	// acknowledgementTimeout ends the session of a host that makes no progress.
 	acknowledgementTimeout = 15 * time.Second
 	// A closed session is kept, so that queries can name a host that is cut off,
@@ -24,7 +26,7 @@ const (
 type phase uint8
 
 const (
-	// phaseCatchingUp: the replica is behind the host, which is sent nothing.
+	// phaseCatchingUp: the replica is behind the host, which is sent only empty heartbeats.
 	phaseCatchingUp phase = iota
 	// phaseAwaitingBarrier: the host is sent heartbeats until its linearizable read completes.
 	phaseAwaitingBarrier
@@ -141,7 +143,7 @@ func (f *Frontend) OpenSession(now time.Duration, hostID uint64, hello *sessionv
 	session := &Session{
 		Transport: transport, hostID: hostID, hello: hello, phaseChangedAt: f.now, dirtyParts: allParts,
 		ports: map[uint64]slicePort{}, tenants: map[uint64]*hostTenant{},
-		position: schedulerPosition{heapIndex: notInHeap}, times: sessionTimes{versionAt: never},
+		position: schedulerPosition{heapIndex: notInHeap}, times: sessionTimes{versionAt: never, heartbeatAt: f.now + catchUpTimeout + 2*TickInterval},
 	}
 	session.datagram.isAccepted = hello.AcceptsDatagrams
 	f.counters.OpenedSessionCount++
@@ -161,6 +163,7 @@ func (f *Frontend) OpenSession(now time.Duration, hostID uint64, hello *sessionv
 	}
 	if !f.tryActivateSession(session) {
 		f.waitingSessions = append(f.waitingSessions, session)
+		f.scheduleSession(session)
 	}
 	return session
 }
@@ -198,9 +201,9 @@ func (f *Frontend) tryActivateSession(session *Session) bool {
 		held := feed.Positions{Epoch: session.hello.Epoch, Indexes: session.hello.Indexes}
 		switch {
 		case isRegistered && f.state.Positions.Covers(held):
-			session.phase = phaseAwaitingBarrier
+			session.phase, session.times.heartbeatAt = phaseAwaitingBarrier, f.now
 			f.scheduleSession(session)
-		case f.now-session.phaseChangedAt >= catchUpTimeout:
+		case f.now-max(session.phaseChangedAt, f.lastBatchAt) >= catchUpTimeout || f.now-session.phaseChangedAt >= maxCatchUpDuration:
 			f.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_BEHIND,
 				"frontend %s is at %v, host %d is at %v (registered here: %t)", f.config.Name, f.state.Positions, session.hostID, held, isRegistered))
 		}

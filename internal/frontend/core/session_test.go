@@ -73,6 +73,23 @@ func TestFrontendBehindHostSendsNothing(t *testing.T) {
 	require.True(t, host.getLastUpdate().Replace)
 }
 
+func TestHostWaitsLongerForAdvancingReplica(t *testing.T) {
+	c := newTestCluster(t, 1)
+	host := c.hosts[0]
+	host.positions.Indexes[0]++
+	host.updates = nil
+	host.connect(false)
+	for end := c.now + maxCatchUpDuration; c.now < end; c.advanceTime(catchUpTimeout / 2) {
+		require.Nil(t, host.refusal)
+		c.writeUnrelatedChange()
+	}
+	require.Equal(t, sessionv1.Refusal_REASON_BEHIND, host.refusal.GetReason())
+	require.NotEmpty(t, host.updates)
+	for _, update := range host.updates {
+		require.Zero(t, update.SizeVT())
+	}
+}
+
 func TestRestartedHostWaitsForBarrierStartedAfterItsHello(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.createPort("web", 1, "10.0.0.10")

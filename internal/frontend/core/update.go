@@ -110,7 +110,9 @@ func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDa
 		session.times.idleAt = f.now + idleIntervalCount*f.getVersionInterval()
 		f.counters.VersionUpdateCount++
 	case isHeartbeatDue:
-		f.appendUnsequencedParts(session, update)
+		if session.phase != phaseCatchingUp {
+			f.appendUnsequencedParts(session, update)
+		}
 		f.counters.HeartbeatCount++
 		return update, false
 	default:

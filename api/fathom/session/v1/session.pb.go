@@ -415,7 +415,7 @@ func (x *Refusal) GetDetail() string {
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The positions of the last applied Update; indexes is empty for a new host.
-	// The frontend sends nothing more until it has reached them.
+	// The frontend sends only empty heartbeats until it has reached them.
 	Epoch   uint64   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// True until this agent process has applied an Update with replace set. The
