@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -64,7 +66,9 @@ func startCluster(t *testing.T, size devcluster.Size) *cluster {
 	require.NoError(t, err)
 	c := &cluster{Cluster: processes, t: t, simulators: map[string]*simclient.Client{}}
 	t.Cleanup(c.killProcesses)
-	c.startProcesses()
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	require.NoError(t, c.Up(ctx))
 
 	c.api = c.newClient(func(*client.Config) {})
 	trust, err := auth.ParseTrust([]byte(c.api.Config().CACertificate))
@@ -83,11 +87,29 @@ func (c *cluster) bindTo(t *testing.T) *cluster {
 	return &bound
 }
 
-// startProcesses starts every stopped process, and waits until all are ready.
-func (c *cluster) startProcesses() {
-	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
-	defer cancel()
-	require.NoError(c.t, c.Up(ctx))
+// startProcesses starts the named processes, and waits until they are ready.
+func (c *cluster) startProcesses(names ...string) {
+	c.t.Helper()
+	require.NoError(c.t, c.Start(names...))
+	c.waitForReadiness(names...)
+}
+
+// addProcess adds a stopped controller or gateway without credentials on a new address. Its flags are those of the role's
+// first process, except that a controller has the ports that `fathom cluster add` assigns.
+func (c *cluster) addProcess(role inventory.Role) inventory.Process {
+	template, ip := c.ListByRole(role)[0], c.Processes[len(c.Processes)-1].IP.Next()
+	getAddress := func(offset uint16) netip.AddrPort { return netip.AddrPortFrom(ip, inventory.FirstPort+offset) }
+	added := inventory.Process{Name: fmt.Sprint(role, "-", len(c.ListByRole(role))+1), Role: role, IP: ip, Address: getAddress(0), MetricsAddress: getAddress(3)}
+	// The last occurrence of a flag wins.
+	added.Arguments = slices.Concat(template.Arguments, []string{"--credentials", added.Name, "--metrics-address", added.MetricsAddress.String()})
+	if role == inventory.Gateway {
+		added.Arguments = append(added.Arguments, "--underlay-address", added.Address.String())
+	} else {
+		added.Arguments = append(added.Arguments, "--data-dir", filepath.Join("data", added.Name),
+			"--api-address", added.Address.String(), "--peer-address", getAddress(1).String(), "--feed-address", getAddress(2).String())
+	}
+	c.Processes = append(c.Processes, added)
+	return added
 }
 
 // killProcesses also fails the test if a process has panicked, and prints the end of each log of a failed test.
@@ -96,8 +118,7 @@ func (c *cluster) killProcesses() {
 	names := c.ListNames(inventory.Roles...)
 	assert.NoError(c.t, c.Kill(names...))
 	for _, name := range names {
-		log, err := os.ReadFile(c.GetLogPath(name))
-		assert.NoError(c.t, err)
+		log, _ := os.ReadFile(c.GetLogPath(name)) // A process that never started has no log.
 		for _, marker := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE"} {
 			if index := bytes.Index(log, []byte(marker)); index >= 0 {
 				c.t.Errorf("%s: %s", name, log[index:min(len(log), index+4*printedByteCount)])

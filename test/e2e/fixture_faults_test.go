@@ -68,6 +68,9 @@ func (c *cluster) pause(names ...string) (resume func()) {
 	return c.injectFault(simv1.FaultKind_FAULT_KIND_PAUSE, c.Pause, c.Resume, names)
 }
 
+// dialedInput matches what a process receives on the connections that it opened: for a replica, its feed and member links.
+const dialedInput = "ip daddr $process tcp dport >= 32768"
+
 // dropPackets silently drops the packets that match any of the nftables expressions, in which $process is the
 // address of the named process. It skips the test if there is no private network namespace or no nft.
 func (c *cluster) dropPackets(name string, expressions ...string) (heal func()) {

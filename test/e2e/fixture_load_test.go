@@ -123,3 +123,14 @@ func (l *load) requireProgress() {
 		l.waitUntilInForce(response)
 	}
 }
+
+// requireNewVMsAnswer boots a VM in each tenant, and requires that it answers from the first packet.
+func (l *load) requireNewVMsAnswer() {
+	l.t.Helper()
+	for _, n := range l.tenants {
+		booted := n.bootVM(newPortCreation("booted-"+client.NewRequestID(), n.serverHost))
+		connection := n.startFlow(n.newFlow(n.client, booted.Addresses[0], 80))
+		connection.requireNoLoss(0, booted)
+		connection.stop()
+	}
+}

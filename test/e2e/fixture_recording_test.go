@@ -22,7 +22,8 @@ type recording struct {
 	*history.Writer
 	directory  string
 	lastFlowID atomic.Uint64
-	isFinished bool
+	// hasRestore disables the checker.
+	hasRestore bool
 
 	// mutex guards the simulators' files in directory, and the fields below.
 	mutex    sync.Mutex
@@ -56,12 +57,8 @@ func (c *cluster) startRecording() {
 	c.t.Cleanup(c.judgeRecording)
 }
 
-// judgeRecording ends all flows and runs the checker, once. The simulators continue to record.
+// judgeRecording ends all flows and runs the checker.
 func (c *cluster) judgeRecording() {
-	if c.recording.isFinished {
-		return
-	}
-	c.recording.isFinished = true
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout)
 	defer cancel()
 	defer c.logDiagnostics()
@@ -71,12 +68,14 @@ func (c *cluster) judgeRecording() {
 	time.Sleep(maxTransitTime)
 	c.recording.mutex.Lock()
 	defer c.recording.mutex.Unlock()
-	for name, simulator := range c.simulators {
+	for _, simulator := range c.simulators {
 		require.NoError(c.t, getError(simulator.StopRecording(ctx, &simv1.StopRecordingRequest{})))
 		require.NoError(c.t, simulator.FetchRecording(ctx, c.recording.directory))
-		require.NoError(c.t, getError(simulator.StartRecording(ctx, &simv1.StartRecordingRequest{Source: name})))
 	}
 	require.NoError(c.t, c.recording.Close())
+	if c.recording.hasRestore {
+		return
+	}
 	result, err := checker.Check(c.recording.directory, checker.Options{})
 	require.NoError(c.t, err)
 	c.t.Logf("checker: %+v, exemptions %v", result.Counts, result.Exemptions)

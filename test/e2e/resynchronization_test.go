@@ -1,0 +1,120 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/devcluster"
+	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/shard"
+)
+
+// compactLogs writes more to the only tenant shard than its Raft log and its feed retain. It leaves
+// a tenant of about 1 MB, which is not in the recording.
+func (c *cluster) compactLogs() {
+	const ruleCount, tagCount, tagLength = 1000, 16, 60
+	var creations, deletions []*fathomv1.Operation
+	for ruleIndex := range ruleCount {
+		var tags []string
+		for tagIndex := range tagCount {
+			tags = append(tags, fmt.Sprintf("%s%03d%02d", strings.Repeat("t", tagLength-5), ruleIndex, tagIndex))
+		}
+		name := fmt.Sprint("rule-", ruleIndex)
+		creations, deletions = append(creations, newRuleCreation(name, "allow", 100, "80", tags...)), append(deletions, newRuleDeletion(name))
+	}
+	write := func(operations ...*fathomv1.Operation) {
+		require.NoError(c.t, getError(c.api.Write(c.t.Context(), &fathomv1.WriteRequest{Tenant: "padding", Operations: operations})))
+	}
+	write(newTenantCreation(ipv4.subnet))
+	write(creations...)
+	for range 3 * shard.DefaultSnapshotThreshold / 2 / (ruleCount * tagCount * tagLength) {
+		write(deletions...)
+		write(creations...)
+	}
+}
+
+func TestHostKeepsItsOldSliceUntilAResynchronizationCompletes(t *testing.T) {
+	const removedCount, addedCount = 500, 3000
+	c := startCluster(t, devcluster.Size{TenantShardCount: 1})
+	l := c.startTraffic()
+	var oldPortIDs [][]uint64
+	var lastWrites []*fathomv1.WriteResponse
+	for _, n := range l.tenants {
+		n.enforce(newPortCreations("removed", removedCount, n.clientHost)...)
+		oldPortIDs = append(oldPortIDs, c.getSimulatedHost(t, n.clientHost).PortIds)
+		c.setHostFault(controlPartition, n.clientHost)
+	}
+	restartFrontends := c.kill("frontend-1", "frontend-2")
+	for _, n := range l.tenants {
+		for creations := range slices.Chunk(newPortCreations("added", addedCount, n.clientHost), 1000) {
+			n.write(creations...)
+		}
+		lastWrites = append(lastWrites, n.write(newPortDeletions(newPortCreations("removed", removedCount, 0))...))
+	}
+	c.compactLogs()
+	restartFrontends()
+
+	// Each new session of the clients' hosts stalls in the middle of its first slice.
+	heal := c.dropPackets("frontend-1", fmt.Sprintf("ip daddr %s tcp sport %d ct reply bytes > 70000",
+		c.getProcess("simhost-1").IP, c.getProcess("frontend-1").Address.Port()))
+	countSlices := func(t require.TestingT) float64 {
+		const metric = "fathom_frontend_slice_replacements_total"
+		return c.getMetric(t, "frontend-1", metric) + c.getMetric(t, "frontend-2", metric)
+	}
+	for _, n := range l.tenants {
+		c.setHostFault(nil, n.clientHost)
+	}
+	c.waitUntil(func(t *assert.CollectT) {
+		require.GreaterOrEqual(t, countSlices(t), float64(defaultHostCount+len(l.tenants)))
+	})
+	for index, n := range l.tenants {
+		require.Equal(t, oldPortIDs[index], c.getSimulatedHost(t, n.clientHost).PortIds)
+		c.waitForPendingHosts(lastWrites[index], n.clientHost)
+	}
+	heal()
+	l.requireProgress()
+	l.requireNoLoss(0)
+
+	for index, n := range l.tenants {
+		resynchronized := c.getSimulatedHost(t, n.clientHost)
+		require.Len(t, resynchronized.PortIds, len(oldPortIDs[index])-removedCount+addedCount)
+		c.setHostFault(&simv1.HostFault{Crashed: true, Disk: simv1.DiskFault_DISK_FAULT_WIPE}, n.clientHost)
+		c.setHostFault(nil, n.clientHost)
+		n.enforce(newRuleCreation("after-wipe", "deny", 100, "22"))
+		l.connections[index].waitForPath(n.server, n.path)
+		fresh := c.getSimulatedHost(t, n.clientHost)
+		require.Equal(t, fresh.PortIds, resynchronized.PortIds)
+		require.Equal(t, fresh.DirectRuleCount, resynchronized.DirectRuleCount)
+	}
+}
+
+func TestGatewayForwardsOnItsOldStateUntilASnapshotCompletes(t *testing.T) {
+	c := startCluster(t, devcluster.Size{Gateways: 1, TenantShardCount: 1})
+	l := c.startTraffic()
+	n := c.createTenant("changed", l.tenants[0].placement, newHTTPOnlyPolicy()...)
+	revoked, granted := n.openConnection(80), n.startFlow(n.newServerFlow(443))
+
+	healPartition := c.dropPackets("gateway-1", dialedInput)
+	change := n.write(newRuleDeletion("http"), newRuleCreation("https", "allow", 100, "443"))
+	c.compactLogs()
+	healTransfers := c.dropPackets("gateway-1", dialedInput+" ct reply bytes > 200000")
+	healPartition()
+	endTime := history.Now() + int64(3*maxTransitTime)
+	revoked.waitForSends(endTime)
+	revoked.requireNoLoss(0, n.server)
+	requireNoDelivery(0, granted)
+
+	healTransfers()
+	c.waitUntilInForce(change)
+	changeTime := history.Now()
+	requireNoDelivery(changeTime, revoked)
+	granted.requireNoLoss(changeTime, n.server)
+	l.requireNoLoss(0)
+}
