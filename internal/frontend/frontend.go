@@ -7,6 +7,7 @@ package frontend
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -28,8 +29,12 @@ import (
 	"fathom.example/fathom/internal/wire"
 )
 
-// drainTimeout bounds the time that a stopping frontend waits for its hosts to move.
-const drainTimeout = 3 * time.Second
+const (
+	// drainTimeout bounds the time that a stopping frontend waits for its hosts to move.
+	drainTimeout = 3 * time.Second
+	// gatewayWaitTimeout bounds the time that a starting frontend is not ready for lack of a gateway.
+	gatewayWaitTimeout = 5 * time.Second
+)
 
 // Transport selects how updates that only advance versions travel. Everything else
 // always uses the TLS connection. journal/session-transport.md compares the two.
@@ -162,8 +167,25 @@ func newServer(config Config, datagramSocket *underlay.Socket, sessionListener, 
 		handshakeSlots:     make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 	config.Monitor.Registry.MustRegister(collector{s})
-	config.Monitor.SetReadinessCheck(s.follower.CheckReadiness)
+	config.Monitor.SetReadinessCheck(s.newReadinessCheck())
 	return s
+}
+
+// newReadinessCheck returns the check of /readyz. Hosts cannot forward without a gateway, so it
+// also waits for one, but not forever: a frontend is needed in a cluster that has none.
+func (s *server) newReadinessCheck() func() error {
+	getCaughtUpTime := sync.OnceValue(time.Now)
+	return func() error {
+		if err := s.follower.CheckReadiness(); err != nil {
+			return err
+		}
+		s.follower.RLock()
+		defer s.follower.RUnlock()
+		if !s.core.HasGateways() && time.Since(getCaughtUpTime()) < gatewayWaitTimeout {
+			return errors.New("no gateway is known")
+		}
+		return nil
+	}
 }
 
 // readClock returns the core's time.

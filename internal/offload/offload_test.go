@@ -103,6 +103,17 @@ func TestThresholdFallsQuicklyAndRisesSlowly(t *testing.T) {
 	require.EqualValues(t, threshold, applyLoad(0.1, time.Hour))
 }
 
+func TestThresholdWaitsForEffectBelowSaturation(t *testing.T) {
+	thresholds := NewThresholds(DefaultConfig())
+	var halvingTimesMs []int64
+	for now := time.Duration(0); now < time.Minute; now += 50 * time.Millisecond {
+		if thresholds.ObserveGatewayLoad(now, 0.7) {
+			halvingTimesMs = append(halvingTimesMs, now.Milliseconds())
+		}
+	}
+	require.Equal(t, []int64{0, 1600, 4800, 11200}, halvingTimesMs)
+}
+
 func TestValidateNamesParameterAndValue(t *testing.T) {
 	require.NoError(t, DefaultConfig().Validate())
 	for expected, modify := range map[string]func(*Config){

@@ -148,6 +148,9 @@ func (m *membership) orderGateways(hostID uint64) *sessionv1.GatewayPool {
 	return pool
 }
 
+// HasGateways reports whether a gateway has been known. From then on, a host has a pool no later than its next port.
+func (f *Frontend) HasGateways() bool { return len(f.membership.gateways) > 0 }
+
 // StartDrain makes the frontend refuse new hosts and redirect its own.
 func (f *Frontend) StartDrain() { f.membership.isDraining = true }
 
