@@ -36,12 +36,14 @@ const (
 
 // pathMessage is the body of a controlDirectPath message, whose header names the tenant and both bindings. It is
 // encoded as the flags, the rate (8 bytes), and the sender's local and remote prefix (16 bytes and the length each;
-// IPv4 prefixes are IPv4-mapped).
+// IPv4 prefixes are IPv4-mapped). Padding may follow.
 type pathMessage struct {
 	flags          pathFlags
 	bytesPerSecond uint64
 	// key is from the side of the host that holds this value: decodePathMessage exchanges the prefixes.
 	key flowKey
+	// minLength is the length to which the encoded message is padded.
+	minLength int
 }
 
 const (
@@ -49,18 +51,17 @@ const (
 	pathMessageLength   = 9 + 2*encodedPrefixLength
 )
 
-func (message *pathMessage) encode() (body [pathMessageLength]byte) {
+func (message *pathMessage) encode(body []byte) {
 	body[0] = byte(message.flags)
 	binary.BigEndian.PutUint64(body[1:], message.bytesPerSecond)
 	for index, prefix := range [...]netip.Prefix{message.key.local, message.key.remote} {
 		field := body[9+index*encodedPrefixLength:]
 		*(*[16]byte)(field), field[16] = prefix.Addr().As16(), byte(prefix.Bits())
 	}
-	return body
 }
 
 func decodePathMessage(body []byte) (message pathMessage, isValid bool) {
-	if len(body) != pathMessageLength {
+	if len(body) < pathMessageLength {
 		return message, false
 	}
 	decodePrefix := func(field []byte) netip.Prefix {
@@ -73,8 +74,9 @@ func decodePathMessage(body []byte) (message pathMessage, isValid bool) {
 
 func (m *Machine) sendPathMessage(destination netip.AddrPort, tenantID uint64, local, peer geneve.Binding, message pathMessage, output Output) {
 	header := geneve.Header{Control: controlDirectPath, TenantID: tenantID, Source: local, Destination: peer}
-	body := message.encode()
-	m.sendDatagram(destination, &header, body[:], output)
+	body := probePadding
+	message.encode(body[:])
+	m.sendDatagram(destination, &header, body[:max(pathMessageLength, message.minLength)], output)
 }
 
 // sendProbe asks the peer to confirm the path. It also tells a peer that is waiting for this rule to ask again.
@@ -83,7 +85,7 @@ func (m *Machine) sendProbe(now Time, p *port, rule *directRule, output Output) 
 		return
 	}
 	rule.probeAt, rule.probeInterval = now+rule.probeInterval, min(2*rule.probeInterval, maxPathProbeInterval)
-	message := pathMessage{flags: pathRequest, bytesPerSecond: rule.bytesPerSecond, key: rule.key}
+	message := pathMessage{flags: pathRequest, bytesPerSecond: rule.bytesPerSecond, key: rule.key, minLength: rule.liveness.unansweredLength}
 	if rule.isInitiator {
 		message.flags |= pathSolicit
 	}
@@ -96,9 +98,9 @@ func (m *Machine) answerDirectPacket(source netip.AddrPort, header *geneve.Heade
 	m.sendPathMessage(source, header.TenantID, header.Destination, header.Source, message, output)
 }
 
-// checkDirectPath returns true if the packet with header may use rule's path now, and adds a request for
+// checkDirectPath returns true if the packet with header and length bytes may use rule's path now, and adds a request for
 // confirmation to header when one is due.
-func (m *Machine) checkDirectPath(now Time, p *port, rule *directRule, header *geneve.Header, output Output) bool {
+func (m *Machine) checkDirectPath(now Time, p *port, rule *directRule, header *geneve.Header, length int, output Output) bool {
 	if rule.isConfirmed && (rule.liveness.hasTimedOut(now) || now-rule.liveness.confirmedAt >= confirmationLifetime) {
 		fallBack(now, p, rule, output)
 	}
@@ -108,8 +110,12 @@ func (m *Machine) checkDirectPath(now Time, p *port, rule *directRule, header *g
 		}
 		return false
 	}
-	if rule.liveness.requestConfirmation(now) {
+	switch rule.liveness.requestConfirmation(now, length) {
+	case requestNone:
+	case requestInBand:
 		header.Flags |= geneve.FlagConfirm
+	case requestByProbe:
+		m.sendProbe(now, p, rule, output)
 	}
 	return true
 }
@@ -156,6 +162,7 @@ func (m *Machine) answerProbe(source netip.AddrPort, p *port, rule *directRule, 
 	}
 	if rule.outbound != nil && !rule.isConfirmed && probe.flags&pathConfirm == 0 {
 		answer.flags |= pathRequest
+		answer.minLength = rule.liveness.unansweredLength
 	}
 	if answer.flags != 0 {
 		m.sendPathMessage(source, p.TenantID, rule.local, rule.peer, answer, output)

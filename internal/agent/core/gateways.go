@@ -42,16 +42,16 @@ type gateway struct {
 	sentCount int
 }
 
-// recordPacket records a data packet that is sent at now, and returns true if it is to request a confirmation.
-func (g *gateway) recordPacket(now Time, isPoolCurrent bool) bool {
+// recordPacket records a data packet of length bytes that is sent at now, and returns the request that is due with it.
+func (g *gateway) recordPacket(now Time, length int, isPoolCurrent bool) confirmationRequest {
 	isSparse := now-g.sentAt > minSparsePacketGap
 	g.sentAt = now
 	g.sentCount++
 	if isPoolCurrent && isSparse && g.state == gatewayUp && g.liveness.unansweredSince == 0 &&
 		g.sentCount < sparseConfirmPacketCount && now-g.liveness.confirmedAt < sparseConfirmInterval {
-		return false
+		return requestNone
 	}
-	return g.liveness.requestConfirmation(now)
+	return g.liveness.requestConfirmation(now, length)
 }
 
 // gatewaySelector selects the gateways that a host uses. It has no timer: packets drive it, so an idle host sends nothing.
@@ -159,8 +159,12 @@ func (m *Machine) sendToGateway(now Time, header *geneve.Header, payload []byte,
 		s.probeAt, s.probeInterval = 0, minGatewayProbeInterval
 		s.selectActive()
 	}
-	if selected.recordPacket(now, now < s.currentUntil) {
+	switch selected.recordPacket(now, len(payload), now < s.currentUntil) {
+	case requestNone:
+	case requestInBand:
 		header.Flags |= geneve.FlagConfirm
+	case requestByProbe:
+		m.probeGateway(now, selected, output)
 	}
 	m.sendDatagram(selected.address, header, payload, output)
 	if s.isDegraded && now >= s.probeAt {
@@ -189,7 +193,11 @@ func (m *Machine) probeGateways(now Time, output Output) {
 		if next == nil {
 			return
 		}
-		next.liveness.requestedAt = now
-		m.sendDatagram(next.address, &geneve.Header{Control: geneve.ControlGatewayProbe}, nil, output)
+		m.probeGateway(now, next, output)
 	}
+}
+
+func (m *Machine) probeGateway(now Time, target *gateway, output Output) {
+	target.liveness.requestedAt = now
+	m.sendDatagram(target.address, &geneve.Header{Control: geneve.ControlGatewayProbe}, probePadding[:target.liveness.unansweredLength], output)
 }

@@ -111,3 +111,22 @@ func TestSparseTrafficIsRarelyConfirmedWhilePoolIsCurrent(t *testing.T) {
 	host.advance(time.Hour)
 	require.Equal(t, 100, runFlowsAtInterval(host, time.Second, 100*time.Second).checkCount, "without a frontend every sparse packet is checked")
 }
+
+func TestGatewayThatLosesOnlyLongDatagramsIsAvoided(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	var lastLossIndex int
+	for index := range 10000 {
+		host.advance(time.Millisecond)
+		host.send(client, client.BuildUDP(uint16(index), server, 53, index%3/2*1200))
+		for _, datagram := range host.takeDatagrams() {
+			isData := datagram.header.Control == geneve.ControlNone
+			if isLost := datagram.destination == gateways[0] && len(datagram.data) > 1000; isLost && isData {
+				lastLossIndex = index
+			} else if !isLost && (!isData || datagram.header.Flags&geneve.FlagConfirm != 0) {
+				host.receiveGatewayReply(datagram.destination)
+			}
+		}
+	}
+	require.Positive(t, lastLossIndex)
+	require.Less(t, lastLossIndex, 2000)
+}

@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"fathom.example/fathom/internal/geneve"
+)
 
 // A next hop that stops answering is abandoned by the first packet after confirmInterval + confirmTimeout.
 const (
@@ -18,21 +22,42 @@ type liveness struct {
 	requestedAt Time
 	// unansweredSince is the time of the first request after confirmedAt, or 0.
 	unansweredSince Time
+	// unansweredLength is the payload length of that request. Later requests and probes are at least as long, so that
+	// a next hop that loses only long datagrams is not confirmed by short ones.
+	unansweredLength int
 }
 
-// requestConfirmation returns true if the packet that is sent at now is to carry a request.
-func (l *liveness) requestConfirmation(now Time) bool {
+// probePadding is all zeros.
+var probePadding [geneve.TenantMTU]byte
+
+// confirmationRequest says how a packet requests a confirmation.
+type confirmationRequest uint8
+
+const (
+	requestNone confirmationRequest = iota
+	requestInBand
+	// requestByProbe is for a packet that is shorter than unansweredLength.
+	requestByProbe
+)
+
+// requestConfirmation returns the request that is due with a packet of length bytes that is sent at now.
+func (l *liveness) requestConfirmation(now Time, length int) confirmationRequest {
 	if l.confirmedAt != 0 && now-l.confirmedAt < confirmInterval || l.unansweredSince != 0 && now-l.requestedAt < confirmRetryInterval {
-		return false
+		return requestNone
 	}
 	l.requestedAt = now
 	if l.unansweredSince == 0 {
-		l.unansweredSince = now
+		l.unansweredSince, l.unansweredLength = now, min(length, len(probePadding))
 	}
-	return true
+	if length < l.unansweredLength {
+		return requestByProbe
+	}
+	return requestInBand
 }
 
-func (l *liveness) recordConfirmation(now Time) { l.confirmedAt, l.unansweredSince = now, 0 }
+func (l *liveness) recordConfirmation(now Time) {
+	l.confirmedAt, l.unansweredSince, l.unansweredLength = now, 0, 0
+}
 
 func (l *liveness) hasTimedOut(now Time) bool {
 	return l.unansweredSince != 0 && now-l.unansweredSince >= confirmTimeout

@@ -115,7 +115,7 @@ func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, tr
 		rule.sentBytes += uint64(len(data))
 		// A routed packet whose TTL runs out is left to a gateway, which counts it.
 		if rule.outbound != nil && rule.outbound.Permits(traffic, rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
-			m.checkDirectPath(now, p, rule, &header, output) {
+			m.checkDirectPath(now, p, rule, &header, len(data), output) {
 			m.transmitDirect(p, rule, &header, data, output)
 			return packet.DropNone
 		}
