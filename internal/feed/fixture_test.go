@@ -23,7 +23,7 @@ const (
 )
 
 // startInBackground runs function until the test ends or stop is called.
-func startInBackground(t *testing.T, function func(context.Context) error) (stop func()) {
+func startInBackground(t testing.TB, function func(context.Context) error) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	running.Go(func() { _ = function(ctx) })
@@ -46,7 +46,7 @@ type testSource struct {
 	values [testShardCount][]string
 }
 
-func startSource(t *testing.T, authority *auth.Authority, epoch uint64, retainedBytes int) *testSource {
+func startSource(t testing.TB, authority *auth.Authority, epoch uint64, retainedBytes int) *testSource {
 	source := &testSource{epoch: epoch}
 	source.Source = NewSource(SourceConfig{
 		Credentials:   authtest.IssueCredentials(t, authority, auth.RoleController, "controller"),
@@ -142,7 +142,7 @@ func (l *testLoader) Install(Positions) error {
 	return nil
 }
 
-func newTestSubscriber(t *testing.T, authority *auth.Authority, sources ...*testSource) (*Subscriber, *testSink) {
+func newTestSubscriber(t testing.TB, authority *auth.Authority, sources ...*testSource) (*Subscriber, *testSink) {
 	sink := &testSink{}
 	config := SubscriberConfig{Credentials: authtest.IssueCredentials(t, authority, auth.RoleGateway, "gateway"), Sink: sink}
 	for _, source := range sources {
@@ -152,7 +152,7 @@ func newTestSubscriber(t *testing.T, authority *auth.Authority, sources ...*test
 }
 
 // waitForValues waits until sink equals source, and returns the number of snapshots that it loaded.
-func waitForValues(t *testing.T, sink *testSink, source *testSource) (snapshotCount int) {
+func waitForValues(t testing.TB, sink *testSink, source *testSource) (snapshotCount int) {
 	t.Helper()
 	require.Eventually(t, func() bool {
 		values, _ := sink.getState()

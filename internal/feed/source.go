@@ -17,7 +17,7 @@ import (
 
 const (
 	defaultRetainedBytes = 16 << 20
-	// defaultFlushInterval is the minimum time between two writes to one subscriber.
+	// defaultFlushInterval is the minimum time between two writes to one subscriber; see journal/feed.md.
 	defaultFlushInterval = 2 * time.Millisecond
 	requestTimeout       = 10 * time.Second
 )
@@ -43,9 +43,10 @@ type SourceConfig struct {
 // Source serves the feed. Its methods are safe for concurrent use, but the calls
 // of Reset and Publish for one shard must be sequential.
 type Source struct {
-	config    SourceConfig
-	changed   notify.Signal
-	snapshots snapshotCache
+	config        SourceConfig
+	flushInterval time.Duration
+	changed       notify.Signal
+	snapshots     snapshotCache
 
 	mutex  sync.RWMutex
 	logs   []shardLog
@@ -55,7 +56,7 @@ type Source struct {
 // NewSource returns a source that refuses subscribers until every shard has been reset in one epoch.
 func NewSource(config SourceConfig) *Source {
 	config.RetainedBytes = cmp.Or(config.RetainedBytes, defaultRetainedBytes)
-	return &Source{config: config}
+	return &Source{config: config, flushInterval: defaultFlushInterval}
 }
 
 // Reset declares that shard, one of shardCount, is at index of epoch, and discards its log.

@@ -54,7 +54,7 @@ func (s *stream) serve(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { s.conn.Close() })
 	group.Go(func() error { return s.answerBarriers(ctx) })
 	group.Go(func() error {
-		return s.source.changed.RunCoalesced(ctx, defaultFlushInterval, heartbeatInterval, s.sendPending)
+		return s.source.changed.RunCoalesced(ctx, s.source.flushInterval, heartbeatInterval, s.sendPending)
 	})
 	return group.Wait()
 }

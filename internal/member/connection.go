@@ -90,7 +90,10 @@ func (h *Hub) readReports(current *connection, record *memberRecord) error {
 			record.Info = report.Info
 		}
 		h.mutex.Unlock()
-		h.reported.Broadcast()
+		// Other reports wait for the next periodic update.
+		if report.Acknowledged != nil && record.Identity.Role == auth.RoleGateway {
+			h.reported.Broadcast()
+		}
 	}
 }
 

@@ -14,18 +14,13 @@ import (
 )
 
 const (
-	// unresponsiveAfter is the silence after which a member is unresponsive.
-	unresponsiveAfter = time.Second
 	// forgetAfter is the silence after which a member leaves the membership.
 	forgetAfter = 5 * time.Minute
 	// warmUpDuration lets members connect to a started controller before it reports a membership.
 	warmUpDuration = 3 * redialDelay
-	// laggingHoldTime keeps a member in the lagging state, because each state change reaches every host.
-	laggingHoldTime = 2 * time.Second
-	// frontendLagThreshold allows for the interval between the reports of a frontend.
-	frontendLagThreshold = time.Second
-	minUpdateInterval    = 2 * time.Millisecond
-	maxUpdateInterval    = 20 * time.Millisecond
+
+	minUpdateInterval = 2 * time.Millisecond
+	maxUpdateInterval = 20 * time.Millisecond
 )
 
 // Member is a controller's view of one frontend or gateway.
@@ -44,13 +39,6 @@ func (m Member) IsResponsive() bool {
 	return m.State != feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE && m.State != feedv1.MemberState_MEMBER_STATE_STARTING
 }
 
-type memberRecord struct {
-	Member
-	// connection is nil while the member is disconnected.
-	connection *connection
-	laggedAt   time.Time
-}
-
 // HubConfig connects a Hub to its controller.
 type HubConfig struct {
 	// GetHead returns the published positions, as feed.Source.GetHead does.
@@ -64,7 +52,7 @@ type HubConfig struct {
 // Hub is the controller's end of the member links. Its methods are safe for concurrent use.
 type Hub struct {
 	config HubConfig
-	// reported fires at each report, and updated after each recomputation of the member states.
+	// reported fires at each urgent report, and updated after each recomputation of the member states.
 	reported, updated notify.Signal
 
 	mutex   sync.Mutex
@@ -90,7 +78,7 @@ func (h *Hub) Run(ctx context.Context, config HubConfig) error {
 		isWarm := now.Sub(startedAt) > warmUpDuration
 		gateways := h.updateStates(now, &tracker, isWarm)
 		if isWarm {
-			status.Stable = tracker.advanceStable(now, gateways)
+			status.Stable = tracker.advanceStable(gateways)
 		}
 		status.StableLag = tracker.getLag(now, status.Stable)
 		if isWarm && now.Sub(membershipBuiltAt) >= reportInterval/2 {
@@ -106,11 +94,12 @@ func (h *Hub) Run(ctx context.Context, config HubConfig) error {
 	return nil
 }
 
-// updateStates returns the acknowledged positions of the responsive gateways.
-func (h *Hub) updateStates(now time.Time, tracker *stableTracker, isWarm bool) (gateways []feed.Positions) {
+// updateStates returns the acknowledged positions of the gateways that the stable positions wait for.
+func (h *Hub) updateStates(now time.Time, tracker *stableTracker, isWarm bool) []feed.Positions {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isWarm = isWarm
+	var gateways []*memberRecord
 	for identity, record := range h.members {
 		hasLeft := record.connection == nil && record.Info.GetIsDraining()
 		if hasLeft || now.Sub(record.LastContact) > forgetAfter {
@@ -118,30 +107,14 @@ func (h *Hub) updateStates(now time.Time, tracker *stableTracker, isWarm bool) (
 			continue
 		}
 		record.Lag = tracker.getLag(now, record.Acknowledged)
-		record.State = record.computeState(now)
-		if identity.Role == auth.RoleGateway && record.IsResponsive() {
-			gateways = append(gateways, record.Acknowledged)
+		record.State = record.computeLinkState(now)
+		if identity.Role == auth.RoleFrontend {
+			record.markLagging(now, record.Lag > frontendLagThreshold)
+		} else if record.IsResponsive() {
+			gateways = append(gateways, record)
 		}
 	}
-	return gateways
-}
-
-func (r *memberRecord) computeState(now time.Time) feedv1.MemberState {
-	switch {
-	case r.connection == nil || now.Sub(r.LastContact) > unresponsiveAfter:
-		return feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
-	case r.Info.GetIsDraining():
-		return feedv1.MemberState_MEMBER_STATE_DRAINING
-	case !r.Info.GetIsReady():
-		return feedv1.MemberState_MEMBER_STATE_STARTING
-	}
-	if r.Lag > frontendLagThreshold || r.Identity.Role == auth.RoleGateway && r.Lag > gatewayLagThreshold {
-		r.laggedAt = now
-	}
-	if now.Sub(r.laggedAt) < laggingHoldTime {
-		return feedv1.MemberState_MEMBER_STATE_LAGGING
-	}
-	return feedv1.MemberState_MEMBER_STATE_SERVING
+	return selectGateways(now, gateways)
 }
 
 func (h *Hub) buildMembership() *feedv1.Membership {

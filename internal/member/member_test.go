@@ -42,7 +42,12 @@ func TestStablePosition(t *testing.T) {
 		{"one lags", 2 * time.Second, []uint64{2, 4, 4}, 4},
 		{"never decreases", 0, []uint64{1}, 4},
 	} {
-		stable := tracker.advanceStable(start.Add(step.elapsed), listPositions(step.gateways...))
+		now := start.Add(step.elapsed)
+		var gateways []*memberRecord
+		for _, positions := range listPositions(step.gateways...) {
+			gateways = append(gateways, &memberRecord{Member: Member{Acknowledged: positions, Lag: tracker.getLag(now, positions)}})
+		}
+		stable := tracker.advanceStable(selectGateways(now, gateways))
 		require.Equal(t, []uint64{step.expected}, stable.Indexes, step.name)
 	}
 }

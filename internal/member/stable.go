@@ -7,14 +7,8 @@ import (
 	"fathom.example/fathom/internal/feed"
 )
 
-const (
-	// gatewayLagThreshold is the lag beyond which the stable positions leave a gateway out.
-	gatewayLagThreshold = 100 * time.Millisecond
-	// poolLagThreshold replaces gatewayLagThreshold while most gateways exceed that.
-	poolLagThreshold = time.Second
-	// maxHeadSamples bounds the history, and with it the largest lag that can be measured.
-	maxHeadSamples = 8192
-)
+// maxHeadSamples bounds the history, and with it the largest lag that can be measured.
+const maxHeadSamples = 8192
 
 type headSample struct {
 	time time.Time
@@ -44,12 +38,8 @@ func (t *stableTracker) getLag(now time.Time, positions feed.Positions) time.Dur
 	return now.Sub(t.samples[first].time)
 }
 
-// advanceStable raises the stable positions to the minimum over the gateways that do not lag.
-func (t *stableTracker) advanceStable(now time.Time, gateways []feed.Positions) feed.Positions {
-	included := t.selectGateways(now, gateways, gatewayLagThreshold)
-	if 2*len(included) < len(gateways) {
-		included = t.selectGateways(now, gateways, poolLagThreshold)
-	}
+// advanceStable raises the stable positions to the minimum of included.
+func (t *stableTracker) advanceStable(included []feed.Positions) feed.Positions {
 	if len(included) == 0 {
 		return t.stable
 	}
@@ -64,13 +54,4 @@ func (t *stableTracker) advanceStable(now time.Time, gateways []feed.Positions) 
 	}
 	t.stable = t.stable.Advance(minimum)
 	return t.stable
-}
-
-func (t *stableTracker) selectGateways(now time.Time, gateways []feed.Positions, maxLag time.Duration) (selected []feed.Positions) {
-	for _, positions := range gateways {
-		if t.getLag(now, positions) <= maxLag {
-			selected = append(selected, positions)
-		}
-	}
-	return selected
 }

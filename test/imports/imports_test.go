@@ -1,0 +1,83 @@
+// Package imports tests the direction of the module's imports.
+package imports
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+const modulePrefix = "fathom.example/fathom/"
+
+var (
+	roles = []string{"internal/controller", "internal/frontend", "internal/gateway", "internal/agent"}
+	// roleUsers are the packages that assemble, run or measure roles.
+	roleUsers = []string{
+		"cmd", "test", "internal/cli", "internal/bench", "internal/demo", "internal/devcluster",
+		"internal/hostagent", "internal/guest", "internal/inventory", "internal/simhost", "internal/simulation",
+	}
+	purePackages = []string{
+		"internal/model", "internal/policy", "internal/offload", "internal/packet", "internal/geneve", "internal/conntrack",
+		"internal/agent/core", "internal/frontend/core", "internal/gateway/core",
+	}
+)
+
+// listDependencies maps each package of the module to the packages in field, which is Imports or Deps.
+func listDependencies(t *testing.T, field string) map[string][]string {
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`, modulePrefix+"...").Output()
+	require.NoError(t, err)
+	dependencies := map[string][]string{}
+	for line := range strings.Lines(strings.ReplaceAll(string(output), modulePrefix, "")) {
+		paths := strings.Fields(line)
+		dependencies[paths[0]] = paths[1:]
+	}
+	for _, path := range slices.Concat(roles, purePackages, []string{"internal/checker"}) {
+		require.Contains(t, dependencies, path)
+	}
+	return dependencies
+}
+
+// findRoot returns the element of roots that is path or one of its parents, or "".
+func findRoot(path string, roots []string) string {
+	for _, root := range roots {
+		if strings.HasPrefix(path+"/", root+"/") {
+			return root
+		}
+	}
+	return ""
+}
+
+func TestRolesAndLibrariesImportNoOtherRole(t *testing.T) {
+	for path, dependencies := range listDependencies(t, "Deps") {
+		if findRoot(path, roleUsers) != "" {
+			continue
+		}
+		for _, dependency := range dependencies {
+			assert.Contains(t, []string{"", findRoot(path, roles)}, findRoot(dependency, roles), "%s depends on %s", path, dependency)
+		}
+	}
+}
+
+func TestPurePackagesImportNoIO(t *testing.T) {
+	for path, imports := range listDependencies(t, "Imports") {
+		if findRoot(path, purePackages) == "" {
+			continue
+		}
+		for _, forbidden := range []string{"os", "crypto/tls", "net/http", "internal/wire", "syscall", "golang.org/x/sys/unix"} {
+			assert.NotContains(t, imports, forbidden, path)
+		}
+	}
+}
+
+func TestCheckerSharesNoLogicWithTheProduct(t *testing.T) {
+	dependencies := listDependencies(t, "Deps")
+	for _, dependency := range dependencies["internal/checker"] {
+		if _, isInModule := dependencies[dependency]; isInModule {
+			assert.NotEmpty(t, findRoot(dependency, []string{"api", "internal/history", "internal/checker"}), "checker depends on %s", dependency)
+		}
+	}
+}
