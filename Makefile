@@ -13,6 +13,10 @@ lint:
 demo: build
 	bin/fathom dev demo
 
-# Needs buf, protoc-gen-go, protoc-gen-go-vtproto and protoc-gen-connect-go; see docs/architecture.md.
+generate: export GOBIN := $(CURDIR)/bin/tools
 generate:
-	buf generate
+	go install github.com/bufbuild/buf/cmd/buf@v1.76.0
+	go install google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12
+	go install connectrpc.com/connect/cmd/protoc-gen-connect-go@v1.21.1
+	go install github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.1
+	PATH="$$GOBIN:$$PATH" buf generate
