@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
@@ -62,6 +63,8 @@ type Subscriber struct {
 	needsSnapshot bool
 	current       *subscription
 	barriers      barrierState
+	// followedConn is the connection of the latest subscription.
+	followedConn atomic.Pointer[wire.Conn]
 }
 
 // NewSubscriber returns a subscriber that starts with Run.
@@ -90,6 +93,14 @@ func (s *Subscriber) GetStaleness() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return time.Since(s.freshAt)
+}
+
+// GetBacklogSize returns the number of bytes that have arrived from the source and wait for the sink.
+func (s *Subscriber) GetBacklogSize() int {
+	if conn := s.followedConn.Load(); conn != nil {
+		return conn.GetUnreadByteCount()
+	}
+	return 0
 }
 
 // CheckReadiness returns nil once the sink has caught up with a source.

@@ -31,6 +31,7 @@ type subscription struct {
 
 // follow applies the frames of current until it fails or is closed.
 func (s *Subscriber) follow(ctx context.Context, current *subscription) error {
+	s.followedConn.Store(current.conn)
 	subscribe := &feedv1.Subscribe{}
 	if !s.needsSnapshot {
 		subscribe = &feedv1.Subscribe{Positions: s.positions.Encode(), LastRecords: s.lastRecords}

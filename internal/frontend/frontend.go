@@ -70,9 +70,7 @@ type server struct {
 	follower  *replica.Follower
 	core      *core.Frontend
 	startedAt time.Time
-	// connectionMutex lets one connection's goroutine at a time wait for that lock, so
-	// that the feed never queues behind thousands of them.
-	connectionMutex sync.Mutex
+	priority  feedPriority
 
 	sessionAddress, feedAddress string
 	transport                   Transport
@@ -202,8 +200,9 @@ func (s *server) callCore(call func(now time.Duration)) {
 
 // callCoreForConnection is callCore for the goroutine of a host's connection.
 func (s *server) callCoreForConnection(call func(now time.Duration)) {
-	s.connectionMutex.Lock()
-	defer s.connectionMutex.Unlock()
+	s.priority.connectionMutex.Lock()
+	defer s.priority.connectionMutex.Unlock()
+	s.priority.waitForFeed()
 	s.callCore(call)
 }
 

@@ -74,6 +74,9 @@ func (s *sender) runClock(ctx context.Context) error {
 			return nil
 		case <-s.timer.C:
 		}
+		if s.server.readClock() >= nextTickAt {
+			s.server.priority.yieldToFeed(s.server.follower.GetBacklogSize)
+		}
 		if err := receiver.receiveReports(); err != nil {
 			return err
 		}
@@ -99,6 +102,7 @@ func (s *sender) runWorker(ctx context.Context) {
 			return
 		case <-s.wakeUps:
 		}
+		s.server.priority.waitForFeed()
 		// If more messages are due, callCore wakes another worker.
 		s.server.callCore(func(now time.Duration) { s.fillBatch(now, &batch) })
 		s.writeBatch(&batch)

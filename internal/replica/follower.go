@@ -20,6 +20,10 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
+// relayRetainedBytes is the log that a frontend keeps per shard for its peers. It
+// outlasts a snapshot transfer of 3 s at 10,000 changes per second in one shard.
+const relayRetainedBytes = 4 << 20
+
 // Config configures a Follower.
 type Config struct {
 	Credentials *auth.Credentials
@@ -58,10 +62,11 @@ func NewFollower(config Config) *Follower {
 	f := &Follower{config: config, State: &State{Registry: model.NewRegistry()}}
 	if config.FeedListener != nil {
 		f.relay = feed.NewSource(feed.SourceConfig{
-			Credentials:  config.Credentials,
-			CaptureShard: f.captureShard,
-			GetStaleness: func() time.Duration { return f.GetStaleness() },
-			CheckServing: func() error { return f.CheckReadiness() },
+			Credentials:   config.Credentials,
+			CaptureShard:  f.captureShard,
+			RetainedBytes: relayRetainedBytes,
+			GetStaleness:  func() time.Duration { return f.GetStaleness() },
+			CheckServing:  func() error { return f.CheckReadiness() },
 		})
 	}
 	f.Subscriber = feed.NewSubscriber(feed.SubscriberConfig{

@@ -10,7 +10,10 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/auth"
 )
@@ -108,6 +111,16 @@ func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.stream.SetRe
 
 // SetWriteDeadline sets the time at which writes fail. A timed-out write ends the connection.
 func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.stream.SetWriteDeadline(deadline) }
+
+// GetUnreadByteCount returns the size of the socket's receive queue, or 0 if that is unknown.
+func (c *Conn) GetUnreadByteCount() (byteCount int) {
+	if socket, isSocket := c.NetConn().(syscall.Conn); isSocket {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
+		}
+	}
+	return byteCount
+}
 
 // NetConn returns the connection below TLS.
 func (c *Conn) NetConn() net.Conn { return c.stream.NetConn() }
