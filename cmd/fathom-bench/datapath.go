@@ -3,6 +3,7 @@ package main
 import (
 	"net/netip"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,7 +31,9 @@ func newDatapathCommand() *cobra.Command {
 	flags.StringSliceVar(&config.CaseNames, "cases", benchmark.ListCaseNames(), "kinds of traffic")
 	flags.IntVar(&config.PortCount, "ports", 2_000_000, "ports in the gateway's state")
 	flags.IntVar(&config.CoreCount, "cores", 1, "CPUs and workers of each forwarder; the load needs twice as many, plus 4")
-	flags.IntVar(&config.ChangeRate, "change-rate", 0, "changes per second that gateways apply while they forward")
+	flags.StringSliceVar(&config.TableNames, "tables", nil, "measurements, from "+strings.Join(benchmark.ListTableNames(), ",")+" (default: all)")
+	flags.BoolVar(&config.UseVeth, "veth", false, "measure throughput over a veth pair without segmentation offload instead of loopback; needs root, iproute2 and ethtool")
+	flags.BoolVar(&config.IncludeOVS, "ovs", false, "with --veth, also measure the userspace datapath of Open vSwitch")
 	flags.IntSliceVar(&config.FloodThreadCounts, "flood-threads", []int{2, 8}, "threads with which one tenant floods, for each overload measurement")
 	flags.IntVar(&config.RunCount, "runs", 5, "alternating runs of each forwarder in each case")
 	flags.DurationVar(&config.Duration, "duration", time.Second, "length of one run")

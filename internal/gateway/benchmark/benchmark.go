@@ -1,4 +1,4 @@
-// Package benchmark measures gateway processes beside a bare forwarder on loopback: start time,
+// Package benchmark measures gateway processes beside a bare forwarder and Open vSwitch: start time,
 // memory, added latency and packets per second. docs/gateway.md describes the method.
 package benchmark
 
@@ -7,14 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
@@ -40,8 +39,12 @@ type Config struct {
 	PortCount   int
 	// CoreCount is the number of CPUs and workers of each forwarder.
 	CoreCount int
-	// ChangeRate is the number of changes per second that gateways apply while they forward.
-	ChangeRate int
+	// TableNames has elements of ListTableNames; empty means all that the link supports.
+	TableNames []string
+	// UseVeth replaces loopback by a veth pair that carries each packet as a frame of its own.
+	UseVeth bool
+	// IncludeOVS adds the userspace datapath of Open vSwitch as a forwarder.
+	IncludeOVS bool
 	// FloodThreadCounts has the number of flooding threads of each overload measurement.
 	FloodThreadCounts []int
 	RunCount          int
@@ -51,14 +54,35 @@ type Config struct {
 	Output io.Writer
 }
 
+var tableReporters = map[string]func(*session, context.Context) error{
+	"changes": (*session).reportChanges, "latency": (*session).reportLatency,
+	"overload": (*session).reportOverload, "throughput": (*session).reportThroughput,
+}
+
+// ListTableNames returns the names of the measurements.
+func ListTableNames() []string { return slices.Sorted(maps.Keys(tableReporters)) }
+
+// validate checks the fields, sets the default TableNames, and returns the cases of CaseNames.
 func (c *Config) validate(cpuCount int) (cases []Case, err error) {
+	supportedTables := ListTableNames()
+	if c.UseVeth {
+		supportedTables = []string{"throughput"}
+	} else if len(c.Programs) > 1 {
+		// Several gateways would apply the changes on the same CPUs.
+		supportedTables = slices.DeleteFunc(supportedTables, func(name string) bool { return name == "changes" })
+	}
+	if len(c.TableNames) == 0 {
+		c.TableNames = supportedTables
+	}
 	switch {
 	case c.PortCount < MinPortCount || c.PortCount > MaxPortCount:
 		return nil, fmt.Errorf("ports %d: expected %d to %d", c.PortCount, MinPortCount, MaxPortCount)
 	case c.CoreCount < 1 || c.CoreCount >= cpuCount:
 		return nil, fmt.Errorf("cores %d: expected at least 1, and fewer than the %d available CPUs", c.CoreCount, cpuCount)
-	case c.ChangeRate < 0:
-		return nil, fmt.Errorf("change-rate %d: expected 0 or more", c.ChangeRate)
+	case slices.ContainsFunc(c.TableNames, func(name string) bool { return !slices.Contains(supportedTables, name) }):
+		return nil, fmt.Errorf("tables %v: expected some of %v with veth %t and %d binaries", c.TableNames, supportedTables, c.UseVeth, len(c.Programs))
+	case c.IncludeOVS && (!c.UseVeth || c.CoreCount > 1):
+		return nil, fmt.Errorf("ovs with veth %t and cores %d: expected veth and 1 core", c.UseVeth, c.CoreCount)
 	case slices.ContainsFunc(c.FloodThreadCounts, func(count int) bool { return count < 1 }):
 		return nil, fmt.Errorf("flood-threads %v: expected positive numbers", c.FloodThreadCounts)
 	case c.RunCount < 1:
@@ -78,9 +102,12 @@ func (c *Config) validate(cpuCount int) (cases []Case, err error) {
 // session is one Run.
 type session struct {
 	Config
+	cases      []Case
 	hosts      *hosts
 	fleet      *fleet
 	controller *gatewaytest.Controller
+	// lightFlows are the flows of Cases[0].
+	lightFlows []flow
 	// forwarders has the bare forwarder first.
 	forwarders    []*forwarderProcess
 	forwarderCPUs []int
@@ -96,15 +123,28 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	s := &session{Config: config, forwarderCPUs: cpus[len(cpus)-config.CoreCount:]}
-	if s.hosts, err = newHosts(cpus[:len(cpus)-config.CoreCount]); err != nil {
+	hostCPUs := cpus[:len(cpus)-config.CoreCount]
+	if err := pinProcess(hostCPUs); err != nil {
+		return err
+	}
+	s := &session{Config: config, cases: cases, forwarderCPUs: cpus[len(hostCPUs):]}
+	if s.hosts, err = newHosts(hostCPUs, config.UseVeth); err != nil {
 		return err
 	}
 	defer s.hosts.close()
 	s.fleet = buildFleet(rand.New(rand.NewPCG(config.Seed, 0)), config.PortCount, s.hosts.listSinkAddresses())
-	if s.controller, err = gatewaytest.NewController(s.fleet.Network); err != nil {
+	s.lightFlows = s.fleet.createFlows(Cases[0])
+	if err := runInNamespace(s.hosts.forwarderNamespace, func() (err error) {
+		s.controller, err = gatewaytest.NewController(s.fleet.Network)
+		return err
+	}); err != nil {
 		return err
 	}
+	directory, err := os.MkdirTemp("", "fathom-bench-datapath-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
 	var serving sync.WaitGroup
 	defer serving.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -116,27 +156,27 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}()
 
-	flows := s.fleet.createFlows(Cases[0])
-	if err := s.startForwarders(ctx, &flows[0]); err != nil {
+	if err := s.startForwarders(ctx, directory); err != nil {
 		return err
 	}
-	if err := s.reportLatency(flows); err != nil {
-		return err
+	if config.IncludeOVS {
+		peer, err := startOVS(ctx, directory, hostCPUs, s.forwarderCPUs[0])
+		if err != nil {
+			return fmt.Errorf("start Open vSwitch: %w", err)
+		}
+		s.forwarders = append(s.forwarders, peer)
 	}
-	if err := s.reportThroughput(ctx, cases); err != nil {
-		return err
+	for _, name := range config.TableNames {
+		if err := tableReporters[name](s, ctx); err != nil {
+			return err
+		}
 	}
-	return s.reportOverload(ctx, flows)
+	return nil
 }
 
-func (s *session) startForwarders(ctx context.Context, probe *flow) error {
-	directory, err := os.MkdirTemp("", "fathom-bench-datapath-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
+func (s *session) startForwarders(ctx context.Context, directory string) error {
 	printHeader(s.Output, "Forwarder", "Start, s", "Resident, MB", "Peak resident, MB")
-	if err := s.addForwarder(ctx, "bare", s.BareCommand, probe); err != nil {
+	if err := s.addForwarder(ctx, "bare", s.BareCommand); err != nil {
 		return err
 	}
 	for index, program := range s.Programs {
@@ -149,31 +189,22 @@ func (s *session) startForwarders(ctx context.Context, probe *flow) error {
 			return err
 		}
 		arguments := []string{program, "gateway", "--credentials", filepath.Join(directory, name), "--controllers", s.controller.ListAddresses()[0], "--log-level", "warn"}
-		if err := s.addForwarder(ctx, program, arguments, probe); err != nil {
+		if err := s.addForwarder(ctx, program, arguments); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// addForwarder starts a process, waits until it forwards a packet of probe, and prints its row.
-func (s *session) addForwarder(ctx context.Context, name string, arguments []string, probe *flow) error {
-	forwarder, err := startForwarder(ctx, name, arguments, s.forwarderCPUs)
+// addForwarder starts a process, waits until it forwards a packet, and prints its row.
+func (s *session) addForwarder(ctx context.Context, name string, arguments []string) error {
+	forwarder, err := startForwarder(ctx, s.hosts, name, arguments, s.forwarderCPUs)
 	if err != nil {
 		return err
 	}
 	s.forwarders = append(s.forwarders, forwarder)
-	prober := s.hosts.newProber()
-	for isReady := false; !isReady; {
-		if _, isReady, err = prober.measureDelay(probe, forwarder.address, startProbeInterval); err != nil {
-			return err
-		}
-		if _, err := forwarder.readUsage(); err != nil {
-			return err
-		}
-		if time.Since(forwarder.startedAt) > startTimeout {
-			return fmt.Errorf("%s forwarded nothing within %s", name, startTimeout)
-		}
+	if err := forwarder.waitUntilForwarding(ctx, &s.lightFlows[0]); err != nil {
+		return err
 	}
 	startDuration := time.Since(forwarder.startedAt)
 	// Probes that were queued during the start arrive meanwhile, and the process returns unused memory.
@@ -181,83 +212,4 @@ func (s *session) addForwarder(ctx context.Context, name string, arguments []str
 	used, usageError := forwarder.readUsage()
 	printRow(s.Output, name, fmt.Sprintf("%.2f", startDuration.Seconds()), fmt.Sprint(used.residentBytes/1e6), fmt.Sprint(used.peakResidentBytes/1e6))
 	return errors.Join(err, usageError)
-}
-
-func (s *session) reportLatency(flows []flow) error {
-	medians, tails := make([]samples, len(s.forwarders)), make([]samples, len(s.forwarders))
-	for range s.RunCount {
-		for index, forwarder := range s.forwarders {
-			var pinned errgroup.Group
-			pinned.Go(func() error {
-				delays, err := s.hosts.measureAddedDelays(flows, forwarder.address, s.Duration/2)
-				if err == nil {
-					medians[index] = append(medians[index], delays[len(delays)/2].Seconds()*1e6)
-					tails[index] = append(tails[index], delays[len(delays)*99/100].Seconds()*1e6)
-				}
-				return err
-			})
-			if err := pinned.Wait(); err != nil {
-				return fmt.Errorf("%s: %w", forwarder.name, err)
-			}
-		}
-	}
-	printHeader(s.Output, "Forwarder", "Added latency p50, µs", "Added latency p99, µs")
-	for index, forwarder := range s.forwarders {
-		printRow(s.Output, forwarder.name, medians[index].String(), tails[index].String())
-	}
-	return nil
-}
-
-// throughputSamples has an element per run in each field.
-type throughputSamples struct {
-	// rates and cpuRates are thousands of packets per second of wall time and of CPU time.
-	rates, cpuRates, userNanoseconds, kernelNanoseconds samples
-}
-
-func (s *session) reportThroughput(ctx context.Context, cases []Case) error {
-	printHeader(s.Output, "Case", "Forwarder", "kpackets/s", "kpackets per CPU second", "% of bare", "User ns", "Kernel ns")
-	for _, traffic := range cases {
-		flows, results := s.fleet.createFlows(traffic), make([]throughputSamples, len(s.forwarders))
-		for range s.RunCount {
-			for index, forwarder := range s.forwarders {
-				traffic := &load{hosts: s.hosts, traffic: traffic, flows: flows, target: forwarder.address, workerCount: s.CoreCount}
-				err := traffic.run(ctx, func() error { return s.measureThroughput(ctx, forwarder, traffic, &results[index]) })
-				if err != nil {
-					return fmt.Errorf("%s in case %s: %w", forwarder.name, traffic.traffic.Name, err)
-				}
-			}
-		}
-		for index, result := range results {
-			percentages := slices.Clone(result.cpuRates)
-			for run := range percentages {
-				percentages[run] *= 100 / results[0].cpuRates[run]
-			}
-			printRow(s.Output, traffic.Name, s.forwarders[index].name, result.rates.String(), result.cpuRates.String(), percentages.String(),
-				fmt.Sprintf("%.0f", result.userNanoseconds.getMedian()), fmt.Sprintf("%.0f", result.kernelNanoseconds.getMedian()))
-		}
-	}
-	return nil
-}
-
-func (s *session) measureThroughput(ctx context.Context, forwarder *forwarderProcess, traffic *load, result *throughputSamples) error {
-	var changing sync.WaitGroup
-	defer changing.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if s.ChangeRate > 0 && forwarder != s.forwarders[0] {
-		changing.Go(func() { s.fleet.commitChanges(ctx, s.ChangeRate) })
-	}
-	warmUpError := notify.Sleep(ctx, warmUpDuration)
-	before, beforeError := forwarder.readUsage()
-	start, startCount := time.Now(), traffic.receivedCount.Load()
-	sleepError := notify.Sleep(ctx, s.Duration)
-	after, afterError := forwarder.readUsage()
-	seconds, count := time.Since(start).Seconds(), float64(traffic.receivedCount.Load()-startCount)
-
-	userSeconds, kernelSeconds := after.userSeconds-before.userSeconds, after.kernelSeconds-before.kernelSeconds
-	result.rates = append(result.rates, count/seconds/1e3)
-	result.cpuRates = append(result.cpuRates, count/(userSeconds+kernelSeconds)/1e3)
-	result.userNanoseconds = append(result.userNanoseconds, userSeconds*1e9/count)
-	result.kernelNanoseconds = append(result.kernelNanoseconds, kernelSeconds*1e9/count)
-	return errors.Join(warmUpError, beforeError, sleepError, afterError)
 }

@@ -1,16 +1,13 @@
 package benchmark
 
 import (
-	"context"
 	"math"
 	"math/rand/v2"
 	"net/netip"
-	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/notify"
 	"fathom.example/fathom/internal/packet"
 )
 
@@ -138,16 +135,4 @@ func (f *fleet) makeRule(id uint64, portCount int) *statev1.Mutation {
 		rule.RemotePrefixes = [][]byte{model.EncodePrefix(prefix.Masked())}
 	}
 	return gatewaytest.PutRule(rule)
-}
-
-// commitChanges creates and deletes ports that no flow uses, at changeRate per second until ctx ends.
-func (f *fleet) commitChanges(ctx context.Context, changeRate int) {
-	for start, count := time.Now(), 0; notify.Sleep(ctx, time.Millisecond) == nil; {
-		for ; float64(count) < time.Since(start).Seconds()*float64(changeRate); count += 2 {
-			tenant := &f.tenants[f.portTenants[f.random.IntN(len(f.portTenants))]]
-			id := f.allocateID(model.ShardOfID(tenant.id))
-			f.Commit(tenant.id, f.makePort(id, tenant.portCount))
-			f.Commit(tenant.id, gatewaytest.DeletePort(id))
-		}
-	}
 }

@@ -9,14 +9,14 @@ import (
 
 	"fathom.example/fathom/internal/geneve"
 	"fathom.example/fathom/internal/notify"
-	"fathom.example/fathom/internal/underlay"
 )
 
 // victimPacketsPerMillisecond is far below the fair share of the second tenant.
 const victimPacketsPerMillisecond = 5
 
 // reportOverload floods each forwarder from the largest tenant, and counts what another tenant loses.
-func (s *session) reportOverload(ctx context.Context, flows []flow) error {
+func (s *session) reportOverload(ctx context.Context) error {
+	flows := s.lightFlows
 	floodTenantID := s.fleet.tenants[0].id
 	victim := flows[slices.IndexFunc(flows, func(f flow) bool { return f.tenantID != floodTenantID })]
 	flows = slices.DeleteFunc(slices.Clone(flows), func(f flow) bool { return f.tenantID != floodTenantID || f.sinkPort == victim.sinkPort })
@@ -25,7 +25,7 @@ func (s *session) reportOverload(ctx context.Context, flows []flow) error {
 		results := make([]struct{ offered, forwarded, loss samples }, len(s.forwarders))
 		for range s.RunCount {
 			for index, forwarder := range s.forwarders {
-				flood := &load{hosts: s.hosts, traffic: Cases[0], flows: flows, target: forwarder.address, floodThreadCount: threadCount}
+				flood := &load{forwarderProcess: forwarder, traffic: Cases[0], flows: flows, floodThreadCount: threadCount}
 				err := flood.run(ctx, func() error {
 					start, result := time.Now(), &results[index]
 					loss, err := s.measureLoss(ctx, &victim, forwarder)
@@ -64,33 +64,4 @@ func (s *session) measureLoss(ctx context.Context, victim *flow, forwarder *forw
 		receivedCount += count
 	}
 	return 1 - float64(receivedCount)/float64(sentCount), nil
-}
-
-// drainSinks discards datagrams until none has arrived for warmUpDuration.
-func (h *hosts) drainSinks(ctx context.Context) error {
-	reader := underlay.NewReader(underlay.DefaultBatchSize)
-	for total := 1; total > 0; {
-		if err := notify.Sleep(ctx, warmUpDuration); err != nil {
-			return err
-		}
-		total = 0
-		for _, sink := range h.sinks {
-			count, err := discardDatagrams(reader, sink)
-			if err != nil {
-				return err
-			}
-			total += count
-		}
-	}
-	return nil
-}
-
-// discardDatagrams empties the queue of socket and returns the number of datagrams.
-func discardDatagrams(reader *underlay.Reader, socket *underlay.Socket) (count int, err error) {
-	for isDrained := false; !isDrained && err == nil; {
-		var datagrams []underlay.Datagram
-		datagrams, isDrained, err = reader.Read(socket)
-		count += len(datagrams)
-	}
-	return count, err
 }

@@ -7,87 +7,108 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"runtime"
 	"strconv"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
+	"github.com/vishvananda/netns"
+
+	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/underlay"
 )
 
-// forwarderProcess is a running gateway or bare forwarder.
+// forwarderProcess is a running gateway, bare forwarder or ovs-vswitchd, with the hosts that reach it.
 type forwarderProcess struct {
-	name    string
-	address netip.AddrPort
-	command *exec.Cmd
-	// exited is closed when the process has ended.
-	exited    chan struct{}
-	startedAt time.Time
+	*hosts
+	name        string
+	address     netip.AddrPort
+	workerCount int
+	isOVS       bool
+	process     *os.Process
+	startedAt   time.Time
+	stop        func()
 }
 
-// pinGoroutine confines the calling goroutine to cpus. Its thread ends with the goroutine.
-func pinGoroutine(cpus ...int) error {
-	runtime.LockOSThread()
-	var set unix.CPUSet
-	for _, cpu := range cpus {
-		set.Set(cpu)
+// startProcess starts command in namespace and on cpus. The result stop kills it and waits for it.
+func startProcess(command *exec.Cmd, namespace netns.NsHandle, cpus []int) (stop func(), err error) {
+	command.Stderr = os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	started, exited := make(chan struct{}), make(chan error, 1)
+	// The child inherits the affinity of its parent thread, and is killed if that thread ends.
+	go func() {
+		exited <- runInNamespace(namespace, func() error {
+			if err := pinGoroutine(cpus...); err != nil {
+				return err
+			}
+			if err := command.Start(); err != nil {
+				return err
+			}
+			started <- struct{}{}
+			return command.Wait()
+		})
+	}()
+	select {
+	case err := <-exited:
+		return nil, fmt.Errorf("start %s: %w", command.Path, err)
+	case <-started:
+		return func() {
+			_ = command.Process.Kill() // It fails only if the process has ended.
+			<-exited
+		}, nil
 	}
-	if err := unix.SchedSetaffinity(0, &set); err != nil {
-		return fmt.Errorf("set CPU affinity %v: %w", cpus, err)
-	}
-	return nil
 }
 
-// listAllowedCPUs returns the CPUs that this process may use.
-func listAllowedCPUs() (cpus []int, err error) {
-	var set unix.CPUSet
-	if err := unix.SchedGetaffinity(os.Getpid(), &set); err != nil {
-		return nil, err
-	}
-	for cpu := 0; len(cpus) < set.Count(); cpu++ {
-		if set.IsSet(cpu) {
-			cpus = append(cpus, cpu)
-		}
-	}
-	return cpus, nil
-}
-
-// startForwarder runs arguments on cpus, with one worker for each, on a free loopback port.
-func startForwarder(ctx context.Context, name string, arguments []string, cpus []int) (*forwarderProcess, error) {
-	reserved, err := listenOnLoopback()
+// startForwarder runs arguments on cpus, with one worker for each, on a free port.
+func startForwarder(ctx context.Context, senders *hosts, name string, arguments []string, cpus []int) (*forwarderProcess, error) {
+	reserved, err := senders.listen()
 	if err != nil {
 		return nil, err
 	}
 	if err := reserved.Close(); err != nil {
 		return nil, err
 	}
-	process := &forwarderProcess{name: name, address: reserved.Address(), exited: make(chan struct{}), startedAt: time.Now()}
-	process.command = exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	process.command.Args = append(process.command.Args, "--underlay-address", process.address.String(), "--workers", strconv.Itoa(len(cpus)))
-	process.command.Stderr = os.Stderr
-	process.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	started := make(chan error)
-	// The child inherits the affinity of this goroutine's thread, and is killed if that thread ends.
-	go func() {
-		defer close(process.exited)
-		err := pinGoroutine(cpus...)
-		if err == nil {
-			err = process.command.Start()
-		}
-		if started <- err; err == nil {
-			_ = process.command.Wait() // The process always ends by a signal or reports its own error.
-		}
-	}()
-	if err := <-started; err != nil {
-		return nil, fmt.Errorf("start %s: %w", name, err)
+	p := &forwarderProcess{
+		hosts: senders, name: name, address: netip.AddrPortFrom(senders.forwarderIP, reserved.Address().Port()),
+		workerCount: len(cpus), startedAt: time.Now(),
 	}
-	return process, nil
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
+	command.Args = append(command.Args, "--underlay-address", p.address.String(), "--workers", strconv.Itoa(len(cpus)))
+	p.stop, err = startProcess(command, senders.forwarderNamespace, cpus)
+	p.process = command.Process
+	return p, err
 }
 
-func (p *forwarderProcess) stop() {
-	_ = p.command.Process.Kill() // It fails only if the process has ended.
-	<-p.exited
+// queuePacket queues a packet of chosen with packetLength bytes, in the forwarder's encapsulation.
+func (p *forwarderProcess) queuePacket(codec *geneve.Codec, writer *underlay.Writer, source *underlay.Socket, chosen *flow, packetLength int) {
+	if p.isOVS {
+		datagram := writer.Allocate(source, p.address, len(ovsHeaders)+packetLength)
+		chosen.writePacket(datagram[copy(datagram, ovsHeaders):], ephemeralPort, chosen.servicePort)
+	} else {
+		chosen.writeDatagram(codec, p.ring, writer.Allocate(source, p.address, geneve.HeaderLength+packetLength))
+	}
+}
+
+// waitUntilForwarding sends packets of probe until one comes back.
+func (p *forwarderProcess) waitUntilForwarding(ctx context.Context, probe *flow) error {
+	return runInNamespace(p.hostNamespace, func() error {
+		sender := p.newProber()
+		initial, err := p.readCounters()
+		for err == nil && time.Since(p.startedAt) < startTimeout {
+			p.queuePacket(&sender.codec, sender.writer, p.sources[0], probe, smallPacketLength)
+			sender.writer.Flush()
+			sleepError := notify.Sleep(ctx, startProbeInterval)
+			current, countersError := p.readCounters()
+			receivedCount, readError := discardDatagrams(sender.reader, p.sinksByPort[probe.sinkPort])
+			if receivedCount > 0 || current.RxPackets > initial.RxPackets {
+				return nil
+			}
+			_, usageError := p.readUsage()
+			err = errors.Join(sleepError, countersError, readError, usageError)
+		}
+		return errors.Join(fmt.Errorf("%s forwarded nothing in %s", p.name, time.Since(p.startedAt)), err)
+	})
 }
 
 // usage is what a process has used so far. CPU time includes the softirqs that ran in its context.
@@ -99,10 +120,12 @@ type usage struct {
 // clockTicksPerSecond is Linux's USER_HZ.
 const clockTicksPerSecond = 100
 
-func (p *forwarderProcess) readUsage() (usage, error) {
-	process, err := procfs.NewProc(p.command.Process.Pid)
+func (p *forwarderProcess) readUsage() (usage, error) { return readUsage(p.process.Pid) }
+
+func readUsage(processID int) (usage, error) {
+	process, err := procfs.NewProc(processID)
 	if err != nil {
-		return usage{}, fmt.Errorf("%s has ended: %w", p.name, err)
+		return usage{}, fmt.Errorf("process %d has ended: %w", processID, err)
 	}
 	stat, statError := process.Stat()
 	status, statusError := process.NewStatus()

@@ -107,12 +107,15 @@ func (f *flow) writeDatagram(codec *geneve.Codec, ring *geneve.KeyRing, datagram
 		header.Flags, header.OpenerPortID, header.OpenerService = geneve.FlagReply, f.openerPortID, header.Service
 		sourcePort, header.Service.Port = f.servicePort, ephemeralPort
 	}
-	segmentLength := len(datagram) - geneve.HeaderLength - packet.IPv4HeaderLength
-	headers := packet.AppendIPHeader(datagram[:geneve.HeaderLength], netip.AddrFrom4(f.source), netip.AddrFrom4(f.destination),
-		packet.ProtocolUDP, packet.DefaultTTL, segmentLength)
-	binary.BigEndian.PutUint64(datagram[len(headers):], uint64(sourcePort)<<48|uint64(header.Service.Port)<<32|uint64(segmentLength)<<16)
-	binary.BigEndian.PutUint16(datagram[len(datagram)-2:], f.sinkPort)
+	f.writePacket(datagram[geneve.HeaderLength:], sourcePort, header.Service.Port)
 	codec.Seal(ring, &header, datagram)
+}
+
+func (f *flow) writePacket(data []byte, sourcePort, destinationPort uint16) {
+	segmentLength := len(data) - packet.IPv4HeaderLength
+	headers := packet.AppendIPHeader(data[:0], netip.AddrFrom4(f.source), netip.AddrFrom4(f.destination), packet.ProtocolUDP, packet.DefaultTTL, segmentLength)
+	binary.BigEndian.PutUint64(data[len(headers):], uint64(sourcePort)<<48|uint64(destinationPort)<<32|uint64(segmentLength)<<16)
+	binary.BigEndian.PutUint16(data[len(data)-2:], f.sinkPort)
 }
 
 func getSinkPort(datagram []byte) uint16 { return binary.BigEndian.Uint16(datagram[len(datagram)-2:]) }

@@ -1,7 +1,9 @@
 package benchmark
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -13,6 +15,38 @@ import (
 
 // latencyProbeInterval is long enough for an idle forwarder to go to sleep.
 const latencyProbeInterval = 200 * time.Microsecond
+
+// latencySamples has an element per run in each field, in microseconds.
+type latencySamples struct{ medians, tails, maximums samples }
+
+func (s *session) reportLatency(ctx context.Context) error {
+	results := make([]latencySamples, len(s.forwarders))
+	for range s.RunCount {
+		for index, forwarder := range s.forwarders {
+			if err := errors.Join(s.measureLatency(forwarder, &results[index]), ctx.Err()); err != nil {
+				return fmt.Errorf("%s: %w", forwarder.name, err)
+			}
+		}
+	}
+	printHeader(s.Output, "Forwarder", "Added latency p50, µs", "p99, µs", "Maximum, µs")
+	for index, result := range results {
+		printRow(s.Output, s.forwarders[index].name, result.medians.String(), result.tails.String(), result.maximums.String())
+	}
+	return nil
+}
+
+// measureLatency adds one sample to result.
+func (s *session) measureLatency(forwarder *forwarderProcess, result *latencySamples) error {
+	return runInNamespace(s.hosts.hostNamespace, func() error {
+		delays, err := s.hosts.measureAddedDelays(s.lightFlows, forwarder.address, s.Duration)
+		if err == nil {
+			result.medians = append(result.medians, delays[len(delays)/2].Seconds()*1e6)
+			result.tails = append(result.tails, delays[len(delays)*99/100].Seconds()*1e6)
+			result.maximums = append(result.maximums, delays[len(delays)-1].Seconds()*1e6)
+		}
+		return err
+	})
+}
 
 // prober sends one packet at a time.
 type prober struct {
