@@ -6,15 +6,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/daemon"
 	"fathom.example/fathom/internal/frontend"
 	"fathom.example/fathom/internal/frontend/core"
 )
+
+// frontendGCPercent is low because most of a frontend's heap is the replica, which has few pointers to scan.
+const frontendGCPercent = 30
 
 func init() { register(newFrontendCommand) }
 
 func newFrontendCommand() *cobra.Command {
 	config := frontend.Config{Core: core.DefaultConfig()}
 	command := newDaemonCommand("frontend", "Run a frontend, which serves host sessions", auth.RoleFrontend, func(ctx context.Context, shared process) error {
+		daemon.SetDefaultGCPercent(frontendGCPercent)
 		config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
 		return frontend.Run(ctx, config)
 	})
