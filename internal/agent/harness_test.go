@@ -79,13 +79,18 @@ type testSession struct {
 }
 
 func newCluster(t testing.TB, frontendCount int) *testCluster {
+	return newClusterWithConfig(t, frontendCount, agent.RuntimeConfig{})
+}
+
+func newClusterWithConfig(t testing.TB, frontendCount int, config agent.RuntimeConfig) *testCluster {
+	config.DataDirectory, config.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
 	c := &testCluster{t: t, sessions: make(chan *testSession, 10000)}
 	var err error
 	c.authority, err = auth.NewAuthority()
 	require.NoError(t, err)
 	c.gateway, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(anyLoopbackPort))
 	require.NoError(t, err)
-	c.runtime, err = agent.NewRuntime(agent.RuntimeConfig{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)})
+	c.runtime, err = agent.NewRuntime(config)
 	require.NoError(t, err)
 	var servers sync.WaitGroup
 	t.Cleanup(func() {
