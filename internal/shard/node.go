@@ -98,6 +98,8 @@ func (n *Node) Run(ctx context.Context) error {
 	var server sync.WaitGroup
 	defer server.Wait()
 	defer stopServer()
+	// Only the first Close waits until the address is free, and Serve's is asynchronous.
+	defer n.config.Listener.Close()
 	server.Go(func() {
 		_ = n.endpoint.Serve(serverCtx, n.config.Listener, func(_ context.Context, conn *wire.Conn) {
 			if engine := n.engine.Load(); engine != nil {
