@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -76,8 +77,11 @@ func (a *applier) run() {
 				a.abandonTask(task)
 				continue
 			}
+			var applyDuration time.Duration
 			if task.action == nil {
+				startTime := time.Now()
 				a.applyEntries(task.entries)
+				applyDuration = time.Since(startTime)
 			} else if err := task.action(); err != nil {
 				e.stop(fmt.Errorf("shard %d: %w", g.index, err))
 				continue
@@ -85,6 +89,7 @@ func (a *applier) run() {
 			position := g.replica.position
 			e.post(func() {
 				g.applied, g.isDirty = position, true
+				g.snapshots.applyDuration += applyDuration
 				for _, response := range task.responses {
 					g.step(response)
 				}

@@ -10,12 +10,17 @@ import (
 	"fathom.example/fathom/internal/shard/storage"
 )
 
+// maxReplayDuration bounds the time that a restart spends on one shard's log, however small its entries are.
+const maxReplayDuration = 4 * time.Second
+
 type snapshotState struct {
 	// current is the most recent snapshot. Its file is durable, and its record
 	// is written or queued. Its target is immutable.
 	current *shardv1.Snapshot
 	// logSize is the size in bytes of the committed entries after the last capture.
 	logSize uint64
+	// applyDuration is the time that the state machine has taken for those entries.
+	applyDuration time.Duration
 	// isRequested is set if a follower needs a more recent snapshot.
 	isRequested bool
 	isSendingTo map[uint64]bool
@@ -93,10 +98,10 @@ func (g *group) startSnapshotIfDue() {
 	threshold := max(e.node.config.SnapshotThreshold, state.current.GetFile().GetSize())
 	// Members differ by up to a quarter, so that a quorum's disks are not busy together.
 	threshold += threshold / 32 * (e.selfID % 8)
-	if e.isWritingSnapshot || !state.isRequested && state.logSize < threshold {
+	if e.isWritingSnapshot || !state.isRequested && state.logSize < threshold && state.applyDuration < maxReplayDuration {
 		return
 	}
-	e.isWritingSnapshot, state.isRequested, state.logSize = true, false, 0
+	e.isWritingSnapshot, state.isRequested, state.logSize, state.applyDuration = true, false, 0, 0
 	g.captureSnapshot(func(captured capturedSnapshot) { e.tasks.Go(func() { g.writeSnapshot(captured) }) })
 }
 
