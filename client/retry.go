@@ -13,6 +13,10 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
 
+// MaxOverloadDelay is the total time that a call waits between attempts that are
+// refused with connect.CodeResourceExhausted. Then it returns the refusal.
+const MaxOverloadDelay = time.Second
+
 type retryKey struct{}
 
 // WithEarlierAttempt marks writes made with the returned context as retries of
@@ -30,7 +34,10 @@ func NewRequestID() string { return rand.Text() }
 // attempts changes the outcome of the returned error.
 func runAttempts(ctx context.Context, requestID string, attempt func() *WriteError) *WriteError {
 	isUnknown := ctx.Value(retryKey{}) != nil
-	delays := backoff.ExponentialBackOff{InitialInterval: 5 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2}
+	// An election ends soon, so those retries stay frequent. An overload needs the load to fall.
+	failoverDelays := backoff.ExponentialBackOff{InitialInterval: 5 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 80 * time.Millisecond}
+	overloadDelays := backoff.ExponentialBackOff{InitialInterval: 100 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 4, MaxInterval: 2 * MaxOverloadDelay}
+	remainingOverloadDelay := MaxOverloadDelay
 	for {
 		failure := attempt()
 		if failure == nil {
@@ -44,12 +51,15 @@ func runAttempts(ctx context.Context, requestID string, attempt func() *WriteErr
 		if !failure.isRetryable() {
 			return failure
 		}
-		// An election ends soon, so retries stay frequent. An overload needs the load to fall.
-		delays.MaxInterval = 80 * time.Millisecond
+		delay := failoverDelays.NextBackOff()
 		if failure.Cause.Code() == connect.CodeResourceExhausted {
-			delays.MaxInterval = time.Second
+			if remainingOverloadDelay == 0 {
+				return failure
+			}
+			delay = min(overloadDelays.NextBackOff(), remainingOverloadDelay)
+			remainingOverloadDelay -= delay
 		}
-		if !sleep(ctx, delays.NextBackOff()) {
+		if !sleep(ctx, delay) {
 			return failure
 		}
 	}

@@ -21,6 +21,7 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/devcluster"
 	"fathom.example/fathom/internal/feed"
@@ -226,7 +227,7 @@ type writeLoad struct {
 	fail, recover func(...string) error
 }
 
-// writeSample holds times since benchmarkStart.
+// writeSample holds times since benchmarkStart. version is zero if the write failed.
 type writeSample struct {
 	due, acknowledged time.Duration
 	version           [2]uint64
@@ -264,7 +265,7 @@ func (f *fleet) runLoad(b *testing.B, load writeLoad) (writeCount int) {
 			}
 			response, err := write(ctx, request)
 			if err != nil {
-				b.Error(err)
+				sample.acknowledged = time.Since(benchmarkStart)
 				return
 			}
 			sample.acknowledged, sample.version = time.Since(benchmarkStart), [2]uint64{response.TenantId, response.Version}
@@ -309,12 +310,13 @@ func (f *fleet) newBatch(portCount int) (creations, deletions []*fathomv1.Operat
 }
 
 func (f *fleet) startBackgroundLoad(ctx context.Context, b *testing.B, load writeLoad, background *sync.WaitGroup) {
+	floodClient := f.newClient(b, func(*client.Config) {})
 	for range load.floodWriterCount {
 		background.Go(func() {
 			for ctx.Err() == nil {
 				creations, deletions := f.newBatch(500)
 				// A flood is expected to be refused.
-				_, _ = f.client.Write(ctx, newWrite(formatTenantName(1), append(creations, deletions...)...))
+				_, _ = floodClient.Write(ctx, newWrite(formatTenantName(1), append(creations, deletions...)...))
 			}
 		})
 	}
@@ -336,6 +338,10 @@ func (f *fleet) reportLatency(b *testing.B, samplesByPrefix map[string][]writeSa
 	latencies := map[string][]time.Duration{}
 	for prefix, samples := range samplesByPrefix {
 		for _, sample := range samples {
+			if sample.version == [2]uint64{} {
+				latencies["failure"] = append(latencies["failure"], sample.acknowledged-sample.due)
+				continue
+			}
 			arrival, ok := f.feedTimes.times[sample.version]
 			require.True(b, ok, "the feed lacks version %v", sample.version)
 			latencies[prefix+"ack"] = append(latencies[prefix+"ack"], sample.acknowledged-sample.due)
@@ -343,6 +349,7 @@ func (f *fleet) reportLatency(b *testing.B, samplesByPrefix map[string][]writeSa
 		}
 	}
 	clear(f.feedTimes.times)
+	b.ReportMetric(float64(len(latencies["failure"])), "failures")
 	for name, sorted := range latencies {
 		slices.Sort(sorted)
 		for label, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1} {

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"time"
 
@@ -30,12 +31,15 @@ import (
 	"fathom.example/fathom/internal/wire"
 )
 
+const startupPollInterval = 20 * time.Millisecond
+
 // Config configures a controller.
 type Config struct {
 	Credentials *auth.Credentials
 	// Authority issues certificates.
 	Authority     *auth.Authority
 	Bootstrap     *bootstrap.File
+	UsageMarker   bootstrap.UsageMarker
 	DataDirectory string
 	// APIAddress, PeerAddress and FeedAddress are each IP:PORT, listened on and advertised.
 	APIAddress, PeerAddress, FeedAddress string
@@ -63,6 +67,8 @@ type server struct {
 	source  *feed.Source
 	hub     *member.Hub
 	metrics *metrics
+	// hasServed is the state of config.UsageMarker at start.
+	hasServed bool
 
 	system *machine.System
 	// tenantShards is indexed by shard index; element 0 is nil.
@@ -109,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		return s.hub.Run(ctx, member.HubConfig{GetHead: s.source.GetHead, SetStatus: s.source.SetStatus, ListControllers: s.listFeedAddresses})
 	})
-	tasks := []func(context.Context){s.createInitialPacketKey, s.watchLeaders, s.pruneDepartures, s.runProposers}
+	tasks := []func(context.Context){s.createInitialPacketKey, s.setUsageMarker, s.watchLeaders, s.watchReplicaLag, s.pruneDepartures, s.runProposers}
 	for _, task := range tasks {
 		group.Go(func() error {
 			task(ctx)
@@ -148,9 +154,12 @@ func newServer(config Config, peerListener net.Listener) (*server, error) {
 	if err != nil {
 		return nil, err
 	}
+	if s.hasServed, err = config.UsageMarker.IsSet(config.Bootstrap.ClusterID); err != nil {
+		return nil, err
+	}
 	s.node, err = shard.New(shard.Config{
 		Credentials: config.Credentials, DataDirectory: config.DataDirectory, Metadata: metadata,
-		Bootstrap: config.Bootstrap.Bootstrap, Listener: peerListener,
+		Bootstrap: config.Bootstrap.Bootstrap, HasServed: s.hasServed, Listener: peerListener,
 		StateMachines: machines, Registerer: config.Monitor.Registry, FS: config.FS,
 	})
 	if err != nil {
@@ -196,7 +205,7 @@ func (s *server) hasPacketKey() (hasKey bool) {
 
 // createInitialPacketKey gives a new cluster its key. Every controller may propose one; the first in the log wins.
 func (s *server) createInitialPacketKey(ctx context.Context) {
-	for notify.Sleep(ctx, 50*time.Millisecond) == nil {
+	for notify.Sleep(ctx, startupPollInterval) == nil {
 		if s.checkQuorumContact(model.SystemShard) != nil {
 			continue
 		}
@@ -205,6 +214,19 @@ func (s *server) createInitialPacketKey(ctx context.Context) {
 		}
 		// A failure is retried by the loop.
 		_, _ = s.proposeToSystem(ctx, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: newPacketKeySecret()}})
+	}
+}
+
+// setUsageMarker sets the marker once every shard is serving.
+func (s *server) setUsageMarker(ctx context.Context) {
+	for !s.hasServed && notify.Sleep(ctx, startupPollInterval) == nil {
+		if s.checkAllServing() != nil {
+			continue
+		}
+		if err := s.config.UsageMarker.Set(s.config.Bootstrap.ClusterID); err != nil {
+			slog.Warn("cannot mark the bootstrap file as used; if all controllers lose their data directories, they will form an empty cluster", "error", err)
+		}
+		return
 	}
 }
 

@@ -38,6 +38,8 @@ func newMetrics(registerer prometheus.Registerer, s *server) *metrics {
 	addGauge("hosts", "Enrolled hosts.", nil, s.countHosts)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "staleness_seconds", Help: "Time since every shard was known to be current."},
 		func() float64 { return s.getClusterStaleness().Seconds() })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "replica_lag_seconds", Help: "Lag of most frontends or most gateways, which lowers the tenants' rate limits."},
+		func() float64 { return s.getReplicaLag().Seconds() })
 	for _, tenants := range s.tenantShards[1:] {
 		labels := prometheus.Labels{"shard": strconv.Itoa(tenants.index)}
 		addGauge("tenants", "Tenants in the shard.", labels, func() int {

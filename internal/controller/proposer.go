@@ -20,7 +20,7 @@ import (
 // A write's cost is its number of operations, or its size in units of bytesPerCost if that is higher.
 const (
 	bytesPerCost = 256
-	// maxEntryCost closes a log entry; a single write may exceed it.
+	// maxEntryCost closes a log entry. A write of that cost gets its own, so that no other waits for its result.
 	maxEntryCost = 512
 	// maxProposedCost and maxProposedEntries bound what is in the log but not
 	// applied. That part is first in, first out, so it is the delay that one
@@ -33,9 +33,11 @@ const (
 	// proposalInterval bounds the packets and fsyncs per second, whatever the write rate. See journal/raft-packets.md.
 	proposalInterval    = 2 * time.Millisecond
 	quorumCheckInterval = 100 * time.Millisecond
+	// maxQueueDelay is the wait after which a write is refused instead of proposed. It outlasts an election.
+	maxQueueDelay = maxStaleness + quorumCheckInterval
 )
 
-var queueLimits = admission.QueueLimits{TenantCost: 8192, SharedCost: 16384}
+var queueLimits = admission.QueueLimits{TenantCost: 8192, SharedCost: 16384, ActiveCost: 1000}
 
 var (
 	errQueueFull = connect.NewError(connect.CodeResourceExhausted, errors.New("too many writes are queued; retry later"))
@@ -44,9 +46,11 @@ var (
 
 // queuedWrite is a validated write. done receives its result exactly once, and does not block.
 type queuedWrite struct {
-	command *commandv1.Write
-	cost    int
-	done    func(*commandv1.Result)
+	tenant      string
+	receiptTime time.Time
+	command     *commandv1.Write
+	cost        int
+	done        func(*commandv1.Result)
 }
 
 // proposal is one log entry of writes.
@@ -77,7 +81,7 @@ func newProposer(propose func([]byte, func(shard.Result, error)), checkQuorum fu
 }
 
 // submit queues write without blocking. After an error, write.done is not called.
-func (p *proposer) submit(tenant string, write queuedWrite) error {
+func (p *proposer) submit(write queuedWrite) error {
 	if err := p.checkQuorum(); err != nil {
 		return err
 	}
@@ -86,7 +90,7 @@ func (p *proposer) submit(tenant string, write queuedWrite) error {
 	if p.isStopped {
 		return errStopping
 	}
-	if !p.queue.Push(tenant, write.cost, write) {
+	if !p.queue.Push(write.tenant, write.cost, write) {
 		return errQueueFull
 	}
 	p.hasWork.Broadcast()
@@ -125,31 +129,39 @@ func (p *proposer) prepareProposals(sends []func()) []func() {
 		p.failAll(err, false)
 		return sends
 	}
-	for next := p.startProposal(); next != nil; next = p.startProposal() {
-		sends = append(sends, p.encodeProposal(next))
+	for _, started := range p.startProposals(time.Now()) {
+		sends = append(sends, p.encodeProposal(started))
 	}
 	return sends
 }
 
-// startProposal dequeues the next entry's writes, or returns nil if there is none or no capacity.
-func (p *proposer) startProposal() *proposal {
+// startProposals dequeues the writes that the log has capacity for, and packs them into entries.
+func (p *proposer) startProposals(now time.Time) (started []*proposal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.queue.Cost() == 0 || p.proposedCost >= maxProposedCost || len(p.proposals) >= maxProposedEntries {
+	if len(p.proposals) >= maxProposedEntries {
 		return nil
 	}
-	next := &proposal{}
-	for next.cost < maxEntryCost {
+	var last *proposal
+	for p.proposedCost < maxProposedCost {
 		write, ok := p.queue.Pop()
 		if !ok {
 			break
 		}
-		next.writes = append(next.writes, write)
-		next.cost += write.cost
+		if now.Sub(write.receiptTime) > maxQueueDelay {
+			p.queue.Finish(write.tenant, write.cost)
+			write.done(&commandv1.Result{Error: newNotSavedError(errQueueFull)})
+			continue
+		}
+		if last == nil || last.cost+write.cost > maxEntryCost {
+			last = &proposal{}
+			started, p.proposals[last] = append(started, last), struct{}{}
+		}
+		last.writes = append(last.writes, write)
+		last.cost += write.cost
+		p.proposedCost += write.cost
 	}
-	p.proposals[next] = struct{}{}
-	p.proposedCost += next.cost
-	return next
+	return started
 }
 
 func (p *proposer) encodeProposal(next *proposal) (send func()) {
@@ -182,6 +194,9 @@ func (p *proposer) finishProposal(finished *proposal) bool {
 	}
 	delete(p.proposals, finished)
 	p.proposedCost -= finished.cost
+	for _, write := range finished.writes {
+		p.queue.Finish(write.tenant, write.cost)
+	}
 	if p.queue.Cost() > 0 {
 		p.hasWork.Broadcast()
 	}

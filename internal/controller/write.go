@@ -66,7 +66,8 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 		Request: encoded, TokenTenantId: caller.GetTenantId(),
 	}
 	submit := func() {
-		if err := tenants.proposer.submit(request.GetTenant(), queuedWrite{write, max(operationCount, len(encoded)/bytesPerCost), finish}); err != nil {
+		queued := queuedWrite{request.GetTenant(), startTime, write, max(operationCount, len(encoded)/bytesPerCost), finish}
+		if err := tenants.proposer.submit(queued); err != nil {
 			fail(newNotSavedError(err))
 		}
 	}
@@ -135,8 +136,8 @@ func (s *server) admitWrite(caller caller, tenants *tenantShard, request *fathom
 			return newError(connect.CodePermissionDenied, "operations[%d]: only an operator token may change a tenant or bind a port to a host", index)
 		}
 	}
-	if !s.rateLimiter.Allow(request.GetTenant(), summary.WritesPerSecond, now) {
-		return newError(connect.CodeResourceExhausted, "tenant %q: exceeds its limit of %d writes per second", request.GetTenant(), summary.WritesPerSecond)
+	if err := s.rateLimiter.Admit(request.GetTenant(), summary.WritesPerSecond, len(request.GetOperations()), now); err != nil {
+		return newError(connect.CodeResourceExhausted, "tenant %q: %w", request.GetTenant(), err)
 	}
 	return nil
 }

@@ -100,6 +100,9 @@ type Config struct {
 	// empty. A node that is not among them waits until AddMember has been
 	// called for it and a member connects.
 	Bootstrap Bootstrap
+	// HasServed says that this member has served before, so that empty data
+	// directories mean lost data and not a new cluster.
+	HasServed bool
 	// Listener is a plain TCP listener on the member's PeerAddress. Run closes it.
 	Listener net.Listener
 	// StateMachines has Bootstrap.ShardCount elements, by shard index.

@@ -85,8 +85,15 @@ func (g *group) newRejoinReport(request *shardv1.RejoinRequest) *shardv1.RejoinR
 		LastTerm:      g.lastEntry.term,
 		LastIndex:     g.lastEntry.index,
 		Configuration: g.state.Configuration,
-		HasHistory:    g.dispatched.index > 0 && g.state.Epoch == g.engine.epoch || g.engine.manifest.HasDiscardedData,
+		HasHistory:    g.hasHistory(),
 	}
+}
+
+// hasHistory reports whether the shard is known to have committed entries in the
+// engine's epoch. An empty node is in epoch 0 until a peer shows it a later one.
+func (g *group) hasHistory() bool {
+	e := g.engine
+	return g.dispatched.index > 0 && g.state.Epoch == e.epoch || e.manifest.HasDiscardedData || e.node.config.HasServed && e.epoch == 0
 }
 
 func (g *group) handleRejoinRequest(senderID uint64, request *shardv1.RejoinRequest) {

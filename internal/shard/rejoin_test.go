@@ -156,6 +156,14 @@ func TestEmptyMajorityWaitsForTheOperator(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
+func TestEmptyMembersThatHaveServedFormNoNewCluster(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{configure: func(n *testNode, config *Config) { config.HasServed = n == n.cluster.nodes[0] }})
+	c.start(c.nodes...)
+	c.waitForReason(c.nodes[1], "a majority of the members lost their data")
+	c.requireNotServing(c.nodes...)
+}
+
 func TestSummarizeReportsUsesTheLatestConfiguration(t *testing.T) {
 	old := &shardv1.Configuration{Version: 1, VoterIds: []uint64{1, 2, 3}}
 	latest := &shardv1.Configuration{Version: 3, VoterIds: []uint64{1, 2, 3, 4}}

@@ -29,7 +29,9 @@ func newControllerCommand() *cobra.Command {
 		if config.Authority, err = auth.LoadAuthority(shared.CredentialsDirectory); err != nil {
 			return err
 		}
-		if config.Bootstrap, err = bootstrap.LoadFile(cmp.Or(bootstrapPath, filepath.Join(shared.CredentialsDirectory, bootstrap.FileName))); err != nil {
+		bootstrapPath = cmp.Or(bootstrapPath, filepath.Join(shared.CredentialsDirectory, bootstrap.FileName))
+		config.UsageMarker = bootstrap.NewUsageMarker(bootstrapPath)
+		if config.Bootstrap, err = bootstrap.LoadFile(bootstrapPath); err != nil {
 			return err
 		}
 		return controller.Run(ctx, config)

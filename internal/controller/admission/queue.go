@@ -13,6 +13,8 @@ type QueueLimits struct {
 	// SharedCost is the total above which only tenants below an equal share of
 	// it are admitted. The total never exceeds twice this.
 	SharedCost int
+	// ActiveCost is the cost of a tenant's popped and unfinished items at which Pop passes over it.
+	ActiveCost int
 }
 
 type queuedItem[T any] struct {
@@ -25,6 +27,10 @@ type tenantQueue[T any] struct {
 	items   []queuedItem[T]
 	cost    int
 	deficit int
+	// activeCost is that of the items that were popped and are not finished.
+	activeCost int
+	// turn is the element in Queue.rotation, or nil.
+	turn *list.Element
 }
 
 // Queue is a bounded queue that serves tenants by deficit round robin, so a
@@ -32,7 +38,7 @@ type tenantQueue[T any] struct {
 type Queue[T any] struct {
 	limits  QueueLimits
 	tenants map[string]*tenantQueue[T]
-	// rotation holds each *tenantQueue[T] of tenants, in order of service.
+	// rotation holds each *tenantQueue[T] that Pop may serve, in order of service.
 	rotation list.List
 	cost     int
 }
@@ -54,9 +60,9 @@ func (q *Queue[T]) Push(tenant string, cost int, value T) bool {
 	queue := q.tenants[tenant]
 	switch {
 	case queue == nil:
-		queue = &tenantQueue[T]{name: tenant, deficit: quantum}
+		queue = &tenantQueue[T]{name: tenant}
 		q.tenants[tenant] = queue
-		q.rotation.PushBack(queue)
+	case queue.cost == 0:
 	case queue.cost+cost > q.limits.TenantCost,
 		q.cost+cost > q.limits.SharedCost && queue.cost+cost > q.limits.SharedCost/len(q.tenants):
 		return false
@@ -64,10 +70,31 @@ func (q *Queue[T]) Push(tenant string, cost int, value T) bool {
 	queue.items = append(queue.items, queuedItem[T]{value, cost})
 	queue.cost += cost
 	q.cost += cost
+	q.updateRotation(queue)
 	return true
 }
 
-// Pop removes the next item. ok is false if the queue is empty.
+// Finish reports that a popped item of tenant, with this cost, is no longer active.
+func (q *Queue[T]) Finish(tenant string, cost int) {
+	queue := q.tenants[tenant]
+	queue.activeCost -= cost
+	q.updateRotation(queue)
+	if queue.activeCost == 0 && queue.cost == 0 {
+		delete(q.tenants, tenant)
+	}
+}
+
+func (q *Queue[T]) updateRotation(queue *tenantQueue[T]) {
+	switch isServable := queue.cost > 0 && queue.activeCost < q.limits.ActiveCost; {
+	case isServable && queue.turn == nil:
+		queue.turn, queue.deficit = q.rotation.PushBack(queue), quantum
+	case !isServable && queue.turn != nil:
+		q.rotation.Remove(queue.turn)
+		queue.turn = nil
+	}
+}
+
+// Pop removes the next item, for which Finish must follow. ok is false if no tenant can be served.
 func (q *Queue[T]) Pop() (value T, ok bool) {
 	for element := q.rotation.Front(); element != nil; element = q.rotation.Front() {
 		queue := element.Value.(*tenantQueue[T])
@@ -81,10 +108,8 @@ func (q *Queue[T]) Pop() (value T, ok bool) {
 		queue.deficit -= item.cost
 		queue.cost -= item.cost
 		q.cost -= item.cost
-		if len(queue.items) == 0 {
-			q.rotation.Remove(element)
-			delete(q.tenants, queue.name)
-		}
+		queue.activeCost += item.cost
+		q.updateRotation(queue)
 		return item.value, true
 	}
 	return value, false

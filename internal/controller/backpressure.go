@@ -1,0 +1,42 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/member"
+	"fathom.example/fathom/internal/notify"
+)
+
+const lagCheckInterval = 50 * time.Millisecond
+
+// watchReplicaLag keeps the rate limiter's view of the frontends and gateways current until ctx ends.
+func (s *server) watchReplicaLag(ctx context.Context) {
+	for notify.Sleep(ctx, lagCheckInterval) == nil {
+		s.rateLimiter.SetReplicaLag(s.getReplicaLag())
+	}
+}
+
+// getReplicaLag returns the lag that most frontends, or most gateways, have reached.
+func (s *server) getReplicaLag() time.Duration {
+	now := time.Now()
+	return max(computeMajorityLag(s.hub.ListMembers(auth.RoleFrontend), now), computeMajorityLag(s.hub.ListMembers(auth.RoleGateway), now))
+}
+
+// computeMajorityLag uses each responsive member's lag at its last report, because
+// refusing writes does not help a member that is silent.
+func computeMajorityLag(members []member.Member, now time.Time) time.Duration {
+	var lags []time.Duration
+	for _, listed := range members {
+		if listed.IsResponsive() {
+			lags = append(lags, max(0, listed.Lag-now.Sub(listed.LastContact)))
+		}
+	}
+	if len(lags) == 0 {
+		return 0
+	}
+	slices.Sort(lags)
+	return lags[(len(lags)-1)/2]
+}
