@@ -47,6 +47,7 @@ func newRunCommand() *cobra.Command {
 	flags.BoolVar(&options.KeepState, "keep-state", false, "keep the local cluster's data, or the run's tenants in an existing cluster")
 	flags.BoolVar(&options.Profile, "profile", false, "save a CPU profile of the first process of each role")
 	flags.BoolVar(&options.ExternalFaults, "external-faults", false, "omit the workload's faults of processes, and the check: apply faults yourself, then use check --faults")
+	skipsCheck := flags.Bool("no-check", false, "only record the run; judge it later with check")
 	startTime := flags.Int64("start-time", 0, "Unix time in `SECONDS` at which the measured period starts (default: as soon as the state is loaded)")
 	for _, name := range []string{"controllers", "argument", "fathom"} {
 		command.MarkFlagsMutuallyExclusive("cluster", name)
@@ -77,7 +78,7 @@ func newRunCommand() *cobra.Command {
 		}
 		if err := bench.Run(command.Context(), options); errors.Is(err, faults.ErrNeedsNamespace) {
 			return repeatInNamespace(command.Context(), options.Workload.Seed)
-		} else if err != nil || options.ExternalFaults {
+		} else if err != nil || options.ExternalFaults || *skipsCheck {
 			return err
 		}
 		return checkRun(command, options.OutputDirectory, "", *format)

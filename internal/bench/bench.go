@@ -59,7 +59,8 @@ func Run(ctx context.Context, options Options) error {
 // Check judges the run recorded in directory, and saves the result there. faultsPath, unless
 // it is empty, declares the faults that were applied from outside the harness.
 func Check(directory, faultsPath string) (*analysis.Result, error) {
-	// Without a limit, the heap grows to twice the size of a large history.
+	// The checker keeps most of what it allocates, so collections are rare until memory is short.
+	debug.SetGCPercent(200)
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), monitor.GetMemoryBytes()/4*3))
 	run, err := record.Load(directory)
 	if err != nil {

@@ -25,6 +25,11 @@ func (c *checker) judgeAPIHistory() error {
 		t.savedWrites, t.reads = nil, nil
 		return nil
 	})
+	portCount := 0
+	for _, t := range tenants {
+		portCount += len(t.ports)
+	}
+	c.portTenants = make(map[uint64]uint64, portCount)
 	for _, t := range tenants {
 		for portID := range t.ports {
 			if other, issued := c.portTenants[portID]; issued {

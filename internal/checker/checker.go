@@ -24,7 +24,9 @@ type checker struct {
 	options Options
 	sources sourceSet
 	faults  faultSchedule
-	tenants map[uint64]*tenant
+	// recordedFaults holds the faults until the clocks are calibrated.
+	recordedFaults []recordedFault
+	tenants        map[uint64]*tenant
 	// portTenants maps each port ID of the API history to its tenant ID.
 	portTenants map[uint64]uint64
 	flows       map[uint64]*flowDefinition
@@ -46,7 +48,7 @@ func Check(directory string, options Options) (*Result, error) {
 		return nil, fmt.Errorf("directory %q: no %s files", directory, history.FileExtension)
 	}
 	c := &checker{
-		options: options, sources: newSourceSet(files), tenants: map[uint64]*tenant{}, portTenants: map[uint64]uint64{},
+		options: options, sources: newSourceSet(files), tenants: map[uint64]*tenant{},
 		flows: map[uint64]*flowDefinition{}, connections: map[connection]bool{},
 	}
 	for _, stage := range []func() error{c.readEvents, c.judgeAPIHistory, c.judgeReports, c.judgePackets} {
@@ -59,44 +61,52 @@ func Check(directory string, options Options) (*Result, error) {
 
 // readEvents reads the API calls, flow definitions, clock samples and faults.
 func (c *checker) readEvents() error {
-	var faults []recordedFault
-	var definitionErr error
-	for _, origin := range c.sources.all {
-		for _, file := range origin.files {
-			endTime, err := file.Read(history.Visitor{Event: func(event *simv1.Event) {
-				if c.options.VisitEvent != nil {
-					c.options.VisitEvent(event)
-				}
-				switch record := event.Event.(type) {
-				case *simv1.Event_Write:
-					c.addWrite(record.Write)
-				case *simv1.Event_Read:
-					c.total.ReadCount++
-					owner := c.getOrAddTenant(record.Read.TenantId)
-					owner.reads = append(owner.reads, record.Read)
-				case *simv1.Event_Wait:
-					c.total.WaitCount++
-					owner := c.getOrAddTenant(record.Wait.TenantId)
-					owner.waits = append(owner.waits, record.Wait)
-				case *simv1.Event_ClockSample:
-					c.sources.addClockSample(record.ClockSample)
-				case *simv1.Event_Fault:
-					faults = append(faults, recordedFault{record.Fault, origin})
-				case *simv1.Event_Flow:
-					if err := c.addFlow(record.Flow); err != nil {
-						definitionErr = fmt.Errorf("history file %s: %w", file.Path, err)
-					}
-				}
-			}})
-			if err != nil {
-				return err
-			}
-			origin.fileEndTimes = append(origin.fileEndTimes, endTime)
+	err := runParallel(c, splitFiles(c.sources.all), func(part filePart, _ *tally) error {
+		var events []*simv1.Event
+		endTime, err := part.Read(history.Visitor{Event: func(event *simv1.Event) { events = append(events, event) }})
+		if err != nil {
+			return err
 		}
-	}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if endTime != 0 {
+			part.origin.fileEndTimes[part.fileIndex] = endTime
+		}
+		for _, event := range events {
+			if err := c.addEvent(event, part.origin); err != nil {
+				return fmt.Errorf("history file %s: %w", part.Path, err)
+			}
+		}
+		return nil
+	})
 	c.sources.calibrateClocks()
-	c.faults = newFaultSchedule(faults, &c.sources)
-	return definitionErr
+	c.faults = newFaultSchedule(c.recordedFaults, &c.sources)
+	return err
+}
+
+func (c *checker) addEvent(event *simv1.Event, origin *source) error {
+	if c.options.VisitEvent != nil {
+		c.options.VisitEvent(event)
+	}
+	switch record := event.Event.(type) {
+	case *simv1.Event_Write:
+		c.addWrite(record.Write)
+	case *simv1.Event_Read:
+		c.total.ReadCount++
+		owner := c.getOrAddTenant(record.Read.TenantId)
+		owner.reads = append(owner.reads, record.Read)
+	case *simv1.Event_Wait:
+		c.total.WaitCount++
+		owner := c.getOrAddTenant(record.Wait.TenantId)
+		owner.waits = append(owner.waits, record.Wait)
+	case *simv1.Event_ClockSample:
+		c.sources.addClockSample(record.ClockSample)
+	case *simv1.Event_Fault:
+		c.recordedFaults = append(c.recordedFaults, recordedFault{record.Fault, origin})
+	case *simv1.Event_Flow:
+		return c.addFlow(record.Flow)
+	}
+	return nil
 }
 
 func (c *checker) addWrite(write *simv1.Write) {
@@ -128,14 +138,19 @@ func (c *checker) listTenants() []*tenant {
 
 // runParallel calls judge for each item on all cores, adds the tallies to c.total, and returns the first error.
 func runParallel[Item any](c *checker, items []Item, judge func(Item, *tally) error) error {
+	return runWorkers(c, make([]struct{}, runtime.GOMAXPROCS(0)), items, func(_ *struct{}, item Item, findings *tally) error { return judge(item, findings) })
+}
+
+// runWorkers is runParallel with one goroutine for each element of workers.
+func runWorkers[Worker, Item any](c *checker, workers []Worker, items []Item, judge func(*Worker, Item, *tally) error) error {
 	var group sync.WaitGroup
 	var nextIndex atomic.Int64
 	var firstErr atomic.Pointer[error]
-	for range runtime.GOMAXPROCS(0) {
+	for workerIndex := range workers {
 		group.Go(func() {
 			var partial tally
 			for index := nextIndex.Add(1) - 1; index < int64(len(items)); index = nextIndex.Add(1) - 1 {
-				if err := judge(items[index], &partial); err != nil {
+				if err := judge(&workers[workerIndex], items[index], &partial); err != nil {
 					firstErr.CompareAndSwap(nil, &err)
 				}
 			}

@@ -48,7 +48,10 @@ type faultSchedule struct {
 func newFaultSchedule(records []recordedFault, sources *sourceSet) faultSchedule {
 	latest := map[string]recordedFault{}
 	for _, record := range records {
-		latest[fmt.Sprint(record.origin.name, record.Role, record.Targets, record.Hosts, record.Kind, record.Plane, record.StartTime)] = record
+		key := fmt.Sprint(record.origin.name, record.Role, record.Targets, record.Hosts, record.Kind, record.Plane, record.StartTime)
+		if record.EndTime >= latest[key].GetEndTime() {
+			latest[key] = record
+		}
 	}
 	schedule := faultSchedule{sources: sources, byHost: map[uint32][]fault{}, bySource: map[*source][]fault{}}
 	for _, record := range latest {

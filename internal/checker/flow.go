@@ -21,7 +21,11 @@ type flowJudge struct {
 	findings *tally
 	// isReversed is the result of isReverseOfAnotherFlow.
 	isReversed bool
-	// verdicts caches the answers to each question, ordered by version.
+	// firstQuestions and verdicts cache the answers to each question, ordered by version. Most flows have only two.
+	firstQuestions [2]struct {
+		question question
+		verdicts []verdict
+	}
 	verdicts map[question]*[]verdict
 	// pathChanges holds the path changes of requests and of replies.
 	pathChanges [2][]pathChange
@@ -174,13 +178,23 @@ func (j *flowJudge) buildQuestion(send *history.Send, deliveryIndex int) questio
 	return q
 }
 
+// getVerdicts returns the cached answers to q.
+func (j *flowJudge) getVerdicts(q *question) *[]verdict {
+	for index := range j.firstQuestions {
+		if entry := &j.firstQuestions[index]; entry.verdicts == nil || entry.question == *q {
+			entry.question = *q
+			return &entry.verdicts
+		}
+	}
+	if j.verdicts[*q] == nil {
+		j.verdicts[*q] = new([]verdict)
+	}
+	return j.verdicts[*q]
+}
+
 // findVerdict returns the verdict of q at the first version from first to last for which match is true.
 func (j *flowJudge) findVerdict(t *tenant, q *question, first, last uint64, match func(verdict) bool) (verdict, bool) {
-	cache := j.verdicts[*q]
-	if cache == nil {
-		cache = new([]verdict)
-		j.verdicts[*q] = cache
-	}
+	cache := j.getVerdicts(q)
 	for version := first; version <= last; {
 		index := sort.Search(len(*cache), func(i int) bool { return (*cache)[i].from > version })
 		if index == 0 || !(*cache)[index-1].contains(version) {
@@ -209,6 +223,18 @@ func (j *flowJudge) judgeDelivery(delivery *history.Delivery, index int) {
 		j.findings.addExemptions(exemptUnknownState, 1)
 		return
 	}
+	q := j.buildQuestion(send, index)
+	if j.isReversed && !send.Reply {
+		q.isReply, q.opening = true, j.flow.reply
+	}
+	isDelivery := func(v verdict) bool {
+		return v.receiver != nil && v.receiver.id == receiver.PortID && v.receiver.host == receiver.Host
+	}
+	// No valid report is above the newest version, so what that version delivers needs no search of the reports.
+	last := t.getNewestVersion(latestTime)
+	if _, permitted := j.findVerdict(t, &q, last, last, isDelivery); permitted {
+		return
+	}
 	senderReport, senderIsCurrent := j.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
 	receiverReport, receiverIsCurrent := j.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host, t.id),
 		send.Time-senderSource.getRelativeError(receiverSource, send.Time), latestTime)
@@ -216,15 +242,8 @@ func (j *flowJudge) judgeDelivery(delivery *history.Delivery, index int) {
 	if senderIsCurrent && receiverIsCurrent {
 		inForce = t.versionsInForce.findLastBefore(send.Time - senderSource.getClockError(send.Time))
 	}
-	first, last := max(senderReport.version, receiverReport.version, inForce.version, 1), t.getNewestVersion(latestTime)
-
-	q := j.buildQuestion(send, index)
-	if j.isReversed && !send.Reply {
-		q.isReply, q.opening = true, j.flow.reply
-	}
-	_, permitted := j.findVerdict(t, &q, first, last, func(v verdict) bool {
-		return v.receiver != nil && v.receiver.id == receiver.PortID && v.receiver.host == receiver.Host
-	})
+	first := max(senderReport.version, receiverReport.version, inForce.version, 1)
+	_, permitted := j.findVerdict(t, &q, first, last, isDelivery)
 	switch {
 	case permitted:
 	case t.unknownTime <= latestTime:

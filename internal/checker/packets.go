@@ -5,18 +5,18 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"os"
+	"runtime"
 	"slices"
-	"sync"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/history"
 )
 
 const (
-	bucketCount = 1024
+	bucketCount    = 1024
+	maxChunkLength = 256
 	// bytesPerPass bounds memory: the packets of a larger history are read in several passes, each for a part of the flows.
-	bytesPerPass = 256 << 20
+	bytesPerPass = 384 << 20
 )
 
 // flowDefinition is a flow with its addresses parsed.
@@ -66,102 +66,136 @@ func (c *checker) isReverseOfAnotherFlow(flow *flowDefinition) bool {
 	}]
 }
 
-// flowBucket holds the packets of the flows whose IDs hash to it.
-type flowBucket struct {
-	mutex  sync.Mutex
-	traces map[uint64]*FlowTrace
+// packetBucket holds the packets that one reader found for the flows whose IDs hash to it.
+type packetBucket struct {
+	sends      chunkList[history.Send]
+	deliveries chunkList[history.Delivery]
 }
 
-// packetPass holds the packets of every passCount-th bucket.
-type packetPass struct {
-	buckets              []*flowBucket
-	passIndex, passCount int
+// chunkList is a list that grows without copying.
+type chunkList[Record any] struct {
+	fullChunks [][]Record
+	lastChunk  []Record
 }
 
-// addPacket calls add with the trace of flowID, if that flow belongs to the pass.
-func (p *packetPass) addPacket(flowID uint64, add func(*FlowTrace)) {
+func (l *chunkList[Record]) add(record Record) {
+	if len(l.lastChunk) == cap(l.lastChunk) {
+		l.fullChunks, l.lastChunk = append(l.fullChunks, l.lastChunk), make([]Record, 0, min(2*cap(l.lastChunk)+8, maxChunkLength))
+	}
+	l.lastChunk = append(l.lastChunk, record)
+}
+
+func (l *chunkList[Record]) visitAll(visit func(*Record)) {
+	for _, chunk := range append(l.fullChunks, l.lastChunk) {
+		for index := range chunk {
+			visit(&chunk[index])
+		}
+	}
+}
+
+func getBucketIndex(flowID uint64) int {
 	const goldenRatio = 0x9E3779B97F4A7C15
-	index := int(flowID * goldenRatio >> 32 % bucketCount)
-	if index%p.passCount != p.passIndex {
-		return
-	}
-	bucket := p.buckets[index]
-	bucket.mutex.Lock()
-	trace := bucket.traces[flowID]
-	if trace == nil {
-		trace = &FlowTrace{}
-		bucket.traces[flowID] = trace
-	}
-	add(trace)
-	bucket.mutex.Unlock()
+	return int(flowID * goldenRatio >> 32 % bucketCount)
+}
+
+// packetWorker is the state of one goroutine.
+type packetWorker struct {
+	buckets [bucketCount]packetBucket
+	// trace is reused for each flow.
+	trace FlowTrace
 }
 
 // judgePackets reads the sends and deliveries, groups them by flow, and judges each flow.
 func (c *checker) judgePackets() error {
+	parts := splitFiles(c.sources.simulators)
 	var byteCount int64
-	for _, origin := range c.sources.simulators {
-		for _, file := range origin.files {
-			info, err := os.Stat(file.Path)
-			if err != nil {
-				return err
-			}
-			byteCount += info.Size()
-		}
+	for _, part := range parts {
+		byteCount += part.CountPacketBytes()
 	}
-	pass := &packetPass{passCount: int(byteCount/bytesPerPass) + 1}
-	for ; pass.passIndex < pass.passCount; pass.passIndex++ {
-		pass.buckets = nil
-		for range bucketCount {
-			pass.buckets = append(pass.buckets, &flowBucket{traces: map[uint64]*FlowTrace{}})
+	workers, passCount := make([]packetWorker, runtime.GOMAXPROCS(0)), int(byteCount/bytesPerPass)+1
+	for pass := range passCount {
+		var bucketIndexes []int
+		for index := pass; index < bucketCount; index += passCount {
+			bucketIndexes = append(bucketIndexes, index)
 		}
-		err := runParallel(c, c.sources.simulators, func(origin *source, _ *tally) error { return c.readPackets(origin, pass) })
-		if err = errors.Join(err, runParallel(c, pass.buckets, c.judgeBucket)); err != nil {
+		err := runWorkers(c, workers, parts, func(worker *packetWorker, part filePart, _ *tally) error {
+			return c.readPackets(part, worker, pass, passCount)
+		})
+		if err != nil {
 			return err
 		}
+		_ = runWorkers(c, workers, bucketIndexes, func(worker *packetWorker, index int, findings *tally) error {
+			c.judgeBucket(workers, index, &worker.trace, findings)
+			return nil
+		})
 	}
 	return nil
 }
 
-func (c *checker) readPackets(origin *source, pass *packetPass) error {
-	visitor := history.Visitor{
+// readPackets adds to worker the packets of part whose bucket index modulo passCount is pass.
+func (c *checker) readPackets(part filePart, worker *packetWorker, pass, passCount int) error {
+	_, err := part.Read(history.Visitor{
 		Send: func(send history.Send) {
-			send.Time = origin.convertTime(send.Time)
-			origin.endTime = max(origin.endTime, send.Time)
-			pass.addPacket(send.FlowID, func(trace *FlowTrace) { trace.Sends = append(trace.Sends, send) })
+			if index := getBucketIndex(send.FlowID); index%passCount == pass {
+				send.Time = part.origin.convertTime(send.Time)
+				worker.buckets[index].sends.add(send)
+			}
 		},
 		Delivery: func(delivery history.Delivery) {
-			delivery.Time = origin.convertTime(delivery.Time)
-			origin.endTime = max(origin.endTime, delivery.Time)
-			pass.addPacket(delivery.Send.FlowID, func(trace *FlowTrace) {
+			if index := getBucketIndex(delivery.Send.FlowID); index%passCount == pass {
+				delivery.Time = part.origin.convertTime(delivery.Time)
 				delivery.Send.Time = c.sources.findSource(delivery.Send.Sender.Host).convertTime(delivery.Send.Time)
-				trace.Deliveries = append(trace.Deliveries, delivery)
-			})
+				worker.buckets[index].deliveries.add(delivery)
+			}
 		},
-	}
-	for _, file := range origin.files {
-		if _, err := file.Read(visitor); err != nil {
-			return err
-		}
-	}
-	return nil
+	})
+	return err
 }
 
-func (c *checker) judgeBucket(bucket *flowBucket, findings *tally) error {
-	for flowID, trace := range bucket.traces {
-		slices.SortFunc(trace.Sends, func(a, b history.Send) int { return compareSends(&a, &b) })
-		slices.SortFunc(trace.Deliveries, func(a, b history.Delivery) int {
-			if order := compareSends(&a.Send, &b.Send); order != 0 {
-				return order
-			}
-			return cmp.Compare(a.Time, b.Time)
+// judgeBucket judges the flows in one bucket of all workers, and empties it. It builds each flow in trace.
+func (c *checker) judgeBucket(workers []packetWorker, bucketIndex int, trace *FlowTrace, findings *tally) {
+	type flowPackets struct {
+		sends      []*history.Send
+		deliveries []*history.Delivery
+	}
+	flows := map[uint64]*flowPackets{}
+	getFlow := func(flowID uint64) *flowPackets {
+		flow := flows[flowID]
+		if flow == nil {
+			flow = &flowPackets{}
+			flows[flowID] = flow
+		}
+		return flow
+	}
+	for index := range workers {
+		bucket := &workers[index].buckets[bucketIndex]
+		bucket.sends.visitAll(func(send *history.Send) {
+			flow := getFlow(send.FlowID)
+			flow.sends = append(flow.sends, send)
 		})
+		bucket.deliveries.visitAll(func(delivery *history.Delivery) {
+			flow := getFlow(delivery.Send.FlowID)
+			flow.deliveries = append(flow.deliveries, delivery)
+		})
+		*bucket = packetBucket{}
+	}
+	for flowID, flow := range flows {
+		slices.SortFunc(flow.sends, compareSends)
+		slices.SortFunc(flow.deliveries, func(a, b *history.Delivery) int {
+			return cmp.Or(compareSends(&a.Send, &b.Send), cmp.Compare(a.Time, b.Time))
+		})
+		*trace = FlowTrace{Sends: trace.Sends[:0], Deliveries: trace.Deliveries[:0]}
+		for _, send := range flow.sends {
+			trace.Sends = append(trace.Sends, *send)
+		}
+		for _, delivery := range flow.deliveries {
+			trace.Deliveries = append(trace.Deliveries, *delivery)
+		}
 		c.judgeFlow(flowID, trace, findings)
 		if c.options.VisitFlow != nil && trace.Flow != nil {
 			c.options.VisitFlow(trace)
 		}
-		delete(bucket.traces, flowID)
 	}
-	return nil
 }
 
 // compareSends orders the packets of one flow as FlowTrace.Sends documents.

@@ -15,18 +15,15 @@ const (
 	// promisedReportLatency is the promise at p99.
 	promisedReportLatency = int64(2 * time.Second)
 	// reportDeadline is the time after which a missing report at the end of the history is a violation.
-	reportDeadline      = int64(5 * time.Second)
-	maxSampledHostCount = 32
+	reportDeadline = int64(5 * time.Second)
+	// A version is measured on up to maxSampledHostCount hosts; on fewer, but at least one, in a tenant that would exceed maxTenantSampleCount.
+	maxSampledHostCount  = 32
+	maxTenantSampleCount = 50_000
 )
-
-type hostTenant struct {
-	host     uint32
-	tenantID uint64
-}
 
 // getReports returns nil if host never reported a version of the tenant.
 func (s *source) getReports(host uint32, tenantID uint64) *reportTimeline {
-	return s.reports[hostTenant{host, tenantID}]
+	return s.reports[tenantID][host]
 }
 
 // findBindingReport returns the report that binds host for a packet sent at
@@ -71,18 +68,30 @@ func (c *checker) judgeReports() error {
 
 // readReports builds the timelines of one source, and checks that each report is monotonic and names an existing version.
 func (c *checker) readReports(origin *source, findings *tally) error {
-	origin.reports = map[hostTenant]*reportTimeline{}
+	origin.reports = map[uint64]map[uint32]*reportTimeline{}
+	// The rows of a table are sorted by tenant, so these rarely change.
+	var (
+		tenantID  uint64
+		t         *tenant
+		timelines map[uint32]*reportTimeline
+	)
 	var fileEndTime *int64
 	visit := func(record history.Report) {
 		findings.ReportCount++
 		*fileEndTime = max(*fileEndTime, record.Time)
 		next := report{origin.convertTime(record.Time), record.Version}
 		origin.endTime = max(origin.endTime, next.time)
-		key := hostTenant{record.Host, record.TenantID}
-		timeline := origin.reports[key]
+		if timelines == nil || record.TenantID != tenantID {
+			tenantID, t, timelines = record.TenantID, c.tenants[record.TenantID], origin.reports[record.TenantID]
+			if timelines == nil {
+				timelines = map[uint32]*reportTimeline{}
+				origin.reports[tenantID] = timelines
+			}
+		}
+		timeline := timelines[record.Host]
 		if timeline == nil {
 			timeline = &reportTimeline{}
-			origin.reports[key] = timeline
+			timelines[record.Host] = timeline
 		}
 		describe := func() string {
 			return fmt.Sprintf("host-%d reported version %d of tenant %d at %s", record.Host, record.Version, record.TenantID, formatTime(next.time))
@@ -94,7 +103,7 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 			return
 		}
 		timeline.addReport(next)
-		if t := c.tenants[record.TenantID]; t != nil && !t.canVersionExist(next.version, next.time+origin.getClockError(next.time)) {
+		if t != nil && !t.canVersionExist(next.version, next.time) && !t.canVersionExist(next.version, next.time+origin.getClockError(next.time)) {
 			findings.addViolation(PromiseReports, next.time, func() string { return describe() + ", before any write could have made it" })
 		}
 	}
@@ -174,13 +183,13 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 	random := rand.New(rand.NewPCG(t.id, 0))
 	// active holds the residences that have started. Those that have ended are removed when they are drawn.
 	var active []residence
-	sample := VersionLatencies{TenantID: t.id}
+	sample, hostCount := VersionLatencies{TenantID: t.id}, min(1+maxTenantSampleCount/(len(t.commits)+1), maxSampledHostCount)
 	for index, saved := range t.commits {
 		sample.Version, sample.DueTime, sample.Latencies = uint64(index+1), saved.dueTime, sample.Latencies[:0]
 		for ; len(residences) > 0 && residences[0].from <= sample.Version; residences = residences[1:] {
 			active = append(active, residences[0])
 		}
-		for drawnCount := 0; saved.dueTime != 0 && drawnCount < len(active) && len(sample.Latencies) < maxSampledHostCount; {
+		for drawnCount := 0; saved.dueTime != 0 && drawnCount < len(active) && len(sample.Latencies) < hostCount; {
 			choice := drawnCount + random.IntN(len(active)-drawnCount)
 			stay := active[choice]
 			if stay.to <= sample.Version {

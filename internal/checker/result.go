@@ -9,7 +9,7 @@ import (
 
 // Options configures Check. The zero value is valid.
 type Options struct {
-	// VisitEvent, if set, receives every event of the history, in file order and
+	// VisitEvent, if set, receives every event of the history, in any order and
 	// never concurrently. All calls precede the first call of VisitFlow.
 	VisitEvent func(*simv1.Event)
 	// VisitFlow, if set, receives each flow that sent a packet. Calls are

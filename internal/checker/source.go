@@ -22,8 +22,8 @@ type source struct {
 	fileEndTimes []int64
 	// startTime and endTime bound the recording.
 	startTime, endTime int64
-	// reports holds the version reports of the source's hosts.
-	reports map[hostTenant]*reportTimeline
+	// reports holds the version reports of the source's hosts, by tenant ID and host.
+	reports map[uint64]map[uint32]*reportTimeline
 }
 
 // sourceSet finds sources by name and by host.
@@ -50,10 +50,30 @@ func newSourceSet(files []history.File) sourceSet {
 				set.simulators = append(set.simulators, origin)
 			}
 		}
-		origin.files = append(origin.files, file)
+		origin.files, origin.fileEndTimes = append(origin.files, file), append(origin.fileEndTimes, 0)
 	}
 	slices.SortFunc(set.simulators, func(a, b *source) int { return cmp.Compare(a.firstHost, b.firstHost) })
 	return set
+}
+
+// filePart is the unit of concurrent reading.
+type filePart struct {
+	history.File
+	origin *source
+	// fileIndex is the index of the whole file in origin.files.
+	fileIndex int
+}
+
+func splitFiles(sources []*source) (parts []filePart) {
+	const partBytes = 2 << 20
+	for _, origin := range sources {
+		for index, file := range origin.files {
+			for _, part := range file.Split(partBytes) {
+				parts = append(parts, filePart{part, origin, index})
+			}
+		}
+	}
+	return parts
 }
 
 func (s *sourceSet) addClockSample(sample *simv1.ClockSample) {

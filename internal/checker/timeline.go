@@ -6,7 +6,7 @@ import (
 )
 
 // reportsPerBlock trades the memory of a timeline against the reports that a search decodes.
-const reportsPerBlock = 32
+const reportsPerBlock = 16
 
 type report struct {
 	time    int64

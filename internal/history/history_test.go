@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -86,11 +87,26 @@ func TestTruncatedFileIsValidUpToItsLastCompleteBlock(t *testing.T) {
 	info, err := os.Stat(file.Path)
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(file.Path, info.Size()-100))
-	actual, endTime, err := readRecords(file)
+	files, err := ListFiles(filepath.Dir(file.Path))
+	require.NoError(t, err)
+	actual, endTime, err := readRecords(files[0])
 	require.NoError(t, err)
 	require.Zero(t, endTime)
 	require.Len(t, actual.reports, 100)
 	require.Less(t, len(actual.sends), 100)
+}
+
+func TestPartsHoldEachRecordOnce(t *testing.T) {
+	file := writeRecords(t, generateRecords(100))
+	for _, partBytes := range []int64{0, 1000, 1 << 30} {
+		var recordCount int
+		for _, part := range file.Split(partBytes) {
+			actual, _, err := readRecords(part)
+			require.NoError(t, err)
+			recordCount += len(actual.reports) + len(actual.sends) + len(actual.deliveries)
+		}
+		require.Equal(t, 300, recordCount)
+	}
 }
 
 func TestCorruptFileIsRefused(t *testing.T) {
@@ -101,7 +117,10 @@ func TestCorruptFileIsRefused(t *testing.T) {
 			require.NoError(t, err)
 			content[offset]++
 			require.NoError(t, os.WriteFile(file.Path, content, 0o644))
-			_, _, err = readRecords(file)
+			files, err := ListFiles(filepath.Dir(file.Path))
+			if err == nil {
+				_, _, err = readRecords(files[0])
+			}
 			require.ErrorContains(t, err, file.Path)
 		})
 	}

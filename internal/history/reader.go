@@ -1,26 +1,33 @@
 package history
 
 import (
-	"bufio"
 	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
 
-// File is one file of a history.
+// File is one file of a history, as it was when it was listed, or a run of its blocks.
 type File struct {
 	Path   string
 	Header *simv1.Header
+	blocks []block
+}
+
+// block locates the compressed payload of one block.
+type block struct {
+	kind   blockKind
+	length uint32
+	offset int64
 }
 
 // Visitor receives the records of a file in their stored order. Blocks whose
@@ -44,13 +51,7 @@ func ListFiles(directory string) ([]File, error) {
 			continue
 		}
 		file := File{Path: filepath.Join(directory, entry.Name()), Header: &simv1.Header{}}
-		err := readBlocks(file.Path, func(blocks *blockReader) error {
-			if kind, err := blocks.readNext(); err != nil || kind != blockHeader {
-				return errors.Join(errors.New("the first block is not a header"), err)
-			}
-			return blocks.decode(file.Header.UnmarshalVT)
-		})
-		if err != nil {
+		if err := readBlocks(file.Path, file.readIndex); err != nil {
 			return nil, err
 		}
 		files = append(files, file)
@@ -61,49 +62,94 @@ func ListFiles(directory string) ([]File, error) {
 	return files, nil
 }
 
+// readIndex reads the header, and locates each complete block.
+func (f *File) readIndex(reader *blockReader) error {
+	magic := make([]byte, len(fileMagic))
+	if _, err := reader.file.ReadAt(magic, 0); err != nil || string(magic) != fileMagic {
+		return fmt.Errorf("starts with %q, expected %q", magic, fileMagic)
+	}
+	info, err := reader.file.Stat()
+	if err != nil {
+		return err
+	}
+	for offset := int64(len(fileMagic)); offset+blockHeaderSize <= info.Size(); {
+		var header [blockHeaderSize]byte
+		if _, err := reader.file.ReadAt(header[:], offset); err != nil {
+			return err
+		}
+		next := block{blockKind(header[0]), binary.BigEndian.Uint32(header[1:]), offset + blockHeaderSize}
+		if next.length > maxBlockSize {
+			return fmt.Errorf("block length %d exceeds the limit %d", next.length, maxBlockSize)
+		}
+		if offset = next.offset + int64(next.length); offset <= info.Size() {
+			f.blocks = append(f.blocks, next)
+		}
+	}
+	if len(f.blocks) == 0 || f.blocks[0].kind != blockHeader {
+		return errors.New("the first block is not a header")
+	}
+	return reader.decode(f.blocks[0], f.Header.UnmarshalVT)
+}
+
+// Split returns consecutive parts of about partBytes each, which can be read concurrently.
+func (f File) Split(partBytes int64) (parts []File) {
+	first := 0
+	for index, current := range f.blocks {
+		if current.offset-f.blocks[first].offset >= partBytes || index == len(f.blocks)-1 {
+			parts, first = append(parts, File{f.Path, f.Header, f.blocks[first : index+1]}), index+1
+		}
+	}
+	return parts
+}
+
+// CountPacketBytes returns the stored size of the sends and deliveries.
+func (f File) CountPacketBytes() (byteCount int64) {
+	for _, current := range f.blocks {
+		if current.kind == blockSends || current.kind == blockDeliveries {
+			byteCount += int64(current.length)
+		}
+	}
+	return byteCount
+}
+
 // Read passes the records of the file to visitor. endTime is 0 if the
 // file has no end block, because its writer was killed or is still running.
 func (f File) Read(visitor Visitor) (endTime int64, err error) {
-	err = readBlocks(f.Path, func(blocks *blockReader) error {
-		for {
-			kind, err := blocks.readNext()
-			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			switch kind {
+	err = readBlocks(f.Path, func(reader *blockReader) (err error) {
+		for _, current := range f.blocks {
+			switch current.kind {
 			case blockHeader:
 			case blockEvents:
-				err = visitEvents(blocks, visitor.Event)
+				err = visitEvents(reader, current, visitor.Event)
 			case blockReports:
-				err = visitTable(blocks, &reportCodec, visitor.Report)
+				err = visitTable(reader, current, &reportCodec, visitor.Report)
 			case blockSends:
-				err = visitTable(blocks, &sendCodec, visitor.Send)
+				err = visitTable(reader, current, &sendCodec, visitor.Send)
 			case blockDeliveries:
-				err = visitTable(blocks, &deliveryCodec, visitor.Delivery)
+				err = visitTable(reader, current, &deliveryCodec, visitor.Delivery)
 			case blockEnd:
-				return blocks.decode(func(payload []byte) error {
+				return reader.decode(current, func(payload []byte) error {
 					endTime, _ = binary.Varint(payload)
 					return nil
 				})
 			default:
-				err = fmt.Errorf("unknown block kind %d", kind)
+				err = fmt.Errorf("unknown block kind %d", current.kind)
 			}
 			if err != nil {
 				return err
 			}
 		}
+		return nil
 	})
 	return endTime, err
 }
 
-func visitEvents(blocks *blockReader, visit func(*simv1.Event)) error {
+func visitEvents(reader *blockReader, current block, visit func(*simv1.Event)) error {
 	if visit == nil {
 		return nil
 	}
 	var batch simv1.EventBatch
-	if err := blocks.decode(batch.UnmarshalVT); err != nil {
+	if err := reader.decode(current, batch.UnmarshalVT); err != nil {
 		return err
 	}
 	for _, event := range batch.Events {
@@ -112,62 +158,49 @@ func visitEvents(blocks *blockReader, visit func(*simv1.Event)) error {
 	return nil
 }
 
-func visitTable[Record any](blocks *blockReader, codec *tableCodec[Record], visit func(Record)) error {
+func visitTable[Record any](reader *blockReader, current block, codec *tableCodec[Record], visit func(Record)) error {
 	if visit == nil {
 		return nil
 	}
-	return blocks.decode(func(payload []byte) error { return codec.decode(payload, &blocks.rows, visit) })
+	return reader.decode(current, func(payload []byte) error { return codec.decode(payload, &reader.cells, visit) })
 }
 
-// blockReader iterates over the blocks of one file.
+// blockReader decodes blocks of one file.
 type blockReader struct {
-	input      *bufio.Reader
+	file       *os.File
 	decoder    *zstd.Decoder
 	compressed []byte
 	payload    []byte
-	rows       []row
+	cells      []int64
 }
 
-// readBlocks opens the file at path, checks its format version and calls read.
-func readBlocks(path string, read func(*blockReader) error) error {
-	file, err := os.Open(path)
-	if err != nil {
+var blockReaders = sync.Pool{New: func() any { return &blockReader{} }}
+
+// readBlocks opens the file at path and calls read.
+func readBlocks(path string, read func(*blockReader) error) (err error) {
+	reader := blockReaders.Get().(*blockReader)
+	defer blockReaders.Put(reader)
+	if reader.decoder == nil {
+		if reader.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockSize)); err != nil {
+			return err
+		}
+	}
+	if reader.file, err = os.Open(path); err != nil {
 		return err
 	}
-	defer file.Close()
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockSize))
-	if err != nil {
-		return err
-	}
-	defer decoder.Close()
-	blocks := &blockReader{input: bufio.NewReader(file), decoder: decoder}
-	magic := make([]byte, len(fileMagic))
-	if _, err := io.ReadFull(blocks.input, magic); err != nil || string(magic) != fileMagic {
-		return fmt.Errorf("history file %s: starts with %q, expected %q", path, magic, fileMagic)
-	}
-	if err := read(blocks); err != nil {
+	defer reader.file.Close()
+	if err := read(reader); err != nil {
 		return fmt.Errorf("history file %s: %w", path, err)
 	}
 	return nil
 }
 
-// readNext reads the next block without decompressing it.
-func (r *blockReader) readNext() (blockKind, error) {
-	var header [blockHeaderSize]byte
-	if _, err := io.ReadFull(r.input, header[:]); err != nil {
-		return 0, err
+// decode decompresses current and passes its payload to parse.
+func (r *blockReader) decode(current block, parse func([]byte) error) (err error) {
+	r.compressed = slices.Grow(r.compressed[:0], int(current.length))[:current.length]
+	if _, err := r.file.ReadAt(r.compressed, current.offset); err != nil {
+		return err
 	}
-	length := int(binary.BigEndian.Uint32(header[1:]))
-	if length > maxBlockSize {
-		return 0, fmt.Errorf("block length %d exceeds the limit %d", length, maxBlockSize)
-	}
-	r.compressed = slices.Grow(r.compressed[:0], length)[:length]
-	_, err := io.ReadFull(r.input, r.compressed)
-	return blockKind(header[0]), err
-}
-
-// decode decompresses the current block and passes its payload to parse.
-func (r *blockReader) decode(parse func([]byte) error) (err error) {
 	if r.payload, err = r.decoder.DecodeAll(r.compressed, r.payload[:0]); err != nil {
 		return err
 	}

@@ -124,28 +124,28 @@ func (c *tableCodec[Record]) encode(records []Record, scratch *tableScratch) []b
 	return scratch.payload
 }
 
-// decode passes the records of a table to visit, reusing the buffer rows.
-func (c *tableCodec[Record]) decode(payload []byte, rows *[]row, visit func(Record)) error {
-	rowCount, offset := binary.Uvarint(payload)
-	if offset <= 0 || rowCount > maxBlockRecords {
+// decode passes the records of a table to visit, reusing the buffer cells.
+func (c *tableCodec[Record]) decode(payload []byte, cells *[]int64, visit func(Record)) error {
+	storedCount, offset := binary.Uvarint(payload)
+	if offset <= 0 || storedCount > maxBlockRecords {
 		return errMalformedTable
 	}
-	table := slices.Grow((*rows)[:0], int(rowCount))[:rowCount]
-	*rows = table
-	for column := range c.columnCount {
-		var value int64
-		for index := range table {
-			difference, length := binary.Varint(payload[offset:])
-			if length <= 0 {
-				return errMalformedTable
-			}
-			offset += length
-			value += difference
-			table[index][column] = value
+	rowCount := int(storedCount)
+	differences := slices.Grow((*cells)[:0], rowCount*c.columnCount)[:rowCount*c.columnCount]
+	*cells = differences
+	for index := range differences {
+		zigzag, length := binary.Uvarint(payload[offset:])
+		if length <= 0 {
+			return errMalformedTable
 		}
+		differences[index], offset = int64(zigzag>>1)^-int64(zigzag&1), offset+length
 	}
-	for index := range table {
-		visit(c.fromRow(&table[index]))
+	var current row
+	for index := range rowCount {
+		for column := range c.columnCount {
+			current[column] += differences[column*rowCount+index]
+		}
+		visit(c.fromRow(&current))
 	}
 	return nil
 }

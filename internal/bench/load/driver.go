@@ -89,7 +89,7 @@ func (d *Driver) write(ctx context.Context, tenant int32, requestID string, dueT
 	entry.ReturnTime = history.Now()
 	switch {
 	case err == nil:
-		entry.Outcome, entry.TenantId, entry.Version, entry.Results = simv1.Outcome_OUTCOME_SAVED, response.TenantId, response.Version, response.Results
+		entry.Outcome, entry.TenantId, entry.Version, entry.Results = simv1.Outcome_OUTCOME_SAVED, response.TenantId, response.Version, reduceResults(operations, response.Results)
 		d.lastSavedWrite.Store(entry)
 	case errors.Is(err, client.ErrNotSaved):
 		entry.Outcome = simv1.Outcome_OUTCOME_NOT_SAVED
@@ -101,6 +101,18 @@ func (d *Driver) write(ctx context.Context, tenant int32, requestID string, dueT
 		return nil, fmt.Errorf("tenant %s: %w", request.Tenant, err)
 	}
 	return response, nil
+}
+
+// reduceResults keeps what the system chose: the IDs and addresses of new ports. The rest repeats operations, and would double the history.
+func reduceResults(operations []*fathomv1.Operation, results []*fathomv1.OperationResult) []*fathomv1.OperationResult {
+	for index, result := range results {
+		if port := result.GetPort(); port != nil && operations[index].GetCreatePort() != nil {
+			*port = fathomv1.Port{Id: port.Id, Addresses: port.Addresses}
+		} else {
+			result.Resource = nil
+		}
+	}
+	return results
 }
 
 func (d *Driver) countRefusal(err error) {

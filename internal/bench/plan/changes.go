@@ -28,6 +28,8 @@ type arrival struct {
 	due    time.Duration
 	tenant int32
 	kind   mixKind
+	// isExtra marks a change of a surge or of an extra_change_rate. These are not probed, because they would take nearly all samples.
+	isExtra bool
 	// batch is set for a batch of a burst.
 	batch *burstBatch
 	// probeCount is the number of sampled boots; for a firewall change, 1 if it is a sampled revocation.
@@ -56,12 +58,12 @@ func (g *generator) scheduleChanges() error {
 		streams = append(streams, stream{tenant.ExtraChangeRate, -w.Warmup, w.Duration, func() int32 { return int32(index) }})
 	}
 	var arrivals []arrival
-	for _, stream := range streams {
+	for index, stream := range streams {
 		if count := float64(len(arrivals)) + stream.rate*(stream.end-stream.start).Seconds(); count > maxScheduledCount {
 			return fmt.Errorf("changes.rate: %v for %v makes %.0f changes; the limit is %d", stream.rate, w.Duration, count, maxScheduledCount)
 		}
 		for seconds := stream.start.Seconds() + g.drawGap(stream.rate); seconds < stream.end.Seconds(); seconds += g.drawGap(stream.rate) {
-			arrivals = append(arrivals, arrival{due: convertSeconds(seconds), tenant: stream.drawTenant(), kind: mixKind(kindChoice.draw(g.random))})
+			arrivals = append(arrivals, arrival{due: convertSeconds(seconds), tenant: stream.drawTenant(), kind: mixKind(kindChoice.draw(g.random)), isExtra: index > 0})
 		}
 	}
 	for _, burst := range w.Bursts {

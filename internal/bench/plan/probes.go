@@ -33,7 +33,7 @@ func (g *generator) selectProbes(arrivals []arrival, kind mixKind, count int, dr
 	count = g.countProbes(count)
 	var candidates []int32
 	for index, arrival := range arrivals {
-		if arrival.kind != kind || arrival.due < 0 {
+		if arrival.kind != kind || arrival.due < 0 || arrival.isExtra {
 			continue
 		}
 		operationCount := int32(1)

@@ -548,7 +548,8 @@ type Write struct {
 	// Set for OUTCOME_SAVED.
 	Version    uint64          `protobuf:"varint,7,opt,name=version,proto3" json:"version,omitempty"`
 	Operations []*v1.Operation `protobuf:"bytes,8,rep,name=operations,proto3" json:"operations,omitempty"`
-	// Set for OUTCOME_SAVED: the API's result for each operation.
+	// Set for OUTCOME_SAVED: the API's result for each operation. The checker reads
+	// only the id and addresses of a created port, and the result of an update.
 	Results       []*v1.OperationResult `protobuf:"bytes,9,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
