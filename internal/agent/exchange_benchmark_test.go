@@ -50,13 +50,11 @@ func BenchmarkVersionExchange(b *testing.B) {
 				ports = append(ports, agenttest.Port{TenantID: id + 1, ID: id + 1, Generation: 1, Address: client.Address})
 			}
 			var peers []exchangePeer
+			var updates sync.WaitGroup
 			for range exchangeHostCount {
 				host := cluster.newHost(agent.Observer{})
 				require.NoError(b, host.Start())
 				peers = append(peers, newExchangePeer(b, host.ID(), host.UnderlayAddress()))
-			}
-			var updates sync.WaitGroup
-			for range exchangeHostCount {
 				session := receiveEvent(b, cluster.sessions)
 				updates.Go(func() { session.applyUpdate(cluster.buildSlice(1, ports...)) })
 			}

@@ -3,15 +3,11 @@ package simhost
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"sync/atomic"
 )
 
-const (
-	maxFlowCount      = 2_000_000
-	maxSchedulerCount = 4
-)
+const maxFlowCount = 2_000_000
 
 // flowTable holds the scheduled flows of a process, and spreads them over its schedulers.
 type flowTable struct {
@@ -26,7 +22,7 @@ type flowTable struct {
 
 func newFlowTable() *flowTable {
 	table := &flowTable{flows: map[uint64]*flow{}}
-	for range min(runtime.GOMAXPROCS(0), maxSchedulerCount) {
+	for range getWorkerCount() {
 		table.schedulers = append(table.schedulers, &scheduler{table: table, wake: make(chan struct{}, 1)})
 	}
 	return table

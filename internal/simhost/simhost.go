@@ -96,7 +96,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := history.ContinueClock(filepath.Join(config.DataDirectory, "clock")); err != nil {
 		return err
 	}
-	runtime, err := agent.NewRuntime(agent.RuntimeConfig{DataDirectory: filepath.Join(config.DataDirectory, "state"), PollInterval: time.Millisecond})
+	runtime, err := agent.NewRuntime(agent.RuntimeConfig{
+		DataDirectory: filepath.Join(config.DataDirectory, "state"), PollerCount: getWorkerCount(), PollInterval: time.Millisecond,
+	})
 	if err != nil {
 		return err
 	}

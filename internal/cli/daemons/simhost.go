@@ -24,6 +24,7 @@ func newSimhostCommand() *cobra.Command {
 			return err
 		}
 		config.Monitor = shared.Monitor
+		simhost.ConfigureProcess(config.HostCount)
 		return simhost.Run(ctx, config)
 	})
 	flags := command.Flags()
