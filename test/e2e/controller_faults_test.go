@@ -153,11 +153,11 @@ func TestControllerReturnsWithADamagedDisk(t *testing.T) {
 	}
 }
 
-// requireUnavailable requires that each controller fails a read and a write.
-func (l *load) requireUnavailable() {
+// requireUnavailable requires that each of controllers fails a read and a write.
+func (l *load) requireUnavailable(controllers ...string) {
 	l.t.Helper()
 	var calls errgroup.Group
-	for _, controller := range l.ListNames(inventory.Controller) {
+	for _, controller := range controllers {
 		pinned := l.newPinnedClient(controller, failureTimeout)
 		calls.Go(func() error {
 			creation := &fathomv1.WriteRequest{Tenant: controller, Operations: []*fathomv1.Operation{newTenantCreation(ipv4.subnet)}}
@@ -179,7 +179,7 @@ func TestEmptyControllersFormNoSecondCluster(t *testing.T) {
 				require.NoError(t, os.Rename(l.getDataDirectory(controller), l.getDataDirectory(controller)+".unmounted"))
 			}
 			require.NoError(t, l.Start(empty...))
-			l.requireUnavailable()
+			l.requireUnavailable(empty...)
 			l.requireNoLoss(0)
 
 			require.NoError(t, l.Kill(empty...))
@@ -211,7 +211,7 @@ func TestWritesFailWhileAMajorityOfDisksIsFull(t *testing.T) {
 	full := []string{"controller-1", "controller-2"}
 	recordEnd := l.recordFault(simv1.FaultKind_FAULT_KIND_PAUSE, full...)
 	l.limitFileSize(0, full...)
-	l.requireUnavailable()
+	l.requireUnavailable(l.ListNames(inventory.Controller)...)
 	require.Contains(t, fmt.Sprint(l.getStatus(t, l.newPinnedClient(full[0], waitTimeout)).Problems), unix.EFBIG.Error())
 
 	l.limitFileSize(unix.RLIM_INFINITY, full...)

@@ -51,6 +51,17 @@ func TestKeyRotationWaitsForAnAbsentHostAndLosesNoPacket(t *testing.T) {
 	})
 }
 
+func TestKeyRotationWaitsForAGatewayWithoutItsFeed(t *testing.T) {
+	l := startCluster(t, devcluster.Size{Gateways: 1}).startTraffic()
+	heal := l.dropPackets("gateway-1", dialedInput)
+	// The restarted controllers have never heard of the gateway, which the hosts still use.
+	l.kill(l.ListNames(inventory.Controller)...)()
+	require.EqualValues(t, 1, l.runCommand(cli.ExitHostsPending, "key", "rotate", "--timeout", (3 * failureTimeout).String())["sending_key_id"])
+	heal()
+	require.Equal(t, []any{2.0}, l.rotateKey())
+	l.requireNoLoss(0)
+}
+
 func TestFencedHostIsExcludedAfterKeyRotation(t *testing.T) {
 	const fencedHost = defaultHostCount / 2
 	startCluster(t, devcluster.Size{}).runUnderLoad(func(l *load) {

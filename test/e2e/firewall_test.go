@@ -109,3 +109,30 @@ func TestTagWithoutPortsMatchesNothing(t *testing.T) {
 		n.openConnection(80).requireNoLoss(0, n.server)
 	})
 }
+
+func TestEachKindOfChangeEndsAndRestoresAConnection(t *testing.T) {
+	runOnEachPath(t, func(_ *testing.T, n *tenant) {
+		allow := newRuleCreation("http", "allow", 100, "80", "client")
+		allow.GetCreateRule().TargetTags = []string{"server"}
+		n.enforce(newRuleDeletion(defaultRuleName), allow)
+		connection := n.openConnection(80)
+
+		egressDenial := newRuleCreation("denial", "deny", 100, "80")
+		egressDenial.GetCreateRule().Direction, egressDenial.GetCreateRule().RemotePrefixes = "egress", []string{n.subnet}
+		for _, step := range []struct{ change, undo *fathomv1.Operation }{
+			{newRuleCreation("denial", "deny", 100, "1-80"), newRuleDeletion("denial")},
+			{egressDenial, newRuleDeletion("denial")},
+			{newTagChange("client", "other"), newTagChange("client", "client")},
+			{newTagChange("server", "other"), newTagChange("server", "server")},
+			{newAddressChange("server", n.getAddress(30)), newAddressChange("server", n.server.Addresses[0])},
+			{newAddressChange("client", n.getAddress(30)), newAddressChange("client", n.client.Addresses[0])},
+		} {
+			n.enforce(step.change)
+			requireNoDelivery(history.Now(), connection)
+			n.enforce(step.undo)
+			undoTime := history.Now()
+			connection.waitForPath(n.server, n.path)
+			connection.requireNoLoss(undoTime, n.server)
+		}
+	})
+}

@@ -36,8 +36,8 @@ const (
 	defaultHostCount = 24
 )
 
-// clusterSemaphore limits the clusters that run at once.
-var clusterSemaphore = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/4))
+// clusterSemaphore limits the clusters that run at once. Most of them need a fraction of one core.
+var clusterSemaphore = make(chan struct{}, 2+runtime.GOMAXPROCS(0)/4)
 
 // cluster is a running cluster with an operator's client, bound to one test or subtest.
 type cluster struct {

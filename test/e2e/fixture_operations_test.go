@@ -42,6 +42,14 @@ func newRouterCreation(name string, host uint32) *fathomv1.Operation {
 	return creation
 }
 
+func newTagChange(name, tag string) *fathomv1.Operation {
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: &fathomv1.UpdatePort{Name: name, Tags: []string{tag}}}}
+}
+
+func newAddressChange(name, address string) *fathomv1.Operation {
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: &fathomv1.UpdatePort{Name: name, Addresses: []string{address}}}}
+}
+
 func newPortMove(name string, host uint32) *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: name, Host: formatHostName(host)}}}
 }

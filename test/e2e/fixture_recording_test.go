@@ -22,8 +22,8 @@ type recording struct {
 	*history.Writer
 	directory  string
 	lastFlowID atomic.Uint64
-	// hasRestore disables the checker.
-	hasRestore bool
+	// hasNewEpoch disables the checker, which does not model discarded versions.
+	hasNewEpoch bool
 
 	// mutex guards the simulators' files in directory, and the fields below.
 	mutex    sync.Mutex
@@ -73,7 +73,7 @@ func (c *cluster) judgeRecording() {
 		require.NoError(c.t, simulator.FetchRecording(ctx, c.recording.directory))
 	}
 	require.NoError(c.t, c.recording.Close())
-	if c.recording.hasRestore {
+	if c.recording.hasNewEpoch {
 		return
 	}
 	result, err := checker.Check(c.recording.directory, checker.Options{})

@@ -63,6 +63,14 @@ func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
 			c.terminate(name)
 			c.waitForBalancedVoters(voters...)
 		}
+
+		removed := []string{"controller-1", "controller-2", "controller-3"}
+		for _, name := range c.ListNames(inventory.Frontend, inventory.Gateway) {
+			c.terminate(name)()
+		}
+		l.requireProgress()
+		require.NoError(t, c.Start(removed...))
+		l.requireUnavailable(removed...)
 		l.requireNewVMsAnswer()
 	})
 }

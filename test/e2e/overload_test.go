@@ -26,7 +26,7 @@ const scanRate = 4000
 // Each packet of a scan through a router is a new connection in the table of the router's port.
 func TestFullConnectionTableEvictsOnlyTheScannersConnections(t *testing.T) {
 	const excessCount = 8000
-	runOnEachPath(t, func(t *testing.T, n *tenant) {
+	runOnEachPath(t, func(_ *testing.T, n *tenant) {
 		if n.path == history.PathGateway {
 			n.setHostFault(&simv1.HostFault{CutDirect: true}, n.clientHost)
 		}

@@ -16,10 +16,10 @@ import (
 
 const backupFileName = "backup"
 
-// restoreBackup follows the operator's procedure. It disables the checker, which does not model a restore.
+// restoreBackup follows the operator's procedure.
 func (c *cluster) restoreBackup() {
 	c.t.Helper()
-	c.recording.hasRestore = true
+	c.recording.hasNewEpoch = true
 	restart, directory := c.kill(c.ListNames(inventory.Controller)...), c.getDataDirectory("controller-1")
 	require.NoError(c.t, os.RemoveAll(directory))
 	c.runCommand(0, "cluster", "restore", backupFileName, "--credentials", "controller-1", "--data-dir", directory)
@@ -42,9 +42,9 @@ func TestHostsConvergeAfterARestore(t *testing.T) {
 	l.runCommand(0, "cluster", "backup", backupFileName)
 
 	discardedTenant := l.createTenant("discarded", l.tenants[1].placement)
-	discardedFlows := []*flow{discardedTenant.openConnection(80)}
+	discardedTenantFlow := discardedTenant.openConnection(80)
 	discardedIDs := []uint64{discardedTenant.id, discardedTenant.client.Id, discardedTenant.server.Id}
-	var addressFlows []*flow
+	var addressFlows, discardedFlows []*flow
 	for _, n := range l.tenants {
 		discarded := n.bootVM(newPortCreation("discarded", n.serverHost, n.getAddress(30)))
 		n.enforce(newRuleCreation("https", "allow", 100, "443"))
@@ -73,7 +73,7 @@ func TestHostsConvergeAfterARestore(t *testing.T) {
 		l.waitUntilInForce(&fathomv1.WriteResponse{TenantId: n.id, Version: restored.Version})
 	}
 	requireNoDelivery(history.Now(), append(discardedFlows, addressFlows...)...)
-	discardedFlows[0].requireIsolation(discardedTenant.id)
+	discardedTenantFlow.requireIsolation(discardedTenant.id)
 	for index, n := range l.tenants {
 		successor := n.bootVM(newPortCreation("discarded", n.serverHost, n.getAddress(30)))
 		addressFlows[index].waitForPath(successor, n.path)
@@ -114,4 +114,23 @@ func TestTrafficResumesAfterARestoreFromBeforeAKeyRotation(t *testing.T) {
 	convergenceTime := l.waitForPaths()
 	l.rotateKey()
 	l.requireNoLoss(convergenceTime)
+}
+
+func TestRecoveryFromOneSurvivorLosesNoPacket(t *testing.T) {
+	l := startCluster(t, devcluster.Size{}).startTraffic()
+	l.recording.hasNewEpoch = true
+	restartSurvivor := l.kill("controller-1")
+	l.requireProgress()
+	l.kill("controller-2", "controller-3")
+	l.runCommand(0, "cluster", "recover", "--data-dir", l.getDataDirectory("controller-1"), "--survivors", "controller-1")
+	restartSurvivor()
+	l.requireProgress()
+
+	// The abandoned controllers were a majority of the old epoch.
+	require.NoError(t, l.Start("controller-2", "controller-3"))
+	l.requireUnavailable("controller-2", "controller-3")
+	l.requireNewVMsAnswer()
+	l.requireNoLoss(0)
+	l.requireEnforcement()
+	l.requireMonotonicReports()
 }

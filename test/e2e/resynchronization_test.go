@@ -101,10 +101,11 @@ func TestGatewayForwardsOnItsOldStateUntilASnapshotCompletes(t *testing.T) {
 	n := c.createTenant("changed", l.tenants[0].placement, newHTTPOnlyPolicy()...)
 	revoked, granted := n.openConnection(80), n.startFlow(n.newServerFlow(443))
 
+	// After the partition, each connection stalls in the middle of the snapshot.
+	healTransfers := c.dropPackets("gateway-1", dialedInput+" ct bytes > 200000")
 	healPartition := c.dropPackets("gateway-1", dialedInput)
-	change := n.write(newRuleDeletion("http"), newRuleCreation("https", "allow", 100, "443"))
 	c.compactLogs()
-	healTransfers := c.dropPackets("gateway-1", dialedInput+" ct reply bytes > 200000")
+	change := n.write(newRuleDeletion("http"), newRuleCreation("https", "allow", 100, "443"))
 	healPartition()
 	endTime := history.Now() + int64(3*maxTransitTime)
 	revoked.waitForSends(endTime)
