@@ -98,6 +98,15 @@ func (c *Cluster) runForEach(names []string, action func(inventory.Process) erro
 func (c *Cluster) Start(names ...string) error { return c.runForEach(names, c.launchProcess) }
 
 func (c *Cluster) launchProcess(process inventory.Process) error {
+	// Without the lock, a concurrent command could start a second process and record its ID instead.
+	lock, err := os.Open(c.Directory)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock directory %q: %w", c.Directory, err)
+	}
 	if state, _ := c.GetState(process.Name); state != Stopped {
 		return nil
 	}
