@@ -235,10 +235,10 @@ func (e *Endpoint) Send(packets [][]byte) bool {
 	return !e.isDetached && step.machine.SendPackets(step.now, e.portID, packets, step)
 }
 
-// CountDrop counts a packet of the port that the attachment discarded itself.
-func (e *Endpoint) CountDrop(reason packet.DropReason) {
-	if step := e.host.beginStep(); step != nil {
-		step.machine.CountDrops(step.now, e.portID, reason, 1)
+// CountDrops counts packets of portID that its attachment discarded itself.
+func (h *Host) CountDrops(portID uint64, reason packet.DropReason, count uint64) {
+	if step := h.beginStep(); step != nil {
+		step.machine.CountDrops(step.now, portID, reason, count)
 		step.end()
 	}
 }

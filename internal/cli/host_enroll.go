@@ -7,8 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -16,6 +18,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/hostagent"
 )
 
 const underlayAddressUsage = "`IP:PORT` of the agent's Geneve socket"
@@ -61,6 +64,9 @@ func (s *session) enrollHost(ctx context.Context, enrollment *fathomv1.HostEnrol
 	host := response.Hosts[0]
 	credentials, err := auth.NewCredentials(trust, host.Certificate, keyDER)
 	if err == nil {
+		err = s.saveAgentAddresses(ctx, enrollment.UnderlayAddress, directory)
+	}
+	if err == nil {
 		err = credentials.Save(directory)
 	}
 	if err == nil {
@@ -71,6 +77,22 @@ func (s *session) enrollHost(ctx context.Context, enrollment *fathomv1.HostEnrol
 	}
 	object := output.Object{"name": host.Name, "id": fmt.Sprint(host.Id), "credentials": directory, "version": response.Version}
 	return s.printObject(object, output.Table{Columns: "name id credentials version"})
+}
+
+// saveAgentAddresses lets the agent start from its credentials directory alone.
+func (s *session) saveAgentAddresses(ctx context.Context, underlayAddress, directory string) error {
+	status, err := s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
+	if err != nil {
+		return err
+	}
+	var addresses hostagent.Addresses
+	if addresses.UnderlayAddress, err = netip.ParseAddrPort(strings.TrimSpace(underlayAddress)); err != nil {
+		return err
+	}
+	for _, frontend := range status.Frontends {
+		addresses.Frontends = append(addresses.Frontends, frontend.Address)
+	}
+	return addresses.Save(directory)
 }
 
 func loadOrGenerateKey(path string) (keyDER, publicKeyDER []byte, err error) {

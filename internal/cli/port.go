@@ -23,7 +23,8 @@ var portKind = resourceKind{
 
 func newPortCommand() *cobra.Command {
 	return newGroupCommand("port", "Manage ports, the network interfaces of VMs",
-		newPortCreateCommand(), portKind.newGetCommand(), newPortListCommand(), newPortUpdateCommand(), newPortMoveCommand(), newPortDeleteCommand())
+		newPortCreateCommand(), portKind.newGetCommand(), newPortListCommand(), newPortUpdateCommand(), newPortMoveCommand(), newPortDeleteCommand(),
+		newPortAttachCommand(), newPortDetachCommand())
 }
 
 func (s *session) addHostFlag(command *cobra.Command, host *string, usage string) {

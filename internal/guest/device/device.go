@@ -1,0 +1,137 @@
+// Package device manages the network devices of real guests, and exchanges frames with them.
+//
+// A guest is behind a TAP device, whose descriptor its hypervisor holds, or behind a veth pair into its network
+// namespace. The agent uses a packet socket on the host's side, so its restart changes nothing that a guest can see.
+// The device's alias records the attachment, which therefore lasts exactly as long as the device.
+// journal/guest-attachment.md has the alternatives.
+package device
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	formatVersion  = 1
+	maxAliasLength = 255
+)
+
+// Classes of the errors of Create.
+var (
+	ErrInvalid = errors.New("invalid")
+	ErrInUse   = errors.New("in use")
+)
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,14}$`)
+
+// Target is a guest's side of an attachment: a TAP device, or an interface in the namespace at a path.
+type Target struct {
+	TAP       string `json:"tap,omitempty"`
+	Namespace string `json:"netns,omitempty"`
+	Interface string `json:"if,omitempty"`
+}
+
+// Record is the content of a device's alias.
+type Record struct {
+	FormatVersion int `json:"fathom"`
+	// Owner identifies the agent among those that share a namespace.
+	Owner  uint64 `json:"owner"`
+	PortID uint64 `json:"port"`
+	Target
+	// IsAdopted marks a TAP device that existed before the attachment, and outlives it.
+	IsAdopted bool `json:"adopted,omitempty"`
+}
+
+// Device is the host's side of an attachment.
+type Device struct {
+	Record
+	link netlink.Link
+}
+
+// Create sets up the device that attaches target to portID. guestMAC, if not nil, is the address of a new interface
+// in a namespace.
+func Create(owner, portID uint64, target Target, guestMAC []byte) (*Device, error) {
+	d := &Device{Record: Record{FormatVersion: formatVersion, Owner: owner, PortID: portID, Target: target}}
+	var err error
+	switch excess := len(d.encodeAlias()) - maxAliasLength; {
+	case target.TAP != "":
+		err = d.createTAP()
+	case excess > 0:
+		err = fmt.Errorf("netns %.300q with interface %.20q is %w: %d bytes too long", target.Namespace, target.Interface, ErrInvalid, excess)
+	default:
+		err = d.createVeth(guestMAC)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err = isolateFromHost(d.link); err == nil {
+		err = netlink.LinkSetUp(d.link)
+	}
+	if err == nil {
+		err = netlink.LinkSetAlias(d.link, d.encodeAlias())
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("set up device %q: %w", d.Name(), err), d.Remove())
+	}
+	return d, nil
+}
+
+func (d *Device) encodeAlias() string {
+	alias, _ := json.Marshal(d.Record) // A Record always encodes.
+	return string(alias)
+}
+
+// parseAlias returns a Record whose FormatVersion is 0 if link is not attached.
+func parseAlias(link netlink.Link) (record Record) {
+	_ = json.Unmarshal([]byte(link.Attrs().Alias), &record) // Other programs set aliases too.
+	return record
+}
+
+// List returns the devices that Create has set up for owner.
+func List(owner uint64) (devices []*Device, err error) {
+	links, err := netlink.LinkList()
+	for errors.Is(err, netlink.ErrDumpInterrupted) {
+		links, err = netlink.LinkList()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("list network devices: %w", err)
+	}
+	for _, link := range links {
+		switch record := parseAlias(link); {
+		case record.FormatVersion == 0 || record.Owner != owner:
+		case record.FormatVersion != formatVersion:
+			return nil, fmt.Errorf("alias of device %q has format version %d: expected %d", link.Attrs().Name, record.FormatVersion, formatVersion)
+		default:
+			devices = append(devices, &Device{record, link})
+		}
+	}
+	return devices, nil
+}
+
+// Name returns the device's name in the host's namespace.
+func (d *Device) Name() string { return d.link.Attrs().Name }
+
+// Remove ends the attachment. An adopted TAP device is left down; any other device is deleted.
+func (d *Device) Remove() (err error) {
+	if !d.IsAdopted {
+		err = netlink.LinkDel(d.link)
+	} else if err = netlink.LinkSetDown(d.link); err == nil {
+		err = errors.Join(netlink.LinkSetAlias(d.link, ""), removeIsolation(d.link))
+	}
+	if err != nil && !errors.Is(err, unix.ENODEV) {
+		return fmt.Errorf("remove device %q: %w", d.Name(), err)
+	}
+	return nil
+}
+
+func checkName(field, name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("%s %.100q is %w: expected 1 to 15 letters, digits, dots, hyphens or underscores", field, name, ErrInvalid)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package guest
+
+import (
+	"encoding/binary"
+	"slices"
+)
+
+// A frame is a virtio_net_hdr in native byte order, an Ethernet header and a payload.
+const (
+	offloadHeaderLength  = 10
+	ethernetHeaderLength = 14
+	frameHeaderLength    = offloadHeaderLength + ethernetHeaderLength
+
+	etherTypeIPv4 = 0x0800
+	etherTypeARP  = 0x0806
+	etherTypeIPv6 = 0x86dd
+)
+
+// MAC is an Ethernet address.
+type MAC = [6]byte
+
+var (
+	// routerMAC is the address of every neighbor of every guest. It is the same on all hosts, so a guest's neighbor
+	// cache stays valid when it or a peer moves.
+	routerMAC    = MAC{0x0e, 0xfa, 0x70, 0, 0, 1}
+	broadcastMAC = MAC{0xff, 0xff, 0xff, 0xff, 0xff, 0xff}
+)
+
+// offloadHeader is a virtio_net_hdr. Its offsets are relative to the Ethernet header.
+type offloadHeader struct {
+	flags, segmentationType       uint8
+	headerLength, segmentLength   uint16
+	checksumStart, checksumOffset uint16
+}
+
+// frameHeader is everything in a frame before the ARP or IP packet.
+type frameHeader struct {
+	offloadHeader
+	destination, source MAC
+	etherType           uint16
+}
+
+// parseFrameHeader requires len(frame) >= frameHeaderLength.
+func parseFrameHeader(frame []byte) frameHeader {
+	native := binary.NativeEndian
+	return frameHeader{
+		offloadHeader{frame[0], frame[1], native.Uint16(frame[2:]), native.Uint16(frame[4:]), native.Uint16(frame[6:]), native.Uint16(frame[8:])},
+		MAC(frame[10:]), MAC(frame[16:]), binary.BigEndian.Uint16(frame[22:]),
+	}
+}
+
+func (h frameHeader) appendTo(buffer []byte) []byte {
+	buffer = append(buffer, h.flags, h.segmentationType)
+	for _, field := range [...]uint16{h.headerLength, h.segmentLength, h.checksumStart, h.checksumOffset} {
+		buffer = binary.NativeEndian.AppendUint16(buffer, field)
+	}
+	buffer = append(append(buffer, h.destination[:]...), h.source[:]...)
+	return binary.BigEndian.AppendUint16(buffer, h.etherType)
+}
+
+func getEtherType(ipPacket []byte) uint16 {
+	if ipPacket[0]>>4 == 4 {
+		return etherTypeIPv4
+	}
+	return etherTypeIPv6
+}
+
+// Frame is a frame for a guest: the concatenation of its elements. The first holds headers, and each further one
+// holds the rest of one packet.
+type Frame = [][]byte
+
+// buildFrame returns a frame from the virtual router, without offloads.
+func buildFrame(destination MAC, etherType uint16, payloadParts ...[]byte) Frame {
+	header := frameHeader{destination: destination, source: routerMAC, etherType: etherType}
+	return Frame{header.appendTo(nil), slices.Concat(payloadParts...)}
+}

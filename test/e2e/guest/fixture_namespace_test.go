@@ -1,0 +1,95 @@
+package guest
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os/exec"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netns"
+)
+
+// namespace is a named network namespace or, without a name, that of the cluster.
+type namespace struct {
+	t    testing.TB
+	name string
+}
+
+func createNamespace(t testing.TB) namespace {
+	n := namespace{t, generateName("guest")}
+	namespace{t: t}.run("flock /run ip netns add %[1]s && ip -n %[1]s link set lo up", n.name)
+	return n
+}
+
+func (n namespace) buildCommand(ctx context.Context, script string) *exec.Cmd {
+	command := exec.CommandContext(ctx, "sh", "-c", script)
+	if n.name != "" {
+		command = exec.CommandContext(ctx, "ip", "netns", "exec", n.name, "sh", "-c", script)
+	}
+	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}, time.Second
+	return command
+}
+
+// try runs a shell script in the namespace and returns its output.
+func (n namespace) try(format string, arguments ...any) (string, error) {
+	ctx, cancel := context.WithTimeout(n.t.Context(), waitTimeout)
+	defer cancel()
+	output, err := n.buildCommand(ctx, fmt.Sprintf(format, arguments...)).CombinedOutput()
+	return string(output), err
+}
+
+func (n namespace) run(format string, arguments ...any) string {
+	n.t.Helper()
+	output, err := n.try(format, arguments...)
+	require.NoError(n.t, err, "%s\n%s", fmt.Sprintf(format, arguments...), output)
+	return output
+}
+
+// startDaemon runs one program until the test ends.
+func (n namespace) startDaemon(format string, arguments ...any) {
+	command := n.buildCommand(n.t.Context(), "exec "+fmt.Sprintf(format, arguments...))
+	require.NoError(n.t, command.Start())
+	n.t.Cleanup(func() { _ = command.Wait() }) // It is killed.
+}
+
+// waitForSuccess repeats a shell script until it succeeds.
+func (n namespace) waitForSuccess(format string, arguments ...any) {
+	n.t.Helper()
+	waitUntil(n.t, fmt.Sprintf(format, arguments...)+" succeeds", func() bool {
+		_, err := n.try(format, arguments...)
+		return err == nil
+	})
+}
+
+// readKernelCounters returns the namespace's SNMP counters, such as TcpRetransSegs.
+func (n namespace) readKernelCounters() map[string]int {
+	var counters struct{ Kernel map[string]int }
+	require.NoError(n.t, json.Unmarshal([]byte(n.run("nstat -asj")), &counters))
+	return counters.Kernel
+}
+
+// openIn calls open on a thread in n. The result is closed when the test ends.
+func openIn[T io.Closer](n namespace, open func() (T, error)) T {
+	n.t.Helper()
+	// The thread is restored instead of ended, because its end would kill the processes that it started.
+	runtime.LockOSThread()
+	original, err := netns.Get()
+	require.NoError(n.t, err)
+	defer original.Close()
+	target, err := netns.GetFromName(n.name)
+	require.NoError(n.t, err)
+	defer target.Close()
+	require.NoError(n.t, netns.Set(target))
+	opened, err := open()
+	require.NoError(n.t, netns.Set(original))
+	runtime.UnlockOSThread()
+	require.NoError(n.t, err)
+	n.t.Cleanup(func() { opened.Close() })
+	return opened
+}
