@@ -43,12 +43,15 @@ type SubscriberConfig struct {
 	// Peers are the feed addresses of frontends, used when no controller is fresher. Those in the membership are used as well.
 	Peers []string
 	Sink  Sink
+	// SinkLock, if set, is held during Sink.ApplyBatch and Sink.ApplyStatus, and not during any other call.
+	SinkLock sync.Locker
 	// Relay, if set, republishes everything that Sink has applied.
 	Relay *Source
 }
 
 // Subscriber keeps a Sink current. Its methods are safe for concurrent use.
 type Subscriber struct {
+	sinkLock sinkLock
 	config   SubscriberConfig
 	endpoint *wire.Endpoint
 	changed  notify.Signal
@@ -71,7 +74,7 @@ type Subscriber struct {
 func NewSubscriber(config SubscriberConfig) *Subscriber {
 	endpoint := wire.NewEndpoint(config.Credentials, Protocol, auth.RoleController, auth.RoleFrontend)
 	endpoint.LocalAddress = config.LocalAddress
-	return &Subscriber{config: config, endpoint: endpoint, freshAt: time.Now().Add(-MaxStaleness)}
+	return &Subscriber{sinkLock: sinkLock{locker: config.SinkLock}, config: config, endpoint: endpoint, freshAt: time.Now().Add(-MaxStaleness)}
 }
 
 // GetPositions returns what the sink has applied.

@@ -43,7 +43,12 @@ func (s *Subscriber) follow(ctx context.Context, current *subscription) error {
 	context.AfterFunc(ctx, func() { current.conn.Close() })
 	group.Go(func() error { return s.sendBarriers(ctx, current) })
 	group.Go(func() error {
+		defer s.sinkLock.release()
+		current.conn.BufferReads()
 		for {
+			if !current.conn.HasBufferedFrame() {
+				s.sinkLock.release()
+			}
 			var frame feedv1.Frame
 			current.readStartedAt.Store(new(time.Now()))
 			if err := current.conn.ReadMessage(&frame); err != nil {
@@ -84,6 +89,7 @@ func (s *Subscriber) applyFrame(current *subscription, frame *feedv1.Frame) erro
 }
 
 func (s *Subscriber) getLoader(current *subscription) Loader {
+	s.sinkLock.release()
 	if current.loader == nil {
 		current.loader = s.config.Sink.NewLoader(len(current.offer.Head.Indexes))
 	}
@@ -131,7 +137,7 @@ func (s *Subscriber) applyBatch(batch *feedv1.Batch) error {
 			return fmt.Errorf("record %d of shard %d needs registry index %d: replica is at %v", record.Index, shard, record.RegistryIndex, s.positions)
 		}
 	}
-	if err := s.config.Sink.ApplyBatch(shard, batch.Index, records); err != nil {
+	if err := s.applyInParts(shard, batch.Index, records); err != nil {
 		s.needsSnapshot = true
 		return fmt.Errorf("apply shard %d up to index %d: %w", shard, batch.Index, err)
 	}
@@ -166,6 +172,7 @@ func (s *Subscriber) applyHeartbeat(heartbeat *feedv1.Heartbeat) error {
 		}
 	}
 	s.mutex.Unlock()
+	s.sinkLock.acquire()
 	s.config.Sink.ApplyStatus(s.status)
 	if s.config.Relay != nil {
 		s.config.Relay.SetStatus(s.status)

@@ -72,7 +72,7 @@ func NewFollower(config Config) *Follower {
 	f.Subscriber = feed.NewSubscriber(feed.SubscriberConfig{
 		Credentials: config.Credentials, LocalAddress: config.LocalAddress,
 		Controllers: config.Controllers, Peers: config.Peers,
-		Sink: sink{f}, Relay: f.relay,
+		Sink: sink{f}, SinkLock: &f.RWMutex, Relay: f.relay,
 	})
 	f.Link = member.NewLink(member.LinkConfig{
 		Credentials: config.Credentials, LocalAddress: config.LocalAddress,
@@ -114,7 +114,7 @@ func (f *Follower) captureShard(shard int) (feed.ShardSnapshot, error) {
 	}, nil
 }
 
-// sink applies the feed under the follower's write lock.
+// sink applies the feed under the follower's write lock, which the subscriber holds except for a snapshot.
 type sink struct{ *Follower }
 
 func (s sink) NewLoader(shardCount int) feed.Loader {
@@ -129,13 +129,9 @@ func (s sink) NewLoader(shardCount int) feed.Loader {
 }
 
 func (s sink) ApplyBatch(shard int, index uint64, records []*feed.Record) error {
-	s.Lock()
-	defer s.Unlock()
 	return s.State.ApplyBatch(shard, index, records, s.config.Observer)
 }
 
 func (s sink) ApplyStatus(status feed.Status) {
-	s.Lock()
-	defer s.Unlock()
 	s.config.Observer.HandleStatus(status)
 }

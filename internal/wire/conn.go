@@ -3,6 +3,7 @@
 package wire
 
 import (
+	"bufio"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
@@ -23,6 +24,7 @@ const (
 	LengthSize = 4
 	// minRetainedBufferSize is the read buffer that any connection may keep between frames.
 	minRetainedBufferSize = 2048
+	maxTLSRecordSize      = 16 << 10
 )
 
 // Message is a protobuf message with vtprotobuf methods.
@@ -49,6 +51,8 @@ type Conn struct {
 	maxFrameSize int
 	length       [LengthSize]byte
 	readBuffer   []byte
+	// buffered is nil before BufferReads.
+	buffered *bufio.Reader
 }
 
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -80,12 +84,25 @@ func (c *Conn) WriteMessage(message Message) error {
 	return c.WriteFrames(*buffer)
 }
 
+// BufferReads enables HasBufferedFrame, at the cost of a 16 KiB buffer. The reading goroutine calls it once.
+func (c *Conn) BufferReads() { c.buffered = bufio.NewReaderSize(c.stream, maxTLSRecordSize) }
+
+// HasBufferedFrame reports whether the next ReadFrame is known to return without reading the socket.
+func (c *Conn) HasBufferedFrame() bool {
+	data, _ := c.buffered.Peek(c.buffered.Buffered()) // Buffered bytes are always available.
+	return len(data) >= LengthSize && len(data)-LengthSize >= int(binary.BigEndian.Uint32(data))
+}
+
 // ReadFrame returns the content of the next frame, valid until the next read.
 func (c *Conn) ReadFrame() ([]byte, error) {
 	if cap(c.readBuffer) > max(minRetainedBufferSize, c.maxFrameSize/1024) {
 		c.readBuffer = nil
 	}
-	if _, err := io.ReadFull(c.stream, c.length[:]); err != nil {
+	var reader io.Reader = c.stream
+	if c.buffered != nil {
+		reader = c.buffered
+	}
+	if _, err := io.ReadFull(reader, c.length[:]); err != nil {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint32(c.length[:]))
@@ -93,7 +110,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		return nil, fmt.Errorf("frame of %d bytes from %s exceeds the limit of %d", size, c.Peer, c.maxFrameSize)
 	}
 	c.readBuffer = slices.Grow(c.readBuffer[:0], size)[:size]
-	_, err := io.ReadFull(c.stream, c.readBuffer)
+	_, err := io.ReadFull(reader, c.readBuffer)
 	return c.readBuffer, err
 }
 
