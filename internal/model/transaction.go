@@ -14,8 +14,27 @@ import (
 type Transaction struct {
 	tenant         *Tenant
 	change         *statev1.Change
-	inverses       []*statev1.Mutation
+	inverses       []inverse
 	initialCounter uint64
+}
+
+// inverse undoes one mutation. For a port it is encoded only if there is a rollback.
+type inverse struct {
+	mutation *statev1.Mutation
+	// If mutation is nil, the port with portID returns to port, which may not exist.
+	portID uint64
+	port   Port
+}
+
+func (i inverse) encode() *statev1.Mutation {
+	switch {
+	case i.mutation != nil:
+		return i.mutation
+	case i.port.Exists():
+		return makePortMutation(i.portID, i.port.Encode())
+	default:
+		return makePortMutation(i.portID, nil)
+	}
 }
 
 // Begin starts the next version of tenant, or creates a tenant if it is nil.
@@ -32,6 +51,11 @@ func (s *Shard) Begin(tenant *Tenant) *Transaction {
 // Tenant returns the tenant with the mutations so far, at the new version.
 func (t *Transaction) Tenant() *Tenant { return t.tenant }
 
+// Reserve prepares for mutationCount further mutations.
+func (t *Transaction) Reserve(mutationCount int) {
+	t.change.Mutations, t.inverses = slices.Grow(t.change.Mutations, mutationCount), slices.Grow(t.inverses, mutationCount)
+}
+
 // NextID returns the lowest unused ID. Putting a resource with it marks it used.
 func (t *Transaction) NextID() uint64 {
 	return MakeID(t.tenant.shard.nextCounter, t.tenant.shard.index)
@@ -39,32 +63,32 @@ func (t *Transaction) NextID() uint64 {
 
 // PutPort creates or replaces a port.
 func (t *Transaction) PutPort(port *statev1.Port) {
-	t.mutate(makePortMutation(port.Id, port), t.encodePortState(port.Id))
+	t.mutate(makePortMutation(port.Id, port), t.capturePort(port.Id))
 }
 
 // DeletePort deletes an existing port.
 func (t *Transaction) DeletePort(id uint64) {
-	t.mutate(makePortMutation(id, nil), t.encodePortState(id))
+	t.mutate(makePortMutation(id, nil), t.capturePort(id))
 }
 
 // PutRule creates or replaces a rule.
 func (t *Transaction) PutRule(rule *statev1.Rule) {
-	t.mutate(makeRuleMutation(rule.Id, rule), t.encodeRuleState(rule.Id))
+	t.mutate(makeRuleMutation(rule.Id, rule), inverse{mutation: t.encodeRuleState(rule.Id)})
 }
 
 // DeleteRule deletes an existing rule.
 func (t *Transaction) DeleteRule(id uint64) {
-	t.mutate(makeRuleMutation(id, nil), t.encodeRuleState(id))
+	t.mutate(makeRuleMutation(id, nil), inverse{mutation: t.encodeRuleState(id)})
 }
 
 // PutRoute creates or replaces the routing table entry for route.Prefix.
 func (t *Transaction) PutRoute(route Route) {
-	t.mutate(makeRouteMutation(route.Prefix, route.Encode()), t.encodeRouteState(route.Prefix))
+	t.mutate(makeRouteMutation(route.Prefix, route.Encode()), inverse{mutation: t.encodeRouteState(route.Prefix)})
 }
 
 // DeleteRoute deletes an existing routing table entry.
 func (t *Transaction) DeleteRoute(prefix netip.Prefix) {
-	t.mutate(makeRouteMutation(prefix, nil), t.encodeRouteState(prefix))
+	t.mutate(makeRouteMutation(prefix, nil), inverse{mutation: t.encodeRouteState(prefix)})
 }
 
 // DeleteTenant makes Commit delete the tenant.
@@ -80,8 +104,8 @@ func (t *Transaction) Commit() *statev1.Change {
 
 // Rollback restores the state before Begin.
 func (t *Transaction) Rollback() {
-	for _, inverse := range slices.Backward(t.inverses) {
-		t.applyValidated(inverse)
+	for _, undo := range slices.Backward(t.inverses) {
+		t.applyValidated(undo.encode())
 	}
 	t.tenant.version--
 	if t.change.CreateTenant {
@@ -90,9 +114,9 @@ func (t *Transaction) Rollback() {
 	t.tenant.shard.nextCounter = t.initialCounter
 }
 
-func (t *Transaction) mutate(mutation, inverse *statev1.Mutation) {
+func (t *Transaction) mutate(mutation *statev1.Mutation, undo inverse) {
 	t.applyValidated(mutation)
-	t.change.Mutations, t.inverses = append(t.change.Mutations, mutation), append(t.inverses, inverse)
+	t.change.Mutations, t.inverses = append(t.change.Mutations, mutation), append(t.inverses, undo)
 }
 
 func (t *Transaction) applyValidated(mutation *statev1.Mutation) {
@@ -101,14 +125,12 @@ func (t *Transaction) applyValidated(mutation *statev1.Mutation) {
 	}
 }
 
-// encodePortState returns the mutation that restores the port's current state.
-func (t *Transaction) encodePortState(id uint64) *statev1.Mutation {
-	if port, found := t.tenant.Port(id); found {
-		return makePortMutation(id, port.Encode())
-	}
-	return makePortMutation(id, nil)
+func (t *Transaction) capturePort(id uint64) inverse {
+	port, _ := t.tenant.Port(id)
+	return inverse{portID: id, port: port.Clone()}
 }
 
+// encodeRuleState returns the mutation that restores the rule's current state.
 func (t *Transaction) encodeRuleState(id uint64) *statev1.Mutation {
 	if rule, found := t.tenant.Rule(id); found {
 		return makeRuleMutation(id, rule.Encode())

@@ -46,7 +46,8 @@ func (w *write) changeAddressUse(address netip.Addr, delta int32) {
 }
 
 func (w *write) releaseAddresses(port model.Port) {
-	for _, address := range port.AppendAddresses(nil) {
+	var addresses [model.MaxAddressesPerPort]netip.Addr
+	for _, address := range port.AppendAddresses(addresses[:0]) {
 		w.changeAddressUse(address, -1)
 	}
 }

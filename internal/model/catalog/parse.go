@@ -170,7 +170,7 @@ func NormalizeTags(field string, values []string, maximum int) ([]string, error)
 
 // formatList converts each element to a string.
 func formatList[T any](elements []T, format func(T) string) []string {
-	var values []string
+	values := slices.Grow([]string(nil), len(elements))
 	for _, element := range elements {
 		values = append(values, format(element))
 	}

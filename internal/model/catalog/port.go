@@ -194,9 +194,10 @@ func (w *write) deletePort(operation *fathomv1.DeletePort) (*fathomv1.Port, erro
 func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port {
 	port, _ := s.replica.Port(entry.id)
 	mac := port.MAC()
+	var addresses [model.MaxAddressesPerPort]netip.Addr
 	return &fathomv1.Port{
 		Id: entry.id, Name: entry.name, TenantId: port.TenantID(), Tenant: tenantName,
-		Addresses: formatList(port.AppendAddresses(nil), netip.Addr.String), Mac: net.HardwareAddr(mac[:]).String(),
+		Addresses: formatList(port.AppendAddresses(addresses[:0]), netip.Addr.String), Mac: net.HardwareAddr(mac[:]).String(),
 		Tags: s.formatTags(port.TenantID(), listPortTags(port)), IpForwarding: port.IPForwarding(),
 		HostId: port.HostID(), Generation: port.Generation(), BoundVersion: port.BoundVersion(),
 	}

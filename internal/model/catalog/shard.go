@@ -8,6 +8,7 @@
 package catalog
 
 import (
+	"net/netip"
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
@@ -80,9 +81,10 @@ func (s *Shard) countTenantUse(tenant *model.Tenant, delta int32) {
 	for rule := range tenant.Rules() {
 		countTags(listRuleTags(rule))
 	}
+	var addresses [model.MaxAddressesPerPort]netip.Addr
 	for port := range tenant.Ports() {
 		countTags(listPortTags(port))
-		for _, address := range port.AppendAddresses(nil) {
+		for _, address := range port.AppendAddresses(addresses[:0]) {
 			subnet, _ := tenant.MatchRoute(address)
 			s.countAddressUse(subnet, address, delta)
 		}

@@ -50,7 +50,7 @@ func (s *Shard) Write(request Request) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{TenantID: w.tenant.ID(), Version: w.tenant.Version()}
+	result := Result{TenantID: w.tenant.ID(), Version: w.tenant.Version(), Results: make([]*fathomv1.OperationResult, 0, len(request.Operations))}
 	for i, operation := range request.Operations {
 		resource, err := w.execute(operation)
 		if err != nil {
@@ -104,7 +104,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &write{Shard: s, hostIDs: request.HostIDs, rollbackSteps: make([]func(), 0, 4)}
+	w := &write{Shard: s, hostIDs: request.HostIDs, rollbackSteps: make([]func(), 0, 3*len(request.Operations))}
 	var version uint64
 	isNew := request.Operations[0].GetCreateTenant() != nil
 	if isNew {
@@ -125,6 +125,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		return nil, newError(Conflict, "expected_version", *expected, "the tenant is at version %d", version)
 	}
 	w.transaction = s.replica.Begin(w.tenant)
+	w.transaction.Reserve(len(request.Operations))
 	if isNew {
 		w.tenant = w.transaction.Tenant()
 		w.tenantEntry.id = w.tenant.ID()

@@ -10,8 +10,8 @@ import (
 const (
 	recordHeaderSize = 2
 	// leafCapacity leaves room for the typical record that causes a split.
-	leafCapacity  = 1024
-	maxLeafSize   = leafCapacity - 96
+	leafCapacity  = 640
+	maxLeafSize   = leafCapacity - 64
 	maxMergedSize = maxLeafSize * 3 / 4
 )
 
@@ -66,14 +66,29 @@ func (r records) split() (key, value []byte, rest records) {
 
 // search returns the offset of the first record whose key is not below key.
 func (r records) search(key []byte) (offset int, found bool) {
-	for offset < len(r) {
-		current, _, rest := r[offset:].split()
-		if order := bytes.Compare(current, key); order >= 0 {
-			return offset, order == 0
+	// A comparison costs more than skipping a record, so the first pass compares every fourth key.
+	for _, stride := range [...]int{4, 1} {
+		for probe := r.skip(offset, stride-1); probe < len(r); probe = r.skip(offset, stride-1) {
+			current, _, rest := r[probe:].split()
+			order := bytes.Compare(current, key)
+			if order == 0 {
+				return probe, true
+			}
+			if order > 0 {
+				break
+			}
+			offset = len(r) - len(rest)
 		}
-		offset = len(r) - len(rest)
 	}
 	return offset, false
+}
+
+// skip returns the offset count records after offset, or the end.
+func (r records) skip(offset, count int) int {
+	for ; count > 0 && offset < len(r); count-- {
+		offset += recordHeaderSize + int(r[offset]) + int(r[offset+1])
+	}
+	return offset
 }
 
 // findMiddle returns the offset of a record near the middle, and never that of the first.
