@@ -53,7 +53,12 @@ func (s *server) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.GetPacketKe
 	// A gateway that is cut off from the controllers may still forward packets, so it blocks too.
 	gatewayContext, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	status.BlockingGateways, _ = s.hub.WaitForGateways(gatewayContext, model.SystemShard, position.Epoch, position.Index)
+	var err error
+	status.BlockingGateways, err = s.hub.WaitForGateways(gatewayContext, model.SystemShard, position.Epoch, position.Index)
+	if err != nil && len(status.GetBlockingGateways()) == 0 {
+		// Hosts keep their last pool, which this controller may not know, until a gateway connects.
+		status.BlockingGateways = []string{"(no gateway is connected)"}
+	}
 	return status, nil
 }
 
