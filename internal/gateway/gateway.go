@@ -67,6 +67,8 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("underlay-address: %w", err)
 	}
 	defer s.datapath.Close()
+	// The workers' buffers exist by now. They are mostly untouched, and huge pages would make them resident.
+	configureHeap()
 	metrics := &collector{s.datapath, &s.load}
 	config.Monitor.Registry.MustRegister(metrics)
 	defer config.Monitor.Registry.Unregister(metrics)
