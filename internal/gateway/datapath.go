@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net/netip"
 	"time"
 
@@ -36,11 +37,15 @@ func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*
 	}
 	datapath := &Datapath{Gateway: core.NewGateway(config)}
 	for range workerCount {
-		created, err := newWorker(exclusive.Address(), datapath.Gateway)
+		created, err := newWorker(exclusive.Address(), datapath.Gateway, config.Capacity == 0)
 		if err != nil {
 			return nil, errors.Join(err, datapath.Close())
 		}
 		datapath.workers = append(datapath.workers, created)
+	}
+	if statistics, err := datapath.workers[0].socket.ReadStatistics(); err == nil && statistics.QueueLimitBytes < underlay.DefaultBufferBytes {
+		slog.Warn("receive buffers are small, so bursts may be lost: raise net.core.rmem_max and net.core.wmem_max, or grant CAP_NET_ADMIN",
+			"buffer_bytes", statistics.QueueLimitBytes, "expected_bytes", underlay.DefaultBufferBytes)
 	}
 	return datapath, nil
 }
@@ -121,7 +126,7 @@ func (d *Datapath) ReadDropCounts() (map[core.DropKey]uint64, error) {
 	counts := map[core.DropKey]uint64{}
 	for _, w := range d.workers {
 		w.forwarder.AddDropCounts(counts)
-		statistics, err := w.socket.ReadStatistics()
+		statistics, err := w.throttle.readStatistics()
 		if err != nil {
 			return nil, err
 		}

@@ -22,6 +22,9 @@ type worker struct {
 	reader    *underlay.Reader
 	writer    *underlay.Writer
 	forwarder *core.Forwarder
+	throttle  throttle
+	// usesThrottle is false with a configured capacity, which leaves time to read every packet.
+	usesThrottle bool
 
 	// passCount is incremented before and after each pass, so it is odd while a decided packet may be unsent.
 	passCount atomic.Uint64
@@ -31,7 +34,7 @@ type worker struct {
 	isOverloaded atomic.Bool
 }
 
-func newWorker(address netip.AddrPort, gateway *core.Gateway) (*worker, error) {
+func newWorker(address netip.AddrPort, gateway *core.Gateway, usesThrottle bool) (*worker, error) {
 	socket, err := underlay.Listen(address, underlay.Options{ReusePort: true})
 	if err != nil {
 		return nil, err
@@ -42,6 +45,7 @@ func newWorker(address netip.AddrPort, gateway *core.Gateway) (*worker, error) {
 	}
 	w := &worker{socket: socket, poller: poller, reader: underlay.NewReader(underlay.DefaultBatchSize), writer: underlay.NewWriter()}
 	w.forwarder = gateway.NewForwarder(w)
+	w.throttle, w.usesThrottle = throttle{socket: socket, forwarder: w.forwarder}, usesThrottle
 	if err := poller.Add(socket, 0); err != nil {
 		return nil, errors.Join(err, w.close())
 	}
@@ -68,6 +72,9 @@ func (w *worker) run(ctx context.Context) error {
 		w.passCount.Add(1)
 		w.busyNanoseconds.Add(int64(time.Since(startedAt)))
 		w.isOverloaded.Store(w.forwarder.HasBacklog())
+		if err == nil && w.usesThrottle {
+			err = w.throttle.update(startedAt)
+		}
 		if err == nil && isDrained && !dueAt.Equal(startedAt) {
 			_, err = w.poller.Wait(dueAt)
 		}

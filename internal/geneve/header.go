@@ -31,7 +31,7 @@ const (
 	offsetDestinationPortID     = 48
 	offsetDestinationGeneration = 56
 	offsetOpenerPortID          = 64
-	offsetFlags                 = 72
+	OffsetFlags                 = 72
 	offsetHopCount              = 73
 	offsetControl               = 74
 	offsetService               = 76
@@ -163,7 +163,7 @@ func (header *Header) Decode(datagram []byte) error {
 	header.Destination.PortID = binary.BigEndian.Uint64(data[offsetDestinationPortID:])
 	header.Destination.Generation = binary.BigEndian.Uint64(data[offsetDestinationGeneration:])
 	header.OpenerPortID = binary.BigEndian.Uint64(data[offsetOpenerPortID:])
-	header.Flags = Flags(data[offsetFlags])
+	header.Flags = Flags(data[OffsetFlags])
 	header.HopCount = data[offsetHopCount]
 	header.Service = decodeService(data[offsetService:])
 	header.OpenerService = decodeService(data[offsetOpenerService:])
@@ -191,7 +191,7 @@ func (header *Header) encode(datagram []byte) {
 	binary.BigEndian.PutUint64(data[offsetDestinationPortID:], header.Destination.PortID)
 	binary.BigEndian.PutUint64(data[offsetDestinationGeneration:], header.Destination.Generation)
 	binary.BigEndian.PutUint64(data[offsetOpenerPortID:], header.OpenerPortID)
-	binary.BigEndian.PutUint32(data[offsetFlags:], uint32(header.Flags)<<24|uint32(header.HopCount)<<16|uint32(header.Control)<<8)
+	binary.BigEndian.PutUint32(data[OffsetFlags:], uint32(header.Flags)<<24|uint32(header.HopCount)<<16|uint32(header.Control)<<8)
 	encodeService(data[offsetService:], header.Service)
 	encodeService(data[offsetOpenerService:], header.OpenerService)
 }

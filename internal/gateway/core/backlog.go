@@ -38,7 +38,10 @@ type backlogTenant struct {
 	queue packetQueue
 	// sentCount counts the packets of the current turn.
 	sentCount int
-	next      *backlogTenant
+	// offeredCount and servedCount are those of the next Flood.
+	offeredCount, servedCount int
+	hasOverflowed             bool
+	next                      *backlogTenant
 }
 
 var backlogTenantPool = sync.Pool{New: func() any { return new(backlogTenant) }}
@@ -51,10 +54,33 @@ func newBacklog(capacity int) backlog {
 	return created
 }
 
-// isOverShare reports whether the tenant has a queue that may not grow.
-func (b *backlog) isOverShare(tenantID uint64) bool {
+// Flood counts the packets of a tenant whose queue has been full since it was last empty.
+type Flood struct {
+	TenantID uint64
+	// OfferedCount includes the dropped packets.
+	OfferedCount, ServedCount int
+}
+
+// SampleFloods returns the counts since the previous call.
+func (f *Forwarder) SampleFloods() (floods []Flood) {
+	for tenant := f.backlog.first; tenant != nil; tenant = tenant.next {
+		if tenant.hasOverflowed {
+			floods = append(floods, Flood{tenant.id, tenant.offeredCount, tenant.servedCount})
+		}
+		tenant.offeredCount, tenant.servedCount = 0, 0
+	}
+	return floods
+}
+
+// refuseIfFull reports whether the tenant has a queue that may not grow, and if so counts one refused packet.
+func (b *backlog) refuseIfFull(tenantID uint64) bool {
 	tenant := b.tenants[tenantID]
-	return tenant != nil && !b.hasRoom(&tenant.queue)
+	if tenant == nil || b.hasRoom(&tenant.queue) {
+		return false
+	}
+	tenant.offeredCount++
+	tenant.hasOverflowed = true
+	return true
 }
 
 func (b *backlog) hasRoom(queue *packetQueue) bool {
@@ -70,9 +96,10 @@ func (b *backlog) push(tenantID uint64, datagram []byte) bool {
 		b.tenants[tenantID] = tenant
 		b.appendTenant(tenant)
 	}
-	if tenant == nil || !b.hasRoom(&tenant.queue) {
+	if tenant == nil || b.refuseIfFull(tenantID) {
 		return false
 	}
+	tenant.offeredCount++
 	b.memory.push(&tenant.queue, datagram)
 	return true
 }
@@ -92,6 +119,7 @@ func (b *backlog) pop() *queuedPacket {
 	tenant := b.first
 	queued := b.memory.pop(&tenant.queue)
 	tenant.sentCount++
+	tenant.servedCount++
 	if tenant.queue.head == nil {
 		b.first = tenant.next
 		delete(b.tenants, tenant.id)

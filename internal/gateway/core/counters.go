@@ -40,9 +40,13 @@ type dropCounters struct {
 }
 
 func (d *dropCounters) add(tenantID uint64, reason packet.DropReason) {
+	d.addCount(DropKey{tenantID, reason}, 1)
+}
+
+func (d *dropCounters) addCount(key DropKey, count uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.counts[DropKey{tenantID, reason}]++
+	d.counts[key] += count
 	if len(d.counts) <= MaxDropKeyCount {
 		return
 	}
@@ -53,6 +57,11 @@ func (d *dropCounters) add(tenantID uint64, reason packet.DropReason) {
 			return
 		}
 	}
+}
+
+// CountOverloadDrops records packets of a flooding tenant that were dropped before they reached the Forwarder.
+func (f *Forwarder) CountOverloadDrops(tenantID, count uint64) {
+	f.drops.addCount(DropKey{tenantID, packet.DropOverload}, count)
 }
 
 // AddDropCounts adds the Forwarder's drop counters to totals. It may be called from any goroutine.

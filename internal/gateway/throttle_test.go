@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/gateway/core"
+	"fathom.example/fathom/internal/gateway/gatewaytest"
+	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/underlay"
+)
+
+func TestFloodFilterDropsOnlySingleDataPacketsOfItsTenants(t *testing.T) {
+	f := newFixture(t)
+	admissions := append(slices.Repeat([]admission{{tenantID: 1}}, maxThrottledTenantCount-1), admission{tenantID: tenantID})
+	require.NoError(t, f.socket.AttachFilter(buildFloodFilter(admissions)))
+	for _, address := range []netip.AddrPort{vmAddress, netip.MustParseAddrPort("[fd00::1]:53")} {
+		sendTogether := func(headers ...geneve.Header) {
+			for _, header := range headers {
+				f.writer.Write(f.socket, f.socket.Address(), gatewaytest.SealPacket(testRing, header, packet.AppendUDP(nil, address, address, nil)))
+			}
+			f.writer.Flush()
+		}
+		for _, expected := range [][]geneve.Header{
+			{{TenantID: otherTenantID}},
+			{{TenantID: 1<<32 | tenantID}},
+			{{TenantID: tenantID, Flags: geneve.FlagConfirm}},
+			{{TenantID: tenantID, Control: geneve.ControlVersionQuery}},
+			{{TenantID: tenantID}, {TenantID: otherTenantID}},
+		} {
+			sendTogether(geneve.Header{TenantID: tenantID, Flags: geneve.FlagReply, HopCount: 1})
+			sendTogether(expected...)
+			for _, header := range expected {
+				require.Equal(t, header, f.receive())
+			}
+		}
+	}
+	probe := geneve.Header{Control: geneve.ControlGatewayProbe}
+	f.writer.Write(f.socket, f.socket.Address(), gatewaytest.SealPacket(testRing, probe, nil))
+	f.writer.Flush()
+	require.Equal(t, probe, f.receive())
+}
+
+func TestAdmissionsFollowTheExcess(t *testing.T) {
+	const servedCount = 1000
+	var admissions []admission
+	for _, sentCount := range []float64{5000, 5000, 20_000, 2000} {
+		share := 1.0
+		if len(admissions) > 0 {
+			share = admissions[0].share
+		}
+		admissions = computeAdmissions(admissions, []core.Flood{{TenantID: tenantID, OfferedCount: int(sentCount * share), ServedCount: servedCount}})
+		require.InEpsilon(t, admissionFactor*servedCount, sentCount*admissions[0].share, 0.02)
+	}
+	belowShare := core.Flood{TenantID: tenantID, OfferedCount: int(servedCount * admissions[0].share), ServedCount: servedCount}
+	require.Empty(t, computeAdmissions(admissions, []core.Flood{belowShare}))
+	require.Len(t, computeAdmissions(nil, slices.Repeat([]core.Flood{{OfferedCount: 100}}, 100)), maxThrottledTenantCount)
+}
+
+func TestThrottleCountsItsDropsAndEndsWithTheBacklog(t *testing.T) {
+	f := newFixture(t)
+	datapath := f.newDatapath()
+	w, now := datapath.workers[0], time.Unix(1, 0)
+	flood := underlay.Datagram{Data: gatewaytest.SealPacket(testRing, newHeader(tenantID, 1), packet.AppendUDP(nil, vmAddress, vmAddress, make([]byte, 1000)))}
+	w.forwarder.Enqueue(now, slices.Repeat([]underlay.Datagram{flood}, core.BacklogLimitBytes/1000))
+	require.NoError(t, w.throttle.update(now))
+	before, err := datapath.ReadDropCounts()
+	require.NoError(t, err)
+
+	// sendAndCount returns how many of sentCount packets of the flooding tenant reach the worker.
+	const sentCount = 50
+	sendAndCount := func() (count int) {
+		for range sentCount {
+			f.send(datapath.Address(), newHeader(tenantID, 1))
+		}
+		f.send(datapath.Address(), newHeader(otherTenantID, 1))
+		for receiver := (&fixture{t: t, socket: w.socket, poller: w.poller, reader: w.reader}); receiver.receive().TenantID == tenantID; {
+			count++
+		}
+		return count
+	}
+	filteredCount := sentCount - sendAndCount()
+	require.Greater(t, filteredCount, sentCount/2)
+	for w.forwarder.HasBacklog() {
+		w.forwarder.Poll(now)
+	}
+	require.NoError(t, w.throttle.update(now))
+	require.Equal(t, sentCount, sendAndCount())
+	after, err := datapath.ReadDropCounts()
+	require.NoError(t, err)
+	key := core.DropKey{TenantID: tenantID, Reason: packet.DropOverload}
+	require.Equal(t, map[core.DropKey]uint64{key: before[key] + uint64(filteredCount)}, after)
+}
