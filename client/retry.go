@@ -86,7 +86,9 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		defer cancel()
 
 		var response connect.AnyResponse
-		failure := runAttempts(ctx, fillRequestID(request.Any().(proto.Message)), func() *WriteError {
+		requestID, restoreRequest := fillRequestID(request.Any().(proto.Message))
+		defer restoreRequest()
+		failure := runAttempts(ctx, requestID, func() *WriteError {
 			target := c.transport.selectEndpoint()
 			var err error
 			if response, err = next(withEndpoint(ctx, target), request); err == nil {
@@ -107,16 +109,17 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// fillRequestID returns the request_id field of request, after setting it if it
-// is empty. It returns "" for a message without that field.
-func fillRequestID(request proto.Message) string {
-	message := request.ProtoReflect()
+// fillRequestID returns the request_id field of request, or "" if it has none. An empty
+// field is set until restore is called, so that a reused request is not taken for a retry.
+func fillRequestID(request proto.Message) (requestID string, restore func()) {
+	message, restore := request.ProtoReflect(), func() {}
 	field := message.Descriptor().Fields().ByName("request_id")
 	if field == nil {
-		return ""
+		return "", restore
 	}
 	if !message.Has(field) {
 		message.Set(field, protoreflect.ValueOfString(NewRequestID()))
+		restore = func() { message.Clear(field) }
 	}
-	return message.Get(field).String()
+	return message.Get(field).String(), restore
 }

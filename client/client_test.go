@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model"
+)
+
+type writeFunc func(context.Context, *Client) error
+
+// runForBothCalls runs test with a streamed and with a unary write.
+func runForBothCalls(t *testing.T, test func(*testing.T, writeFunc)) {
+	t.Run("stream", func(t *testing.T) {
+		test(t, func(ctx context.Context, c *Client) error {
+			_, err := c.Write(ctx, &fathomv1.WriteRequest{})
+			return err
+		})
+	})
+	t.Run("unary", func(t *testing.T) {
+		test(t, func(ctx context.Context, c *Client) error {
+			_, err := c.NetworkServiceClient.Write(ctx, &fathomv1.WriteRequest{})
+			return err
+		})
+	})
+}
+
+// requireSentinels checks that err matches exactly the expected sentinel errors.
+func requireSentinels(t *testing.T, err error, expected ...error) {
+	t.Helper()
+	require.Equal(t, len(expected) == 0, err == nil, err)
+	for _, sentinel := range []error{ErrNotSaved, ErrOutcomeUnknown, ErrRefused} {
+		require.Equal(t, slices.Contains(expected, sentinel), errors.Is(err, sentinel), "errors.Is(%v, %v)", err, sentinel)
+	}
+}
+
+func TestOutcomeCoversAllAttempts(t *testing.T) {
+	for name, test := range map[string]struct {
+		answers  []answer
+		expected []error
+	}{
+		"temporary failures":       {[]answer{unavailableAnswer, unknownAnswer, abortedAnswer, overloadedAnswer, savedAnswer}, nil},
+		"quota is not retried":     {[]answer{overQuotaAnswer}, []error{ErrNotSaved, ErrRefused}},
+		"denied after not saved":   {[]answer{unavailableAnswer, deniedAnswer}, []error{ErrNotSaved, ErrRefused}},
+		"denied after unknown":     {[]answer{unknownAnswer, unavailableAnswer, deniedAnswer}, []error{ErrOutcomeUnknown}},
+		"denied after lost result": {[]answer{abortedAnswer, deniedAnswer}, []error{ErrOutcomeUnknown}},
+		"refused after unknown":    {[]answer{unknownAnswer, overQuotaAnswer}, []error{ErrNotSaved, ErrRefused}},
+		"outcome is unspecified":   {[]answer{{code: connect.CodeInternal}}, []error{ErrOutcomeUnknown}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForBothCalls(t, func(t *testing.T, write writeFunc) {
+				c := startFakeCluster(t, test.answers...)
+				requireSentinels(t, write(t.Context(), c.client), test.expected...)
+				requestIDs := c.listRequestIDs()
+				require.NotEmpty(t, requestIDs[0])
+				require.Equal(t, slices.Repeat(requestIDs[:1], len(test.answers)), requestIDs)
+			})
+		})
+	}
+}
+
+func TestEarlierAttemptKeepsTheOutcomeUnknown(t *testing.T) {
+	runForBothCalls(t, func(t *testing.T, write writeFunc) {
+		c := startFakeCluster(t, deniedAnswer)
+		err := write(WithEarlierAttempt(t.Context()), c.client)
+		requireSentinels(t, err, ErrOutcomeUnknown)
+		require.ErrorContains(t, err, c.listRequestIDs()[0])
+	})
+}
+
+func TestOverloadIsReturnedAfterFewAttempts(t *testing.T) {
+	runForBothCalls(t, func(t *testing.T, write writeFunc) {
+		c := startFakeCluster(t, overloadedAnswer)
+		err := write(t.Context(), c.client)
+		requireSentinels(t, err, ErrNotSaved)
+		require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(err))
+		require.Contains(t, []int{4, 5}, len(c.listRequestIDs()))
+	})
+}
+
+func TestStoppedControllersAreAvoided(t *testing.T) {
+	runForBothCalls(t, func(t *testing.T, write writeFunc) {
+		c := startFakeCluster(t, savedAnswer)
+		c.servers[0].Close()
+		for range 4 {
+			require.NoError(t, write(t.Context(), c.client))
+		}
+	})
+}
+
+func TestWriteWithoutAControllerIsNotSaved(t *testing.T) {
+	c := startFakeCluster(t, savedAnswer)
+	for _, server := range c.servers {
+		server.Close()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+	defer cancel()
+	_, err := c.client.Write(ctx, &fathomv1.WriteRequest{})
+	requireSentinels(t, err, ErrNotSaved)
+}
+
+func TestEachCallGetsItsOwnRequestID(t *testing.T) {
+	c := startFakeCluster(t, savedAnswer)
+	request := &fathomv1.WriteRequest{}
+	for _, service := range []interface {
+		Write(context.Context, *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error)
+	}{c.client, c.client.NetworkServiceClient, c.client.NetworkServiceClient} {
+		_, err := service.Write(t.Context(), request)
+		require.NoError(t, err)
+	}
+	require.Len(t, slices.Compact(c.listRequestIDs()), 3)
+}
+
+func TestConcurrentWritesGetTheirOwnResults(t *testing.T) {
+	c := startFakeCluster(t, savedAnswer)
+	var writers sync.WaitGroup
+	for version := range uint64(3 * maxBatchLength) {
+		writers.Go(func() {
+			response, err := c.client.Write(t.Context(), &fathomv1.WriteRequest{ExpectedVersion: &version})
+			assert.NoError(t, err)
+			assert.Equal(t, version+1, response.GetVersion())
+		})
+	}
+	writers.Wait()
+}
+
+func TestRouterPrefersTheLeader(t *testing.T) {
+	router := newWriteRouter(nil, []*endpoint{{address: "leader"}, {address: "follower"}})
+	defer router.close()
+	leader, follower := newWriteStream(), newWriteStream()
+	router.streams = map[string]*writeStream{"leader": leader, "follower": follower}
+	addresses := slices.Repeat([]string{"follower"}, 9)
+	addresses[model.ShardOfName("acme", 8)] = "leader"
+	router.mergeLeaderAddresses(addresses)
+	router.mergeLeaderAddresses(make([]string, 9))
+
+	require.Same(t, leader, router.findStream(" acme ", nil))
+	require.Same(t, follower, router.findStream("acme", leader))
+	delete(router.streams, "follower")
+	require.Same(t, leader, router.findStream("acme", leader))
+}
