@@ -1,0 +1,44 @@
+package bootstrap
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/shard"
+)
+
+const goldenPath = "testdata/format-1.json"
+
+func TestGoldenFileSignsTheSameToken(t *testing.T) {
+	file, err := LoadFile(goldenPath)
+	require.NoError(t, err)
+	require.Equal(t, shard.Bootstrap{ClusterID: "golden", ShardCount: 9, Members: []shard.Member{{Name: "controller-1", PeerAddress: "192.0.2.1:7401"}}}, file.Bootstrap)
+	require.Equal(t, "fathom_1_CYQMk3SkMv8O_eLQWlqvL3kFS7S9ccg44peSCzGjc74", file.TokenKey.Sign(token.InitialID))
+}
+
+func TestLoadFileRefusesALaterFormat(t *testing.T) {
+	content, err := os.ReadFile(goldenPath)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), FileName)
+	require.NoError(t, os.WriteFile(path, bytes.Replace(content, []byte(": 1,"), []byte(": 99,"), 1), 0o600))
+	_, err = LoadFile(path)
+	require.ErrorContains(t, err, "format_version 99")
+}
+
+func TestUsageMarkerBelongsToOneCluster(t *testing.T) {
+	marker := NewUsageMarker(filepath.Join(t.TempDir(), FileName))
+	isSet := func(clusterID string) bool {
+		result, err := marker.IsSet(clusterID)
+		require.NoError(t, err)
+		return result
+	}
+	require.False(t, isSet("first"))
+	require.NoError(t, marker.Set("first"))
+	require.True(t, isSet("first"))
+	require.False(t, isSet("second"))
+}

@@ -1,0 +1,80 @@
+package machine
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+const testHostID = 1 << 8
+
+func (m *testTenants) newBoundWrite(requestID string, registryIndex uint64, operations ...*fathomv1.Operation) *commandv1.Write {
+	write := m.newWrite(requestID, operations...)
+	write.HostIds, write.RegistryIndex = map[string]uint64{"host-1": testHostID}, registryIndex
+	return write
+}
+
+func TestRetryAfterSnapshotReturnsTheFirstResult(t *testing.T) {
+	m := newTestTenants(t)
+	refusedWrite, savedWrite := m.newWrite("refused", newPortDeletion("web")), m.newWrite("saved", newPortCreation("web", ""))
+	refusal, saved := m.applyWrite(refusedWrite), m.applyWrite(savedWrite)
+	require.Equal(t, fathomv1.Outcome_OUTCOME_REFUSED, refusal.Error.Outcome)
+	require.EqualValues(t, 2, saved.Write.Version)
+
+	m.reload()
+	require.True(t, refusal.EqualVT(m.applyWrite(refusedWrite)))
+	require.True(t, saved.EqualVT(m.applyWrite(savedWrite)))
+	require.Equal(t, 2, m.published.recordCount)
+}
+
+func TestHostBarrierRejectsOnlyTheStaleAttempt(t *testing.T) {
+	m := newTestTenants(t)
+	require.Nil(t, m.applyWrite(m.newBoundWrite("before", 4, newPortCreation("db", "host-1"))).Error)
+	barrier := &commandv1.TenantCommand{HostBarrier: &commandv1.HostBarrier{RegistryIndex: 5, HostId: testHostID}}
+	require.Equal(t, 1, m.applyCommand(barrier).HostPortCount)
+
+	m.reload()
+	creation := newPortCreation("web", "host-1")
+	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, m.applyWrite(m.newBoundWrite("after", 4, creation)).Error.Outcome)
+	require.Nil(t, m.applyWrite(m.newBoundWrite("after", 5, creation)).Error)
+}
+
+func TestDeparturesLastUntilTheHostHasSettled(t *testing.T) {
+	m := newTestTenants(t)
+	var tenantID uint64
+	for _, requestID := range []string{"first", "second"} {
+		tenantID = m.applyWrite(m.newBoundWrite(requestID, 1, newPortCreation("web", "host-1"), newPortDeletion("web"))).Write.TenantId
+	}
+	m.reload()
+	for _, settledIndex := range []uint64{0, m.position.Index - 1} {
+		m.Departures.Prune(func(_, index uint64) bool { return index <= settledIndex })
+		require.Equal(t, []uint64{testHostID}, m.Departures.ListHosts(tenantID))
+	}
+	m.Departures.Prune(func(_, _ uint64) bool {
+		m.Departures.add(departure{tenantID, 2 * testHostID, m.position.Index + 1})
+		return true
+	})
+	require.Equal(t, []uint64{2 * testHostID}, m.Departures.ListHosts(tenantID), "a departure that was added during Prune")
+}
+
+func TestRestoreRefusesEveryTruncation(t *testing.T) {
+	m := newTestTenants(t)
+	encoded := encodeSnapshot(t, m)
+	for size := range encoded {
+		require.Error(t, m.Restore(m.position, bytes.NewReader(encoded[:size])), "%d of %d bytes", size, len(encoded))
+	}
+}
+
+func TestLaterFormatVersionIsNotApplied(t *testing.T) {
+	m := newTestTenants(t)
+	entries := m.newEntries(&commandv1.TenantCommand{})
+	entries[0].Command, _ = (&commandv1.TenantCommand{FormatVersion: FormatVersion + 1}).MarshalVT()
+	require.Panics(t, func() { m.Apply(entries) })
+
+	header, _ := (&commandv1.SnapshotChunk{Header: &commandv1.SnapshotHeader{FormatVersion: FormatVersion + 1}}).MarshalVT()
+	require.ErrorContains(t, m.Restore(m.position, bytes.NewReader(append([]byte{byte(len(header))}, header...))), "format version")
+}

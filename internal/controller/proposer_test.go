@@ -1,0 +1,97 @@
+package controller
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/shard"
+)
+
+// testProposer is a proposer whose log commits an entry when the test says so.
+type testProposer struct {
+	*proposer
+	t         *testing.T
+	quorumErr error
+	// commits and writeCounts have an element for each proposed entry.
+	commits     []func()
+	writeCounts []int
+}
+
+func newTestProposer(t *testing.T) *testProposer {
+	p := &testProposer{t: t}
+	p.proposer = newProposer(func(encoded []byte, done func(shard.Result, error)) {
+		var command commandv1.TenantCommand
+		require.NoError(t, command.UnmarshalVT(encoded))
+		result := &machine.TenantCommandResult{}
+		for range command.Writes {
+			result.Writes = append(result.Writes, &commandv1.Result{})
+		}
+		p.commits = append(p.commits, func() { done(shard.Result{Value: result}, nil) })
+		p.writeCounts = append(p.writeCounts, len(command.Writes))
+	}, func() error { return p.quorumErr }, &notify.Signal{})
+	return p
+}
+
+// submitWrite returns the results that the write has received so far.
+func (p *testProposer) submitWrite(tenant string, cost int, receiptTime time.Time) *[]*commandv1.Result {
+	results := new([]*commandv1.Result)
+	done := func(result *commandv1.Result) { *results = append(*results, result) }
+	require.NoError(p.t, p.submit(queuedWrite{tenant, receiptTime, &commandv1.Write{}, cost, done}))
+	return results
+}
+
+func (p *testProposer) sendProposals() {
+	for _, send := range p.prepareProposals(nil) {
+		send()
+	}
+}
+
+// futureTime is the receipt time of writes that must not expire.
+var futureTime = time.Now().Add(time.Hour)
+
+func TestLargeWriteSharesNoEntryAndWaitsForItsPredecessor(t *testing.T) {
+	p := newTestProposer(t)
+	first := p.submitWrite("large", 1000, futureTime)
+	p.submitWrite("large", 1000, futureTime)
+	p.submitWrite("small-1", 1, futureTime)
+	p.submitWrite("small-2", 1, futureTime)
+	p.sendProposals()
+	require.Equal(t, []int{2, 1}, p.writeCounts)
+	p.commits[1]()
+	require.Len(t, *first, 1)
+	p.sendProposals()
+	require.Equal(t, []int{2, 1, 1}, p.writeCounts)
+}
+
+func TestDelayedWriteIsRefusedInsteadOfProposed(t *testing.T) {
+	p := newTestProposer(t)
+	results := p.submitWrite("acme", 1, time.Now().Add(-2*maxQueueDelay))
+	p.sendProposals()
+	require.Empty(t, p.commits)
+	require.Len(t, *results, 1)
+	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, (*results)[0].Error.Outcome)
+	require.EqualValues(t, connect.CodeResourceExhausted, (*results)[0].Error.Code)
+}
+
+func TestQuorumLossAnswersEachWriteOnce(t *testing.T) {
+	p := newTestProposer(t)
+	proposed := p.submitWrite("acme", 1, futureTime)
+	p.sendProposals()
+	queued := p.submitWrite("acme", 1, futureTime)
+	p.quorumErr = errors.New("no quorum")
+	p.sendProposals()
+	p.commits[0]()
+	require.Len(t, *proposed, 1)
+	require.Equal(t, fathomv1.Outcome_OUTCOME_UNKNOWN, (*proposed)[0].Error.Outcome)
+	require.Len(t, *queued, 1)
+	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, (*queued)[0].Error.Outcome)
+	require.ErrorIs(t, p.submit(queuedWrite{}), p.quorumErr)
+}
