@@ -1,0 +1,56 @@
+#!/usr/bin/env bash
+# Checks rejoin.pml with spin: the protocol has no violation, each mutation has
+# one, and both ways to rejoin are reachable. Needs spin and a C compiler.
+#
+# usage: spec/check.sh [--full]     --full adds larger bounds
+set -euo pipefail
+
+model=$(dirname "$(realpath "$0")")/rejoin.pml
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+cd "$work_directory"
+
+# check_model EXPECTED MACRO... searches all states. EXPECTED is "safe", "violation" or "reachable".
+check_model() {
+  local expected=$1 actual=incomplete optimization=-O0
+  shift
+  [[ $expected == safe ]] && optimization=-O2
+  spin -o2 -a "${@/#/-D}" "$model"
+  cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
+  ./pan -E -n -m1000 -w24 >output.txt || true
+  if grep -Eq 'assertion violated.*(committedLog|termsWithLeader)' output.txt; then
+    actual=violation
+  elif grep -Eq 'assertion violated.*(grantTerm|wereAllSilent)' output.txt; then
+    actual=reachable
+  elif grep -q 'errors: 0' output.txt && ! grep -Eq 'not completed|depth too small' output.txt; then
+    actual=safe
+  fi
+  printf '%-10s %10s states  %s\n' "$actual" "$(awk '/states, stored/ { print $1 }' output.txt)" "$*"
+  if [[ $actual != "$expected" ]]; then
+    cat output.txt
+    echo "error: the result is $actual, expected $expected" >&2
+    exit 1
+  fi
+}
+
+# CANDIDATES is the number of nodes that campaign. DAMAGEABLE is the bit set of
+# nodes that may lose data. ROLLBACK=0 allows only an empty disk.
+old_disk=(NODES=3 CANDIDATES=3 DAMAGEABLE=1 ROLLBACK=1 ASYNC_WRITES=0 MAX_TERM=2 MAX_LENGTH=2)
+cold_start=(NODES=3 CANDIDATES=1 DAMAGEABLE=3 ROLLBACK=0 ASYNC_WRITES=1 MAX_TERM=2 MAX_LENGTH=1 MAX_RESTARTS=3)
+
+check_model safe "${old_disk[@]}" MAX_RESTARTS=1
+check_model reachable "${old_disk[@]}" MAX_RESTARTS=1 WITNESS_GRANT
+for mutation in NO_REJOIN QUORUM_OF_REPORTS GRANT_WITHOUT_MARKER KEEP_OLD_TERM NO_ABSTENTION \
+  NO_VOTE_FLOOR CAMPAIGN_WHILE_FENCED NO_PROGRESS_RESET; do
+  check_model violation "${old_disk[@]}" MAX_RESTARTS=1 "MUTATION_$mutation"
+done
+
+check_model safe "${cold_start[@]}"
+check_model reachable "${cold_start[@]}" WITNESS_COLD_START
+
+if [[ ${1:-} == --full ]]; then
+  check_model safe "${old_disk[@]}" MAX_RESTARTS=2
+  check_model safe NODES=3 CANDIDATES=3 DAMAGEABLE=1 ROLLBACK=0 ASYNC_WRITES=1 MAX_TERM=2 MAX_LENGTH=1 MAX_RESTARTS=3
+  check_model safe NODES=3 CANDIDATES=3 DAMAGEABLE=1 ROLLBACK=0 ASYNC_WRITES=0 MAX_TERM=3 MAX_LENGTH=2 MAX_RESTARTS=1
+  check_model safe NODES=5 CANDIDATES=2 DAMAGEABLE=4 ROLLBACK=0 ASYNC_WRITES=0 MAX_TERM=2 MAX_LENGTH=1 MAX_RESTARTS=1
+fi
