@@ -26,7 +26,7 @@ type Delta struct {
 // delta with its effect. It retains nothing of change. An error means that change
 // does not follow this state, which may be partly modified and must be reloaded.
 func (s *Shard) Apply(change *statev1.Change, delta *Delta) error {
-	tenant := s.tenants[change.TenantId]
+	tenant := s.Tenant(change.TenantId)
 	switch {
 	case change.CreateTenant && tenant != nil:
 		return fmt.Errorf("change creates tenant %d, which exists", change.TenantId)
@@ -61,7 +61,7 @@ func (s *Shard) removeTenant(tenant *Tenant, delta *Delta) {
 	for tenant.firstPortSlot != 0 {
 		tenant.removePort(tenant.firstPortSlot, delta)
 	}
-	delete(s.tenants, tenant.id)
+	s.tenants.remove(tenant.id)
 }
 
 func (t *Tenant) applyMutation(mutation *statev1.Mutation, delta *Delta) error {

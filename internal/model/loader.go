@@ -126,7 +126,7 @@ func (l *Loader) loadTenant(encoded []byte) error {
 	if err != nil {
 		return fmt.Errorf("tenant %d: %w", buffer.id, err)
 	}
-	if l.shard.tenants[buffer.id] != nil {
+	if l.shard.Tenant(buffer.id) != nil {
 		return fmt.Errorf("tenant %d appears twice", buffer.id)
 	}
 	tenant := l.shard.addTenant(buffer.id, buffer.version)
@@ -153,7 +153,7 @@ func (l *Loader) loadPort(encoded []byte) error {
 	if err := port.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	tenant := l.shard.tenants[port.TenantId]
+	tenant := l.shard.Tenant(port.TenantId)
 	if tenant == nil {
 		return fmt.Errorf("port %d names unknown tenant %d", port.Id, port.TenantId)
 	}

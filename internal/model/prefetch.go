@@ -24,17 +24,21 @@ type Prefetcher struct {
 }
 
 type prefetchLookup struct {
-	shard                                 *Shard
-	tenantID                              uint64
-	tenant                                *Tenant
-	sourceHash, destinationHash, hostHash uint32
-	destination                           *portRecord
+	shard                                             *Shard
+	tenant                                            *Tenant
+	destinationAddress                                netip.Addr
+	tenantHash, sourceHash, destinationHash, hostHash uint32
+	// tenantSlot and destinationSlot are 0 if the hash is not in the index.
+	tenantSlot, destinationSlot uint32
+	// isRouted means that destinationHash is that of the ID of a next hop.
+	isRouted bool
 }
 
 // Add adds a packet of a tenant of shard to the batch.
 func (p *Prefetcher) Add(shard *Shard, tenantID, sourcePortID uint64, destinationAddress netip.Addr) {
 	p.lookups = append(p.lookups, prefetchLookup{
-		shard: shard, tenantID: tenantID, sourceHash: hashID(sourcePortID), destinationHash: hashAddress(tenantID, destinationAddress),
+		shard: shard, destinationAddress: destinationAddress,
+		tenantHash: hashID(tenantID), sourceHash: hashID(sourcePortID), destinationHash: hashAddress(tenantID, destinationAddress),
 	})
 }
 
@@ -42,7 +46,11 @@ func (p *Prefetcher) Add(shard *Shard, tenantID, sourcePortID uint64, destinatio
 func (p *Prefetcher) Load(registry *Registry) {
 	if len(p.lookups) > 1 {
 		p.runStep(registry, (*Prefetcher).addIndexEntries)
-		p.runStep(registry, (*Prefetcher).addPortsAndRules)
+		p.runStep(registry, (*Prefetcher).addPorts)
+		p.runStep(registry, (*Prefetcher).addTenant)
+		p.runStep(registry, (*Prefetcher).addRulesAndRoutes)
+		p.runStep(registry, (*Prefetcher).addNextHopIndexEntry)
+		p.runStep(registry, (*Prefetcher).addNextHop)
 		p.runStep(registry, (*Prefetcher).addHostIndexEntry)
 		p.runStep(registry, (*Prefetcher).addHost)
 	}
@@ -65,48 +73,77 @@ func (p *Prefetcher) runStep(registry *Registry, addLines func(*Prefetcher, *Reg
 }
 
 func (p *Prefetcher) addIndexEntries(_ *Registry, lookup *prefetchLookup) {
-	if lookup.tenant = lookup.shard.tenants[lookup.tenantID]; lookup.tenant != nil {
-		addRecords(p, lookup.tenant, 1)
-	}
+	p.addHashEntry(&lookup.shard.tenants.byID, lookup.tenantHash)
 	p.addHashEntry(&lookup.shard.ports.byID, lookup.sourceHash)
 	p.addHashEntry(&lookup.shard.ports.byAddress, lookup.destinationHash)
 }
 
-func (p *Prefetcher) addPortsAndRules(_ *Registry, lookup *prefetchLookup) {
-	ports, tenant := &lookup.shard.ports, lookup.tenant
+func (p *Prefetcher) addPorts(_ *Registry, lookup *prefetchLookup) {
+	tenants, ports := &lookup.shard.tenants, &lookup.shard.ports
+	lookup.tenantSlot = addIndexedRecord(p, &tenants.byID, &tenants.records, lookup.tenantHash)
+	addIndexedRecord(p, &ports.byID, &ports.records, lookup.sourceHash)
+	lookup.destinationSlot = addIndexedRecord(p, &ports.byAddress, &ports.records, lookup.destinationHash)
+}
+
+func (p *Prefetcher) addTenant(_ *Registry, lookup *prefetchLookup) {
+	if lookup.tenantSlot != 0 {
+		lookup.tenant = *lookup.shard.tenants.records.get(lookup.tenantSlot)
+		addRecords(p, lookup.tenant, 1)
+	}
+}
+
+func (p *Prefetcher) addRulesAndRoutes(_ *Registry, lookup *prefetchLookup) {
+	tenant := lookup.tenant
 	if tenant == nil {
 		return
 	}
-	if slot := ports.byID.find(lookup.sourceHash, acceptSlot); slot != 0 {
-		addRecords(p, ports.records.get(slot), 1)
-	}
-	if slot := ports.byAddress.find(lookup.destinationHash, acceptSlot); slot != 0 {
-		lookup.destination = ports.records.get(slot)
-		addRecords(p, lookup.destination, 1)
-	} else {
+	if lookup.destinationSlot == 0 {
 		addRecords(p, unsafe.SliceData(tenant.routes), len(tenant.routes))
 	}
 	if tenant.rules.index == nil {
 		addRecords(p, unsafe.SliceData(tenant.rules.records), len(tenant.rules.records))
 		addRecords(p, unsafe.SliceData(tenant.rules.terms), len(tenant.rules.terms))
+	} else {
+		addRecords(p, tenant.rules.index, 1)
+	}
+}
+
+func (p *Prefetcher) addNextHopIndexEntry(_ *Registry, lookup *prefetchLookup) {
+	if lookup.tenant == nil || lookup.destinationSlot != 0 {
+		return
+	}
+	if route := lookup.tenant.routes.findLongestMatch(lookup.destinationAddress); route != nil {
+		lookup.isRouted, lookup.destinationHash = true, hashID(route.nextHopPortID)
+		p.addHashEntry(&lookup.shard.ports.byID, lookup.destinationHash)
+	}
+}
+
+func (p *Prefetcher) addNextHop(_ *Registry, lookup *prefetchLookup) {
+	if ports := &lookup.shard.ports; lookup.isRouted {
+		lookup.destinationSlot = addIndexedRecord(p, &ports.byID, &ports.records, lookup.destinationHash)
 	}
 }
 
 func (p *Prefetcher) addHostIndexEntry(registry *Registry, lookup *prefetchLookup) {
-	if lookup.destination != nil {
-		lookup.hostHash = hashID(lookup.destination.hostID)
+	if lookup.destinationSlot != 0 {
+		lookup.hostHash = hashID(lookup.shard.ports.records.get(lookup.destinationSlot).hostID)
 		p.addHashEntry(&registry.hostsByID, lookup.hostHash)
 	}
 }
 
 func (p *Prefetcher) addHost(registry *Registry, lookup *prefetchLookup) {
-	if slot := registry.hostsByID.find(lookup.hostHash, acceptSlot); slot != 0 {
-		addRecords(p, registry.hosts.get(slot), 1)
-	}
+	addIndexedRecord(p, &registry.hostsByID, &registry.hosts, lookup.hostHash)
 }
 
-// acceptSlot skips the comparison of keys, which would wait for the record.
-func acceptSlot(uint32) bool { return true }
+// addIndexedRecord adds the first record with this hash, and returns its slot or 0. It does not
+// compare keys, which would wait for the record.
+func addIndexedRecord[T any](p *Prefetcher, index *hashIndex, records *slab[T], hash uint32) uint32 {
+	slot := index.find(hash, func(uint32) bool { return true })
+	if slot != 0 {
+		addRecords(p, records.get(slot), 1)
+	}
+	return slot
+}
 
 func (p *Prefetcher) addHashEntry(index *hashIndex, hash uint32) {
 	if index.count > 0 {

@@ -2,7 +2,6 @@ package model
 
 import (
 	"iter"
-	"maps"
 	"sync/atomic"
 )
 
@@ -16,7 +15,7 @@ type Options struct {
 type Shard struct {
 	index        int
 	nextCounter  uint64
-	tenants      map[uint64]*Tenant
+	tenants      tenantTable
 	ports        portTable
 	captureCount atomic.Uint64
 }
@@ -24,7 +23,7 @@ type Shard struct {
 // NewShard returns the empty state of the tenant shard with this index.
 func NewShard(index int, options Options) *Shard {
 	return &Shard{
-		index: index, nextCounter: 1, tenants: map[uint64]*Tenant{},
+		index: index, nextCounter: 1,
 		ports: portTable{indexHosts: options.IndexHosts},
 	}
 }
@@ -33,13 +32,13 @@ func NewShard(index int, options Options) *Shard {
 func (s *Shard) Index() int { return s.index }
 
 // Tenant returns the tenant with this ID, or nil.
-func (s *Shard) Tenant(id uint64) *Tenant { return s.tenants[id] }
+func (s *Shard) Tenant(id uint64) *Tenant { return s.tenants.get(id) }
 
 // Tenants iterates over the tenants in no particular order.
-func (s *Shard) Tenants() iter.Seq[*Tenant] { return maps.Values(s.tenants) }
+func (s *Shard) Tenants() iter.Seq[*Tenant] { return s.tenants.iterate }
 
 // TenantCount returns the number of tenants.
-func (s *Shard) TenantCount() int { return len(s.tenants) }
+func (s *Shard) TenantCount() int { return s.tenants.byID.count }
 
 // Port returns the port with this ID.
 func (s *Shard) Port(id uint64) (Port, bool) {
@@ -62,20 +61,20 @@ func (s *Shard) PortsOnHost(hostID uint64) iter.Seq[Port] {
 // IsDeleted reports whether no tenant or port has this ID and none ever will.
 // An absent ID that is not deleted may appear in a later change.
 func (s *Shard) IsDeleted(id uint64) bool {
-	return CounterOfID(id) < s.nextCounter && s.tenants[id] == nil && s.ports.findByID(id) == 0
+	return CounterOfID(id) < s.nextCounter && s.Tenant(id) == nil && s.ports.findByID(id) == 0
 }
 
 // JumpEpoch raises the ID counter and every tenant's version to at least epoch.
 func (s *Shard) JumpEpoch(epoch uint64) {
 	s.nextCounter = max(s.nextCounter, epoch)
-	for _, tenant := range s.tenants {
+	for tenant := range s.Tenants() {
 		tenant.version = max(tenant.version, epoch)
 	}
 }
 
 func (s *Shard) addTenant(id, version uint64) *Tenant {
 	tenant := &Tenant{id: id, version: version, shard: s, captureCount: s.captureCount.Load()}
-	s.tenants[id] = tenant
+	s.tenants.insert(tenant)
 	s.recordID(id)
 	return tenant
 }

@@ -37,13 +37,13 @@ func (s *Shard) Capture() *Snapshot {
 	snapshot := &Snapshot{
 		header: &statev1.SnapshotHeader{
 			FormatVersion: SnapshotFormatVersion, ShardIndex: uint32(s.index), NextCounter: s.nextCounter,
-			TenantCount: uint64(len(s.tenants)), PortCount: uint64(s.PortCount()),
+			TenantCount: uint64(s.TenantCount()), PortCount: uint64(s.PortCount()),
 		},
-		tenants:   make([]capturedTenant, 0, len(s.tenants)),
+		tenants:   make([]capturedTenant, 0, s.TenantCount()),
 		ports:     s.ports.records.capture(),
 		overflows: s.ports.overflows.capture(),
 	}
-	for _, tenant := range s.tenants {
+	for tenant := range s.Tenants() {
 		rules := ruleTable{records: tenant.rules.records, terms: tenant.rules.terms}
 		snapshot.tenants = append(snapshot.tenants, capturedTenant{tenant.id, tenant.version, rules, tenant.routes})
 	}
