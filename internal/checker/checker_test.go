@@ -59,6 +59,13 @@ func TestPlantedViolationIsFound(t *testing.T) {
 			}
 			b.read(50_000, &simv1.Read{Version: 1})
 		}},
+		{"stale read among reads that an outage held", PromiseDurability, "not linearizable", func(b *builder) {
+			for index := range 200 {
+				b.driver.AddRead(&simv1.Read{InvokeTime: toTime(index), ReturnTime: toTime(5000), TenantId: acme, Version: 1})
+			}
+			b.write(acme, 300, denyIngress("db"))
+			b.read(400, &simv1.Read{Version: 1})
+		}},
 		{"version issued twice", PromiseDurability, "repeats a version", func(b *builder) {
 			b.write(acme, 100, denyIngress("db"))
 			b.driver.AddWrite(buildWrite(acme, 2, 200, denyIngress("web")))

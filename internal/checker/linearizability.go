@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/anishathalye/porcupine"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
 
 const (
@@ -75,7 +77,7 @@ func (t *tenant) listCalls() (calls []call, problem string) {
 	for _, write := range t.savedWrites {
 		observed = append(observed, call{invokeTime: write.InvokeTime, returnTime: write.ReturnTime, version: write.Version, isWrite: true})
 	}
-	for _, read := range t.reads {
+	for _, read := range selectDecisiveReads(t.reads) {
 		observed = append(observed, call{invokeTime: read.InvokeTime, returnTime: read.ReturnTime, version: read.Version})
 	}
 	slices.SortStableFunc(observed, func(a, b call) int { return cmp.Compare(a.version, b.version) })
@@ -98,6 +100,21 @@ func (t *tenant) listCalls() (calls []call, problem string) {
 		calls, current = append(calls, entry), entry.version
 	}
 	return calls, ""
+}
+
+// selectDecisiveReads returns, for each version, the read that returned first and the one that was invoked last. If
+// those are linearizable, so are the others; and the search is exponential in the number of concurrent reads.
+func selectDecisiveReads(reads []*simv1.Read) (decisive []*simv1.Read) {
+	byVersion := map[uint64][]*simv1.Read{}
+	for _, read := range reads {
+		byVersion[read.Version] = append(byVersion[read.Version], read)
+	}
+	for _, group := range byVersion {
+		decisive = append(decisive,
+			slices.MinFunc(group, func(a, b *simv1.Read) int { return cmp.Compare(a.ReturnTime, b.ReturnTime) }),
+			slices.MaxFunc(group, func(a, b *simv1.Read) int { return cmp.Compare(a.InvokeTime, b.InvokeTime) }))
+	}
+	return slices.Compact(decisive)
 }
 
 // explainOrder names two calls whose real-time order contradicts their version order.

@@ -75,12 +75,11 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 		t         *tenant
 		timelines map[uint32]*reportTimeline
 	)
-	var fileEndTime *int64
+	var fileEndTime int64
 	visit := func(record history.Report) {
 		findings.ReportCount++
-		*fileEndTime = max(*fileEndTime, record.Time)
+		fileEndTime = max(fileEndTime, record.Time)
 		next := report{origin.convertTime(record.Time), record.Version}
-		origin.endTime = max(origin.endTime, next.time)
 		if timelines == nil || record.TenantID != tenantID {
 			tenantID, t, timelines = record.TenantID, c.tenants[record.TenantID], origin.reports[record.TenantID]
 			if timelines == nil {
@@ -108,10 +107,11 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 		}
 	}
 	for index, file := range origin.files {
-		fileEndTime = &origin.fileEndTimes[index]
+		fileEndTime = origin.fileEndTimes[index]
 		if _, err := file.Read(history.Visitor{Report: visit}); err != nil {
 			return err
 		}
+		origin.fileEndTimes[index], origin.endTime = fileEndTime, max(origin.endTime, origin.convertTime(fileEndTime))
 	}
 	return nil
 }

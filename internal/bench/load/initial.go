@@ -5,7 +5,9 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
+	"github.com/cenkalti/backoff/v5"
 	"golang.org/x/sync/errgroup"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -18,8 +20,8 @@ const (
 	maxOperationsPerWrite = 1000
 	// loadConcurrency is the number of tenants that are loaded, or deleted, at a time.
 	loadConcurrency = 128
-	// loadAttemptCount bounds the attempts of a write of the initial state that the cluster is too busy to save.
-	loadAttemptCount = 20
+	// loadTimeout bounds the attempts of one write that the cluster is too busy to save.
+	loadTimeout = 5 * time.Minute
 )
 
 // LoadInitialState creates all tenants with their initial resources.
@@ -33,9 +35,11 @@ func (d *Driver) DeleteTenants(ctx context.Context) error {
 		if d.tenantIDs[tenant] == 0 {
 			return nil
 		}
-		_, err := d.target.Client.Write(ctx, &fathomv1.WriteRequest{
-			Tenant:     d.plan.Tenants[tenant].Name,
-			Operations: []*fathomv1.Operation{{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}},
+		_, err := writePersistently(ctx, func(int) (*fathomv1.WriteResponse, error) {
+			return d.target.Client.Write(ctx, &fathomv1.WriteRequest{
+				Tenant:     d.plan.Tenants[tenant].Name,
+				Operations: []*fathomv1.Operation{{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}},
+			})
 		})
 		return err
 	})
@@ -66,7 +70,9 @@ func (d *Driver) loadTenant(ctx context.Context, index int32) error {
 	}
 	var results []*fathomv1.OperationResult
 	for batch := range slices.Chunk(operations, maxOperationsPerWrite) {
-		response, err := d.writePersistently(ctx, index, "load-"+strconv.Itoa(len(results)), batch)
+		response, err := writePersistently(ctx, func(attempt int) (*fathomv1.WriteResponse, error) {
+			return d.write(ctx, index, "load-"+strconv.Itoa(len(results))+"-"+strconv.Itoa(attempt), 0, batch)
+		})
 		if err != nil {
 			return err
 		}
@@ -80,12 +86,15 @@ func (d *Driver) loadTenant(ctx context.Context, index int32) error {
 	return nil
 }
 
-// writePersistently repeats a write that was not saved for a temporary reason, each time with a new request ID.
-func (d *Driver) writePersistently(ctx context.Context, tenant int32, requestID string, operations []*fathomv1.Operation) (*fathomv1.WriteResponse, error) {
-	for attempt := 1; ; attempt++ {
-		response, err := d.write(ctx, tenant, requestID+"-"+strconv.Itoa(attempt), 0, operations)
-		if !errors.Is(err, client.ErrNotSaved) || errors.Is(err, client.ErrRefused) || attempt == loadAttemptCount {
-			return response, err
+// writePersistently repeats write while it is not saved for a temporary reason. Each attempt needs a new request ID.
+func writePersistently(ctx context.Context, write func(attempt int) (*fathomv1.WriteResponse, error)) (*fathomv1.WriteResponse, error) {
+	attempt := 0
+	return backoff.Retry(ctx, func() (*fathomv1.WriteResponse, error) {
+		attempt++
+		response, err := write(attempt)
+		if !errors.Is(err, client.ErrNotSaved) || errors.Is(err, client.ErrRefused) {
+			return response, backoff.Permanent(err)
 		}
-	}
+		return nil, err
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(10*time.Millisecond)), backoff.WithMaxElapsedTime(loadTimeout))
 }
