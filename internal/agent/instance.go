@@ -166,7 +166,7 @@ func (i *instance) countSocketDrops(now core.Time) {
 
 // scheduleWork starts the timer, the save and the report that the state machine needs. host.mutex must be held.
 func (i *instance) scheduleWork(now core.Time) {
-	if deadline := i.machine.NextDeadline(); deadline != 0 && (i.timerAt == 0 || deadline < i.timerAt) {
+	if deadline := i.machine.NextDeadline(); deadline != 0 && deadline != i.timerAt {
 		i.timerAt = deadline
 		i.timer.Reset(deadline - now)
 	}

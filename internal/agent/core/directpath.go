@@ -110,13 +110,15 @@ func (m *Machine) checkDirectPath(now Time, p *port, rule *directRule, header *g
 		}
 		return false
 	}
-	switch rule.liveness.requestConfirmation(now, length) {
+	rule.liveness.recordPacket(now, length)
+	switch rule.liveness.requestConfirmation(now) {
 	case requestNone:
 	case requestInBand:
 		header.Flags |= geneve.FlagConfirm
 	case requestByProbe:
 		m.sendProbe(now, p, rule, output)
 	}
+	m.tailProbes.watchPath(p, rule)
 	return true
 }
 

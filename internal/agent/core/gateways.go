@@ -37,24 +37,23 @@ type gateway struct {
 	address  netip.AddrPort
 	state    gatewayState
 	liveness liveness
-	sentAt   Time
 	// sentCount is the number of data packets since the last answer.
 	sentCount int
 }
 
 // recordPacket records a data packet of length bytes that is sent at now, and returns the request that is due with it.
 func (g *gateway) recordPacket(now Time, length int, isPoolCurrent bool) confirmationRequest {
-	isSparse := now-g.sentAt > minSparsePacketGap
-	g.sentAt = now
+	isSparse := now-g.liveness.sentAt > minSparsePacketGap
+	g.liveness.recordPacket(now, length)
 	g.sentCount++
 	if isPoolCurrent && isSparse && g.state == gatewayUp && g.liveness.unansweredSince == 0 &&
 		g.sentCount < sparseConfirmPacketCount && now-g.liveness.confirmedAt < sparseConfirmInterval {
 		return requestNone
 	}
-	return g.liveness.requestConfirmation(now, length)
+	return g.liveness.requestConfirmation(now)
 }
 
-// gatewaySelector selects the gateways that a host uses. It has no timer: packets drive it, so an idle host sends nothing.
+// gatewaySelector selects the gateways that a host uses. Packets drive it, so an idle host sends nothing.
 type gatewaySelector struct {
 	// pool is in preference order; the first preferredCount are current and not draining.
 	pool           []gateway
@@ -167,6 +166,7 @@ func (m *Machine) sendToGateway(now Time, header *geneve.Header, payload []byte,
 		m.probeGateway(now, selected, output)
 	}
 	m.sendDatagram(selected.address, header, payload, output)
+	m.watchGateways()
 	if s.isDegraded && now >= s.probeAt {
 		m.probeGateways(now, output)
 	}

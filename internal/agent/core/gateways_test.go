@@ -54,6 +54,8 @@ func TestFlowsSpreadOverFirstGatewaysWithFewChecks(t *testing.T) {
 	require.ElementsMatch(t, gateways[:2], traffic.listUsed())
 	require.InDelta(t, 5000, traffic.dataCounts[gateways[0]], 250)
 	require.LessOrEqual(t, traffic.checkCount, 200)
+	host.advance(100 * time.Millisecond)
+	require.LessOrEqual(t, len(host.takeDatagrams()), 2, "one probe for each gateway follows the traffic")
 	host.advance(time.Hour)
 	require.Empty(t, host.takeDatagrams(), "an idle host probes nothing")
 }
@@ -105,9 +107,10 @@ func TestSparseTrafficIsRarelyConfirmedWhilePoolIsCurrent(t *testing.T) {
 	runFlows(host, 2*time.Second)
 
 	runFlowsAtInterval(host, 10*time.Millisecond, 300*time.Millisecond, gateways[0])
-	require.NotContains(t, runFlows(host, time.Second, gateways[0]).listUsed(), gateways[0], "busy traffic is checked as often as before")
+	require.NotContains(t, runFlows(host, time.Second, gateways[0]).listUsed(), gateways[0], "busy traffic leaves within 300 ms")
 	runFlows(host, 2*time.Second)
 
+	runFlowsAtInterval(host, 100*time.Millisecond, 100*time.Millisecond) // Answers the probes that follow busy traffic.
 	host.advance(time.Hour)
 	require.Equal(t, 100, runFlowsAtInterval(host, time.Second, 100*time.Second).checkCount, "without a frontend every sparse packet is checked")
 }

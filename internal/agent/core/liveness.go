@@ -25,6 +25,11 @@ type liveness struct {
 	// unansweredLength is the payload length of that request. Later requests and probes are at least as long, so that
 	// a next hop that loses only long datagrams is not confirmed by short ones.
 	unansweredLength int
+
+	// sentAt and sentLength describe the last data packet. runLength counts the packets since the last request or the
+	// last silence of tailProbeDelay.
+	sentAt                Time
+	sentLength, runLength int
 }
 
 // probePadding is all zeros.
@@ -40,16 +45,28 @@ const (
 	requestByProbe
 )
 
-// requestConfirmation returns the request that is due with a packet of length bytes that is sent at now.
-func (l *liveness) requestConfirmation(now Time, length int) confirmationRequest {
+func (l *liveness) recordPacket(now Time, length int) {
+	if now-l.sentAt >= tailProbeDelay {
+		l.runLength = 0
+	}
+	l.sentAt, l.sentLength = now, min(length, len(probePadding))
+	l.runLength++
+}
+
+func (l *liveness) recordRequest(now Time) {
+	l.requestedAt, l.runLength = now, 0
+	if l.unansweredSince == 0 {
+		l.unansweredSince, l.unansweredLength = now, l.sentLength
+	}
+}
+
+// requestConfirmation returns the request that is due with the packet that recordPacket has just recorded.
+func (l *liveness) requestConfirmation(now Time) confirmationRequest {
 	if l.confirmedAt != 0 && now-l.confirmedAt < confirmInterval || l.unansweredSince != 0 && now-l.requestedAt < confirmRetryInterval {
 		return requestNone
 	}
-	l.requestedAt = now
-	if l.unansweredSince == 0 {
-		l.unansweredSince, l.unansweredLength = now, min(length, len(probePadding))
-	}
-	if length < l.unansweredLength {
+	l.recordRequest(now)
+	if l.sentLength < l.unansweredLength {
 		return requestByProbe
 	}
 	return requestInBand

@@ -49,6 +49,7 @@ type Machine struct {
 	holds         holdQueue
 	returns       returnLimiter
 	lastRejectAt  Time
+	tailProbes    tailProbes
 
 	counters counters
 	report   pendingReport
@@ -152,7 +153,11 @@ func (m *Machine) SetAttached(now Time, portID uint64, isAttached bool, output O
 
 // NextDeadline returns the time at which HandleTimers has work, or 0 if it has none.
 func (m *Machine) NextDeadline() Time {
-	return getEarlier(getEarlier(m.sweepAt, m.ruleReportAt), getEarlier(m.holds.expiresAt, m.report.dropsDueAt))
+	var earliest Time
+	for _, deadline := range [...]Time{m.sweepAt, m.ruleReportAt, m.holds.expiresAt, m.report.dropsDueAt, m.tailProbes.gatewaysDueAt, m.tailProbes.pathsDueAt} {
+		earliest = getEarlier(earliest, deadline)
+	}
+	return earliest
 }
 
 // getEarlier returns the earlier of two deadlines, where 0 means none.
@@ -176,6 +181,12 @@ func takeIfDue(deadline *Time, now Time) bool {
 func (m *Machine) HandleTimers(now Time, output Output) {
 	if takeIfDue(&m.holds.expiresAt, now) {
 		m.expireHolds(now, output)
+	}
+	if takeIfDue(&m.tailProbes.gatewaysDueAt, now) {
+		m.probeSilentGateways(now, output)
+	}
+	if takeIfDue(&m.tailProbes.pathsDueAt, now) {
+		m.probeSilentPaths(now, output)
 	}
 	if takeIfDue(&m.ruleReportAt, now) {
 		m.reportRules(now)

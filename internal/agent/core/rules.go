@@ -49,6 +49,8 @@ type directRule struct {
 	liveness       liveness
 	probeAt        Time
 	probeInterval  time.Duration
+	// isWatched is true while the rule is in tailProbes.paths.
+	isWatched bool
 
 	// The counts and isSolicited cover the time from meteredSince.
 	sentBytes, receivedBytes uint64

@@ -1,0 +1,47 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// minRetransmissionTimeout is that of Linux TCP.
+const minRetransmissionTimeout = 200 * time.Millisecond
+
+var window = slices.Repeat([][]byte{request}, 10)
+
+func TestFirstRetransmissionAvoidsFailedDirectPath(t *testing.T) {
+	clientHost, serverHost := newOffloadedPair(t)
+	clientHost.send(client, window...)
+	for range 20 {
+		exchange(clientHost, serverHost)
+		clientHost.advance(minRetransmissionTimeout / 20)
+	}
+	clientHost.send(client, request)
+	require.Empty(t, exchange(clientHost, serverHost), "a path that works stays in use after a pause")
+
+	clientHost.send(client, window...)
+	clientHost.takeDatagrams()
+	clientHost.advance(minRetransmissionTimeout)
+	require.Equal(t, serverHostAddress, clientHost.takeDatagram().destination)
+	clientHost.send(client, request)
+	require.Len(t, exchange(clientHost), 1)
+	require.False(t, clientHost.Status().DirectRules[0].Confirmed)
+}
+
+func TestFirstRetransmissionAvoidsFailedGateway(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	host.send(client, request)
+	failed := host.takeDatagram().destination
+	host.receiveGatewayReply(failed)
+
+	host.send(client, window...)
+	host.takeDatagrams()
+	host.advance(minRetransmissionTimeout)
+	require.Equal(t, failed, host.takeDatagram().destination)
+	host.send(client, request)
+	require.NotEqual(t, failed, exchange(host)[0].destination)
+}
