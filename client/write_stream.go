@@ -95,7 +95,7 @@ func (s *writeStream) run(ctx context.Context, service fathomv1connect.NetworkSe
 	var sender sync.WaitGroup
 	sender.Go(func() {
 		// A failed send also fails Receive, which returns the cause.
-		defer call.CloseRequest()
+		defer func() { _ = call.CloseRequest() }()
 		for {
 			select {
 			case <-ctx.Done():

@@ -28,7 +28,7 @@ type replica struct {
 	pendingProposalBytes atomic.Int64
 
 	mutex  sync.Mutex
-	status ShardStatus
+	status ReplicaStatus
 }
 
 // committedEntry is an entry on its way to the state machine.

@@ -130,7 +130,7 @@ func (g *group) tick(isPollTick bool) {
 		g.tickLeadership()
 	} else if g.raft != nil {
 		// Lets the lease of a dead leader expire, without campaigning.
-		g.raft.TickQuiesced() //nolint:staticcheck // No other call advances the election timer alone.
+		g.raft.TickQuiesced()
 	}
 	if !isPollTick {
 		return

@@ -133,7 +133,7 @@ func TestSnapshotsBoundTheDiskAndRestoreALaggingFollower(t *testing.T) {
 	for _, n := range c.nodes {
 		c.waitUntil(func() error {
 			if names, err := n.disk.List(dataDirectory + "/data/snapshots"); err != nil || len(names) != 1 {
-				return fmt.Errorf("%s has snapshots %q, expected one (error %v)", n.member.Name, names, err)
+				return errors.Join(fmt.Errorf("%s has snapshots %q, expected one", n.member.Name, names), err)
 			}
 			return nil
 		})

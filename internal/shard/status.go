@@ -9,8 +9,8 @@ import (
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 )
 
-// ShardStatus is this node's view of one shard.
-type ShardStatus struct {
+// ReplicaStatus is this node's view of one shard.
+type ReplicaStatus struct {
 	// IsServing is set when the replica has rejoined, caught up once, and is in
 	// the cluster's current epoch. Until then its state must not be exposed.
 	IsServing bool
@@ -44,12 +44,12 @@ type Status struct {
 	// WaitReason is empty if every shard is serving.
 	WaitReason string
 	Members    []MemberStatus
-	Shards     []ShardStatus
+	Shards     []ReplicaStatus
 }
 
 // ShardStatus returns the status of one shard without waiting for I/O. It
 // panics if shardIndex is out of range.
-func (n *Node) ShardStatus(shardIndex int) ShardStatus { return n.replicas[shardIndex].getStatus() }
+func (n *Node) ShardStatus(shardIndex int) ReplicaStatus { return n.replicas[shardIndex].getStatus() }
 
 // Status works without a quorum.
 func (n *Node) Status() Status {
@@ -67,7 +67,7 @@ func (n *Node) Status() Status {
 		status.Members = append(status.Members, MemberStatus{
 			Member: Member{
 				ID: member.Id, Name: member.Name, PeerAddress: member.PeerAddress, Metadata: member.Metadata,
-				IsLearner: slices.ContainsFunc(status.Shards, func(shard ShardStatus) bool {
+				IsLearner: slices.ContainsFunc(status.Shards, func(shard ReplicaStatus) bool {
 					return shard.configuration != nil && !slices.Contains(shard.configuration.VoterIds, member.Id)
 				}),
 			},
@@ -90,17 +90,17 @@ func (n *Node) Members() []Member {
 func (n *Node) publishStopped(reason string) {
 	n.reachableIDs.Store(new([]uint64))
 	for _, replica := range n.replicas {
-		replica.setStatus(ShardStatus{WaitReason: reason, Applied: replica.getStatus().Applied})
+		replica.setStatus(ReplicaStatus{WaitReason: reason, Applied: replica.getStatus().Applied})
 	}
 }
 
-func (r *replica) getStatus() ShardStatus {
+func (r *replica) getStatus() ReplicaStatus {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.status
 }
 
-func (r *replica) setStatus(status ShardStatus) {
+func (r *replica) setStatus(status ReplicaStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.status = status
@@ -112,7 +112,7 @@ func (r *replica) newUnavailableError() error {
 }
 
 func (g *group) publishStatus() {
-	status := ShardStatus{
+	status := ReplicaStatus{
 		IsServing:         g.isServing(),
 		LeaderName:        findMemberByID(g.engine.getRoster(), g.leaderID).GetName(),
 		IsLeader:          g.isLeader(),
