@@ -15,7 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -64,6 +66,7 @@ func BenchmarkController(b *testing.B) {
 			{name: "Kill", rate: 5000, fail: f.Kill, recover: f.Start},
 			{name: "KillAt50000PerSecond", rate: 50_000, fail: f.Kill, recover: f.Start},
 			{name: "Pause", rate: 5000, fail: f.Pause, recover: f.Resume},
+			{name: "Stalls", rate: 5000, hasStalls: true},
 		} {
 			b.Run(load.name, func(b *testing.B) { f.measureCPU(b, func() int { return f.runLoad(b, load) }) })
 		}
@@ -136,6 +139,16 @@ func (f *fleet) newRandomPortCreation() *fathomv1.Operation {
 	return newPortCreation(formatPortName(int(f.nextPort.Add(1))), fmt.Sprintf("host-%d", rand.IntN(f.hostCount)))
 }
 
+// writeUntilAdmitted repeats a write while a rate limit refuses it.
+func (c *testCluster) writeUntilAdmitted(b *testing.B, tenant string, operations ...*fathomv1.Operation) error {
+	for {
+		_, err := c.client.Write(b.Context(), newWrite(tenant, operations...))
+		if connect.CodeOf(err) != connect.CodeResourceExhausted || errors.Is(err, client.ErrRefused) || !errors.Is(err, client.ErrNotSaved) {
+			return err
+		}
+	}
+}
+
 // loadState enrolls the hosts and creates ten ports for each. Tenant sizes follow a power law.
 func (f *fleet) loadState(b *testing.B) (portCount int) {
 	_, publicKey, err := auth.GenerateKey()
@@ -165,7 +178,7 @@ func (f *fleet) loadState(b *testing.B) (portCount int) {
 				operations = append(operations, f.newRandomPortCreation())
 			}
 			for batch := range slices.Chunk(operations, 1000) {
-				if _, err := f.client.Write(b.Context(), newWrite(formatTenantName(tenant), batch...)); err != nil {
+				if err := f.writeUntilAdmitted(b, formatTenantName(tenant), batch...); err != nil {
 					return err
 				}
 			}
@@ -221,6 +234,8 @@ type writeLoad struct {
 	name                 string
 	rate                 int
 	isOneTenant, isUnary bool
+	// hasStalls pauses one controller each second, for 50, 100, ... 500 ms in turn.
+	hasStalls bool
 	// batchesPerSecond adds writes of 1,000 operations, and floodWriterCount a closed loop of them, in tenant 1.
 	batchesPerSecond, floodWriterCount int
 	// fail and recover are applied to controller-2 after one and two thirds of the duration.
@@ -236,6 +251,7 @@ type writeSample struct {
 func (f *fleet) runLoad(b *testing.B, load writeLoad) (writeCount int) {
 	ctx, cancel := context.WithCancel(b.Context())
 	var background, writers sync.WaitGroup
+	termSum := f.sumTerms(b)
 	f.startBackgroundLoad(ctx, b, load, &background)
 	var batchSamples []writeSample
 	if load.batchesPerSecond > 0 {
@@ -280,8 +296,18 @@ func (f *fleet) runLoad(b *testing.B, load writeLoad) (writeCount int) {
 	require.NoError(b, f.WaitUntilReady(b.Context(), f.ListNames(inventory.Controller)...))
 	// The feed delivers the last versions within this time.
 	time.Sleep(time.Second)
+	b.ReportMetric(float64(f.sumTerms(b)-termSum), "elections")
 	f.reportLatency(b, map[string][]writeSample{"": samples, "batch-": batchSamples})
 	return len(samples)
+}
+
+func (f *fleet) sumTerms(b *testing.B) (sum uint64) {
+	status, err := f.client.GetStatus(b.Context(), &fathomv1.GetStatusRequest{})
+	require.NoError(b, err)
+	for _, shard := range status.Shards {
+		sum += shard.Term
+	}
+	return sum
 }
 
 // runBatches creates 1,000 ports in one write and deletes them in the next. It samples the creations.
@@ -320,6 +346,18 @@ func (f *fleet) startBackgroundLoad(ctx context.Context, b *testing.B, load writ
 			}
 		})
 	}
+	if load.hasStalls {
+		background.Go(func() {
+			names := f.ListNames(inventory.Controller)
+			for index := range int(benchmarkDuration.Seconds()) {
+				name, duration := names[index%len(names)], time.Duration(1+index%10)*50*time.Millisecond
+				assert.NoError(b, f.Pause(name))
+				time.Sleep(duration)
+				assert.NoError(b, f.Resume(name))
+				time.Sleep(time.Second - duration)
+			}
+		})
+	}
 	if load.fail != nil {
 		background.Go(func() {
 			for _, action := range []func(...string) error{load.fail, load.recover} {
@@ -350,10 +388,15 @@ func (f *fleet) reportLatency(b *testing.B, samplesByPrefix map[string][]writeSa
 	}
 	clear(f.feedTimes.times)
 	b.ReportMetric(float64(len(latencies["failure"])), "failures")
-	for name, sorted := range latencies {
-		slices.Sort(sorted)
-		for label, quantile := range map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1} {
-			b.ReportMetric(sorted[int(quantile*float64(len(sorted)-1))].Seconds()*1000, name+"-"+label+"-ms")
-		}
+	for name, values := range latencies {
+		reportQuantiles(b, name, values, "p50", "p99", "max")
+	}
+}
+
+func reportQuantiles(b *testing.B, name string, latencies []time.Duration, labels ...string) {
+	slices.Sort(latencies)
+	for _, label := range labels {
+		quantile := map[string]float64{"p50": 0.5, "p99": 0.99, "max": 1}[label]
+		b.ReportMetric(latencies[int(quantile*float64(len(latencies)-1))].Seconds()*1000, name+"-"+label+"-ms")
 	}
 }

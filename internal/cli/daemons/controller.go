@@ -12,7 +12,11 @@ import (
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/controller"
 	"fathom.example/fathom/internal/controller/bootstrap"
+	"fathom.example/fathom/internal/daemon"
 )
+
+// controllerGCPercent is low because most of a controller's heap has no pointers to scan.
+const controllerGCPercent = 50
 
 func init() { register(newControllerCommand) }
 
@@ -25,6 +29,7 @@ func newControllerCommand() *cobra.Command {
 				return fmt.Errorf("%s %q: expected the IP:PORT at which other machines reach this one", flagName, address)
 			}
 		}
+		daemon.SetDefaultGCPercent(controllerGCPercent)
 		config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
 		if config.Authority, err = auth.LoadAuthority(shared.CredentialsDirectory); err != nil {
 			return err
