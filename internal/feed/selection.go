@@ -25,6 +25,8 @@ const (
 	probeTimeout   = 2 * time.Second
 	minSearchDelay = 50 * time.Millisecond
 	maxSearchDelay = 500 * time.Millisecond
+	// offerCollectionTime ends a search after its first offer, so that silent sources do not hold it until probeTimeout.
+	offerCollectionTime = 250 * time.Millisecond
 	// maxPeerProbes bounds the peers that one search dials.
 	maxPeerProbes = 3
 )
@@ -93,7 +95,16 @@ func (c *subscription) getDelay() time.Duration {
 	if heartbeat == nil {
 		return max(0, silence-snapshotSilenceAllowance)
 	}
+	// During an election every source is as stale as a silent one. Doubling a long silence prefers those that answer.
+	if silence > maxSourceDelay {
+		silence *= 2
+	}
 	return getReportedDelay(heartbeat) + silence
+}
+
+// getOfferDelay is getDelay for a subscription that has not started.
+func (c *subscription) getOfferDelay() time.Duration {
+	return getReportedDelay(c.offer) + time.Since(c.offeredAt)
 }
 
 // getReportedDelay includes the stable lag, because a controller that hears no gateway stalls version reports.
@@ -124,13 +135,16 @@ func (s *Subscriber) findSource(ctx context.Context) *subscription {
 	for pendingCount := len(addresses); pendingCount > 0 && ctx.Err() == nil; pendingCount-- {
 		select {
 		case candidate := <-results:
-			if candidate != nil && (best == nil || getReportedDelay(candidate.offer) < getReportedDelay(best.offer)) {
+			if candidate != nil && best == nil {
+				time.AfterFunc(offerCollectionTime, cancel)
+			}
+			if candidate != nil && (best == nil || candidate.getOfferDelay() < best.getOfferDelay()) {
 				best, candidate = candidate, best
 			}
 			closeCandidate(candidate)
 		case <-ctx.Done():
 		}
-		if best != nil && getReportedDelay(best.offer) < maxSourceDelay-switchMargin {
+		if best != nil && best.getOfferDelay() < maxSourceDelay-switchMargin {
 			break
 		}
 	}
@@ -145,7 +159,7 @@ func (s *Subscriber) isImprovement(candidate *subscription) bool {
 	if s.current == nil {
 		return true
 	}
-	candidateDelay, currentDelay := getReportedDelay(candidate.offer), s.current.getDelay()
+	candidateDelay, currentDelay := candidate.getOfferDelay(), s.current.getDelay()
 	if s.current.isFromPeer() && !candidate.isFromPeer() && candidateDelay < maxSourceDelay {
 		return true
 	}
@@ -206,7 +220,7 @@ func (s *Subscriber) readOffer(candidate *subscription) error {
 	if err := readWithTimeout(candidate.conn, &frame, probeTimeout); err != nil {
 		return err
 	}
-	candidate.offer = frame.GetHeartbeat()
+	candidate.offer, candidate.offeredAt = frame.GetHeartbeat(), time.Now()
 	head, positions := DecodePositions(candidate.offer.GetHead()), s.GetPositions()
 	// A fresh source that is slightly behind catches up before it streams; a stale one may never.
 	isAboutToCover := head.Epoch == positions.Epoch && convertMilliseconds(candidate.offer.GetStalenessMs()) < maxSourceDelay

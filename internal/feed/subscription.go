@@ -19,6 +19,7 @@ type subscription struct {
 	conn    *wire.Conn
 	// offer is the heartbeat with which the source answered Hello.
 	offer          *feedv1.Heartbeat
+	offeredAt      time.Time
 	barrierResults chan *feedv1.BarrierResult
 	done           chan struct{}
 	loader         Loader
