@@ -135,6 +135,7 @@ func testReadsAreLinearizable(t *testing.T, c *testCluster) {
 }
 
 func testTenantPagination(t *testing.T, c *testCluster) {
+	requireError(t, getError(c.client.ListTenants(t.Context(), &fathomv1.ListTenantsRequest{PageToken: "a/b"})), connect.CodeInvalidArgument, `page_token "a/b"`)
 	var expected, listed []string
 	for index := range 10 {
 		expected = append(expected, fmt.Sprintf("paged-%d", index))

@@ -190,6 +190,9 @@ func listPage[T any](names *nameTable, namespace scope, page Page, describe func
 	if err != nil {
 		return nil, "", err
 	}
+	if _, err := NormalizeName("page_token", page.After); err != nil && page.After != "" {
+		return nil, "", newInvalidError("page_token", page.After, "not the next_page_token of this list")
+	}
 	var items []T
 	var lastName string
 	for entry := range names.iterate(namespace, page.After) {
