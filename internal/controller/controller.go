@@ -143,6 +143,12 @@ func newServer(config Config, peerListener net.Listener) (*server, error) {
 	machines := []shard.StateMachine{s.system}
 	for index := 1; index < shardCount; index++ {
 		tenants := machine.NewTenants(index, shardCount, s.source)
+		tenants.OnRemoteWrite = func(tenant string, writesPerSecond, operationCount int) {
+			// A replica that catches up applies old writes faster than they were made.
+			if s.getStaleness(index) <= maxStaleness {
+				s.rateLimiter.CountRemoteWrite(tenant, writesPerSecond, operationCount, time.Now())
+			}
+		}
 		machines = append(machines, tenants)
 		s.tenantShards[index] = &tenantShard{Tenants: tenants, index: index, proposer: newProposer(
 			func(command []byte, done func(shard.Result, error)) { s.node.ProposeAsync(index, command, done) },

@@ -72,7 +72,6 @@ func (l *RateLimiter) Admit(tenant string, writesPerSecond, operationCount int, 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	rates := l.getRates(tenant, writesPerSecond, now)
-	rates.operations.decay(now)
 	l.operations.decay(now)
 	operationLimit := max(MinOperationLimit, 2*writesPerSecond)
 	switch {
@@ -86,6 +85,19 @@ func (l *RateLimiter) Admit(tenant string, writesPerSecond, operationCount int, 
 	rates.operations.count += float64(operationCount)
 	l.operations.count += float64(operationCount)
 	return nil
+}
+
+// CountRemoteWrite counts a write that another controller admitted, so that the limits hold across controllers.
+// To keep it cheap, a tenant with a high quota is counted only once it has used this controller too.
+func (l *RateLimiter) CountRemoteWrite(tenant string, writesPerSecond, operationCount int, now time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if 2*writesPerSecond >= MinOperationLimit && l.tenants[tenant] == nil {
+		return
+	}
+	rates := l.getRates(tenant, writesPerSecond, now)
+	rates.writes.ReserveN(now, 1)
+	rates.operations.count += float64(operationCount)
 }
 
 // computeLagLimit returns the operations per second that any tenant may have at this lag.
@@ -109,5 +121,6 @@ func (l *RateLimiter) getRates(tenant string, writesPerSecond int, now time.Time
 		rates = &tenantRates{writes: rate.NewLimiter(rate.Limit(writesPerSecond), burstSeconds*writesPerSecond)}
 		l.tenants[tenant] = rates
 	}
+	rates.operations.decay(now)
 	return rates
 }

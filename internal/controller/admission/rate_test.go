@@ -70,6 +70,20 @@ func TestStalledReplicasDoNotStopAllWrites(t *testing.T) {
 	require.NoError(t, limiter.Admit("second", defaultWriteRate, 1, now))
 }
 
+func TestLimitHoldsAcrossControllers(t *testing.T) {
+	const writesPerSecond = 10
+	var limiters [2]RateLimiter
+	admittedCount := 0
+	for step := range loadSeconds * 1000 {
+		now := startTime.Add(time.Duration(step) * time.Millisecond)
+		if limiters[step%2].Admit("acme", writesPerSecond, 1, now) == nil {
+			limiters[1-step%2].CountRemoteWrite("acme", writesPerSecond, 1, now)
+			admittedCount++
+		}
+	}
+	require.InDelta(t, writesPerSecond*(loadSeconds+burstSeconds), admittedCount, 1)
+}
+
 func TestIdleTenantsAreForgotten(t *testing.T) {
 	var limiter RateLimiter
 	measureAdmittedRates(&limiter, floodLoad, burstLoad)

@@ -53,6 +53,9 @@ type Tenants struct {
 	base
 	// Departures is maintained by Apply and pruned by the caller.
 	Departures Departures
+	// OnRemoteWrite, if set before the first Apply, is told of each saved write that
+	// another controller admitted. It must not block.
+	OnRemoteWrite func(tenant string, writesPerSecond, operationCount int)
 
 	catalog               *catalog.Shard
 	audit                 *audit.Log
@@ -146,6 +149,9 @@ func (t *Tenants) applyEntry(entry *shard.Entry) {
 			written, err := t.executeWrite(entry, write, &requests[index])
 			if err != nil {
 				return nil, err
+			}
+			if !entry.IsLocal && t.OnRemoteWrite != nil {
+				t.OnRemoteWrite(requests[index].GetTenant(), int(t.catalog.Quota(written.TenantID).GetMaxWritesPerSecond()), len(written.Results))
 			}
 			data, err := written.Change.MarshalVT()
 			mustSucceed(err)
