@@ -8,9 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -161,13 +159,16 @@ func (s *session) runSearch() {
 			continue
 		case <-time.After(plan.delay - lastDuration):
 		}
+		releaseSlot := host.runtime.handshakes.acquire(s.ctx)
 		var reason searchReason
 		s.withLock(func() { reason = s.getSearchReason(host.runtime.getTime()) })
 		if reason != plan.reason {
+			releaseSlot()
 			continue
 		}
 		startedAt := time.Now()
 		conn, staleness, err := s.connect(plan)
+		releaseSlot()
 		if s.concludeAttempt(plan, conn, staleness, err) {
 			return
 		}
@@ -282,7 +283,6 @@ func (s *session) connect(plan attempt) (*connection, time.Duration, error) {
 	if err != nil {
 		return nil, 0, fmt.Errorf("%w: %w", errUnreachable, err)
 	}
-	defer host.runtime.handshakes.acquire(s.ctx)()
 	ctx, cancel := context.WithTimeoutCause(s.ctx, plan.handshakeTimeout, errHandshakeTimeout)
 	defer cancel()
 	stopTimeout := context.AfterFunc(ctx, func() { socket.Close() })
@@ -313,34 +313,5 @@ func newDefaultDial(localAddress netip.Addr) func(context.Context, string) (net.
 	dialer := wire.NewDialer(localAddress)
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		return dialer.DialContext(ctx, "tcp", address)
-	}
-}
-
-const (
-	handshakeSlotsPerProcessor = 16
-	// maxHandshakeSlotDuration keeps handshakes with an unresponsive frontend from blocking the others.
-	maxHandshakeSlotDuration = 50 * time.Millisecond
-)
-
-// handshakeLimiter paces the TLS handshakes of a Runtime. Without it, thousands of hosts that reconnect at once
-// would delay each other's packets, and all exceed their handshake timeout together.
-type handshakeLimiter chan struct{}
-
-func newHandshakeLimiter() handshakeLimiter {
-	return make(handshakeLimiter, handshakeSlotsPerProcessor*min(runtime.GOMAXPROCS(0), maxDefaultPollerCount))
-}
-
-// acquire waits for a slot or for the end of ctx, and returns the function that releases the slot.
-func (slots handshakeLimiter) acquire(ctx context.Context) (release func()) {
-	select {
-	case slots <- struct{}{}:
-	case <-ctx.Done():
-		return func() {}
-	}
-	free := sync.OnceFunc(func() { <-slots })
-	timer := time.AfterFunc(maxHandshakeSlotDuration, free)
-	return func() {
-		timer.Stop()
-		free()
 	}
 }
