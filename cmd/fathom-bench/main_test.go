@@ -53,6 +53,8 @@ type result struct {
 	DeliveryCount  int `json:"delivery_count"`
 	Violations     []struct{ Description string }
 	Faults         []analysis.Recovery
+	WaitCount      int             `json:"wait_count"`
+	FanOut         analysis.FanOut `json:"fan_out"`
 }
 
 // runAndCheck requires a run without violations. It does not require a pass, which depends on the machine's load.
@@ -83,6 +85,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	directory := t.TempDir()
 	decoded, _ := runAndCheck(t, "run", "../../workloads/faults.yaml", "--scale", "0.002", "--duration", "12s", "--output-dir", directory)
 	require.Greater(t, len(decoded.Faults), 5)
+	require.Positive(t, decoded.WaitCount)
 	run, err := record.Load(directory)
 	require.NoError(t, err)
 	require.Empty(t, run.Failures, "seed %d", run.Seed)
@@ -138,6 +141,10 @@ func TestRunOnExistingClusterAndCheckAgain(t *testing.T) {
 	require.FileExists(t, filepath.Join(directory, "latency.svg"))
 	_, repeatedOutput := runAndCheck(t, "check", directory)
 	require.JSONEq(t, string(output), string(repeatedOutput))
+	verdict, stderr, exitCode := runBench(t, "check", filepath.Join(directory, record.HistoryDirectoryName))
+	require.Zero(t, exitCode, stderr)
+	require.Contains(t, string(verdict), fmt.Sprintf(" %d deliveries", decoded.DeliveryCount))
+	require.Positive(t, decoded.FanOut.Full.EntryCount)
 
 	run, err := record.Load(directory)
 	require.NoError(t, err)
@@ -161,6 +168,7 @@ func TestBadInputIsRefused(t *testing.T) {
 	absent := filepath.Join(t.TempDir(), "absent")
 	for expected, arguments := range map[string][]string{
 		`--scale: "0" must be positive`:  {"run", reference, "--scale", "0"},
+		"--start-time: 5 must be within": {"run", reference, "--start-time", "5"},
 		"expected table or json":         {"run", reference, "-o", "xml"},
 		"is not empty":                   {"run", reference, "--output-dir", binaryDirectory},
 		"no cluster in directory":        {"run", reference, "--cluster", absent, "--output-dir", absent},

@@ -160,3 +160,46 @@ func TestTrafficAndRecoveryFigures(t *testing.T) {
 		Fault: run.Faults[0], AtSeconds: 0.4, WritesUnavailable: 300, HostsCurrent: 600, HostsConnected: 400, ForwardingGap: 150, Ready: 120,
 	}}, result.Faults)
 }
+
+func TestReconnectionIgnoresLaterRebalancing(t *testing.T) {
+	run := newRun()
+	for index, count := range []int{10, 9, 10, 4, 7, 10, 9, 10} {
+		run.Fleet = append(run.Fleet, record.FleetSample{Time: startTime + int64(index)*1e9, ConnectedHostCount: count})
+	}
+	require.Equal(t, 5*time.Second, measureReconnection(run, 0, stats.Infinite))
+}
+
+func TestLevelsDistinguishLeakFromWarmupAndSpikes(t *testing.T) {
+	run := newRun()
+	run.Duration = 30 * time.Minute
+	for minute := range 30 {
+		sample := record.ResourceSample{
+			Time: startTime + int64(minute)*int64(time.Minute), Role: "frontend", ProcessCount: 1,
+			MaxResidentBytes: float64(min(minute, 10)) * 50e6, Goroutines: 100 + 2*float64(minute), OpenFiles: 100,
+		}
+		if minute > 26 {
+			sample.OpenFiles = 5000
+		}
+		run.Resources = append(run.Resources, sample)
+	}
+	require.Equal(t, []Level{
+		{"resident_mb", [3]float64{250, 500, 500}, true}, {"disk_mb", [3]float64{}, true},
+		{"goroutines", [3]float64{110, 130, 150}, false}, {"open_files", [3]float64{100, 100, 100}, true},
+	}, summarizeResources(run)[0].Levels)
+}
+
+func TestFanOutCountsOnlySavedChangesBetweenSamples(t *testing.T) {
+	run := newRun()
+	for _, milliseconds := range []int64{200, 700, 1200} {
+		run.Resources = append(run.Resources, record.ResourceSample{Time: startTime + milliseconds*1e6, Frontend: record.FrontendCounts{
+			Entries: 40, MaxEntriesPerHost: 7, ReprogrammedHosts: 3, ReprogrammingBytes: 200, VersionMessages: 25, SentBytes: 900,
+		}})
+	}
+	c := newCollector(run)
+	for _, due := range []time.Duration{100, 300, 600, 800} {
+		addWrite(c, 1, due*time.Millisecond, time.Millisecond, simv1.Outcome_OUTCOME_SAVED)
+	}
+	addWrite(c, 1, 400*time.Millisecond, time.Millisecond, simv1.Outcome_OUTCOME_NOT_SAVED)
+	require.Equal(t, FanOut{EntryCount: 40, MaxEntriesPerHost: 7, HostsPerChange: 1.5, BytesPerChange: 100, VersionMessagesPerSecond: 50, BytesPerSecond: 1800},
+		c.buildResult(&checker.Result{}).FanOut)
+}

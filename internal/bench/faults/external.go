@@ -48,16 +48,16 @@ func convertUnixSeconds(seconds float64) int64 { return int64(math.Round(seconds
 
 // convert validates the declaration, and returns one interval per target.
 func (d declaration) convert(run *record.Run) (intervals []*simv1.Fault, err error) {
-	startTime := convertUnixSeconds(d.Start)
+	startTime, endTime, latestTime := convertUnixSeconds(d.Start), convertUnixSeconds(d.End), run.StartTime+int64(run.Duration+declarationTolerance)
 	switch {
 	case historyKinds[d.Kind] == 0:
 		return nil, fmt.Errorf("kind: %q is not a fault of a process", d.Kind)
 	case len(d.Targets) == 0:
 		return nil, errors.New("targets: must not be empty")
-	case startTime < run.StartTime-int64(declarationTolerance) || startTime > run.StartTime+int64(run.Duration+declarationTolerance):
+	case startTime < run.StartTime-int64(declarationTolerance) || startTime > latestTime:
 		return nil, fmt.Errorf("start: %.3f is not within %s of the run, which started at %d", d.Start, declarationTolerance, run.StartTime/1e9)
-	case d.End != 0 && !(d.End >= d.Start):
-		return nil, fmt.Errorf("end: %.3f is before start %.3f", d.End, d.Start)
+	case d.End != 0 && (endTime < startTime || endTime > latestTime):
+		return nil, fmt.Errorf("end: %.3f is before start %.3f, or more than %s after the run", d.End, d.Start, declarationTolerance)
 	}
 	for _, name := range d.Targets {
 		if !processNamePattern.MatchString(name) {

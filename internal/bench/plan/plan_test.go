@@ -225,3 +225,12 @@ func BenchmarkGenerateFullFleet(b *testing.B) {
 		generatePlan(b, "reference.yaml", workload.Overrides{ChangeRate: 50_000})
 	}
 }
+
+func TestFullFanOutMultipliesEachTenantsPortsByItsHosts(t *testing.T) {
+	p := &Plan{
+		Tenants: []Tenant{{Ports: Range{0, 4}}, {Ports: Range{4, 2}}},
+		Ports:   []Port{{Host: 1}, {Host: 2}, {Host: 3}, {Host: 3}, {Host: 3}, {Host: 3}},
+		Changes: []Change{{Tenant: 0}, {Tenant: 1}},
+	}
+	require.Equal(t, FullFanOut{EntryCount: 14, MaxEntriesPerHost: 6, HostsPerChange: 2}, p.ComputeFullFanOut(3))
+}
