@@ -122,7 +122,8 @@ func (c *Cluster) launchProcess(process inventory.Process) error {
 	command.Dir, command.Stdout, command.Stderr = c.Directory, log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if !c.IsDetached {
-		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+		// A session of its own would be a scheduler autogroup, which starves the caller and ignores its priority.
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	}
 	if err := command.Start(); err != nil {
 		return err
