@@ -177,6 +177,9 @@ func (g *group) stepPeerMessage(message *raftpb.Message) {
 // step ignores errors, which only say that Raft dropped the message.
 func (g *group) step(message *raftpb.Message) {
 	g.isDirty = true
+	if message.GetFrom() == g.leaderID {
+		g.leadership.leaderContactTick = g.engine.tickCount
+	}
 	_ = g.raft.Step(message)
 }
 

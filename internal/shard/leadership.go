@@ -23,8 +23,10 @@ const (
 
 type leadershipState struct {
 	// campaignTick is the tick of an early campaign, or 0.
-	campaignTick    uint64
-	nextBalanceTime time.Time
+	campaignTick uint64
+	// leaderContactTick is the tick of the last message from the leader.
+	leaderContactTick uint64
+	nextBalanceTime   time.Time
 }
 
 func (g *group) setLeader(leaderID uint64) {
@@ -35,7 +37,7 @@ func (g *group) setLeader(leaderID uint64) {
 	g.proposals.isBlocked = false
 	g.reads.isRequestDue, g.reads.isRequestInFlight = true, false
 	if leaderID != 0 {
-		g.leadership.campaignTick = 0
+		g.leadership.campaignTick, g.leadership.leaderContactTick = 0, g.engine.tickCount
 	}
 	if g.isLeader() {
 		g.engine.node.metrics.electionsWon.Inc()
@@ -68,7 +70,7 @@ func (g *group) scheduleCampaign(excludedID uint64) {
 	}
 }
 
-// handlePeerLoss reacts to a broken connection, which a killed process causes at once.
+// handlePeerLoss reacts to silence or to a broken connection, which a killed process causes at once.
 func (g *group) handlePeerLoss(id uint64) {
 	g.processReady()
 	if g.leaderID == id {
@@ -95,6 +97,10 @@ func (g *group) substituteHeartbeat(senderID uint64) {
 }
 
 func (g *group) tickLeadership() {
+	// The library's random timeout is up to twice as long, and lets candidates collide.
+	if g.leaderID != 0 && !g.isLeader() && g.engine.tickCount-g.leadership.leaderContactTick >= electionTicks {
+		g.handlePeerLoss(g.leaderID)
+	}
 	if tick := g.leadership.campaignTick; tick != 0 && g.engine.tickCount >= tick {
 		g.leadership.campaignTick = 0
 		if status := g.raft.BasicStatus(); status.Lead == 0 && status.RaftState == raft.StateFollower && !g.engine.isDraining {
