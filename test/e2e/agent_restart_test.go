@@ -34,6 +34,7 @@ func TestRestartedAgentsForwardWithoutAControlPlane(t *testing.T) {
 
 // The frontend that the host can reach has a replica from before the host's last report.
 func TestAgentWithAnOldDiskReportsNothingWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	for name, disk := range map[string]simv1.DiskFault{"old": simv1.DiskFault_DISK_FAULT_ROLLBACK, "empty": simv1.DiskFault_DISK_FAULT_WIPE} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, devcluster.Size{})

@@ -68,6 +68,7 @@ func TestVMsCreatedDuringALeaderCrashAnswerAtTheirAddresses(t *testing.T) {
 }
 
 func TestDeposedLeaderServesNoOldState(t *testing.T) {
+	t.Parallel()
 	for name, depose := range map[string]func(c *cluster, leader string) (undo func()){
 		"paused": func(c *cluster, leader string) func() { return c.pause(leader) },
 		// Clients, frontends and gateways still reach it.
@@ -125,6 +126,7 @@ func corruptFiles(directory string) error {
 }
 
 func TestControllerReturnsWithADamagedDisk(t *testing.T) {
+	t.Parallel()
 	for name, damage := range map[string]func(directory, oldCopy string) error{
 		"empty":   func(directory, _ string) error { return os.RemoveAll(directory) },
 		"corrupt": func(directory, _ string) error { return corruptFiles(directory) },
@@ -170,6 +172,7 @@ func (l *load) requireUnavailable(controllers ...string) {
 }
 
 func TestEmptyControllersFormNoSecondCluster(t *testing.T) {
+	t.Parallel()
 	for name, emptyCount := range map[string]int{"majority": 2, "all": 3} {
 		t.Run(name, func(t *testing.T) {
 			l := startCluster(t, devcluster.Size{}).startTraffic()

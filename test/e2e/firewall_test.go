@@ -31,6 +31,7 @@ func TestDeletingARuleEndsItsConnectionInBothDirections(t *testing.T) {
 }
 
 func TestOneCurrentHostEnforcesARuleChange(t *testing.T) {
+	t.Parallel()
 	for name, selectStaleHost := range map[string]func(*tenant) uint32{
 		"stale-client": func(n *tenant) uint32 { return n.clientHost },
 		"stale-server": func(n *tenant) uint32 { return n.serverHost },

@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"testing"
@@ -36,9 +35,6 @@ const (
 	defaultHostCount = 24
 )
 
-// clusterSemaphore limits the clusters that run at once. Most of them need a fraction of one core.
-var clusterSemaphore = make(chan struct{}, 2+runtime.GOMAXPROCS(0)/4)
-
 // cluster is a running cluster with an operator's client, bound to one test or subtest.
 type cluster struct {
 	*devcluster.Cluster
@@ -52,9 +48,6 @@ type cluster struct {
 // 2 gateways and 2 tenant shards. The hosts are always divided between 2 simulators.
 func startCluster(t *testing.T, size devcluster.Size) *cluster {
 	t.Parallel()
-	clusterSemaphore <- struct{}{}
-	t.Cleanup(func() { <-clusterSemaphore })
-
 	size.Controllers, size.Frontends, size.Gateways = cmp.Or(size.Controllers, 3), cmp.Or(size.Frontends, 2), cmp.Or(size.Gateways, 2)
 	size.Hosts, size.TenantShardCount = cmp.Or(size.Hosts, defaultHostCount), cmp.Or(size.TenantShardCount, 2)
 	size.HostsPerSimhost = size.Hosts / 2

@@ -6,9 +6,12 @@
 package e2e
 
 import (
+	"flag"
 	"fmt"
 	"net"
 	"os"
+	"runtime"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -26,7 +29,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(cli.Main())
 	}
-	exitCode, err := runInNamespace(m)
+	exitCode, err := runTests(m)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		exitCode = 1
@@ -34,7 +37,11 @@ func TestMain(m *testing.M) {
 	os.Exit(exitCode)
 }
 
-func runInNamespace(m *testing.M) (exitCode int, err error) {
+func runTests(m *testing.M) (exitCode int, err error) {
+	// Each parallel test is one cluster, which mostly needs a fraction of a core. The command line overrides this.
+	if err := flag.Set("test.parallel", strconv.Itoa(3+runtime.GOMAXPROCS(0)/4)); err != nil {
+		return 0, err
+	}
 	loopback, err := netlink.LinkByName("lo")
 	if err != nil {
 		return 0, err

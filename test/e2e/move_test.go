@@ -53,6 +53,7 @@ func TestRepeatedMovesLoseNoPacket(t *testing.T) {
 }
 
 func TestPortMovesAwayFromAFailedHost(t *testing.T) {
+	t.Parallel()
 	for name, fault := range map[string]*simv1.HostFault{"crashed": {Crashed: true}, "partitioned": controlPartition} {
 		t.Run(name, func(t *testing.T) {
 			runOnEachPath(t, func(_ *testing.T, n *tenant) {

@@ -23,6 +23,7 @@ func (c *cluster) killControlPlane() (restart func()) {
 }
 
 func runWithAndWithoutControlPlane(t *testing.T, test func(*testing.T, *load)) {
+	t.Parallel()
 	for name, hasControlPlane := range map[string]bool{"with-control-plane": true, "without-control-plane": false} {
 		t.Run(name, func(t *testing.T) {
 			l := startCluster(t, devcluster.Size{Gateways: 3}).startTraffic()

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -111,11 +112,18 @@ func TestGatewayForwardsOnItsOldStateUntilASnapshotCompletes(t *testing.T) {
 	revoked.waitForSends(endTime)
 	revoked.requireNoLoss(0, n.server)
 	requireNoDelivery(0, granted)
+	countSnapshots := func() int {
+		log, err := os.ReadFile(c.GetLogPath("gateway-1"))
+		require.NoError(t, err)
+		return strings.Count(string(log), "loaded feed snapshot")
+	}
+	snapshotCount := countSnapshots()
 
 	healTransfers()
 	c.waitUntilInForce(change)
 	changeTime := history.Now()
 	requireNoDelivery(changeTime, revoked)
 	granted.requireNoLoss(changeTime, n.server)
+	require.Equal(t, snapshotCount+1, countSnapshots())
 	l.requireNoLoss(0)
 }

@@ -12,6 +12,7 @@ import (
 )
 
 func TestRollingRestartLosesNoPacketAndNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, role := range []inventory.Role{inventory.Controller, inventory.Frontend, inventory.Gateway} {
 		t.Run(string(role), func(t *testing.T) {
 			startCluster(t, devcluster.Size{}).runUnderLoad(func(l *load) {

@@ -15,6 +15,7 @@ import (
 )
 
 func TestHostsLeaveASilentFrontend(t *testing.T) {
+	t.Parallel()
 	for name, silence := range map[string]func(c *cluster, frontend string) (undo func()){
 		"paused": func(c *cluster, frontend string) func() { return c.pause(frontend) },
 		"sessions-cannot-send": func(c *cluster, frontend string) func() {
