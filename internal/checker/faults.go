@@ -162,9 +162,18 @@ func (s *faultSchedule) getAddedDelay(sourceHost, destinationHost uint32, sendTi
 
 // isReachable reports whether host has no fault of its own that affects its session between the two times.
 func (s *faultSchedule) isReachable(host uint32, startTime, endTime int64) bool {
-	return !s.hasHostFault(host, func(f *fault) bool {
-		return f.kind != simv1.FaultKind_FAULT_KIND_DUPLICATION && f.affects(simv1.Plane_PLANE_CONTROL) && f.overlaps(startTime, endTime)
+	return s.findLastSessionFaultEnd(host, startTime, endTime) == 0
+}
+
+// findLastSessionFaultEnd returns the latest end of the faults that make isReachable false, or 0.
+func (s *faultSchedule) findLastSessionFaultEnd(host uint32, startTime, endTime int64) (lastEndTime int64) {
+	s.hasHostFault(host, func(f *fault) bool {
+		if f.kind != simv1.FaultKind_FAULT_KIND_DUPLICATION && f.affects(simv1.Plane_PLANE_CONTROL) && f.overlaps(startTime, endTime) {
+			lastEndTime = max(lastEndTime, f.endTime)
+		}
+		return false
 	})
+	return lastEndTime
 }
 
 // hasControlPlane reports whether host is reachable, and no controller or frontend has a fault, between the two times.

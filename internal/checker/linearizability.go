@@ -4,18 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/anishathalye/porcupine"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
 
-const (
-	// segmentLength bounds the calls in one search, whose memory is quadratic in their number.
-	segmentLength = 1024
-	searchTimeout = 10 * time.Second
-)
+// segmentLength bounds the calls in one search, whose memory is quadratic in their number.
+const segmentLength = 256
 
 // call is a write or a read of a tenant's version counter.
 type call struct {
@@ -33,6 +29,13 @@ func (c call) String() string {
 	return fmt.Sprintf("the %s of version %d (%s to %s)", kind, c.version, formatTime(c.invokeTime), formatTime(c.returnTime))
 }
 
+// sequenceModel accepts calls only in the order of listCalls; an input is the call's index. Versions fix that order except among
+// the reads of one version, for which invocation order is legal if any is. A free search is exponential in the reads that an outage holds.
+var sequenceModel = porcupine.Model{
+	Init: func() any { return 0 },
+	Step: func(state, input, _ any) (bool, any) { return state == input, input.(int) + 1 },
+}
+
 // judgeVersionOrder checks that the versions of writes and reads are
 // linearizable: each is issued once, in real-time order, and by a write that was not refused.
 func (t *tenant) judgeVersionOrder(findings *tally) {
@@ -41,35 +44,24 @@ func (t *tenant) judgeVersionOrder(findings *tally) {
 		findings.addViolation(PromiseDurability, calls[len(calls)-1].returnTime, func() string { return fmt.Sprintf("tenant %d: %s", t.id, problem) })
 		return
 	}
-	// The versions fix the order of the segments, so each is searched alone. The
-	// latest invocation in the earlier ones enters as a read of the initial state.
-	var latest call
+	// The latest invocation in the earlier segments enters each one as its first call.
+	var latestInvokeTime int64
 	for segment := range slices.Chunk(calls, segmentLength) {
-		initial := segment[0].before
-		operations := []porcupine.Operation{{Input: call{before: initial, version: initial}, Call: latest.invokeTime, Return: latest.invokeTime}}
+		operations := []porcupine.Operation{{Input: 0, Call: latestInvokeTime, Return: latestInvokeTime}}
 		for _, entry := range segment {
-			operations = append(operations, porcupine.Operation{Input: entry, Call: entry.invokeTime, Return: entry.returnTime})
-			if entry.invokeTime > latest.invokeTime {
-				latest = entry
-			}
+			operations = append(operations, porcupine.Operation{Input: len(operations), Call: entry.invokeTime, Return: entry.returnTime})
+			latestInvokeTime = max(latestInvokeTime, entry.invokeTime)
 		}
-		model := porcupine.Model{
-			Init: func() any { return initial },
-			Step: func(state, input, _ any) (bool, any) { return state == input.(call).before, input.(call).version },
-		}
-		switch porcupine.CheckOperationsTimeout(model, operations, searchTimeout) {
-		case porcupine.Illegal:
+		if !porcupine.CheckOperations(sequenceModel, operations) {
 			findings.addViolation(PromiseDurability, segment[0].invokeTime, func() string {
 				return fmt.Sprintf("tenant %d: not linearizable: %s", t.id, explainOrder(calls))
 			})
 			return
-		case porcupine.Unknown:
-			findings.addExemptions(exemptSearchTimeout, 1)
 		}
 	}
 }
 
-// listCalls returns the calls in version order, with a write of unknown outcome
+// listCalls returns the calls by version, each write before its reads and those by invocation, with a write of unknown outcome
 // for each version that only reads have. If the versions themselves are
 // impossible, it returns the calls up to the offending one, and the problem.
 func (t *tenant) listCalls() (calls []call, problem string) {
@@ -77,7 +69,8 @@ func (t *tenant) listCalls() (calls []call, problem string) {
 	for _, write := range t.savedWrites {
 		observed = append(observed, call{invokeTime: write.InvokeTime, returnTime: write.ReturnTime, version: write.Version, isWrite: true})
 	}
-	for _, read := range selectDecisiveReads(t.reads) {
+	slices.SortFunc(t.reads, func(a, b *simv1.Read) int { return cmp.Compare(a.InvokeTime, b.InvokeTime) })
+	for _, read := range t.reads {
 		observed = append(observed, call{invokeTime: read.InvokeTime, returnTime: read.ReturnTime, version: read.Version})
 	}
 	slices.SortStableFunc(observed, func(a, b call) int { return cmp.Compare(a.version, b.version) })
@@ -100,21 +93,6 @@ func (t *tenant) listCalls() (calls []call, problem string) {
 		calls, current = append(calls, entry), entry.version
 	}
 	return calls, ""
-}
-
-// selectDecisiveReads returns, for each version, the read that returned first and the one that was invoked last. If
-// those are linearizable, so are the others; and the search is exponential in the number of concurrent reads.
-func selectDecisiveReads(reads []*simv1.Read) (decisive []*simv1.Read) {
-	byVersion := map[uint64][]*simv1.Read{}
-	for _, read := range reads {
-		byVersion[read.Version] = append(byVersion[read.Version], read)
-	}
-	for _, group := range byVersion {
-		decisive = append(decisive,
-			slices.MinFunc(group, func(a, b *simv1.Read) int { return cmp.Compare(a.ReturnTime, b.ReturnTime) }),
-			slices.MaxFunc(group, func(a, b *simv1.Read) int { return cmp.Compare(a.InvokeTime, b.InvokeTime) }))
-	}
-	return slices.Compact(decisive)
 }
 
 // explainOrder names two calls whose real-time order contradicts their version order.

@@ -217,5 +217,9 @@ func (c *checker) measureReportLatency(tenantID uint64, stay residence, version 
 		deadline := dueTime + promisedReportLatency
 		return NeverReported, stay.to == noEnd && deadline <= origin.endTime && c.faults.isReachable(stay.host, dueTime, endless)
 	}
-	return time.Duration(max(first.time-dueTime, 0)), c.faults.isReachable(stay.host, dueTime, first.time)
+	faultEndTime := c.faults.findLastSessionFaultEnd(stay.host, dueTime, first.time)
+	if faultEndTime != 0 && faultEndTime < first.time && c.options.VisitCatchUp != nil {
+		c.options.VisitCatchUp(faultEndTime, first.time)
+	}
+	return time.Duration(max(first.time-dueTime, 0)), faultEndTime == 0
 }

@@ -18,6 +18,9 @@ type Options struct {
 	// VisitVersion, if set, receives the report latencies of each saved write
 	// that has a due time. Calls are concurrent, and the value is valid only during the call.
 	VisitVersion func(*VersionLatencies)
+	// VisitCatchUp, if set with VisitVersion, receives the hosts that were drawn for a version and had a
+	// fault before they reported it. Calls are concurrent.
+	VisitCatchUp func(faultEndTime, reportTime int64)
 }
 
 // FlowTrace is everything recorded about one flow, with times on the driver's clock.

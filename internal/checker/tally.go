@@ -19,7 +19,6 @@ const (
 	exemptNotRecorded     = "not_recorded"
 	exemptUnknownState    = "unknown_tenant_state"
 	exemptHostUnreachable = "host_unreachable"
-	exemptSearchTimeout   = "linearizability_timeout"
 )
 
 // tally accumulates the findings of one goroutine.

@@ -157,7 +157,7 @@ func TestTrafficAndRecoveryFigures(t *testing.T) {
 	require.InDeltaSlice(t, []float64{12, 0.75, 2.0 / 9, 1}, []float64{result.PacketsPerSecond, result.DeliveredShare, result.GatewayByteShare, result.OffloadedFlowShare}, 1e-9)
 	require.EqualValues(t, 200, result.GatewayOverloadMilliseconds)
 	require.Equal(t, []Recovery{{
-		Fault: run.Faults[0], AtSeconds: 0.4, WritesUnavailable: 300, HostsCurrent: 600, HostsConnected: 400, ForwardingGap: 150, Ready: 120,
+		Fault: run.Faults[0], AtSeconds: 0.4, WritesUnavailable: 300, HostsCurrent: 600, HostsConnected: new(stats.Milliseconds(400)), ForwardingGap: 150, Ready: 120,
 	}}, result.Faults)
 }
 

@@ -28,13 +28,14 @@ type collector struct {
 	samples map[string][]stats.Sample
 	// savedVersions holds the version samples of saved writes.
 	savedVersions []stats.Sample
+	catchUps      []stats.Sample
 }
 
 // Analyze judges the history in directory and computes the figures of run.
 func Analyze(directory string, run *record.Run) (*Result, error) {
 	c := newCollector(run)
 	verdict, err := checker.Check(filepath.Join(directory, record.HistoryDirectoryName),
-		checker.Options{VisitEvent: c.visitEvent, VisitFlow: c.visitFlow, VisitVersion: c.visitVersion})
+		checker.Options{VisitEvent: c.visitEvent, VisitFlow: c.visitFlow, VisitVersion: c.visitVersion, VisitCatchUp: c.visitCatchUp})
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +82,12 @@ func (c *collector) visitVersion(version *checker.VersionLatencies) {
 		Due: time.Duration(version.DueTime - c.run.StartTime), TenantID: version.TenantID,
 		Latency: latencies[draw], Worst: latencies[len(latencies)-1],
 	})
+}
+
+func (c *collector) visitCatchUp(faultEndTime, reportTime int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.catchUps = append(c.catchUps, stats.Sample{Due: time.Duration(faultEndTime - c.run.StartTime), Latency: time.Duration(reportTime - faultEndTime)})
 }
 
 func (c *collector) visitFlow(trace *checker.FlowTrace) {
@@ -135,7 +142,7 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		}
 	}
 	result.Traffic, result.Classes = c.traffic.summarize()
-	result.Faults = measureRecoveries(run, series[FigureWrite], stats.NewSeries(c.savedVersions), stats.NewSeries(c.traffic.gaps))
+	result.Faults = measureRecoveries(run, series[FigureWrite], stats.NewSeries(c.savedVersions), stats.NewSeries(c.catchUps), stats.NewSeries(c.traffic.gaps))
 	result.judge(run, series)
 	return result
 }

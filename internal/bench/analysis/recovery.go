@@ -7,6 +7,7 @@ import (
 
 	"fathom.example/fathom/internal/bench/record"
 	"fathom.example/fathom/internal/bench/stats"
+	"fathom.example/fathom/internal/bench/workload"
 )
 
 // recoveryLead includes the writes and packets that were in progress when a fault began.
@@ -15,7 +16,7 @@ const recoveryLead = 300 * time.Millisecond
 // simultaneityTolerance is the time within which faults share one period of observation.
 const simultaneityTolerance = 2 * time.Second
 
-func measureRecoveries(run *record.Run, writes, versions, gaps stats.Series) []Recovery {
+func measureRecoveries(run *record.Run, writes, versions, catchUps, gaps stats.Series) []Recovery {
 	faults := slices.Concat(run.Faults, run.ExternalFaults)
 	slices.SortStableFunc(faults, func(a, b record.Fault) int { return cmp.Compare(a.StartTime, b.StartTime) })
 	getOffset := func(unixTime int64) time.Duration { return time.Duration(unixTime - run.StartTime) }
@@ -31,9 +32,15 @@ func measureRecoveries(run *record.Run, writes, versions, gaps stats.Series) []R
 			Fault: fault, AtSeconds: getOffset(fault.StartTime).Seconds(),
 			WritesUnavailable: stats.ToMilliseconds(writes.SelectPeriod(start, end).GetMax()),
 			HostsCurrent:      stats.ToMilliseconds(versions.SelectPeriod(start, end).GetMax()),
-			HostsConnected:    stats.ToMilliseconds(measureReconnection(run, getOffset(fault.StartTime), end)),
+			CatchUp:           stats.ToMilliseconds(catchUps.SelectPeriod(start, end).GetMax()),
 			ForwardingGap:     stats.ToMilliseconds(gaps.SelectPeriod(start, end).GetMax()),
 			Ready:             stats.ToMilliseconds(stats.Infinite),
+		}
+		if !slices.ContainsFunc(faults, func(other record.Fault) bool {
+			return other != fault && (other.Role == workload.RoleHost || other.Role == workload.RoleSimhost) &&
+				getOffset(other.StartTime) < end && (other.EndTime == 0 || other.EndTime > fault.StartTime)
+		}) {
+			recoveries[index].HostsConnected = new(stats.ToMilliseconds(measureReconnection(run, getOffset(fault.StartTime), end)))
 		}
 		if fault.EndTime != 0 {
 			recoveries[index].Ready = stats.ToMilliseconds(time.Duration(fault.EndTime - fault.UndoTime))

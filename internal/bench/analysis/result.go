@@ -113,7 +113,10 @@ type Recovery struct {
 	// HostsCurrent is the longest time from a saved write's due time until a reachable host reported it.
 	HostsCurrent stats.Milliseconds `json:"hosts_current_ms"`
 	// HostsConnected is the time from the fault until all hosts had a synchronized session again.
-	HostsConnected stats.Milliseconds `json:"hosts_connected_ms"`
+	// It is nil if another fault disconnected hosts in the same period.
+	HostsConnected *stats.Milliseconds `json:"hosts_connected_ms"`
+	// CatchUp is the longest time from the end of a host's own fault until it reported a version that it had missed.
+	CatchUp stats.Milliseconds `json:"catch_up_ms"`
 	// ForwardingGap is the longest run of lost packets of a flow in a class with measure_gaps.
 	ForwardingGap stats.Milliseconds `json:"forwarding_gap_ms"`
 	// Ready is the time from the restart of the processes until they were ready.

@@ -57,7 +57,7 @@ type Injector struct {
 	Cluster *devcluster.Cluster
 	Network *Network
 	History *history.Writer
-	// Logf announces each fault.
+	// Logf announces each fault, except the random ones of hosts.
 	Logf func(format string, arguments ...any)
 
 	mutex sync.Mutex
@@ -110,7 +110,9 @@ func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, e
 		return record.Fault{}, nil
 	}
 	entry := record.Fault{Kind: fault.Kind, Role: fault.Role, Targets: describeTargets(names), StartTime: history.Now()}
-	i.Logf("fault: %s of %s for %s", fault.Kind, entry.Targets, fault.Duration.Round(time.Millisecond))
+	if fault.Role != workload.RoleHost || fault.Generator == 0 {
+		i.Logf("fault: %s of %s for %s", fault.Kind, entry.Targets, fault.Duration.Round(time.Millisecond))
+	}
 	var err error
 	if fault.Role == workload.RoleHost {
 		err = i.applyToHosts(ctx, fault)

@@ -227,10 +227,10 @@ func BenchmarkGenerateFullFleet(b *testing.B) {
 }
 
 func TestFullFanOutMultipliesEachTenantsPortsByItsHosts(t *testing.T) {
-	p := &Plan{
-		Tenants: []Tenant{{Ports: Range{0, 4}}, {Ports: Range{4, 2}}},
-		Ports:   []Port{{Host: 1}, {Host: 2}, {Host: 3}, {Host: 3}, {Host: 3}, {Host: 3}},
-		Changes: []Change{{Tenant: 0}, {Tenant: 1}},
+	p := &plan.Plan{
+		Tenants: []plan.Tenant{{Ports: plan.Range{0, 4}}, {Ports: plan.Range{4, 2}}},
+		Ports:   []plan.Port{{Host: 1}, {Host: 2}, {Host: 3}, {Host: 3}, {Host: 3}, {Host: 3}},
+		Changes: []plan.Change{{Tenant: 0}, {Tenant: 1}},
 	}
-	require.Equal(t, FullFanOut{EntryCount: 14, MaxEntriesPerHost: 6, HostsPerChange: 2}, p.ComputeFullFanOut(3))
+	require.Equal(t, plan.FullFanOut{EntryCount: 14, MaxEntriesPerHost: 6, HostsPerChange: 2}, p.ComputeFullFanOut(3))
 }

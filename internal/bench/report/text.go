@@ -185,10 +185,14 @@ func selectFaults(r *analysis.Result) []analysis.Recovery {
 }
 
 func buildFaultTable(r *analysis.Result) *table {
-	t := newTable("Faults", "at s", "fault", "targets", "for s", "writes unavailable ms", "hosts current ms", "hosts connected ms", "forwarding gap ms", "ready ms")
+	t := newTable("Faults", "at s", "fault", "targets", "for s", "writes unavailable ms", "hosts current ms", "hosts connected ms", "catch-up ms", "forwarding gap ms", "ready ms")
 	for _, f := range selectFaults(r) {
-		t.addRow("%.2f|%s|%s|%.2f|%s|%s|%s|%s|%s", f.AtSeconds, f.Kind, f.Targets, max(0, time.Duration(f.UndoTime-f.StartTime).Seconds()),
-			f.WritesUnavailable, f.HostsCurrent, f.HostsConnected, f.ForwardingGap, f.Ready)
+		hostsConnected := "-"
+		if f.HostsConnected != nil {
+			hostsConnected = f.HostsConnected.String()
+		}
+		t.addRow("%.2f|%s|%s|%.2f|%s|%s|%s|%s|%s|%s", f.AtSeconds, f.Kind, f.Targets, max(0, time.Duration(f.UndoTime-f.StartTime).Seconds()),
+			f.WritesUnavailable, f.HostsCurrent, hostsConnected, f.CatchUp, f.ForwardingGap, f.Ready)
 	}
 	return t
 }
