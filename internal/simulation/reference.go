@@ -1,0 +1,160 @@
+package simulation
+
+import (
+	"maps"
+	"net/netip"
+	"slices"
+	"strconv"
+	"time"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+// tenantVersion is the oracle's model of one version of a tenant, as docs/network-model.md defines
+// it. It is built from the API's results, and shares no code with the packages model and policy.
+// A deleted tenant has a last version without resources.
+type tenantVersion struct {
+	committedAt time.Duration
+	ports       map[uint64]*referencePort
+	rules       map[string]referenceRule
+	routes      map[string]referenceRoute
+}
+
+type referencePort struct {
+	*fathomv1.Port
+	addresses []netip.Addr
+}
+
+type referenceRule struct {
+	*fathomv1.FirewallRule
+	remotePrefixes []netip.Prefix
+}
+
+type referenceRoute struct {
+	prefix        netip.Prefix
+	nextHopPortID uint64
+}
+
+// service is a protocol by its name in the API, and a destination port or 0.
+type service struct {
+	protocol string
+	port     uint16
+}
+
+func newTenantVersion() *tenantVersion {
+	return &tenantVersion{ports: map[uint64]*referencePort{}, rules: map[string]referenceRule{}, routes: map[string]referenceRoute{}}
+}
+
+// applyWrite returns the next version.
+func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*fathomv1.OperationResult) *tenantVersion {
+	next := &tenantVersion{ports: maps.Clone(v.ports), rules: maps.Clone(v.rules), routes: maps.Clone(v.routes)}
+	for index, operation := range operations {
+		port, rule, route := results[index].GetPort(), results[index].GetRule(), results[index].GetRoute()
+		switch {
+		case operation.GetDeleteTenant() != nil:
+			return newTenantVersion()
+		case operation.GetCreateTenant() != nil:
+			next.rules[defaultRuleName] = referenceRule{FirewallRule: &fathomv1.FirewallRule{Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534))}}
+		case operation.GetDeletePort() != nil:
+			delete(next.ports, port.Id)
+		case operation.GetDeleteRule() != nil:
+			delete(next.rules, rule.Name)
+		case operation.GetDeleteRoute() != nil:
+			delete(next.routes, route.Name)
+		case port != nil:
+			next.ports[port.Id] = &referencePort{port, parseAll(port.Addresses, netip.MustParseAddr)}
+		case rule != nil:
+			next.rules[rule.Name] = referenceRule{rule, parseAll(rule.RemotePrefixes, netip.MustParsePrefix)}
+		case route != nil:
+			added := referenceRoute{prefix: netip.MustParsePrefix(route.Prefix)}
+			if nextHop := next.findPort(func(port *referencePort) bool { return port.Name == route.NextHop }); nextHop != nil {
+				added.nextHopPortID = nextHop.Id
+			}
+			next.routes[route.Name] = added
+		}
+	}
+	return next
+}
+
+func parseAll[T any](texts []string, parse func(string) T) (values []T) {
+	for _, text := range texts {
+		values = append(values, parse(text))
+	}
+	return values
+}
+
+// findPort returns the only port that matches, or nil.
+func (v *tenantVersion) findPort(matches func(*referencePort) bool) *referencePort {
+	for _, port := range v.ports {
+		if matches(port) {
+			return port
+		}
+	}
+	return nil
+}
+
+// findSource returns the sender's port if it is bound to the sender's host and may use the source address.
+func (v *tenantVersion) findSource(p *sentPacket) *referencePort {
+	port := v.ports[p.sender.portID]
+	if port == nil || port.HostId != p.sender.host.id || !port.IpForwarding && !slices.Contains(port.addresses, p.source) {
+		return nil
+	}
+	return port
+}
+
+func isInSubnet(address netip.Addr) bool {
+	return slices.ContainsFunc(subnets, func(subnet netip.Prefix) bool { return subnet.Contains(address) })
+}
+
+func (v *tenantVersion) findDestination(address netip.Addr) *referencePort {
+	if isInSubnet(address) {
+		return v.findPort(func(port *referencePort) bool { return slices.Contains(port.addresses, address) })
+	}
+	var longest referenceRoute
+	for _, route := range v.routes {
+		if route.prefix.Contains(address) && route.prefix.Bits() > longest.prefix.Bits() {
+			longest = route
+		}
+	}
+	return v.ports[longest.nextHopPortID]
+}
+
+// findReceiver returns the port to which this version delivers p, or nil. p is a reply if that port is among openerPortIDs.
+func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *referencePort {
+	source, destination := v.findSource(p), v.findDestination(p.destination)
+	if source == nil || destination == nil || destination.HostId == 0 {
+		return nil
+	}
+	if v.allowsFlow(source, p.source, destination, p.destination, p.getService()) ||
+		slices.Contains(openerPortIDs, destination.Id) && v.allowsFlow(destination, p.destination, source, p.source, p.getAnsweredConnection().getService()) {
+		return destination
+	}
+	return nil
+}
+
+func (v *tenantVersion) allowsFlow(source *referencePort, sourceAddress netip.Addr, destination *referencePort, destinationAddress netip.Addr, used service) bool {
+	return v.allowsDirection("egress", source, destination, destinationAddress, used) && v.allowsDirection("ingress", destination, source, sourceAddress, used)
+}
+
+func (v *tenantVersion) allowsDirection(direction string, target, remote *referencePort, remoteAddress netip.Addr, used service) bool {
+	isAllowed, bestPriority := direction == "egress", uint32(1<<16)
+	for _, rule := range v.rules {
+		if rule.Direction == direction && rule.matches(target, remote, remoteAddress, used) &&
+			(rule.GetPriority() < bestPriority || rule.GetPriority() == bestPriority && rule.Action == "deny") {
+			isAllowed, bestPriority = rule.Action == "allow", rule.GetPriority()
+		}
+	}
+	return isAllowed
+}
+
+// matches supports single port numbers only, which is all that the workload writes.
+func (r referenceRule) matches(target, remote *referencePort, remoteAddress netip.Addr, used service) bool {
+	hasAnyTag := func(port *referencePort, tags []string) bool {
+		return slices.ContainsFunc(tags, func(tag string) bool { return slices.Contains(port.Tags, tag) })
+	}
+	return (r.Protocol == "any" || r.Protocol == used.protocol) &&
+		(len(r.Ports) == 0 || slices.Contains(r.Ports, strconv.Itoa(int(used.port)))) &&
+		(len(r.TargetTags) == 0 || hasAnyTag(target, r.TargetTags)) &&
+		(len(r.RemoteTags)+len(r.remotePrefixes) == 0 || hasAnyTag(remote, r.RemoteTags) ||
+			slices.ContainsFunc(r.remotePrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(remoteAddress) }))
+}

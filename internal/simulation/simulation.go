@@ -1,0 +1,116 @@
+// Package simulation drives the production state machines of agents, frontends and gateways
+// through a seeded random history of changes, traffic and faults, and judges every version report
+// and packet against the promises of docs/guarantees.md.
+//
+// Everything runs on one goroutine in simulated time, so a seed determines the whole history.
+// The controller's catalog and the replicas are production code too. Raft, the feed, sockets and
+// disks are replaced by queues with random delays. journal/simulation.md has the results.
+package simulation
+
+import (
+	"container/heap"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+)
+
+const (
+	gatewayCount  = 3
+	frontendCount = 2
+	shardCount    = 3
+
+	// Changes, flows and faults start until activeDuration. settleDuration then outlasts every
+	// fault and hold, and leaves time for the last reports.
+	activeDuration = 8 * time.Second
+	settleDuration = maxFaultDuration + 4*time.Second
+)
+
+// Statistics count what a history exercised, by name.
+type Statistics map[string]int
+
+// simulation is the state of one history.
+type simulation struct {
+	random *rand.Rand
+	// now is different in each event, so times order events totally.
+	now        time.Duration
+	events     eventQueue
+	eventCount uint64
+	trace      io.Writer
+	statistics Statistics
+	// violation is the first one. It ends the history.
+	violation error
+
+	controller *controller
+	network    *network
+	oracle     *oracle
+	workload   *workload
+	hosts      []*host
+	gateways   []*gateway
+	frontends  []*frontend
+}
+
+// Run simulates the history of seed and returns its first violation, if any. The message of that
+// starts with the name of the promise. If trace is not nil, it gets a line for each step.
+func Run(seed uint64, trace io.Writer) (statistics Statistics, violation error) {
+	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), now: time.Millisecond, trace: trace, statistics: Statistics{}}
+	defer func() {
+		if recovered := recover(); recovered != nil {
+			violation = fmt.Errorf("panic at %v: %v\n%s", s.now, recovered, debug.Stack())
+		}
+	}()
+	s.oracle, s.network = newOracle(s), newNetwork(s)
+	s.controller = newController(s)
+	for index := range gatewayCount {
+		s.gateways = append(s.gateways, newGateway(s, index))
+	}
+	hasUniformLag := s.drawChance(0.5)
+	for _, g := range s.gateways {
+		if hasUniformLag {
+			g.maxFeedDelay = s.gateways[0].maxFeedDelay
+		}
+		g.start()
+	}
+	frontendConfig := s.drawFrontendConfig()
+	for index := range frontendCount {
+		s.frontends = append(s.frontends, newFrontend(s, index, frontendConfig))
+	}
+	for index := range drawElement(s, 2, 3, 5, 5) {
+		s.hosts = append(s.hosts, newHost(s, index))
+	}
+	s.controller.publishStatusPeriodically()
+	s.workload = newWorkload(s)
+	s.scheduleFaults()
+
+	for s.violation == nil && s.events[0].dueAt < activeDuration+settleDuration {
+		next := heap.Pop(&s.events).(*event)
+		s.now = max(s.now+1, next.dueAt)
+		next.action()
+	}
+	s.statistics["events"] = int(s.eventCount)
+	if s.violation == nil {
+		s.oracle.judgeLosses()
+		s.oracle.judgeFinalReports()
+	}
+	return s.statistics, s.violation
+}
+
+func (s *simulation) recordViolation(promise, format string, arguments ...any) {
+	if s.violation == nil {
+		s.violation = fmt.Errorf("%s: at %v: %s", promise, s.now, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (s *simulation) tracef(format string, arguments ...any) {
+	if s.trace != nil {
+		fmt.Fprintf(s.trace, "%10.6f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// mustSucceed panics on an error that no history should cause. Run reports it with the seed's other failures.
+func mustSucceed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
