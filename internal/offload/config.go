@@ -64,8 +64,8 @@ func DefaultConfig() Config {
 		ThresholdBytesPerSecond: DefaultThresholdBytesPerSecond,
 		MinHold:                 5 * time.Second,
 		MaxHold:                 2 * time.Minute,
-		MaxRulesPerPort:         256,
-		MaxRulesPerHost:         1024,
+		MaxRulesPerPort:         1024,
+		MaxRulesPerHost:         2048,
 	}
 }
 
