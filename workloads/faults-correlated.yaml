@@ -15,7 +15,6 @@ changes:
 
 faults:
   random:
-    # At most two of the five controllers lose their disks at a time, so that every acknowledged write keeps a copy.
     - {roles: [controller], kinds: [rollback, wipe], count: {kind: uniform, min: 1, max: 2}, gap_seconds: {kind: uniform, min: 3, max: 12},
        duration_seconds: &duration {kind: lognormal, median: 2, sigma: 0.8, min: 0.05, max: 8}}
     - {roles: [controller], kinds: [kill, stop, pause, partition, partition_inbound, partition_outbound], count: {kind: uniform, min: 1, max: 6},

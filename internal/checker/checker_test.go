@@ -98,6 +98,7 @@ func TestPlantedViolationIsFound(t *testing.T) {
 			b.write(acme, 100, denyIngress("db"))
 			b.silentHosts[2] = true
 		}},
+		{"wait succeeds for a version that does not exist", PromiseReports, "returned in_force", func(b *builder) { b.wait(300, 2) }},
 		{"wait omits a cut-off host", PromiseReports, "omits 1 hosts that had not reported the version, such as host-2", func(b *builder) {
 			b.addFault(newHostFault(2, partition, simv1.Plane_PLANE_CONTROL), 0, 9000)
 			b.write(acme, 100, denyIngress("db"))
@@ -330,7 +331,11 @@ func TestVersionLatenciesCoverReachableHostsOfTheTenant(t *testing.T) {
 			actual[sample.Version] = append([]time.Duration(nil), sample.Latencies...)
 		}
 	}
+	var catchUpTimes []int64
+	b.options.VisitCatchUp = func(faultEndTime, reportTime int64) { catchUpTimes = append(catchUpTimes, faultEndTime, reportTime) }
+	b.report(2, 9200, 4)
 	b.check()
+	require.Equal(t, []int64{toTime(9000), toTime(9200)}, catchUpTimes)
 	require.ElementsMatch(t, []time.Duration{30 * time.Millisecond, 5 * time.Millisecond}, actual[2])
 	require.ElementsMatch(t, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, time.Millisecond}, actual[3])
 	require.ElementsMatch(t, []time.Duration{10 * time.Millisecond, NeverReported}, actual[4])

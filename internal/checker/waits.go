@@ -13,6 +13,12 @@ import (
 func (c *checker) judgeWaits(t *tenant, residences []residence, findings *tally) {
 	slices.SortFunc(t.waits, func(a, b *simv1.Wait) int { return cmp.Compare(a.ReturnTime, b.ReturnTime) })
 	for _, wait := range t.waits {
+		if wait.InForce && !t.canVersionExist(wait.Version, wait.ReturnTime) {
+			findings.addViolation(PromiseReports, wait.ReturnTime, func() string {
+				return fmt.Sprintf("tenant %d: WaitForVersion(%d) returned in_force at %s, before any write could have made that version", t.id, wait.Version, formatTime(wait.ReturnTime))
+			})
+			continue
+		}
 		if wait.InForce && wait.Version > t.versionsInForce.last.version {
 			t.versionsInForce.addReport(report{wait.ReturnTime, wait.Version})
 		}

@@ -18,6 +18,7 @@ import (
 	"fathom.example/fathom/internal/bench/workload"
 	"fathom.example/fathom/internal/devcluster"
 	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/inventory"
 	"fathom.example/fathom/internal/notify"
 )
 
@@ -50,7 +51,8 @@ var historyRoles = map[workload.Keyword]simv1.Role{
 }
 
 // Injector applies faults. A process or host has one fault at a time: a fault leaves out
-// the targets that have not yet recovered from an earlier one.
+// the targets that have not yet recovered from an earlier one. A random fault also leaves
+// out the controllers whose disks could hold the last copy of an acknowledged write.
 type Injector struct {
 	Target *target.Target
 	// Cluster is needed for faults of processes, and Network for those of their packets.
@@ -61,8 +63,8 @@ type Injector struct {
 	Logf func(format string, arguments ...any)
 
 	mutex sync.Mutex
-	// affected holds the names of the targets that have a fault.
-	affected map[string]bool
+	// affected holds the names of the targets that have a fault, and lostDisks those of the controllers among them that lost their disks.
+	affected, lostDisks map[string]bool
 }
 
 // NeedsCluster reports whether fault affects a process, which is possible only in a local cluster.
@@ -77,23 +79,14 @@ func NeedsNetwork(fault plan.Fault) bool {
 
 // Run applies each fault at origin plus its time, and returns when all are undone and their targets are ready.
 func (i *Injector) Run(ctx context.Context, origin time.Time, faults []plan.Fault) ([]record.Fault, error) {
-	i.affected = map[string]bool{}
+	i.affected, i.lostDisks = map[string]bool{}, map[string]bool{}
 	applied, errs := make([]record.Fault, len(faults)), make([]error, len(faults))
 	var running sync.WaitGroup
-	var activeGenerators sync.Map
 	for index, fault := range faults {
 		if notify.Sleep(ctx, time.Until(origin.Add(fault.At))) != nil {
 			break
 		}
-		// A random fault is omitted until the previous one of its generator has ended. Otherwise
-		// a slow recovery could leave a majority of the controllers without their disks.
-		if _, isActive := activeGenerators.LoadOrStore(fault.Generator, true); isActive && fault.Generator != 0 {
-			continue
-		}
-		running.Go(func() {
-			defer activeGenerators.Delete(fault.Generator)
-			applied[index], errs[index] = i.apply(ctx, fault)
-		})
+		running.Go(func() { applied[index], errs[index] = i.apply(ctx, fault) })
 	}
 	running.Wait()
 	return slices.DeleteFunc(applied, func(fault record.Fault) bool { return fault.StartTime == 0 }), errors.Join(errs...)
@@ -110,7 +103,7 @@ func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, e
 		return record.Fault{}, nil
 	}
 	entry := record.Fault{Kind: fault.Kind, Role: fault.Role, Targets: describeTargets(names), StartTime: history.Now()}
-	if fault.Role != workload.RoleHost || fault.Generator == 0 {
+	if fault.Role != workload.RoleHost || !fault.IsRandom {
 		i.Logf("fault: %s of %s for %s", fault.Kind, entry.Targets, fault.Duration.Round(time.Millisecond))
 	}
 	var err error
@@ -132,9 +125,16 @@ func (i *Injector) acquireTargets(fault *plan.Fault) (names []string) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	var targets []uint32
+	losesDisk := fault.Role == workload.RoleController && (fault.Kind == workload.FaultWipe || fault.Kind == workload.FaultRollback)
 	for _, number := range fault.Targets {
+		if losesDisk && fault.IsRandom && len(i.lostDisks) >= len(i.Target.ListByRole(inventory.Controller))/2 {
+			break
+		}
 		if name := fmt.Sprintf("%s-%d", fault.Role, number); !i.affected[name] {
 			i.affected[name] = true
+			if losesDisk {
+				i.lostDisks[name] = true
+			}
 			targets, names = append(targets, number), append(names, name)
 		}
 	}
@@ -147,6 +147,7 @@ func (i *Injector) releaseTargets(names []string) {
 	defer i.mutex.Unlock()
 	for _, name := range names {
 		delete(i.affected, name)
+		delete(i.lostDisks, name)
 	}
 }
 

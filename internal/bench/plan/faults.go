@@ -30,13 +30,13 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 		}
 		g.addFault(fault)
 	}
-	for index, random := range g.workload.Faults.Random {
+	for _, random := range g.workload.Faults.Random {
 		for at := convertSeconds(random.GapSeconds.Sample(g.random)); at < g.workload.Duration; at += convertSeconds(random.GapSeconds.Sample(g.random)) {
 			role := random.Roles[g.random.IntN(len(random.Roles))]
 			kinds := random.ListKinds(role)
 			fault := Fault{
 				At: at, Duration: convertSeconds(random.DurationSeconds.Sample(g.random)),
-				Kind: kinds[g.random.IntN(len(kinds))], Role: role, Generator: index + 1,
+				Kind: kinds[g.random.IntN(len(kinds))], Role: role, IsRandom: true,
 				Targets: g.drawRandomTargets(random, targetCounts[role]), FaultParameters: random.FaultParameters,
 			}
 			g.addFault(fault)

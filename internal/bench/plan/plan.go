@@ -161,8 +161,8 @@ type Fault struct {
 	Kind, Role   workload.Keyword
 	// Targets holds the numbers in the names of the processes or hosts.
 	Targets []uint32
-	// Generator numbers the element of faults.random that drew the fault, from 1. It is 0 for a timed fault.
-	Generator int
+	// IsRandom is false for a timed fault.
+	IsRandom bool
 	workload.FaultParameters
 }
 

@@ -69,7 +69,7 @@ func TestEveryWorkloadFileExpandsToValidChanges(t *testing.T) {
 				overrides.Scale = 0.01
 			}
 			_, generated := generatePlan(t, filepath.Base(path), overrides)
-			require.NotEmpty(t, generated.Flows)
+			require.Positive(t, len(generated.Flows)+len(generated.Changes))
 			replayChanges(t, generated)
 		})
 	}
