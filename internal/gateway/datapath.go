@@ -13,16 +13,22 @@ import (
 	"fathom.example/fathom/internal/notify"
 	"fathom.example/fathom/internal/packet"
 	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/underlay/xdp"
 )
 
-// flushPollInterval is how often WaitForFlush looks at a busy worker.
-const flushPollInterval = 100 * time.Microsecond
+const (
+	// flushPollInterval is how often WaitForFlush looks at a busy worker.
+	flushPollInterval      = 100 * time.Microsecond
+	nextHopRefreshInterval = 200 * time.Millisecond
+)
 
 // Datapath runs a core.Gateway on one UDP address. Each worker has its own SO_REUSEPORT socket, and
 // the kernel assigns each sending host to one of them, which keeps the host's packets in order.
 type Datapath struct {
 	*core.Gateway
 	workers []*worker
+	// xdpDevice is nil without EnableXDP.
+	xdpDevice *xdp.Device
 }
 
 // NewDatapath binds workerCount sockets to address. Port 0 selects a free port.
@@ -43,15 +49,26 @@ func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*
 		}
 		datapath.workers = append(datapath.workers, created)
 	}
-	if statistics, err := datapath.workers[0].socket.ReadStatistics(); err == nil && statistics.QueueLimitBytes < underlay.DefaultBufferBytes {
+	if statistics, err := datapath.workers[0].udp.socket.ReadStatistics(); err == nil && statistics.QueueLimitBytes < underlay.DefaultBufferBytes {
 		slog.Warn("receive buffers are small, so bursts may be lost: raise net.core.rmem_max and net.core.wmem_max, or grant CAP_NET_ADMIN",
 			"buffer_bytes", statistics.QueueLimitBytes, "expected_bytes", underlay.DefaultBufferBytes)
 	}
 	return datapath, nil
 }
 
+// EnableXDP divides the queues of a network interface among the workers. It must precede Run.
+func (d *Datapath) EnableXDP(interfaceName string) (err error) {
+	if d.xdpDevice, err = xdp.Open(interfaceName, d.Address()); err != nil {
+		return err
+	}
+	for index, socket := range d.xdpDevice.Sockets {
+		err = errors.Join(err, d.workers[index%len(d.workers)].addXDPSocket(socket))
+	}
+	return err
+}
+
 // Address returns the bound address.
-func (d *Datapath) Address() netip.AddrPort { return d.workers[0].socket.Address() }
+func (d *Datapath) Address() netip.AddrPort { return d.workers[0].udp.socket.Address() }
 
 // Run forwards packets until ctx ends.
 func (d *Datapath) Run(ctx context.Context) error {
@@ -59,11 +76,19 @@ func (d *Datapath) Run(ctx context.Context) error {
 	for _, w := range d.workers {
 		group.Go(func() error { return w.run(ctx) })
 	}
+	for d.xdpDevice != nil && notify.Sleep(ctx, nextHopRefreshInterval) == nil {
+		if err := d.xdpDevice.RefreshNextHops(); err != nil {
+			slog.Warn("sending through the kernel instead of AF_XDP", "error", err)
+		}
+	}
 	return group.Wait()
 }
 
 // Close releases the sockets. Run must have returned.
 func (d *Datapath) Close() (err error) {
+	if d.xdpDevice != nil {
+		err = d.xdpDevice.Close()
+	}
 	for _, w := range d.workers {
 		err = errors.Join(err, w.close())
 	}
@@ -126,15 +151,17 @@ func (d *Datapath) ReadDropCounts() (map[core.DropKey]uint64, error) {
 	counts := map[core.DropKey]uint64{}
 	for _, w := range d.workers {
 		w.forwarder.AddDropCounts(counts)
-		statistics, err := w.throttle.readStatistics()
-		if err != nil {
-			return nil, err
-		}
-		if statistics.OverflowCount > 0 {
-			counts[core.DropKey{Reason: packet.DropSocketOverflow}] += uint64(statistics.OverflowCount)
-		}
-		if statistics.SendErrorCount > 0 {
-			counts[core.DropKey{Reason: packet.DropSendError}] += statistics.SendErrorCount
+		for _, queue := range w.queues {
+			statistics, err := queue.ReadStatistics()
+			if err != nil {
+				return nil, err
+			}
+			if statistics.OverflowCount > 0 {
+				counts[core.DropKey{Reason: packet.DropSocketOverflow}] += uint64(statistics.OverflowCount)
+			}
+			if statistics.SendErrorCount > 0 {
+				counts[core.DropKey{Reason: packet.DropSendError}] += statistics.SendErrorCount
+			}
 		}
 	}
 	return counts, nil

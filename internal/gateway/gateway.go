@@ -67,6 +67,11 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("underlay-address: %w", err)
 	}
 	defer s.datapath.Close()
+	if config.XDPInterface != "" {
+		if err := s.datapath.EnableXDP(config.XDPInterface); err != nil {
+			return fmt.Errorf("xdp-interface: %w", err)
+		}
+	}
 	// The workers' buffers exist by now. They are mostly untouched, and huge pages would make them resident.
 	configureHeap()
 	metrics := &collector{s.datapath, &s.load}

@@ -221,12 +221,13 @@ func TestRunRefusesInvalidConfig(t *testing.T) {
 	controller, _ := f.startController()
 	occupied := f.newDatapath()
 	for expected, edit := range map[string]func(*Config){
-		"controllers is empty":         func(c *Config) { c.Controllers = nil },
-		`underlay-address "0.0.0.0:1"`: func(c *Config) { c.UnderlayAddress = netip.MustParseAddrPort("0.0.0.0:1") },
-		"address already in use":       func(c *Config) { c.UnderlayAddress = occupied.Address() },
-		"workers -1":                   func(c *Config) { c.WorkerCount = -1 },
-		"capacity -1":                  func(c *Config) { c.Capacity = -1 },
-		"drain-timeout -1ns":           func(c *Config) { c.DrainTimeout = -1 },
+		"controllers is empty":              func(c *Config) { c.Controllers = nil },
+		`underlay-address "0.0.0.0:1"`:      func(c *Config) { c.UnderlayAddress = netip.MustParseAddrPort("0.0.0.0:1") },
+		"address already in use":            func(c *Config) { c.UnderlayAddress = occupied.Address() },
+		`xdp-interface: AF_XDP on "absent"`: func(c *Config) { c.XDPInterface = "absent" },
+		"workers -1":                        func(c *Config) { c.WorkerCount = -1 },
+		"capacity -1":                       func(c *Config) { c.Capacity = -1 },
+		"drain-timeout -1ns":                func(c *Config) { c.DrainTimeout = -1 },
 	} {
 		config := f.newConfig(controller, "gateway-1")
 		edit(&config)
@@ -264,7 +265,7 @@ func TestFullSocketQueueIsServedByTenant(t *testing.T) {
 	for statistics := (underlay.Statistics{}); statistics.QueuedBytes <= statistics.QueueLimitBytes*5/8; floodCount++ {
 		f.send(datapath.Address(), newHeader(tenantID, 1))
 		var err error
-		statistics, err = datapath.workers[0].socket.ReadStatistics()
+		statistics, err = datapath.workers[0].udp.socket.ReadStatistics()
 		require.NoError(t, err)
 	}
 	f.send(datapath.Address(), newHeader(otherTenantID, 1))

@@ -97,8 +97,8 @@ func computeAdmissions(previous []admission, floods []core.Flood) (admissions []
 	return admissions[:min(len(admissions), maxThrottledTenantCount)]
 }
 
-// readStatistics returns the socket's statistics without the drops of the filter. It may be called from any goroutine.
-func (t *throttle) readStatistics() (underlay.Statistics, error) {
+// ReadStatistics returns the socket's statistics without the drops of the filter. It may be called from any goroutine.
+func (t *throttle) ReadStatistics() (underlay.Statistics, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	statistics, err := t.socket.ReadStatistics()

@@ -68,7 +68,7 @@ func TestThrottleCountsItsDropsAndEndsWithTheBacklog(t *testing.T) {
 	w, now := datapath.workers[0], time.Unix(1, 0)
 	flood := underlay.Datagram{Data: gatewaytest.SealPacket(testRing, newHeader(tenantID, 1), packet.AppendUDP(nil, vmAddress, vmAddress, make([]byte, 1000)))}
 	w.forwarder.Enqueue(now, slices.Repeat([]underlay.Datagram{flood}, core.BacklogLimitBytes/1000))
-	require.NoError(t, w.throttle.update(now))
+	require.NoError(t, w.udp.update(now))
 	before, err := datapath.ReadDropCounts()
 	require.NoError(t, err)
 
@@ -79,7 +79,7 @@ func TestThrottleCountsItsDropsAndEndsWithTheBacklog(t *testing.T) {
 			f.send(datapath.Address(), newHeader(tenantID, 1))
 		}
 		f.send(datapath.Address(), newHeader(otherTenantID, 1))
-		for receiver := (&fixture{t: t, socket: w.socket, poller: w.poller, reader: w.reader}); receiver.receive().TenantID == tenantID; {
+		for receiver := (&fixture{t: t, socket: w.udp.socket, poller: w.poller, reader: w.udp.reader}); receiver.receive().TenantID == tenantID; {
 			count++
 		}
 		return count
@@ -89,7 +89,7 @@ func TestThrottleCountsItsDropsAndEndsWithTheBacklog(t *testing.T) {
 	for w.forwarder.HasBacklog() {
 		w.forwarder.Poll(now)
 	}
-	require.NoError(t, w.throttle.update(now))
+	require.NoError(t, w.udp.update(now))
 	require.Equal(t, sentCount, sendAndCount())
 	after, err := datapath.ReadDropCounts()
 	require.NoError(t, err)

@@ -9,20 +9,46 @@ import (
 
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/underlay/xdp"
 )
 
-// maxEnqueueReadCount is how many reads an overloaded worker makes for each batch that it forwards.
-// It is the overload, as a multiple of the forwarding rate, up to which the socket is kept drained.
-const maxEnqueueReadCount = 32
+const (
+	// maxEnqueueReadCount is how many reads an overloaded worker makes for each batch that it forwards.
+	// It is the overload, as a multiple of the forwarding rate, up to which the socket is kept drained.
+	maxEnqueueReadCount = 32
+	// xdpRetryInterval is how soon frames are offered again to an interface whose queue was full.
+	xdpRetryInterval = time.Millisecond
+)
 
-// worker moves datagrams between one socket and one core.Forwarder, in one goroutine.
+// receiveQueue is a UDP socket or an AF_XDP socket.
+type receiveQueue interface {
+	Read() (datagrams []underlay.Datagram, isDrained bool, err error)
+	IsHalfFull() (bool, error)
+	// ReadStatistics may be called from any goroutine.
+	ReadStatistics() (underlay.Statistics, error)
+}
+
+type udpQueue struct {
+	throttle
+	reader *underlay.Reader
+}
+
+func (q *udpQueue) Read() ([]underlay.Datagram, bool, error) { return q.reader.Read(q.socket) }
+
+func (q *udpQueue) IsHalfFull() (bool, error) {
+	statistics, err := q.socket.ReadStatistics()
+	return statistics.QueuedBytes >= statistics.QueueLimitBytes/2, err
+}
+
+// worker moves datagrams between its sockets and one core.Forwarder, in one goroutine.
 type worker struct {
-	socket    *underlay.Socket
+	udp udpQueue
+	// queues has udp, followed by any AF_XDP sockets. xdpSender is nil or one of those.
+	queues    []receiveQueue
+	xdpSender *xdp.Socket
 	poller    *underlay.Poller
-	reader    *underlay.Reader
 	writer    *underlay.Writer
 	forwarder *core.Forwarder
-	throttle  throttle
 	// usesThrottle is false with a configured capacity, which leaves time to read every packet.
 	usesThrottle bool
 
@@ -43,37 +69,50 @@ func newWorker(address netip.AddrPort, gateway *core.Gateway, usesThrottle bool)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	w := &worker{socket: socket, poller: poller, reader: underlay.NewReader(underlay.DefaultBatchSize), writer: underlay.NewWriter()}
+	w := &worker{poller: poller, writer: underlay.NewWriter(), usesThrottle: usesThrottle}
 	w.forwarder = gateway.NewForwarder(w)
-	w.throttle, w.usesThrottle = throttle{socket: socket, forwarder: w.forwarder}, usesThrottle
+	w.udp = udpQueue{throttle{socket: socket, forwarder: w.forwarder}, underlay.NewReader(underlay.DefaultBatchSize)}
+	w.queues = []receiveQueue{&w.udp}
 	if err := poller.Add(socket, 0); err != nil {
 		return nil, errors.Join(err, w.close())
 	}
 	return w, nil
 }
 
-func (w *worker) close() error { return errors.Join(w.poller.Close(), w.socket.Close()) }
+func (w *worker) addXDPSocket(socket *xdp.Socket) error {
+	w.queues, w.xdpSender = append(w.queues, socket), socket
+	return w.poller.AddDescriptor(socket.Descriptor(), 0)
+}
+
+func (w *worker) close() error { return errors.Join(w.poller.Close(), w.udp.socket.Close()) }
 
 // Send implements core.Output.
 func (w *worker) Send(destination netip.AddrPort, datagram []byte) {
-	w.writer.WriteInPlace(w.socket, destination, datagram)
+	if w.xdpSender == nil || !w.xdpSender.Send(destination, datagram) {
+		w.writer.WriteInPlace(w.udp.socket, destination, datagram)
+	}
 }
 
 // Flush implements core.Output.
-func (w *worker) Flush() { w.writer.Flush() }
+func (w *worker) Flush() {
+	if w.xdpSender != nil {
+		w.xdpSender.Flush()
+	}
+	w.writer.Flush()
+}
 
 func (w *worker) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, w.poller.Wake)()
 	for ctx.Err() == nil {
 		startedAt := time.Now()
-		w.passCount.Add(1)
-		isDrained, err := w.receive(startedAt)
-		dueAt := w.forwarder.Poll(startedAt)
-		w.passCount.Add(1)
-		w.busyNanoseconds.Add(int64(time.Since(startedAt)))
-		w.isOverloaded.Store(w.forwarder.HasBacklog())
+		isDrained, dueAt, err := w.runPass(startedAt)
 		if err == nil && w.usesThrottle {
-			err = w.throttle.update(startedAt)
+			err = w.udp.update(startedAt)
+		}
+		if w.xdpSender != nil && w.xdpSender.HasUnsentFrames() {
+			if w.xdpSender.Flush(); !dueAt.Equal(startedAt) {
+				dueAt = startedAt.Add(xdpRetryInterval)
+			}
 		}
 		if err == nil && isDrained && !dueAt.Equal(startedAt) {
 			_, err = w.poller.Wait(dueAt)
@@ -85,24 +124,41 @@ func (w *worker) run(ctx context.Context) error {
 	return nil
 }
 
-// receive forwards one batch from the socket. If the socket's queue is half full, it moves the
-// queue to the forwarder's backlog instead, because the kernel would soon drop packets of all tenants alike.
-func (w *worker) receive(now time.Time) (isDrained bool, err error) {
+// runPass serves each queue once, and returns the result of the forwarder's Poll as dueAt.
+func (w *worker) runPass(now time.Time) (areAllDrained bool, dueAt time.Time, err error) {
+	w.passCount.Add(1)
+	defer w.passCount.Add(1)
+	areAllDrained = true
+	for _, queue := range w.queues {
+		isDrained, err := w.receive(now, queue)
+		if err != nil {
+			return false, dueAt, err
+		}
+		areAllDrained = areAllDrained && isDrained
+	}
+	dueAt = w.forwarder.Poll(now)
+	w.busyNanoseconds.Add(int64(time.Since(now)))
+	w.isOverloaded.Store(w.forwarder.HasBacklog())
+	return areAllDrained, dueAt, nil
+}
+
+// receive forwards one batch from queue. If that is half full, it moves the queue to the forwarder's
+// backlog instead, because the kernel would soon drop packets of all tenants alike.
+func (w *worker) receive(now time.Time, queue receiveQueue) (isDrained bool, err error) {
 	var datagrams []underlay.Datagram
 	if !w.forwarder.HasBacklog() {
-		if datagrams, isDrained, err = w.reader.Read(w.socket); len(datagrams) > 0 {
+		if datagrams, isDrained, err = queue.Read(); len(datagrams) > 0 {
 			w.forwarder.Receive(now, datagrams)
 		}
 		if isDrained || err != nil {
 			return isDrained, err
 		}
-		statistics, err := w.socket.ReadStatistics()
-		if err != nil || statistics.QueuedBytes < statistics.QueueLimitBytes/2 {
+		if isHalfFull, err := queue.IsHalfFull(); err != nil || !isHalfFull {
 			return false, err
 		}
 	}
 	for count := 0; count < maxEnqueueReadCount && !isDrained && err == nil; count++ {
-		if datagrams, isDrained, err = w.reader.Read(w.socket); len(datagrams) > 0 {
+		if datagrams, isDrained, err = queue.Read(); len(datagrams) > 0 {
 			w.forwarder.Enqueue(now, datagrams)
 		}
 	}

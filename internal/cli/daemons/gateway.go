@@ -25,6 +25,7 @@ func newGatewayCommand() *cobra.Command {
 	flags.TextVar(&config.UnderlayAddress, "underlay-address", netip.AddrPort{}, "UDP `IP:PORT` that hosts send to")
 	flags.IntVar(&config.WorkerCount, "workers", 0, "forwarding goroutines; 0 means one per CPU, up to 8")
 	flags.IntVar(&config.Capacity, "capacity", 0, "packets per second beyond which the heaviest tenants' packets are dropped; 0 means what the CPUs allow")
+	flags.StringVar(&config.XDPInterface, "xdp-interface", "", "network interface on which to use AF_XDP, which is faster for light flows; needs root and IPv4")
 	flags.DurationVar(&config.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "longest time to keep forwarding after SIGTERM while hosts move away")
 	markRequired(command, "controllers", "underlay-address")
 	return command

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// MinPortCount and MaxPortCount are the limits of Config.PortCount.
-	MinPortCount, MaxPortCount = 1000, 20_000_000
+	// minPortCount and maxPortCount are the limits of Config.PortCount.
+	minPortCount, maxPortCount = 1000, 20_000_000
 
 	startTimeout       = time.Minute
 	startProbeInterval = 10 * time.Millisecond
@@ -43,6 +43,8 @@ type Config struct {
 	TableNames []string
 	// UseVeth replaces loopback by a veth pair that carries each packet as a frame of its own.
 	UseVeth bool
+	// UseXDP makes the only gateway use AF_XDP on the veth pair.
+	UseXDP bool
 	// IncludeOVS adds the userspace datapath of Open vSwitch as a forwarder.
 	IncludeOVS bool
 	// FloodThreadCounts has the number of flooding threads of each overload measurement.
@@ -75,12 +77,14 @@ func (c *Config) validate(cpuCount int) (cases []Case, err error) {
 		c.TableNames = supportedTables
 	}
 	switch {
-	case c.PortCount < MinPortCount || c.PortCount > MaxPortCount:
-		return nil, fmt.Errorf("ports %d: expected %d to %d", c.PortCount, MinPortCount, MaxPortCount)
+	case c.PortCount < minPortCount || c.PortCount > maxPortCount:
+		return nil, fmt.Errorf("ports %d: expected %d to %d", c.PortCount, minPortCount, maxPortCount)
 	case c.CoreCount < 1 || c.CoreCount >= cpuCount:
 		return nil, fmt.Errorf("cores %d: expected at least 1, and fewer than the %d available CPUs", c.CoreCount, cpuCount)
 	case slices.ContainsFunc(c.TableNames, func(name string) bool { return !slices.Contains(supportedTables, name) }):
 		return nil, fmt.Errorf("tables %v: expected some of %v with veth %t and %d binaries", c.TableNames, supportedTables, c.UseVeth, len(c.Programs))
+	case c.UseXDP && (!c.UseVeth || len(c.Programs) > 1):
+		return nil, fmt.Errorf("xdp with veth %t and %d binaries: expected veth and 1 binary", c.UseVeth, len(c.Programs))
 	case c.IncludeOVS && (!c.UseVeth || c.CoreCount > 1):
 		return nil, fmt.Errorf("ovs with veth %t and cores %d: expected veth and 1 core", c.UseVeth, c.CoreCount)
 	case slices.ContainsFunc(c.FloodThreadCounts, func(count int) bool { return count < 1 }):
@@ -189,6 +193,9 @@ func (s *session) startForwarders(ctx context.Context, directory string) error {
 			return err
 		}
 		arguments := []string{program, "gateway", "--credentials", filepath.Join(directory, name), "--controllers", s.controller.ListAddresses()[0], "--log-level", "warn"}
+		if s.UseXDP {
+			arguments = append(arguments, "--xdp-interface", s.hosts.deviceName)
+		}
 		if err := s.addForwarder(ctx, program, arguments); err != nil {
 			return err
 		}

@@ -24,11 +24,13 @@ ip link set $DEVICE addrgenmode none
 ip link set $DEVICE up
 `
 	// No device has SINK_MAC, so the hosts' device counts each forwarded frame and the kernel then discards it.
+	// An ICMP error would be counted too.
 	forwarderScript = `
 ip link add $DEVICE address $FORWARDER_MAC numtxqueues 1 numrxqueues 1 type veth peer name $DEVICE numtxqueues 1 numrxqueues 1 netns $HOST_NAMESPACE` +
 		deviceScript + `
 ethtool -K $DEVICE gro on
 ip address add $FORWARDER_IP/24 dev $DEVICE
+ip rule add ipproto icmp blackhole
 ip neighbour add $HOST_IP lladdr $SINK_MAC dev $DEVICE
 unshare --mount sh -ec "mount -t sysfs sysfs /sys; echo 1 > /sys/class/net/$DEVICE/threaded"
 `

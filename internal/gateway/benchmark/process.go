@@ -55,7 +55,7 @@ func startProcess(command *exec.Cmd, namespace netns.NsHandle, cpus []int) (stop
 	case <-started:
 		return func() {
 			_ = command.Process.Kill() // It fails only if the process has ended.
-			<-exited
+			_ = <-exited               // The error names the signal.
 		}, nil
 	}
 }

@@ -1,0 +1,79 @@
+// Package xdp receives and sends the UDP datagrams of one IPv4 address through AF_XDP, which bypasses
+// the kernel's IP and UDP layers (journal/af-xdp.md). It works beside a UDP socket on that address:
+// the socket receives what the XDP program passes, and sends to destinations whose next hop is unknown.
+package xdp
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+)
+
+// Device is a network interface with one Socket for each of its queues.
+type Device struct {
+	Sockets []*Socket
+
+	address  netip.AddrPort
+	netlink  *netlink.Handle
+	link     *netlink.LinkAttrs
+	nextHops atomic.Pointer[nextHopTable]
+	// resources are closed in reverse order.
+	resources []io.Closer
+}
+
+// Open redirects the datagrams for address that arrive on an Ethernet interface to new Sockets.
+// It needs CAP_NET_ADMIN, CAP_NET_RAW, CAP_BPF and CAP_IPC_LOCK. The redirection ends with the process.
+func Open(interfaceName string, address netip.AddrPort) (*Device, error) {
+	if !address.Addr().Is4() {
+		return nil, fmt.Errorf("AF_XDP on %q for %s: expected an IPv4 address", interfaceName, address)
+	}
+	handle, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, err
+	}
+	device := &Device{address: address, netlink: handle}
+	if err := device.open(interfaceName); err != nil {
+		return nil, errors.Join(fmt.Errorf("AF_XDP on %q: %w", interfaceName, err), device.Close())
+	}
+	return device, nil
+}
+
+func (d *Device) open(interfaceName string) error {
+	link, err := d.netlink.LinkByName(interfaceName)
+	if err != nil {
+		return err
+	}
+	if d.link = link.Attrs(); d.link.EncapType != "ether" {
+		return fmt.Errorf("link type is %s, expected ether", d.link.EncapType)
+	}
+	for queue := range d.link.NumRxQueues {
+		socket := &Socket{device: d}
+		if err := socket.open(queue); err != nil {
+			// NumRxQueues includes the queues that are not configured.
+			if closeError := socket.Close(); queue == 0 || !errors.Is(err, unix.EINVAL) {
+				return errors.Join(fmt.Errorf("queue %d: %w", queue, err), closeError)
+			}
+			break
+		}
+		d.Sockets, d.resources = append(d.Sockets, socket), append(d.resources, socket)
+	}
+	if err := d.RefreshNextHops(); err != nil {
+		return err
+	}
+	return d.attachProgram()
+}
+
+// Close ends the redirection. No Socket may be in use.
+func (d *Device) Close() (err error) {
+	for _, resource := range slices.Backward(d.resources) {
+		err = errors.Join(err, resource.Close())
+	}
+	d.netlink.Close()
+	return err
+}
