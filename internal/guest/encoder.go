@@ -72,7 +72,7 @@ func measureTCPRun(deliveries []core.Delivery, info *packet.Info) (count, length
 	first := deliveries[0].Packet
 	if len(deliveries) == 1 || info.Parse(first) != nil || info.Protocol != packet.ProtocolTCP || info.IsFragment() ||
 		info.TransportOffset != packet.GetIPHeaderLength(info.Source) || info.Length != len(first) ||
-		info.TCPFlags&^tcpFlagECE != packet.TCPAck || !hasValidTCPChecksum(first, info) {
+		info.TCPFlags&^tcpFlagECE != packet.TCPAck || !hasValidChecksums(first, info) {
 		return 1, 0
 	}
 	for count, length = 1, len(first); count < min(len(deliveries), maxCoalescedCount); {
@@ -81,7 +81,7 @@ func measureTCPRun(deliveries []core.Delivery, info *packet.Info) (count, length
 		if payloadLength <= 0 || len(next) > len(first) || length+payloadLength > maxCoalescedLength ||
 			!continuesIPHeader(first, next, info, count) ||
 			!continuesTCPHeader(first[info.TransportOffset:info.PayloadOffset], next[info.TransportOffset:info.PayloadOffset], length-info.PayloadOffset) ||
-			!hasValidTCPChecksum(next, info) {
+			!hasValidChecksums(next, info) {
 			break
 		}
 		count, length = count+1, length+payloadLength
@@ -110,9 +110,10 @@ func continuesTCPHeader(first, next []byte, payloadOffset int) bool {
 		bytes.Equal(first[14:16], next[14:16]) && bytes.Equal(first[18:], next[18:])
 }
 
-// hasValidTCPChecksum guards coalescing, because the guest does not verify the checksum of a joined packet.
-func hasValidTCPChecksum(data []byte, info *packet.Info) bool {
-	return packet.Sum(data[info.TransportOffset:], sumPseudoHeader(info, len(data))) == 0xffff
+// hasValidChecksums guards coalescing, because the guest does not verify the checksum of a joined packet.
+func hasValidChecksums(data []byte, info *packet.Info) bool {
+	return packet.Sum(data[info.TransportOffset:], sumPseudoHeader(info, len(data))) == 0xffff &&
+		(info.Source.Is6() || packet.Sum(data[:info.TransportOffset], 0) == 0xffff)
 }
 
 func sumPseudoHeader(info *packet.Info, packetLength int) uint16 {

@@ -103,7 +103,8 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	if answer == nil {
 		return batch.addPacket(header.offloadHeader, payload, &info)
 	}
-	if reply := answer(port, &info, payload[info.PayloadOffset:]); reply != nil {
+	// The copy keeps info on the stack for forwarded packets.
+	if reply := answer(port, new(info), payload[info.PayloadOffset:]); reply != nil {
 		isDHCP := info.Protocol == packet.ProtocolUDP
 		l.learnMAC(header.source, isDHCP)
 		batch.Replies = append(batch.Replies, buildFrame(header.source, header.etherType, reply))

@@ -71,7 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	config.Monitor.Registry.MustRegister(collector{a})
 	config.Monitor.SetReadinessCheck(a.checkReadiness)
-	slog.Info("forwarding", "host_id", identity.Name, "underlay_address", config.UnderlayAddress, "socket", config.SocketPath)
+	slog.Info("forwarding", "host_id", identity.Name, "underlay_address", config.UnderlayAddress, "socket", listener.Addr().String())
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

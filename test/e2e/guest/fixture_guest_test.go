@@ -121,9 +121,16 @@ func (g *guest) hasDirectPath(peer netip.Addr) bool {
 }
 
 // requirePing requires three echo replies, including one to the first request.
-func (g *guest) requirePing(flags string, destination any) {
+func (g *guest) requirePing(pingArguments ...any) {
 	g.t.Helper()
-	require.Contains(g.t, g.run("ping -n -A -c 3 -w 30 %s %s", flags, destination), "icmp_seq=1 ttl=")
+	require.Contains(g.t, g.run("ping -n -i 0.01 -c 3 -w 30 %s", fmt.Sprintln(pingArguments...)), "icmp_seq=1 ttl=")
+}
+
+// requireNoPingReply sends three echo requests.
+func (g *guest) requireNoPingReply(pingArguments ...any) {
+	g.t.Helper()
+	output, _ := g.try("ping -n -i 0.05 -c 3 -W 0.5 %s", fmt.Sprintln(pingArguments...))
+	require.Contains(g.t, output, "3 packets transmitted, 0 received")
 }
 
 // runOnEachPath runs test with two guests whose packets cross a gateway, go directly to another host, and stay on one host.

@@ -99,15 +99,19 @@ type iperfResult struct {
 	} `json:"sum_received"`
 }
 
+func (g *guest) startIperfServer() (port int64) {
+	port = 10000 + lastNameNumber.Add(1)
+	g.startDaemon("iperf3 --server --one-off --port %d", port)
+	g.waitForSuccess("ss -Hltn sport = %d | grep LISTEN", port)
+	return port
+}
+
 func runIperf(client, server *guest, address netip.Addr, flags string) iperfResult {
-	port := 10000 + lastNameNumber.Add(1)
-	server.startDaemon("iperf3 --server --one-off --port %d", port)
-	server.waitForSuccess("ss -Hltn sport = %d | grep LISTEN", port)
 	var report struct {
 		End   iperfResult
 		Error string
 	}
-	require.NoError(client.t, json.Unmarshal([]byte(client.run("iperf3 --json --client %s --port %d %s", address, port, flags)), &report))
+	require.NoError(client.t, json.Unmarshal([]byte(client.run("iperf3 --json --client %s --port %d %s", address, server.startIperfServer(), flags)), &report))
 	require.Empty(client.t, report.Error)
 	return report.End
 }

@@ -33,7 +33,7 @@ func TestTwoTenantsOnTheSameAddresses(t *testing.T) {
 	}
 	for tenant, client := range clients {
 		for _, address := range servers[tenant].listAddresses() {
-			client.requirePing("", address)
+			client.requirePing(address)
 			lineCounts := client.run("curl -sS --noproxy '*' http://%s/ | uniq -c", netip.AddrPortFrom(address, 80))
 			require.Equal(t, "500000 "+tenant, strings.TrimSpace(lineCounts))
 			require.Greater(t, runIperf(client, servers[tenant], address, "--bytes 64M").Received.Bytes, 32e6)
@@ -42,9 +42,8 @@ func TestTwoTenantsOnTheSameAddresses(t *testing.T) {
 
 	c.runFathom("rule delete allow-internal --tenant globex --wait")
 	for _, address := range servers["acme"].listAddresses() {
-		clients["acme"].requirePing("", address)
-		output, _ := clients["globex"].try("ping -c 3 -i 0.1 -W 0.5 %s", address)
-		require.Contains(t, output, "100% packet loss")
+		clients["acme"].requirePing(address)
+		clients["globex"].requireNoPingReply(address)
 	}
 }
 
