@@ -35,10 +35,12 @@ type forwarderProcess struct {
 func startProcess(command *exec.Cmd, namespace netns.NsHandle, cpus []int) (stop func(), err error) {
 	command.Stderr = os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	started, exited := make(chan struct{}), make(chan error, 1)
+	started, exited := make(chan struct{}), make(chan struct{})
+	var exitError error
 	// The child inherits the affinity of its parent thread, and is killed if that thread ends.
 	go func() {
-		exited <- runInNamespace(namespace, func() error {
+		defer close(exited)
+		exitError = runInNamespace(namespace, func() error {
 			if err := pinGoroutine(cpus...); err != nil {
 				return err
 			}
@@ -50,12 +52,12 @@ func startProcess(command *exec.Cmd, namespace netns.NsHandle, cpus []int) (stop
 		})
 	}()
 	select {
-	case err := <-exited:
-		return nil, fmt.Errorf("start %s: %w", command.Path, err)
+	case <-exited:
+		return nil, fmt.Errorf("start %s: %w", command.Path, exitError)
 	case <-started:
 		return func() {
 			_ = command.Process.Kill() // It fails only if the process has ended.
-			_ = <-exited               // The error names the signal.
+			<-exited
 		}, nil
 	}
 }
