@@ -24,6 +24,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	emitCounter("hosts_reprogrammed_total", "Updates that changed a host's ports or direct rules.", statistics.SliceUpdateCount)
 	emitCounter("slice_replacements_total", "Updates that held a host's whole slice.", statistics.ReplaceUpdateCount)
 	emitCounter("version_messages_total", "Coalesced updates that changed no port or direct rule.", statistics.VersionUpdateCount)
+	emitCounter("late_messages_total", "Version messages and heartbeats that overload delayed by more than 50 ms.", statistics.LateMessageCount)
 	emitCounter("datagrams_total", "Version messages sent as datagrams.", statistics.DatagramCount)
 	emitCounter("datagram_timeouts_total", "Datagrams that were not acknowledged in time.", statistics.DatagramTimeoutCount)
 	emitCounter("invalid_datagrams_total", "Received datagrams that belong to no open session.", invalidDatagramCount)

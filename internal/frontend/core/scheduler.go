@@ -12,6 +12,8 @@ const (
 	// maxTimedDelay is the delay beyond which timed messages alternate with slice changes,
 	// so that no host reaches its silence timeout.
 	maxTimedDelay = 400 * time.Millisecond
+	// lateMessageDelay is the delay beyond which a timed message is counted as late.
+	lateMessageDelay = 50 * time.Millisecond
 
 	never     = time.Duration(math.MaxInt64)
 	notInHeap = -1
@@ -32,6 +34,7 @@ type scheduler struct {
 	pacer  pacer
 	// wasLastUrgent is true if the last session was taken from urgent.
 	wasLastUrgent bool
+	lateCount     uint64
 }
 
 func (s *scheduler) enqueueUrgent(session *Session) {
@@ -85,6 +88,9 @@ func (s *scheduler) takeDueSession(now time.Duration) *Session {
 	}
 	isTimedStarved := s.wasLastUrgent && len(s.timed) > 0 && now-s.timed[0].dueAt > maxTimedDelay
 	if s.wasLastUrgent = urgentAt <= now && !isTimedStarved; !s.wasLastUrgent {
+		if now-s.timed[0].dueAt > lateMessageDelay {
+			s.lateCount++
+		}
 		return s.timed[0].session
 	}
 	session := s.urgent[0]

@@ -25,6 +25,8 @@ type Counters struct {
 type Statistics struct {
 	Counters
 	SessionCount, WaitingSessionCount int
+	// LateMessageCount counts the version messages and heartbeats that overload delayed.
+	LateMessageCount uint64
 	// PortCount and RuleCount are sums over the connected hosts.
 	PortCount, RuleCount int
 	// MaxEntryCount is the largest number of ports and rules on one connected host.
@@ -40,7 +42,7 @@ func (f *Frontend) GetSessionCount() int { return len(f.openSessions) }
 func (f *Frontend) CollectStatistics() Statistics {
 	statistics := Statistics{
 		Counters: f.counters, SessionCount: len(f.openSessions), WaitingSessionCount: len(f.waitingSessions),
-		RuleCount: f.rules.count, OffloadRate: f.thresholds.OffloadRate(),
+		LateMessageCount: f.scheduler.lateCount, RuleCount: f.rules.count, OffloadRate: f.thresholds.OffloadRate(),
 	}
 	for _, session := range f.openSessions {
 		statistics.PortCount += len(session.ports)
