@@ -75,14 +75,14 @@ func (g *generator) addFault(fault Fault) {
 	g.Faults = append(g.Faults, fault)
 	if fault.ReuseAddress {
 		for index := range fault.Targets {
-			g.schedule(fault.At+fault.Duration/4, func() { g.reuseAddress(fault, &fault.Targets[index]) })
+			g.schedule(fault.At+fault.Duration/4, func() { g.aimAtOffloadedFlow(fault, &fault.Targets[index]) })
 		}
 	}
 }
 
-// reuseAddress points *target at the source host of a flow that was offloaded before fault began, and
-// gives the flow's destination address to new ports. Without such a flow, *target stays a random host.
-func (g *generator) reuseAddress(fault Fault, target *uint32) {
+// aimAtOffloadedFlow points *target at the source host of a flow that was offloaded before fault began. The flow's
+// destination address goes to another host, and to another tenant on its old host. Without such a flow, *target stays a random host.
+func (g *generator) aimAtOffloadedFlow(fault Fault, target *uint32) {
 	flow := g.drawActiveFlow(&g.heavyFlows, func(flow *Flow) bool {
 		return flow.Start+offloadLead < fault.At && flow.Start+flow.Duration > g.now+fault.Duration/2 && g.isMutable(flow.DestinationOwner)
 	})
@@ -92,7 +92,12 @@ func (g *generator) reuseAddress(fault Fault, target *uint32) {
 	*target = flow.Host
 	victim := flow.DestinationOwner
 	host := g.ports[victim].host
-	g.replacePort(victim, g.drawOtherHost(host))
+	// Between a deletion and a creation one version denies the flow, which excuses any loss. After a move, none does.
+	if g.random.IntN(3) == 0 {
+		g.changePort(mixMove, victim)
+	} else {
+		g.replacePort(victim, g.drawOtherHost(host))
+	}
 	// The initial port with the same address in another tenant is created again on the victim's host.
 	tenant, offset := g.Ports[victim].Tenant, int32(g.Ports[victim].AddressOffset-firstAddressOffset)
 	for range maxDrawCount {

@@ -181,7 +181,7 @@ func TestAddressReuseIsAimedAtHeavyFlowsOfCutOffHosts(t *testing.T) {
 		}
 		faultCount++
 		for _, change := range p.Changes {
-			if change.Due != fault.At+fault.Duration/4 || change.Kind != plan.CreatePort {
+			if change.Due != fault.At+fault.Duration/4 || change.Kind != plan.CreatePort && change.Kind != plan.MovePort {
 				continue
 			}
 			index := slices.IndexFunc(p.Flows, func(flow plan.Flow) bool {
