@@ -39,7 +39,7 @@ func newClusterCommand() *cobra.Command {
 // newOfflineCommand is newCommand for a command that uses only local files.
 func (s *session) newOfflineCommand(use, short string, run runFunc) *cobra.Command {
 	command := &cobra.Command{
-		Use: use, Short: short, Args: cobra.ExactArgs(len(strings.Fields(use)) - 1),
+		Use: use, Short: short, Args: checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			s.stdout = command.OutOrStdout()
 			return run(command.Context(), arguments)

@@ -17,7 +17,10 @@ func TestUsageErrors(t *testing.T) {
 		"frobnicate":                              `unknown command "frobnicate"`,
 		"port frobnicate":                         `unknown command "frobnicate"`,
 		"port get web":                            `"tenant" not set`,
-		"port get -t acme":                        "accepts 1 arg",
+		"port get -t acme":                        "missing argument NAME",
+		"quota get acme":                          `unexpected argument "acme"`,
+		"dev kill":                                "missing argument NAME",
+		"port creat":                              "did you mean create?",
 		"port list":                               "[tenant host]",
 		"tenant list -o yaml":                     `"yaml"`,
 		"tenant list --timeout=-1s":               `--timeout "-1s"`,
@@ -76,6 +79,7 @@ func checkResourceCommands(t *testing.T) {
 }
 
 func checkDiagnosticCommands(t *testing.T) {
+	requireTable(t, "dev status", `gateway-1 +\d+ +running`)
 	requireSuccess(t, "dev ping -t acme --from web --to 10.0.0.2 --count 5 --rate 50", `{"sent": 5, "received": 5, "replies_by_port": {"db": 5}}`)
 	requireSuccess(t, "dev ping -t acme --from web --to db --protocol tcp --port 22 --reply-timeout 100ms", `{"sent": 3, "received": 0}`)
 	requireTable(t, "trace -t acme --from web --to db --protocol tcp --port 22", `(?s)drop +ingress_denied.*no-ssh +deny`)
@@ -103,7 +107,10 @@ func checkApply(t *testing.T) {
 }
 
 func checkTenantToken(t *testing.T) {
-	secret := requireSuccess(t, "token create ci --tenant acme", `{"name": "ci", "tenant": "acme"}`)["secret"].(string)
+	configPath := filepath.Join(t.TempDir(), "acme.yaml")
+	secret := requireSuccess(t, "token create ci --tenant acme --write-config "+configPath, `{"name": "ci", "tenant": "acme"}`)["secret"].(string)
+	requireSuccess(t, "port get web -t acme --config "+configPath, `{"host": ""}`)
+	requireFailure(t, "token create other --tenant acme --write-config "+configPath, ExitUsage, "the file exists")
 	t.Setenv(client.TokenVariable, secret)
 	requireSuccess(t, "port get web -t acme", `{"host": ""}`)
 	requireFailure(t, "port move web -t acme --host host-2", ExitNotSaved, "operator")

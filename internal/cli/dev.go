@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/demo"
 	"fathom.example/fathom/internal/devcluster"
@@ -27,17 +29,17 @@ func init() { register(newDevCommand) }
 func newDevCommand() *cobra.Command {
 	command := &cobra.Command{Use: "dev", Short: "Run a cluster with simulated hosts on this machine"}
 	signalCommand := func(verb, summary string, action func(*devcluster.Cluster, ...string) error) *cobra.Command {
-		return newDevClusterCommand(verb+" NAME...", summary, cobra.MinimumNArgs(1), func(_ *cobra.Command, cluster *devcluster.Cluster, names []string) error {
+		return newDevClusterCommand(verb+" NAME...", summary, func(_ *cobra.Command, cluster *devcluster.Cluster, names []string) error {
 			return action(cluster, names...)
 		})
 	}
 	command.AddCommand(newDevUpCommand(), newDevStatusCommand(), newDevPingCommand(),
-		newDevClusterCommand("start NAME...", "Start stopped processes", cobra.MinimumNArgs(1), startDevProcesses),
+		newDevClusterCommand("start NAME...", "Start stopped processes", startDevProcesses),
 		signalCommand("kill", "End processes with SIGKILL", (*devcluster.Cluster).Kill),
 		signalCommand("stop", "End processes gracefully", (*devcluster.Cluster).Stop),
 		signalCommand("pause", "Suspend processes", (*devcluster.Cluster).Pause),
 		signalCommand("resume", "Continue suspended processes", (*devcluster.Cluster).Resume),
-		newDevClusterCommand("down", "Stop every process and keep the data", cobra.NoArgs,
+		newDevClusterCommand("down", "Stop every process and keep the data",
 			func(_ *cobra.Command, cluster *devcluster.Cluster, _ []string) error { return cluster.Down() }),
 		&cobra.Command{Use: "demo", Short: "Show the main job on a temporary cluster", Args: cobra.NoArgs,
 			RunE: func(command *cobra.Command, _ []string) error {
@@ -46,15 +48,17 @@ func newDevCommand() *cobra.Command {
 	return command
 }
 
-func addDevDirectoryFlag(command *cobra.Command, directory *string) {
-	command.Flags().StringVar(directory, "dir", "", "directory of the cluster's credentials, data and logs")
-	cobra.CheckErr(command.MarkFlagRequired("dir"))
-}
-
 // newDevClusterCommand returns a command that acts on the existing cluster in --dir.
-func newDevClusterCommand(use, summary string, arguments cobra.PositionalArgs, run func(*cobra.Command, *devcluster.Cluster, []string) error) *cobra.Command {
+func newDevClusterCommand(use, summary string, run func(*cobra.Command, *devcluster.Cluster, []string) error) *cobra.Command {
 	var directory string
-	command := &cobra.Command{Use: use, Short: summary, Args: arguments, RunE: func(command *cobra.Command, names []string) error {
+	command := &cobra.Command{Use: use, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, names []string) error {
+		if !command.Flags().Changed("dir") {
+			configPath := os.Getenv(client.ConfigVariable)
+			if configPath == "" {
+				return newUsageError("no cluster is selected: give --dir or set %s", client.ConfigVariable)
+			}
+			directory = filepath.Dir(configPath)
+		}
 		cluster, err := devcluster.Open(directory)
 		if err != nil {
 			return err
@@ -62,7 +66,7 @@ func newDevClusterCommand(use, summary string, arguments cobra.PositionalArgs, r
 		cluster.IsDetached = true
 		return run(command, cluster, names)
 	}}
-	addDevDirectoryFlag(command, &directory)
+	command.Flags().StringVar(&directory, "dir", "", "`directory` of the cluster (default that of $"+client.ConfigVariable+")")
 	return command
 }
 
@@ -85,8 +89,9 @@ func newDevUpCommand() *cobra.Command {
 	var size devcluster.Size
 	var isDetached bool
 	command := &cobra.Command{Use: "up", Short: "Create a local cluster, or continue an existing one", Args: cobra.NoArgs}
-	addDevDirectoryFlag(command, &directory)
 	flags := command.Flags()
+	flags.StringVar(&directory, "dir", "", "`directory` for the cluster's credentials, data and logs")
+	requireFlags(command, "dir")
 	flags.IntVar(&size.Controllers, "controllers", 3, "number of controllers")
 	flags.IntVar(&size.Frontends, "frontends", 2, "number of frontends")
 	flags.IntVar(&size.Gateways, "gateways", 2, "number of gateways")
@@ -154,7 +159,7 @@ func describeDevProcess(ctx context.Context, cluster *devcluster.Cluster, proces
 
 func newDevStatusCommand() *cobra.Command {
 	s := &session{}
-	command := newDevClusterCommand("status", "List the processes", cobra.NoArgs, func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
+	command := newDevClusterCommand("status", "List the processes", func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
 		var statuses []any
 		for _, process := range cluster.Processes {
 			statuses = append(statuses, describeDevProcess(command.Context(), cluster, process))

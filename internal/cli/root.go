@@ -18,6 +18,7 @@ func NewRootCommand() *cobra.Command {
 		Use:           "fathom",
 		Short:         "Private tenant networks: daemons, client commands and a local cluster",
 		Long:          "Fathom runs private tenant networks. Client commands read the endpoints, CA and\ntoken from --config or $FATHOM_CONFIG.\n\n" + exitCodeHelp,
+		Version:       getBuildVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -50,7 +50,7 @@ func newGroupCommand(name, short string, children ...*cobra.Command) *cobra.Comm
 // takes one argument for each word of use after the first.
 func (s *session) newCommand(use, short string, run runFunc) *cobra.Command {
 	command := &cobra.Command{
-		Use: use, Short: short, Args: cobra.ExactArgs(len(strings.Fields(use)) - 1), ValidArgsFunction: cobra.NoFileCompletions,
+		Use: use, Short: short, Args: checkArguments, ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: s.makeRunner(run),
 	}
 	s.flags = command.Flags()

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -36,13 +38,27 @@ func (s *session) printToken(response *fathomv1.TokenWriteResponse, err error) e
 func newTokenCreateCommand() *cobra.Command {
 	s := &session{}
 	var isOperator bool
+	var newConfigPath string
 	command := s.newCommand("create NAME", "Create a token and print its secret, which cannot be read later", func(ctx context.Context, arguments []string) error {
 		request := &fathomv1.CreateTokenRequest{RequestId: s.requestID, Name: arguments[0], Tenant: s.tenant, Operator: isOperator}
-		return s.printToken(s.client.CreateToken(ctx, request))
+		if _, err := os.Stat(newConfigPath); err == nil {
+			return newUsageError("--write-config %q: the file exists", newConfigPath)
+		}
+		response, err := s.client.CreateToken(ctx, request)
+		if err := s.printToken(response, err); err != nil || newConfigPath == "" {
+			return err
+		}
+		config := s.client.Config()
+		config.Token = response.Secret
+		if err := config.Save(newConfigPath); err != nil {
+			return fmt.Errorf("the token is created, but --write-config %q failed: %w", newConfigPath, err)
+		}
+		return nil
 	})
 	s.addRequestIDFlag()
 	s.addTenantFlag(command, false)
 	s.flags.BoolVar(&isOperator, "operator", false, "grant access to every tenant and to hosts")
+	s.flags.StringVar(&newConfigPath, "write-config", "", "also write a client configuration with the new token to this `file`")
 	command.MarkFlagsOneRequired("tenant", "operator")
 	command.MarkFlagsMutuallyExclusive("tenant", "operator")
 	return command

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -124,7 +125,7 @@ func checkDocument(content []byte) error {
 		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
-			return err
+			return explainSyntaxError(err, content)
 		case index == 0:
 			if err := checkNulls(document.Content[0], "document"); err != nil {
 				return err
@@ -133,6 +134,25 @@ func checkDocument(content []byte) error {
 			return fmt.Errorf("line %d: a second document; a file describes one tenant", document.Line)
 		}
 	}
+}
+
+// syntaxErrorCauses are common in pasted text. The parser's messages do not name them, and two are invisible.
+var syntaxErrorCauses = []struct {
+	pattern     *regexp.Regexp
+	description string
+}{
+	{regexp.MustCompile("(?m)^```"), "a Markdown code fence; remove it"},
+	{regexp.MustCompile(`(?m)^ *\t`), "a tab in its indentation; use spaces"},
+	{regexp.MustCompile(`\x{a0}`), "a no-break space (U+00A0); use an ordinary space"},
+}
+
+func explainSyntaxError(err error, content []byte) error {
+	for _, cause := range syntaxErrorCauses {
+		if location := cause.pattern.FindIndex(content); location != nil {
+			return fmt.Errorf("%w (line %d has %s)", err, 1+bytes.Count(content[:location[0]], []byte("\n")), cause.description)
+		}
+	}
+	return err
 }
 
 func isNull(node *yaml.Node) bool { return node.Kind == yaml.ScalarNode && node.ShortTag() == "!!null" }
