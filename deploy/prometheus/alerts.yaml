@@ -1,0 +1,104 @@
+# The rules use the job names of prometheus.yaml. docs/operations.md says what to do about each symptom.
+groups:
+  - name: fathom
+    rules:
+      - alert: FathomProcessDown
+        expr: up{job=~"fathom-(controller|frontend|gateway)"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} at {{ $labels.instance }} does not answer."
+      - alert: FathomRoleDown
+        expr: max by (job) (up{job=~"fathom-(controller|frontend|gateway)"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No process of {{ $labels.job }} answers."
+      - alert: FathomShardUnavailable
+        expr: max by (shard) (fathom_raft_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader, so its writes are refused. `fathom status` gives the reason."
+      - alert: FathomControllerStale
+        expr: fathom_controller_staleness_seconds > 5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} has no contact with a quorum of some shard."
+      - alert: FathomStorageFailure
+        expr: increase(fathom_raft_storage_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Controller {{ $labels.instance }} failed to write to its disk."
+      - alert: FathomSlowDisk
+        expr: histogram_quantile(0.99, rate(fathom_raft_sync_duration_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A log sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }} at p99."
+      - alert: FathomFrequentElections
+        expr: max by (shard) (delta(fathom_raft_term[15m])) > 20
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} had more than 20 elections in 15 minutes."
+      - alert: FathomWritesFailing
+        expr: sum by (outcome, code) (rate(fathom_controller_failed_writes_total{outcome!="refused", code!="resource_exhausted"}[2m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Valid writes fail with {{ $labels.code }} and the outcome {{ $labels.outcome }}."
+      - alert: FathomReplicaStale
+        expr: fathom_replica_staleness_seconds > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.job }} at {{ $labels.instance }} is not following the feed."
+      - alert: FathomReplicasLagging
+        expr: max(fathom_controller_replica_lag_seconds) > 0.5
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Most frontends or gateways lag by {{ $value | humanizeDuration }}, so changes are late and writes are throttled."
+      - alert: FathomHostsDisconnected
+        expr: sum(fathom_frontend_sessions) < 0.99 * max(fathom_controller_hosts)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than 1% of the enrolled hosts have no session, and apply no changes."
+      - alert: FathomGatewayBusy
+        expr: fathom_gateway_load_ratio > 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} uses {{ $value | humanizePercentage }} of its capacity."
+      - alert: FathomGatewayOverloaded
+        expr: rate(fathom_gateway_dropped_packets_total{reason="overload"}[1m]) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Gateway {{ $labels.instance }} drops packets of its heaviest tenants. `fathom drop list` names them."
+      - alert: FathomGatewayLosesPackets
+        expr: sum by (reason) (rate(fathom_gateway_dropped_packets_total{reason=~"hold_overflow|hold_timeout|hop_limit|socket_overflow|send_error|unknown_key"}[1m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Gateways drop packets with the reason {{ $labels.reason }}."
+      - alert: FathomAgentLosesPackets
+        expr: sum by (reason) (rate(fathom_agent_dropped_packets_total{reason=~"hold_overflow|hold_timeout|hop_limit|socket_overflow|send_error|unknown_key|no_gateway"}[1m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Hosts drop packets with the reason {{ $labels.reason }}."
+      - alert: FathomAgentWithoutGateway
+        expr: fathom_agent_working_gateways == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Host {{ $labels.instance }} reaches no gateway."
+      - alert: FathomCertificateExpiring
+        expr: fathom_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Run `fathom certificate renew`."
