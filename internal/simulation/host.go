@@ -90,7 +90,7 @@ func (h *host) stop(isGraceful bool) {
 	}
 	h.disconnect()
 	h.machine, h.pendingImage = nil, nil
-	h.oracle.recordStop(h.id)
+	h.oracle.recordStop(h)
 }
 
 // rollBackDisk gives a stopped host an earlier or empty disk.
@@ -152,6 +152,8 @@ func (h *host) receiveMessage(message *sessionv1.FrontendMessage, isDatagram boo
 func (h *host) receiveDatagram(source netip.AddrPort, datagram []byte, carried *sentPacket) {
 	if carried != nil && !h.hasPacketKey() {
 		carried.isExempt = true
+	} else if carried != nil {
+		carried.holders = append(carried.holders, h)
 	}
 	h.machine.ReceiveDatagram(h.now, source, datagram, h)
 	h.finishStep()

@@ -72,6 +72,9 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 	var carried *sentPacket
 	if header.Control == geneve.ControlNone {
 		carried = n.oracle.findPacket(datagram)
+		if index := slices.IndexFunc(carried.holders, func(h *host) bool { return h.address == source }); index >= 0 {
+			carried.holders = slices.Delete(carried.holders, index, index+1)
+		}
 		if header.HopCount == 0 {
 			n.oracle.judgeTransmission(carried)
 		}

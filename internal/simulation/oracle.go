@@ -16,6 +16,9 @@ import (
 // reported the port's binding. Otherwise the VM counts as not started.
 const bootTimeout = 900 * time.Millisecond
 
+// maxHostHoldTime bounds the time for which an agent holds a packet for an unknown binding.
+const maxHostHoldTime = 1050 * time.Millisecond
+
 type hostTenant struct{ hostID, tenantID uint64 }
 
 // reportedVersion is the version at which a host counts as being from since on.
@@ -43,7 +46,6 @@ type oracle struct {
 	// openerPortIDs holds the senders of all requests that a port has received on any host.
 	openerPortIDs map[serverConnection][]uint64
 
-	stopTimesByHost map[uint64][]time.Duration
 	// poolFaults are the times in which a stale gateway may not reach a current peer.
 	poolFaults []interval
 }
@@ -52,7 +54,7 @@ func newOracle(s *simulation) *oracle {
 	return &oracle{
 		simulation: s, tenants: map[uint64][]*tenantVersion{},
 		reports: map[hostTenant][]reportedVersion{}, highestReports: map[hostTenant]uint64{},
-		openerPortIDs: map[serverConnection][]uint64{}, stopTimesByHost: map[uint64][]time.Duration{},
+		openerPortIDs: map[serverConnection][]uint64{},
 	}
 }
 
@@ -69,8 +71,11 @@ func (o *oracle) recordWrite(tenantID uint64, operations []*fathomv1.Operation, 
 	o.tenants[tenantID] = append(o.tenants[tenantID], next)
 }
 
-func (o *oracle) recordStop(hostID uint64) {
-	o.stopTimesByHost[hostID] = append(o.stopTimesByHost[hostID], o.now)
+// recordStop exempts the packets that h may be holding.
+func (o *oracle) recordStop(h *host) {
+	for _, p := range o.packets {
+		p.isExempt = p.isExempt || slices.Contains(p.holders, h) && o.now-p.inPlayUntil <= maxHostHoldTime
+	}
 }
 
 func (o *oracle) recordPoolFault(end time.Duration) {
@@ -94,14 +99,16 @@ func (o *oracle) getReportedVersion(hostID, tenantID uint64, at time.Duration) u
 	return 0
 }
 
-// getLowestVersionSince returns the lowest version at which a host has counted as being since start.
-func (o *oracle) getLowestVersionSince(hostID, tenantID uint64, start time.Duration) uint64 {
-	lowest := o.getReportedVersion(hostID, tenantID, start)
+// getLowestVersion returns the lowest version at which a host has counted as being during period.
+func (o *oracle) getLowestVersion(hostID, tenantID uint64, period interval) uint64 {
+	lowest := o.getReportedVersion(hostID, tenantID, period.start)
 	for _, report := range slices.Backward(o.reports[hostTenant{hostID, tenantID}]) {
-		if report.since < start {
+		if report.since < period.start {
 			break
 		}
-		lowest = min(lowest, report.version)
+		if report.since <= period.end {
+			lowest = min(lowest, report.version)
+		}
 	}
 	return lowest
 }
@@ -175,7 +182,7 @@ func (o *oracle) judgeDelivery(p *sentPacket, receiver *vm) {
 		!slices.Contains(o.openerPortIDs[key], p.sender.portID) {
 		o.openerPortIDs[key] = append(o.openerPortIDs[key], p.sender.portID)
 	}
-	floor := max(o.getReportedVersion(p.sender.host.id, tenantID, p.sentAt), o.getLowestVersionSince(receiver.host.id, tenantID, p.sentAt))
+	floor := max(o.getReportedVersion(p.sender.host.id, tenantID, p.sentAt), o.getLowestVersion(receiver.host.id, tenantID, interval{p.sentAt, o.now}))
 	for _, version := range o.tenants[tenantID][floor:] {
 		if port := version.findReceiver(p, openerPortIDs); port != nil && port.Id == receiver.portID && port.HostId == receiver.host.id {
 			if version.findReceiver(p, nil) == nil {
@@ -221,21 +228,15 @@ func (o *oracle) isDeliveryRequired(p *sentPacket) bool {
 			break
 		}
 		receiver := version.findReceiver(p, openerPortIDs)
-		if receiver == nil || !o.canReceive(receiver, p) || version.findSource(p).Generation != versions[0].findSource(p).Generation {
+		if receiver == nil || !o.hasStarted(receiver, p) || version.findSource(p).Generation != versions[0].findSource(p).Generation {
 			return false
 		}
 	}
 	return true
 }
 
-// canReceive returns true if the host of port knew its binding in time for p, and did not stop while it may have held p.
-func (o *oracle) canReceive(port *referencePort, p *sentPacket) bool {
-	heldUntil := p.inPlayUntil
-	if o.getReportedVersion(port.HostId, port.TenantId, p.sentAt) < port.BoundVersion {
-		heldUntil = max(heldUntil, p.sentAt+bootTimeout)
-		if o.getReportedVersion(port.HostId, port.TenantId, p.sentAt+bootTimeout) < port.BoundVersion {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(o.stopTimesByHost[port.HostId], func(stoppedAt time.Duration) bool { return p.sentAt <= stoppedAt && stoppedAt <= heldUntil })
+// hasStarted returns true if the host of port knew its binding in time for p.
+func (o *oracle) hasStarted(port *referencePort, p *sentPacket) bool {
+	return o.getLowestVersion(port.HostId, port.TenantId, interval{p.sentAt, p.inPlayUntil}) >= port.BoundVersion ||
+		o.getLowestVersion(port.HostId, port.TenantId, interval{p.sentAt + bootTimeout, p.inPlayUntil}) >= port.BoundVersion
 }

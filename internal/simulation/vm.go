@@ -55,6 +55,8 @@ type sentPacket struct {
 	// boundVersion is that of the source host's binding, or 0 if it had none.
 	boundVersion uint64
 	isDelivered  bool
+	// holders are the hosts that received a copy of the packet and did not send it on.
+	holders []*host
 	// isExempt is true if a fault destroyed the packet.
 	isExempt bool
 }
