@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/packet"
 )
 
@@ -26,27 +25,27 @@ type Encoder struct {
 	headers []byte
 }
 
-// Encode returns the frames for deliveries, which must hold valid IP packets. The frames refer to the packets, and
+// Encode returns the frames for packets, which must be valid IP packets. The frames refer to the packets, and
 // are valid until the next call.
-func (e *Encoder) Encode(destination MAC, deliveries []core.Delivery) []Frame {
+func (e *Encoder) Encode(destination MAC, packets [][]byte) []Frame {
 	e.frames, e.parts, e.headers = e.frames[:0], e.parts[:0], e.headers[:0]
-	for len(deliveries) > 0 {
-		first, headerStart, partStart := deliveries[0].Packet, len(e.headers), len(e.parts)
+	for len(packets) > 0 {
+		first, headerStart, partStart := packets[0], len(e.headers), len(e.parts)
 		header := frameHeader{destination: destination, source: routerMAC, etherType: getEtherType(first)}
 		var info packet.Info
-		count, length := measureTCPRun(deliveries, &info)
+		count, length := measureTCPRun(packets, &info)
 		sharedLength := 0
 		if count == 1 {
 			e.headers = header.appendTo(e.headers)
 		} else {
 			sharedLength = info.PayloadOffset
-			e.appendCoalescedHeaders(header, first, deliveries[count-1].Packet, &info, length)
+			e.appendCoalescedHeaders(header, first, packets[count-1], &info, length)
 		}
 		e.parts = append(e.parts, e.headers[headerStart:])
-		for _, delivery := range deliveries[:count] {
-			e.parts = append(e.parts, delivery.Packet[sharedLength:])
+		for _, data := range packets[:count] {
+			e.parts = append(e.parts, data[sharedLength:])
 		}
-		e.frames, deliveries = append(e.frames, e.parts[partStart:]), deliveries[count:]
+		e.frames, packets = append(e.frames, e.parts[partStart:]), packets[count:]
 	}
 	return e.frames
 }
@@ -66,17 +65,17 @@ func (e *Encoder) appendCoalescedHeaders(header frameHeader, first, last []byte,
 	binary.BigEndian.PutUint16(tcpHeader[tcpChecksumOffset:], sumPseudoHeader(info, length))
 }
 
-// measureTCPRun returns how many leading deliveries, at least 1, can be joined so that segmentation restores them
+// measureTCPRun returns how many leading packets, at least 1, can be joined so that segmentation restores them
 // exactly. For a count above 1, length is that of the joined IP packet and info describes the first segment.
-func measureTCPRun(deliveries []core.Delivery, info *packet.Info) (count, length int) {
-	first := deliveries[0].Packet
-	if len(deliveries) == 1 || info.Parse(first) != nil || info.Protocol != packet.ProtocolTCP || info.IsFragment() ||
+func measureTCPRun(packets [][]byte, info *packet.Info) (count, length int) {
+	first := packets[0]
+	if len(packets) == 1 || info.Parse(first) != nil || info.Protocol != packet.ProtocolTCP || info.IsFragment() ||
 		info.TransportOffset != packet.GetIPHeaderLength(info.Source) || info.Length != len(first) ||
 		info.TCPFlags&^tcpFlagECE != packet.TCPAck || !hasValidChecksums(first, info) {
 		return 1, 0
 	}
-	for count, length = 1, len(first); count < min(len(deliveries), maxCoalescedCount); {
-		next := deliveries[count].Packet
+	for count, length = 1, len(first); count < min(len(packets), maxCoalescedCount); {
+		next := packets[count]
 		payloadLength := len(next) - info.PayloadOffset
 		if payloadLength <= 0 || len(next) > len(first) || length+payloadLength > maxCoalescedLength ||
 			!continuesIPHeader(first, next, info, count) ||

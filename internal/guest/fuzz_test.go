@@ -79,7 +79,7 @@ func FuzzCoalescingIsReversible(f *testing.F) {
 			packet.SetTransportChecksum(changed[info.TransportOffset:], info.Source, info.Destination, info.Protocol)
 		}
 		var batch Batch
-		for _, parts := range new(Encoder).Encode(guestMAC, makeDeliveries(expected)) {
+		for _, parts := range new(Encoder).Encode(guestMAC, expected) {
 			frame := slices.Concat(parts...)
 			require.NoError(t, info.Parse(frame[frameHeaderLength:]))
 			require.Equal(t, packet.DropNone, batch.addPacket(parseFrameHeader(frame).offloadHeader, frame[frameHeaderLength:], &info))

@@ -65,16 +65,22 @@ func (l *Link) BuildAnnouncements() (frames []Frame) {
 
 // Batch collects the results of Decode. The zero value is empty.
 type Batch struct {
-	// Packets are IP packets to forward, with complete checksums. They can refer to the decoded frames.
+	// Packets are IP packets to forward, with complete checksums.
 	Packets [][]byte
 	// Replies are the virtual router's frames for the guest.
 	Replies []Frame
-	// segments is the memory of the elements of Packets that segmentation produced.
-	segments []byte
+	// memory holds the elements of Packets.
+	memory []byte
 }
 
 // Reset empties the batch and invalidates its packets.
-func (b *Batch) Reset() { b.Packets, b.Replies, b.segments = b.Packets[:0], nil, b.segments[:0] }
+func (b *Batch) Reset() { b.Packets, b.Replies, b.memory = b.Packets[:0], nil, b.memory[:0] }
+
+// AddCopy adds a copy of an IP packet to Packets.
+func (b *Batch) AddCopy(data []byte) {
+	b.memory = append(b.memory, data...)
+	b.Packets = append(b.Packets, b.memory[len(b.memory)-len(data):])
+}
 
 // Decode adds the packets of a frame from the guest, or the reply to it, to batch. It may modify frame.
 func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {

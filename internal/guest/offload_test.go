@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/packet"
 )
 
@@ -29,13 +28,6 @@ func decodePackets(t testing.TB, frames ...[]byte) [][]byte {
 		require.Equal(t, packet.DropNone, newActiveLink().Decode(frame, &batch))
 	}
 	return batch.Packets
-}
-
-func makeDeliveries(packets [][]byte) (deliveries []core.Delivery) {
-	for _, data := range packets {
-		deliveries = append(deliveries, core.Delivery{Packet: data})
-	}
-	return deliveries
 }
 
 func TestTCPSegmentation(t *testing.T) {
@@ -103,7 +95,7 @@ func TestCoalescingJoinsOnlyConsecutiveSegments(t *testing.T) {
 	for _, source := range testPort.Addresses {
 		segments := decodePackets(t, buildTCPFrame(source, packet.TCPAck|tcpFlagPSH, 9500, 1000))
 		countPackets := func(packets [][]byte) (counts []int) {
-			for _, frame := range new(Encoder).Encode(guestMAC, makeDeliveries(packets)) {
+			for _, frame := range new(Encoder).Encode(guestMAC, packets) {
 				counts = append(counts, len(frame)-1)
 			}
 			return counts
@@ -117,13 +109,13 @@ func TestCoalescingJoinsOnlyConsecutiveSegments(t *testing.T) {
 
 func TestOffloadsDoNotAllocate(t *testing.T) {
 	link, frame := newActiveLink(), buildTCPFrame(guestIPv4, packet.TCPAck, 64000, 1288)
-	deliveries := makeDeliveries(decodePackets(t, frame))
+	segments := decodePackets(t, frame)
 	var batch Batch
 	var encoder Encoder
 	require.Zero(t, testing.AllocsPerRun(10, func() {
 		batch.Reset()
 		link.Decode(frame, &batch)
-		encoder.Encode(guestMAC, deliveries)
+		encoder.Encode(guestMAC, segments)
 	}))
 }
 
@@ -139,10 +131,10 @@ func BenchmarkSegmentation(b *testing.B) {
 
 func BenchmarkCoalescing(b *testing.B) {
 	frame := buildTCPFrame(guestIPv4, packet.TCPAck, 64400, 1288)
-	deliveries := makeDeliveries(decodePackets(b, frame))
+	segments := decodePackets(b, frame)
 	var encoder Encoder
 	b.SetBytes(int64(len(frame)))
 	for b.Loop() {
-		encoder.Encode(guestMAC, deliveries)
+		encoder.Encode(guestMAC, segments)
 	}
 }

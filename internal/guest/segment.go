@@ -43,7 +43,7 @@ func (b *Batch) addPacket(offload offloadHeader, data []byte, info *packet.Info)
 		}
 		binary.BigEndian.PutUint16(data[fieldOffset:], checksum)
 	}
-	b.Packets = append(b.Packets, data)
+	b.AddCopy(data)
 	return packet.DropNone
 }
 
@@ -71,9 +71,9 @@ func (b *Batch) addSegments(offload offloadHeader, data []byte, info *packet.Inf
 		return packet.DropMalformed
 	}
 	for index, offset := uint16(0), 0; offset < len(payload); index, offset = index+1, offset+segmentLength {
-		start, end := len(b.segments), min(offset+segmentLength, len(payload))
-		b.segments = append(append(b.segments, headers...), payload[offset:end]...)
-		segment := b.segments[start:]
+		start, end := len(b.memory), min(offset+segmentLength, len(payload))
+		b.memory = append(append(b.memory, headers...), payload[offset:end]...)
+		segment := b.memory[start:]
 		if info.Source.Is4() {
 			binary.BigEndian.PutUint16(segment[4:], uint16(info.FragmentID)+index)
 		}

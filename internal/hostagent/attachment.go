@@ -13,13 +13,7 @@ import (
 	"fathom.example/fathom/internal/packet"
 )
 
-// sendBatchSize is the number of packets after which decoding pauses to send them, while they are in the CPU's cache.
-const sendBatchSize = 64
-
-var (
-	batchPool   = sync.Pool{New: func() any { return new(guest.Batch) }}
-	encoderPool = sync.Pool{New: func() any { return new(guest.Encoder) }}
-)
+var encoderPool = sync.Pool{New: func() any { return new(guest.Encoder) }}
 
 // attachment moves packets between one guest's device and the host.
 type attachment struct {
@@ -30,6 +24,8 @@ type attachment struct {
 	// endpoint is not for Deliver, which can run before it is set.
 	endpoint *agent.Endpoint
 	macQuery rate.Sometimes
+
+	outbound, inbound *stage
 }
 
 // openAttachment delivers packets to the guest from now on. The guest's frames queue until forwardFrames runs.
@@ -40,9 +36,10 @@ func openAttachment(host *agent.Host, guestDevice *device.Device, port *core.Por
 		return nil, err
 	}
 	a := &attachment{device: guestDevice, socket: socket, host: host, macQuery: rate.Sometimes{Interval: 200 * time.Millisecond}}
+	a.outbound, a.inbound = startStage(func(batch *guest.Batch) { a.endpoint.Send(batch.Packets) }), startStage(a.writePackets)
 	a.setPort(port)
 	if a.endpoint, err = host.Attach(guestDevice.PortID, a); err != nil {
-		socket.Close()
+		a.closeSocket()
 		return nil, err
 	}
 	return a, nil
@@ -59,38 +56,38 @@ func (a *attachment) sendAnnouncements() { a.socket.WriteFrames(a.link.BuildAnno
 // forwardFrames handles the guest's frames until close.
 func (a *attachment) forwardFrames() {
 	a.socket.ReadFrames(func(frames [][]byte) {
-		batch := batchPool.Get().(*guest.Batch)
-		defer batchPool.Put(batch)
-		for index, frame := range frames {
-			if reason := a.link.Decode(frame, batch); reason != packet.DropNone {
-				a.countDrops(reason, 1)
+		for len(frames) > 0 {
+			batch := batchPool.Get().(*guest.Batch)
+			for ; len(frames) > 0 && len(batch.Packets) < fullBatchSize; frames = frames[1:] {
+				if reason := a.link.Decode(frames[0], batch); reason != packet.DropNone {
+					a.countDrops(reason, 1)
+				}
 			}
-			if len(batch.Packets) >= sendBatchSize || index == len(frames)-1 {
-				a.flushBatch(batch)
+			if len(batch.Replies) > 0 {
+				a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(batch.Replies))
 			}
+			a.outbound.submit(batch)
 		}
 	})
 }
 
-func (a *attachment) flushBatch(batch *guest.Batch) {
-	if len(batch.Packets) > 0 {
-		a.endpoint.Send(batch.Packets)
+// Deliver implements agent.Attachment. It can wait for the inbound stage, which never blocks.
+func (a *attachment) Deliver(deliveries []core.Delivery) {
+	batch := batchPool.Get().(*guest.Batch)
+	for _, delivery := range deliveries {
+		batch.AddCopy(delivery.Packet)
 	}
-	if len(batch.Replies) > 0 {
-		a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(batch.Replies))
-	}
-	batch.Reset()
+	a.inbound.submit(batch)
 }
 
-// Deliver implements agent.Attachment.
-func (a *attachment) Deliver(deliveries []core.Delivery) {
+func (a *attachment) writePackets(batch *guest.Batch) {
 	mac, isLearned := a.link.GetGuestMAC()
 	if !isLearned {
 		a.macQuery.Do(a.sendAnnouncements)
 	}
 	encoder := encoderPool.Get().(*guest.Encoder)
 	defer encoderPool.Put(encoder)
-	a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(encoder.Encode(mac, deliveries)))
+	a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(encoder.Encode(mac, batch.Packets)))
 }
 
 func (a *attachment) countDrops(reason packet.DropReason, count int) {
@@ -109,5 +106,11 @@ func (a *attachment) pollDevice() (isDeleted bool) {
 // close stops forwarding and leaves the device as it is.
 func (a *attachment) close() {
 	a.endpoint.Detach()
+	a.closeSocket()
+}
+
+func (a *attachment) closeSocket() {
 	a.socket.Close()
+	a.outbound.stop()
+	a.inbound.stop()
 }

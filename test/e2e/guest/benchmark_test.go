@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/inventory"
@@ -19,13 +20,15 @@ func BenchmarkIperf(b *testing.B) {
 			b.Run(fmt.Sprintf("%s/streams=%d", path[0], streamCount), func(b *testing.B) {
 				c := startCluster(b, path[1])
 				client, server := c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)
-				var bitRateSum, retransmissionCount float64
+				var byteCount, bitRateSum, retransmissionCount float64
 				for b.Loop() {
 					result := runIperf(client, server, server.ipv4, fmt.Sprint("--time 3 --parallel ", streamCount))
 					bitRateSum += result.Received.BitsPerSecond
+					byteCount += result.Received.Bytes
 					retransmissionCount += result.Sent.Retransmits
 				}
 				b.ReportMetric(bitRateSum/1e9/float64(b.N), "Gbit/s")
+				b.ReportMetric(c.readAgentCPUSeconds()/(byteCount/1e9), "agent-CPU-s/GB")
 				b.ReportMetric(retransmissionCount/float64(b.N), "retransmissions/op")
 			})
 		}
@@ -92,4 +95,17 @@ func BenchmarkRestartPause(b *testing.B) {
 			b.ReportMetric(1000*longestGap, "longest-pause-ms")
 		})
 	}
+}
+
+// readAgentCPUSeconds returns the CPU time of all agents, which includes the guests' receive processing.
+func (c *cluster) readAgentCPUSeconds() (seconds float64) {
+	for _, h := range c.hosts {
+		_, pid := c.GetState(h.Name)
+		process, err := procfs.NewProc(pid)
+		require.NoError(c.t, err)
+		stat, err := process.Stat()
+		require.NoError(c.t, err)
+		seconds += stat.CPUTime()
+	}
+	return seconds
 }
