@@ -106,12 +106,12 @@ func (f *flow) waitForPath(receiver *fathomv1.Port, expectedPath history.Path) (
 func (f *flow) requireNoLoss(startTime int64, receiver *fathomv1.Port) (exchanges []exchange) {
 	f.t.Helper()
 	endTime := f.waitForSends(history.Now())
-	require.EventuallyWithT(f.t, func(t *assert.CollectT) {
+	f.waitUntil(func(t *assert.CollectT) {
 		exchanges = f.listExchanges(t, startTime, endTime)
 		for _, packet := range exchanges {
 			f.requireDelivery(t, packet, receiver)
 		}
-	}, 5*maxTransitTime, pollInterval)
+	})
 	return exchanges
 }
 

@@ -14,8 +14,11 @@ import (
 	"fathom.example/fathom/internal/history"
 )
 
-// maxTransitTime exceeds the time for which a gateway may hold a packet.
-const maxTransitTime = 2200 * time.Millisecond
+const (
+	// maxTransitTime exceeds the time for which a gateway may hold a packet.
+	maxTransitTime = 2200 * time.Millisecond
+	maxRecordAge   = 2 * time.Second
+)
 
 // recording is the history of one cluster.
 type recording struct {
@@ -26,9 +29,9 @@ type recording struct {
 	hasNewEpoch bool
 
 	// mutex guards the simulators' files in directory, and the fields below.
-	mutex    sync.Mutex
-	latest   *records
-	readTime time.Time
+	mutex        sync.Mutex
+	latest       *records
+	nextReadTime time.Time
 }
 
 // records is what the simulators have recorded so far.
@@ -84,12 +87,13 @@ func (c *cluster) judgeRecording() {
 	}
 }
 
-// readRecords returns records that are at most pollInterval old.
+// readRecords returns recent records. It reuses them for longer when reading is slow, so that polling does not starve the cluster.
 func (c *cluster) readRecords() (*records, error) {
 	r := c.recording
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Since(r.readTime) < pollInterval {
+	startTime := time.Now()
+	if startTime.Before(r.nextReadTime) {
 		return r.latest, nil
 	}
 	for _, simulator := range c.simulators {
@@ -112,7 +116,7 @@ func (c *cluster) readRecords() (*records, error) {
 			return nil, err
 		}
 	}
-	r.latest, r.readTime = read, time.Now()
+	r.latest, r.nextReadTime = read, time.Now().Add(min(pollInterval+4*time.Since(startTime), maxRecordAge))
 	return read, nil
 }
 

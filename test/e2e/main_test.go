@@ -6,6 +6,7 @@
 package e2e
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"net"
@@ -29,7 +30,7 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(cli.Main())
 	}
-	exitCode, err := runTests(m)
+	exitCode, err := runInNamespace(m)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		exitCode = 1
@@ -37,11 +38,7 @@ func TestMain(m *testing.M) {
 	os.Exit(exitCode)
 }
 
-func runTests(m *testing.M) (exitCode int, err error) {
-	// Each parallel test is one cluster, which mostly needs a fraction of a core. The command line overrides this.
-	if err := flag.Set("test.parallel", strconv.Itoa(3+runtime.GOMAXPROCS(0)/4)); err != nil {
-		return 0, err
-	}
+func runInNamespace(m *testing.M) (exitCode int, err error) {
 	loopback, err := netlink.LinkByName("lo")
 	if err != nil {
 		return 0, err
@@ -51,7 +48,7 @@ func runTests(m *testing.M) (exitCode int, err error) {
 		if err := netlink.LinkSetUp(loopback); err != nil {
 			return 0, err
 		}
-		return m.Run(), nil
+		return runTests(m)
 	}
 	command, err := faults.NewNamespaceCommand(os.Args[1:]...)
 	if err != nil {
@@ -59,7 +56,18 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	}
 	command.Stdout, command.Stderr = os.Stdout, os.Stderr
 	if namespaceErr = command.Start(); namespaceErr != nil {
-		return m.Run(), nil
+		return runTests(m)
 	}
 	return 0, command.Wait()
+}
+
+func runTests(m *testing.M) (exitCode int, err error) {
+	const maxDaemonCoreCount = 4
+	coreCount := runtime.GOMAXPROCS(0)
+	// Each parallel test is one cluster, which mostly needs a fraction of a core. The command line overrides the flag.
+	err = errors.Join(flag.Set("test.parallel", strconv.Itoa(3+coreCount/4)), os.Setenv("GOMAXPROCS", strconv.Itoa(min(coreCount, maxDaemonCoreCount))))
+	if err != nil {
+		return 0, err
+	}
+	return m.Run(), nil
 }
