@@ -32,7 +32,10 @@ func TestAttachAndDetach(t *testing.T) {
 	require.NotContains(t, vm.run("ip link"), "eth0")
 
 	adopted := generateName("tap")
-	underlay.run("ip tuntap add %s mode tap multi_queue", adopted)
+	underlay.run("ip tuntap add %s mode tap user 1000", adopted)
+	hypervisor, err := openTAP(adopted, allTAPOffloads)
+	require.NoError(t, err)
+	defer hypervisor.Close()
 	require.Equal(t, "attached", h.runFathom("port attach %s --tap %s", vm.portID, adopted)["state"])
 	h.runFathom("port detach %s", vm.portID)
 	require.NotContains(t, underlay.run("ip link show %s", adopted), "alias", "an adopted device outlives its attachment")
