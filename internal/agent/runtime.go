@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/store"
@@ -17,15 +18,21 @@ import (
 	"fathom.example/fathom/internal/wire"
 )
 
-const maxDefaultPollerCount = 4
+const (
+	maxDefaultPollerCount = 4
+	// The dials of a Runtime's hosts are paced. Otherwise, when thousands reconnect at once, their handshakes would
+	// overflow the machine's transmit queue and take every thread from tenant packets. See journal/host-reconnection.md.
+	maxDialsPerSecond = 1000
+	maxDialBurst      = 8
+)
 
 // Runtime owns the pollers, timers and store that its hosts share. It is safe for concurrent use.
 type Runtime struct {
-	logger     *slog.Logger
-	store      *store.Store
-	pollers    []*poller
-	handshakes handshakeLimiter
-	startedAt  time.Time
+	logger    *slog.Logger
+	store     *store.Store
+	pollers   []*poller
+	dials     *rate.Limiter
+	startedAt time.Time
 
 	mutex sync.Mutex
 	hosts map[uint64]*Host
@@ -47,7 +54,7 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		return nil, err
 	}
 	r := &Runtime{
-		logger: config.Logger, store: savedStates, handshakes: newHandshakeLimiter(),
+		logger: config.Logger, store: savedStates, dials: rate.NewLimiter(maxDialsPerSecond, maxDialBurst),
 		startedAt: time.Now().Add(-time.Second), hosts: map[uint64]*Host{},
 	}
 	for range config.PollerCount {

@@ -159,16 +159,16 @@ func (s *session) runSearch() {
 			continue
 		case <-time.After(plan.delay - lastDuration):
 		}
-		releaseSlot := host.runtime.handshakes.acquire(s.ctx)
+		if host.runtime.dials.Wait(s.ctx) != nil {
+			return
+		}
 		var reason searchReason
 		s.withLock(func() { reason = s.getSearchReason(host.runtime.getTime()) })
 		if reason != plan.reason {
-			releaseSlot()
 			continue
 		}
 		startedAt := time.Now()
 		conn, staleness, err := s.connect(plan)
-		releaseSlot()
 		if s.concludeAttempt(plan, conn, staleness, err) {
 			return
 		}
