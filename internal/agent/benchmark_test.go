@@ -5,21 +5,14 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/geneve"
 )
-
-func readProcessCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
 
 // BenchmarkDirectPath sends packets from one host's VM to another's over loopback. One operation is one packet, sent
 // and received. Run it with -cpu 1 for the rate of one core that does both.
@@ -43,14 +36,14 @@ func BenchmarkDirectPath(b *testing.B) {
 				batch := slices.Repeat([][]byte{client.BuildUDP(40000, server, 53, length-udpOverhead)}, batchSize)
 				runtime.GC()
 				b.ResetTimer()
-				cpuTime := readProcessCPUTime(b)
+				cpuTime := agenttest.ReadProcessCPUTime()
 				for sentCount := 0; sentCount < b.N; sentCount += batchSize {
 					for int64(sentCount)-receivedCount.Load() > maxInFlight {
 						receiveEvent(b, progress)
 					}
 					endpoint.Send(batch)
 				}
-				b.ReportMetric(float64(b.N)/(readProcessCPUTime(b)-cpuTime).Seconds(), "packets/cpu-s")
+				b.ReportMetric(float64(b.N)/(agenttest.ReadProcessCPUTime()-cpuTime).Seconds(), "packets/cpu-s")
 			})
 		}
 	}

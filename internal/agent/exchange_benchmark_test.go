@@ -104,7 +104,7 @@ func measureExchanges(b *testing.B, peers []exchangePeer) {
 	socket, reader, writer := listenUnderlay(b), underlay.NewReader(underlay.DefaultBatchSize), underlay.NewWriter()
 	update := &sessionv1.Update{Versions: []uint64{3, 0, 0, 7, 0, 0}, Indexes: make([]uint64, 9)}
 	runtime.GC()
-	startedAt, cpuTime, reportCount := time.Now(), readProcessCPUTime(b), 0
+	startedAt, cpuTime, reportCount := time.Now(), agenttest.ReadProcessCPUTime(), 0
 	for index := 0; b.Loop(); index++ {
 		if delay := time.Duration(index)*exchangeInterval/exchangeHostCount - time.Since(startedAt); delay > 0 {
 			writer.Flush()
@@ -117,6 +117,6 @@ func measureExchanges(b *testing.B, peers []exchangePeer) {
 		update.Versions[1], update.Versions[4] = update.Sequence, update.Sequence
 		peer.codec.Seal(writer.Allocate(socket, peer.address, update.SizeVT()+sessiondatagram.Overhead), update)
 	}
-	b.ReportMetric(float64((readProcessCPUTime(b)-cpuTime).Microseconds())/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64((agenttest.ReadProcessCPUTime()-cpuTime).Microseconds())/float64(b.N), "cpu-µs/op")
 	b.ReportMetric(float64(reportCount)/float64(b.N), "reports/op")
 }
