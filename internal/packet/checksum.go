@@ -11,6 +11,26 @@ import (
 func Sum(data []byte, initial uint16) uint16 {
 	// The sum is independent of byte order, so it is computed in little-endian words and swapped.
 	sum, carry := uint64(bits.ReverseBytes16(initial)), uint64(0)
+	for ; len(data) >= 128; data = data[128:] {
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data), 0)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[8:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[16:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[24:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[32:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[40:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[48:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[56:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[64:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[72:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[80:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[88:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[96:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[104:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[112:]), carry)
+		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[120:]), carry)
+		sum, carry = bits.Add64(sum, 0, carry)
+		sum += carry
+	}
 	for ; len(data) >= 32; data = data[32:] {
 		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data), 0)
 		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[8:]), carry)
