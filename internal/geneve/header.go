@@ -64,8 +64,8 @@ const (
 	FlagReply Flags = 1 << iota
 	// FlagDirect marks a packet that its source host sent by a direct rule. Gateways clear it.
 	FlagDirect
-	// FlagReturned is set by a destination host that sends the packet back to a gateway, with
-	// Destination unchanged. The gateway keeps it only if it resolves the same Destination.
+	// FlagReturned is set by a host that sends the packet back to a gateway. Destination is unchanged
+	// if that host has the binding, and otherwise zero. The gateway keeps it only if it resolves the same Destination.
 	FlagReturned
 	// FlagDecided is set by the gateway that permitted the packet at Version. Gateways ignore it on input.
 	FlagDecided
@@ -76,6 +76,8 @@ const (
 	// FlagConfirm asks the receiver to confirm that the path works. A ready gateway answers with a
 	// ControlGatewayReply without a body, whatever becomes of the packet, and clears the flag.
 	FlagConfirm
+	// FlagHeld is set by a host that returns the packet after it waited in vain for its binding. Nobody clears it.
+	FlagHeld
 )
 
 // ControlType identifies a control message (Geneve O bit), whose payload is opaque to this package.

@@ -75,7 +75,8 @@ func (m *Machine) dispatchHolds(now Time, queue *[]heldPayload, output Output) b
 		case m.dispatchPayload(now, netip.AddrPort{}, &held.header, held.payload, output):
 		case held.expiresAt > now:
 			remaining = append(remaining, *held)
-		case held.header.Control == geneve.ControlNone && held.header.Flags&geneve.FlagReturned == 0:
+		case held.header.Control == geneve.ControlNone && held.header.Flags&geneve.FlagHeld == 0:
+			held.header.Flags |= geneve.FlagHeld
 			m.returnPacket(now, &held.header, held.payload, output)
 		default:
 			m.dropOnHost(now, held.header.TenantID, packet.DropHoldTimeout)

@@ -82,6 +82,9 @@ func TestDestinationHostChecksGatewayPackets(t *testing.T) {
 			}
 			if test.returnedVersion != 0 {
 				header.Version, header.Flags, header.HopCount = test.returnedVersion, geneve.FlagReturned|geneve.FlagConfirm, 1
+				if header.Destination != server.Binding() {
+					header.Destination = geneve.Binding{}
+				}
 				require.Equal(t, header, host.takeDatagram().header)
 			}
 			require.Empty(t, host.takeDeliveries())

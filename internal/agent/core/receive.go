@@ -179,7 +179,11 @@ func (m *Machine) returnPacket(now Time, header *geneve.Header, payload []byte, 
 	if t := m.tenants.Find(header.TenantID); t != nil {
 		header.Version = max(header.Version, t.version.applied)
 	}
-	header.Flags = header.Flags&(geneve.FlagReply|geneve.FlagRouted) | geneve.FlagReturned
+	header.Flags = header.Flags&(geneve.FlagReply|geneve.FlagRouted|geneve.FlagHeld) | geneve.FlagReturned
+	if m.findDestination(header) == nil {
+		// The binding may be on another host, whose version check FlagReturned must not bypass.
+		header.Destination = geneve.Binding{}
+	}
 	var info packet.Info
 	switch {
 	case info.Parse(payload) != nil:
