@@ -13,7 +13,7 @@ import (
 	"fathom.example/fathom/internal/packet"
 )
 
-// DefaultLimit is the default number of connections of one port. An entry takes about 130 bytes.
+// DefaultLimit is the default number of connections of one port. An entry takes about 160 bytes.
 const DefaultLimit = 65536
 
 // Idle timeouts.

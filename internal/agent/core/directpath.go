@@ -147,6 +147,7 @@ func (m *Machine) receivePathMessage(now Time, source netip.AddrPort, header *ge
 	}
 	if message.flags&pathConfirm != 0 && rule.outbound != nil {
 		rule.liveness.recordConfirmation(now)
+		m.tailProbes.watchPath(p, rule)
 		setConfirmed(now, p, rule, true, output)
 	}
 	if message.flags&pathRequest != 0 {

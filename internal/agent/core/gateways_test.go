@@ -54,8 +54,8 @@ func TestFlowsSpreadOverFirstGatewaysWithFewChecks(t *testing.T) {
 	require.ElementsMatch(t, gateways[:2], traffic.listUsed())
 	require.InDelta(t, 5000, traffic.dataCounts[gateways[0]], 250)
 	require.LessOrEqual(t, traffic.checkCount, 200)
-	host.advance(100 * time.Millisecond)
-	require.LessOrEqual(t, len(host.takeDatagrams()), 2, "one probe for each gateway follows the traffic")
+	host.advance(200 * time.Millisecond)
+	require.LessOrEqual(t, len(host.takeDatagrams()), 4, "a probe and its repetition for each gateway follow the traffic")
 	host.advance(time.Hour)
 	require.Empty(t, host.takeDatagrams(), "an idle host probes nothing")
 }

@@ -14,6 +14,10 @@ const (
 	confirmRetryInterval = 25 * time.Millisecond
 	// confirmTimeout is how long requests may remain unanswered.
 	confirmTimeout = 125 * time.Millisecond
+	// A timeout also requires that a request sent minRepeatDelay after the first is repeatTimeout old. A host that was
+	// stalled thus has time to read an answer that is already in its socket, and one lost datagram changes no path.
+	minRepeatDelay = 50 * time.Millisecond
+	repeatTimeout  = 60 * time.Millisecond
 )
 
 // liveness checks one next hop in band: data packets carry the requests, so an unused next hop costs nothing.
@@ -25,6 +29,8 @@ type liveness struct {
 	// unansweredLength is the payload length of that request. Later requests and probes are at least as long, so that
 	// a next hop that loses only long datagrams is not confirmed by short ones.
 	unansweredLength int
+	// repeatedAt is the time of the first request at least minRepeatDelay after unansweredSince, or 0.
+	repeatedAt Time
 
 	// sentAt and sentLength describe the last data packet. runLength counts the packets since the last request or the
 	// last silence of tailProbeDelay.
@@ -56,7 +62,9 @@ func (l *liveness) recordPacket(now Time, length int) {
 func (l *liveness) recordRequest(now Time) {
 	l.requestedAt, l.runLength = now, 0
 	if l.unansweredSince == 0 {
-		l.unansweredSince, l.unansweredLength = now, l.sentLength
+		l.unansweredSince, l.unansweredLength, l.repeatedAt = now, l.sentLength, 0
+	} else if l.repeatedAt == 0 && now-l.unansweredSince >= minRepeatDelay {
+		l.repeatedAt = now
 	}
 }
 
@@ -77,5 +85,5 @@ func (l *liveness) recordConfirmation(now Time) {
 }
 
 func (l *liveness) hasTimedOut(now Time) bool {
-	return l.unansweredSince != 0 && now-l.unansweredSince >= confirmTimeout
+	return l.unansweredSince != 0 && now-l.unansweredSince >= confirmTimeout && l.repeatedAt != 0 && now-l.repeatedAt >= repeatTimeout
 }

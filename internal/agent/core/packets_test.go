@@ -109,7 +109,9 @@ func TestTombstoneOutlivesTenant(t *testing.T) {
 	host.receive(client.BuildDecidedHeader(server, 11), request)
 	require.Empty(t, host.takeDatagrams(), "without the tombstone the packet is held")
 	host.advance(2 * time.Second)
-	returned := host.takeDatagram().header
+	toGateways := exchange(host)
+	require.Len(t, toGateways, 1)
+	returned := toGateways[0].header
 	returned.Flags |= geneve.FlagDecided
 	host.receive(returned, request)
 	host.advance(2 * time.Second)

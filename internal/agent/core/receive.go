@@ -35,6 +35,7 @@ func (m *Machine) ReceiveDatagram(now Time, source netip.AddrPort, datagram []by
 	switch header.Control {
 	case geneve.ControlGatewayReply:
 		m.gateways.recordReply(now, source)
+		m.watchGateways()
 	case controlDirectPath:
 		m.receivePathMessage(now, source, &header, payload, output)
 	default:

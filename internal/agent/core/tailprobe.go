@@ -7,7 +7,8 @@ import (
 
 // A TCP sender whose window is lost sends nothing for at least 200 ms, so no packet can carry a request. A next hop
 // is therefore probed when a run of unconfirmed packets is followed by tailProbeDelay of silence, and has timed out
-// before the first retransmission. See journal/liveness.md.
+// before the first retransmission. An unanswered request that no packet repeats is repeated by such a probe too.
+// See journal/liveness.md.
 const (
 	tailProbeDelay       = 60 * time.Millisecond
 	tailProbePacketCount = 3
@@ -29,13 +30,16 @@ type watchedPath struct {
 
 // getTailProbeTime returns the time at which the next hop is to be probed unless another packet is sent, or 0.
 func (l *liveness) getTailProbeTime() Time {
-	if l.unansweredSince != 0 || l.runLength < tailProbePacketCount {
-		return 0
+	switch {
+	case l.unansweredSince != 0 && l.repeatedAt == 0:
+		return l.unansweredSince + tailProbeDelay
+	case l.unansweredSince == 0 && l.runLength >= tailProbePacketCount:
+		return l.sentAt + tailProbeDelay
 	}
-	return l.sentAt + tailProbeDelay
+	return 0
 }
 
-// watchGateways is called after a packet was sent to a gateway.
+// watchGateways is called after a packet was sent to a gateway, or a gateway answered.
 func (m *Machine) watchGateways() {
 	m.tailProbes.gatewaysDueAt = 0
 	for _, index := range m.gateways.active {
@@ -53,7 +57,7 @@ func (m *Machine) probeSilentGateways(now Time, output Output) {
 	m.watchGateways()
 }
 
-// watchPath is called after a packet was sent on the path of rule.
+// watchPath is called after a packet was sent on the path of rule, or the peer confirmed it.
 func (t *tailProbes) watchPath(p *port, rule *directRule) {
 	dueAt := rule.liveness.getTailProbeTime()
 	if dueAt != 0 && !rule.isWatched {
@@ -61,24 +65,24 @@ func (t *tailProbes) watchPath(p *port, rule *directRule) {
 	}
 	// The only path postpones the timer, so a host with one steady flow is never woken.
 	if rule.isWatched && len(t.paths) == 1 {
-		t.pathsDueAt = rule.liveness.sentAt + tailProbeDelay
+		if t.pathsDueAt = dueAt; dueAt == 0 {
+			rule.isWatched, t.paths = false, slices.Delete(t.paths, 0, 1)
+		}
 	}
 }
 
 func (m *Machine) probeSilentPaths(now Time, output Output) {
 	t := &m.tailProbes
 	t.paths = slices.DeleteFunc(t.paths, func(path watchedPath) bool {
-		dueAt := path.rule.liveness.getTailProbeTime()
-		switch {
-		case dueAt == 0 || !path.rule.isConfirmed:
-		case dueAt > now:
-			t.pathsDueAt = getEarlier(t.pathsDueAt, max(dueAt, now+tailProbeGranularity))
-			return false
-		default:
-			path.rule.liveness.recordRequest(now)
-			m.sendProbe(now, path.port, path.rule, output)
+		rule := path.rule
+		if dueAt := rule.liveness.getTailProbeTime(); rule.isConfirmed && takeIfDue(&dueAt, now) {
+			rule.liveness.recordRequest(now)
+			m.sendProbe(now, path.port, rule, output)
 		}
-		path.rule.isWatched = false
-		return true
+		dueAt := rule.liveness.getTailProbeTime()
+		if rule.isWatched = rule.isConfirmed && dueAt != 0; rule.isWatched {
+			t.pathsDueAt = getEarlier(t.pathsDueAt, max(dueAt, now+tailProbeGranularity))
+		}
+		return !rule.isWatched
 	})
 }

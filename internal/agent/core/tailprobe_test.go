@@ -26,7 +26,7 @@ func TestFirstRetransmissionAvoidsFailedDirectPath(t *testing.T) {
 	clientHost.send(client, window...)
 	clientHost.takeDatagrams()
 	clientHost.advance(minRetransmissionTimeout)
-	require.Equal(t, serverHostAddress, clientHost.takeDatagram().destination)
+	require.Len(t, clientHost.takeDatagrams(), 2, "a probe and its repetition")
 	clientHost.send(client, request)
 	require.Len(t, exchange(clientHost), 1)
 	require.False(t, clientHost.Status().DirectRules[0].Confirmed)
@@ -41,7 +41,17 @@ func TestFirstRetransmissionAvoidsFailedGateway(t *testing.T) {
 	host.send(client, window...)
 	host.takeDatagrams()
 	host.advance(minRetransmissionTimeout)
-	require.Equal(t, failed, host.takeDatagram().destination)
+	require.Len(t, host.takeDatagrams(), 2, "a probe and its repetition")
 	host.send(client, request)
 	require.NotEqual(t, failed, exchange(host)[0].destination)
+}
+
+func TestStalledHostKeepsItsDirectPath(t *testing.T) {
+	clientHost, serverHost := newOffloadedPair(t)
+	clientHost.advance(time.Second)
+	clientHost.send(client, request)
+	clientHost.now += time.Second // No timer runs, and the answer is not read.
+	clientHost.send(client, request)
+	require.Empty(t, exchange(clientHost, serverHost))
+	require.Zero(t, clientHost.getCounter("direct_fallbacks"))
 }
