@@ -133,6 +133,15 @@ func TestConcurrentWritesGetTheirOwnResults(t *testing.T) {
 	writers.Wait()
 }
 
+func TestBlockedStreamRefusesNewWrites(t *testing.T) {
+	stream := newWriteStream()
+	stream.queue = []*pendingWrite{{queueTime: time.Now().Add(-2 * maxSendDelay)}}
+	_, failure := stream.write(t.Context(), &fathomv1.WriteRequest{}, 0)
+	requireSentinels(t, failure, ErrNotSaved)
+	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(failure))
+	require.Len(t, stream.queue, 1)
+}
+
 func TestRouterPrefersTheLeader(t *testing.T) {
 	router := newWriteRouter(nil, []*endpoint{{address: "leader"}, {address: "follower"}})
 	defer router.close()

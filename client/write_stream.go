@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
+
+	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
@@ -16,13 +19,18 @@ const (
 	// requests in bytes, and their number. The rest of the message limit is for framing.
 	maxBatchSize   = apicodec.MaxMessageSize - 64<<10
 	maxBatchLength = 1024
+	// maxSendDelay is the age of the oldest unsent write at which a stream refuses new ones.
+	maxSendDelay = 250 * time.Millisecond
 )
+
+var errSendBacklog = errors.New("the controller accepts writes more slowly than they are made; retry later")
 
 // pendingWrite is one attempt on a stream.
 type pendingWrite struct {
-	message fathomv1.StreamedWrite
-	size    int
-	isSent  bool
+	message   fathomv1.StreamedWrite
+	size      int
+	queueTime time.Time
+	isSent    bool
 	// response and failure are valid once done is closed.
 	done     chan struct{}
 	response *fathomv1.WriteResponse
@@ -49,11 +57,15 @@ func newWriteStream() *writeStream {
 
 // write makes one attempt. size is the encoded size of request.
 func (s *writeStream) write(ctx context.Context, request *fathomv1.WriteRequest, size int) (*fathomv1.WriteResponse, *WriteError) {
-	write := &pendingWrite{message: fathomv1.StreamedWrite{Request: request}, size: size, done: make(chan struct{})}
+	write := &pendingWrite{message: fathomv1.StreamedWrite{Request: request}, size: size, queueTime: time.Now(), done: make(chan struct{})}
 	s.mutex.Lock()
 	if s.failure != nil {
 		s.mutex.Unlock()
 		return nil, write.newFailure(s.failure)
+	}
+	if len(s.queue) > 0 && write.queueTime.Sub(s.queue[0].queueTime) > maxSendDelay {
+		s.mutex.Unlock()
+		return nil, &WriteError{Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED, Cause: connect.NewError(connect.CodeResourceExhausted, errSendBacklog)}
 	}
 	s.lastSequence++
 	write.message.Sequence = s.lastSequence

@@ -49,9 +49,10 @@ func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 		HTTP2: &http.HTTP2Config{
 			MaxConcurrentStreams:          1024,
 			MaxReceiveBufferPerConnection: 4<<20 - 1,
-			MaxReceiveBufferPerStream:     2 << 20,
-			SendPingTimeout:               30 * time.Second,
-			WriteByteTimeout:              30 * time.Second,
+			// Writes in this buffer wait where no queue limit can refuse them.
+			MaxReceiveBufferPerStream: 512 << 10,
+			SendPingTimeout:           30 * time.Second,
+			WriteByteTimeout:          30 * time.Second,
 		},
 	}
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
