@@ -61,7 +61,7 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	if r.history, err = history.Create(r.getHistoryDirectory(), &simv1.Header{Source: "driver"}); err != nil {
 		return err
 	}
-	r.driver, r.record = load.NewDriver(r.plan, r.target, r.history), r.newRecord()
+	r.driver, r.record = load.NewDriver(r.plan, r.target, r.history, r.Workload.Changes.Timeout), r.newRecord()
 	if err = r.loadInitialState(ctx); err == nil {
 		err = r.measure(ctx)
 	}

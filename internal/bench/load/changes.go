@@ -2,14 +2,20 @@ package load
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strconv"
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/bench/stats"
 	"fathom.example/fathom/internal/history"
 )
+
+var errExpired = connect.NewError(connect.CodeAborted, errors.New("not sent: changes.timeout passed in the generator, or while an earlier change of the same resource was in progress"))
 
 type changeState struct {
 	// returned is held from the dispatch of the change until it has returned.
@@ -58,6 +64,12 @@ func (d *Driver) runChange(ctx context.Context, index int, origin int64) {
 	var dueTime int64
 	if change.Due >= 0 {
 		dueTime = origin + int64(change.Due)
+	}
+	// Without this, each change of a chain would add its own timeout, and the driver would prolong an overload by its backlog.
+	if time.Duration(history.Now()-origin) > change.Due+d.changeTimeout {
+		d.history.AddWrite(&simv1.Write{DueTime: dueTime, TenantId: d.tenantIDs[change.Tenant], Outcome: simv1.Outcome_OUTCOME_NOT_SAVED})
+		d.countRefusal(errExpired)
+		return
 	}
 	response, err := d.write(ctx, change.Tenant, strconv.Itoa(index), dueTime, operations)
 	if err != nil {

@@ -28,9 +28,10 @@ const resolutionTimeout = 55 * time.Second
 
 // Driver executes one plan. An origin is the value of history.Now at the start of the measured period.
 type Driver struct {
-	plan    *plan.Plan
-	target  *target.Target
-	history *history.Writer
+	plan          *plan.Plan
+	target        *target.Target
+	history       *history.Writer
+	changeTimeout time.Duration
 
 	// tenantIDs is complete when LoadInitialState returns.
 	tenantIDs []uint64
@@ -54,10 +55,10 @@ type Driver struct {
 	refusals                                            map[string]*record.Refusal
 }
 
-// NewDriver returns a driver that records in writer.
-func NewDriver(p *plan.Plan, target *target.Target, writer *history.Writer) *Driver {
+// NewDriver returns a driver that records in writer. A change that it has not sent changeTimeout after its due time counts as refused.
+func NewDriver(p *plan.Plan, target *target.Target, writer *history.Writer, changeTimeout time.Duration) *Driver {
 	d := &Driver{
-		plan: p, target: target, history: writer,
+		plan: p, target: target, history: writer, changeTimeout: changeTimeout,
 		tenantIDs:      make([]uint64, len(p.Tenants)),
 		portIDs:        make([]atomic.Uint64, len(p.Ports)),
 		addressHolders: make([]int32, len(p.Ports)),
