@@ -217,3 +217,12 @@ func TestKeyRotation(t *testing.T) {
 	host.restart()
 	require.Equal(t, []int{0, 1}, []int{countAccepted(1), countAccepted(2)})
 }
+
+func TestReplyToPreviousOwnerOfAddressOpensAConnection(t *testing.T) {
+	host := newHost(t, serverHostAddress, server)
+	header := client.BuildDecidedHeader(server, startVersion)
+	header.Flags, header.OpenerPortID = header.Flags|geneve.FlagReply, server.ID+1<<8
+	host.receive(header, request)
+	host.send(server, server.BuildUDP(53, client, 40000, 10))
+	require.Equal(t, client.ID, host.takeDatagram().header.OpenerPortID)
+}

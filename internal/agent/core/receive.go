@@ -139,8 +139,9 @@ func (m *Machine) deliverPacket(now Time, p *port, header *geneve.Header, info *
 		m.dropOnPort(now, p, packet.DropPortInactive)
 		return
 	}
-	if info.HasTransportHeader() &&
-		m.getConnections(now, p).TrackInbound(now, info, header.Source.PortID, header.Flags&geneve.FlagReply != 0) {
+	// A reply to a previous owner of the address was permitted in its own direction, so it opens a connection.
+	isReply := header.Flags&geneve.FlagReply != 0 && header.OpenerPortID == p.ID
+	if info.HasTransportHeader() && m.getConnections(now, p).TrackInbound(now, info, header.Source.PortID, isReply) {
 		p.counters.events[counterConnectionEvictions]++
 		m.report.addDrops(now, p.TenantID, packet.DropConnectionLimit, 1)
 	}
