@@ -27,6 +27,7 @@ var faultKinds = []faultKind{
 		})
 	}},
 	{"widespread_lag", (*simulation).delayManyProcesses},
+	{"long_outage", func(s *simulation, _ time.Duration) { s.cutOffPartOfCluster(s.now + maxFaultDuration) }},
 	{"direct_path_race", (*simulation).raceDirectPath},
 	{"frontend_stall", func(s *simulation, end time.Duration) { drawElement(s, s.frontends...).stallFeed(end) }},
 	{"frontend_crash", (*simulation).crashFrontend},
@@ -79,6 +80,16 @@ func (s *simulation) delayManyProcesses(end time.Duration) {
 	s.cutOffHost(end)
 	for range 4 {
 		s.scheduleAfter(s.drawDuration(end-s.now), func() { s.stallGateway(end) })
+	}
+}
+
+// cutOffPartOfCluster keeps a gateway and up to two hosts at their versions, while the underlay replays packets.
+func (s *simulation) cutOffPartOfCluster(end time.Duration) {
+	if !s.gateways[0].isStalled() {
+		s.gateways[0].stall(end)
+		s.cutOffHost(end)
+		s.cutOffHost(end)
+		s.network.replayUntil = end
 	}
 }
 

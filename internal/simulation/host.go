@@ -8,6 +8,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/geneve"
 )
 
 const maxReconnectDelay = 50 * time.Millisecond
@@ -34,6 +35,8 @@ type host struct {
 	vms        []*vm
 	outbox     []outgoingDatagram
 	timerAt    time.Duration
+	// departedBindings maps to the incarnation of the agent that was told of the departure.
+	departedBindings map[geneve.Binding]*core.Machine
 
 	// diskImages holds every state that the disk has had. The first is empty, and the last is current.
 	diskImages []diskImage
@@ -48,8 +51,9 @@ type host struct {
 func newHost(s *simulation, index int) *host {
 	h := &host{
 		simulation: s, name: fmt.Sprintf("host-%d", index), address: getUnderlayAddress(index), diskImages: []diskImage{{}},
-		maxSessionDelay: drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
-		maxSaveDelay:    drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
+		departedBindings: map[geneve.Binding]*core.Machine{},
+		maxSessionDelay:  drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
+		maxSaveDelay:     drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
 	}
 	h.id = s.controller.enrollHost(h.name, h.address)
 	s.network.endpoints[h.address] = h
@@ -143,9 +147,16 @@ func (h *host) receiveMessage(message *sessionv1.FrontendMessage, isDatagram boo
 	case isDatagram:
 		h.machine.ApplyDatagramUpdate(h.now, message.Update, h)
 	default:
-		if _, err := h.machine.ApplyUpdate(h.now, message.Update, h); err != nil {
-			h.recordViolation("protocol", "%s refused an update: %v", h.name, err)
-		}
+		h.applyUpdate(message.Update)
+	}
+}
+
+func (h *host) applyUpdate(update *sessionv1.Update) {
+	if _, err := h.machine.ApplyUpdate(h.now, update, h); err != nil {
+		h.recordViolation("protocol", "%s refused an update: %v", h.name, err)
+	}
+	for _, departure := range update.Departures {
+		h.departedBindings[geneve.Binding{PortID: departure.PortId, Generation: uint64(departure.Generation)}] = h.machine
 	}
 }
 
@@ -156,7 +167,24 @@ func (h *host) receiveDatagram(source netip.AddrPort, datagram []byte, carried *
 		carried.holders = append(carried.holders, h)
 	}
 	h.machine.ReceiveDatagram(h.now, source, datagram, h)
+	if carried != nil && len(h.outbox) == 0 && source != intruderAddress {
+		h.judgeUnreturnedPacket(datagram, carried)
+	}
 	h.finishStep()
+}
+
+// judgeUnreturnedPacket requires that a packet for a binding that has left the host is returned at
+// once. Tombstones are not saved, so after a restart such a packet is held, and may time out.
+func (h *host) judgeUnreturnedPacket(datagram []byte, carried *sentPacket) {
+	var header geneve.Header
+	mustSucceed(header.Decode(datagram))
+	switch witness := h.departedBindings[header.Destination]; {
+	case witness == nil || header.HopCount == geneve.MaxHopCount || h.oracle.getLatestVersion(header.TenantID).isDeleted:
+	case witness != h.machine:
+		carried.isExempt = true
+	default:
+		h.recordViolation("protocol", "%s did not return %v for the binding %v, which has left it", h.name, carried, header.Destination)
+	}
 }
 
 // finishStep does the duties of a driver after a call of the machine.

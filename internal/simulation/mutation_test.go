@@ -58,7 +58,8 @@ var mutations = []mutation{
 	{"destination_does_not_hold", "agent/core/receive.go", "m.holdPayload(now, &header, payload)", skip, "delivery"},
 	{"return_omits_applied_version", "agent/core/receive.go", "header.Version = max(header.Version, t.version.applied)", skip, "enforcement"},
 	{"return_omits_departure_version", "agent/core/receive.go", "header.Version = departureVersion", skip, "delivery"},
-	{"return_without_tombstone", "agent/core/receive.go", "record != nil", makeFalse, "delivery"},
+	{"return_vouches_for_foreign_binding", "agent/core/receive.go", "header.Destination = geneve.Binding{}", skip, "enforcement"},
+	{"return_without_tombstone", "agent/core/receive.go", "record != nil", makeFalse, "protocol"},
 
 	{"reply_ignores_opener", "policy/firewall.go", "t.OpenerPortID == portID", makeTrue, "enforcement"},
 	{"reply_ignores_opening_rules", "policy/firewall.go", "p.allowsDirection(true, traffic.Opening)", makeTrue, "enforcement"},

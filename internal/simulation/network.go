@@ -135,10 +135,10 @@ func (n *network) judgeDirectLoss(cut *partition, lost *sentPacket) {
 
 // injectCopies replays and forges data packets during those faults.
 func (n *network) injectCopies(destination netip.AddrPort, header geneve.Header, datagram []byte, carried *sentPacket) {
-	if n.now < n.replayUntil && n.drawChance(0.1) {
+	if n.now < n.replayUntil && n.drawChance(0.3) {
 		replayed := slices.Clone(datagram)
 		target := drawElement(n.simulation, destination, drawElement(n.simulation, n.hosts...).address, drawElement(n.simulation, n.gateways...).address)
-		n.scheduleAfter(n.drawDuration(time.Second), func() {
+		n.scheduleAfter(n.drawDuration(drawElement(n.simulation, 0, time.Second)), func() {
 			n.tracef("a replay to %v: %+v with %v", target.Addr(), header, carried)
 			n.deliverDatagram(intruderAddress, target, replayed, carried)
 		})

@@ -177,9 +177,10 @@ func (o *oracle) judgeDelivery(p *sentPacket, receiver *vm) {
 	}
 	p.isDelivered = true
 	openerPortIDs := o.openerPortIDs[serverConnection{p.sender.portID, p.getAnsweredConnection()}]
-	// Connections are picked up mid-stream, so a server that has lost its entry may open one in the reverse direction.
-	if key := (serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}); !p.isTracked() && p.kind != kindICMPError &&
-		!slices.Contains(o.openerPortIDs[key], p.sender.portID) {
+	// Connections are picked up mid-stream. An answer opens one in the reverse direction if the
+	// server has lost its entry, or if the client's address has a new owner.
+	mayOpen := p.kind != kindICMPError && (!p.isTracked() || p.tracked.openerPortID != receiver.portID)
+	if key := (serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}); mayOpen && !slices.Contains(o.openerPortIDs[key], p.sender.portID) {
 		o.openerPortIDs[key] = append(o.openerPortIDs[key], p.sender.portID)
 	}
 	floor := max(o.getReportedVersion(p.sender.host.id, tenantID, p.sentAt), o.getLowestVersion(receiver.host.id, tenantID, interval{p.sentAt, o.now}))

@@ -15,6 +15,7 @@ import (
 // A deleted tenant has a last version without resources.
 type tenantVersion struct {
 	committedAt time.Duration
+	isDeleted   bool
 	ports       map[uint64]*referencePort
 	rules       map[string]referenceRule
 	routes      map[string]referenceRoute
@@ -52,7 +53,7 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 		port, rule, route := results[index].GetPort(), results[index].GetRule(), results[index].GetRoute()
 		switch {
 		case operation.GetDeleteTenant() != nil:
-			return newTenantVersion()
+			return &tenantVersion{isDeleted: true}
 		case operation.GetCreateTenant() != nil:
 			next.rules[defaultRuleName] = referenceRule{FirewallRule: &fathomv1.FirewallRule{Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534))}}
 		case operation.GetDeletePort() != nil:
