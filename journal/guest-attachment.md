@@ -1,0 +1,46 @@
+# Attaching real guests
+
+## Problem
+
+Only one process can read a TAP queue, and QEMU and Firecracker expect to be that process. The agent must still get
+every frame, restart in under a second without the guest noticing, and never expose the host to the guest.
+
+## How frames reach the agent
+
+Only the last option was built. The others were rejected by reasoning, not by measurement.
+
+| Option | Assessment |
+|---|---|
+| The agent holds the TAP descriptor | Works for a namespace, but leaves a hypervisor nothing to open. The carrier drops at each restart. One frame per system call. |
+| A second TAP device, joined by a bridge or by `tc mirred` | Works with hypervisors. Two devices per guest, and one frame per system call. |
+| vhost-user | Saves copies, but needs shared guest memory and support in the hypervisor, and does nothing for namespaces. |
+| AF_XDP on the device | Loses segmentation offload, which [guest-throughput.md](guest-throughput.md) measures. |
+| **A packet socket with `PACKET_VNET_HDR` on the host's side** | One mechanism for TAP devices and veth pairs. Keeps offloads, batches with `recvmmsg` and `sendmmsg`, and no link state depends on the agent. |
+
+A packet socket only copies frames: the host's stack would also process them. An ingress filter drops them afterwards.
+The first plan was the `gact` drop action, which the development kernel lacks. A one-instruction classic BPF program
+needs no further capability. `TestHostStackIgnoresGuest` removes the filter to show that the host would otherwise answer.
+
+The cost of this choice is that nothing pushes back on a sender, so the socket's queue must hold a whole TCP window.
+
+QEMU 7.2 (software emulation, virtio-net, Debian's Linux 6.1, default MAC) got its lease and IPv6 route, and moved 50 MiB
+each way with equal SHA-256 sums. Frames averaged 14 kB to the guest and 10 kB from it, so both offloads were in use.
+
+## Where an attachment is stored
+
+A file in the data directory would name a device, and a name or an index can belong to another VM by the time the agent
+restarts. The device's alias cannot outlive the device or pass to another, and it survives the loss of the data
+directory. It holds 255 bytes, which limits a namespace's path to about 150.
+
+## The guest's MAC
+
+The overlay carries IP, so one constant MAC answers for every neighbor and a move invalidates no cache. The agent learns
+the guest's MAC instead of requiring the port's. That leaves a silent guest unreachable after a restart, so the agent
+sends ARP requests and neighbor solicitations until it has seen a frame (`TestAttachmentPrecedesBinding`).
+
+## A bug that real TCP found
+
+When a direct path began to drop everything, a TCP download stalled for 0.7 s and 1.5 s in two runs, although a
+simulated flow left the path within 225 ms. Liveness checks rode on data packets, and TCP stops sending when its window
+is unanswered, so each step of the detection waited for a retransmission timeout, which doubles. The agent now probes
+after a burst that ends unconfirmed. `TestTransferSurvivesUntilItsRuleIsDeleted` logs the stall of each event.
