@@ -65,7 +65,7 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	const maxDaemonCoreCount = 4
 	coreCount := runtime.GOMAXPROCS(0)
 	// Each parallel test is one cluster, which mostly needs a fraction of a core. The command line overrides the flag.
-	err = errors.Join(flag.Set("test.parallel", strconv.Itoa(3+coreCount/4)), os.Setenv("GOMAXPROCS", strconv.Itoa(min(coreCount, maxDaemonCoreCount))))
+	err = errors.Join(flag.Set("test.parallel", strconv.Itoa(2+coreCount/4)), os.Setenv("GOMAXPROCS", strconv.Itoa(min(coreCount, maxDaemonCoreCount))))
 	if err != nil {
 		return 0, err
 	}

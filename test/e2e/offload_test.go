@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/devcluster"
 	"fathom.example/fathom/internal/history"
 )
 
@@ -30,6 +32,29 @@ func TestRateNearTheThresholdDoesNotFlap(t *testing.T) {
 		require.LessOrEqual(t, len(paths)-1, 2, "path changes: %v", paths)
 		intermittent.requireNoLoss(0, n.server)
 	})
+}
+
+// The delay keeps a confirmation in transit at the start of most pauses, so that its answer is late only because of the pause.
+func TestPausedAgentKeepsItsDirectPaths(t *testing.T) {
+	const pauseCount, pauseDuration, delay = 8, 300 * time.Millisecond, 20 * time.Millisecond
+	c := startCluster(t, devcluster.Size{})
+	var tenants []*tenant
+	var connections []*flow
+	for _, serverHost := range []uint32{1, 2} {
+		n := c.createTenant(formatHostName(serverHost), placement{packetPath: directPath, clientHost: 1, serverHost: serverHost})
+		tenants, connections = append(tenants, n), append(connections, n.openConnection(80))
+	}
+	c.setHostFault(&simv1.HostFault{Delay: int64(delay)}, 1, 2)
+	startTime := history.Now()
+	for range pauseCount {
+		resume := c.pause("simhost-1")
+		time.Sleep(pauseDuration)
+		resume()
+		connections[0].waitForSends(history.Now() + int64(pauseDuration))
+	}
+	for index, n := range tenants {
+		assert.Equal(t, []history.Path{history.PathDirect}, listPaths(connections[index].requireNoLoss(startTime, n.server)), "server on %s", n.server.Host)
+	}
 }
 
 func TestOffloadAndWithdrawalLoseNoPacket(t *testing.T) {

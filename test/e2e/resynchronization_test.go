@@ -20,22 +20,22 @@ import (
 // compactLogs writes more to the only tenant shard than its Raft log and its feed retain. It leaves
 // a tenant of about 1 MB, which is not in the recording.
 func (c *cluster) compactLogs() {
-	const ruleCount, tagCount, tagLength = 1000, 16, 60
+	const ruleCount, prefixCount, prefixByteCount = 1000, 64, 17
 	var creations, deletions []*fathomv1.Operation
 	for ruleIndex := range ruleCount {
-		var tags []string
-		for tagIndex := range tagCount {
-			tags = append(tags, fmt.Sprintf("%s%03d%02d", strings.Repeat("t", tagLength-5), ruleIndex, tagIndex))
+		creation := newRuleCreation(fmt.Sprint("rule-", ruleIndex), "allow", 100, "80")
+		rule := creation.GetCreateRule()
+		for prefixIndex := range prefixCount {
+			rule.RemotePrefixes = append(rule.RemotePrefixes, fmt.Sprintf("2001:db8:%x:%x::/64", 1+ruleIndex, 1+2*prefixIndex))
 		}
-		name := fmt.Sprint("rule-", ruleIndex)
-		creations, deletions = append(creations, newRuleCreation(name, "allow", 100, "80", tags...)), append(deletions, newRuleDeletion(name))
+		creations, deletions = append(creations, creation), append(deletions, newRuleDeletion(rule.Name))
 	}
 	write := func(operations ...*fathomv1.Operation) {
 		require.NoError(c.t, getError(c.api.Write(c.t.Context(), &fathomv1.WriteRequest{Tenant: "padding", Operations: operations})))
 	}
 	write(newTenantCreation(ipv4.subnet))
 	write(creations...)
-	for range 3 * shard.DefaultSnapshotThreshold / 2 / (ruleCount * tagCount * tagLength) {
+	for range 3 * shard.DefaultSnapshotThreshold / 2 / (ruleCount * prefixCount * prefixByteCount) {
 		write(deletions...)
 		write(creations...)
 	}
