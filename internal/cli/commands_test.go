@@ -80,6 +80,7 @@ func checkResourceCommands(t *testing.T) {
 
 func checkDiagnosticCommands(t *testing.T) {
 	requireTable(t, "dev status", `gateway-1 +\d+ +running`)
+	requireTable(t, "host get host-1", `PACKET_KEY_SET_VERSION.*\ntrue +frontend-1 +\d+ +1 `)
 	requireSuccess(t, "dev ping -t acme --from web --to 10.0.0.2 --count 5 --rate 50", `{"sent": 5, "received": 5, "replies_by_port": {"db": 5}}`)
 	requireSuccess(t, "dev ping -t acme --from web --to db --protocol tcp --port 22 --reply-timeout 100ms", `{"sent": 3, "received": 0}`)
 	requireTable(t, "trace -t acme --from web --to db --protocol tcp --port 22", `(?s)drop +ingress_denied.*no-ssh +deny`)

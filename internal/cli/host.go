@@ -44,7 +44,7 @@ func newHostGetCommand() *cobra.Command {
 		}
 		return s.printObject(flattenField(output.FromMessage(response), "host"),
 			output.Table{Columns: hostColumns + " port_count"},
-			output.Table{Columns: "connected frontend last_contact_age_ms packet_key_ids staleness_ms"},
+			output.Table{Columns: "connected frontend last_contact_age_ms packet_key_set_version staleness_ms"},
 			output.Table{Title: "Tenants", List: "tenants", Columns: "tenant applied_version slice_version current_version"},
 			output.Table{Title: "Direct rules", List: "direct_rules", Columns: flowColumns},
 			output.Table{Title: "Drops", List: "drop_counters", Columns: dropColumns})
