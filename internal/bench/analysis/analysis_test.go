@@ -98,6 +98,7 @@ func TestRefusedAndUnobservedChangesAreInfinite(t *testing.T) {
 	addWrite(c, 2, 600*time.Millisecond, time.Millisecond, simv1.Outcome_OUTCOME_SAVED)
 	result := c.buildResult(&checker.Result{})
 	require.Equal(t, []int{1, 1, 1, 1}, []int{result.Boot.InfiniteCount, result.Revocation.InfiniteCount, result.Version.InfiniteCount, result.RefusedChangeCount})
+	require.Equal(t, map[string]int{"boot_ms: no packet sent": 1, "revocation_ms: change refused": 1}, result.InfiniteProbes)
 	require.EqualValues(t, 1, result.ChangesPerSecond)
 	require.EqualValues(t, 2, result.Groups[workload.SmallGroup].Version.Max)
 	require.EqualValues(t, 2, result.Windows["late"].Version.Max)

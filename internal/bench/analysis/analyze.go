@@ -19,8 +19,9 @@ type collector struct {
 	run *record.Run
 	// probeIndexes indexes run.Probes by flow ID.
 	probeIndexes map[uint64]int
-	// probeResults has one element per probe. Each is written by one visit.
+	// probeResults and probePackets have one element per probe. Each is written by one visit.
 	probeResults []probeResult
+	probePackets []packetCounts
 	traffic      *trafficCollector
 	clockErrors  []time.Duration
 
@@ -45,7 +46,7 @@ func Analyze(directory string, run *record.Run) (*Result, error) {
 func newCollector(run *record.Run) *collector {
 	c := &collector{
 		run: run, probeIndexes: map[uint64]int{}, probeResults: make([]probeResult, len(run.Probes)),
-		traffic: newTrafficCollector(run), samples: map[string][]stats.Sample{},
+		probePackets: make([]packetCounts, len(run.Probes)), traffic: newTrafficCollector(run), samples: map[string][]stats.Sample{},
 	}
 	for index, probe := range run.Probes {
 		c.probeIndexes[probe.FlowID] = index
@@ -93,6 +94,7 @@ func (c *collector) visitCatchUp(faultEndTime, reportTime int64) {
 func (c *collector) visitFlow(trace *checker.FlowTrace) {
 	if index, ok := c.probeIndexes[trace.Flow.Id]; ok {
 		c.probeResults[index] = measureProbe(c.run.Probes[index], trace)
+		c.probePackets[index] = packetCounts{len(trace.Sends), len(trace.Deliveries)}
 	} else if class := plan.GetFlowClass(trace.Flow.Id); class >= 0 && class < len(c.run.Classes) {
 		c.traffic.addFlow(class, trace)
 	}
@@ -125,9 +127,15 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		Description: run.Description, DurationSeconds: run.Duration.Seconds(), Result: verdict, Generator: run.Generator,
 		Figures: *summarizeFigures(series, 0, run.Duration), Groups: map[string]*Figures{}, Windows: map[string]*Figures{},
 		ClockErrorMilliseconds: stats.GetPercentile(c.clockErrors, 99),
+		InfiniteProbes:         map[string]int{},
 		FanOut:                 measureFanOut(run, series[FigureWrite]),
 		Resources:              summarizeResources(run),
 		Timeline:               Timeline{Run: run, Latencies: series, Traffic: c.traffic.bins},
+	}
+	for index, probe := range run.Probes {
+		if probe.Refused || c.probeResults[index].latency == stats.Infinite {
+			result.InfiniteProbes[explainInfiniteLatency(probe, c.probePackets[index])]++
+		}
 	}
 	result.RefusedChangeCount = result.Write.InfiniteCount
 	result.ChangesPerSecond = float64(result.Write.Count-result.RefusedChangeCount) / run.Duration.Seconds()

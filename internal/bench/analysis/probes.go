@@ -35,6 +35,23 @@ func measureProbe(probe record.Probe, trace *checker.FlowTrace) probeResult {
 	}
 }
 
+// packetCounts holds the packets of one probe.
+type packetCounts struct{ sent, delivered int }
+
+// explainInfiniteLatency returns a key of Result.InfiniteProbes.
+func explainInfiniteLatency(probe record.Probe, packets packetCounts) string {
+	cause := "timed out"
+	switch {
+	case probe.Refused:
+		cause = "change refused"
+	case packets.sent == 0:
+		cause = "no packet sent"
+	case packets.delivered == 0:
+		cause = "no packet delivered"
+	}
+	return probeFigures[probe.Kind] + ": " + cause
+}
+
 // measureBoot returns the time until the first reply from the booted port. Replies from other
 // holders of its address do not count.
 func measureBoot(probe record.Probe, trace *checker.FlowTrace) time.Duration {

@@ -53,8 +53,10 @@ type Result struct {
 	ChangesPerSecond   float64 `json:"changes_per_second"`
 	RefusedChangeCount int     `json:"refused_change_count"`
 	Figures
-	Groups  map[string]*Figures `json:"groups"`
-	Windows map[string]*Figures `json:"windows"`
+	// InfiniteProbes counts the probes with an infinite latency, by figure and cause.
+	InfiniteProbes map[string]int      `json:"infinite_probes"`
+	Groups         map[string]*Figures `json:"groups"`
+	Windows        map[string]*Figures `json:"windows"`
 	Traffic
 	Classes map[string]*TrafficFigures `json:"traffic_classes"`
 	*checker.Result

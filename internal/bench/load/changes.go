@@ -15,7 +15,7 @@ import (
 	"fathom.example/fathom/internal/history"
 )
 
-var errExpired = connect.NewError(connect.CodeAborted, errors.New("not sent: changes.timeout passed in the generator, or while an earlier change of the same resource was in progress"))
+var errExpired = errors.New("changes.timeout passed in the generator, or while an earlier change of the same resource was in progress")
 
 type changeState struct {
 	// returned is held from the dispatch of the change until it has returned.
@@ -68,12 +68,12 @@ func (d *Driver) runChange(ctx context.Context, index int, origin int64) {
 	// Without this, each change of a chain would add its own timeout, and the driver would prolong an overload by its backlog.
 	if time.Duration(history.Now()-origin) > change.Due+d.changeTimeout {
 		d.history.AddWrite(&simv1.Write{DueTime: dueTime, TenantId: d.tenantIDs[change.Tenant], Outcome: simv1.Outcome_OUTCOME_NOT_SAVED})
-		d.countRefusal(errExpired)
+		d.countRefusal("not_sent", errExpired)
 		return
 	}
 	response, err := d.write(ctx, change.Tenant, strconv.Itoa(index), dueTime, operations)
 	if err != nil {
-		d.countRefusal(err)
+		d.countRefusal(connect.CodeOf(err).String(), err)
 		return
 	}
 	state.isSaved = true

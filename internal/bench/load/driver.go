@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"connectrpc.com/connect"
-
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
@@ -116,8 +114,7 @@ func reduceResults(operations []*fathomv1.Operation, results []*fathomv1.Operati
 	return results
 }
 
-func (d *Driver) countRefusal(err error) {
-	code := connect.CodeOf(err).String()
+func (d *Driver) countRefusal(code string, err error) {
 	d.refusalMutex.Lock()
 	defer d.refusalMutex.Unlock()
 	if d.refusals[code] == nil {

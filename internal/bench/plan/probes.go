@@ -13,8 +13,6 @@ const (
 	bootProbeLead       = 50 * time.Millisecond
 	revocationProbeLead = 250 * time.Millisecond
 	offloadedProbeLead  = 700 * time.Millisecond
-	// offloadProbeDuration bounds an offload sample; it is infinite afterwards.
-	offloadProbeDuration = time.Second
 	// offloadProbeFactor is the rate of an offload probe, as a multiple of the threshold.
 	offloadProbeFactor = 10
 	// Light probes have the smallest size, so that they stay below the threshold.
@@ -87,7 +85,7 @@ func (g *generator) probeOffload() {
 	for range maxDrawCount {
 		if source, destination := g.drawStablePair(g.drawTenantBySize()); g.markOffloaded(source, destination) {
 			flow := g.newProbeFlow(source, destination, 0)
-			flow.Duration, flow.PacketBytes, flow.PacketsPerSecond = offloadProbeDuration, heavyProbeBytes, g.getOffloadProbeRate()
+			flow.PacketBytes, flow.PacketsPerSecond = heavyProbeBytes, g.getOffloadProbeRate()
 			g.addProbe(ProbeOffload, flow, None)
 			return
 		}

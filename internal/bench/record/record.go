@@ -98,7 +98,7 @@ type Generator struct {
 	// SkippedFlowCount counts the flows whose source port did not exist or whose simulator did not answer.
 	SkippedFlowCount int64 `json:"skipped_flow_count"`
 	LateFlowCount    int64 `json:"late_flow_count"`
-	// Refusals counts the changes that were not saved, by error code.
+	// Refusals counts the changes that were not saved, by error code; "not_sent" is for those that expired in the driver.
 	Refusals map[string]*Refusal `json:"refusals,omitempty"`
 }
 

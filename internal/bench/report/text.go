@@ -67,8 +67,11 @@ func describeRun(r *analysis.Result) []string {
 			r.DirectRulesPerHost, r.MaxDirectRulesPerHost, r.PathChangeCount, r.TransitionLossCount, r.ReorderedCount, r.DuplicateCount),
 		fmt.Sprintf("%s, under %d faults", describeCounts(r.Counts), len(r.Faults)),
 	}
+	for _, cause := range slices.Sorted(maps.Keys(r.InfiniteProbes)) {
+		lines = append(lines, fmt.Sprintf("Infinite %s: %d probes", cause, r.InfiniteProbes[cause]))
+	}
 	for _, code := range slices.Sorted(maps.Keys(r.Generator.Refusals)) {
-		lines = append(lines, fmt.Sprintf("Refused with %s: %d, such as %s", code, r.Generator.Refusals[code].Count, r.Generator.Refusals[code].Example))
+		lines = append(lines, fmt.Sprintf("Refused (%s): %d, such as %s", code, r.Generator.Refusals[code].Count, r.Generator.Refusals[code].Example))
 	}
 	return lines
 }
