@@ -9,6 +9,7 @@ import (
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/geneve"
 )
 
 const (
@@ -19,10 +20,8 @@ const (
 
 // underlayFilter applies one HostFault to a host's datagrams. It implements agent.UnderlayFilter.
 type underlayFilter struct {
-	host  *host
-	fault *simv1.HostFault
-	// gateways is the pool at the start of the fault; it is set for cut_direct only.
-	gateways     map[netip.AddrPort]bool
+	host         *host
+	fault        *simv1.HostFault
 	delayedCount atomic.Int64
 
 	mutex  sync.Mutex
@@ -42,12 +41,7 @@ func (h *host) replaceUnderlayFilter(fault *simv1.HostFault) {
 		h.faults.filter = nil
 		h.agent.SetUnderlayFilter(nil)
 	} else {
-		filter := &underlayFilter{host: h, fault: fault, gateways: map[netip.AddrPort]bool{}}
-		if fault.CutDirect {
-			for _, gateway := range h.agent.Status().Gateways {
-				filter.gateways[gateway.Address] = true
-			}
-		}
+		filter := &underlayFilter{host: h, fault: fault}
 		h.faults.filter = filter
 		h.agent.SetUnderlayFilter(filter)
 	}
@@ -64,13 +58,15 @@ func (h *host) replaceUnderlayFilter(fault *simv1.HostFault) {
 	}
 }
 
-func (f *underlayFilter) isDirectPathCut(peer netip.AddrPort) bool {
-	return f.fault.CutDirect && !f.gateways[peer]
+func (f *underlayFilter) isDirectPathCut(datagram []byte) bool {
+	var header geneve.Header
+	return f.fault.CutDirect && header.Decode(datagram) == nil &&
+		(header.Flags&geneve.FlagDirect != 0 || header.Control >= geneve.ControlFirstHostType)
 }
 
 // AllowInbound implements agent.UnderlayFilter.
 func (f *underlayFilter) AllowInbound(source netip.AddrPort, datagram []byte) bool {
-	if f.fault.CutDataIn || f.isDirectPathCut(source) {
+	if f.fault.CutDataIn || f.isDirectPathCut(datagram) {
 		return false
 	}
 	if !f.fault.Paused {
@@ -86,7 +82,7 @@ func (f *underlayFilter) AllowInbound(source netip.AddrPort, datagram []byte) bo
 
 // AllowOutbound implements agent.UnderlayFilter.
 func (f *underlayFilter) AllowOutbound(destination netip.AddrPort, datagram []byte) bool {
-	if f.fault.CutDataOut || f.fault.Paused || f.isDirectPathCut(destination) || rand.Float64() < f.fault.Loss {
+	if f.fault.CutDataOut || f.fault.Paused || f.isDirectPathCut(datagram) || rand.Float64() < f.fault.Loss {
 		return false
 	}
 	if rand.Float64() < f.fault.Duplication {
