@@ -24,9 +24,8 @@ type faultState struct {
 	filter *underlayFilter
 	// openIntervals are the history records of the current fault.
 	openIntervals []*simv1.Fault
-	diskSnapshot  []byte
-	// snapshotTime is 0 if the host has no disk snapshot.
-	snapshotTime int64
+	// snapshot is that of the last validated rollback.
+	snapshot diskSnapshot
 }
 
 // validateFault checks that fault can be applied to the host.
@@ -36,25 +35,16 @@ func (h *host) validateFault(fault *simv1.HostFault) error {
 	if fault.GetDisk() != simv1.DiskFault_DISK_FAULT_UNSPECIFIED && !fault.GetCrashed() {
 		return fmt.Errorf("disk %s: needs crashed", fault.GetDisk())
 	}
-	if fault.GetDisk() == simv1.DiskFault_DISK_FAULT_ROLLBACK && h.faults.snapshotTime == 0 {
-		return fmt.Errorf("disk %s: host %d has no snapshot; call SnapshotDisk first", fault.GetDisk(), h.number)
+	if fault.GetDisk() == simv1.DiskFault_DISK_FAULT_ROLLBACK {
+		if err := h.loadSnapshot(); err != nil {
+			return fmt.Errorf("disk %s: %w", fault.GetDisk(), err)
+		}
 	}
 	return errors.Join(
 		checkRange("disk", fault.GetDisk(), simv1.DiskFault_DISK_FAULT_UNSPECIFIED, simv1.DiskFault_DISK_FAULT_WIPE),
 		checkRange("loss", fault.GetLoss(), 0, 1),
 		checkRange("duplication", fault.GetDuplication(), 0, 1),
 		checkRange("delay", fault.GetDelay(), 0, int64(maxFaultDelay)))
-}
-
-func (h *host) snapshotDisk() error {
-	h.faults.mutex.Lock()
-	defer h.faults.mutex.Unlock()
-	snapshotTime := history.Now()
-	snapshot, err := h.agent.ExportSavedState()
-	if err == nil {
-		h.faults.diskSnapshot, h.faults.snapshotTime = snapshot, snapshotTime
-	}
-	return err
 }
 
 // setFault replaces the host's fault with a validated one, and records the intervals of both.
@@ -93,7 +83,7 @@ func (h *host) crash(disk simv1.DiskFault, wasCrashed bool) error {
 	}
 	switch disk {
 	case simv1.DiskFault_DISK_FAULT_ROLLBACK:
-		return h.agent.ReplaceSavedState(h.faults.diskSnapshot)
+		return h.agent.ReplaceSavedState(h.faults.snapshot.State)
 	case simv1.DiskFault_DISK_FAULT_WIPE:
 		return h.agent.ReplaceSavedState(nil)
 	default:
@@ -134,7 +124,7 @@ func (h *host) listFaultIntervals(fault *simv1.HostFault) []*simv1.Fault {
 		if effect.active {
 			intervals = append(intervals, &simv1.Fault{
 				Kind: effect.kind, Plane: effect.plane, Role: simv1.Role_ROLE_HOST, Hosts: []uint32{h.number},
-				StartTime: history.Now(), SnapshotTime: h.faults.snapshotTime, Delay: fault.Delay,
+				StartTime: history.Now(), SnapshotTime: h.faults.snapshot.Time, Delay: fault.Delay,
 			})
 		}
 	}

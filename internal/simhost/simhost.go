@@ -42,7 +42,7 @@ const (
 type Config struct {
 	// Client has the operator token, which enrolls the hosts and authorizes calls of the control API.
 	Client client.Config
-	// DataDirectory holds credentials/, state/ (the hosts' disks), recording/ and clock.
+	// DataDirectory holds credentials/, snapshots/, state/ (the hosts' disks), recording/ and clock.
 	DataDirectory string
 	// Frontends lists session addresses.
 	Frontends []string
@@ -67,10 +67,11 @@ func (c *Config) validate() error {
 
 // simulator holds the hosts of the process, and what they share.
 type simulator struct {
-	firstHost uint32
-	hosts     []*host
-	flows     *flowTable
-	recorder  recorder
+	firstHost         uint32
+	hosts             []*host
+	flows             *flowTable
+	recorder          recorder
+	snapshotDirectory string
 	// lastConnectTime is when the hosts were started or, if later, when one opened a session.
 	lastConnectTime atomic.Int64
 }
@@ -102,7 +103,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	s := &simulator{firstHost: config.FirstHost, flows: newFlowTable()}
+	s := &simulator{firstHost: config.FirstHost, flows: newFlowTable(), snapshotDirectory: filepath.Join(config.DataDirectory, "snapshots")}
 	defer func() { err = errors.Join(err, runtime.Close(), s.recorder.closeFile()) }()
 	for _, entry := range enrolled {
 		if err := s.addHost(runtime, trust, entry, config.Frontends); err != nil {
