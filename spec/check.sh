@@ -2,7 +2,7 @@
 # Checks rejoin.pml with spin: the protocol has no violation, each mutation has
 # one, and both ways to rejoin are reachable. Needs spin and a C compiler.
 #
-# usage: spec/check.sh [--full]     --full adds larger bounds
+# usage: spec/check.sh [--full]     --full adds larger bounds: about 10 minutes and 7 GB
 set -euo pipefail
 
 model=$(dirname "$(realpath "$0")")/rejoin.pml
@@ -17,7 +17,7 @@ check_model() {
   [[ $expected == safe ]] && optimization=-O2
   spin -o2 -a "${@/#/-D}" "$model"
   cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
-  ./pan -E -n -m1000 -w24 >output.txt || true
+  ./pan -E -n -m100000 -w24 >output.txt || true
   if grep -Eq 'assertion violated.*(committedLog|termsWithLeader)' output.txt; then
     actual=violation
   elif grep -Eq 'assertion violated.*(grantTerm|wereAllSilent)' output.txt; then
@@ -49,6 +49,9 @@ check_model safe "${cold_start[@]}"
 check_model reachable "${cold_start[@]}" WITNESS_COLD_START
 
 if [[ ${1:-} == --full ]]; then
+  two_empty_disks=(NODES=5 LOST_LEADER_WRITE DAMAGEABLE=6 ROLLBACK=0 ASYNC_WRITES=1 MAX_TERM=2 MAX_LENGTH=1 MAX_RESTARTS=3)
+  check_model violation "${two_empty_disks[@]}" MUTATION_NO_ROUNDS
+  check_model safe "${two_empty_disks[@]}"
   check_model safe "${old_disk[@]}" MAX_RESTARTS=2
   check_model safe NODES=3 CANDIDATES=3 DAMAGEABLE=1 ROLLBACK=0 ASYNC_WRITES=1 MAX_TERM=2 MAX_LENGTH=1 MAX_RESTARTS=3
   check_model safe NODES=3 CANDIDATES=3 DAMAGEABLE=1 ROLLBACK=0 ASYNC_WRITES=0 MAX_TERM=3 MAX_LENGTH=2 MAX_RESTARTS=1

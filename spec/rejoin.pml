@@ -167,11 +167,25 @@ inline restart() {
 #define GRANT_INDEX peer.marker[i]
 #endif
 
+#ifdef LOST_LEADER_WRITE
+/*
+ * Limits a search of five nodes to this order: node 0 leads term 1, the damageable nodes lose
+ * their disks, node 0 commits and restarts, and node 1 campaigns.
+ */
+#define IS_CAMPAIGN_IN_SCOPE (i == 0 && self.disk.term == 0 || i == 1 && restartCount == MAX_RESTARTS)
+#define IS_DAMAGE_IN_SCOPE (!HAS(damagedNodes, i) && committedLog == 0 && self.disk.log > 0)
+#define IS_RESTART_IN_SCOPE (i == 0 && committedLog > 0 && restartCount == MAX_RESTARTS - 1)
+#else
+#define IS_CAMPAIGN_IN_SCOPE (i < CANDIDATES)
+#define IS_DAMAGE_IN_SCOPE true
+#define IS_RESTART_IN_SCOPE true
+#endif
+
 /* The steps that node i takes alone. */
 proctype replica(byte i) {
 end:	do
 	/* Campaign. */
-	:: d_step { i < CANDIDATES && MAY_CAMPAIGN && self.role != LEADER && self.disk.term < MAX_TERM ->
+	:: d_step { IS_CAMPAIGN_IN_SCOPE && MAY_CAMPAIGN && self.role != LEADER && self.disk.term < MAX_TERM ->
 		self.disk.term++; self.disk.vote = i; self.role = CANDIDATE; self.votes = 1 << i }
 	/* Win. */
 	:: d_step { self.role == CANDIDATE && COUNT(self.votes) >= QUORUM ->
@@ -200,8 +214,8 @@ end:	do
 		fi }
 
 	/* Restart, with the disk intact or rolled back. The first old disk is the empty one. */
-	:: d_step { restartCount < MAX_RESTARTS -> restart() }
-	:: d_step { restartCount < MAX_RESTARTS && HAS(DAMAGEABLE, i) && COUNT((damagedNodes | (1 << i))) < QUORUM ->
+	:: d_step { IS_RESTART_IN_SCOPE && restartCount < MAX_RESTARTS -> restart() }
+	:: d_step { IS_DAMAGE_IN_SCOPE && restartCount < MAX_RESTARTS && HAS(DAMAGEABLE, i) && COUNT((damagedNodes | (1 << i))) < QUORUM ->
 		damagedNodes = damagedNodes | (1 << i);
 		self.disk.term = oldDisk[i].term; self.disk.vote = oldDisk[i].vote; self.disk.log = oldDisk[i].log;
 		self.unsyncedCount = 0; restart() }

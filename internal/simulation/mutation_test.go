@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -20,7 +21,7 @@ type mutation struct {
 	file, original string
 	// template replaces original. ORIGINAL stands for original, and MUTATED is true while the mutation is selected.
 	template string
-	// promises is a regular expression for the promises that the mutant may violate first.
+	// promises is a regular expression for the promises of which the mutant must violate one.
 	promises string
 }
 
@@ -33,18 +34,18 @@ const (
 
 var mutations = []mutation{
 	{"source_address_unchecked", "agent/core/send.go", "!slices.Contains(p.Addresses, info.Source)", makeFalse, "enforcement"},
-	{"source_omits_applied_version", "agent/core/send.go", ".version.applied", makeZero, "enforcement|delivery"},
+	{"source_omits_applied_version", "agent/core/send.go", ".version.applied", makeZero, "enforcement"},
 	{"source_omits_bound_version", "agent/core/send.go", "p.BoundVersion", makeZero, "delivery"},
 	{"source_ignores_direct_permissions", "agent/core/send.go", "rule.outbound.Permits(traffic, rule.peer.PortID)", makeTrue, "enforcement"},
 	{"source_ignores_confirmation", "agent/core/send.go", "m.checkDirectPath(now, p, rule, &header, len(data), output)", "(ORIGINAL || MUTATED)", "transition"},
 
-	{"gateway_decides_below_version", "gateway/core/decide.go", "tenant.Version() < r.version", makeFalse, "enforcement|delivery"},
+	{"gateway_decides_below_version", "gateway/core/decide.go", "tenant.Version() < r.version", makeFalse, "enforcement"},
 	{"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasRoom(&tenant.queue, HoldLimitBytes)", makeTrue, "delivery"},
 	{"gateway_does_not_pass_to_peer", "gateway/core/hold.go", "slices.Contains(h.peers, peer)", makeFalse, "delivery"},
 	{"gateway_ignores_source_binding", "gateway/core/decide.go", "isSourceBindingCurrent(&path, r)", makeTrue, "enforcement"},
 	{"gateway_ignores_firewall", "gateway/core/decide.go", "path.Permits(r.traffic)", makeTrue, "enforcement"},
 	{"gateway_omits_version", "gateway/core/decide.go", "v.version", "map[bool]uint64{false: ORIGINAL, true: header.Version}[MUTATED]", "protocol"},
-	{"gateway_keeps_returned_flag", "gateway/core/decide.go", "header.Destination != v.destination", makeFalse, "enforcement|delivery"},
+	{"gateway_keeps_returned_flag", "gateway/core/decide.go", "header.Destination != v.destination", makeFalse, "enforcement"},
 
 	{"destination_ignores_tag", "geneve/codec.go", "return packet.DropAuthentication", skip, "isolation"},
 	{"destination_ignores_tenant", "agent/core/machine.go", "p.TenantID != header.TenantID", makeFalse, "isolation"},
@@ -68,10 +69,10 @@ var mutations = []mutation{
 	{"route_change_keeps_direct_rule", "frontend/core/rules.go", "rule.dependency.IncludesRoute(prefix)", makeFalse, "enforcement"},
 	{"firewall_change_keeps_direct_rule", "frontend/core/rules.go", "rule.dependency.IncludesRule(&selector)", makeFalse, "enforcement"},
 
-	{"stale_frontend_updates_host", "frontend/core/session.go", "f.state.Positions.Covers(held)", makeTrue, "protocol|reports|enforcement|delivery"},
+	{"stale_frontend_updates_host", "frontend/core/session.go", "f.state.Positions.Covers(held)", makeTrue, "protocol|reports"},
 	{"restart_without_linearizable_read", "frontend/core/session.go", "hello.Restarted", makeFalse, "reports"},
 	{"restart_below_slice_version", "agent/core/update.go", "lag = 0", skip, "reports"},
-	{"report_before_save", "agent/core/saved.go", "t.version.saving = t.version.applied", "ORIGINAL; if MUTATED { t.version.durable = t.version.applied }", "enforcement|delivery"},
+	{"report_before_save", "agent/core/saved.go", "t.version.saving = t.version.applied", "ORIGINAL; if MUTATED { t.version.durable = t.version.applied }", "enforcement|delivery|reports"},
 }
 
 const mutationVariable = "SIMULATION_MUTATION"
@@ -112,22 +113,21 @@ func buildMutantBinary(t *testing.T) string {
 
 func TestRemovedCheckIsCaught(t *testing.T) {
 	binaryPath := buildMutantBinary(t)
-	runMutant := func(t *testing.T, name, seedCount string) ([]byte, error) {
-		command := exec.CommandContext(t.Context(), binaryPath, "-test.run", "TestRandomHistories", "-seeds", seedCount)
-		command.Env = append(os.Environ(), mutationVariable+"="+name, "GOMAXPROCS=1")
-		return command.CombinedOutput()
-	}
-	output, err := runMutant(t, "", "10")
-	require.NoError(t, err, "with no mutation selected: %s", output)
-
 	for _, current := range mutations {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()
-			output, err := runMutant(t, current.name, "5000")
+			command := exec.CommandContext(t.Context(), binaryPath, "-test.run", "TestRandomHistories", "-seeds", "5000", "-promises", current.promises)
+			command.Env = append(os.Environ(), mutationVariable+"="+current.name, "GOMAXPROCS=1")
+			output, err := command.CombinedOutput()
 			require.Error(t, err, "no seed catches the mutation")
-			violation := regexp.MustCompile(`seed \d+ violates (` + current.promises + `):`).Find(output)
-			require.NotNil(t, violation, "%s", output)
-			t.Logf("%s", violation)
+			match := regexp.MustCompile(`seed (\d+) violates \w+`).FindStringSubmatch(string(output))
+			require.NotNil(t, match, "%s", output)
+			t.Log(match[0])
+
+			seed, err := strconv.ParseUint(match[1], 10, 64)
+			require.NoError(t, err)
+			_, violation := Run(seed, nil)
+			require.NoError(t, violation, "seed %d also fails without the mutation", seed)
 		})
 	}
 }

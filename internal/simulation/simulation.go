@@ -57,7 +57,7 @@ func Run(seed uint64, trace io.Writer) (statistics Statistics, violation error) 
 	s := &simulation{random: rand.New(rand.NewPCG(seed, 0)), now: time.Millisecond, trace: trace, statistics: Statistics{}}
 	defer func() {
 		if recovered := recover(); recovered != nil {
-			violation = fmt.Errorf("panic at %v: %v\n%s", s.now, recovered, debug.Stack())
+			violation = fmt.Errorf("panic: at %v: %v\n%s", s.now, recovered, debug.Stack())
 		}
 	}()
 	s.oracle, s.network = newOracle(s), newNetwork(s)

@@ -6,7 +6,9 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -19,14 +21,22 @@ var (
 	firstSeed   = flag.Uint64("seed", 1, "first seed of TestRandomHistories")
 	seedCount   = flag.Uint64("seeds", 200, "number of seeds of TestRandomHistories")
 	maxFailures = flag.Int("max-failures", 1, "number of failed seeds after which TestRandomHistories stops")
+	promises    = flag.String("promises", ".*", "regular expression for the promises whose violation fails TestRandomHistories")
 	isTraced    = flag.Bool("steps", false, "print every step of TestRandomHistories; use with -seeds 1")
 )
+
+func TestMain(m *testing.M) {
+	// A history's live heap is a few megabytes, so the default setting would collect constantly.
+	debug.SetGCPercent(400)
+	os.Exit(m.Run())
+}
 
 func TestRandomHistories(t *testing.T) {
 	var trace io.Writer
 	if *isTraced {
 		trace = os.Stdout
 	}
+	selectedPromises := regexp.MustCompile("^(" + *promises + "):")
 	var mutex sync.Mutex
 	totals, failureCount := Statistics{}, 0
 	group, ctx := errgroup.WithContext(t.Context())
@@ -39,7 +49,7 @@ func TestRandomHistories(t *testing.T) {
 			for name, count := range statistics {
 				totals[name] += count
 			}
-			if violation == nil {
+			if violation == nil || !selectedPromises.MatchString(violation.Error()) {
 				return nil
 			}
 			t.Errorf("seed %d violates %v\nreplay: go test ./internal/simulation -run RandomHistories -seed %[1]d -seeds 1 -steps", seed, violation)
