@@ -33,6 +33,7 @@ func newDatapathCommand() *cobra.Command {
 	flags.IntVar(&config.CoreCount, "cores", 1, "CPUs and workers of each forwarder; the load needs twice as many, plus 4")
 	flags.StringSliceVar(&config.TableNames, "tables", nil, "measurements, from "+strings.Join(benchmark.ListTableNames(), ",")+" (default: all)")
 	flags.BoolVar(&config.UseVeth, "veth", false, "measure throughput over a veth pair without segmentation offload instead of loopback; needs root, iproute2 and ethtool")
+	flags.BoolVar(&config.UseSegmentationOffload, "segmentation-offload", false, "with --veth, give the gateways' device UDP segmentation offload")
 	flags.BoolVar(&config.UseXDP, "xdp", false, "with --veth, start the gateway with --xdp-interface")
 	flags.BoolVar(&config.IncludeOVS, "ovs", false, "with --veth, also measure the userspace datapath of Open vSwitch")
 	flags.IntSliceVar(&config.FloodThreadCounts, "flood-threads", []int{2, 8}, "threads with which one tenant floods, for each overload measurement")

@@ -39,6 +39,9 @@ type throttle struct {
 
 var filterErrorLog = rate.Sometimes{Interval: time.Minute}
 
+// requestUpdate makes the next update due.
+func (t *throttle) requestUpdate() { t.updatedAt = time.Time{} }
+
 // update adjusts the filter if that is due, and removes it as soon as the backlog is empty.
 func (t *throttle) update(now time.Time) error {
 	if hasBacklog := t.forwarder.HasBacklog(); hasBacklog && now.Sub(t.updatedAt) < throttleInterval || !hasBacklog && len(t.admissions) == 0 {

@@ -16,6 +16,9 @@ const (
 	// maxEnqueueReadCount is how many reads an overloaded worker makes for each batch that it forwards.
 	// It is the overload, as a multiple of the forwarding rate, up to which the socket is kept drained.
 	maxEnqueueReadCount = 32
+	// A receive queue moves to the backlog from backlogFillRatio. If it still grows beyond
+	// floodFillRatio, the throttle starts without waiting for a tenant's queue to fill.
+	backlogFillRatio, floodFillRatio = 0.25, 0.4
 	// xdpRetryInterval is how soon frames are offered again to an interface whose queue was full.
 	xdpRetryInterval = time.Millisecond
 )
@@ -23,7 +26,8 @@ const (
 // receiveQueue is a UDP socket or an AF_XDP socket.
 type receiveQueue interface {
 	Read() (datagrams []underlay.Datagram, isDrained bool, err error)
-	IsHalfFull() (bool, error)
+	// ReadFillRatio returns the used share of the kernel's queue.
+	ReadFillRatio() (float64, error)
 	// ReadStatistics may be called from any goroutine.
 	ReadStatistics() (underlay.Statistics, error)
 }
@@ -35,9 +39,9 @@ type udpQueue struct {
 
 func (q *udpQueue) Read() ([]underlay.Datagram, bool, error) { return q.reader.Read(q.socket) }
 
-func (q *udpQueue) IsHalfFull() (bool, error) {
+func (q *udpQueue) ReadFillRatio() (float64, error) {
 	statistics, err := q.socket.ReadStatistics()
-	return statistics.QueuedBytes >= statistics.QueueLimitBytes/2, err
+	return float64(statistics.QueuedBytes) / float64(statistics.QueueLimitBytes), err
 }
 
 // worker moves datagrams between its sockets and one core.Forwarder, in one goroutine.
@@ -142,7 +146,7 @@ func (w *worker) runPass(now time.Time) (areAllDrained bool, dueAt time.Time, er
 	return areAllDrained, dueAt, nil
 }
 
-// receive forwards one batch from queue. If that is half full, it moves the queue to the forwarder's
+// receive forwards one batch from queue. If that is filling up, it moves the queue to the forwarder's
 // backlog instead, because the kernel would soon drop packets of all tenants alike.
 func (w *worker) receive(now time.Time, queue receiveQueue) (isDrained bool, err error) {
 	var datagrams []underlay.Datagram
@@ -153,14 +157,23 @@ func (w *worker) receive(now time.Time, queue receiveQueue) (isDrained bool, err
 		if isDrained || err != nil {
 			return isDrained, err
 		}
-		if isHalfFull, err := queue.IsHalfFull(); err != nil || !isHalfFull {
-			return false, err
-		}
+	}
+	initialRatio, err := queue.ReadFillRatio()
+	if !w.forwarder.HasBacklog() && initialRatio < backlogFillRatio {
+		return false, err
 	}
 	for count := 0; count < maxEnqueueReadCount && !isDrained && err == nil; count++ {
 		if datagrams, isDrained, err = queue.Read(); len(datagrams) > 0 {
 			w.forwarder.Enqueue(now, datagrams)
 		}
 	}
-	return isDrained, err
+	if isDrained || err != nil {
+		return isDrained, err
+	}
+	ratio, err := queue.ReadFillRatio()
+	if ratio > max(initialRatio, floodFillRatio) {
+		w.forwarder.MarkLongestQueuesAsFloods()
+		w.udp.requestUpdate()
+	}
+	return false, err
 }

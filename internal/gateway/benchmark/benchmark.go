@@ -43,6 +43,8 @@ type Config struct {
 	TableNames []string
 	// UseVeth replaces loopback by a veth pair that carries each packet as a frame of its own.
 	UseVeth bool
+	// UseSegmentationOffload lets the gateways' veth device take a run of packets at once, as a network card with that offload does.
+	UseSegmentationOffload bool
 	// UseXDP makes the only gateway use AF_XDP on the veth pair.
 	UseXDP bool
 	// IncludeOVS adds the userspace datapath of Open vSwitch as a forwarder.
@@ -83,6 +85,8 @@ func (c *Config) validate(cpuCount int) (cases []Case, err error) {
 		return nil, fmt.Errorf("cores %d: expected at least 1, and fewer than the %d available CPUs", c.CoreCount, cpuCount)
 	case slices.ContainsFunc(c.TableNames, func(name string) bool { return !slices.Contains(supportedTables, name) }):
 		return nil, fmt.Errorf("tables %v: expected some of %v with veth %t and %d binaries", c.TableNames, supportedTables, c.UseVeth, len(c.Programs))
+	case c.UseSegmentationOffload && !c.UseVeth:
+		return nil, errors.New("segmentation-offload without veth: loopback always has it")
 	case c.UseXDP && (!c.UseVeth || len(c.Programs) > 1):
 		return nil, fmt.Errorf("xdp with veth %t and %d binaries: expected veth and 1 binary", c.UseVeth, len(c.Programs))
 	case c.IncludeOVS && (!c.UseVeth || c.CoreCount > 1):
@@ -136,6 +140,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer s.hosts.close()
+	if config.UseSegmentationOffload {
+		if err := s.hosts.runScript(s.hosts.forwarderNamespace, "ethtool -K $DEVICE tx-udp-segmentation on"); err != nil {
+			return err
+		}
+	}
 	s.fleet = buildFleet(rand.New(rand.NewPCG(config.Seed, 0)), config.PortCount, s.hosts.listSinkAddresses())
 	s.lightFlows = s.fleet.createFlows(Cases[0])
 	if err := runInNamespace(s.hosts.forwarderNamespace, func() (err error) {

@@ -24,6 +24,8 @@ const (
 	packetsInFlightPerWorker  = 4096
 	// maxFramesInFlight is below the 2,048 entries of an AF_XDP ring of Open vSwitch.
 	maxFramesInFlight = 1536
+	// outerHeadersLength is that of Ethernet, IPv4 and UDP.
+	outerHeadersLength = 42
 )
 
 // load is traffic that saturates one forwarder. It is closed-loop, and so without loss, unless floodThreadCount is set.
@@ -109,7 +111,9 @@ func (l *load) countFrames(ctx context.Context, initial procfs.NetDevLine) error
 		if err != nil {
 			return err
 		}
-		l.receivedCount.Store(int64(current.RxPackets - initial.RxPackets))
+		// With segmentation offload, the device counts a run of packets and its outer headers once.
+		payloadBytes := current.RxBytes - initial.RxBytes - outerHeadersLength*(current.RxPackets-initial.RxPackets)
+		l.receivedCount.Store(int64(payloadBytes) / int64(l.getDatagramLength(l.traffic.PacketLength)))
 		l.refusedCount.Store(int64(current.TxDropped - initial.TxDropped))
 	}
 	return nil

@@ -84,12 +84,19 @@ func startForwarder(ctx context.Context, senders *hosts, name string, arguments 
 
 // queuePacket queues a packet of chosen with packetLength bytes, in the forwarder's encapsulation.
 func (p *forwarderProcess) queuePacket(codec *geneve.Codec, writer *underlay.Writer, source *underlay.Socket, chosen *flow, packetLength int) {
+	datagram := writer.Allocate(source, p.address, p.getDatagramLength(packetLength))
 	if p.isOVS {
-		datagram := writer.Allocate(source, p.address, len(ovsHeaders)+packetLength)
 		chosen.writePacket(datagram[copy(datagram, ovsHeaders):], ephemeralPort, chosen.servicePort)
 	} else {
-		chosen.writeDatagram(codec, p.ring, writer.Allocate(source, p.address, geneve.HeaderLength+packetLength))
+		chosen.writeDatagram(codec, p.ring, datagram)
 	}
+}
+
+func (p *forwarderProcess) getDatagramLength(packetLength int) int {
+	if p.isOVS {
+		return len(ovsHeaders) + packetLength
+	}
+	return geneve.HeaderLength + packetLength
 }
 
 // waitUntilForwarding sends packets of probe until one comes back.

@@ -40,7 +40,7 @@ type backlogTenant struct {
 	sentCount int
 	// offeredCount and servedCount are those of the next Flood.
 	offeredCount, servedCount int
-	hasOverflowed             bool
+	isFlooding                bool
 	next                      *backlogTenant
 }
 
@@ -54,7 +54,7 @@ func newBacklog(capacity int) backlog {
 	return created
 }
 
-// Flood counts the packets of a tenant whose queue has been full since it was last empty.
+// Flood counts the packets of a tenant whose queue has been full, or marked as a flood, since it was last empty.
 type Flood struct {
 	TenantID uint64
 	// OfferedCount includes the dropped packets.
@@ -64,12 +64,24 @@ type Flood struct {
 // SampleFloods returns the counts since the previous call.
 func (f *Forwarder) SampleFloods() (floods []Flood) {
 	for tenant := f.backlog.first; tenant != nil; tenant = tenant.next {
-		if tenant.hasOverflowed {
+		if tenant.isFlooding {
 			floods = append(floods, Flood{tenant.id, tenant.offeredCount, tenant.servedCount})
 		}
 		tenant.offeredCount, tenant.servedCount = 0, 0
 	}
 	return floods
+}
+
+// MarkLongestQueuesAsFloods is for a caller that cannot even enqueue packets as fast as they arrive. That is over twice
+// the forwarding rate, at which a tenant with half of the heaviest one's rate is above its fair share.
+func (f *Forwarder) MarkLongestQueuesAsFloods() {
+	longestCount := 0
+	for tenant := f.backlog.first; tenant != nil; tenant = tenant.next {
+		longestCount = max(longestCount, tenant.queue.packetCount)
+	}
+	for tenant := f.backlog.first; tenant != nil; tenant = tenant.next {
+		tenant.isFlooding = tenant.isFlooding || 2*tenant.queue.packetCount > longestCount
+	}
 }
 
 // refuseIfFull reports whether the tenant has a queue that may not grow, and if so counts one refused packet.
@@ -79,7 +91,7 @@ func (b *backlog) refuseIfFull(tenantID uint64) bool {
 		return false
 	}
 	tenant.offeredCount++
-	tenant.hasOverflowed = true
+	tenant.isFlooding = true
 	return true
 }
 

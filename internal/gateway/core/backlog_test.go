@@ -71,3 +71,15 @@ func TestBacklogKeepsOrderAndIsDecidedWhenServed(t *testing.T) {
 		require.Equal(t, version, sent[index].header.Version)
 	}
 }
+
+func TestOnlyTheLongestQueuesAreMarkedAsFloods(t *testing.T) {
+	f := newFixture(t, 0)
+	f.createTenant(otherTenantID)
+	requests := slices.Repeat([]message{newRequest(tenantID), newRequest(tenantID), newRequest(otherTenantID)}, batchSize)
+	f.forwarder.Enqueue(f.now, sealMessages(requests...))
+	require.Empty(t, f.forwarder.SampleFloods())
+	f.forwarder.Enqueue(f.now, sealMessages(requests...))
+	f.forwarder.MarkLongestQueuesAsFloods()
+	f.forwarder.Poll(f.now)
+	require.Equal(t, []Flood{{TenantID: tenantID, OfferedCount: 2 * batchSize, ServedCount: batchSize / 2}}, f.forwarder.SampleFloods())
+}

@@ -74,9 +74,9 @@ func (s *Socket) Read() (datagrams []underlay.Datagram, isDrained bool, err erro
 	return s.datagrams, count < underlay.DefaultBatchSize, nil
 }
 
-// IsHalfFull reports whether at least half of the receive queue is in use.
-func (s *Socket) IsHalfFull() (bool, error) {
-	return s.receive.producer.Load()-s.receive.consumer.Load() >= receiveFrameCount/2, nil
+// ReadFillRatio returns the used share of the receive queue.
+func (s *Socket) ReadFillRatio() (float64, error) {
+	return float64(s.receive.producer.Load()-s.receive.consumer.Load()) / receiveFrameCount, nil
 }
 
 // Send queues a copy of datagram, without a UDP checksum. It returns false if the caller must send it

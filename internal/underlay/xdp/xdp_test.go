@@ -157,8 +157,8 @@ func TestOverflowIsCounted(t *testing.T) {
 		for _, socket := range f.device.Sockets {
 			statistics, err := socket.ReadStatistics()
 			require.NoError(t, err)
-			if isHalfFull, _ := socket.IsHalfFull(); statistics.OverflowCount > 0 {
-				require.True(t, isHalfFull)
+			if ratio, _ := socket.ReadFillRatio(); statistics.OverflowCount > 0 {
+				require.InDelta(t, 1, ratio, 0.01)
 				return
 			}
 		}
