@@ -124,8 +124,8 @@ func normalizeRequestID(requestID string) (string, error) {
 // admitWrite checks the caller's permission and the tenant's rate limit.
 func (s *server) admitWrite(caller caller, tenants *tenantShard, request *fathomv1.WriteRequest, now time.Time) error {
 	// An absent tenant may be new, or this replica may lag. The state machine decides.
-	summary, err := tenants.FindTenant(request.GetTenant())
-	if err != nil {
+	summary, found := tenants.FindSummary(request.GetTenant())
+	if !found {
 		summary.WritesPerSecond = catalog.DefaultWriteRate
 	}
 	if !caller.isOperator() {

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"sync"
 	"time"
@@ -12,8 +11,9 @@ import (
 
 const (
 	// burstSeconds is the size of a tenant's token bucket, in seconds of its rate.
-	burstSeconds  = 2
-	sweepInterval = 2 * time.Second
+	burstSeconds = 2
+	// evictionSampleSize is the number of tenants that are checked for idleness when one is added.
+	evictionSampleSize = 4
 )
 
 // A tenant's operations per second are limited to twice its write rate, or MinOperationLimit
@@ -57,7 +57,6 @@ type RateLimiter struct {
 	tenants    map[string]*tenantRates
 	operations rateMeter
 	replicaLag time.Duration
-	lastSweep  time.Time
 }
 
 // SetReplicaLag sets the delay with which frontends and gateways apply changes.
@@ -112,15 +111,25 @@ func (l *RateLimiter) getRates(tenant string, writesPerSecond int, now time.Time
 	if l.tenants == nil {
 		l.tenants = map[string]*tenantRates{}
 	}
-	if now.Sub(l.lastSweep) > sweepInterval {
-		l.lastSweep = now
-		maps.DeleteFunc(l.tenants, func(_ string, rates *tenantRates) bool { return rates.isIdle(now) })
-	}
 	rates := l.tenants[tenant]
 	if rates == nil || rates.writes.Limit() != rate.Limit(writesPerSecond) {
+		l.evictIdleTenants(now)
 		rates = &tenantRates{writes: rate.NewLimiter(rate.Limit(writesPerSecond), burstSeconds*writesPerSecond)}
 		l.tenants[tenant] = rates
 	}
 	rates.operations.decay(now)
 	return rates
+}
+
+// evictIdleTenants checks a random sample, because a sweep of all tenants would delay writes.
+func (l *RateLimiter) evictIdleTenants(now time.Time) {
+	remainingCount := evictionSampleSize
+	for tenant, rates := range l.tenants {
+		if rates.isIdle(now) {
+			delete(l.tenants, tenant)
+		}
+		if remainingCount--; remainingCount == 0 {
+			return
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -61,8 +62,9 @@ type Tenants struct {
 	audit                 *audit.Log
 	requiredRegistryIndex uint64
 	barrierRegistryIndex  uint64
-	// summaries caches a TenantSummary by name, so that admission does not wait for Apply.
-	summaries sync.Map
+	// summaries holds every tenant's TenantSummary by name. Admission runs in the
+	// receiver of a write stream, where a wait for Apply would delay all later writes.
+	summaries atomic.Pointer[sync.Map]
 }
 
 // NewTenants returns the empty state of the tenant shard at shardIndex.
@@ -72,6 +74,7 @@ func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
 		catalog: catalog.NewShard(shardIndex),
 		audit:   audit.New(),
 	}
+	t.summaries.Store(&sync.Map{})
 	t.resetPosition(shard.Position{})
 	return t
 }
@@ -83,20 +86,23 @@ func (t *Tenants) Read(read func(TenantState)) {
 	read(TenantState{Catalog: t.catalog, Audit: t.audit, Position: t.position, RegistryIndex: t.requiredRegistryIndex})
 }
 
-// FindTenant returns the summary of the tenant with this normalized name.
-func (t *Tenants) FindTenant(name string) (TenantSummary, error) {
-	if cached, ok := t.summaries.Load(name); ok {
-		return cached.(TenantSummary), nil
+// FindSummary returns the summary of the tenant with this normalized name. It never waits for Apply.
+func (t *Tenants) FindSummary(name string) (summary TenantSummary, found bool) {
+	stored, _ := t.summaries.Load().Load(name)
+	summary, found = stored.(TenantSummary)
+	return summary, found
+}
+
+func summarizeTenant(state *catalog.Shard, tenantID uint64) TenantSummary {
+	return TenantSummary{ID: tenantID, WritesPerSecond: int(state.Quota(tenantID).GetMaxWritesPerSecond())}
+}
+
+func summarizeTenants(state *catalog.Shard) *sync.Map {
+	summaries := &sync.Map{}
+	for tenant := range state.Replica().Tenants() {
+		summaries.Store(state.TenantName(tenant.ID()), summarizeTenant(state, tenant.ID()))
 	}
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	tenant, err := t.catalog.FindTenant(name)
-	if err != nil {
-		return TenantSummary{}, err
-	}
-	summary := TenantSummary{ID: tenant.ID(), WritesPerSecond: int(t.catalog.Quota(tenant.ID()).GetMaxWritesPerSecond())}
-	t.summaries.Store(name, summary)
-	return summary, nil
+	return summaries
 }
 
 // DryRun returns what write would do to the current state. request is the decoded write.Request.
@@ -151,7 +157,7 @@ func (t *Tenants) applyEntry(entry *shard.Entry) {
 				return nil, err
 			}
 			if !entry.IsLocal && t.OnRemoteWrite != nil {
-				t.OnRemoteWrite(requests[index].GetTenant(), int(t.catalog.Quota(written.TenantID).GetMaxWritesPerSecond()), len(written.Results))
+				t.OnRemoteWrite(requests[index].GetTenant(), summarizeTenant(t.catalog, written.TenantID).WritesPerSecond, len(written.Results))
 			}
 			data, err := written.Change.MarshalVT()
 			mustSucceed(err)
@@ -189,7 +195,7 @@ func (t *Tenants) executeWrite(entry *shard.Entry, write *commandv1.Write, reque
 		if operation.GetDeletePort() != nil {
 			leftHostIDs = append(leftHostIDs, result.Results[index].GetPort().GetHostId())
 		} else if result.Results[index].GetTenant() != nil {
-			t.summaries.Delete(request.GetTenant())
+			t.summaries.Load().Store(request.GetTenant(), summarizeTenant(t.catalog, result.TenantID))
 		}
 	}
 	for _, hostID := range leftHostIDs {
@@ -198,6 +204,7 @@ func (t *Tenants) executeWrite(entry *shard.Entry, write *commandv1.Write, reque
 		}
 	}
 	if result.Change.GetDeleteTenant() {
+		t.summaries.Load().Delete(request.GetTenant())
 		t.audit.DeleteTenant(result.TenantID)
 	} else {
 		t.audit.Append(result.TenantID, audit.NewRecord(result.Version, entry.Time, write.GetHeader().GetTokenId(), request.GetOperations()))
@@ -283,7 +290,7 @@ func (t *Tenants) Restore(position shard.Position, snapshot io.Reader) error {
 	t.Departures.replace(decodeDepartures(loaded.GetDepartures()), position.Index)
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barrierRegistryIndex = loaded.GetHeader().GetBarrierRegistryIndex()
-	t.summaries.Clear()
+	t.summaries.Store(summarizeTenants(restored))
 	t.resetPosition(position)
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/catalog"
 )
 
 const testHostID = 1 << 8
@@ -29,6 +30,24 @@ func TestRetryAfterSnapshotReturnsTheFirstResult(t *testing.T) {
 	require.True(t, refusal.EqualVT(m.applyWrite(refusedWrite)))
 	require.True(t, saved.EqualVT(m.applyWrite(savedWrite)))
 	require.Equal(t, 2, m.published.recordCount)
+}
+
+func TestSummaryFollowsTheTenantWithoutTheMutex(t *testing.T) {
+	m := newTestTenants(t)
+	getWriteRate := func() int {
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		summary, _ := m.FindSummary("acme")
+		return summary.WritesPerSecond
+	}
+	require.Equal(t, catalog.DefaultWriteRate, getWriteRate())
+	update := &fathomv1.UpdateTenant{Quota: &fathomv1.Quota{MaxWritesPerSecond: 7}}
+	m.applyWrite(m.newWrite("update", &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: update}}))
+	require.Equal(t, 7, getWriteRate())
+	m.reload()
+	require.Equal(t, 7, getWriteRate())
+	m.applyWrite(m.newWrite("delete", &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}))
+	require.Zero(t, getWriteRate())
 }
 
 func TestHostBarrierRejectsOnlyTheStaleAttempt(t *testing.T) {
