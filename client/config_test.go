@@ -29,9 +29,10 @@ func TestLoadConfig(t *testing.T) {
 func TestLoadConfigNamesTheInvalidField(t *testing.T) {
 	t.Setenv(TokenVariable, "")
 	for text, expected := range map[string]string{
-		"token: t":                                    "endpoints: at least one",
-		"{endpoints: [host], token: t}":               `endpoints[0] "host"`,
-		"endpoints: ['h:1']":                          "token: required",
+		"":                              "endpoints: at least one",
+		"token: t":                      "endpoints: at least one",
+		"{endpoints: [host], token: t}": `endpoints[0] "host"`,
+		"endpoints: ['h:1']":            "token: required",
 		"{endpoints: ['h:1'], token: t, tokn: t}":     "tokn",
 		"{endpoints: ['h:1'], token: t, timeout: 1m}": `timeout "1m0s"`,
 	} {

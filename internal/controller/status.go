@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -54,6 +55,7 @@ func (s *server) GetStatus(context.Context, *fathomv1.GetStatusRequest) (*fathom
 			described.TenantCount, described.PortCount = uint64(tenantCount), uint64(portCount)
 		}
 		if s.getStaleness(shardIndex) > maxStaleness {
+			described.Serving, described.WaitReason = false, cmp.Or(described.GetWaitReason(), "no contact with a quorum; only diagnostics are answered")
 			staleShards = append(staleShards, shardIndex)
 		}
 		response.Shards = append(response.Shards, described)
