@@ -26,3 +26,4 @@ and IPv6 alike, and is rebuilt from the ports at load. Tag IDs use the same allo
 
 So 10,000 writes a second take about 8% of one core. One write that creates 1,000 ports takes 5.7 ms. Its profile is flat: allocation is a
 third, and the name B-trees a quarter. Finding a rule by ID scans the tenant's 24-byte rule records, and is linear in their count.
+[controller-write-path.md](controller-write-path.md) has the later work on this cost.

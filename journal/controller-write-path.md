@@ -1,0 +1,54 @@
+# The cost of a write
+
+The goals are 50,000 writes/s on five controllers of 8 cores, 10,000/s in one tenant, and little delay for a write of 1,000 operations.
+Figures are from `BenchmarkController`, with 2,000,000 ports and all five controllers and the client on one quiet 32-core machine, unless stated.
+
+## Roofline
+
+| Stage | Bound | Measured at 50,000 writes/s on 8-core machines | So it ends at |
+|---|---|---|---|
+| API | A unary Connect call costs 75 µs, so the client streams | About 10 µs in the stream's reader | 100,000/s for each stream |
+| Raft and fsync | One round trip and one fsync | At most 500 rounds a second for each leader | Not limited by the write rate |
+| Apply, on every controller | 4 to 6 µs with warm caches, plus 0.3 µs for each miss | 30 µs | 33,000/s for each shard, and 33,000/s for each core |
+
+Apply is the limit, and cache misses are most of it. More controllers add no throughput, because each applies every write.
+
+## Garbage collection
+
+Two B-trees of names held 240 MB with 4,000,000 string pointers, and one collection took 0.64 s of CPU. `packedmap` stores the same records in
+160 MB of leaves without pointers. With the smaller log in memory and the changes in [raft-packets.md](raft-packets.md), one run each:
+
+| | Load 2,000,000 ports | Write p99 at 50,000/s | 1,000 boots, p50 | Resident after that |
+|---|---:|---:|---:|---:|
+| Before | 12.6 s | 188 ms | 27 ms | 2,614 MiB |
+| After | 6.9 s | 11 ms | 15 ms | 2,110 MiB |
+| and huge pages for the heap | 5.9 s | 17 ms | 17 ms | 2,121 MiB |
+| Later, `GOGC=100` | 6.7 s | 11 ms | 15 ms | 2,050 MiB |
+| Later, `GOGC=50` (chosen) | 7.1 s | 13 ms | 16 ms | 1,621 MiB |
+| The same, while the machine's host was busy | 9.2 s | 59 ms | 16 ms | 1,581 MiB |
+
+I expected huge pages to cut the cost of misses. They left the CPU per write unchanged (335 against 340 µs), so they were dropped.
+
+## A write of 1,000 boots
+
+Medians from temporary time stamps, on a shared machine with three controllers and 600,000 ports:
+
+| Stage | ms |
+|---|---:|
+| Client copies and sends; controller decodes | 1.1 |
+| Encode and check for unknown fields | 0.2 |
+| Resolve 1,000 host names | 2.0 |
+| Proposal interval and encoding | 0.7 |
+| Replicate and fsync | 2.6 |
+| Decode and execute | 6.4 |
+| Retain the result and publish to the feed | 0.5 |
+| Name hosts, send, and decode the response | 3.5 |
+
+The feed does not wait for the last row. Unknown fields were first found by reflection, and are now found in the encoding. Comparing every fourth key in a leaf,
+smaller leaves, and encoding a port's inverse only on rollback took `BenchmarkApplyBootBatch` from 5.9 to 4.7 ms (medians of three alternating runs, shared machine).
+What remains is flat: 28 allocations for each port. Executing before the commit would hide one round trip, but needs a second copy of the state to read from, and was not built.
+
+## Departures
+
+The hosts that a port has left were a map of maps, which cost misses on each deletion and was copied under the shard's lock for each snapshot.
+They are now an append-only list that snapshots share. This was not measured alone.
