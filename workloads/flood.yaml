@@ -9,6 +9,8 @@ tenants:
     - {name: largest, ports: 40000, hosts: 30000, change_share: 0.1, firewall_rules: 200, routes: 50, subnet: 10.0.0.0/16}
     - {name: flooder, ports: 20000, extra_change_rate: 300000, subnet: 10.0.0.0/12}
 
+# With immediate reuse each boot waits for a deletion, and those chains would throttle the load in the harness.
+addresses: {reuse: last}
 changes: {timeout: 1s}
 bursts: []
 windows: []

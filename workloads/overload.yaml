@@ -4,6 +4,8 @@ extends: reference.yaml
 name: overload
 duration: 30s
 
+# With immediate reuse each boot waits for a deletion, and those chains would throttle the load in the harness.
+addresses: {reuse: last}
 changes:
   timeout: 1s
   surges:

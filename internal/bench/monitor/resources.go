@@ -54,8 +54,8 @@ func SampleResources(ctx context.Context, cluster *target.Target) (samples []rec
 	}
 	roles = append(roles, record.HarnessRole)
 	previous := measureAll(ctx, cluster)
-	for notify.Sleep(ctx, resourceInterval) == nil {
-		now, current, first := history.Now(), measureAll(ctx, cluster), len(samples)
+	for {
+		now, current, first := history.Now()+int64(resourceInterval/2), measureAll(ctx, cluster), len(samples)
 		if ctx.Err() != nil {
 			break
 		}
@@ -97,14 +97,16 @@ func addUsage(sample *record.ResourceSample, use, previous *usage) {
 	})
 }
 
-// measureAll returns the use of each process and then of the harness; nil for a process that did not answer.
+// measureAll returns the use of each process and then of the harness; nil for a process that did not answer. It spreads
+// the requests over resourceInterval, because simultaneous answers can overflow the network queue that API responses share.
 func measureAll(ctx context.Context, cluster *target.Target) []*usage {
-	ctx, cancel := context.WithTimeout(ctx, resourceInterval)
+	ctx, cancel := context.WithTimeout(ctx, 2*resourceInterval)
 	defer cancel()
 	uses := make([]*usage, len(cluster.Processes))
 	var scrapers sync.WaitGroup
 	for index, process := range cluster.Processes {
 		scrapers.Go(func() {
+			_ = notify.Sleep(ctx, resourceInterval*time.Duration(index+1)/time.Duration(len(uses))) // fetch fails if ctx has ended.
 			if metrics, err := fetch(ctx, process, "/metrics"); err == nil {
 				uses[index] = parseUsage(string(metrics))
 				if process.DataDirectory != "" {
