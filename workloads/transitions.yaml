@@ -19,5 +19,5 @@ changes:
   mix: {firewall: 80, route: 20}
 
 traffic:
-  - {name: cycling, pattern: random_pairs, flows: 4000, packets_per_second: 100, packet_bytes: 1400, "on": 150ms, "off": 6850ms,
+  - {name: cycling, pattern: random_pairs, flows: 4000, packets_per_second: 100, packet_bytes: 1300, "on": 150ms, "off": 6850ms,
      background_packets_per_second: 20, duration_seconds: {kind: uniform, min: 20, max: 60}}
