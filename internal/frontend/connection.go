@@ -68,7 +68,7 @@ func (s *server) serveHost(_ context.Context, conn *wire.Conn) {
 	session, err := s.openSession(conn)
 	if err == nil {
 		err = s.readReports(conn, session)
-		s.callCoreForConnection(func(now time.Duration) { s.core.CloseSession(now, session) })
+		s.connectionCalls.enqueueCall(func(now time.Duration) { s.core.CloseSession(now, session) })
 	}
 	slog.Debug("session ended", "host_id", conn.Peer.Name, "error", err)
 }
@@ -79,7 +79,7 @@ func (s *server) openSession(conn *wire.Conn) (session *core.Session, err error)
 		return nil, fmt.Errorf("certificate name %q: expected a host ID", conn.Peer.Name)
 	}
 	var greeting *sessionv1.FrontendMessage
-	s.callCoreForConnection(func(time.Duration) { greeting = s.core.Greet(hostID) })
+	s.connectionCalls.callAndWait(func(time.Duration) { greeting = s.core.Greet(hostID) })
 	key := make([]byte, sessiondatagram.KeyLength)
 	rand.Read(key)
 	codec, err := sessiondatagram.NewCodec(key, hostID, sessiondatagram.Frontend)
@@ -102,7 +102,7 @@ func (s *server) openSession(conn *wire.Conn) (session *core.Session, err error)
 	if message.Hello == nil {
 		return nil, errors.New("the first message is not a hello")
 	}
-	s.callCoreForConnection(func(now time.Duration) {
+	s.connectionCalls.callAndWait(func(now time.Duration) {
 		session = s.core.OpenSession(now, hostID, message.Hello, &hostConnection{conn: conn, codec: codec})
 	})
 	signalChannel(s.barrierRequests)
@@ -118,6 +118,6 @@ func (s *server) readReports(conn *wire.Conn, session *core.Session) error {
 		if message.Report == nil {
 			return errors.New("a message after the hello is not a report")
 		}
-		s.callCoreForConnection(func(now time.Duration) { s.core.HandleReport(now, session, message.Report) })
+		s.connectionCalls.enqueueCall(func(now time.Duration) { s.core.HandleReport(now, session, message.Report) })
 	}
 }

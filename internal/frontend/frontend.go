@@ -67,10 +67,11 @@ type Config struct {
 // server is a running frontend.
 type server struct {
 	// follower's lock also guards core.
-	follower  *replica.Follower
-	core      *core.Frontend
-	startedAt time.Time
-	priority  feedPriority
+	follower        *replica.Follower
+	core            *core.Frontend
+	startedAt       time.Time
+	priority        feedPriority
+	connectionCalls callQueue
 
 	sessionAddress, feedAddress string
 	transport                   Transport
@@ -158,7 +159,7 @@ func newServer(config Config, datagramSocket *underlay.Socket, sessionListener, 
 		FeedListener: feedListener, Monitor: config.Monitor,
 	})
 	s.core = core.New(config.Core, s.follower.State)
-	s.sender = newSender(s)
+	s.sender, s.connectionCalls.callLocked = newSender(s), s.callCoreAfterFeed
 	s.listener = &admissionListener{
 		Listener: sessionListener, checkReadiness: s.follower.CheckReadiness,
 		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
@@ -198,10 +199,8 @@ func (s *server) callCore(call func(now time.Duration)) {
 	s.sender.scheduleWakeUp(now)
 }
 
-// callCoreForConnection is callCore for the goroutine of a host's connection.
-func (s *server) callCoreForConnection(call func(now time.Duration)) {
-	s.priority.connectionMutex.Lock()
-	defer s.priority.connectionMutex.Unlock()
+// callCoreAfterFeed is callCore for work that pauses while the feed has a backlog.
+func (s *server) callCoreAfterFeed(call func(now time.Duration)) {
 	s.priority.waitForFeed()
 	s.callCore(call)
 }

@@ -16,9 +16,6 @@ const (
 // feedPriority puts the feed before the hosts. A frontend that falls behind is useless to
 // all of them, whereas one that sends later just sends fewer and larger updates.
 type feedPriority struct {
-	// connectionMutex lets one connection's goroutine at a time wait for the replica's
-	// lock, so that the feed never queues behind thousands of them.
-	connectionMutex sync.Mutex
 	// pause is locked for writing while the feed has the replica's lock to itself.
 	pause sync.RWMutex
 }

@@ -102,9 +102,8 @@ func (s *sender) runWorker(ctx context.Context) {
 			return
 		case <-s.wakeUps:
 		}
-		s.server.priority.waitForFeed()
 		// If more messages are due, callCore wakes another worker.
-		s.server.callCore(func(now time.Duration) { s.fillBatch(now, &batch) })
+		s.server.callCoreAfterFeed(func(now time.Duration) { s.fillBatch(now, &batch) })
 		s.writeBatch(&batch)
 	}
 }

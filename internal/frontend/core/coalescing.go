@@ -7,10 +7,8 @@ const (
 	heartbeatInterval = time.Second
 	// livenessInterval is the silence after which a heartbeat asks for an acknowledgement.
 	livenessInterval = 5 * time.Second
-	// A host is sent no version advance while versionWindow updates are
-	// unacknowledged, and no slice change while sliceWindow are.
-	versionWindow = 4
-	sliceWindow   = 64
+	// A host is sent no slice change while sliceWindow updates are unacknowledged.
+	sliceWindow = 64
 
 	// A frontend with few sessions shortens the version interval to intervalPerSession
 	// for each, but not below minShortenedInterval.
@@ -62,9 +60,10 @@ func (s *Session) hasCoalescedWork() bool {
 	return s.phase == phaseActive && (len(s.dirtyTenants) > 0 || s.dirtyParts&promptParts != 0)
 }
 
-// canSendCoalescedWork reports whether the session has coalesced work and room for it.
+// canSendCoalescedWork reports whether the session has coalesced work and no unacknowledged
+// update. Sending earlier would need the connection, whose cost delays acknowledgements further.
 func (s *Session) canSendCoalescedWork() bool {
-	return s.hasCoalescedWork() && s.sentSequence-s.acknowledgedSequence < versionWindow && !s.datagram.isOutstanding()
+	return s.hasCoalescedWork() && s.sentSequence == s.acknowledgedSequence
 }
 
 // getVersionInterval returns the longest time for which work is coalesced.

@@ -38,11 +38,14 @@ type datagramState struct {
 
 func (d *datagramState) isOutstanding() bool { return d.retransmitAt != 0 }
 
-// chooseDatagram reports whether a sequenced update, the only unacknowledged one if
-// isAlone, goes as a datagram. If so, it keeps what a retransmission needs.
-func (s *Session) chooseDatagram(now time.Duration, update *sessionv1.Update, hasOnlyVersions, isAlone bool) bool {
+func (d *datagramState) isUsable(now time.Duration) bool {
+	return d.isAccepted && now >= d.suspendedUntil && now < d.streamCheckAt
+}
+
+// chooseDatagram reports whether a sequenced update goes as a datagram. If so, it keeps what a retransmission needs.
+func (s *Session) chooseDatagram(now time.Duration, update *sessionv1.Update, isEligible bool) bool {
 	d := &s.datagram
-	if !d.isAccepted || !hasOnlyVersions || !isAlone || now < d.suspendedUntil || now >= d.streamCheckAt || update.SizeVT() > sessiondatagram.MaxMessageSize {
+	if !isEligible || update.SizeVT() > sessiondatagram.MaxMessageSize {
 		d.streamCheckAt = now + streamCheckInterval - time.Duration(mixHash(s.hostID, s.sentSequence)%uint64(streamCheckInterval/2))
 		return false
 	}

@@ -44,7 +44,7 @@ type Config struct {
 
 // DefaultConfig returns the default parameters, without a name.
 func DefaultConfig() Config {
-	return Config{VersionInterval: 200 * time.Millisecond, MaxSessionCount: 19_000, Offload: offload.DefaultConfig()}
+	return Config{VersionInterval: 160 * time.Millisecond, MaxSessionCount: 19_000, Offload: offload.DefaultConfig()}
 }
 
 // Validate returns an error that names the first invalid parameter by its flag.

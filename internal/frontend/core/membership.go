@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// leadingGatewayCount covers the two gateways that a host uses, and its first standby.
+	leadingGatewayCount = 3
 	// A frontend is balanced within imbalancePercent, plus imbalanceSlack, of the mean session count.
 	imbalancePercent = 10
 	imbalanceSlack   = 8
@@ -128,24 +130,28 @@ func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member
 
 // orderGateways returns the pool of one host, or nil if no gateway is known. The order
 // within a rank is a rendezvous hash, so hosts spread evenly, and a gateway that
-// joins or leaves moves only its own share of them.
-func (m *membership) orderGateways(hostID uint64) *sessionv1.GatewayPool {
+// joins or leaves moves only its own share of them. leadingHash covers the addresses and ranks
+// of the first leadingGatewayCount.
+func (m *membership) orderGateways(hostID uint64) (pool *sessionv1.GatewayPool, leadingHash uint64) {
 	if len(m.gateways) == 0 {
-		return nil
+		return nil, 0
 	}
 	ordered := slices.Clone(m.gateways)
 	for i := range ordered {
 		ordered[i].hash = mixHash(hostID, ordered[i].hash)
 	}
 	slices.SortFunc(ordered, func(a, b gateway) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.hash, b.hash)) })
-	pool := &sessionv1.GatewayPool{Addresses: make([][]byte, len(ordered))}
+	pool = &sessionv1.GatewayPool{Addresses: make([][]byte, len(ordered))}
 	for i, gateway := range ordered {
 		pool.Addresses[i] = gateway.address
 		if gateway.rank == 0 {
 			pool.PreferredCount++
 		}
+		if i < leadingGatewayCount {
+			leadingHash = mixHash(leadingHash+uint64(gateway.rank), gateway.hash)
+		}
 	}
-	return pool
+	return pool, leadingHash
 }
 
 // HasGateways reports whether a gateway has been known. From then on, a host has a pool no later than its next port.

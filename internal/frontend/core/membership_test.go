@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -64,6 +65,30 @@ func TestGatewayPoolSpreadsHostsAndPutsLaggingLast(t *testing.T) {
 	c.setMembership(&feedv1.Membership{})
 	c.advanceTime(2 * heartbeatInterval)
 	require.Empty(t, c.takeUpdates(hasGateways), "neither a load nor an empty membership changes the pool")
+}
+
+func TestLaggingGatewayIsAnnouncedFirstToItsOwnHosts(t *testing.T) {
+	const hostCount, gatewayCount = 200, 12
+	c := newTestCluster(t, hostCount)
+	c.setMembership(&feedv1.Membership{Gateways: newServingMembers("gateway", gatewayCount)})
+	c.advanceTime(c.frontend.config.VersionInterval)
+	var expectedCount int
+	for _, update := range c.takeUpdates(hasGateways) {
+		for _, address := range update.Gateways.Addresses[:leadingGatewayCount] {
+			if bytes.Equal(address, c.frontend.membership.gateways[0].address) {
+				expectedCount++
+			}
+		}
+	}
+	require.Positive(t, expectedCount)
+
+	gateways := newServingMembers("gateway", gatewayCount)
+	gateways[0].State = feedv1.MemberState_MEMBER_STATE_LAGGING
+	c.setMembership(&feedv1.Membership{Gateways: gateways})
+	c.advanceTime(c.frontend.config.VersionInterval)
+	require.Len(t, c.takeUpdates(hasGateways), expectedCount)
+	c.advanceTime(heartbeatInterval)
+	require.Len(t, c.takeUpdates(hasGateways), hostCount-expectedCount)
 }
 
 func TestBusyGatewaysLowerHostsReportingThreshold(t *testing.T) {

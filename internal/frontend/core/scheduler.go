@@ -8,7 +8,7 @@ import (
 
 const (
 	// TimerResolution groups due times, so that one wake-up serves many sessions.
-	TimerResolution = 4 * time.Millisecond
+	TimerResolution = 2 * time.Millisecond
 	// maxTimedDelay is the delay beyond which timed messages alternate with slice changes,
 	// so that no host reaches its silence timeout.
 	maxTimedDelay = 400 * time.Millisecond

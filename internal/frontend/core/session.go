@@ -71,6 +71,8 @@ type Session struct {
 	tenants map[uint64]*hostTenant
 	// rules is nil while the host has no direct rule.
 	rules *offload.Table[*directRule]
+	// leadingGatewaysHash is that of the host's gateway pool; see orderGateways.
+	leadingGatewaysHash uint64
 
 	// What the next update must cover.
 	needsReplace    bool

@@ -22,13 +22,15 @@ type partSet uint8
 
 const (
 	partGateways partSet = 1 << iota
+	// partStandbyGateways is a change to the pool that leaves the host's leading gateways alone.
+	partStandbyGateways
 	partFrontends
 	partPacketKeys
 	partSettings
 	partRedirect
 
 	allParts = partGateways | partFrontends | partPacketKeys | partSettings
-	// promptParts are sent within the version interval; the others wait for the next message.
+	// promptParts are sent within the version interval; the others wait for the next message on the connection.
 	promptParts = partGateways | partPacketKeys | partSettings | partRedirect
 )
 
@@ -89,12 +91,13 @@ func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDa
 	isHeartbeatDue := f.now >= session.times.heartbeatAt
 	isLivenessDue := isHeartbeatDue && session.isSynchronized() &&
 		session.acknowledgedSequence == session.sentSequence && f.now-session.lastContactAt >= livenessInterval
-	var hasOnlyVersions bool
+	var canUseDatagram bool
 	switch {
 	case f.buildRetransmission(session, update):
 		return update, false
 	case session.canSendSliceChange():
 		f.appendSlice(session, update)
+		f.appendUnsequencedParts(session, update)
 		if update.Replace {
 			f.counters.ReplaceUpdateCount++
 		} else {
@@ -102,10 +105,14 @@ func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDa
 			f.counters.SliceUpdateByteCount += uint64(update.SizeVT())
 		}
 	case isLivenessDue || session.canSendCoalescedWork() && (isHeartbeatDue || f.now >= session.times.versionAt):
-		hasOnlyVersions = session.dirtyParts == 0
+		f.deferStandbyGateways(session)
+		hasOnlyVersions := session.dirtyParts&promptParts == 0
 		f.appendSlice(session, update)
 		if len(update.Versions) == 0 && hasOnlyVersions && !isHeartbeatDue {
 			return nil, false
+		}
+		if canUseDatagram = hasOnlyVersions && session.datagram.isUsable(f.now); !canUseDatagram {
+			f.appendUnsequencedParts(session, update)
 		}
 		session.times.idleAt = f.now + idleIntervalCount*f.getVersionInterval()
 		f.counters.VersionUpdateCount++
@@ -118,18 +125,17 @@ func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDa
 	default:
 		return nil, false
 	}
-	isAlone := session.acknowledgedSequence == session.sentSequence
-	if isAlone {
+	if session.acknowledgedSequence == session.sentSequence {
 		session.lastProgressAt = f.now
 	}
 	session.sentSequence = update.Sequence
-	if isDatagram = session.chooseDatagram(f.now, update, hasOnlyVersions, isAlone); isDatagram {
+	if isDatagram = session.chooseDatagram(f.now, update, canUseDatagram); isDatagram {
 		f.counters.DatagramCount++
 	}
 	return update, isDatagram
 }
 
-// appendSlice makes update the session's next sequenced update, with everything that is marked.
+// appendSlice makes update the session's next sequenced update, with its marked slice, versions and packet keys.
 func (f *Frontend) appendSlice(session *Session, update *sessionv1.Update) {
 	update.Sequence, update.Indexes = session.sentSequence+1, f.state.Positions.Indexes
 	if session.needsReplace {
@@ -139,17 +145,26 @@ func (f *Frontend) appendSlice(session *Session, update *sessionv1.Update) {
 	f.appendPorts(session, update)
 	f.appendRules(session, update)
 	f.appendVersions(session, update)
-	f.appendUnsequencedParts(session, update)
 	if session.dirtyParts&partPacketKeys != 0 {
 		session.dirtyParts &^= partPacketKeys
 		f.appendPacketKeys(session, update)
 	}
 }
 
+// deferStandbyGateways takes the urgency from a change to the pool that does not affect the host's traffic.
+func (f *Frontend) deferStandbyGateways(session *Session) {
+	if session.dirtyParts&partGateways == 0 {
+		return
+	}
+	if _, leadingHash := f.membership.orderGateways(session.hostID); leadingHash == session.leadingGatewaysHash {
+		session.dirtyParts = session.dirtyParts&^partGateways | partStandbyGateways
+	}
+}
+
 // appendUnsequencedParts adds the marked parts that a heartbeat may carry.
 func (f *Frontend) appendUnsequencedParts(session *Session, update *sessionv1.Update) {
-	if session.dirtyParts&partGateways != 0 {
-		update.Gateways = f.membership.orderGateways(session.hostID)
+	if session.dirtyParts&(partGateways|partStandbyGateways) != 0 {
+		update.Gateways, session.leadingGatewaysHash = f.membership.orderGateways(session.hostID)
 	}
 	if session.dirtyParts&partFrontends != 0 {
 		update.Frontends = f.membership.frontendList
