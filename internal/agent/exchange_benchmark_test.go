@@ -55,8 +55,7 @@ func BenchmarkVersionExchange(b *testing.B) {
 				host := cluster.newHost(agent.Observer{})
 				require.NoError(b, host.Start())
 				peers = append(peers, newExchangePeer(b, host.ID(), host.UnderlayAddress()))
-				session := receiveEvent(b, cluster.sessions)
-				updates.Go(func() { session.applyUpdate(cluster.buildSlice(1, ports...)) })
+				updates.Go(func() { receiveEvent(b, cluster.sessions).applyUpdate(cluster.buildSlice(1, ports...)) })
 			}
 			updates.Wait()
 			measureExchanges(b, peers)
