@@ -2,8 +2,10 @@ package feed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/notify"
 	"fathom.example/fathom/internal/wire"
 )
 
@@ -42,10 +45,56 @@ func NewChunkEncoder(chunks iter.Seq2[[]byte, error]) func(emit func([]byte) err
 	}
 }
 
-// encodedSnapshot holds the frames of a snapshot of all shards. It is immutable.
+// encodedSnapshot holds the frames of a snapshot of all shards. Streams send them while later ones are encoded.
 type encodedSnapshot struct {
 	positions Positions
-	frames    [][]byte
+	changed   notify.Signal
+
+	mutex      sync.Mutex
+	frames     [][]byte
+	isFinished bool
+	err        error
+}
+
+func (s *encodedSnapshot) addFrame(frame *feedv1.Frame) {
+	encoded := wire.AppendFrame(nil, frame)
+	s.mutex.Lock()
+	s.frames = append(s.frames, encoded)
+	s.mutex.Unlock()
+	s.changed.Broadcast()
+}
+
+// finish ends the snapshot with the result of its encoding.
+func (s *encodedSnapshot) finish(err error) {
+	if err == nil {
+		s.addFrame(&feedv1.Frame{Kind: &feedv1.Frame_SnapshotEnd{SnapshotEnd: s.positions.Encode()}})
+	}
+	s.mutex.Lock()
+	s.isFinished, s.err = true, err
+	s.mutex.Unlock()
+	s.changed.Broadcast()
+}
+
+func (s *encodedSnapshot) hasFailed() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.err != nil
+}
+
+// visitFrames calls visit with every frame, each as soon as it exists.
+func (s *encodedSnapshot) visitFrames(ctx context.Context, visit func([]byte) error) (err error) {
+	visitedCount := 0
+	waitError := s.changed.WaitUntil(ctx, func() bool {
+		s.mutex.Lock()
+		frames, isFinished := s.frames, s.isFinished
+		err = s.err
+		s.mutex.Unlock()
+		for ; err == nil && visitedCount < len(frames); visitedCount++ {
+			err = visit(frames[visitedCount])
+		}
+		return err != nil || isFinished
+	})
+	return errors.Join(err, waitError)
 }
 
 // snapshotCache lets subscribers that start together share one encoding.
@@ -56,13 +105,14 @@ type snapshotCache struct {
 
 // getSnapshot returns a snapshot that covers minimum and that the log continues.
 func (s *Source) getSnapshot(ctx context.Context, minimum Positions) (*encodedSnapshot, error) {
-	for ctx.Err() == nil {
+	for isFirstAttempt := true; ctx.Err() == nil; isFirstAttempt = false {
+		// A failed encoding is replaced once; after that the stream reports its error.
 		latest := s.snapshots.latest.Load()
-		if latest != nil && latest.positions.Covers(minimum) && s.canResume(latest.positions) {
+		if latest != nil && (!isFirstAttempt || !latest.hasFailed()) && latest.positions.Covers(minimum) && s.canResume(latest.positions) {
 			return latest, nil
 		}
 		_, err, _ := s.snapshots.builds.Do("", func() (any, error) {
-			snapshot, err := s.encodeSnapshot(ctx)
+			snapshot, err := s.startSnapshot(ctx)
 			if err == nil {
 				s.snapshots.latest.Store(snapshot)
 				time.AfterFunc(snapshotRetention, func() { s.snapshots.latest.CompareAndSwap(snapshot, nil) })
@@ -91,14 +141,13 @@ func (s *Source) canResume(positions Positions) bool {
 	return true
 }
 
-// encodeSnapshot captures the system shard last, once it holds every host that the tenant shards name.
-func (s *Source) encodeSnapshot(ctx context.Context) (*encodedSnapshot, error) {
+// startSnapshot starts the encoding of every shard. It captures the system shard last, once it holds every host that the tenant shards name.
+func (s *Source) startSnapshot(ctx context.Context) (*encodedSnapshot, error) {
 	head, err := s.GetHead()
 	if err != nil {
 		return nil, err
 	}
 	snapshot := &encodedSnapshot{positions: head}
-	framesByShard := make([][][]byte, len(head.Indexes))
 	var encoders errgroup.Group
 	required := Positions{Epoch: head.Epoch, Indexes: make([]uint64, len(head.Indexes))}
 	for shard := len(head.Indexes) - 1; shard >= SystemShard; shard-- {
@@ -119,19 +168,12 @@ func (s *Source) encodeSnapshot(ctx context.Context) (*encodedSnapshot, error) {
 		encoders.Go(func() error {
 			return captured.Encode(func(data []byte) error {
 				chunk := &feedv1.Frame_SnapshotChunk{SnapshotChunk: &feedv1.SnapshotChunk{Shard: uint32(shard), Data: data}}
-				framesByShard[shard] = append(framesByShard[shard], wire.AppendFrame(nil, &feedv1.Frame{Kind: chunk}))
+				snapshot.addFrame(&feedv1.Frame{Kind: chunk})
 				return nil
 			})
 		})
 	}
-	if err := encoders.Wait(); err != nil {
-		return nil, err
-	}
-	for _, frames := range framesByShard {
-		snapshot.frames = append(snapshot.frames, frames...)
-	}
-	end := &feedv1.Frame{Kind: &feedv1.Frame_SnapshotEnd{SnapshotEnd: snapshot.positions.Encode()}}
-	snapshot.frames = append(snapshot.frames, wire.AppendFrame(nil, end))
+	go func() { snapshot.finish(encoders.Wait()) }()
 	return snapshot, nil
 }
 

@@ -74,10 +74,8 @@ func (s *stream) startAt(ctx context.Context, subscribe *feedv1.Subscribe) error
 		return err
 	}
 	s.sent = snapshot.positions.Clone()
-	for _, frame := range snapshot.frames {
-		if err := s.appendFrame(frame); err != nil {
-			return err
-		}
+	if err := snapshot.visitFrames(ctx, s.appendFrame); err != nil {
+		return err
 	}
 	return s.flush()
 }
