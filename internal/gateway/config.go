@@ -35,7 +35,7 @@ type Config struct {
 	// dropped fairly between tenants, and the reported load is relative to it.
 	Capacity int
 	// XDPInterface, if set, is the network interface on which packets bypass the kernel's IP layer through
-	// AF_XDP. That forwards more packets of light flows per core (journal/af-xdp.md). It is off by default because it
+	// AF_XDP. That forwards 2.3 times the packets of light flows per core (journal/af-xdp.md). It is off by default because it
 	// needs privileges and IPv4, bypasses the machine's packet filter, and cannot use segmentation offload for
 	// heavy flows. Set it on a dedicated gateway machine whose CPU is limited by light flows.
 	XDPInterface string
