@@ -12,6 +12,7 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/devcluster"
 	"fathom.example/fathom/internal/history"
 	"fathom.example/fathom/internal/shard"
@@ -31,7 +32,9 @@ func (c *cluster) compactLogs() {
 		creations, deletions = append(creations, creation), append(deletions, newRuleDeletion(rule.Name))
 	}
 	write := func(operations ...*fathomv1.Operation) {
-		require.NoError(c.t, getError(c.api.Write(c.t.Context(), &fathomv1.WriteRequest{Tenant: "padding", Operations: operations})))
+		// The controllers tell this tenant to retry while the frontends lag.
+		request := &fathomv1.WriteRequest{Tenant: "padding", RequestId: client.NewRequestID(), Operations: operations}
+		c.waitUntil(func(t *assert.CollectT) { require.NoError(t, getError(c.api.Write(c.t.Context(), request))) })
 	}
 	write(newTenantCreation(ipv4.subnet))
 	write(creations...)
