@@ -244,8 +244,8 @@ type writeLoad struct {
 
 // writeSample holds times since benchmarkStart. version is zero if the write failed.
 type writeSample struct {
-	due, acknowledged time.Duration
-	version           [2]uint64
+	due, started, acknowledged time.Duration
+	version                    [2]uint64
 }
 
 func (f *fleet) runLoad(b *testing.B, load writeLoad) (writeCount int) {
@@ -279,6 +279,7 @@ func (f *fleet) runLoad(b *testing.B, load writeLoad) (writeCount int) {
 				default:
 				}
 			}
+			sample.started = time.Since(benchmarkStart)
 			response, err := write(ctx, request)
 			if err != nil {
 				sample.acknowledged = time.Since(benchmarkStart)
@@ -318,7 +319,7 @@ func (f *fleet) runBatches(b *testing.B, batchesPerSecond int) (samples []writeS
 		<-ticks
 		due := time.Since(benchmarkStart)
 		response, creationErr := f.client.Write(b.Context(), newWrite(formatTenantName(1), creations...))
-		samples = append(samples, writeSample{due, time.Since(benchmarkStart), [2]uint64{response.GetTenantId(), response.GetVersion()}})
+		samples = append(samples, writeSample{due, due, time.Since(benchmarkStart), [2]uint64{response.GetTenantId(), response.GetVersion()}})
 		<-ticks
 		if err := errors.Join(creationErr, getError(f.client.Write(b.Context(), newWrite(formatTenantName(1), deletions...)))); err != nil {
 			b.Error(err)
@@ -376,6 +377,7 @@ func (f *fleet) reportLatency(b *testing.B, samplesByPrefix map[string][]writeSa
 	latencies := map[string][]time.Duration{}
 	for prefix, samples := range samplesByPrefix {
 		for _, sample := range samples {
+			latencies["lateness"] = append(latencies["lateness"], sample.started-sample.due)
 			if sample.version == [2]uint64{} {
 				latencies["failure"] = append(latencies["failure"], sample.acknowledged-sample.due)
 				continue
