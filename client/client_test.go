@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -131,6 +132,40 @@ func TestConcurrentWritesGetTheirOwnResults(t *testing.T) {
 		})
 	}
 	writers.Wait()
+}
+
+func TestConcurrentCallsShareConnections(t *testing.T) {
+	const callCount = 2000
+	c := startFakeCluster(t, savedAnswer)
+	var callers sync.WaitGroup
+	for range callCount {
+		callers.Go(func() {
+			_, err := c.client.NetworkServiceClient.Write(t.Context(), &fathomv1.WriteRequest{})
+			assert.NoError(t, err)
+		})
+	}
+	callers.Wait()
+	require.Less(t, int(c.connectionCount.Load()), callCount/20)
+}
+
+func TestCallsShareTheTimeoutOfASilentController(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer silent.Close()
+	config := startFakeCluster(t, savedAnswer).client.Config()
+	config.Endpoints, config.FailoverTimeout = []string{config.Endpoints[0], silent.Addr().String()}, 2*time.Second
+	c, err := New(config)
+	require.NoError(t, err)
+	defer c.Close()
+	// One timeout for each call to the silent controller would exceed config.Timeout.
+	var callers sync.WaitGroup
+	for range 100 {
+		callers.Go(func() {
+			_, err := c.NetworkServiceClient.Write(t.Context(), &fathomv1.WriteRequest{})
+			assert.NoError(t, err)
+		})
+	}
+	callers.Wait()
 }
 
 func TestBlockedStreamRefusesNewWrites(t *testing.T) {

@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -38,9 +40,10 @@ var (
 // fakeCluster gives its answers in order, whichever controller is asked, and repeats the last.
 type fakeCluster struct {
 	fathomv1connect.UnimplementedNetworkServiceHandler
-	client  *Client
-	servers []*httptest.Server
-	answers []answer
+	client          *Client
+	servers         []*httptest.Server
+	answers         []answer
+	connectionCount atomic.Int64
 
 	mutex      sync.Mutex
 	requestIDs []string
@@ -57,6 +60,10 @@ func startFakeCluster(t *testing.T, answers ...answer) *fakeCluster {
 	for range 2 {
 		server := httptest.NewUnstartedServer(handler)
 		server.EnableHTTP2, server.TLS = true, credentials.NewAPIServerConfig()
+		server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+			c.connectionCount.Add(1)
+			return ctx
+		}
 		server.StartTLS()
 		t.Cleanup(server.Close)
 		c.servers, config.Endpoints = append(c.servers, server), append(config.Endpoints, server.Listener.Addr().String())

@@ -15,8 +15,9 @@ const failurePenalty = 5 * time.Second
 
 // endpoint is one controller.
 type endpoint struct {
-	address     string
-	failureTime atomic.Pointer[time.Time]
+	address       string
+	failureTime   atomic.Pointer[time.Time]
+	lastDialError atomic.Pointer[dialError]
 }
 
 func (e *endpoint) markFailed() { e.failureTime.Store(new(time.Now())) }
@@ -39,6 +40,31 @@ type dialError struct{ cause error }
 func (e *dialError) Error() string { return e.cause.Error() }
 func (e *dialError) Unwrap() error { return e.cause }
 
+type dialRequestKey struct{}
+
+// dialRequest is the state of an endpoint when a call started.
+type dialRequest struct {
+	target        *endpoint
+	previousError *dialError
+}
+
+// dialEndpoint connects for the call of ctx. Calls dial one after another, so a
+// failure also ends the calls that waited for it instead of costing each a timeout.
+func dialEndpoint(ctx context.Context, dialer *tls.Dialer) (net.Conn, error) {
+	request := ctx.Value(dialRequestKey{}).(dialRequest)
+	target := request.target
+	if failure := target.lastDialError.Load(); failure != request.previousError {
+		return nil, failure
+	}
+	connection, err := dialer.DialContext(ctx, "tcp", target.address)
+	if err != nil {
+		failure := &dialError{cause: &net.OpError{Op: "connect to " + target.address, Err: err}}
+		target.lastDialError.Store(failure)
+		return nil, failure
+	}
+	return connection, nil
+}
+
 // transport is the connect.HTTPClient of a cluster. HTTP/2 pings detect a
 // paused or unreachable controller, which fails the calls on its connection.
 type transport struct {
@@ -54,13 +80,10 @@ func newTransport(addresses []string, token string, tlsConfig *tls.Config, failo
 	t := &transport{
 		authorization: "Bearer " + token,
 		http: &http.Transport{
-			DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-				connection, err := dialer.DialContext(ctx, network, address)
-				if err != nil {
-					return nil, &dialError{cause: &net.OpError{Op: "connect to " + address, Err: err}}
-				}
-				return connection, nil
-			},
+			DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dialEndpoint(ctx, dialer) },
+			// Otherwise every waiting call dials, and the handshakes keep an overloaded controller overloaded.
+			// A connection whose streams are all in use does not count.
+			MaxConnsPerHost:    1,
 			ForceAttemptHTTP2:  true,
 			DisableCompression: true,
 			IdleConnTimeout:    30 * time.Second,
@@ -97,7 +120,7 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	if !ok {
 		target = t.selectEndpoint()
 	}
-	request = request.Clone(request.Context())
+	request = request.Clone(context.WithValue(request.Context(), dialRequestKey{}, dialRequest{target, target.lastDialError.Load()}))
 	request.URL.Host, request.Host = target.address, target.address
 	request.Header.Set("Authorization", t.authorization)
 	return t.http.RoundTrip(request)

@@ -28,7 +28,13 @@ The lag is that of a majority, at each member's last report, so a paused or star
 ## Queues that no limit could see
 
 At 200,000 offered writes/s latency rose to 4 s with no refusal: the backlog was in front of the controller's queues.
-The stream's receive buffer is now 512 KiB, and the client refuses new writes once it has been unable to send for 250 ms.
+The stream's receive buffer is now 512 KiB, and the client refuses new writes once it has been unable to send for 250 ms. Against one controller
+limited to one core, 100,000 writes/s then gave 253,423 failures of 600,000 instead of none. The generator was seconds late on that loaded machine,
+so those runs do not show how quick the refusals are.
+
+5,000 unary writes/s against the same controller collapsed: about 24,000 of 30,000 timed out after 40 s. Go's HTTP transport dials once for each call
+that finds no free stream, and the handshakes then took all of the controller's time. The client now dials each controller one connection at a time,
+and a repeat had no failure.
 
 On real machines at 50,000 writes/s, clients saw a p99 of 481 ms, while the controllers timed only 0.1% of writes above 128 ms. So writes waited
 before they were read. A tenant's first write on a controller looked up its quota under the shard's lock, in the goroutine that reads the stream, and a busy
