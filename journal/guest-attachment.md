@@ -43,4 +43,5 @@ sends ARP requests and neighbor solicitations until it has seen a frame (`TestAt
 When a direct path began to drop everything, a TCP download stalled for 0.7 s and 1.5 s in two runs, although a
 simulated flow left the path within 225 ms. Liveness checks rode on data packets, and TCP stops sending when its window
 is unanswered, so each step of the detection waited for a retransmission timeout, which doubles. The agent now probes
-after a burst that ends unconfirmed. `TestTransferSurvivesUntilItsRuleIsDeleted` logs the stall of each event.
+after a burst that ends unconfirmed, and the stall is 215 to 221 ms.
+`TestTransferSurvivesUntilItsRuleIsDeleted` logs the stall of each event.
