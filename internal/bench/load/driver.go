@@ -76,12 +76,16 @@ func NewDriver(p *plan.Plan, target *target.Target, writer *history.Writer, chan
 func (d *Driver) write(ctx context.Context, tenant int32, requestID string, dueTime int64, operations []*fathomv1.Operation) (*fathomv1.WriteResponse, error) {
 	request := &fathomv1.WriteRequest{Tenant: d.plan.Tenants[tenant].Name, RequestId: requestID, Operations: operations}
 	entry := &simv1.Write{RequestId: requestID, DueTime: dueTime, InvokeTime: history.Now(), TenantId: d.tenantIDs[tenant], Operations: operations}
-	response, err := d.target.Client.Write(ctx, request)
+	api := d.target.Client
+	if d.plan.Tenants[tenant].HasExtraChanges {
+		api = d.target.FloodClient
+	}
+	response, err := api.Write(ctx, request)
 	if errors.Is(err, client.ErrOutcomeUnknown) {
 		remaining := resolutionTimeout - time.Duration(history.Now()-entry.InvokeTime)
 		retryContext, cancel := context.WithTimeout(client.WithEarlierAttempt(ctx), remaining)
 		for errors.Is(err, client.ErrOutcomeUnknown) && notify.Sleep(retryContext, 10*time.Millisecond) == nil {
-			response, err = d.target.Client.Write(retryContext, request)
+			response, err = api.Write(retryContext, request)
 		}
 		cancel()
 	}

@@ -45,6 +45,8 @@ type Tenant struct {
 	Subnet               netip.Prefix
 	MaxWritesPerSecond   uint32
 	Ports, Rules, Routes Range
+	// HasExtraChanges is set for a tenant with an extra_change_rate.
+	HasExtraChanges bool
 }
 
 // Port is a port as it is created.

@@ -64,7 +64,7 @@ func (g *generator) generatePopulation() error {
 		// The seed in the name lets several runs use one cluster.
 		tenant.Name = fmt.Sprintf("%s.%d", specification.Name, w.Seed)
 		tenant.Subnet = cmp.Or(specification.Subnet, w.Addresses.Ranges[rangeChoice.draw(g.random)].Prefix)
-		tenant.MaxWritesPerSecond = specification.MaxWritesPerSecond
+		tenant.MaxWritesPerSecond, tenant.HasExtraChanges = specification.MaxWritesPerSecond, specification.ExtraChangeRate > 0
 		if index < len(w.Tenants.Named) {
 			tenant.Group = specification.Name
 		} else if specification.Ports <= w.Tenants.SmallPorts {

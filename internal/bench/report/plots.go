@@ -140,8 +140,8 @@ func (c chart) draw(result *analysis.Result) (*plot.Plot, error) {
 		p.Legend.Add(line.name, drawn)
 	}
 	// The legend is in the margin to the right of the last point.
-	p.Legend.Top, p.Legend.Left, p.Legend.XOffs = true, true, 0.77*plotWidth
-	p.X.Min, p.X.Max = 0, 1.23*result.DurationSeconds
+	p.Legend.Top, p.Legend.Left, p.Legend.XOffs, p.Legend.Padding = true, true, 0.75*plotWidth, vg.Points(3)
+	p.X.Min, p.X.Max = 0, 1.25*result.DurationSeconds
 	p.Y.Min, p.Y.Max = 0, max(1, 1.1*p.Y.Max)
 	if c.isLogarithmic {
 		p.Y.Scale, p.Y.Tick.Marker, p.Y.Min, p.Y.Max = plot.LogScale{}, plot.LogTicks{Prec: -1}, minPlotMilliseconds, maxPlotMilliseconds

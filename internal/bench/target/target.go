@@ -27,9 +27,11 @@ const statusTimeout = 2 * time.Second
 type Target struct {
 	*inventory.Inventory
 	// Directory holds the inventory and the client configuration.
-	Directory  string
-	Client     *client.Client
-	Simulators []*Simulator
+	Directory string
+	Client    *client.Client
+	// FloodClient has connections of its own, so that a flood does not queue ahead of other tenants' writes in the harness.
+	FloodClient *client.Client
+	Simulators  []*Simulator
 }
 
 // Simulator is one simhost process.
@@ -59,6 +61,9 @@ func Open(directory string, writeTimeout time.Duration) (*Target, error) {
 	if target.Client, err = client.New(config); err != nil {
 		return nil, err
 	}
+	if target.FloodClient, err = client.New(config); err != nil {
+		return nil, err
+	}
 	for _, process := range processes.ListByRole(inventory.Simhost) {
 		target.Simulators = append(target.Simulators, &Simulator{Process: process, Client: simclient.New(process.Address.String(), trust, config.Token)})
 	}
@@ -68,6 +73,7 @@ func Open(directory string, writeTimeout time.Duration) (*Target, error) {
 // Close ends all connections.
 func (t *Target) Close() {
 	t.Client.Close()
+	t.FloodClient.Close()
 	for _, simulator := range t.Simulators {
 		simulator.Close()
 	}
