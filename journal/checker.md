@@ -36,3 +36,18 @@ The first idea was the range from the lower of the two hosts' reports. That excu
 since before the flow was permitted, although gateways decide such packets and the host must accept them. The range starts at the
 source host's report instead, because no component may decide by an older version, and a destination VM that has not started is a
 separate, counted exemption.
+
+## Checking a full-size run
+
+The first check of 30 s at scale 1 (740 MB) had not finished after 30 s. The test input was one real run copied 50 times: 93 million
+reports, 8 million packets, 2,000,000 ports. The machine was shared and loaded, so CPU time is the better figure.
+
+| Version, with 8 threads | CPU s | Wall s | Peak GB |
+|---|---|---|---|
+| Reports delta-encoded in memory; events read by one thread; a lock per packet | 96 | 23 | 7.3 |
+| Files read in parts; packets bucketed per thread; no search of the reports if the newest version delivers; `GOGC=400` | 74 | 19 | 10.3 |
+| `GOGC=200`, because page faults cost more than collections; tables decoded column by column | 71 | 18 | 6.3 |
+
+The hope was 10 s. On the 8-core harness machine, real runs at scale 1 then took 20 to 38 s. A third of the CPU time is reading reports.
+Drawing 32 hosts for each of 450,000 versions of one tenant was serial, and took 13 of 21 s; a tenant now has a budget of 50,000 draws,
+and at least one per version (7 s).

@@ -1,0 +1,41 @@
+# What the fault workloads found
+
+Unless a line says otherwise, these runs shared one 32-core machine with other work, at a load average of 50 to 480. That
+stresses timeouts, and makes their latencies worthless. [real-machines.md](real-machines.md) has the runs across machines.
+
+## Bugs in Fathom
+
+| Found by | Symptom | Cause | Fix |
+|---|---|---|---|
+| `flood.yaml`, scale 0.05 | All 15,000 changes/s of one tenant were saved, and small tenants had a version p99 of 12 s. 37 permitted packets were lost. | Nothing slowed admission when replicas lagged. Frontends were 7 to 12 s behind the gateways, so a moved port's new host learned of it after its 1 s hold had expired. | Controllers refuse the busiest tenants while replicas lag ([admission-control.md](admission-control.md)). The same run then had no violation, and 1.2 s for small tenants. |
+| `overload.yaml`, 150,000 changes/s for 5 s | Hosts were still behind long after the surge: 17,177 missing reports and 193 lost packets. | The same lag; then hosts left the stale frontends, and TLS handshakes took half of a frontend's CPU. | The same, and [reconnect-storm.md](reconnect-storm.md). Three later runs had no violation. |
+| `soak.yaml` | One packet of 5.5 million was lost, and a rollback failed with "no snapshot". | Simulator: `cut_direct` also dropped the packets of a gateway that rejoined during the fault, and disk snapshots did not survive a restart. | Both fixed in the simulator. |
+
+## Does the workload notice a broken agent?
+
+Random faults found no violation, which proves little unless they can. Each row is one 60 s run of `faults.yaml` at scale 0.005, with one
+check removed from the agent's receive path.
+
+| Removed | Result |
+|---|---|
+| The destination's own rule must permit a direct packet | 5 violations of `enforcement` |
+| A packet for a binding not yet learned is held | 2 violations of `autonomy` |
+| A stale direct packet is returned, not dropped | **Passed.** Each address reuse was a deletion and a creation, so a denying version was in play. Now a third of them are moves; the same seed then had 2 violations of `transition`. |
+| A gateway's decision must be at or above the host's version | **Passed.** It needs a lagging gateway, a denial of an active flow, and a destination that reports before the source, all within milliseconds. This workload does not cover it. |
+
+## Bugs in the harness and the checker
+
+| Symptom | Cause | Replacement |
+|---|---|---|
+| Tenants went unjudged as `linearizability_timeout`, exactly around controller outages | The search is exponential in the reads that an outage holds. | Versions leave one order worth trying. No timeout, no exemption. A first attempt kept two reads per version, which still allows backtracking. |
+| Answers of `WaitForVersion` were not judged | | They are recorded, must name each host that is behind, and bind later packets. |
+| `reconnect.yaml` reconnected nobody | A host keeps a silent session until it has a better one, and the session survived the cut. | The workload also restarts every agent, and `catch_up_ms` times the cut. |
+| The soak could not show a leak | Faults restarted every process within minutes. | The first process of each role is never restarted, and levels are those of the largest process. |
+| Wipes could accumulate to a majority of the controllers | The next fault did not wait for the last recovery. | Only such wipes are omitted. Omitting every fault during a recovery, the first attempt, gave a slow system an easier test. |
+| A flood left 1 boot probe of 600 to small tenants | Probes were drawn from all changes. | Floods and surges are not probed. |
+| A 5 s surge lasted 70 s | Each change in the driver's backlog got a fresh timeout. | A change expires at its due time plus the timeout, as `not_sent` and with infinite latency. |
+| A frontend's kill seemed to disconnect hosts for 7 s | The figure included the rebalancing after its return. | It ends at the first complete sample after the worst one. Rebalancing still shows in the figure of the next fault. |
+| A slow offload looked like none | The probe ended after 1 s. | It lasts `probes.timeout`, and the report names the cause of each infinite sample. |
+
+Left as it is: light flows start within one second but send every 1.7 s, so the gateway load oscillates by about 40% for the first 10 s. That
+makes the run harder, and changing it would break the comparison with the baseline.
