@@ -210,7 +210,7 @@ func (p *proposer) failAll(cause error, isStopping bool) {
 	p.queue, p.proposals = admission.NewQueue[queuedWrite](queueLimits), map[*proposal]struct{}{}
 	p.proposedCost, p.isStopped = 0, isStopping
 	p.mutex.Unlock()
-	for write, ok := queue.Pop(); ok; write, ok = queue.Pop() {
+	for _, write := range queue.ListValues() {
 		write.done(&commandv1.Result{Error: newNotSavedError(cause)})
 	}
 	for abandoned := range proposals {

@@ -95,3 +95,17 @@ func TestQuorumLossAnswersEachWriteOnce(t *testing.T) {
 	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, (*queued)[0].Error.Outcome)
 	require.ErrorIs(t, p.submit(queuedWrite{}), p.quorumErr)
 }
+
+func TestQuorumLossAnswersWritesBeyondTheActiveCost(t *testing.T) {
+	p := newTestProposer(t)
+	var writes []*[]*commandv1.Result
+	for range 3 {
+		writes = append(writes, p.submitWrite("acme", queueLimits.ActiveCost, futureTime))
+	}
+	p.quorumErr = errors.New("no quorum")
+	p.sendProposals()
+	for index, results := range writes {
+		require.Len(t, *results, 1, "write %d", index)
+		require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, (*results)[0].Error.Outcome)
+	}
+}

@@ -51,6 +51,16 @@ func NewQueue[T any](limits QueueLimits) *Queue[T] {
 // Cost returns the total cost of the queued items.
 func (q *Queue[T]) Cost() int { return q.cost }
 
+// ListValues returns every queued value, including those that Pop would pass over.
+func (q *Queue[T]) ListValues() (values []T) {
+	for _, queue := range q.tenants {
+		for _, item := range queue.items {
+			values = append(values, item.value)
+		}
+	}
+	return values
+}
+
 // Push adds an item with a positive cost, or returns false if a limit forbids it.
 // A tenant's only item is exempt from the tenant's limits.
 func (q *Queue[T]) Push(tenant string, cost int, value T) bool {
