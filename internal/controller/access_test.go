@@ -70,6 +70,20 @@ func testTenantToken(t *testing.T, c *testCluster) {
 	requireError(t, getError(tenantClient.ListPorts(ctx, &fathomv1.ListRequest{Tenant: "own"})), connect.CodePermissionDenied, "deleted tenant")
 }
 
+// A tenant that reuses a name must not receive the retained results of the deleted one.
+func testRequestIDScope(t *testing.T, c *testCluster) {
+	request := newWrite("reused", newPortCreation("web", ""))
+	request.RequestId = "create-web"
+	c.mustWrite(t, "reused", newTenantCreation("10.0.0.0/24"))
+	require.NoError(t, getError(c.client.Write(t.Context(), request)))
+	c.mustWrite(t, "reused", newTenantDeletion())
+	c.mustWrite(t, "reused", newTenantCreation("10.0.0.0/24"))
+	_, err := c.newTenantClient(t, "reused").Write(t.Context(), request)
+	require.ErrorIs(t, err, client.ErrRefused)
+	requireError(t, err, connect.CodeInvalidArgument, "deleted tenant of the same name")
+	require.Empty(t, c.listPorts(t, "reused"))
+}
+
 func testTokenLifecycle(t *testing.T, c *testCluster) {
 	ctx := t.Context()
 	requireError(t, getError(c.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{Name: "operator"})), connect.CodeFailedPrecondition, "last operator token")

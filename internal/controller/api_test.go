@@ -24,6 +24,7 @@ func TestAPI(t *testing.T) {
 	c := startCluster(t, 3, 2)
 	for name, test := range map[string]func(*testing.T, *testCluster){
 		"RequestID":             testRequestID,
+		"RequestIDScope":        testRequestIDScope,
 		"RefusalIsFinal":        testRefusalIsFinal,
 		"InvalidWrites":         testInvalidWrites,
 		"DryRun":                testDryRun,

@@ -19,7 +19,10 @@ import (
 	"fathom.example/fathom/internal/shard"
 )
 
-var errHostsChanged = errors.New("a host was cordoned while the write was in progress")
+var (
+	errHostsChanged     = errors.New("a host was cordoned while the write was in progress")
+	errForeignRequestID = connect.NewError(connect.CodeInvalidArgument, errors.New("request_id: already used by a deleted tenant of the same name"))
+)
 
 // NewTenantDeniedError is the refusal of a token that does not belong to the tenant with this name.
 func NewTenantDeniedError(tenant string) error {
@@ -164,6 +167,9 @@ func (t *Tenants) applyEntry(entry *shard.Entry) {
 			records = append(records, &feed.Record{Index: entry.Index, RegistryIndex: write.GetRegistryIndex(), Data: data})
 			return convertResult(written), nil
 		})
+		if isForeignResult(write, result.Writes[index]) {
+			result.Writes[index] = &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, errForeignRequestID)}
+		}
 	}
 	if barrier := command.GetHostBarrier(); barrier != nil {
 		t.barrierRegistryIndex = max(t.barrierRegistryIndex, barrier.GetRegistryIndex())
@@ -171,6 +177,11 @@ func (t *Tenants) applyEntry(entry *shard.Entry) {
 	}
 	entry.Result = result
 	t.advancePosition(entry.Index, records)
+}
+
+// isForeignResult reports whether a tenant token's write found a result that is retained from a deleted tenant of the same name.
+func isForeignResult(write *commandv1.Write, result *commandv1.Result) bool {
+	return write.GetTokenTenantId() != 0 && result.GetWrite() != nil && result.GetWrite().GetTenantId() != write.GetTokenTenantId()
 }
 
 // checkAttempt returns a failure that depends on the attempt, not on the request, and so is not retained.
