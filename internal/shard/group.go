@@ -65,7 +65,7 @@ func newGroup(e *engine, shardIndex int, log storage.Log) *group {
 		logger:    e.node.logger.With("shard", shardIndex),
 		hardState: log.HardState,
 		isDirty:   true,
-		rejoin:    rejoinState{reports: make(map[uint64]*shardv1.RejoinReport)},
+		rejoin:    rejoinState{reports: make(map[uint64]*shardv1.RejoinReport), pendingMarkers: make(map[uint64]pendingMarker)},
 		proposals: proposalState{submitted: make(map[uint64]*proposal)},
 		snapshots: snapshotState{isSendingTo: make(map[uint64]bool)},
 	}

@@ -43,7 +43,11 @@ type rejoinState struct {
 	// therefore from incarnations that were running at the same time.
 	round   uint64
 	reports map[uint64]*shardv1.RejoinReport
+	// pendingMarkers holds the uncommitted marker that this node, as leader, appended for each member ID.
+	pendingMarkers map[uint64]pendingMarker
 }
+
+type pendingMarker struct{ incarnation, term uint64 }
 
 // permitsMessage reports whether the replica's phase lets Raft see message.
 func (g *group) permitsMessage(message *raftpb.Message) bool {
@@ -98,11 +102,23 @@ func (g *group) hasHistory() bool {
 
 func (g *group) handleRejoinRequest(senderID uint64, request *shardv1.RejoinRequest) {
 	if g.isLeader() && request.IsSilent && isInConfiguration(g.state.Configuration, senderID) {
-		g.resetProgress(senderID)
-		g.appendEntries(newEntryData(kindMarker, request.Incarnation, senderID, nil))
+		g.appendMarker(senderID, request.Incarnation)
 	}
 	report := g.newRejoinReport(request)
 	g.sendEnvelope(senderID, &shardv1.Envelope{Payload: &shardv1.Envelope_RejoinReport{RejoinReport: report}})
+}
+
+// appendMarker does nothing while an equal marker is uncommitted. The library counts
+// new progress as recently active, so repeated resets would defeat CheckQuorum.
+func (g *group) appendMarker(memberID, incarnation uint64) {
+	marker := pendingMarker{incarnation, g.hardState.GetTerm()}
+	if g.rejoin.pendingMarkers[memberID] == marker {
+		return
+	}
+	g.resetProgress(memberID)
+	if g.appendEntries(newEntryData(kindMarker, incarnation, memberID, nil)) {
+		g.rejoin.pendingMarkers[memberID] = marker
+	}
 }
 
 // resetProgress makes the leader forget what a follower has acknowledged. The
@@ -127,6 +143,7 @@ func (g *group) resetProgress(id uint64) {
 // grantRejoin answers a committed marker if this leader appended it.
 func (g *group) grantRejoin(marker entryData, id entryID) {
 	if g.isLeader() && id.term == g.hardState.GetTerm() {
+		delete(g.rejoin.pendingMarkers, marker.getSequence())
 		grant := &shardv1.RejoinGrant{Incarnation: marker.getIncarnation(), Term: id.term, Index: id.index}
 		g.sendEnvelope(marker.getSequence(), &shardv1.Envelope{Payload: &shardv1.Envelope_RejoinGrant{RejoinGrant: grant}})
 	}

@@ -126,6 +126,23 @@ func TestReplicaRejoinsFiveMembersWithOneDown(t *testing.T) {
 	c.verify(c.nodes[2:]...)
 }
 
+func TestLeaderStepsDownWhenItsOnlyPeerIsSilent(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	leader := c.waitForLeader(0, c.nodes[0])
+	g := leader.getProcess().engine.Load().groups[0]
+	const silentID = 2
+	request := &shardv1.Envelope_RejoinRequest{RejoinRequest: &shardv1.RejoinRequest{Incarnation: 1, IsSilent: true}}
+	c.partition(leader)
+	c.waitUntil(func() error {
+		g.engine.post(func() { g.receive(silentID, peerMessage{envelope: &shardv1.Envelope{Payload: request}}) })
+		if leader.getProcess().ShardStatus(0).IsLeader {
+			return fmt.Errorf("%s leads shard 0 without a quorum", leader.member.Name)
+		}
+		return nil
+	})
+}
+
 func TestEmptyNodeDoesNotFormASecondCluster(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{})
