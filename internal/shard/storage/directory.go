@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/pebblefs"
 )
 
 // FormatVersion is the version of everything in a data directory.
@@ -50,7 +51,7 @@ type Directory struct {
 
 // OpenDirectory creates path if necessary and locks it.
 func OpenDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
-	if err := createDirectory(fileSystem, path); err != nil {
+	if err := pebblefs.CreateDirectory(fileSystem, path); err != nil {
 		return nil, err
 	}
 	lock, err := fileSystem.Lock(fileSystem.PathJoin(path, "lock"))
@@ -115,7 +116,7 @@ func (d *Directory) WriteManifest(manifest *shardv1.Manifest) error {
 	if err := d.fs.Rename(temporaryPath, d.joinPath(manifestName)); err != nil {
 		return err
 	}
-	return syncDirectory(d.fs, d.path)
+	return pebblefs.SyncDirectory(d.fs, d.path)
 }
 
 // DiscardData renames the logs and snapshots, and returns their new path, or ""
@@ -128,32 +129,7 @@ func (d *Directory) DiscardData() (string, error) {
 	if err := d.fs.Rename(d.joinPath(dataName), path); err != nil {
 		return "", err
 	}
-	return path, syncDirectory(d.fs, d.path)
-}
-
-// createDirectory creates path and its ancestors, and makes each new entry durable.
-func createDirectory(fileSystem vfs.FS, path string) error {
-	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := fileSystem.PathDir(path)
-	if parent != path {
-		if err := createDirectory(fileSystem, parent); err != nil {
-			return err
-		}
-	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return path, pebblefs.SyncDirectory(d.fs, d.path)
 }
 
 // writeFile creates path and syncs its content, but not its directory. It starts

@@ -9,6 +9,7 @@ import (
 	"io"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/pebblefs"
 )
 
 const snapshotBufferSize = 256 << 10
@@ -46,7 +47,7 @@ func (s *Store) CreateSnapshot(write func(io.Writer) error) (*shardv1.SnapshotFi
 		return output.Flush()
 	})
 	if err == nil {
-		err = syncDirectory(s.fs, s.snapshotPath)
+		err = pebblefs.SyncDirectory(s.fs, s.snapshotPath)
 	}
 	file := &shardv1.SnapshotFile{Name: name, Size: sum.size, Checksum: sum.checksum}
 	if err != nil {

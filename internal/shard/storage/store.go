@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/pebblefs"
 )
 
 const (
@@ -39,7 +40,7 @@ func encodeEntryKey(shardIndex int, index uint64) []byte {
 // later one fails, until the store is closed and opened again.
 type Store struct {
 	fs           vfs.FS
-	failStop     *failStopFS
+	failStop     *pebblefs.FailStopFS
 	database     *pebble.DB
 	snapshotPath string
 }
@@ -49,17 +50,17 @@ type Store struct {
 func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Store, error) {
 	store := &Store{
 		fs:           d.fs,
-		failStop:     &failStopFS{FS: d.fs, onFailure: onFailure},
+		failStop:     pebblefs.NewFailStopFS(d.fs, onFailure),
 		snapshotPath: d.joinPath(dataName, "snapshots"),
 	}
 	logPath := d.joinPath(dataName, "log")
-	if err := errors.Join(createDirectory(d.fs, store.snapshotPath), createDirectory(d.fs, logPath)); err != nil {
+	if err := errors.Join(pebblefs.CreateDirectory(d.fs, store.snapshotPath), pebblefs.CreateDirectory(d.fs, logPath)); err != nil {
 		return nil, err
 	}
 	options := &pebble.Options{
 		FS:                 store.failStop,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
-		Logger:             pebbleLogger{logger},
+		Logger:             pebblefs.NewLogger(logger),
 		BytesPerSync:       bytesPerSync,
 		MemTableSize:       memTableSize,
 		// The log is read only at start, so many overlapping tables cost little,
@@ -69,7 +70,7 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 		L0StopWritesThreshold:       1000,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				store.failStop.recordFailure(fmt.Errorf("%w in %q: %w", ErrCorrupt, info.Path, info.Details))
+				store.failStop.RecordFailure(fmt.Errorf("%w in %q: %w", ErrCorrupt, info.Path, info.Details))
 			},
 		},
 	}
@@ -78,7 +79,7 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 		return nil, store.classifyReadError(err)
 	}
 	store.database = database
-	if err := store.failStop.getError(); err != nil {
+	if err := store.failStop.GetError(); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
@@ -87,7 +88,7 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 // classifyReadError marks err as ErrCorrupt unless the operating system caused
 // it, in which case a retry may succeed. A missing file counts as corruption.
 func (s *Store) classifyReadError(err error) error {
-	if failure := s.failStop.getError(); failure != nil {
+	if failure := s.failStop.GetError(); failure != nil {
 		return failure
 	}
 	var errno syscall.Errno
@@ -200,7 +201,7 @@ func (s *Store) Write(updates []Update) error {
 	if err := batch.Commit(options); err != nil {
 		return err
 	}
-	return s.failStop.getError()
+	return s.failStop.GetError()
 }
 
 func addUpdate(batch *pebble.Batch, update Update) error {
@@ -232,18 +233,4 @@ func setMessage(batch *pebble.Batch, key []byte, message proto.Message) error {
 		return err
 	}
 	return operation.Finish()
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("pebble: " + fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Warn("pebble: " + fmt.Sprintf(format, arguments...))
-}
-
-func (pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("pebble: " + fmt.Sprintf(format, arguments...))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"log/slog"
 	"strings"
 	"sync/atomic"
@@ -137,6 +138,15 @@ func TestWritesFailAfterOneFailedSync(t *testing.T) {
 	logs, err := openAfterPowerLoss(t, disk).LoadLogs(testShardCount)
 	require.NoError(t, err)
 	require.Equal(t, [][2]uint64{{1, 1}}, listEntryIDs(logs[0]))
+}
+
+func TestWriteFailsAfterTheLogDirectoryIsRemoved(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openTestStore(t, disk)
+	require.NoError(t, disk.RemoveAll("/var/controller/data"))
+	// An entry of this size makes Pebble create its next WAL file.
+	entry := &raftpb.Entry{Index: new(uint64(1)), Data: make([]byte, memTableSize)}
+	require.ErrorIs(t, store.Write([]Update{{Entries: []*raftpb.Entry{entry}, MustSync: true}}), fs.ErrNotExist)
 }
 
 func TestReadManifestChecksVersionAndChecksum(t *testing.T) {
