@@ -11,8 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
+
+	"fathom.example/fathom/internal/durable"
 )
 
 // Environment variables that LoadConfig reads.
@@ -76,7 +77,7 @@ func (c Config) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, data, 0o600)
+	return durable.WriteFile(path, data, 0o600)
 }
 
 func (c Config) validate() error {

@@ -2,31 +2,28 @@ package cli
 
 import (
 	"context"
+	"io"
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/bootstrap"
+	"fathom.example/fathom/internal/durable"
 	"fathom.example/fathom/internal/shard"
 )
 
 func newClusterBackupCommand() *cobra.Command {
 	s := &session{}
 	command := s.newCommand("backup FILE", "Write a backup while the cluster serves", func(ctx context.Context, arguments []string) error {
-		file, err := renameio.NewPendingFile(arguments[0], renameio.WithPermissions(0o600), renameio.WithTempDir(filepath.Dir(arguments[0])))
-		if err != nil {
+		var byteCount int64
+		err := durable.ReplaceFile(arguments[0], 0o600, func(file io.Writer) (err error) {
+			byteCount, err = s.client.DownloadBackup(ctx, file)
 			return err
-		}
-		defer func() { _ = file.Cleanup() }()
-		byteCount, err := s.client.DownloadBackup(ctx, file)
+		})
 		if err != nil {
-			return err
-		}
-		if err := file.CloseAtomicallyReplace(); err != nil {
 			return err
 		}
 		return s.printObject(output.Object{"file": arguments[0], "byte_count": byteCount}, output.Table{Columns: "file byte_count"})

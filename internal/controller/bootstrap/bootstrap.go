@@ -11,11 +11,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
-
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/durable"
 	"fathom.example/fathom/internal/shard"
 )
 
@@ -103,7 +102,7 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 			return nil, err
 		}
 	}
-	if err := renameio.WriteFile(filepath.Join(directory, auth.AuthorityCertificateFile), authority.EncodePEM(), 0o644); err != nil {
+	if err := durable.WriteFile(filepath.Join(directory, auth.AuthorityCertificateFile), authority.EncodePEM(), 0o644); err != nil {
 		return nil, err
 	}
 	return authority, config.Save(filepath.Join(directory, ClientConfigFileName))
@@ -125,7 +124,7 @@ func (f *File) WriteControllerDirectory(directory string, authority *auth.Author
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, FileName), append(data, '\n'), 0o600)
+	return durable.WriteFile(filepath.Join(directory, FileName), append(data, '\n'), 0o600)
 }
 
 // LoadFile reads the bootstrap file at path.

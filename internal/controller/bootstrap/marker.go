@@ -4,10 +4,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
+	"fathom.example/fathom/internal/durable"
 )
 
 // UsageMarker is a file beside the bootstrap file that holds the cluster ID once
@@ -29,12 +28,5 @@ func (m UsageMarker) IsSet(clusterID string) (bool, error) {
 
 // Set durably records that the cluster with clusterID has formed.
 func (m UsageMarker) Set(clusterID string) error {
-	if err := renameio.WriteFile(m.path, []byte(clusterID+"\n"), 0o644); err != nil {
-		return err
-	}
-	directory, err := os.Open(filepath.Dir(m.path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return durable.WriteFile(m.path, []byte(clusterID+"\n"), 0o644)
 }

@@ -1,0 +1,40 @@
+// Package durable replaces files atomically, so that they survive a power loss once the call has returned.
+package durable
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+)
+
+// WriteFile is ReplaceFile with fixed content.
+func WriteFile(path string, content []byte, mode os.FileMode) error {
+	return ReplaceFile(path, mode, func(output io.Writer) error {
+		_, err := output.Write(content)
+		return err
+	})
+}
+
+// ReplaceFile creates or replaces path with the output of write, unless write fails. Unlike
+// renameio.WriteFile, it syncs the directory and does not keep the mode of an existing file.
+func ReplaceFile(path string, mode os.FileMode, write func(io.Writer) error) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }()
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
