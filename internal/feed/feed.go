@@ -27,7 +27,7 @@ const heartbeatInterval = 50 * time.Millisecond
 // Protocol is spoken on every feed address, by subscriptions and member links.
 var Protocol = wire.Protocol{Name: "fathom-feed/1", MaxFrameSize: 256 << 20}
 
-// Record is the committed change at one Raft index.
+// Record is one committed change. Several records can have the same Raft index.
 type Record = feedv1.Record
 
 // Positions holds one Raft index per shard. Indexes of different epochs are unrelated.

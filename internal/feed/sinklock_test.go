@@ -2,7 +2,6 @@ package feed
 
 import (
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -40,7 +39,9 @@ func TestSinkLockIsSharedForABoundedTime(t *testing.T) {
 	})
 }
 
-// lockCheckingSink checks the contract of SubscriberConfig.SinkLock and the size of each part.
+const recordsPerIndex = 5
+
+// lockCheckingSink checks the contract of SubscriberConfig.SinkLock and that an index arrives whole.
 type lockCheckingSink struct {
 	*testSink
 	t    *testing.T
@@ -49,12 +50,12 @@ type lockCheckingSink struct {
 
 func (s *lockCheckingSink) ApplyBatch(shard int, index uint64, records []*Record) error {
 	assert.False(s.t, s.lock.TryLock(), "the lock is not held")
-	assert.LessOrEqual(s.t, len(records), 2)
+	assert.Equal(s.t, recordsPerIndex, len(records), "record count")
 	assert.Equal(s.t, records[len(records)-1].Index, index)
 	return s.testSink.ApplyBatch(shard, index, records)
 }
 
-func TestLongBatchIsAppliedInPartsAndReleasesTheLock(t *testing.T) {
+func TestRecordsOfOneIndexAreAppliedUnderOneLockHold(t *testing.T) {
 	authority := authtest.NewAuthority(t)
 	source := startSource(t, authority, 0, 0)
 	template, values := newTestSubscriber(t, authority, source)
@@ -64,9 +65,9 @@ func TestLongBatchIsAppliedInPartsAndReleasesTheLock(t *testing.T) {
 	startInBackground(t, subscriber.Run)
 	require.NoError(t, subscriber.WaitUntilReady(t.Context()))
 
-	halfParts := slices.Repeat([]string{strings.Repeat("x", maxBatchPartBytes/2)}, 5)
-	source.appendValues(1, append(halfParts, strings.Repeat("y", 2*maxBatchPartBytes))...)
-	require.Equal(t, 1, waitForValues(t, values, source), "snapshot count")
+	index := subscriber.GetPositions().Indexes[1] + 1
+	source.Publish(1, index, slices.Repeat([]*Record{{Index: index, Data: make([]byte, 64<<10)}}, recordsPerIndex))
+	require.Eventually(t, func() bool { return subscriber.GetPositions().Indexes[1] == index }, testTimeout, time.Millisecond)
 	require.Eventually(t, sink.lock.TryLock, testTimeout, time.Millisecond)
 	sink.lock.Unlock()
 }

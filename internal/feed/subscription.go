@@ -138,7 +138,9 @@ func (s *Subscriber) applyBatch(batch *feedv1.Batch) error {
 			return fmt.Errorf("record %d of shard %d needs registry index %d: replica is at %v", record.Index, shard, record.RegistryIndex, s.positions)
 		}
 	}
-	if err := s.applyInParts(shard, batch.Index, records); err != nil {
+	// Records share an index, so a reader must not see the position before all of them are applied.
+	s.sinkLock.acquire()
+	if err := s.config.Sink.ApplyBatch(shard, batch.Index, records); err != nil {
 		s.needsSnapshot = true
 		return fmt.Errorf("apply shard %d up to index %d: %w", shard, batch.Index, err)
 	}
