@@ -6,7 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"fathom.example/fathom/internal/durable"
 )
 
 // File names in a credentials directory. Only controllers hold AuthorityKeyFile.
@@ -26,7 +26,7 @@ func writePEMFile(directory, name, blockType string, der []byte) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), 0o600)
+	return durable.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), 0o600)
 }
 
 func readPEMFile(directory, name string) ([]byte, error) {

@@ -12,12 +12,12 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/durable"
 	"fathom.example/fathom/internal/hostagent"
 )
 
@@ -104,7 +104,7 @@ func loadOrGenerateKey(path string) (keyDER, publicKeyDER []byte, err error) {
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 			return nil, nil, err
 		}
-		return keyDER, publicKeyDER, renameio.WriteFile(path, keyDER, 0o600)
+		return keyDER, publicKeyDER, durable.WriteFile(path, keyDER, 0o600)
 	}
 	if err != nil {
 		return nil, nil, err

@@ -9,8 +9,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
+
+	"fathom.example/fathom/internal/durable"
 )
 
 // AddressesFileName is the file in a host's credentials directory that holds the defaults of its Addresses.
@@ -36,7 +37,7 @@ func (a *Addresses) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(directory, AddressesFileName), content, 0o644)
+	return durable.WriteFile(filepath.Join(directory, AddressesFileName), content, 0o644)
 }
 
 // LoadDefaults fills the unset fields from AddressesFileName in directory, and validates the result.
