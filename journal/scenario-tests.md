@@ -20,6 +20,7 @@ All are fixed.
 
 | Test | Symptom | Cause | Fix |
 |---|---|---|---|
+| `TestGatewayForwardsOnItsOldStateUntilASnapshotCompletes` | After the only gateway was cut off, two frontends followed each other, and no version came into force 45 s after its return. | A source was ranked by the greater of its staleness and its stable lag. A relayed stable lag stops growing, so the cycle always looked better than a controller. | The stable lag counts for at most 1 s. |
 | `TestEmptyControllersFormNoSecondCluster` | Three controllers with empty data directories acknowledged writes under the old cluster's ID. | Nothing distinguished them from a first start. | A marker beside the bootstrap file. |
 | `TestKeyRotationWaitsForAGatewayWithoutItsFeed` | A rotation completed although the only gateway lacked the new key. | Restarted controllers knew no gateway, so none blocked. | No connected gateway blocks too. |
 | `TestFlowsLeaveAGatewayThatDropsOnlyLongDatagrams`, and its twin for a direct path | A flow lost 2,000 of 2,000 packets beside a healthy gateway; on a direct path, 445 of 2,000. | Short probes passed and revived the next hop. | Probes are padded to the unanswered packet's length. |
@@ -37,6 +38,8 @@ Five failures were errors in the tests:
 - A cut-off source that also sends revoked traffic is rejected continually, which keeps its permitted traffic on the gateways. Nothing is lost.
 - `fathom flow list --tenant` shows an echoed flow once for each end that has crossed the threshold, so its row count is not fixed.
 - A restore removes the VMs of a discarded tenant, so their flows stop instead of being dropped.
+
+The first appearance of the frontends' cycle, a lag of 63 s, was blamed on the machine's load.
 
 One test passed for the wrong reason: its padding did not make the gateway load a snapshot. It now counts the snapshots.
 

@@ -39,6 +39,20 @@ func TestSubscriberResumesOnFresherSource(t *testing.T) {
 	}
 }
 
+func TestSubscriberLeavesStaleSourceWhileStablePositionsLag(t *testing.T) {
+	authority := authtest.NewAuthority(t)
+	first, second := startSource(t, authority, 0, 0), startSource(t, authority, 0, 0)
+	second.SetStatus(Status{StableLag: time.Hour})
+	first.appendValues(1, "a")
+	subscriber, sink := newTestSubscriber(t, authority, first, second)
+	startInBackground(t, subscriber.Run)
+	waitForValues(t, sink, first)
+
+	first.staleness.Store(int64(time.Minute))
+	second.appendValues(1, "a", "b")
+	waitForValues(t, sink, second)
+}
+
 func TestSubscriberLoadsSnapshotAfterCompactionAndInNewEpoch(t *testing.T) {
 	authority := authtest.NewAuthority(t)
 	first, compacted, restored := startSource(t, authority, 0, 0), startSource(t, authority, 0, 200), startSource(t, authority, 7, 0)

@@ -18,6 +18,9 @@ const (
 	maxSourceDelay = 300 * time.Millisecond
 	// switchMargin is how much fresher another source must be.
 	switchMargin = 150 * time.Millisecond
+	// maxCountedStableLag lets a fresh source win against a stale one even while no gateway acknowledges.
+	// Without it, frontends that follow each other would for ever appear better than the controllers.
+	maxCountedStableLag = time.Second
 	// snapshotSilenceAllowance is the time that a source may take to prepare a snapshot.
 	snapshotSilenceAllowance = 5 * time.Second
 	// probeStagger separates the dials of one search, so that a silent source delays it little.
@@ -109,7 +112,7 @@ func (c *subscription) getOfferDelay() time.Duration {
 
 // getReportedDelay includes the stable lag, because a controller that hears no gateway stalls version reports.
 func getReportedDelay(heartbeat *feedv1.Heartbeat) time.Duration {
-	return convertMilliseconds(max(heartbeat.StalenessMs, heartbeat.StableLagMs))
+	return max(convertMilliseconds(heartbeat.StalenessMs), min(convertMilliseconds(heartbeat.StableLagMs), maxCountedStableLag))
 }
 
 // findSource dials controllers, then peers, and returns a source that is better than the current one, or nil.
