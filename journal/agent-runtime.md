@@ -71,3 +71,13 @@ The run failed on two defects of the fault injection, and was not repeated after
 - `cut_direct` knew gateways by the pool at the start of the fault, so it dropped the packets of a gateway that returned
   during it. The one violation, a lost packet, was sent to such a host at such a time. The fault now reads the Geneve header.
 - Disk snapshots were kept in memory, so a rollback failed after a restart of the simulator. They are now files.
+
+## The largest scale on one machine
+
+The reference workload for 12 s on a quiet 32-core machine at `e3a2251`, one run each, without violations:
+
+| Scale | Simulator cores | Late packets | p99 boot / revocation / version, ms |
+|---|---:|---:|---|
+| 0.2 | 13.1 | 0.9% | 122 / 34 / 216 |
+| 0.25 | 14.7 | 2.4%, invalid | 103 / 49 / 333 |
+| 0.3 | 14.9 | 13.1%, invalid | 321 / 156 / 939 |
