@@ -23,8 +23,8 @@ the store's CPU time; it was not tried. Boots, revocations and offload do not wa
 Versions change five times a second and ports rarely, so they are separate records. Connections are a third, written only
 by a graceful stop and erased after the next start, so that a later crash cannot revive old ones.
 
-Direct rules are not saved, because a restarted host must use gateways. Tombstones are not saved either. After a
-restart, a packet for a departed port is therefore held for 1 s before it is returned, and is lost if the gateways lag by more than that.
+Direct rules are not saved, because a restarted host must use gateways. Tombstones were left out at first
+too. The seeded simulation showed that a restarted host then holds a departed port's packet and can lose it, so the slice record has them.
 
 ## Not built: a log of our own
 

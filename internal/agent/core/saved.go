@@ -18,8 +18,8 @@ const savedFormatVersion = 1
 type SavedState struct {
 	// Versions holds a sessionv1.Update with the tenant versions and the feed positions.
 	Versions []byte `json:"versions"`
-	// Slice holds a sessionv1.Update with the ports, gateways, frontends and packet keys. Direct rules are not saved,
-	// because a restarted host uses gateways only.
+	// Slice holds a sessionv1.Update with the ports, tombstones, gateways, frontends and packet keys. Direct rules are
+	// not saved, because a restarted host uses gateways only.
 	Slice []byte `json:"slice"`
 	// Connections is written by a graceful stop only. For each port it holds the port ID (8 bytes), the length of its
 	// conntrack records (4 bytes) and those records.
@@ -73,6 +73,10 @@ func (m *Machine) appendSlice(record []byte, saver *Saver) []byte {
 	record = appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{PacketKeys: m.packetKeys, Frontends: m.frontends, Gateways: m.gatewayPool})
 	for _, entry := range m.ports.Entries() {
 		record = appendUpdate(record, &sessionv1.Update{Ports: []*sessionv1.Port{saver.encodePort(entry.Value.Port)}})
+	}
+	for binding, ended := range m.tombstones.All() {
+		departure := sessionv1.Departure{PortId: binding.PortID, Generation: uint32(binding.Generation), Version: ended.version}
+		record = appendUpdate(record, &sessionv1.Update{Departures: []*sessionv1.Departure{&departure}})
 	}
 	return record
 }
@@ -133,6 +137,9 @@ func (m *Machine) Restore(now Time, state SavedState) error {
 	m.epoch, m.indexes = update.Epoch, update.Indexes
 	for fields := range slices.Chunk(update.Versions, versionFieldCount) {
 		m.tenants.Set(fields[0], tenant{sliceVersion: fields[1], version: progress{applied: fields[1] - fields[2]}})
+	}
+	for _, departure := range update.Departures {
+		m.applyDeparture(now, departure, netip.AddrPort{}, nil) // Without ports it has no output.
 	}
 	for _, description := range decoded.ports {
 		m.applyPort(now, description, nil) // Only the removal of a rule has output.

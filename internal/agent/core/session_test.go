@@ -172,3 +172,14 @@ func FuzzPackets(f *testing.F) {
 		}
 	})
 }
+
+func TestTombstoneOutlastsRestart(t *testing.T) {
+	host := newHost(t, serverHostAddress, server)
+	host.apply(&sessionv1.Update{
+		RemovedTenantIds: []uint64{tenantID}, Departures: []*sessionv1.Departure{{PortId: server.ID, Generation: server.Generation, Version: 12}},
+	})
+	host.save()
+	host.restart()
+	host.receive(client.BuildDecidedHeader(server, 11), request)
+	require.EqualValues(t, 12, host.takeDatagram().header.Version)
+}
