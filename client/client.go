@@ -94,8 +94,7 @@ func (c *Client) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fa
 		request.RequestId = NewRequestID()
 	}
 	size := request.SizeVT()
-	if size > maxBatchSize {
-		cause := fmt.Errorf("request of %d bytes: the limit is %d", size, maxBatchSize)
+	if cause := checkRequestSize(request, size); cause != nil {
 		return nil, &WriteError{RequestID: request.GetRequestId(), Outcome: fathomv1.Outcome_OUTCOME_REFUSED, Cause: connect.NewError(connect.CodeInvalidArgument, cause)}
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
@@ -118,4 +117,20 @@ func (c *Client) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fa
 		return nil, failure
 	}
 	return response, nil
+}
+
+// checkRequestSize refuses a request of size encoded bytes for which a controller would end the shared stream.
+func checkRequestSize(request *fathomv1.WriteRequest, size int) error {
+	if size <= maxBatchSize {
+		return nil
+	}
+	if size > maxRequestSize {
+		return fmt.Errorf("request of %d bytes: the limit is %d", size, maxRequestSize)
+	}
+	message := &fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Sequence: 1, Request: request}}}
+	data, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return apicodec.Limited{Codec: apicodec.Binary{}}.CheckDecodedSize(data, message.ProtoReflect().Descriptor())
 }

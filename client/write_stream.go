@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// maxBatchSize and maxBatchLength bound one stream message: the size of its
-	// requests in bytes, and their number. The rest of the message limit is for framing.
-	maxBatchSize   = apicodec.MaxMessageSize - 64<<10
+	// maxRequestSize leaves the rest of the message limit for framing.
+	maxRequestSize = apicodec.MaxMessageSize - 64<<10
+	// maxBatchSize and maxBatchLength bound a stream message of several requests: their size in bytes, and their number.
+	maxBatchSize   = apicodec.MaxUncheckedSize - 64<<10
 	maxBatchLength = 1024
 	// maxSendDelay is the age of the oldest unsent write at which a stream refuses new ones.
 	maxSendDelay = 250 * time.Millisecond
@@ -143,7 +144,7 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var batch []*fathomv1.StreamedWrite
-	for size := 0; len(s.queue) > 0 && len(batch) < maxBatchLength && size+s.queue[0].size <= maxBatchSize; {
+	for size := 0; len(s.queue) > 0 && len(batch) < maxBatchLength && (len(batch) == 0 || size+s.queue[0].size <= maxBatchSize); {
 		write := s.queue[0]
 		s.queue[0], s.queue = nil, s.queue[1:]
 		if s.pending[write.message.GetSequence()] != nil {

@@ -96,6 +96,8 @@ func testInvalidWrites(t *testing.T, c *testCluster) {
 		{newWrite("in valid", valid), connect.CodeInvalidArgument, `tenant "in valid"`},
 		{newWrite("invalid"), connect.CodeInvalidArgument, `operations "0"`},
 		{newWrite("invalid", make([]*fathomv1.Operation, 1001)...), connect.CodeInvalidArgument, `operations "1001"`},
+		{newWrite("invalid", make([]*fathomv1.Operation, 200_000)...), connect.CodeInvalidArgument, "when decoded"},
+		{newWrite("invalid", newPortCreation(strings.Repeat("x", 1<<20), "")), connect.CodeInvalidArgument, "must be 1 to 63"},
 		{newWrite("invalid", &fathomv1.Operation{}), connect.CodeInvalidArgument, "kind"},
 		{newWrite("invalid", withUnknownField), connect.CodeInvalidArgument, "CreatePort: unknown field number 99"},
 		{newWrite("invalid", valid, newPortCreation("db", "no-such-host")), connect.CodeNotFound, `"no-such-host"`},

@@ -19,9 +19,9 @@ import (
 // serveAPI serves Connect, gRPC and reflection on one TLS listener until ctx ends.
 func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 	options := connect.WithHandlerOptions(
-		connect.WithCodec(apicodec.Binary{}),
-		connect.WithCodec(apicodec.JSON("json")),
-		connect.WithCodec(apicodec.JSON("json; charset=utf-8")),
+		connect.WithCodec(apicodec.Limited{Codec: apicodec.Binary{}}),
+		connect.WithCodec(apicodec.Limited{Codec: apicodec.JSON("json")}),
+		connect.WithCodec(apicodec.Limited{Codec: apicodec.JSON("json; charset=utf-8")}),
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(apicodec.MaxMessageSize),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptUnary)),
