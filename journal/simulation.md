@@ -22,7 +22,7 @@ The first 30,000 seeds (commit 978bb2d) had 10 failures. A seed gives another hi
 |---|---|---|
 | 10461, 16118, 16157, 17138, 27564 | **A revoked packet was delivered.** The underlay replays a packet to a third host, which returns it with the flag `returned`. A stale gateway keeps the flag, and the real destination skips its version check. The design had assumed that only the destination returns a packet. | Fixed: a host clears a destination binding that it does not have, so the gateway clears the flag. |
 | 15190 | **Replies were lost after address reuse.** A packet marked as a reply to an address's old owner reached the new owner, whose host recorded the connection as its own, and marked none of its answers. | Fixed: the mark counts only if it names the receiving port. |
-| 23453 | Tombstones are not saved. After a restart, a packet for a port that has left is held for 1 s instead of returned, and is lost if the gateway still lags then. | Left, and exempted in the oracle. It needs a move, a restart and over a second of gateway lag together. |
+| 23453 | Tombstones were not saved. After a restart, a packet for a port that has left is held for 1 s instead of returned, and is lost if the gateway still lags then. | They are saved with the ports. The oracle still exempts such a packet if a crash before the save or a rolled-back disk erased the tombstone. |
 | 1075, 5251, 13279 | A host stopped while it held a packet. The oracle had assumed that only packets for new bindings are held. | The oracle now records which hosts have a packet. |
 
 After that, 30,000 seeds had no failure: 10.4 million writes, 7.9 million version reports, 775,000 path changes and 147 million packets. Of 39.9 million

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -15,7 +16,8 @@ const maxReconnectDelay = 50 * time.Millisecond
 
 type diskImage struct {
 	core.SavedState
-	hasPacketKey bool
+	hasPacketKey     bool
+	departedBindings map[geneve.Binding]bool
 }
 
 type outgoingDatagram struct {
@@ -35,8 +37,8 @@ type host struct {
 	vms        []*vm
 	outbox     []outgoingDatagram
 	timerAt    time.Duration
-	// departedBindings maps to the incarnation of the agent that was told of the departure.
-	departedBindings map[geneve.Binding]*core.Machine
+	// departedBindings maps to false if a crash before the save or a rollback of the disk erased the departure.
+	departedBindings map[geneve.Binding]bool
 
 	// diskImages holds every state that the disk has had. The first is empty, and the last is current.
 	diskImages []diskImage
@@ -51,7 +53,7 @@ type host struct {
 func newHost(s *simulation, index int) *host {
 	h := &host{
 		simulation: s, name: fmt.Sprintf("host-%d", index), address: getUnderlayAddress(index), diskImages: []diskImage{{}},
-		departedBindings: map[geneve.Binding]*core.Machine{},
+		departedBindings: map[geneve.Binding]bool{},
 		maxSessionDelay:  drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
 		maxSaveDelay:     drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
 	}
@@ -72,6 +74,9 @@ func (h *host) start() {
 	h.machine = core.NewMachine(core.Config{})
 	mustSucceed(h.machine.Restore(h.now, h.getDisk().SavedState))
 	h.diskImages[len(h.diskImages)-1].Connections = nil
+	for binding := range h.departedBindings {
+		h.departedBindings[binding] = h.getDisk().departedBindings[binding]
+	}
 	for _, guest := range h.vms {
 		h.machine.SetAttached(h.now, guest.portID, true, h)
 	}
@@ -156,7 +161,7 @@ func (h *host) applyUpdate(update *sessionv1.Update) {
 		h.recordViolation("protocol", "%s refused an update: %v", h.name, err)
 	}
 	for _, departure := range update.Departures {
-		h.departedBindings[geneve.Binding{PortID: departure.PortId, Generation: uint64(departure.Generation)}] = h.machine
+		h.departedBindings[geneve.Binding{PortID: departure.PortId, Generation: uint64(departure.Generation)}] = true
 	}
 }
 
@@ -174,13 +179,13 @@ func (h *host) receiveDatagram(source netip.AddrPort, datagram []byte, carried *
 }
 
 // judgeUnreturnedPacket requires that a packet for a binding that has left the host is returned at
-// once. Tombstones are not saved, so after a restart such a packet is held, and may time out.
+// once. If a fault erased the tombstone, such a packet is held, and may time out.
 func (h *host) judgeUnreturnedPacket(datagram []byte, carried *sentPacket) {
 	var header geneve.Header
 	mustSucceed(header.Decode(datagram))
-	switch witness := h.departedBindings[header.Destination]; {
-	case witness == nil || header.HopCount == geneve.MaxHopCount || h.oracle.getLatestVersion(header.TenantID).isDeleted:
-	case witness != h.machine:
+	switch hasTombstone, hasDeparted := h.departedBindings[header.Destination]; {
+	case !hasDeparted || header.HopCount == geneve.MaxHopCount || h.oracle.getLatestVersion(header.TenantID).isDeleted:
+	case !hasTombstone:
 		carried.isExempt = true
 	default:
 		h.recordViolation("protocol", "%s did not return %v for the binding %v, which has left it", h.name, carried, header.Destination)
@@ -227,7 +232,7 @@ func (h *host) scheduleSave() {
 }
 
 func (h *host) beginSave() {
-	h.pendingImage = &diskImage{h.machine.BeginSave(new(core.Saver)), h.hasPacketKey()}
+	h.pendingImage = &diskImage{h.machine.BeginSave(new(core.Saver)), h.hasPacketKey(), maps.Clone(h.departedBindings)}
 	if h.pendingImage.Slice == nil {
 		h.pendingImage.Slice = h.getDisk().Slice
 	}
