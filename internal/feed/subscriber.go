@@ -66,8 +66,8 @@ type Subscriber struct {
 	needsSnapshot bool
 	current       *subscription
 	barriers      barrierState
-	// followedConn is the connection of the latest subscription.
-	followedConn atomic.Pointer[wire.Conn]
+	// backlog is the queue of the current subscription, or nil.
+	backlog atomic.Pointer[frameQueue]
 }
 
 // NewSubscriber returns a subscriber that starts with Run.
@@ -100,8 +100,8 @@ func (s *Subscriber) GetStaleness() time.Duration {
 
 // GetBacklogSize returns the number of bytes that have arrived from the source and wait for the sink.
 func (s *Subscriber) GetBacklogSize() int {
-	if conn := s.followedConn.Load(); conn != nil {
-		return conn.GetUnreadByteCount()
+	if queue := s.backlog.Load(); queue != nil {
+		return int(queue.byteCount.Load())
 	}
 	return 0
 }

@@ -24,7 +24,7 @@ type subscription struct {
 	done           chan struct{}
 	loader         Loader
 
-	// readStartedAt is nil while a frame is being applied, so that a slow sink does not count against the source.
+	// readStartedAt is nil while a frame waits for room in the queue, so that a slow sink does not count against the source.
 	readStartedAt atomic.Pointer[time.Time]
 	// lastHeartbeat is nil until the source has started to stream batches.
 	lastHeartbeat atomic.Pointer[feedv1.Heartbeat]
@@ -32,7 +32,6 @@ type subscription struct {
 
 // follow applies the frames of current until it fails or is closed.
 func (s *Subscriber) follow(ctx context.Context, current *subscription) error {
-	s.followedConn.Store(current.conn)
 	subscribe := &feedv1.Subscribe{}
 	if !s.needsSnapshot {
 		subscribe = &feedv1.Subscribe{Positions: s.positions.Encode(), LastRecords: s.lastRecords}
@@ -43,26 +42,39 @@ func (s *Subscriber) follow(ctx context.Context, current *subscription) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { current.conn.Close() })
 	group.Go(func() error { return s.sendBarriers(ctx, current) })
+	queue := newFrameQueue()
+	s.backlog.Store(queue)
+	defer s.backlog.Store(nil)
+	group.Go(func() error { return current.readFrames(ctx, queue) })
 	group.Go(func() error {
 		defer s.sinkLock.release()
-		current.conn.BufferReads()
-		for {
-			if !current.conn.HasBufferedFrame() {
-				s.sinkLock.release()
-			}
-			var frame feedv1.Frame
-			current.readStartedAt.Store(new(time.Now()))
-			if err := current.conn.ReadMessage(&frame); err != nil {
-				return err
-			}
-			current.readStartedAt.Store(nil)
-			if err := s.applyFrame(current, &frame); err != nil {
+		for frame := queue.popFrame(); frame != nil; frame = queue.popFrame() {
+			if err := s.applyFrame(current, frame); err != nil {
 				return err
 			}
 			s.changed.Broadcast()
+			if len(queue.frames) == 0 {
+				s.sinkLock.release()
+			}
 		}
+		return nil
 	})
 	return group.Wait()
+}
+
+func (c *subscription) readFrames(ctx context.Context, queue *frameQueue) error {
+	defer close(queue.frames)
+	for {
+		frame := &feedv1.Frame{}
+		c.readStartedAt.Store(new(time.Now()))
+		if err := c.conn.ReadMessage(frame); err != nil {
+			return err
+		}
+		c.readStartedAt.Store(nil)
+		if err := queue.pushFrame(ctx, frame); err != nil {
+			return err
+		}
+	}
 }
 
 func (s *Subscriber) applyFrame(current *subscription, frame *feedv1.Frame) error {

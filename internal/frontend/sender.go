@@ -74,9 +74,7 @@ func (s *sender) runClock(ctx context.Context) error {
 			return nil
 		case <-s.timer.C:
 		}
-		if s.server.readClock() >= nextTickAt {
-			s.server.priority.yieldToFeed(s.server.follower.GetBacklogSize)
-		}
+		s.server.priority.yieldToFeed(s.server.follower.GetBacklogSize)
 		if err := receiver.receiveReports(); err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@
 package wire
 
 import (
-	"bufio"
 	"crypto/tls"
 	"encoding/binary"
 	"fmt"
@@ -11,10 +10,7 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/auth"
 )
@@ -24,7 +20,6 @@ const (
 	LengthSize = 4
 	// minRetainedBufferSize is the read buffer that any connection may keep between frames.
 	minRetainedBufferSize = 2048
-	maxTLSRecordSize      = 16 << 10
 )
 
 // Message is a protobuf message with vtprotobuf methods.
@@ -51,8 +46,6 @@ type Conn struct {
 	maxFrameSize int
 	length       [LengthSize]byte
 	readBuffer   []byte
-	// buffered is nil before BufferReads.
-	buffered *bufio.Reader
 }
 
 var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -84,25 +77,12 @@ func (c *Conn) WriteMessage(message Message) error {
 	return c.WriteFrames(*buffer)
 }
 
-// BufferReads enables HasBufferedFrame, at the cost of a 16 KiB buffer. The reading goroutine calls it once.
-func (c *Conn) BufferReads() { c.buffered = bufio.NewReaderSize(c.stream, maxTLSRecordSize) }
-
-// HasBufferedFrame reports whether the next ReadFrame is known to return without reading the socket.
-func (c *Conn) HasBufferedFrame() bool {
-	data, _ := c.buffered.Peek(c.buffered.Buffered()) // Buffered bytes are always available.
-	return len(data) >= LengthSize && len(data)-LengthSize >= int(binary.BigEndian.Uint32(data))
-}
-
 // ReadFrame returns the content of the next frame, valid until the next read.
 func (c *Conn) ReadFrame() ([]byte, error) {
 	if cap(c.readBuffer) > max(minRetainedBufferSize, c.maxFrameSize/1024) {
 		c.readBuffer = nil
 	}
-	var reader io.Reader = c.stream
-	if c.buffered != nil {
-		reader = c.buffered
-	}
-	if _, err := io.ReadFull(reader, c.length[:]); err != nil {
+	if _, err := io.ReadFull(c.stream, c.length[:]); err != nil {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint32(c.length[:]))
@@ -110,7 +90,7 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		return nil, fmt.Errorf("frame of %d bytes from %s exceeds the limit of %d", size, c.Peer, c.maxFrameSize)
 	}
 	c.readBuffer = slices.Grow(c.readBuffer[:0], size)[:size]
-	_, err := io.ReadFull(reader, c.readBuffer)
+	_, err := io.ReadFull(c.stream, c.readBuffer)
 	return c.readBuffer, err
 }
 
@@ -128,16 +108,6 @@ func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.stream.SetRe
 
 // SetWriteDeadline sets the time at which writes fail. A timed-out write ends the connection.
 func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.stream.SetWriteDeadline(deadline) }
-
-// GetUnreadByteCount returns the size of the socket's receive queue, or 0 if that is unknown.
-func (c *Conn) GetUnreadByteCount() (byteCount int) {
-	if socket, isSocket := c.NetConn().(syscall.Conn); isSocket {
-		if raw, err := socket.SyscallConn(); err == nil {
-			_ = raw.Control(func(descriptor uintptr) { byteCount, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCINQ) })
-		}
-	}
-	return byteCount
-}
 
 // NetConn returns the connection below TLS.
 func (c *Conn) NetConn() net.Conn { return c.stream.NetConn() }

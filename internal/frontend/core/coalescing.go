@@ -14,6 +14,11 @@ const (
 	// for each, but not below minShortenedInterval.
 	intervalPerSession   = time.Millisecond
 	minShortenedInterval = 20 * time.Millisecond
+	// Each changeRatePerInterval changes per second add one version interval, up to maxIntervalFactor
+	// in all, which leaves the lock and the network to the feed and to slice changes.
+	changeRatePerInterval = 20_000
+	maxIntervalFactor     = 3
+	changeRateWindow      = 250 * time.Millisecond
 	// A host is idle after idleIntervalCount version intervals without a coalesced message.
 	// Per TimerResolution, maxWakeUpCount idle hosts are sent one at once.
 	idleIntervalCount = 2
@@ -30,6 +35,18 @@ type sessionTimes struct {
 	idleAt time.Duration
 	// expeditedUntil ends a period without coalescing.
 	expeditedUntil time.Duration
+}
+
+// rateMeter measures the rate of a counter over consecutive windows of changeRateWindow.
+type rateMeter struct {
+	startedAt             time.Duration
+	startCount, perSecond uint64
+}
+
+func (m *rateMeter) observeCount(now time.Duration, count uint64) {
+	if elapsed := now - m.startedAt; elapsed >= changeRateWindow {
+		*m = rateMeter{startedAt: now, startCount: count, perSecond: uint64(float64(count-m.startCount) / elapsed.Seconds())}
+	}
 }
 
 // wakeUpLimiter counts the idle hosts that were made due in the current TimerResolution.
@@ -68,7 +85,8 @@ func (s *Session) canSendCoalescedWork() bool {
 
 // getVersionInterval returns the longest time for which work is coalesced.
 func (f *Frontend) getVersionInterval() time.Duration {
-	return min(f.config.VersionInterval, max(minShortenedInterval, time.Duration(len(f.openSessions))*intervalPerSession))
+	interval := min(f.config.VersionInterval, max(minShortenedInterval, time.Duration(len(f.openSessions))*intervalPerSession))
+	return min(heartbeatInterval, interval*time.Duration(min(1+f.changeRate.perSecond/changeRatePerInterval, maxIntervalFactor)))
 }
 
 // chooseVersionTime returns the due time of coalesced work that has just arrived. Each host

@@ -35,7 +35,8 @@ type Config struct {
 	// Name is this frontend's name in the membership.
 	Name string
 	// VersionInterval is the time between two updates to one host that only advance versions.
-	// A frontend with few sessions uses a shorter one. journal/version-interval.md compares values.
+	// A frontend with few sessions uses a shorter one, and one with very many changes a longer one.
+	// journal/version-interval.md compares values.
 	VersionInterval time.Duration
 	// MaxSessionCount is the number of connected hosts beyond which others are refused.
 	MaxSessionCount int
@@ -85,6 +86,7 @@ type Frontend struct {
 	stable     stableTracker
 	scheduler  scheduler
 	wakeUps    wakeUpLimiter
+	changeRate rateMeter
 	rules      ruleIndex
 	thresholds *offload.Thresholds
 	membership membership
@@ -182,6 +184,7 @@ func (f *Frontend) HandleStatus(status feed.Status) {
 func (f *Frontend) Tick(now, staleness time.Duration) {
 	f.advanceTime(now)
 	f.staleness = staleness
+	f.changeRate.observeCount(f.now, f.counters.ChangeCount)
 	f.scheduler.pacer.setRate(len(f.openSessions), f.config.VersionInterval)
 	f.activateWaitingSessions()
 	f.redirectForDrain()

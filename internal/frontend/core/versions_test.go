@@ -71,6 +71,18 @@ func TestVersionsAreCoalescedAndStaggered(t *testing.T) {
 	require.LessOrEqual(t, messageCount, uint64(hostCount*(intervalCount+1)))
 }
 
+func TestHighChangeRateLengthensIntervalUntilItEnds(t *testing.T) {
+	c := newTestCluster(t, 1)
+	interval := c.frontend.getVersionInterval()
+	for _, step := range []struct{ changeRate, expectedFactor int }{{5000, 1}, {30_000, 2}, {500_000, maxIntervalFactor}, {0, 1}} {
+		for range 2 * changeRateWindow / TickInterval {
+			c.frontend.counters.ChangeCount += uint64(float64(step.changeRate) * TickInterval.Seconds())
+			c.advanceTime(TickInterval)
+		}
+		require.Equal(t, time.Duration(step.expectedFactor)*interval, c.frontend.getVersionInterval())
+	}
+}
+
 func TestSliceChangePrecedesOverdueVersions(t *testing.T) {
 	c := newSpreadCluster(t, 50)
 	_, err := c.tryWrite(testTenant, newCreatePort(&fathomv1.CreatePort{Name: "unbound"}))
