@@ -34,6 +34,7 @@ recovery and compaction.
 
 ## Failures
 
-Pebble panics or calls `Fatalf` after a failed fsync. Exiting would stop forwarding, so the store recovers the panic,
-refuses further writes, and the hosts stop reporting versions. A corrupt database is moved aside, because a frontend can
+Pebble panics or calls `Fatalf` after a failed write, and exiting would stop forwarding. Recovering the panic in the committing goroutine
+missed those of background flushes. The store now uses `pebblefs.FailStopFS`: after a failure it closes the database,
+and the hosts stop reporting versions. A corrupt database is moved aside, because a frontend can
 recompute its ports and versions. The whole database is read at the start, so that a later compaction is not the first to find the damage.

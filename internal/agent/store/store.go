@@ -3,6 +3,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/pebblefs"
 )
 
 const (
@@ -36,11 +38,12 @@ const (
 // Store is safe for concurrent use.
 type Store struct {
 	database *pebble.DB
-	logger   *slog.Logger
+	failStop *pebblefs.FailStopFS
+	// closeDatabase may be called more than once. The caller holds commitMutex.
+	closeDatabase func() error
 
 	// commitMutex serializes commits, so that the records of a host reach the disk in the order of their creation.
 	commitMutex sync.Mutex
-	failure     error
 
 	queue groupQueue
 }
@@ -49,46 +52,28 @@ type Store struct {
 // empty one: a frontend can recompute all that a host saves.
 func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
 	path := filepath.Join(directory, databaseName)
-	database, err := openDatabase(filesystem, path, logger)
+	store, err := openDatabase(filesystem, path, logger)
 	var errno syscall.Errno
 	isCorrupt := pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno) && !errors.Is(err, errLocked)
 	if err != nil && isCorrupt {
 		quarantinePath := filepath.Join(directory, quarantineName)
 		logger.Error("saved state is corrupt; starting without it", "moved_to", quarantinePath, "error", err)
 		if err = errors.Join(filesystem.RemoveAll(quarantinePath), filesystem.Rename(path, quarantinePath)); err == nil {
-			database, err = openDatabase(filesystem, path, logger)
+			store, err = openDatabase(filesystem, path, logger)
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open saved state in %q: %w", directory, err)
 	}
-	store := &Store{database: database, logger: logger}
 	store.startCommitter()
 	return store, nil
 }
 
 var errLocked = errors.New("directory is in use")
 
-// createDirectory durably creates path and its missing ancestors. Only the owner may read them, because the records
-// contain packet keys.
-func createDirectory(filesystem vfs.FS, path string) error {
-	parentPath := filepath.Dir(path)
-	if _, err := filesystem.Stat(path); !errors.Is(err, fs.ErrNotExist) || parentPath == path {
-		return err
-	}
-	if err := errors.Join(createDirectory(filesystem, parentPath), filesystem.MkdirAll(path, 0o700)); err != nil {
-		return err
-	}
-	parent, err := filesystem.OpenDir(parentPath)
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
-}
-
 // openDatabase opens the database and reads all of it, so that corruption is found now and not by a later compaction.
-func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger) (*pebble.DB, error) {
-	if err := createDirectory(filesystem, path); err != nil {
+func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger) (*Store, error) {
+	if err := pebblefs.CreateDirectory(filesystem, path); err != nil {
 		return nil, err
 	}
 	lock, err := pebble.LockDirectory(path, filesystem)
@@ -98,15 +83,18 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger) (*pebble.
 	if err := lock.Close(); err != nil {
 		return nil, err
 	}
+	failStop := pebblefs.NewFailStopFS(filesystem, func(err error) {
+		logger.Error("saved state is no longer written and versions are no longer reported; restart the agent once the disk works", "error", err)
+	})
 	database, err := pebble.Open(path, &pebble.Options{
-		FS: filesystem, Logger: pebbleLogger{logger}, MemTableSize: memTableBytes, CacheSize: cacheBytes,
+		FS: failStop, Logger: pebblefs.NewLogger(logger), MemTableSize: memTableBytes, CacheSize: cacheBytes,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { logger.Error("saved state is corrupt", "error", info.Details) },
 		},
 	})
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(failStop.GetError(), err)
 	}
 	iterator, err := database.NewIter(nil)
 	if err == nil {
@@ -115,26 +103,27 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger) (*pebble.
 		}
 		err = errors.Join(err, iterator.Close())
 	}
-	if err != nil {
+	// A skipped write can look like corruption, so its cause takes precedence.
+	if err := cmp.Or(failStop.GetError(), err); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	return database, nil
+	return &Store{database: database, failStop: failStop, closeDatabase: sync.OnceValue(database.Close)}, nil
 }
 
 // Close finishes the queued saves and closes the database.
 func (s *Store) Close() error {
 	s.stopCommitter()
-	if err := s.Err(); err != nil {
-		return err // Pebble must not be used after a failed commit, not even to close it.
-	}
-	return s.database.Close()
-}
-
-// Err returns the error of the commit that failed, or nil. After a failure the store refuses every write.
-func (s *Store) Err() error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	return s.failure
+	return errors.Join(s.Err(), s.closeDatabase())
+}
+
+// Err returns the first failure of the disk, or nil. After a failure the store refuses every read and write.
+func (s *Store) Err() error {
+	if err := s.failStop.GetError(); err != nil {
+		return fmt.Errorf("write saved state: %w", err)
+	}
+	return nil
 }
 
 type record struct {
@@ -158,6 +147,9 @@ func listRecords(hostID uint64, state *core.SavedState) [3]record {
 func (s *Store) Load(hostID uint64) (state core.SavedState, err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
+	if err := s.Err(); err != nil {
+		return core.SavedState{}, err
+	}
 	for _, record := range listRecords(hostID, &state) {
 		value, closer, err := s.database.Get(record.key[:])
 		if errors.Is(err, pebble.ErrNotFound) {
@@ -182,39 +174,19 @@ func (s *Store) Replace(hostID uint64, state core.SavedState) error {
 }
 
 // commit writes the batch that fill builds and waits until it is durable.
-func (s *Store) commit(fill func(*pebble.Batch)) (err error) {
+func (s *Store) commit(fill func(*pebble.Batch)) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if s.failure != nil {
-		return s.failure
-	}
-	batch := s.database.NewBatch()
-	fill(batch)
-	defer func() {
-		// Pebble reports a failed write or fsync by a panic or by Logger.Fatalf. The hosts must keep forwarding.
-		if recovered := recover(); recovered != nil {
-			err = fmt.Errorf("%v", recovered)
+	if s.Err() == nil {
+		batch := s.database.NewBatch()
+		fill(batch)
+		if err := errors.Join(batch.Commit(pebble.Sync), batch.Close()); err != nil {
+			s.failStop.RecordFailure(err)
 		}
-		if err != nil {
-			s.failure = fmt.Errorf("write saved state: %w", err)
-			s.logger.Error("saved state is no longer written and versions are no longer reported; restart the agent once the disk works", "error", err)
-			err = s.failure
-		}
-	}()
-	if err := batch.Commit(pebble.Sync); err != nil {
-		return err
 	}
-	return batch.Close()
+	if err := s.Err(); err != nil {
+		// An open database would retry its failing compactions without a delay.
+		return errors.Join(err, s.closeDatabase())
+	}
+	return nil
 }
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("pebble", "message", fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("pebble", "message", fmt.Sprintf(format, arguments...))
-}
-
-func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -77,6 +78,44 @@ func TestFailedSyncFinishesNoSave(t *testing.T) {
 		isFailing.Store(false)
 	}
 	require.Error(t, opened.Close())
+}
+
+// Pebble writes its MANIFEST in a background goroutine, where a panic would end the process.
+func TestFailedManifestWriteFailsLaterSaves(t *testing.T) {
+	var isFailing atomic.Bool
+	opened := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "/data")
+	isFailing.Store(true)
+	var err error
+	for hostID := uint64(0); err == nil && hostID < 100; hostID++ {
+		err = opened.Replace(hostID, core.SavedState{Slice: make([]byte, 1<<20)})
+	}
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	_, err = opened.Load(0)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	require.ErrorIs(t, opened.Close(), syscall.ENOSPC)
+}
+
+func TestFullDiskAtOpenIsNotCorruption(t *testing.T) {
+	filesystem := vfs.NewMem()
+	expected := core.SavedState{Versions: []byte{1}, Slice: []byte{2}, Connections: []byte{3}}
+	before := openStore(t, filesystem, "/data")
+	require.NoError(t, before.Replace(1, expected))
+	require.NoError(t, before.Close())
+	_, err := store.Open(errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "/data", discardLogger)
+	require.ErrorIs(t, err, syscall.ENOSPC)
+	after := openStore(t, filesystem, "/data")
+	defer after.Close()
+	require.Equal(t, expected, loadState(t, after, 1))
 }
 
 func TestCorruptDatabaseIsReplaced(t *testing.T) {
