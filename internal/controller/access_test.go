@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -155,7 +156,13 @@ func testRateLimit(t *testing.T, c *testCluster) {
 		break
 	}
 	c.mustWrite(t, "unlimited", newPortCreation("web", ""))
-	c.mustWrite(t, "limited", newPortCreation("after-backoff", ""))
+	// Controllers can admit a write each before they count the others', and repaying that outlasts client.MaxOverloadDelay.
+	waitUntil(t, func(collect *assert.CollectT) {
+		err := getError(c.client.Write(ctx, newWrite("limited", newPortCreation("after-backoff", ""))))
+		if !assert.NoError(collect, err) {
+			assert.ErrorContains(t, err, "limit of 1 writes per second")
+		}
+	})
 }
 
 func testCertificates(t *testing.T, c *testCluster) {
