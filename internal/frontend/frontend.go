@@ -210,6 +210,7 @@ func (s *server) getMemberInfo() *feedv1.MemberInfo {
 	s.follower.RLock()
 	defer s.follower.RUnlock()
 	info.IsDraining, info.SessionCount = s.core.IsDraining(), uint32(s.core.GetSessionCount())
+	info.Load = s.core.GetLoad()
 	return info
 }
 

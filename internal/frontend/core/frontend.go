@@ -90,6 +90,7 @@ type Frontend struct {
 	rules      ruleIndex
 	thresholds *offload.Thresholds
 	membership membership
+	overload   overloadState
 
 	nextMaintenanceAt time.Duration
 	scratch           updateScratch
@@ -200,6 +201,7 @@ func (f *Frontend) Tick(now, staleness time.Duration) {
 		f.checkAcknowledgementTimeout(session)
 	}
 	f.forgetOldSessions()
+	f.shedOverload()
 	f.rebalanceSessions()
 }
 

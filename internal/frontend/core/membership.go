@@ -51,6 +51,10 @@ type peer struct {
 	servingSince time.Duration
 }
 
+func (p peer) canTakeHosts(now time.Duration) bool {
+	return p.GetLoad() == 0 && now-p.servingSince >= minPeerServingTime
+}
+
 // membership is what the frontend derives from the cluster's membership.
 type membership struct {
 	latest   *feedv1.Membership
@@ -185,7 +189,7 @@ func (f *Frontend) rebalanceSessions() {
 	excessCount, tolerance := len(f.openSessions)-meanCount, meanCount*imbalancePercent/100+imbalanceSlack
 	listPeersBelow := func(count int) []peer {
 		return slices.DeleteFunc(slices.Clone(peers), func(p peer) bool {
-			return int(p.GetSessionCount()) >= count || f.now-p.servingSince < minPeerServingTime
+			return int(p.GetSessionCount()) >= count || !p.canTakeHosts(f.now)
 		})
 	}
 	targets := listPeersBelow(meanCount - tolerance)
