@@ -38,7 +38,24 @@ longer backoff alone did not end the storm. The changes, and those of [session-t
 | `flood.yaml` at 15,000 changes/s, p99 boot / version / offload | 87 / 240 / 72 ms | 75 / 233 / 225 ms |
 
 The harness marks the 50,000/s run invalid: on 100,000 ports that rate deletes nearly every probed flow before it is offloaded.
-The worse offload figure in the last row was not explained.
+
+## Two of those changes were wrong
+
+Both showed at scale 1 on real machines, at 50,000 changes/s (one run each).
+
+**One connection at a time starved the hosts.** Each report on TLS waited for its own turn between the feed and the senders, and flow reports
+waited in that queue: 924 of 1,200 probed flows were not direct within 1 s. The 225 ms above was probably the first sign. Connections now queue their calls, and one
+acquisition of the lock runs them all. With that and fewer TLS messages, every probe went direct, with a p99 of 196 ms.
+
+**The socket did not show the backlog.** In that next run boot p50 rose from 74 to 312 ms and version p99 from 1.8 to 4.7 s. Frontends used 1.2 of 4 cores
+and kept sending 5.6 versions per host and second, so they hardly ever paused. The backlog must have been before their sockets; a small TCP window or the
+network tunnel is the guess. The subscriber now reads up to 8 MiB ahead and that queue is the signal. The version interval also doubles at 20,000 changes/s and
+triples at 40,000, wherever the backlog is.
+
+## One slow machine
+
+At 5,000 changes/s one of 40 frontends had 50% CPU steal and 24,121 of the 24,134 datagram timeouts. It was never stale enough for its hosts to leave, and with 2% of
+them it set every p99. A frontend that stays late for 3 s now redirects its hosts, unless a quarter of the frontends say the same (`core/overload.go`).
 
 ## Memory
 
