@@ -36,3 +36,7 @@ Subscribers follow controllers directly. A controller has about ten of them, and
 
 The first benchmark at 50,000 changes/s and 100 subscribers never finished. The likely cause: subscribers fell behind by more than the log retains, and the
 benchmark's source had no snapshot to give them. It now retains everything.
+
+"A controller has about ten subscribers" was wrong at first. Each subscriber kept the first source that worked, so in one full-size run 51 of 52 followed
+three of the five controllers, and a restarted controller never got any. A subscriber's index in the membership now assigns it a controller, to which it
+returns once that has been fresh in two probes.

@@ -38,19 +38,20 @@ const (
 func (s *Subscriber) Run(ctx context.Context) error {
 	defer s.replaceSubscription(ctx, nil)
 	searchDelay := minSearchDelay
+	balance := &balancer{interval: minRebalanceInterval}
 	for ctx.Err() == nil {
+		var candidate *subscription
+		if s.current == nil || s.current.isFromPeer() || s.current.getDelay() > maxSourceDelay {
+			candidate, searchDelay = s.findSource(ctx), min(2*searchDelay, maxSearchDelay)
+		} else {
+			candidate, searchDelay = s.findAssignedSource(ctx, balance), minSearchDelay
+		}
+		if candidate != nil {
+			s.replaceSubscription(ctx, candidate)
+		}
 		var done <-chan struct{}
 		if s.current != nil {
 			done = s.current.done
-		}
-		if s.current == nil || s.current.isFromPeer() || s.current.getDelay() > maxSourceDelay {
-			if candidate := s.findSource(ctx); candidate != nil {
-				s.replaceSubscription(ctx, candidate)
-				done = candidate.done
-			}
-			searchDelay = min(2*searchDelay, maxSearchDelay)
-		} else {
-			searchDelay = minSearchDelay
 		}
 		select {
 		case <-done:
