@@ -179,14 +179,15 @@ func (h *host) receiveDatagram(source netip.AddrPort, datagram []byte, carried *
 }
 
 // judgeUnreturnedPacket requires that a packet for a binding that has left the host is returned at
-// once. If a fault erased the tombstone, such a packet is held, and may time out.
+// once. If a fault erased the tombstone, such a packet is held before it is returned.
+// It is exempt only if a gateway sends it here again after that hold.
 func (h *host) judgeUnreturnedPacket(datagram []byte, carried *sentPacket) {
 	var header geneve.Header
 	mustSucceed(header.Decode(datagram))
 	switch hasTombstone, hasDeparted := h.departedBindings[header.Destination]; {
 	case !hasDeparted || header.HopCount == geneve.MaxHopCount || h.oracle.getLatestVersion(header.TenantID).isDeleted:
 	case !hasTombstone:
-		carried.isExempt = true
+		carried.isExempt = carried.isExempt || header.Flags&geneve.FlagHeld != 0
 	default:
 		h.recordViolation("protocol", "%s did not return %v for the binding %v, which has left it", h.name, carried, header.Destination)
 	}
