@@ -1,0 +1,45 @@
+# Library contracts
+
+Fault tests reach only the failures that they inject. We therefore read the code against what it relies on: etcd Raft 3.7.0, Pebble 2.1.7,
+Connect, renameio, Go's crypto packages and the socket calls. Findings 1 to 7 each have a test that failed before the fix.
+
+## Fixed
+
+| | Contract | Effect of the mismatch | Fix |
+|---|---|---|---|
+| 1 | Several feed records share one Raft index. | A batch over 16 KiB was applied in parts, and the first part advanced the position. Between parts a gateway could acknowledge changes that it lacked, and a frontend could relay **a snapshot without acknowledged writes**. The feed's tests gave each record its own index. | A batch is applied under one hold of the lock. Readers now wait for a whole log entry; that delay was not measured. |
+| 2 | A name is not an identity. | Request IDs are scoped by tenant name. A token of a re-created tenant could get **the deleted tenant's result**, so its write was acknowledged but not applied. | The write is refused. A scope per token was rejected: a retry with an operator token would apply twice. |
+| 3 | `admission.Queue.Pop` passes over a tenant until `Finish`. | After a quorum loss, a tenant's queued writes beyond 1,000 operations were never answered, and their stream capacity leaked. | All queued writes are listed and refused. |
+| 4 | Raft counts new progress as recently active. | Each rejoin request reset the follower's progress. A leader whose only peer was silent never stepped down, and appended a marker per request. | One uncommitted marker per incarnation and term |
+| 5 | Pebble calls `Fatalf` in background goroutines too. | A failed MANIFEST write ended the agent, and with it forwarding. | The agent's store uses `pebblefs.FailStopFS`, as the controller's does. |
+| 6 | Pebble retries a failed flush without a limit. | On a full disk, opening the agent's store never returned. | The same; it now returns the error. |
+| 7 | Pebble panics if it cannot create a WAL file. | `FailStopFS` passed every `ErrNotExist` through, so a removed directory ended the controller. | Only a removal may find no file. |
+| 8 | Connect's read limit counts encoded bytes. | One stream message of 4 MiB decoded to a heap of 145 MiB, and a tenant may have 256 streams. | `apicodec.Limited` refuses an estimated 16 MiB. It scans only messages over 256 KiB, and the client keeps its batches below that. |
+| 9 | `renameio.WriteFile` keeps an existing mode, and syncs no directory. | A key could stay world-readable. A power loss could remove a finished backup or `ca.key`. | `durable.WriteFile`. The mode is tested; the directory sync is not. |
+
+## No mismatch found
+
+| Area | What was checked |
+|---|---|
+| Raft | Responses follow their write. Snapshot, truncation, entries and hard state are one batch. A configuration change is ignored or applied alike on all replicas. A read needs a committed entry of the term, also with one voter. |
+| Pebble | Batches and iterators are closed, and values are copied first. Snapshots and the manifest sync their directory. |
+| Outcomes | "Not saved" is returned only for a proposal that is in no log, or that a later committed term excludes. The client never downgrades "unknown" without a refusal that covers all attempts. |
+| Nonces | A packet codec counts from a random 96-bit value. A session key has one codec per end, and a direction bit separates their counters. |
+| TLS and tokens | Mutual TLS has no resumption, and verifies chain, role and protocol. Tokens and tags are compared in constant time. Each call open to a tenant token checks the tenant's ID. |
+| Sockets | Partial `sendmmsg`, lengths reset after `recvmmsg`, the segment limits of GSO, the GRO control message, wake-ups of the poller |
+
+## The simulation's oracle
+
+| Change after a failure | Verdict |
+|---|---|
+| A reply that reaches its address's new owner may open a connection (`mayOpen`). | As strict. That delivery is judged itself, and each answer still needs a version that allows the opening direction. |
+| A packet for a departed port is exempt at a host that lost the tombstone. | Too wide: it also excused the first hold, after which a current gateway must deliver. Now only a packet that comes back after a hold is exempt. 10,000 seeds pass. |
+
+## Left
+
+- A tenant that fills its 256 calls can still hold about 4 GiB of decoded requests on a controller.
+- A refusal that is retained from a deleted tenant has no tenant ID. A token of the new tenant gets it for the same request ID and content.
+- `GetStatus` accepts a stale token table, so a controller that has not caught up accepts a revoked operator token for that call.
+- 1,024 idle connections without a certificate block a listener's handshakes for 10 s. gRPC reflection needs no token.
+- `ListFlows` and `ListDropCounters` name unresponsive frontends and gateways to a tenant token.
+- The parent of a new credentials directory is not synced. An agent does not start on a full disk.
