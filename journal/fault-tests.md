@@ -3,6 +3,17 @@
 Unless a line says otherwise, these runs shared one 32-core machine with other work, at a load average of 50 to 480. That
 stresses timeouts, and makes their latencies worthless. [real-machines.md](real-machines.md) has the runs across machines.
 
+| Workload | Runs, each with a fresh seed | Violations | Invalid |
+|---|---|---|---|
+| `faults.yaml`, scale 0.005 or 0.01, over several commits | 70; the last 21 at commit 94e7f9c | 0 | 12 for a late generator; none of the last 21 |
+| `faults-correlated.yaml`, scale 0.005 to 0.02 | 17 | 0 | 3 for a late generator |
+| `soak.yaml --scale 0.005` | 1, with 1,367 faults | 0 | No |
+| `soak.yaml --scale 0.01 --change-rate 3000` | 1, with 1,444 faults and 5.4 million writes | 0 | Yes: a late generator, and two host rollbacks that a simulator bug, since fixed, prevented |
+
+In the second soak, memory, disk, goroutines and open files levelled off in every role, meaning at most 10% growth between the last two thirds.
+Controller memory was closest to that limit: 516, 772 and 837 MB. In the first soak the controller did not level off (80, 115 and 151 MB): its logs
+reach their limits only after about 1.5 million writes, and that run made 50,000.
+
 ## Bugs in Fathom
 
 | Found by | Symptom | Cause | Fix |
@@ -33,6 +44,7 @@ check removed from the agent's receive path.
 | The soak could not show a leak | Faults restarted every process within minutes. | The first process of each role is never restarted, and levels are those of the largest process. |
 | Wipes could accumulate to a majority of the controllers | The next fault did not wait for the last recovery. | Only such wipes are omitted. Omitting every fault during a recovery, the first attempt, gave a slow system an easier test. |
 | A flood left 1 boot probe of 600 to small tenants | Probes were drawn from all changes. | Floods and surges are not probed. |
+| A flood got small tenants' writes refused (83 of 2,561) | All tenants shared one client. | The flooding tenant has its own; none was refused in the next run. |
 | A 5 s surge lasted 70 s | Each change in the driver's backlog got a fresh timeout. | A change expires at its due time plus the timeout, as `not_sent` and with infinite latency. |
 | A frontend's kill seemed to disconnect hosts for 7 s | The figure included the rebalancing after its return. | It ends at the first complete sample after the worst one. Rebalancing still shows in the figure of the next fault. |
 | A slow offload looked like none | The probe ended after 1 s. | It lasts `probes.timeout`, and the report names the cause of each infinite sample. |

@@ -1,5 +1,6 @@
 # Half an hour of random faults. The report says whether memory, disk, goroutines and open files level off.
 # A restart would hide a leak, so the first process of each role has every fault except those that restart it.
+# A controller's logs fill after about 1.5 million writes, so at a small scale add --change-rate 3000.
 extends: faults.yaml
 name: soak
 duration: 30m
