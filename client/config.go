@@ -48,6 +48,14 @@ type Config struct {
 	FailoverTimeout time.Duration `yaml:"failover_timeout,omitempty"`
 }
 
+const configFormatVersion = 1
+
+// configFile is the stored form of a Config. An absent format_version means 1.
+type configFile struct {
+	FormatVersion int `yaml:"format_version"`
+	Config        `yaml:",inline"`
+}
+
 // LoadConfig reads the file at path, or at $FATHOM_CONFIG if path is empty.
 func LoadConfig(path string) (Config, error) {
 	path = cmp.Or(path, os.Getenv(ConfigVariable))
@@ -58,10 +66,8 @@ func LoadConfig(path string) (Config, error) {
 	if err != nil {
 		return Config{}, fmt.Errorf("read client configuration: %w", err)
 	}
-	var config Config
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&config); err != nil && !errors.Is(err, io.EOF) {
+	config, err := decodeConfig(data)
+	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	config.Token = strings.TrimSpace(cmp.Or(os.Getenv(TokenVariable), config.Token))
@@ -71,9 +77,23 @@ func LoadConfig(path string) (Config, error) {
 	return config, nil
 }
 
+func decodeConfig(data []byte) (Config, error) {
+	file := configFile{FormatVersion: 1}
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	// The version is checked first, because a later version may have unknown fields.
+	switch err := decoder.Decode(&file); {
+	case file.FormatVersion != configFormatVersion:
+		return Config{}, fmt.Errorf("format_version %d: expected %d", file.FormatVersion, configFormatVersion)
+	case err != nil && !errors.Is(err, io.EOF):
+		return Config{}, err
+	}
+	return file.Config, nil
+}
+
 // Save writes the configuration to a file that only its owner can read.
 func (c Config) Save(path string) error {
-	data, err := yaml.Marshal(c)
+	data, err := yaml.Marshal(configFile{configFormatVersion, c})
 	if err != nil {
 		return err
 	}

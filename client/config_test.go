@@ -26,13 +26,26 @@ func TestLoadConfig(t *testing.T) {
 	}
 }
 
+func TestSavedConfigHasAFormatVersion(t *testing.T) {
+	t.Setenv(TokenVariable, "")
+	path, saved := filepath.Join(t.TempDir(), "client.yaml"), Config{Endpoints: []string{"192.0.2.1:7400"}, Token: "saved"}
+	require.NoError(t, saved.Save(path))
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Regexp(t, "^format_version: 1\n", string(text))
+	loaded, err := LoadConfig(path)
+	require.NoError(t, err)
+	require.Equal(t, saved, loaded)
+}
+
 func TestLoadConfigNamesTheInvalidField(t *testing.T) {
 	t.Setenv(TokenVariable, "")
 	for text, expected := range map[string]string{
-		"":                              "endpoints: at least one",
-		"token: t":                      "endpoints: at least one",
-		"{endpoints: [host], token: t}": `endpoints[0] "host"`,
-		"endpoints: ['h:1']":            "token: required",
+		"":                                  "endpoints: at least one",
+		"token: t":                          "endpoints: at least one",
+		"{endpoints: [host], token: t}":     `endpoints[0] "host"`,
+		"endpoints: ['h:1']":                "token: required",
+		"{new_field: 1, format_version: 2}": "format_version 2: expected 1",
 		"{endpoints: ['h:1'], token: t, tokn: t}":     "tokn",
 		"{endpoints: ['h:1'], token: t, timeout: 1m}": `timeout "1m0s"`,
 	} {
