@@ -2,7 +2,8 @@
 package output
 
 import (
-	"encoding/json"
+	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -50,7 +51,7 @@ func convertValue(field protoreflect.FieldDescriptor, value protoreflect.Value) 
 	case field.Message() != nil:
 		return FromMessage(value.Message().Interface())
 	case field.Kind() == protoreflect.Uint64Kind && (name == "id" || strings.HasSuffix(name, "_id")):
-		return value.String()
+		return strconv.FormatUint(value.Uint(), 10)
 	default:
 		return value.Interface()
 	}
@@ -63,14 +64,6 @@ func (o Object) get(path string) any {
 		return child.get(rest)
 	}
 	return o[name]
-}
-
-// WriteJSON writes the object and a newline.
-func (o Object) WriteJSON(writer io.Writer) error {
-	encoder := json.NewEncoder(writer)
-	encoder.SetIndent("", "  ")
-	encoder.SetEscapeHTML(false)
-	return encoder.Encode(o)
 }
 
 // Table selects part of an Object for text output.
@@ -86,7 +79,9 @@ type Table struct {
 // WriteTables writes the tables with empty lines between them. It omits a table
 // without rows unless it is the first.
 func (o Object) WriteTables(writer io.Writer, tables ...Table) error {
-	aligner := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	// A tabwriter writes each cell and its padding separately.
+	buffered := bufio.NewWriter(writer)
+	aligner := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
 	for i, table := range tables {
 		rows := []any{o}
 		if table.List != "" {
@@ -103,7 +98,7 @@ func (o Object) WriteTables(writer io.Writer, tables ...Table) error {
 		}
 		writeRows(aligner, rows, strings.Fields(table.Columns))
 	}
-	return aligner.Flush()
+	return cmp.Or(aligner.Flush(), buffered.Flush())
 }
 
 // writeRows writes a heading and the rows or, without columns, a line per scalar row.

@@ -1,0 +1,76 @@
+package output
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"io"
+	"maps"
+	"slices"
+)
+
+// WriteJSON writes the object with sorted keys and indentation, and a newline.
+func (o Object) WriteJSON(writer io.Writer) error {
+	w := &jsonWriter{output: bufio.NewWriterSize(writer, 64<<10)}
+	w.leafEncoder = json.NewEncoder(&w.leaf)
+	w.leafEncoder.SetEscapeHTML(false)
+	w.writeValue(o, 0)
+	w.writeLineBreak(0)
+	return cmp.Or(w.err, w.output.Flush())
+}
+
+// jsonWriter leaves only the leaf values to encoding/json, whose encoding of
+// maps and separate indentation pass would dominate the time of a long list.
+type jsonWriter struct {
+	output      *bufio.Writer
+	leaf        bytes.Buffer
+	leafEncoder *json.Encoder
+	err         error
+}
+
+func (w *jsonWriter) writeValue(value any, depth int) {
+	switch value := value.(type) {
+	case Object:
+		names := slices.AppendSeq(make([]string, 0, 16), maps.Keys(value))
+		slices.Sort(names)
+		w.writeElements("{", "}", len(names), depth, func(index int) {
+			// A field name is an identifier, which needs no escaping.
+			w.writeText(`"`, names[index], `": `)
+			w.writeValue(value[names[index]], depth+1)
+		})
+	case []any:
+		w.writeElements("[", "]", len(value), depth, func(index int) { w.writeValue(value[index], depth+1) })
+	default:
+		w.leaf.Reset()
+		w.err = cmp.Or(w.err, w.leafEncoder.Encode(value))
+		w.writeText(string(bytes.TrimSuffix(w.leaf.Bytes(), []byte("\n"))))
+	}
+}
+
+func (w *jsonWriter) writeElements(opening, closing string, count, depth int, writeElement func(index int)) {
+	w.writeText(opening)
+	for index := range count {
+		w.writeLineBreak(depth + 1)
+		writeElement(index)
+		if index < count-1 {
+			w.writeText(",")
+		} else {
+			w.writeLineBreak(depth)
+		}
+	}
+	w.writeText(closing)
+}
+
+func (w *jsonWriter) writeLineBreak(depth int) {
+	w.writeText("\n")
+	for range depth {
+		w.writeText("  ")
+	}
+}
+
+func (w *jsonWriter) writeText(parts ...string) {
+	for _, part := range parts {
+		_, _ = w.output.WriteString(part) // Flush returns the error.
+	}
+}
