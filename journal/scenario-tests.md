@@ -27,16 +27,16 @@ All are fixed.
 | `TestFlowFollowsRouteChanges` | After a change of next hop, 8 of 9 heavy flows were still on the gateways after 45 s. | The rule for the old next hop's replies still resolved inbound, and hid the outbound packets from the meter. | The frontend withdraws it. Replies from a port other than the next hop stay on the gateways. |
 | About 1 in 5 tests | A new cluster dropped its first 1 to 3 packets with `no_gateway`, after a version was in force. | A frontend was ready before it knew a gateway. | Readiness waits for one, for up to 5 s. |
 | `TestRateNearTheThresholdDoesNotFlap` on a busy machine | A direct path within one host fell back to the gateways. | The agent's own stall counted as the next hop's silence. | A timeout needs a repeated request; see `TestPausedAgentKeepsItsDirectPaths`. |
+| `TestDiagnosticCommandsShowLiveStateWithoutAQuorum` | `fathom flow list --tenant` showed an echoed flow once or twice. This was first taken for an error in the test. | Each end that had crossed the threshold listed it. | The controller keeps the heavier end. |
 | `TestConcurrentStartsLaunchOneProcess` in `internal/devcluster` | A running controller was reported as exited. | Concurrent starts recorded the ID of a process that had failed to bind. | A lock on the cluster directory. |
 
 ## Wrong guesses
 
-Five failures were errors in the tests:
+Four failures were errors in the tests:
 
 - A port's packets to itself are never offloaded, so only the first hop of a routing loop can be direct.
 - Data in socket buffers arrives after a partition. A test of an interrupted transfer must make its change where it cannot have been sent.
 - A cut-off source that also sends revoked traffic is rejected continually, which keeps its permitted traffic on the gateways. Nothing is lost.
-- `fathom flow list --tenant` shows an echoed flow once for each end that has crossed the threshold, so its row count is not fixed.
 - A restore removes the VMs of a discarded tenant, so their flows stop instead of being dropped.
 
 The first appearance of the frontends' cycle, a lag of 63 s, was blamed on the machine's load.

@@ -29,8 +29,8 @@ func (s *server) ListFlows(ctx context.Context, request *fathomv1.ListFlowsReque
 	if err != nil {
 		return nil, err
 	}
-	// Without a host or port filter, both ends would list the same flow.
-	filter := &queryv1.FlowsRequest{Limit: uint32(limit), InitiatorsOnly: request.GetHost() == "" && request.GetPort() == ""}
+	// A flow has a rule at each end. A host or port filter must match either end.
+	filter := &queryv1.FlowsRequest{Limit: 2 * uint32(limit), InitiatorsOnly: request.GetHost() == "" && request.GetPort() == ""}
 	if filter.TenantId, filter.PortId, err = s.resolveFilter(ctx, request.GetTenant(), request.GetPort()); err != nil {
 		return nil, err
 	}
@@ -46,14 +46,34 @@ func (s *server) ListFlows(ctx context.Context, request *fathomv1.ListFlowsReque
 	}
 	answers := slices.Collect(s.queryMembers(ctx, auth.RoleFrontend, &queryv1.Request{Query: &queryv1.Request_Flows{Flows: filter}}))
 	response := &fathomv1.ListFlowsResponse{StalenessMs: s.getStalenessMs(answers...), Unresponsive: listUnresponsive(answers)}
-	var flows []*queryv1.Flow
+	var rules []*queryv1.Flow
 	for _, answer := range answers {
-		flows = append(flows, answer.response.GetFlows().GetFlows()...)
+		rules = append(rules, answer.response.GetFlows().GetFlows()...)
 		response.TotalCount += answer.response.GetFlows().GetTotalCount()
 	}
-	slices.SortFunc(flows, func(a, b *queryv1.Flow) int { return cmp.Compare(b.GetBytesPerSecond(), a.GetBytesPerSecond()) })
+	flows := mergeRules(rules)
+	response.TotalCount -= uint64(len(rules) - len(flows))
 	response.Flows = s.describeFlows(getCaller(ctx), flows[:min(len(flows), limit)])
 	return response, nil
+}
+
+// mergeRules sorts rules by descending rate, and returns the heavier rule of each flow.
+func mergeRules(rules []*queryv1.Flow) (flows []*queryv1.Flow) {
+	type endpoint struct {
+		portID uint64
+		prefix netip.Prefix
+	}
+	slices.SortFunc(rules, func(a, b *queryv1.Flow) int { return cmp.Compare(b.GetBytesPerSecond(), a.GetBytesPerSecond()) })
+	isListed := make(map[[2]endpoint]bool, len(rules))
+	for _, rule := range rules {
+		local := endpoint{rule.GetPortId(), decodePrefix(rule.GetLocalPrefix())}
+		remote := endpoint{rule.GetPeerPortId(), decodePrefix(rule.GetRemotePrefix())}
+		if !isListed[[2]endpoint{remote, local}] {
+			isListed[[2]endpoint{local, remote}] = true
+			flows = append(flows, rule)
+		}
+	}
+	return flows
 }
 
 // resolveFilter returns the IDs of a tenant and one of its ports, or 0 for an

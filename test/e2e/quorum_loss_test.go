@@ -41,6 +41,7 @@ func TestDiagnosticCommandsShowLiveStateWithoutAQuorum(t *testing.T) {
 	flows := l.runCommand(0, "flow", "list", "--host", formatHostName(n.clientHost))
 	require.Len(t, flows["flows"], 1)
 	require.Subset(t, flows["flows"].([]any)[0], map[string]any{"tenant": n.name, "port": "client", "peer_port": "server"})
+	require.Len(t, l.runCommand(0, "flow", "list", "--tenant", l.tenants[1].name)["flows"], 1, "rows for a flow that is heavy in both directions")
 	host := l.runCommand(0, "host", "get", formatHostName(n.clientHost))
 	require.Equal(t, true, host["connected"])
 	require.Len(t, host["direct_rules"], 1)

@@ -848,7 +848,8 @@ func (x *ListFlowsRequest) GetLimit() uint32 {
 type ListFlowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Flows []*Flow                `protobuf:"bytes,1,rep,name=flows,proto3" json:"flows,omitempty"`
-	// The number of matching flows before the limit.
+	// The number of matching flows before the limit. If it exceeds the limit, a
+	// flow that is heavy in both directions may count twice.
 	TotalCount  uint64 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	StalenessMs uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// Frontends that did not answer; their flows are missing.
@@ -915,7 +916,7 @@ func (x *ListFlowsResponse) GetUnresponsive() []string {
 	return nil
 }
 
-// Flow is one direct rule on one host.
+// Flow is an offloaded flow, as the direct rule at one of its ends describes it.
 type Flow struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Tenant         string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`

@@ -920,7 +920,7 @@ type FlowsRequest struct {
 	PortId   uint64 `protobuf:"varint,3,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
 	// 0 means 1,000. At most 10,000.
 	Limit uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Omits rules that are not initiators, so that a flow is usually listed once.
+	// Omits rules that are not initiators.
 	InitiatorsOnly bool `protobuf:"varint,5,opt,name=initiators_only,json=initiatorsOnly,proto3" json:"initiators_only,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

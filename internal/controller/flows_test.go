@@ -1,0 +1,24 @@
+package controller
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+)
+
+func TestMergeRulesKeepsTheHeavierEndOfEachFlow(t *testing.T) {
+	encodePrefix := func(address string) []byte {
+		encoded, err := netip.MustParsePrefix(address + "/32").MarshalBinary()
+		require.NoError(t, err)
+		return encoded
+	}
+	newRule := func(portID uint64, local string, peerPortID uint64, remote string, rate uint64) *queryv1.Flow {
+		return &queryv1.Flow{PortId: portID, LocalPrefix: encodePrefix(local), PeerPortId: peerPortID, RemotePrefix: encodePrefix(remote), BytesPerSecond: rate}
+	}
+	request, reply := newRule(1, "10.0.0.1", 2, "10.0.0.2", 30), newRule(2, "10.0.0.2", 1, "10.0.0.1", 40)
+	otherAddress, otherTenant := newRule(1, "10.0.0.3", 2, "10.0.0.2", 20), newRule(3, "10.0.0.1", 4, "10.0.0.2", 10)
+	require.Equal(t, []*queryv1.Flow{reply, otherAddress, otherTenant}, mergeRules([]*queryv1.Flow{otherTenant, request, otherAddress, reply}))
+}
