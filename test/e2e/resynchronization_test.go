@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -32,9 +33,14 @@ func (c *cluster) compactLogs() {
 		creations, deletions = append(creations, creation), append(deletions, newRuleDeletion(rule.Name))
 	}
 	write := func(operations ...*fathomv1.Operation) {
-		// The controllers tell this tenant to retry while the frontends lag.
+		// The controllers tell this tenant to retry while the frontends lag. Any other error fails the test.
 		request := &fathomv1.WriteRequest{Tenant: "padding", RequestId: client.NewRequestID(), Operations: operations}
-		c.waitUntil(func(t *assert.CollectT) { require.NoError(t, getError(c.api.Write(c.t.Context(), request))) })
+		var err error
+		c.waitUntil(func(t *assert.CollectT) {
+			_, err = c.api.Write(c.t.Context(), request)
+			require.NotEqual(t, connect.CodeResourceExhausted, connect.CodeOf(err), err)
+		})
+		require.NoError(c.t, err)
 	}
 	write(newTenantCreation(ipv4.subnet))
 	write(creations...)
