@@ -51,9 +51,7 @@ func newClusterRestoreCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if len(controllers) > 0 {
-			file.Members = bootstrap.ListMembers(controllers)
-		}
+		file.Members = bootstrap.ListMembers(controllers)
 		backup, err := os.Open(arguments[0])
 		if err != nil {
 			return err
@@ -65,7 +63,7 @@ func newClusterRestoreCommand() *cobra.Command {
 		"the backup are discarded. Versions and IDs continue above any that were issued."
 	s.flags.StringVar(&credentialsDirectory, "credentials", "", "the controller's credentials `directory`")
 	s.flags.StringVar(&dataDirectory, "data-dir", "", "the controller's data `directory`, which must be empty")
-	s.flags.StringSliceVar(&specifications, "controller", nil, "a member after the restore, repeatable (default: the initial members): "+controllerSyntax)
+	s.flags.StringSliceVar(&specifications, "controller", nil, "a member after the restore, repeatable (default: the backup's members): "+controllerSyntax)
 	requireFlags(command, "credentials", "data-dir")
 	return command
 }

@@ -113,7 +113,7 @@ type RestoreConfig struct {
 	// Name is the member that will use DataDirectory, which must be empty.
 	Name          string
 	DataDirectory string
-	// Bootstrap lists the members of the new epoch.
+	// Bootstrap lists the members of the new epoch. If it lists none, they are the backup's.
 	Bootstrap Bootstrap
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
@@ -138,9 +138,19 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 	if _, err := directory.DiscardData(); err != nil {
 		return 0, err
 	}
-	backupEpoch, err := importSnapshots(directory, config.Bootstrap.ShardCount, input)
+	backupEpoch, roster, err := importSnapshots(directory, config.Bootstrap.ShardCount, input)
 	if err != nil {
 		return 0, err
+	}
+	if len(config.Bootstrap.Members) == 0 {
+		for _, member := range roster.GetMembers() {
+			if !member.IsLeaving {
+				config.Bootstrap.Members = append(config.Bootstrap.Members, Member{Name: member.Name, PeerAddress: member.PeerAddress})
+			}
+		}
+		if err := config.validateMembers(); err != nil {
+			return 0, err
+		}
 	}
 	cluster, err := newCluster(config.Bootstrap, chooseEpoch(backupEpoch))
 	if err != nil {
@@ -150,14 +160,24 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 	return cluster.Roster.Epoch, directory.WriteManifest(&shardv1.Manifest{MemberName: config.Name, Cluster: cluster})
 }
 
+func (c RestoreConfig) validateMembers() error {
+	var names []string
+	for _, member := range c.Bootstrap.Members {
+		names = append(names, member.Name)
+	}
+	if !slices.Contains(names, c.Name) {
+		return newInvalidArgumentError("name %q is not among the members %q", c.Name, names)
+	}
+	return c.Bootstrap.Validate()
+}
+
 // validateRestore checks config against the backup's header.
 func validateRestore(config RestoreConfig, input backupReader) error {
 	bootstrap := config.Bootstrap
-	if err := bootstrap.Validate(); err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(bootstrap.Members, func(member Member) bool { return member.Name == config.Name }) {
-		return newInvalidArgumentError("name %q is not among the bootstrap members", config.Name)
+	if len(bootstrap.Members) > 0 {
+		if err := config.validateMembers(); err != nil {
+			return err
+		}
 	}
 	header := new(shardv1.BackupHeader)
 	switch err := protodelim.UnmarshalFrom(input, header); {
@@ -172,28 +192,28 @@ func validateRestore(config RestoreConfig, input backupReader) error {
 	return nil
 }
 
-// importSnapshots stores the backup's snapshots and returns their highest epoch.
-func importSnapshots(directory *storage.Directory, shardCount int, input backupReader) (epoch uint64, err error) {
+// importSnapshots stores the backup's snapshots and returns their highest epoch, and the roster of shard 0.
+func importSnapshots(directory *storage.Directory, shardCount int, input backupReader) (epoch uint64, roster *shardv1.Roster, err error) {
 	store, err := directory.OpenStore(slog.Default(), func(error) {})
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
 	var updates []storage.Update
 	for shardIndex := shardCount - 1; shardIndex >= 0; shardIndex-- {
 		snapshot := new(shardv1.Snapshot)
 		if err := protodelim.UnmarshalFrom(input, snapshot); err != nil || snapshot.File == nil || snapshot.State == nil {
-			return 0, newInvalidArgumentError("the backup is truncated or damaged at shard %d", shardIndex)
+			return 0, nil, newInvalidArgumentError("the backup is truncated or damaged at shard %d", shardIndex)
 		}
 		if snapshot.File, err = store.ImportSnapshot(snapshot.File, input); err != nil {
-			return 0, fmt.Errorf("restore shard %d: %w", shardIndex, err)
+			return 0, nil, fmt.Errorf("restore shard %d: %w", shardIndex, err)
 		}
-		epoch = max(epoch, snapshot.State.Epoch)
+		epoch, roster = max(epoch, snapshot.State.Epoch), snapshot.State.Roster
 		hardState := &raftpb.HardState{Term: &snapshot.Term, Commit: &snapshot.Index}
 		updates = append(updates, storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true})
 	}
 	if err := input.verifyDigest(); err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	return epoch, store.Write(updates)
+	return epoch, roster, store.Write(updates)
 }

@@ -138,6 +138,8 @@ func TestRestoreRefusesInvalidInput(t *testing.T) {
 	}
 	config.Name = "other"
 	require.ErrorContains(t, restore(config, backup), `name "other"`)
+	config.Bootstrap.Members = nil
+	require.ErrorContains(t, restore(config, backup), `name "other" is not among the members ["controller-1"]`)
 	config = n.newRestoreConfig()
 	config.Bootstrap.ShardCount = 3
 	require.ErrorContains(t, restore(config, backup), "with 2 shards, expected")

@@ -98,7 +98,8 @@ func (c *cluster) addProcess(role inventory.Role) inventory.Process {
 	if role == inventory.Gateway {
 		added.Arguments = append(added.Arguments, "--underlay-address", added.Address.String())
 	} else {
-		added.Arguments = append(added.Arguments, "--data-dir", filepath.Join("data", added.Name),
+		added.DataDirectory = filepath.Join("data", added.Name)
+		added.Arguments = append(added.Arguments, "--data-dir", added.DataDirectory,
 			"--api-address", added.Address.String(), "--peer-address", getAddress(1).String(), "--feed-address", getAddress(2).String())
 	}
 	c.Processes = append(c.Processes, added)

@@ -16,11 +16,13 @@ import (
 
 const backupFileName = "backup"
 
-// restoreBackup follows the operator's procedure.
-func (c *cluster) restoreBackup() {
+func (c *cluster) restoreBackup() { c.restoreBackupOn(c.ListNames(inventory.Controller)...) }
+
+// restoreBackupOn follows the operator's procedure.
+func (c *cluster) restoreBackupOn(controllers ...string) {
 	c.t.Helper()
 	c.recording.hasNewEpoch = true
-	restart, directory := c.kill(c.ListNames(inventory.Controller)...), c.getDataDirectory("controller-1")
+	restart, directory := c.kill(controllers...), c.getDataDirectory("controller-1")
 	require.NoError(c.t, os.RemoveAll(directory))
 	c.runCommand(0, "cluster", "restore", backupFileName, "--credentials", "controller-1", "--data-dir", directory)
 	restart()
@@ -72,7 +74,12 @@ func TestHostsConvergeAfterARestore(t *testing.T) {
 		require.Greater(t, restored.Version, uint64(150))
 		l.waitUntilInForce(&fathomv1.WriteResponse{TenantId: n.id, Version: restored.Version})
 	}
-	requireNoDelivery(history.Now(), append(discardedFlows, addressFlows...)...)
+	convergenceTime := history.Now()
+	requireNoDelivery(convergenceTime, append(discardedFlows, addressFlows...)...)
+	// The restore removes this flow's VM, so the flow need not keep sending.
+	for _, packet := range discardedTenantFlow.listExchanges(t, convergenceTime, history.Now()) {
+		require.Empty(t, packet.requests, "packet of the discarded tenant")
+	}
 	discardedTenantFlow.requireIsolation(discardedTenant.id)
 	for index, n := range l.tenants {
 		successor := n.bootVM(newPortCreation("discarded", n.serverHost, n.getAddress(30)))
@@ -114,6 +121,26 @@ func TestTrafficResumesAfterARestoreFromBeforeAKeyRotation(t *testing.T) {
 	convergenceTime := l.waitForPaths()
 	l.rotateKey()
 	l.requireNoLoss(convergenceTime)
+}
+
+func TestRestoreDefaultsToTheMembersOfTheBackup(t *testing.T) {
+	l := startCluster(t, devcluster.Size{}).startTraffic()
+	added := l.addProcess(inventory.Controller)
+	l.kill("controller-3")
+	l.runCommand(0, "cluster", "replace", "controller-3", added.Name+"="+added.Address.String(), "--from", "controller-1", "--credentials", added.Name)
+	l.startProcesses(added.Name)
+	members := []string{"controller-1", "controller-2", added.Name}
+	l.waitForBalancedVoters(members...)
+	l.runCommand(0, "cluster", "backup", backupFileName)
+
+	l.kill(members...)
+	for _, name := range members {
+		require.NoError(t, os.RemoveAll(l.getDataDirectory(name)))
+	}
+	l.restoreBackupOn(members...)
+	l.waitForBalancedVoters(members...)
+	l.requireProgress()
+	l.requireNoLoss(0)
 }
 
 func TestRecoveryFromOneSurvivorLosesNoPacket(t *testing.T) {
