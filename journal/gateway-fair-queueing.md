@@ -11,6 +11,7 @@ its capacity, for 1 s. A second tenant sends 5,000 packets/s. Median and range o
 | The socket's queue alone (bare forwarder) | 163 (148-188) | 77% (75-81) |
 | Queues per tenant in the worker, served in turn | 20 (20-22) | 23% (19-32) |
 | Plus a socket filter once the tenant's queue is full | 114 (95-115) | 5.0% (1.8-7.4) |
+| Plus starting the filter when the socket grows while it is read (nine later runs) | 110 (93-144) | 0 in every run |
 
 Queues per tenant looked sufficient at four times the capacity, where the second tenant lost nothing. But reading a packet only to drop it costs about
 a fifth of forwarding it, so throughput had already halved there, and at eight times the worker did little but read.

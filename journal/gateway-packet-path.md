@@ -25,7 +25,7 @@ which takes user time from 2.6 to 1.4 µs. Its first version left the tenant in 
 `BenchmarkForwarder/many-small` from 2,601 (2,027-2,784) to 1,616 (1,407-2,087) ns, on a heavily loaded machine. A verdict cache was not built:
 1,000,000 light flows would miss in it as they do in the tables.
 
-Light flows reach 76 to 83% of the bare forwarder, depending on the set of runs, and 72% at full size. Four fifths of the time is the kernel's, which
+Light flows reach 76 to 84% of the bare forwarder, depending on the set of runs, and 72% at full size. Four fifths of the time is the kernel's, which
 only [AF_XDP](af-xdp.md) reduces.
 
 ## Changes during forwarding

@@ -24,15 +24,18 @@ There are 500 ports on 10 or 50 hosts. One network has half of them and ten have
 
 Median, and in parentheses the worst, of three runs. Times are p50 / p99 in milliseconds.
 
-| 50 hosts, commit 87e5712 | OVN | Fathom |
-|---|---|---|
-| Working port | 111 (118) / 142 (162) | 4.1 (4.1) / 7.8 (13.9) |
-| Rule change, enforced | not observed | 1.7 (1.8) / 5.5 (5.8) |
-| Rule change, reported | 46 (60) / 59 (71) | 18 (18) / 36 (38) |
-| Changes/s | 300 (300); 450 failed | 10,000 (10,000) |
-| Memory per host, MB | 59 (59) | 42 (42) |
-| Memory of the central processes, MB | 81 (83) | 329 (331) |
+| | OVN, 10 hosts | Fathom, 10 hosts | OVN, 50 hosts | Fathom, 50 hosts |
+|---|---|---|---|---|
+| Working port | 123 (131) / 177 (198) | 4.1 (4.3) / 7.3 (8.0) | 111 (118) / 142 (162) | 4.1 (4.1) / 7.8 (13.9) |
+| Rule change, enforced | not observed | 1.9 (2.2) / 5.9 (6.4) | not observed | 1.7 (1.8) / 5.5 (5.8) |
+| Rule change, reported | 43 (51) / 57 (73) | 9.7 (11) / 28 (28) | 46 (60) / 59 (71) | 18 (18) / 36 (38) |
+| Changes/s | 600 (600; best 800) | 30,000, in invalid runs | 300 (300) | 10,000 (10,000) |
+| Memory per host, MB | 68 (68) | 42 (43) | 59 (59) | 42 (42) |
+| Memory of central processes, MB | 71 (72) | 317 (320) | 81 (83) | 329 (331) |
 
-At 25,000 changes/s Fathom's p99s stayed under 540 ms in all three runs, but two were invalid because the load generator, on the same cores, was late.
-Reporting is less than 2x faster at p99, because frontends coalesce version messages.
+Fathom's rate runs share their cores with the load generator. At 10 hosts only 30,000/s was run: every p99 was under 160 ms with no violation, but all three
+runs are invalid because 1.1 to 2.1% of probes were sent late (the limit is 1%). At 50 hosts and 25,000/s every p99 was under 540 ms, but the generator was late in two of three runs.
+The 10-host runs are of commit e851ec8, and the 50-host runs of 87e5712.
+
+Reporting is only about 2x faster at p99, against a goal of 5x, because frontends coalesce version messages.
 OVN's 50 hosts compete for 16 cores, so these are not its limits on real hosts; neither are Fathom's.
