@@ -1,10 +1,14 @@
 .PHONY: build test lint demo generate
 
+GO_TEST ?= go test
+
 build:
 	go build -o bin/ ./cmd/...
 
+# Each end-to-end package starts as many clusters as the machine has cores for, so it runs alone.
 test:
-	go test -timeout 60m ./...
+	$(GO_TEST) -p 4 -timeout 30m $$(go list ./... | grep -v /test/e2e)
+	$(GO_TEST) -p 1 -timeout 60m ./test/e2e/...
 
 lint:
 	go vet ./...

@@ -1,3 +1,4 @@
+// Package sessionv1 is the protocol between a host and its frontend.
 package sessionv1
 
 const (
