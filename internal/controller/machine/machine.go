@@ -61,21 +61,22 @@ func (b *base) GetRequestLogSize() int {
 // executeOnce returns the retained result of the request, or else calls execute
 // and retains its result. Refusals are retained too: a delayed copy of a
 // refused request must not take effect when the state has changed.
-func (b *base) executeOnce(header *commandv1.Header, execute func() (*commandv1.Result, error)) *commandv1.Result {
+// A new refusal records tenantID, which is 0 for a request without an existing tenant.
+func (b *base) executeOnce(header *commandv1.Header, tenantID uint64, execute func() (*commandv1.Result, error)) *commandv1.Result {
 	key := requestlog.Key(header.GetKey())
 	if contentHash, encoded, ok := b.requests.Find(key); ok {
 		if contentHash != header.GetContentHash() {
-			return &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, errRequestIDReused)}
+			return &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, errRequestIDReused), RefusedTenantId: tenantID}
 		}
 		result := &commandv1.Result{}
 		mustSucceed(result.UnmarshalVT(encoded))
 		return result
 	}
-	result := &commandv1.Result{Error: header.GetRefusal()}
+	result := &commandv1.Result{Error: header.GetRefusal(), RefusedTenantId: tenantID}
 	if result.GetError() == nil {
 		var err error
 		if result, err = execute(); err != nil {
-			result = &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err)}
+			result = &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err), RefusedTenantId: tenantID}
 		}
 	}
 	b.requests.Add(key, header.GetContentHash(), result)

@@ -88,7 +88,7 @@ func (s *System) applyEntry(entry *shard.Entry) {
 	var change *statev1.RegistryChange
 	if command.GetHeader() != nil {
 		s.requests.AdvanceClock(entry.Time)
-		entry.Result = s.executeOnce(command.GetHeader(), func() (result *commandv1.Result, err error) {
+		entry.Result = s.executeOnce(command.GetHeader(), 0, func() (result *commandv1.Result, err error) {
 			result, change, err = s.execute(entry, &command)
 			return result, err
 		})

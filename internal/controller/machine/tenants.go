@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -154,7 +155,8 @@ func (t *Tenants) applyEntry(entry *shard.Entry) {
 			result.Writes[index] = &commandv1.Result{Error: failure}
 			continue
 		}
-		result.Writes[index] = t.executeOnce(write.GetHeader(), func() (*commandv1.Result, error) {
+		tenant, _ := t.FindSummary(requests[index].GetTenant())
+		retained := t.executeOnce(write.GetHeader(), tenant.ID, func() (*commandv1.Result, error) {
 			written, err := t.executeWrite(entry, write, &requests[index])
 			if err != nil {
 				return nil, err
@@ -167,9 +169,7 @@ func (t *Tenants) applyEntry(entry *shard.Entry) {
 			records = append(records, &feed.Record{Index: entry.Index, RegistryIndex: write.GetRegistryIndex(), Data: data})
 			return convertResult(written), nil
 		})
-		if isForeignResult(write, result.Writes[index]) {
-			result.Writes[index] = &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, errForeignRequestID)}
-		}
+		result.Writes[index] = convertRetainedResult(write.GetTokenTenantId(), retained)
 	}
 	if barrier := command.GetHostBarrier(); barrier != nil {
 		t.barrierRegistryIndex = max(t.barrierRegistryIndex, barrier.GetRegistryIndex())
@@ -179,9 +179,14 @@ func (t *Tenants) applyEntry(entry *shard.Entry) {
 	t.advancePosition(entry.Index, records)
 }
 
-// isForeignResult reports whether a tenant token's write found a result that is retained from a deleted tenant of the same name.
-func isForeignResult(write *commandv1.Write, result *commandv1.Result) bool {
-	return write.GetTokenTenantId() != 0 && result.GetWrite() != nil && result.GetWrite().GetTenantId() != write.GetTokenTenantId()
+// convertRetainedResult returns the answer to a token of tokenTenantID, which is 0 for an operator, and may modify
+// retained. A tenant token gets neither a result nor a refusal that was retained before its tenant existed.
+func convertRetainedResult(tokenTenantID uint64, retained *commandv1.Result) *commandv1.Result {
+	if tokenTenantID != 0 && tokenTenantID != cmp.Or(retained.GetWrite().GetTenantId(), retained.GetRefusedTenantId()) {
+		return &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, errForeignRequestID)}
+	}
+	retained.RefusedTenantId = 0 // Only the request log keeps it.
+	return retained
 }
 
 // checkAttempt returns a failure that depends on the attempt, not on the request, and so is not retained.

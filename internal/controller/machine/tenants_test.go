@@ -97,3 +97,19 @@ func TestLaterFormatVersionIsNotApplied(t *testing.T) {
 	header, _ := (&commandv1.SnapshotChunk{Header: &commandv1.SnapshotHeader{FormatVersion: FormatVersion + 1}}).MarshalVT()
 	require.ErrorContains(t, m.Restore(m.position, bytes.NewReader(append([]byte{byte(len(header))}, header...))), "format version")
 }
+
+func TestRetainedRefusalDoesNotReachALaterTenant(t *testing.T) {
+	m := newTestTenants(t)
+	first, _ := m.FindSummary("acme")
+	write, otherContent := m.newWrite("refused", newPortDeletion("web")), m.newWrite("refused", newPortDeletion("db"))
+	refusal := m.applyWrite(write).Error
+	write.TokenTenantId, otherContent.TokenTenantId = first.ID, first.ID
+	require.True(t, refusal.EqualVT(m.applyWrite(write).Error), "a retry with the first tenant's token")
+	require.Contains(t, m.applyWrite(otherContent).Error.GetMessage(), "different content")
+
+	m.applyWrite(m.newWrite("delete", &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}))
+	second := m.applyWrite(m.newWrite("recreate", &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}}))
+	m.reload()
+	write.TokenTenantId = second.Write.TenantId
+	require.Contains(t, m.applyWrite(write).Error.GetMessage(), "deleted tenant")
+}

@@ -657,17 +657,19 @@ func (x *PacketKeyStep) GetSecret() []byte {
 	return nil
 }
 
-// Result is retained for the retries of a request. One field is set.
+// Result is retained for the retries of a request. One of fields 1 to 6 is set.
 type Result struct {
-	state         protoimpl.MessageState               `protogen:"open.v1"`
-	Error         *v1.WriteError                       `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	Write         *v1.WriteResponse                    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
-	Enrollment    *v1.EnrollHostsResponse              `protobuf:"bytes,3,opt,name=enrollment,proto3" json:"enrollment,omitempty"`
-	Host          *v1.HostWriteResponse                `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
-	Token         *v1.TokenWriteResponse               `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
-	PacketKey     *v1.AdvancePacketKeyRotationResponse `protobuf:"bytes,6,opt,name=packet_key,json=packetKey,proto3" json:"packet_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState               `protogen:"open.v1"`
+	Error      *v1.WriteError                       `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	Write      *v1.WriteResponse                    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	Enrollment *v1.EnrollHostsResponse              `protobuf:"bytes,3,opt,name=enrollment,proto3" json:"enrollment,omitempty"`
+	Host       *v1.HostWriteResponse                `protobuf:"bytes,4,opt,name=host,proto3" json:"host,omitempty"`
+	Token      *v1.TokenWriteResponse               `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	PacketKey  *v1.AdvancePacketKeyRotationResponse `protobuf:"bytes,6,opt,name=packet_key,json=packetKey,proto3" json:"packet_key,omitempty"`
+	// With error: the ID that the write's tenant name had, or 0 if no tenant had that name.
+	RefusedTenantId uint64 `protobuf:"varint,7,opt,name=refused_tenant_id,json=refusedTenantId,proto3" json:"refused_tenant_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -740,6 +742,13 @@ func (x *Result) GetPacketKey() *v1.AdvancePacketKeyRotationResponse {
 		return x.PacketKey
 	}
 	return nil
+}
+
+func (x *Result) GetRefusedTenantId() uint64 {
+	if x != nil {
+		return x.RefusedTenantId
+	}
+	return 0
 }
 
 // A snapshot is a sequence of chunks, each preceded by its length as a varint.
@@ -1203,7 +1212,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\rPacketKeyStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12&\n" +
 	"\x0fkey_set_version\x18\x02 \x01(\x04R\rkeySetVersion\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xd8\x02\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\"\x84\x03\n" +
 	"\x06Result\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.fathom.v1.WriteErrorR\x05error\x12.\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.fathom.v1.WriteResponseR\x05write\x12>\n" +
@@ -1213,7 +1222,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x04host\x18\x04 \x01(\v2\x1c.fathom.v1.HostWriteResponseR\x04host\x123\n" +
 	"\x05token\x18\x05 \x01(\v2\x1d.fathom.v1.TokenWriteResponseR\x05token\x12J\n" +
 	"\n" +
-	"packet_key\x18\x06 \x01(\v2+.fathom.v1.AdvancePacketKeyRotationResponseR\tpacketKey\"\xd4\x02\n" +
+	"packet_key\x18\x06 \x01(\v2+.fathom.v1.AdvancePacketKeyRotationResponseR\tpacketKey\x12*\n" +
+	"\x11refused_tenant_id\x18\a \x01(\x04R\x0frefusedTenantId\"\xd4\x02\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\x06header\x18\x01 \x01(\v2!.fathom.command.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12J\n" +

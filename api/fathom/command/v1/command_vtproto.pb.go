@@ -291,6 +291,7 @@ func (m *Result) CloneVT() *Result {
 		return (*Result)(nil)
 	}
 	r := new(Result)
+	r.RefusedTenantId = m.RefusedTenantId
 	if rhs := m.Error; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.WriteError }); ok {
 			r.Error = vtpb.CloneVT()
@@ -972,6 +973,9 @@ func (this *Result) EqualVT(that *Result) bool {
 			return false
 		}
 	} else if !proto.Equal(this.PacketKey, that.PacketKey) {
+		return false
+	}
+	if this.RefusedTenantId != that.RefusedTenantId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1856,6 +1860,11 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusedTenantId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedTenantId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PacketKey != nil {
 		if vtmsg, ok := interface{}(m.PacketKey).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2710,6 +2719,9 @@ func (m *Result) SizeVT() (n int) {
 			l = proto.Size(m.PacketKey)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RefusedTenantId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusedTenantId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4689,6 +4701,25 @@ func (m *Result) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedTenantId", wireType)
+			}
+			m.RefusedTenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedTenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
