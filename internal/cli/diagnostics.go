@@ -67,7 +67,7 @@ func newFlowCommand() *cobra.Command {
 	s, request := &session{}, &fathomv1.ListFlowsRequest{}
 	list := s.newCommand("list", "List offloaded flows, heaviest first; works without a quorum", func(ctx context.Context, _ []string) error {
 		request.Tenant = s.tenant
-		return s.printResponse(output.Table{List: "flows", Columns: flowColumns}, output.Table{Columns: "total_count staleness_ms unresponsive"})(
+		return s.printResponse(output.Table{List: "flows", Columns: flowColumns}, output.Table{Columns: "total_count staleness_ms incomplete unresponsive"})(
 			s.client.ListFlows(ctx, request))
 	})
 	s.addTenantFlag(list, false)
@@ -80,7 +80,7 @@ func newFlowCommand() *cobra.Command {
 func newDropCommand() *cobra.Command {
 	s := &session{}
 	list := s.newCommand("list", "List drop counters by tenant and reason; works without a quorum", func(ctx context.Context, _ []string) error {
-		return s.printResponse(output.Table{List: "counters", Columns: dropColumns}, output.Table{Columns: "staleness_ms unresponsive"})(
+		return s.printResponse(output.Table{List: "counters", Columns: dropColumns}, output.Table{Columns: "staleness_ms incomplete unresponsive"})(
 			s.client.ListDropCounters(ctx, &fathomv1.ListDropCountersRequest{Tenant: s.tenant}))
 	})
 	s.addTenantFlag(list, false)

@@ -45,7 +45,8 @@ func (s *server) ListFlows(ctx context.Context, request *fathomv1.ListFlowsReque
 		filter.HostId = host.ID
 	}
 	answers := slices.Collect(s.queryMembers(ctx, auth.RoleFrontend, &queryv1.Request{Query: &queryv1.Request_Flows{Flows: filter}}))
-	response := &fathomv1.ListFlowsResponse{StalenessMs: s.getStalenessMs(answers...), Unresponsive: listUnresponsive(answers)}
+	response := &fathomv1.ListFlowsResponse{StalenessMs: s.getStalenessMs(answers...)}
+	response.Unresponsive, response.Incomplete = listUnresponsive(getCaller(ctx), answers)
 	var rules []*queryv1.Flow
 	for _, answer := range answers {
 		rules = append(rules, answer.response.GetFlows().GetFlows()...)
@@ -99,14 +100,18 @@ func (s *server) resolveFilter(ctx context.Context, tenantName, portName string)
 	return tenantID, portID, err
 }
 
-func listUnresponsive(answers []queryAnswer) (names []string) {
+// listUnresponsive reports whether a member gave no answer. names is empty unless caller is an operator.
+func listUnresponsive(caller caller, answers []queryAnswer) (names []string, isIncomplete bool) {
 	for _, answer := range answers {
 		if answer.response == nil {
 			names = append(names, answer.member.Name)
 		}
 	}
+	if !caller.isOperator() {
+		return nil, len(names) > 0
+	}
 	slices.Sort(names)
-	return names
+	return names, len(names) > 0
 }
 
 func (s *server) describeFlows(caller caller, flows []*queryv1.Flow) (described []*fathomv1.Flow) {
@@ -142,9 +147,9 @@ func (s *server) ListDropCounters(ctx context.Context, request *fathomv1.ListDro
 			sums.add(location, answer.response.GetDropCounters().GetCounters())
 		}
 	}
-	return &fathomv1.ListDropCountersResponse{
-		Counters: s.describeDropCounters(sums), StalenessMs: s.getStalenessMs(answers...), Unresponsive: listUnresponsive(answers),
-	}, nil
+	response := &fathomv1.ListDropCountersResponse{Counters: s.describeDropCounters(sums), StalenessMs: s.getStalenessMs(answers...)}
+	response.Unresponsive, response.Incomplete = listUnresponsive(getCaller(ctx), answers)
+	return response, nil
 }
 
 type dropKey struct {

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/auth"
 )
 
 func TestMergeRulesKeepsTheHeavierEndOfEachFlow(t *testing.T) {
@@ -21,4 +23,16 @@ func TestMergeRulesKeepsTheHeavierEndOfEachFlow(t *testing.T) {
 	request, reply := newRule(1, "10.0.0.1", 2, "10.0.0.2", 30), newRule(2, "10.0.0.2", 1, "10.0.0.1", 40)
 	otherAddress, otherTenant := newRule(1, "10.0.0.3", 2, "10.0.0.2", 20), newRule(3, "10.0.0.1", 4, "10.0.0.2", 10)
 	require.Equal(t, []*queryv1.Flow{reply, otherAddress, otherTenant}, mergeRules([]*queryv1.Flow{otherTenant, request, otherAddress, reply}))
+}
+
+func TestOnlyOperatorsSeeTheNamesOfUnresponsiveMembers(t *testing.T) {
+	answers := []queryAnswer{{member: auth.Identity{Name: "frontend-1"}, response: &queryv1.Response{}}, {member: auth.Identity{Name: "gateway-1"}}}
+	for tenantID, expectedNames := range map[uint64][]string{0: {"gateway-1"}, 257: nil} {
+		token := caller{&fathomv1.Token{TenantId: tenantID}}
+		names, isIncomplete := listUnresponsive(token, answers)
+		require.Equal(t, expectedNames, names)
+		require.True(t, isIncomplete)
+		_, isIncomplete = listUnresponsive(token, answers[:1])
+		require.False(t, isIncomplete)
+	}
 }

@@ -852,8 +852,10 @@ type ListFlowsResponse struct {
 	// flow that is heavy in both directions may count twice.
 	TotalCount  uint64 `protobuf:"varint,2,opt,name=total_count,json=totalCount,proto3" json:"total_count,omitempty"`
 	StalenessMs uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	// Frontends that did not answer; their flows are missing.
-	Unresponsive  []string `protobuf:"bytes,4,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// Frontends that did not answer; their flows are missing. Visible to operators only.
+	Unresponsive []string `protobuf:"bytes,4,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// True if a frontend did not answer.
+	Incomplete    bool `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -914,6 +916,13 @@ func (x *ListFlowsResponse) GetUnresponsive() []string {
 		return x.Unresponsive
 	}
 	return nil
+}
+
+func (x *ListFlowsResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // Flow is an offloaded flow, as the direct rule at one of its ends describes it.
@@ -1075,8 +1084,10 @@ type ListDropCountersResponse struct {
 	// The largest 5,000.
 	Counters    []*DropCounter `protobuf:"bytes,1,rep,name=counters,proto3" json:"counters,omitempty"`
 	StalenessMs uint64         `protobuf:"varint,2,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	// Frontends and gateways that did not answer; their counts are missing.
-	Unresponsive  []string `protobuf:"bytes,3,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// Frontends and gateways that did not answer; their counts are missing. Visible to operators only.
+	Unresponsive []string `protobuf:"bytes,3,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	// True if a frontend or gateway did not answer.
+	Incomplete    bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1141,13 @@ func (x *ListDropCountersResponse) GetUnresponsive() []string {
 		return x.Unresponsive
 	}
 	return nil
+}
+
+func (x *ListDropCountersResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 // DropCounter counts packets since the start of the counting processes.
@@ -1287,13 +1305,16 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
 	"\x04port\x18\x03 \x01(\tR\x04port\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xa2\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xc2\x01\n" +
 	"\x11ListFlowsResponse\x12%\n" +
 	"\x05flows\x18\x01 \x03(\v2\x0f.fathom.v1.FlowR\x05flows\x12\x1f\n" +
 	"\vtotal_count\x18\x02 \x01(\x04R\n" +
 	"totalCount\x12!\n" +
 	"\fstaleness_ms\x18\x03 \x01(\x04R\vstalenessMs\x12\"\n" +
-	"\funresponsive\x18\x04 \x03(\tR\funresponsive\"\x89\x02\n" +
+	"\funresponsive\x18\x04 \x03(\tR\funresponsive\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete\"\x89\x02\n" +
 	"\x04Flow\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\tR\x04port\x12\x12\n" +
@@ -1305,11 +1326,14 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\x10bytes_per_second\x18\b \x01(\x04R\x0ebytesPerSecond\x12\x15\n" +
 	"\x06age_ms\x18\t \x01(\x04R\x05ageMs\"1\n" +
 	"\x17ListDropCountersRequest\x12\x16\n" +
-	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\x95\x01\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\"\xb5\x01\n" +
 	"\x18ListDropCountersResponse\x122\n" +
 	"\bcounters\x18\x01 \x03(\v2\x16.fathom.v1.DropCounterR\bcounters\x12!\n" +
 	"\fstaleness_ms\x18\x02 \x01(\x04R\vstalenessMs\x12\"\n" +
-	"\funresponsive\x18\x03 \x03(\tR\funresponsive\"|\n" +
+	"\funresponsive\x18\x03 \x03(\tR\funresponsive\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x04 \x01(\bR\n" +
+	"incomplete\"|\n" +
 	"\vDropCounter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +

@@ -262,6 +262,7 @@ func (m *ListFlowsResponse) CloneVT() *ListFlowsResponse {
 	r := new(ListFlowsResponse)
 	r.TotalCount = m.TotalCount
 	r.StalenessMs = m.StalenessMs
+	r.Incomplete = m.Incomplete
 	if rhs := m.Flows; rhs != nil {
 		tmpContainer := make([]*Flow, len(rhs))
 		for k, v := range rhs {
@@ -333,6 +334,7 @@ func (m *ListDropCountersResponse) CloneVT() *ListDropCountersResponse {
 	}
 	r := new(ListDropCountersResponse)
 	r.StalenessMs = m.StalenessMs
+	r.Incomplete = m.Incomplete
 	if rhs := m.Counters; rhs != nil {
 		tmpContainer := make([]*DropCounter, len(rhs))
 		for k, v := range rhs {
@@ -797,6 +799,9 @@ func (this *ListFlowsResponse) EqualVT(that *ListFlowsResponse) bool {
 			return false
 		}
 	}
+	if this.Incomplete != that.Incomplete {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -903,6 +908,9 @@ func (this *ListDropCountersResponse) EqualVT(that *ListDropCountersResponse) bo
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Incomplete != that.Incomplete {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1682,6 +1690,16 @@ func (m *ListFlowsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Incomplete {
+		i--
+		if m.Incomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Unresponsive) > 0 {
 		for iNdEx := len(m.Unresponsive) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Unresponsive[iNdEx])
@@ -1877,6 +1895,16 @@ func (m *ListDropCountersResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Incomplete {
+		i--
+		if m.Incomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Unresponsive) > 0 {
 		for iNdEx := len(m.Unresponsive) - 1; iNdEx >= 0; iNdEx-- {
@@ -2304,6 +2332,9 @@ func (m *ListFlowsResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Incomplete {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2386,6 +2417,9 @@ func (m *ListDropCountersResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Incomplete {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4702,6 +4736,26 @@ func (m *ListFlowsResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Unresponsive = append(m.Unresponsive, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Incomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5258,6 +5312,26 @@ func (m *ListDropCountersResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 			}
 			m.Unresponsive = append(m.Unresponsive, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Incomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Incomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
