@@ -20,8 +20,6 @@ import (
 const (
 	handshakeTimeout = 10 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
-	// MaxPendingHandshakes bounds the memory of unauthenticated connections; others wait in the listen backlog.
-	MaxPendingHandshakes = 1024
 )
 
 // Endpoint dials and accepts the connections of one protocol.
@@ -35,7 +33,9 @@ type Endpoint struct {
 
 // NewEndpoint returns an endpoint that connects only with peers that have one of peerRoles.
 func NewEndpoint(credentials *auth.Credentials, protocol Protocol, peerRoles ...auth.Role) *Endpoint {
-	return &Endpoint{protocol: protocol, config: credentials.NewMutualConfig(protocol.Name, peerRoles...)}
+	config := credentials.NewMutualConfig(protocol.Name, peerRoles...)
+	config.GetConfigForClient = recordClientHello
+	return &Endpoint{protocol: protocol, config: config}
 }
 
 // NewDialer returns a TCP dialer whose source address is localAddress, if that is valid and specified.
@@ -106,22 +106,25 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { listener.Close() })
-	pendingHandshakes := make(chan struct{}, MaxPendingHandshakes)
+	limiter := newHandshakeLimiter()
 	for {
+		// Accept follows acquireSlot, because an accepted socket may hold a resource that pending handshakes need.
+		limiter.acquireSlot()
 		socket, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return nil
 		}
 		if err != nil {
+			limiter.releaseSlot()
 			slog.Warn("accept failed", "protocol", e.protocol.Name, "error", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		pendingHandshakes <- struct{}{}
 		// The handshake has its own goroutine so that handle does not inherit its large stack.
 		handlers.Go(func() {
-			conn, err := e.StartServer(ctx, socket)
-			<-pendingHandshakes
+			handshakeContext, finishHandshake := limiter.startHandshake(ctx)
+			conn, err := e.StartServer(handshakeContext, socket)
+			finishHandshake()
 			if err != nil {
 				slog.Debug("connection refused", "error", err)
 				return
