@@ -39,6 +39,8 @@ const (
 type Store struct {
 	database *pebble.DB
 	failStop *pebblefs.FailStopFS
+	// isReadOnly is true if the disk refused a write when the store was opened.
+	isReadOnly bool
 	// closeDatabase may be called more than once. The caller holds commitMutex.
 	closeDatabase func() error
 
@@ -49,17 +51,23 @@ type Store struct {
 }
 
 // Open opens or creates the store in directory of filesystem. A corrupt database is moved aside and replaced by an
-// empty one: a frontend can recompute all that a host saves.
+// empty one: a frontend can recompute all that a host saves. If the disk refuses a write, an existing database is
+// opened read-only: Load works, and Err returns the disk's error.
 func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
 	path := filepath.Join(directory, databaseName)
-	store, err := openDatabase(filesystem, path, logger)
+	store, err := openDatabase(filesystem, path, logger, nil)
 	var errno syscall.Errno
 	isCorrupt := pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno) && !errors.Is(err, errLocked)
 	if err != nil && isCorrupt {
 		quarantinePath := filepath.Join(directory, quarantineName)
 		logger.Error("saved state is corrupt; starting without it", "moved_to", quarantinePath, "error", err)
 		if err = errors.Join(filesystem.RemoveAll(quarantinePath), filesystem.Rename(path, quarantinePath)); err == nil {
-			store, err = openDatabase(filesystem, path, logger)
+			store, err = openDatabase(filesystem, path, logger, nil)
+		}
+	}
+	if err != nil && !isCorrupt {
+		if readOnly, readErr := openDatabase(filesystem, path, logger, err); readErr == nil {
+			store, err = readOnly, nil
 		}
 	}
 	if err != nil {
@@ -72,7 +80,8 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Store, err
 var errLocked = errors.New("directory is in use")
 
 // openDatabase opens the database and reads all of it, so that corruption is found now and not by a later compaction.
-func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger) (*Store, error) {
+// If writeErr is not nil, the store is read-only and starts with that failure.
+func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger, writeErr error) (*Store, error) {
 	if err := pebblefs.CreateDirectory(filesystem, path); err != nil {
 		return nil, err
 	}
@@ -88,7 +97,7 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger) (*Store, 
 	})
 	database, err := pebble.Open(path, &pebble.Options{
 		FS: failStop, Logger: pebblefs.NewLogger(logger), MemTableSize: memTableBytes, CacheSize: cacheBytes,
-		FormatMajorVersion: pebble.FormatValueSeparation,
+		FormatMajorVersion: pebble.FormatValueSeparation, ReadOnly: writeErr != nil,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { logger.Error("saved state is corrupt", "error", info.Details) },
 		},
@@ -107,7 +116,10 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger) (*Store, 
 	if err := cmp.Or(failStop.GetError(), err); err != nil {
 		return nil, errors.Join(err, database.Close())
 	}
-	return &Store{database: database, failStop: failStop, closeDatabase: sync.OnceValue(database.Close)}, nil
+	if writeErr != nil {
+		failStop.RecordFailure(writeErr)
+	}
+	return &Store{database: database, failStop: failStop, isReadOnly: writeErr != nil, closeDatabase: sync.OnceValue(database.Close)}, nil
 }
 
 // Close finishes the queued saves and closes the database.
@@ -118,7 +130,8 @@ func (s *Store) Close() error {
 	return errors.Join(s.Err(), s.closeDatabase())
 }
 
-// Err returns the first failure of the disk, or nil. After a failure the store refuses every read and write.
+// Err returns the first failure of the disk, or nil. After a failure the store refuses every write, and
+// every read unless it was opened read-only.
 func (s *Store) Err() error {
 	if err := s.failStop.GetError(); err != nil {
 		return fmt.Errorf("write saved state: %w", err)
@@ -147,7 +160,7 @@ func listRecords(hostID uint64, state *core.SavedState) [3]record {
 func (s *Store) Load(hostID uint64) (state core.SavedState, err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if err := s.Err(); err != nil {
+	if err := s.Err(); err != nil && !s.isReadOnly {
 		return core.SavedState{}, err
 	}
 	for _, record := range listRecords(hostID, &state) {
@@ -177,6 +190,9 @@ func (s *Store) Replace(hostID uint64, state core.SavedState) error {
 func (s *Store) commit(fill func(*pebble.Batch)) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
+	if s.isReadOnly {
+		return s.Err()
+	}
 	if s.Err() == nil {
 		batch := s.database.NewBatch()
 		fill(batch)

@@ -100,22 +100,33 @@ func TestFailedManifestWriteFailsLaterSaves(t *testing.T) {
 	require.ErrorIs(t, opened.Close(), syscall.ENOSPC)
 }
 
-func TestFullDiskAtOpenIsNotCorruption(t *testing.T) {
-	filesystem := vfs.NewMem()
+func TestFullDiskAtOpenLeavesTheStateReadable(t *testing.T) {
 	expected := core.SavedState{Versions: []byte{1}, Slice: []byte{2}, Connections: []byte{3}}
-	before := openStore(t, filesystem, "/data")
-	require.NoError(t, before.Replace(1, expected))
-	require.NoError(t, before.Close())
-	_, err := store.Open(errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWrite {
-			return syscall.ENOSPC
+	// The disk fills at each write of Open in turn.
+	for allowedWriteCount, isFull := int64(0), true; isFull; allowedWriteCount++ {
+		filesystem := vfs.NewMem()
+		before := openStore(t, filesystem, "/data")
+		require.NoError(t, before.Replace(1, expected))
+		require.NoError(t, before.Close())
+		var writeCount atomic.Int64
+		opened := openStore(t, errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpCreate) && writeCount.Add(1) > allowedWriteCount {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), "/data")
+		if isFull = writeCount.Load() > allowedWriteCount; isFull {
+			host := &testHost{id: 1, changed: core.SavedState{Versions: []byte{4}}}
+			require.ErrorIs(t, opened.SaveAndWait(host), syscall.ENOSPC)
+			require.False(t, host.isFinished)
 		}
-		return nil
-	})), "/data", discardLogger)
-	require.ErrorIs(t, err, syscall.ENOSPC)
-	after := openStore(t, filesystem, "/data")
-	defer after.Close()
-	require.Equal(t, expected, loadState(t, after, 1))
+		require.Equal(t, expected, loadState(t, opened, 1))
+		require.Equal(t, isFull, opened.Close() != nil)
+
+		after := openStore(t, filesystem, "/data")
+		require.Equal(t, expected, loadState(t, after, 1))
+		require.NoError(t, after.Close())
+	}
 }
 
 func TestCorruptDatabaseIsReplaced(t *testing.T) {
