@@ -51,10 +51,28 @@ func (s *Shard) Apply(change *statev1.Change, delta *Delta) error {
 			return fmt.Errorf("tenant %d version %d: %w", tenant.id, tenant.version, err)
 		}
 	}
-	if change.DeleteTenant {
+	if change.DeleteTenant && s.deferPortRemoval {
+		s.tenants.remove(tenant.id)
+		s.deletedTenants = append(s.deletedTenants, tenant)
+	} else if change.DeleteTenant {
 		s.removeTenant(tenant, delta)
 	}
+	s.removeDeferredPorts(deferredRemovalsPerMutation * (len(change.Mutations) + 1))
 	return nil
+}
+
+// deferredRemovalsPerMutation exceeds 1, so that the port table shrinks while it has ports of deleted tenants.
+const deferredRemovalsPerMutation = 4
+
+// removeDeferredPorts removes up to maxCount ports of deleted tenants.
+func (s *Shard) removeDeferredPorts(maxCount int) {
+	for ; maxCount > 0 && len(s.deletedTenants) > 0; maxCount-- {
+		if tenant := s.deletedTenants[0]; tenant.firstPortSlot != 0 {
+			tenant.removePort(tenant.firstPortSlot, nil)
+		} else {
+			s.deletedTenants[0], s.deletedTenants = nil, s.deletedTenants[1:]
+		}
+	}
 }
 
 func (s *Shard) removeTenant(tenant *Tenant, delta *Delta) {

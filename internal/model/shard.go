@@ -5,10 +5,14 @@ import (
 	"sync/atomic"
 )
 
-// Options selects the optional indexes of a Shard.
+// Options selects the optional behavior of a Shard.
 type Options struct {
 	// IndexHosts enables PortsOnHost.
 	IndexHosts bool
+	// DeferPortRemoval makes Apply delete a tenant in constant time, and remove its ports during later changes.
+	// It is for readers that reach ports only through a Tenant: the other methods of Shard still see
+	// those ports, the deletion's Delta omits them, and Capture panics.
+	DeferPortRemoval bool
 }
 
 // Shard is the state of all tenants of one shard.
@@ -18,12 +22,16 @@ type Shard struct {
 	tenants      tenantTable
 	ports        portTable
 	captureCount atomic.Uint64
+
+	deferPortRemoval bool
+	// deletedTenants holds the deleted tenants whose ports are not all removed yet.
+	deletedTenants []*Tenant
 }
 
 // NewShard returns the empty state of the tenant shard with this index.
 func NewShard(index int, options Options) *Shard {
 	return &Shard{
-		index: index, nextCounter: 1,
+		index: index, nextCounter: 1, deferPortRemoval: options.DeferPortRemoval,
 		ports: portTable{indexHosts: options.IndexHosts},
 	}
 }

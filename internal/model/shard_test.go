@@ -208,3 +208,28 @@ func TestRecordSizes(t *testing.T) {
 	require.EqualValues(t, 80, unsafe.Sizeof(portRecord{}))
 	require.EqualValues(t, 24, unsafe.Sizeof(ruleRecord{}))
 }
+
+func TestDeferredPortRemoval(t *testing.T) {
+	const portCount = 100
+	shard := NewShard(1, Options{DeferPortRemoval: true})
+	var previousPortID uint64
+	for range 3 {
+		creation := &statev1.Change{TenantId: MakeID(shard.nextCounter, 1), Version: 2}
+		for index := range portCount {
+			port := makeTestPort(MakeID(shard.nextCounter+1+uint64(index), 1), 0, makeTestAddress(index))
+			creation.Mutations = append(creation.Mutations, &statev1.Mutation{Kind: &statev1.Mutation_PutPort{PutPort: port}})
+		}
+		require.NoError(t, shard.Apply(&statev1.Change{TenantId: creation.TenantId, Version: 1, CreateTenant: true}, nil))
+		_, isFoundByID := shard.Tenant(creation.TenantId).Port(previousPortID)
+		_, isFoundByAddress := shard.Tenant(creation.TenantId).PortByAddress(makeTestAddress(0))
+		require.False(t, isFoundByID || isFoundByAddress, "a port of the deleted tenant")
+		require.NoError(t, shard.Apply(creation, nil))
+		require.Equal(t, portCount, shard.PortCount())
+		require.Empty(t, shard.deletedTenants)
+
+		require.NoError(t, shard.Apply(&statev1.Change{TenantId: creation.TenantId, Version: 3, DeleteTenant: true}, nil))
+		require.True(t, shard.IsDeleted(creation.TenantId))
+		require.Equal(t, portCount-deferredRemovalsPerMutation, shard.PortCount())
+		previousPortID = creation.Mutations[0].GetPutPort().Id
+	}
+}

@@ -33,6 +33,9 @@ type capturedTenant struct {
 // Capture returns the current state. It copies a header per tenant and a pointer
 // per 256 ports; later changes copy what they modify.
 func (s *Shard) Capture() *Snapshot {
+	if s.deferPortRemoval {
+		panic("model: Capture is incompatible with Options.DeferPortRemoval")
+	}
 	s.captureCount.Add(1)
 	snapshot := &Snapshot{
 		header: &statev1.SnapshotHeader{

@@ -33,6 +33,8 @@ type Config struct {
 	Controllers, Peers []string
 	// IndexHosts enables model.Shard.PortsOnHost.
 	IndexHosts bool
+	// DeferPortRemoval is that of model.Options. It excludes FeedListener.
+	DeferPortRemoval bool
 	// Observer is called with the write lock held.
 	Observer Observer
 	// GetInfo and HandleQuery are those of member.LinkConfig.
@@ -118,7 +120,7 @@ func (f *Follower) captureShard(shard int) (feed.ShardSnapshot, error) {
 type sink struct{ *Follower }
 
 func (s sink) NewLoader(shardCount int) feed.Loader {
-	return newLoader(shardCount, model.Options{IndexHosts: s.config.IndexHosts}, func(state *State) {
+	return newLoader(shardCount, model.Options{IndexHosts: s.config.IndexHosts, DeferPortRemoval: s.config.DeferPortRemoval}, func(state *State) {
 		s.Lock()
 		defer s.Unlock()
 		*s.State = *state
