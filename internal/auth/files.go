@@ -23,7 +23,7 @@ const (
 )
 
 func writePEMFile(directory, name, blockType string, der []byte) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(directory); err != nil {
 		return err
 	}
 	return durable.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), 0o600)

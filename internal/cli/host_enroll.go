@@ -101,7 +101,7 @@ func loadOrGenerateKey(path string) (keyDER, publicKeyDER []byte, err error) {
 		if keyDER, publicKeyDER, err = auth.GenerateKey(); err != nil {
 			return nil, nil, err
 		}
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		if err := durable.CreateDirectory(filepath.Dir(path)); err != nil {
 			return nil, nil, err
 		}
 		return keyDER, publicKeyDER, durable.WriteFile(path, keyDER, 0o600)

@@ -32,7 +32,28 @@ func ReplaceFile(path string, mode os.FileMode, write func(io.Writer) error) err
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	return syncDirectory(filepath.Dir(path))
+}
+
+// CreateDirectory creates path and its ancestors with mode 0700, and syncs the parent of each new directory.
+func CreateDirectory(path string) error { return createDirectory(filepath.Clean(path), syncDirectory) }
+
+func createDirectory(path string, syncParent func(string) error) error {
+	parent := filepath.Dir(path)
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(parent, syncParent); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncParent(parent)
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}

@@ -114,9 +114,6 @@ func (f *File) WriteControllerDirectory(directory string, authority *auth.Author
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
 	if err := errors.Join(authority.Save(directory), credentials.Save(directory)); err != nil {
 		return err
 	}
