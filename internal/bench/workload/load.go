@@ -93,7 +93,7 @@ func DecodeFile(path string, value any) error {
 	if err := decoder.Decode(value); errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: file is empty", path)
 	} else if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return fmt.Errorf("%s: %w", path, addFieldNames(err, content))
 	}
 	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: expected one YAML document, found more", path)
