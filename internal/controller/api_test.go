@@ -25,6 +25,7 @@ func TestAPI(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *testCluster){
 		"RequestID":             testRequestID,
 		"RequestIDScope":        testRequestIDScope,
+		"RequestBudget":         testRequestBudget,
 		"RefusalIsFinal":        testRefusalIsFinal,
 		"InvalidWrites":         testInvalidWrites,
 		"DryRun":                testDryRun,

@@ -41,7 +41,15 @@ func (s *server) requireToken(next http.Handler, errorWriter *connect.ErrorWrite
 			return
 		}
 		defer s.callLimiter.Release(caller.GetTenantId())
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), callerKey{}, caller)))
+		body := &chargedBody{
+			ReadCloser: request.Body, budget: &s.requestBudget, caller: caller,
+			isStream: request.URL.Path == fathomv1connect.NetworkServiceStreamWritesProcedure,
+		}
+		defer func() { body.finishMessage()() }()
+		ctx := context.WithValue(request.Context(), callerKey{}, caller)
+		request = request.WithContext(context.WithValue(ctx, chargedBodyKey{}, body))
+		request.Body = body
+		next.ServeHTTP(writer, request)
 	})
 }
 

@@ -76,6 +76,7 @@ type server struct {
 
 	rateLimiter     admission.RateLimiter
 	callLimiter     admission.ConcurrencyLimiter
+	requestBudget   requestBudget
 	leaders         leaderList
 	hasQueuedWrites notify.Signal
 }

@@ -128,13 +128,23 @@ func (s *server) receiveWrites(ctx context.Context, stream *writeStream, buffer 
 		}
 		// The token may have been revoked since the previous message.
 		caller, callerErr := s.refreshCaller(getCaller(ctx))
+		// A dry run uses its decoded request until it finishes. Other writes are queued in encoded form.
+		var dryRuns sync.WaitGroup
+		var hasDryRun bool
 		for _, write := range message.GetWrites() {
-			sequence := write.GetSequence()
+			sequence, isDryRun := write.GetSequence(), write.GetRequest().GetDryRun()
 			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), catalog.MaxOperationsPerWrite))
 			if err := buffer.capacity.Acquire(ctx, weight); err != nil {
 				return err
 			}
+			if isDryRun {
+				hasDryRun = true
+				dryRuns.Add(1)
+			}
 			done := func(result *commandv1.Result) {
+				if isDryRun {
+					dryRuns.Done()
+				}
 				buffer.add(finishedWrite{&fathomv1.StreamedResult{Sequence: sequence, Response: result.GetWrite(), Error: result.GetError()}, weight})
 			}
 			if callerErr != nil {
@@ -142,6 +152,14 @@ func (s *server) receiveWrites(ctx context.Context, stream *writeStream, buffer 
 			} else {
 				s.startWrite(ctx, caller, write.GetRequest(), done)
 			}
+		}
+		if release := getChargedBody(ctx).finishMessage(); hasDryRun {
+			go func() {
+				dryRuns.Wait()
+				release()
+			}()
+		} else {
+			release()
 		}
 	}
 }

@@ -1,0 +1,80 @@
+package controller_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/apicodec"
+	"fathom.example/fathom/internal/auth"
+)
+
+func testRequestBudget(t *testing.T, c *testCluster) {
+	const maxLargeRequestCount = 16
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	c.mustWrite(t, "budget", newTenantCreation("10.0.0.0/24"))
+	config := c.newTenantClient(t, "budget").Config()
+	trust, err := auth.ParseTrust([]byte(config.CACertificate))
+	require.NoError(t, err)
+	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: trust.NewAPIClientConfig(), ForceAttemptHTTP2: true}}
+	defer httpClient.CloseIdleConnections()
+	baseURL, padding := "https://"+config.Endpoints[0], strings.Repeat(" ", apicodec.MaxUncheckedSize)
+
+	responses := make(chan string, maxLargeRequestCount+1)
+	var bodyEnds []io.Closer
+	for range cap(responses) {
+		reader, writer := io.Pipe()
+		bodyEnds = append(bodyEnds, writer)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+fathomv1connect.NetworkServiceWriteProcedure, reader)
+		require.NoError(t, err)
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + config.Token}}
+		go func() {
+			_, _ = io.WriteString(writer, `{"tenant": "budget", "dry_run": true, "operations": [{"create_port": {"name": "web"}}]}`+padding)
+		}()
+		go func() {
+			var text []byte
+			if response, err := httpClient.Do(request); err == nil {
+				text, _ = io.ReadAll(response.Body)
+				response.Body.Close()
+			}
+			responses <- string(text)
+		}()
+	}
+	refusal := <-responses
+	require.Contains(t, refusal, "bytes of requests in progress")
+	require.Contains(t, refusal, "OUTCOME_NOT_SAVED")
+	for _, bodyEnd := range bodyEnds {
+		require.NoError(t, bodyEnd.Close())
+	}
+	for range maxLargeRequestCount {
+		assert.Regexp(t, "tenant_id|resource_exhausted", <-responses)
+	}
+
+	// A stream's total may exceed the limit, because each message releases its charge.
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set("Authorization", "Bearer "+config.Token)
+	stream, err := fathomv1connect.NewNetworkServiceClient(httpClient, baseURL).StreamWrites(ctx)
+	require.NoError(t, err)
+	for index := range 4 * maxLargeRequestCount {
+		write := newWrite("budget"+padding, newPortCreation(formatPortName(index), ""))
+		write.RequestId, write.DryRun = fmt.Sprint(index), index%2 == 0
+		require.NoError(t, stream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: write}}}))
+		var response *fathomv1.StreamWritesResponse
+		for len(response.GetResults()) == 0 {
+			response, err = stream.Receive()
+			require.NoError(t, err)
+		}
+		require.Nil(t, response.Results[0].Error)
+	}
+	require.NoError(t, stream.CloseRequest())
+}
