@@ -17,6 +17,30 @@ Connect, renameio, Go's crypto packages and the socket calls. Findings 1 to 7 ea
 | 8 | Connect's read limit counts encoded bytes. | One stream message of 4 MiB decoded to a heap of 145 MiB, and a tenant may have 256 streams. | `apicodec.Limited` refuses an estimated 16 MiB. It scans only messages over 256 KiB, and the client keeps its batches below that. |
 | 9 | `renameio.WriteFile` keeps an existing mode, and syncs no directory. | A key could stay world-readable. A power loss could remove a finished backup or `ca.key`. | `durable.WriteFile`. The mode is tested; the directory sync is not. |
 
+## Fixed in a second pass
+
+| Defect | Fix | Rejected |
+|---|---|---|
+| A deleted tenant's retained refusal reached a token of a new tenant with its name. | The request log keeps the tenant's ID with a refusal, as in finding 2. | Recording the token's tenant, which misses an operator's refusals |
+| `ListFlows` and `ListDropCounters` named unresponsive members to tenant tokens. | Only operators get names. Every caller gets `incomplete`. | Only hiding the names: a partial answer would look complete. |
+| 1,024 idle connections blocked a listener's handshakes for 10 s. | At the limit, the oldest connection without a ClientHello is closed after 500 ms. | A limit per address, which blocks a simulator. Evicting any old handshake, which discards TLS work in a reconnect storm. |
+| The listener waited for the limit while its accepted socket held a frontend's handshake slot. With one slot, no pending handshake could then end. Found by reading. | It waits before `Accept`. | |
+| A tenant's 256 calls could hold about 4 GiB of decoded requests. | Request bytes are charged as they are read. The computed bound is 256 MiB by the decoded size estimate, plus the encoded bytes and strings of 16 messages of 4 MiB. | Waiting for the budget: waiting calls fill the HTTP/2 window that the charged calls need. |
+| An agent did not start on a full disk. | The store opens read-only. The test fills the disk at each write of `Open` in turn. | |
+| A tenant's deletion paused a gateway; see below. | `model.Options.DeferPortRemoval` | Only omitting the `Delta`, which stays linear |
+| The parent of a new credentials directory was not synced. | `durable.CreateDirectory` | |
+| A type error in a workload file had no field name. | The field's path precedes the library's message. | |
+
+The time for which one deletion holds a gateway's write lock, in a shard with 250,000 other ports. Each range is three means of 10 deletions, on a shared
+machine with a load average near 57: `go test ./internal/model -run '^$' -bench DeleteTenant -benchtime 10x -count 3`.
+
+| Ports | Before | Without a `Delta` (`nil` in the benchmark) | Deferred |
+|---:|---:|---:|---:|
+| 40,000 | 12.8 to 15.9 ms | 7.4 to 10.4 ms | 0.012 to 0.013 ms |
+| 100,000 | 30.9 to 35.1 ms | 14.7 to 16.6 ms | 0.014 to 0.019 ms |
+
+A gateway reaches ports only through their tenant, so removing the tenant hides them. Each later mutation of the shard removes four.
+
 ## No mismatch found
 
 | Area | What was checked |
@@ -37,9 +61,10 @@ Connect, renameio, Go's crypto packages and the socket calls. Findings 1 to 7 ea
 
 ## Left
 
-- A tenant that fills its 256 calls can still hold about 4 GiB of decoded requests on a controller.
-- A refusal that is retained from a deleted tenant has no tenant ID. A token of the new tenant gets it for the same request ID and content.
+- A new tenant's token cannot use a request ID that is still retained from a deleted tenant of the same name.
 - `GetStatus` accepts a stale token table, so a controller that has not caught up accepts a revoked operator token for that call.
-- 1,024 idle connections without a certificate block a listener's handshakes for 10 s. gRPC reflection needs no token.
-- `ListFlows` and `ListDropCounters` name unresponsive frontends and gateways to a tenant token.
-- The parent of a new credentials directory is not synced. An agent does not start on a full disk.
+- 1,024 connections that stall after a valid ClientHello still block a listener's handshakes for 10 s. gRPC reflection needs no token.
+- Frontends and controllers still remove a deleted tenant's ports at once.
+- An agent that starts on a full disk cannot erase its saved connections, so each such start restores them.
+- Only an operator renews a host's certificate. `IssueCertificate` needs an operator token, and an agent connects only to frontends.
+  Renewal by the agent needs a new session message and a relay from the frontend to a controller.
