@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"fathom.example/fathom/internal/geneve"
 )
 
 // MinimumTenantPorts is the fewest ports that a tenant ever has, so that each can carry a flow.
@@ -24,7 +26,7 @@ const (
 	maxPolicySize  = 1000
 	maxBatchSize   = 1000
 	minPacketBytes = 64
-	maxPacketBytes = 1400
+	maxPacketBytes = geneve.TenantMTU
 )
 
 var namePattern = regexp.MustCompile(`^[a-z][a-z0-9-]{0,39}$`)
