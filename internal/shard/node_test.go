@@ -163,11 +163,16 @@ func TestInvalidProposalsAreNotSaved(t *testing.T) {
 func TestLargestCommandsReplicate(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{shardCount: 1})
-	for i, n := range c.nodes {
-		command := make([]byte, MaxCommandSize)
-		command[0] = byte(1 + i)
-		_, err := n.getProcess().Propose(t.Context(), 0, command)
-		require.NoError(t, err)
+	var attemptCount byte
+	for _, n := range c.nodes {
+		// On a slow machine, an attempt can exceed commitTimeout.
+		c.waitUntil(func() error {
+			attemptCount++
+			command := make([]byte, MaxCommandSize)
+			command[0] = attemptCount
+			_, err := n.getProcess().Propose(t.Context(), 0, command)
+			return err
+		})
 	}
 	c.verify(c.nodes...)
 }
