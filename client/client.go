@@ -37,6 +37,7 @@ type Client struct {
 	timeout   time.Duration
 	transport *transport
 	router    *writeRouter
+	throttle  retryThrottle
 }
 
 // Open returns a client for the configuration file at path, or at $FATHOM_CONFIG if path is empty.
@@ -102,7 +103,7 @@ func (c *Client) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fa
 
 	var response *fathomv1.WriteResponse
 	var failedStream *writeStream
-	failure := runAttempts(ctx, request.GetRequestId(), func() *WriteError {
+	failure := c.runAttempts(ctx, request.GetRequestId(), func() *WriteError {
 		stream, failure := c.router.selectStream(ctx, request.GetTenant(), failedStream)
 		if failure != nil {
 			return failure

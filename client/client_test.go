@@ -88,6 +88,32 @@ func TestOverloadIsReturnedAfterFewAttempts(t *testing.T) {
 	})
 }
 
+func TestRefusalIsNotRetriedWhileManyCallsAreRefused(t *testing.T) {
+	runForBothCalls(t, func(t *testing.T, write writeFunc) {
+		c := startFakeCluster(t, overloadedAnswer)
+		// A future time keeps the bucket from leaking during the test.
+		futureTime := time.Now().Add(time.Hour)
+		for range toleratedRefusalBurst {
+			require.True(t, c.client.throttle.recordRefusal(futureTime))
+		}
+		requireSentinels(t, write(t.Context(), c.client), ErrNotSaved)
+		require.Len(t, c.listRequestIDs(), 1)
+		require.True(t, c.client.throttle.recordRefusal(futureTime.Add(time.Second)))
+	})
+}
+
+func TestRefusalIsNotRetriedNearTheDeadline(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), minAttemptDuration)
+	defer cancel()
+	attemptCount := 0
+	failure := new(Client).runAttempts(ctx, "request", func() *WriteError {
+		attemptCount++
+		return &WriteError{Outcome: overloadedAnswer.outcome, Cause: connect.NewError(overloadedAnswer.code, nil)}
+	})
+	requireSentinels(t, failure, ErrNotSaved)
+	require.Equal(t, 1, attemptCount)
+}
+
 func TestStoppedControllersAreAvoided(t *testing.T) {
 	runForBothCalls(t, func(t *testing.T, write writeFunc) {
 		c := startFakeCluster(t, savedAnswer)

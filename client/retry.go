@@ -14,8 +14,13 @@ import (
 )
 
 // MaxOverloadDelay is the total time that a call waits between attempts that are
-// refused with connect.CodeResourceExhausted. Then it returns the refusal.
+// refused with connect.CodeResourceExhausted. Then it returns the refusal. It does so at
+// once if many of the client's calls are being refused, or if its deadline is near.
 const MaxOverloadDelay = time.Second
+
+// minAttemptDuration must remain for a retry after a refusal, because a
+// deadline during the attempt would turn "not saved" into an unknown outcome.
+const minAttemptDuration = 250 * time.Millisecond
 
 type retryKey struct{}
 
@@ -32,7 +37,7 @@ func NewRequestID() string { return rand.Text() }
 // runAttempts calls attempt until it succeeds, fails permanently, or ctx ends.
 // After one attempt with an unknown outcome, only a refusal that covers all
 // attempts changes the outcome of the returned error.
-func runAttempts(ctx context.Context, requestID string, attempt func() *WriteError) *WriteError {
+func (c *Client) runAttempts(ctx context.Context, requestID string, attempt func() *WriteError) *WriteError {
 	isUnknown := ctx.Value(retryKey{}) != nil
 	// An election ends soon, so those retries stay frequent. An overload needs the load to fall.
 	failoverDelays := backoff.ExponentialBackOff{InitialInterval: 5 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 80 * time.Millisecond}
@@ -53,10 +58,11 @@ func runAttempts(ctx context.Context, requestID string, attempt func() *WriteErr
 		}
 		delay := failoverDelays.NextBackOff()
 		if failure.Cause.Code() == connect.CodeResourceExhausted {
-			if remainingOverloadDelay == 0 {
+			delay = min(overloadDelays.NextBackOff(), remainingOverloadDelay)
+			deadline, hasDeadline := ctx.Deadline()
+			if !c.throttle.recordRefusal(time.Now()) || delay == 0 || hasDeadline && time.Until(deadline) < delay+minAttemptDuration {
 				return failure
 			}
-			delay = min(overloadDelays.NextBackOff(), remainingOverloadDelay)
 			remainingOverloadDelay -= delay
 		}
 		if !sleep(ctx, delay) {
@@ -88,7 +94,7 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		var response connect.AnyResponse
 		requestID, restoreRequest := fillRequestID(request.Any().(proto.Message))
 		defer restoreRequest()
-		failure := runAttempts(ctx, requestID, func() *WriteError {
+		failure := c.runAttempts(ctx, requestID, func() *WriteError {
 			target := c.transport.selectEndpoint()
 			var err error
 			if response, err = next(withEndpoint(ctx, target), request); err == nil {
