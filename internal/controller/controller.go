@@ -75,6 +75,7 @@ type server struct {
 	tenantShards []*tenantShard
 
 	rateLimiter     admission.RateLimiter
+	loadShedder     admission.LoadShedder
 	callLimiter     admission.ConcurrencyLimiter
 	requestBudget   requestBudget
 	leaders         leaderList

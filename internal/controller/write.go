@@ -18,6 +18,8 @@ import (
 
 const maxRequestIDLength = 128
 
+var errOverloaded = newError(connect.CodeResourceExhausted, "the controller is overloaded; retry later")
+
 // Write implements NetworkService.
 func (s *server) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
 	results := make(chan *commandv1.Result, 1)
@@ -41,8 +43,14 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 	operationCount := len(request.GetOperations())
 	isTenantDeletion := operationCount == 1 && request.GetOperations()[0].GetDeleteTenant() != nil && !request.GetDryRun()
 	tenant := request.GetTenant()
+	// pendingTenant is the normalized name, once the load shedder counts the write.
+	var pendingTenant string
 	finish := func(result *commandv1.Result) {
-		s.metrics.observeWrite(result.GetError(), operationCount, time.Since(startTime))
+		now := time.Now()
+		if pendingTenant != "" {
+			s.loadShedder.Finish(pendingTenant, startTime, now)
+		}
+		s.metrics.observeWrite(result.GetError(), operationCount, now.Sub(startTime))
 		if isTenantDeletion && result.GetError() == nil {
 			// The tenant's audit records are deleted with it.
 			slog.Info("audit", "action", "delete_tenant", "tenant", tenant, "version", result.GetWrite().GetVersion(), "token", caller.GetName())
@@ -61,6 +69,11 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 		fail(newNotSavedError(err))
 		return
 	}
+	if !s.loadShedder.Start(request.GetTenant(), startTime) {
+		fail(newNotSavedError(errOverloaded))
+		return
+	}
+	pendingTenant = request.GetTenant()
 	write := &commandv1.Write{
 		Header:  machine.NewHeader(request.GetTenant(), request.GetRequestId(), encoded, caller.GetId()),
 		Request: encoded, TokenTenantId: caller.GetTenantId(),
