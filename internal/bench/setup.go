@@ -106,6 +106,9 @@ func (r *runner) startLocalCluster(ctx context.Context) (err error) {
 		return err
 	}
 	r.cluster.Command = []string{r.FathomPath}
+	if coreCount := r.Workload.Cluster.ControllerCores; coreCount > 0 {
+		r.cluster.ExtraEnvironment = map[inventory.Role][]string{inventory.Controller: {fmt.Sprintf("GOMAXPROCS=%d", coreCount)}}
+	}
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
 	if err := r.cluster.Up(ctx); err != nil {

@@ -46,6 +46,8 @@ type Cluster struct {
 	Directory string
 	// Command starts the fathom binary, possibly through a wrapper that executes it. The default is the running binary.
 	Command []string
+	// ExtraEnvironment holds NAME=VALUE entries for the processes of a role.
+	ExtraEnvironment map[inventory.Role][]string
 	// IsDetached lets the processes outlive the caller. Otherwise they are killed when it exits.
 	IsDetached bool
 }

@@ -120,6 +120,7 @@ func (c *Cluster) launchProcess(process inventory.Process) error {
 	defer log.Close()
 	command := exec.Command(c.Command[0], slices.Concat(c.Command[1:], process.Arguments)...)
 	command.Dir, command.Stdout, command.Stderr = c.Directory, log, log
+	command.Env = append(command.Environ(), c.ExtraEnvironment[process.Role]...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if !c.IsDetached {
 		// A session of its own would be a scheduler autogroup, which starves the caller and ignores its priority.

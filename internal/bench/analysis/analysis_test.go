@@ -100,6 +100,8 @@ func TestRefusedAndUnobservedChangesAreInfinite(t *testing.T) {
 	require.Equal(t, []int{1, 1, 1, 1}, []int{result.Boot.InfiniteCount, result.Revocation.InfiniteCount, result.Version.InfiniteCount, result.RefusedChangeCount})
 	require.Equal(t, map[string]int{"boot_ms: no packet sent": 1, "revocation_ms: change refused": 1}, result.InfiniteProbes)
 	require.EqualValues(t, 1, result.ChangesPerSecond)
+	require.Equal(t, 1, result.Refusal.Count)
+	require.EqualValues(t, 1, result.Refusal.Max)
 	require.EqualValues(t, 2, result.Groups[workload.SmallGroup].Version.Max)
 	require.EqualValues(t, 2, result.Windows["late"].Version.Max)
 	require.Len(t, result.MissedPromises, 3)

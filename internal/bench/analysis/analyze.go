@@ -68,6 +68,10 @@ func (c *collector) visitEvent(event *simv1.Event) {
 	case write.Outcome == simv1.Outcome_OUTCOME_SAVED:
 		c.addSample(FigureWrite, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.DueTime))
 	default:
+		if write.RequestId != "" { // A change that expired unsent has none.
+			c.addSample(FigureRefusedCall, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.InvokeTime))
+		}
+		c.addSample(FigureRefusal, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.DueTime))
 		c.addSample(FigureWrite, write.TenantId, write.DueTime, stats.Infinite)
 		c.addSample(FigureVersion, write.TenantId, write.DueTime, stats.Infinite)
 	}
@@ -138,6 +142,8 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		}
 	}
 	result.RefusedChangeCount = result.Write.InfiniteCount
+	result.Refusal = series[FigureRefusal].Summarize(0, run.Duration)
+	result.RefusedCall = series[FigureRefusedCall].Summarize(0, run.Duration)
 	result.ChangesPerSecond = float64(result.Write.Count-result.RefusedChangeCount) / run.Duration.Seconds()
 	for _, group := range run.TenantGroups {
 		if result.Groups[group] == nil {

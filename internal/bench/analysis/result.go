@@ -15,9 +15,11 @@ const (
 	FigureVersion             = "version_ms"
 	FigureOffload             = "offload_ms"
 	FigureWrite               = "write_ms"
+	FigureRefusal             = "refusal_ms"
+	FigureRefusedCall         = "refused_call_ms"
 )
 
-// FigureNames lists the latency figures in the order of a report.
+// FigureNames lists the members of Figures in the order of a report.
 var FigureNames = []string{FigureBoot, FigureRevocation, FigureOffloadedRevocation, FigureVersion, FigureOffload, FigureWrite}
 
 // Figures holds the latency figures of one set of samples.
@@ -52,6 +54,10 @@ type Result struct {
 	// ChangesPerSecond counts the saved writes that were due in the measured period.
 	ChangesPerSecond   float64 `json:"changes_per_second"`
 	RefusedChangeCount int     `json:"refused_change_count"`
+	// Refusal is the time from the due time until a change that was not saved returned its error, or expired unsent.
+	Refusal stats.Summary `json:"refusal_ms"`
+	// RefusedCall is the part of Refusal inside the API call, without the wait for earlier changes of the same resource.
+	RefusedCall stats.Summary `json:"refused_call_ms"`
 	Figures
 	// InfiniteProbes counts the probes with an infinite latency, by figure and cause.
 	InfiniteProbes map[string]int      `json:"infinite_probes"`

@@ -66,8 +66,8 @@ func (d *Driver) runChange(ctx context.Context, index int, origin int64) {
 		dueTime = origin + int64(change.Due)
 	}
 	// Without this, each change of a chain would add its own timeout, and the driver would prolong an overload by its backlog.
-	if time.Duration(history.Now()-origin) > change.Due+d.changeTimeout {
-		d.history.AddWrite(&simv1.Write{DueTime: dueTime, TenantId: d.tenantIDs[change.Tenant], Outcome: simv1.Outcome_OUTCOME_NOT_SAVED})
+	if now := history.Now(); time.Duration(now-origin) > change.Due+d.changeTimeout {
+		d.history.AddWrite(&simv1.Write{DueTime: dueTime, InvokeTime: now, ReturnTime: now, TenantId: d.tenantIDs[change.Tenant], Outcome: simv1.Outcome_OUTCOME_NOT_SAVED})
 		d.countRefusal("not_sent", errExpired)
 		return
 	}

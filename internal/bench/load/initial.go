@@ -89,6 +89,7 @@ func (d *Driver) loadTenant(ctx context.Context, index int32) error {
 // writePersistently repeats write while it is not saved for a temporary reason. Each attempt needs a new request ID.
 func writePersistently(ctx context.Context, write func(attempt int) (*fathomv1.WriteResponse, error)) (*fathomv1.WriteResponse, error) {
 	attempt := 0
+	delays := &backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 500 * time.Millisecond}
 	return backoff.Retry(ctx, func() (*fathomv1.WriteResponse, error) {
 		attempt++
 		response, err := write(attempt)
@@ -96,5 +97,5 @@ func writePersistently(ctx context.Context, write func(attempt int) (*fathomv1.W
 			return response, backoff.Permanent(err)
 		}
 		return nil, err
-	}, backoff.WithBackOff(backoff.NewConstantBackOff(10*time.Millisecond)), backoff.WithMaxElapsedTime(loadTimeout))
+	}, backoff.WithBackOff(delays), backoff.WithMaxElapsedTime(loadTimeout))
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/bench/analysis"
+	"fathom.example/fathom/internal/bench/stats"
 	"fathom.example/fathom/internal/bench/workload"
 	"fathom.example/fathom/internal/checker"
 )
@@ -133,12 +134,13 @@ func buildTables(r *analysis.Result) []*table {
 
 func buildLatencyTable(r *analysis.Result) *table {
 	t := newTable("Latency", "figure", "samples of", "count", "infinite", "p50", "p99", "max", "worst 10 s p99")
-	for _, name := range analysis.FigureNames {
-		addRow := func(label string, figures *analysis.Figures) {
-			if s := figures.Get(name); s.Count > 0 {
-				t.addRow("%s|%s|%d|%d|%s|%s|%s|%s", name, label, s.Count, s.InfiniteCount, s.P50, s.P99, s.Max, s.WorstWindowP99)
-			}
+	addSummary := func(name, label string, s *stats.Summary) {
+		if s.Count > 0 {
+			t.addRow("%s|%s|%d|%d|%s|%s|%s|%s", name, label, s.Count, s.InfiniteCount, s.P50, s.P99, s.Max, s.WorstWindowP99)
 		}
+	}
+	for _, name := range analysis.FigureNames {
+		addRow := func(label string, figures *analysis.Figures) { addSummary(name, label, figures.Get(name)) }
 		addRow("all", &r.Figures)
 		if _, hasPromise := analysis.Promises[name]; !hasPromise {
 			continue
@@ -150,6 +152,8 @@ func buildLatencyTable(r *analysis.Result) *table {
 			addRow("window "+window, r.Windows[window])
 		}
 	}
+	addSummary(analysis.FigureRefusal, "all", &r.Refusal)
+	addSummary(analysis.FigureRefusedCall, "all", &r.RefusedCall)
 	return t
 }
 

@@ -96,6 +96,7 @@ func (v *validator) checkPeriod(field string, start, end time.Duration) {
 
 func (v *validator) checkCluster(cluster Cluster) {
 	checkRange(v, "cluster.controllers", cluster.Controllers, 1, 7)
+	checkRange(v, "cluster.controller_cores", cluster.ControllerCores, 0, 1024)
 	checkRange(v, "cluster.frontends", cluster.Frontends, 1, 50)
 	checkRange(v, "cluster.simhosts", cluster.Simhosts, 1, 100)
 	checkRange(v, "cluster.gateways", cluster.Gateways, 1, 50)

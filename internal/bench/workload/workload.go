@@ -63,6 +63,8 @@ type LatencyPromises struct {
 // Cluster sizes the local cluster. A run against an existing cluster uses only GatewayCapacity.
 type Cluster struct {
 	Controllers int `yaml:"controllers"`
+	// ControllerCores, if set, is the GOMAXPROCS of local controllers, so that a load can saturate them before the generator.
+	ControllerCores int `yaml:"controller_cores"`
 	// Frontends and Simhosts are minimums; HostsPerFrontend and HostsPerSimhost may raise them.
 	Simhosts         int `yaml:"simhosts"`
 	Frontends        int `yaml:"frontends"`
