@@ -19,9 +19,11 @@ const (
 // ruleRecord is 24 bytes without pointers. Its lists are consecutive in
 // ruleTable.terms from termOffset, in the order of the counts.
 type ruleRecord struct {
-	id           uint64
-	termOffset   uint32
-	priority     uint16
+	id         uint64
+	termOffset uint32
+	priority   uint16
+	// portBuckets has the bit computePortBucket(port) set for each port that the rule can match.
+	portBuckets  uint16
 	protocol     uint8
 	egress, deny bool
 
@@ -31,6 +33,23 @@ type ruleRecord struct {
 func (r *ruleRecord) countTerms() int {
 	return int(r.portRangeCount) + int(r.targetTagCount) + int(r.remoteTagCount) +
 		int(r.ipv4PrefixCount)*ipv4PrefixWordCount + int(r.ipv6PrefixCount)*ipv6PrefixWordCount
+}
+
+const portBucketCount, portsPerBucket = 16, 64
+
+func computePortBucket(port uint16) uint16 { return port / portsPerBucket % portBucketCount }
+
+func computePortBuckets(portRanges []uint32) (buckets uint16) {
+	if len(portRanges) == 0 {
+		return math.MaxUint16
+	}
+	for _, packed := range portRanges {
+		first, last := UnpackPortRange(packed)
+		for offset := range min(last/portsPerBucket-first/portsPerBucket+1, portBucketCount) {
+			buckets |= 1 << computePortBucket(first+offset*portsPerBucket)
+		}
+	}
+	return buckets
 }
 
 // Rule is a read-only view of a firewall rule, valid until the next change to
@@ -155,6 +174,7 @@ func (t *ruleTable) insert(message *statev1.Rule) error {
 	record := ruleRecord{
 		id: message.Id, termOffset: uint32(len(t.terms)),
 		priority: uint16(message.Priority), protocol: uint8(message.Protocol), egress: message.Egress, deny: message.Deny,
+		portBuckets:    computePortBuckets(message.PortRanges),
 		portRangeCount: uint8(len(message.PortRanges)),
 		targetTagCount: uint8(len(message.TargetTagIds)),
 		remoteTagCount: uint8(len(message.RemoteTagIds)),

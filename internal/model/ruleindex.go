@@ -7,7 +7,7 @@ import (
 )
 
 // maxUnindexedRuleCount is the table size up to which a scan replaces the
-// index; see journal/rule-lookup.md.
+// index; see journal/rule-lookup.md. scanCandidates supports at most 64.
 const maxUnindexedRuleCount = 32
 
 const (
@@ -41,6 +41,21 @@ type RuleQuery struct {
 	AnyService bool
 	Protocol   uint8
 	Port       uint16
+}
+
+// scanCandidates is VisitCandidateRules for a table without an index. The scan has no branch
+// that depends on a rule, because the CPU mispredicts those when each packet is of another tenant.
+func (t *ruleTable) scanCandidates(query *RuleQuery, visit func(Rule)) {
+	isEgress, protocol, portBucket, isAnyService := query.Egress, query.Protocol, computePortBucket(query.Port), boolToInt(query.AnyService)
+	var candidates uint64
+	for i := len(t.records) - 1; i >= 0; i-- {
+		record := &t.records[i]
+		hasService := (boolToInt(record.protocol == protocol) | boolToInt(record.protocol == 0)) & int(record.portBuckets>>portBucket)
+		candidates = candidates<<1 | uint64(boolToInt(record.egress == isEgress)&(hasService|isAnyService))
+	}
+	for ; candidates != 0; candidates &= candidates - 1 {
+		visit(t.get(bits.TrailingZeros64(candidates)))
+	}
 }
 
 // ruleIndex is a bit matrix with a column per rule and a row per bucket of

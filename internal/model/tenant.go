@@ -66,13 +66,8 @@ func (t *Tenant) Rule(id uint64) (Rule, bool) {
 func (t *Tenant) VisitCandidateRules(query *RuleQuery, visit func(Rule)) {
 	if t.rules.index != nil {
 		t.rules.index.visitCandidates(&t.rules, query, visit)
-		return
-	}
-	for i := range t.rules.records {
-		record := &t.rules.records[i]
-		if record.egress == query.Egress && (record.protocol == query.Protocol || record.protocol == 0 || query.AnyService) {
-			visit(Rule{record, &t.rules})
-		}
+	} else {
+		t.rules.scanCandidates(query, visit)
 	}
 }
 
