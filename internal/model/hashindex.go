@@ -1,7 +1,6 @@
 package model
 
 import (
-	"encoding/binary"
 	"math/bits"
 	"math/rand/v2"
 	"net/netip"
@@ -18,9 +17,8 @@ func mixWords(a, b uint64) uint64 {
 func hashID(id uint64) uint32 { return uint32(mixWords(mixWords(id, 0), 0)) }
 
 func hashAddress(scope uint64, address netip.Addr) uint32 {
-	octets := address.As16()
-	high, low := binary.LittleEndian.Uint64(octets[:8]), binary.LittleEndian.Uint64(octets[8:])
-	return uint32(mixWords(mixWords(high, low), scope))
+	words := toAddressBits(address)
+	return uint32(mixWords(mixWords(words.high, words.low), scope))
 }
 
 // hashIndex maps hashes to slab slots by linear probing. It stores no keys:

@@ -27,12 +27,13 @@ func RouterAddress(subnet netip.Prefix) netip.Addr { return subnet.Addr().Next()
 type addressBits struct{ high, low uint64 }
 
 func toAddressBits(address netip.Addr) addressBits {
-	octets := address.As16()
-	high, low := binary.BigEndian.Uint64(octets[:8]), binary.BigEndian.Uint64(octets[8:])
 	if address.Is4() {
-		return addressBits{high: low << 32}
+		// As4 is faster than As16, whose result is stored in two halves and then copied as a whole.
+		octets := address.As4()
+		return addressBits{high: uint64(binary.BigEndian.Uint32(octets[:])) << 32}
 	}
-	return addressBits{high, low}
+	octets := address.As16()
+	return addressBits{binary.BigEndian.Uint64(octets[:8]), binary.BigEndian.Uint64(octets[8:])}
 }
 
 func (a addressBits) toAddress(isIPv6 bool) netip.Addr {
