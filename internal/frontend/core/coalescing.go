@@ -10,10 +10,9 @@ const (
 	// A host is sent no slice change while sliceWindow updates are unacknowledged.
 	sliceWindow = 64
 
-	// A frontend with few sessions shortens the version interval to intervalPerSession
-	// for each, but not below minShortenedInterval.
-	intervalPerSession   = time.Millisecond
-	minShortenedInterval = 20 * time.Millisecond
+	// A frontend with few sessions shortens the version interval to intervalPerSession for each,
+	// in whole units of TimerResolution (journal/ovn-comparison.md).
+	intervalPerSession = 250 * time.Microsecond
 	// Each changeRatePerInterval changes per second add one version interval, up to maxIntervalFactor
 	// in all, which leaves the lock and the network to the feed and to slice changes.
 	changeRatePerInterval = 20_000
@@ -85,7 +84,8 @@ func (s *Session) canSendCoalescedWork() bool {
 
 // getVersionInterval returns the longest time for which work is coalesced.
 func (f *Frontend) getVersionInterval() time.Duration {
-	interval := min(f.config.VersionInterval, max(minShortenedInterval, time.Duration(len(f.openSessions))*intervalPerSession))
+	shortenedInterval := (time.Duration(len(f.openSessions)) * intervalPerSession).Truncate(TimerResolution)
+	interval := min(f.config.VersionInterval, max(TimerResolution, shortenedInterval))
 	return min(heartbeatInterval, interval*time.Duration(min(1+f.changeRate.perSecond/changeRatePerInterval, maxIntervalFactor)))
 }
 
