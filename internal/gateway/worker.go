@@ -35,9 +35,13 @@ type receiveQueue interface {
 type udpQueue struct {
 	throttle
 	reader *underlay.Reader
+	poller *underlay.Poller
 }
 
-func (q *udpQueue) Read() ([]underlay.Datagram, bool, error) { return q.reader.Read(q.socket) }
+func (q *udpQueue) Read() ([]underlay.Datagram, bool, error) {
+	datagrams, isDrained, err := q.reader.Read(q.socket)
+	return datagrams, isDrained, errors.Join(err, q.poller.SuspendIfBusy(q.socket, 0, len(datagrams)))
+}
 
 func (q *udpQueue) ReadFillRatio() (float64, error) {
 	statistics, err := q.socket.ReadStatistics()
@@ -75,7 +79,7 @@ func newWorker(address netip.AddrPort, gateway *core.Gateway, usesThrottle bool)
 	}
 	w := &worker{poller: poller, writer: underlay.NewWriter(), usesThrottle: usesThrottle}
 	w.forwarder = gateway.NewForwarder(w)
-	w.udp = udpQueue{throttle{socket: socket, forwarder: w.forwarder}, underlay.NewReader(underlay.DefaultBatchSize)}
+	w.udp = udpQueue{throttle{socket: socket, forwarder: w.forwarder}, underlay.NewReader(underlay.DefaultBatchSize), poller}
 	w.queues = []receiveQueue{&w.udp}
 	if err := poller.Add(socket, 0); err != nil {
 		return nil, errors.Join(err, w.close())

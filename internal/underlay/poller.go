@@ -31,6 +31,9 @@ type Poller struct {
 	errno   unix.Errno
 	// deadline is the argument of the current Wait.
 	deadline time.Time
+	// suspended is the socket that the next Wait registers again as suspendedToken, or nil.
+	suspended      *Socket
+	suspendedToken int
 }
 
 // NewPoller returns a Poller without sockets.
@@ -57,12 +60,27 @@ func (poller *Poller) Add(socket *Socket, token int) error {
 
 // AddDescriptor is Add for any other non-blocking file descriptor, such as a TAP device's.
 func (poller *Poller) AddDescriptor(fd, token int) error {
+	return poller.changeRegistration(unix.EPOLL_CTL_ADD, fd, token)
+}
+
+// SuspendIfBusy unregisters socket until the next Wait if a Read returned a full batch of datagramCount.
+// The kernel otherwise locks the socket's wait queue for each datagram that it receives or sends.
+// Only the goroutine that calls Wait may call it, and only for one socket.
+func (poller *Poller) SuspendIfBusy(socket *Socket, token, datagramCount int) error {
+	if datagramCount < DefaultBatchSize || poller.suspended != nil {
+		return nil
+	}
+	poller.suspended, poller.suspendedToken = socket, token
+	return poller.changeRegistration(unix.EPOLL_CTL_DEL, socket.fd, token)
+}
+
+func (poller *Poller) changeRegistration(operation, fd, token int) error {
 	var controlError error
 	err := poller.connection.Control(func(epollFD uintptr) {
-		controlError = unix.EpollCtl(int(epollFD), unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token)})
+		controlError = unix.EpollCtl(int(epollFD), operation, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token)})
 	})
 	if err = errors.Join(err, controlError); err != nil {
-		return fmt.Errorf("add file descriptor %d to epoll: %w", fd, err)
+		return fmt.Errorf("epoll_ctl operation %d on file descriptor %d: %w", operation, fd, err)
 	}
 	return nil
 }
@@ -72,6 +90,12 @@ func (poller *Poller) AddDescriptor(fd, token int) error {
 // deadline never expires; an expired one polls once. After Close it returns an error.
 func (poller *Poller) Wait(deadline time.Time) ([]int, error) {
 	poller.tokens, poller.errno, poller.deadline = poller.tokens[:0], 0, deadline
+	if poller.suspended != nil {
+		if err := poller.Add(poller.suspended, poller.suspendedToken); err != nil {
+			return nil, err
+		}
+		poller.suspended = nil
+	}
 	if err := poller.file.SetReadDeadline(time.Time{}); err != nil {
 		return nil, err
 	}

@@ -156,3 +156,18 @@ func TestBatchDoesNotAllocate(t *testing.T) {
 		}
 	}))
 }
+
+func TestWaitReportsSuspendedSocket(t *testing.T) {
+	socket, writer := listenOnLoopback(t, Options{}), NewWriter()
+	poller := newTestPoller(t, listenOnLoopback(t, Options{}), socket)
+	for range 2 {
+		for _, datagramCount := range []int{1, DefaultBatchSize, DefaultBatchSize} {
+			require.NoError(t, poller.SuspendIfBusy(socket, 1, datagramCount))
+		}
+		writer.Write(socket, socket.Address(), []byte("data"))
+		writer.Flush()
+		tokens, err := poller.Wait(time.Now().Add(testTimeout))
+		require.NoError(t, err)
+		require.Equal(t, []int{1}, tokens)
+	}
+}

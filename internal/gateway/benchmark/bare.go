@@ -1,6 +1,7 @@
 package benchmark
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
@@ -35,6 +36,7 @@ func forwardUnchecked(socket *underlay.Socket) error {
 	reader, writer := underlay.NewReader(underlay.DefaultBatchSize), underlay.NewWriter()
 	for {
 		datagrams, isDrained, err := reader.Read(socket)
+		err = errors.Join(err, poller.SuspendIfBusy(socket, 0, len(datagrams)))
 		for _, datagram := range datagrams {
 			if len(datagram.Data) >= 2 {
 				writer.WriteInPlace(socket, netip.AddrPortFrom(datagram.Source.Addr(), getSinkPort(datagram.Data)), datagram.Data)
