@@ -27,7 +27,7 @@ type Host struct {
 	// running is nil while the host is stopped.
 	running atomic.Pointer[instance]
 	// announcedPorts holds the ports that the observer knows. Only Start and the session use it, never both at once.
-	announcedPorts densemap.Map[uint64, *core.Port]
+	announcedPorts []*core.Port
 
 	// mutex guards endpoints, and the state machine of the running instance.
 	mutex     sync.Mutex
@@ -163,22 +163,30 @@ func (h *Host) beginStep() *step {
 
 // announcePorts tells the observer how ports differs from the ports that it knows.
 func (h *Host) announcePorts(ports []*core.Port) {
-	observer, previous := &h.config.Observer, h.announcedPorts
-	h.announcedPorts = densemap.Map[uint64, *core.Port]{}
-	h.announcedPorts.Grow(len(ports))
-	for _, port := range ports {
-		h.announcedPorts.Set(port.ID, port)
-	}
+	observer := &h.config.Observer
+	previous, current := indexDifferingPorts(h.announcedPorts, ports), indexDifferingPorts(ports, h.announcedPorts)
+	h.announcedPorts = ports
 	for _, entry := range previous.Entries() {
-		if h.announcedPorts.Get(entry.Key) == nil && observer.PortRemoved != nil {
+		if current.Get(entry.Key) == nil && observer.PortRemoved != nil {
 			observer.PortRemoved(*entry.Value)
 		}
 	}
-	for _, port := range ports {
-		if known := previous.Get(port.ID); (known == nil || !known.Equal(port)) && observer.PortAdded != nil {
-			observer.PortAdded(*port)
+	for _, entry := range current.Entries() {
+		if known := previous.Get(entry.Key); (known == nil || !known.Equal(entry.Value)) && observer.PortAdded != nil {
+			observer.PortAdded(*entry.Value)
 		}
 	}
+}
+
+// indexDifferingPorts returns, by ID, the elements of ports that others does not have at the same index.
+// They are few, because an update leaves most of a host's ports at their index.
+func indexDifferingPorts(ports, others []*core.Port) (differing densemap.Map[uint64, *core.Port]) {
+	for index, port := range ports {
+		if index >= len(others) || port != others[index] {
+			differing.Set(port.ID, port)
+		}
+	}
+	return differing
 }
 
 // Endpoint is the host's side of an attachment. It is safe for concurrent use.

@@ -35,9 +35,6 @@ func (m *Map[K, V]) Len() int { return len(m.entries) }
 // Entries returns the map's own storage. Callers may modify values, but not keys.
 func (m *Map[K, V]) Entries() []Entry[K, V] { return m.entries }
 
-// Grow makes room for count more entries.
-func (m *Map[K, V]) Grow(count int) { m.entries = slices.Grow(m.entries, count) }
-
 // All iterates over the keys with pointers to their values. The loop must not insert or delete.
 func (m *Map[K, V]) All() iter.Seq2[K, *V] {
 	return func(yield func(K, *V) bool) {
