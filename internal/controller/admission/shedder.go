@@ -19,7 +19,7 @@ const (
 )
 
 // LoadShedder limits the pending writes of an overloaded controller to the number that it
-// finishes in targetLatency. The zero value is ready for concurrent use.
+// finishes in half of targetLatency. The zero value is ready for concurrent use.
 type LoadShedder struct {
 	mutex           sync.Mutex
 	pendingCount    int
@@ -69,7 +69,7 @@ func (s *LoadShedder) Finish(tenant string, startTime, now time.Time) {
 }
 
 func (s *LoadShedder) finishInterval(now time.Time) {
-	s.pendingLimit = max(minPendingLimit, int(time.Duration(s.finishedCount)*targetLatency/now.Sub(s.intervalStart)))
+	s.pendingLimit = max(minPendingLimit, int(time.Duration(s.finishedCount)*(targetLatency/2)/now.Sub(s.intervalStart)))
 	if s.totalLatency <= time.Duration(s.finishedCount)*targetLatency {
 		s.slowIntervalCount = 0
 	} else if s.slowIntervalCount++; s.slowIntervalCount >= overloadIntervalCount {

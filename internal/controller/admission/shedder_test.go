@@ -51,7 +51,7 @@ func TestOverloadRefusesTheHeavyTenantUntilItEnds(t *testing.T) {
 	require.Positive(t, refusalCounts["heavy"])
 	require.Zero(t, refusalCounts["light"])
 	require.Equal(t, 5000*20, finishedCount, "shedding must not reduce the throughput")
-	require.Less(t, maxLatency, 2*targetLatency)
+	require.Less(t, maxLatency, targetLatency)
 
 	model.runLoad(targetLatency, 10, 20)
 	refusalCounts, _, _ = model.runLoad(time.Second, 10, 20)
