@@ -138,10 +138,7 @@ func (s *Source) Serve(ctx context.Context, listener net.Listener) error {
 
 // readWithTimeout reads one message and leaves conn without a read deadline.
 func readWithTimeout(conn *wire.Conn, message wire.Message, timeout time.Duration) error {
-	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return err
-	}
-	if err := conn.ReadMessage(message); err != nil {
+	if err := conn.ReadMessageWithTimeout(message, timeout); err != nil {
 		return err
 	}
 	return conn.SetReadDeadline(time.Time{})

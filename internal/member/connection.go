@@ -69,7 +69,7 @@ func (c *connection) sendCommands() error {
 func (h *Hub) readReports(current *connection, record *memberRecord) error {
 	for {
 		var report feedv1.LinkReport
-		if err := readBeforeTimeout(current.conn, &report); err != nil {
+		if err := current.conn.ReadMessageWithTimeout(&report, linkTimeout); err != nil {
 			return err
 		}
 		if channel, isAwaited := current.answerChannels.LoadAndDelete(report.Answer.GetQueryId()); isAwaited {

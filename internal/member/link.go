@@ -133,7 +133,7 @@ func (l *Link) answerQueries(ctx context.Context, conn *wire.Conn) error {
 	var cancellations sync.Map
 	for {
 		var command feedv1.LinkCommand
-		if err := readBeforeTimeout(conn, &command); err != nil {
+		if err := conn.ReadMessageWithTimeout(&command, linkTimeout); err != nil {
 			return err
 		}
 		if command.IsCancellation {
@@ -157,11 +157,4 @@ func (l *Link) answerQueries(ctx context.Context, conn *wire.Conn) error {
 			}()
 		}
 	}
-}
-
-func readBeforeTimeout(conn *wire.Conn, message wire.Message) error {
-	if err := conn.SetReadDeadline(time.Now().Add(linkTimeout)); err != nil {
-		return err
-	}
-	return conn.ReadMessage(message)
 }

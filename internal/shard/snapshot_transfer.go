@@ -69,7 +69,7 @@ func (e *engine) transferSnapshot(recipient *shardv1.Member, offer *shardv1.Enve
 	if err != nil {
 		return err
 	}
-	return readWithTimeout(conn, new(shardv1.PeerStatus), snapshotStallTimeout)
+	return conn.ReadMessageWithTimeout(new(shardv1.PeerStatus), snapshotStallTimeout)
 }
 
 // receiveSnapshot stores the offered file, and then passes the MsgSnap to Raft.
@@ -95,7 +95,7 @@ func (e *engine) receiveSnapshot(conn *wire.Conn, offer *shardv1.Envelope) error
 			g.removeSnapshotFile(snapshot)
 		}
 	})
-	return writeWithTimeout(conn, new(shardv1.PeerStatus), snapshotStallTimeout)
+	return conn.WriteMessageWithTimeout(new(shardv1.PeerStatus), snapshotStallTimeout)
 }
 
 // chunkWriter sends what is written to it as SnapshotChunk messages.
@@ -103,7 +103,7 @@ type chunkWriter struct{ conn *wire.Conn }
 
 func (w chunkWriter) Write(data []byte) (int, error) {
 	for chunk := range slices.Chunk(data, snapshotChunkSize) {
-		if err := writeWithTimeout(w.conn, &shardv1.SnapshotChunk{Data: chunk}, snapshotStallTimeout); err != nil {
+		if err := w.conn.WriteMessageWithTimeout(&shardv1.SnapshotChunk{Data: chunk}, snapshotStallTimeout); err != nil {
 			return 0, err
 		}
 	}
@@ -119,7 +119,7 @@ type chunkReader struct {
 func (r *chunkReader) Read(buffer []byte) (int, error) {
 	if len(r.remaining) == 0 {
 		chunk := new(shardv1.SnapshotChunk)
-		if err := readWithTimeout(r.conn, chunk, snapshotStallTimeout); err != nil {
+		if err := r.conn.ReadMessageWithTimeout(chunk, snapshotStallTimeout); err != nil {
 			return 0, err
 		}
 		r.remaining = chunk.Data

@@ -73,20 +73,6 @@ func (e *engine) decodeEnvelope(envelope *shardv1.Envelope) (peerMessage, error)
 	return message, proto.Unmarshal(payload.RaftMessage, message.raftMessage)
 }
 
-func readWithTimeout(conn *wire.Conn, message wire.Message, timeout time.Duration) error {
-	if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return err
-	}
-	return conn.ReadMessage(message)
-}
-
-func writeWithTimeout(conn *wire.Conn, message wire.Message, timeout time.Duration) error {
-	if err := conn.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
-		return err
-	}
-	return conn.WriteMessage(message)
-}
-
 // closeWhenDone closes conn when ctx ends or the returned function is called.
 func closeWhenDone(ctx context.Context, conn *wire.Conn) func() {
 	unregister := context.AfterFunc(ctx, func() { conn.Close() })
@@ -135,11 +121,11 @@ func (e *engine) exchangeHellos(conn *wire.Conn, member *shardv1.Member, snapsho
 	if conn.Peer.Name != member.Name {
 		return fmt.Errorf("%q listens on %s, expected %q", conn.Peer.Name, member.PeerAddress, member.Name)
 	}
-	if err := writeWithTimeout(conn, e.newHello(member.Id, snapshotOffer), peerTimeout); err != nil {
+	if err := conn.WriteMessageWithTimeout(e.newHello(member.Id, snapshotOffer), peerTimeout); err != nil {
 		return err
 	}
 	reply := new(shardv1.Hello)
-	if err := readWithTimeout(conn, reply, peerTimeout); err != nil {
+	if err := conn.ReadMessageWithTimeout(reply, peerTimeout); err != nil {
 		return err
 	}
 	return e.checkHello(conn, reply)

@@ -36,12 +36,12 @@ func (e *engine) serveConnection(conn *wire.Conn) {
 
 func (e *engine) handleInbound(conn *wire.Conn) error {
 	hello := new(shardv1.Hello)
-	if err := readWithTimeout(conn, hello, peerTimeout); err != nil {
+	if err := conn.ReadMessageWithTimeout(hello, peerTimeout); err != nil {
 		return err
 	}
 	refusal := e.checkHello(conn, hello)
 	// A refused peer gets the reply too: it may learn its removal or a new epoch.
-	if err := writeWithTimeout(conn, e.newHello(hello.SenderId, nil), peerTimeout); err != nil || refusal != nil {
+	if err := conn.WriteMessageWithTimeout(e.newHello(hello.SenderId, nil), peerTimeout); err != nil || refusal != nil {
 		return errors.Join(refusal, err)
 	}
 	if hello.SnapshotOffer != nil {
@@ -85,7 +85,7 @@ func (e *engine) writePeerStatus(ctx context.Context, conn *wire.Conn, peerID ui
 	ticker := time.NewTicker(peerStatusInterval)
 	defer ticker.Stop()
 	for findMemberByID(e.getRoster(), peerID) != nil {
-		if writeWithTimeout(conn, &shardv1.PeerStatus{IsReady: e.isReady.Load()}, peerTimeout) != nil {
+		if conn.WriteMessageWithTimeout(&shardv1.PeerStatus{IsReady: e.isReady.Load()}, peerTimeout) != nil {
 			return
 		}
 		select {

@@ -143,7 +143,7 @@ func (e *engine) readPeerStatus(conn *wire.Conn, p *peer) error {
 	wasReady := false
 	for {
 		status := new(shardv1.PeerStatus)
-		if err := readWithTimeout(conn, status, peerTimeout); err != nil {
+		if err := conn.ReadMessageWithTimeout(status, peerTimeout); err != nil {
 			return err
 		}
 		if status.IsReady != wasReady {

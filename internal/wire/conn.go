@@ -103,6 +103,22 @@ func (c *Conn) ReadMessage(message Message) error {
 	return message.UnmarshalVT(frame)
 }
 
+// ReadMessageWithTimeout sets the read deadline to timeout from now and calls ReadMessage. The deadline remains set.
+func (c *Conn) ReadMessageWithTimeout(message Message, timeout time.Duration) error {
+	if err := c.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	return c.ReadMessage(message)
+}
+
+// WriteMessageWithTimeout sets the write deadline to timeout from now and calls WriteMessage. The deadline remains set.
+func (c *Conn) WriteMessageWithTimeout(message Message, timeout time.Duration) error {
+	if err := c.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	return c.WriteMessage(message)
+}
+
 // SetReadDeadline sets the time at which reads fail.
 func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.stream.SetReadDeadline(deadline) }
 
