@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/netipcodec"
 )
 
 // Delta describes the effect of one change. The next Apply with this Delta reuses its slices.
@@ -158,7 +159,7 @@ func (t *Tenant) removeRule(id uint64, delta *Delta) bool {
 }
 
 func (t *Tenant) putRoute(message *statev1.Route, delta *Delta) error {
-	prefix, err := decodePrefix(message.Prefix)
+	prefix, err := netipcodec.DecodePrefix(message.Prefix)
 	if err != nil {
 		return err
 	}
@@ -170,7 +171,7 @@ func (t *Tenant) putRoute(message *statev1.Route, delta *Delta) error {
 }
 
 func (t *Tenant) removeRoute(encodedPrefix []byte, delta *Delta) error {
-	prefix, err := decodePrefix(encodedPrefix)
+	prefix, err := netipcodec.DecodePrefix(encodedPrefix)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package model
 
 import (
 	"encoding/binary"
-	"fmt"
 	"math/bits"
 	"net/netip"
 )
@@ -10,14 +9,6 @@ import (
 // EncodePrefix returns the encoding of prefix in statev1 messages.
 func EncodePrefix(prefix netip.Prefix) []byte {
 	return append(prefix.Addr().AsSlice(), byte(prefix.Bits()))
-}
-
-func decodePrefix(encoded []byte) (netip.Prefix, error) {
-	var prefix netip.Prefix
-	if err := prefix.UnmarshalBinary(encoded); err != nil || !prefix.IsValid() {
-		return netip.Prefix{}, fmt.Errorf("prefix encoding %x is malformed", encoded)
-	}
-	return prefix, nil
 }
 
 // RouterAddress returns the address of a subnet's virtual router, which no port can own.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/netipcodec"
 )
 
 // Host is a registered host.
@@ -19,7 +20,7 @@ type Host struct {
 
 // Encode returns the message that recreates the host.
 func (h Host) Encode() *statev1.Host {
-	address, _ := h.UnderlayAddress.MarshalBinary() // It never returns an error.
+	address := netipcodec.Encode(h.UnderlayAddress)
 	return &statev1.Host{Id: h.ID, Name: h.Name, UnderlayAddress: address, Cordoned: h.Cordoned, Fenced: h.Fenced}
 }
 

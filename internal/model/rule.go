@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/netipcodec"
 )
 
 // Words that one remote prefix occupies in ruleTable.terms: the length, then the address.
@@ -182,7 +183,7 @@ func (t *ruleTable) insert(message *statev1.Rule) error {
 	terms := append(append(append(t.terms, message.PortRanges...), message.TargetTagIds...), message.RemoteTagIds...)
 	var ipv6Terms []uint32
 	for _, encoded := range message.RemotePrefixes {
-		prefix, err := decodePrefix(encoded)
+		prefix, err := netipcodec.DecodePrefix(encoded)
 		if err != nil {
 			return fmt.Errorf("rule %d: %w", message.Id, err)
 		}

@@ -8,6 +8,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/netipcodec"
 	"fathom.example/fathom/internal/policy"
 )
 
@@ -46,7 +47,7 @@ func (m *Machine) decodeUpdate(update *sessionv1.Update) (decoded decodedUpdate,
 	decoded.newHosts, errs[2] = decodeAll("departures", update.Departures, decodeNewHost)
 	decoded.rules, errs[3] = decodeAll("rules", update.Rules, decodeRule)
 	decoded.removedRules, errs[4] = decodeAll("removed_rules", update.RemovedRules, decodeFlowKey)
-	decoded.gateways, errs[5] = decodeAll("gateways.addresses", update.Gateways.GetAddresses(), decodeAddrPort)
+	decoded.gateways, errs[5] = decodeAll("gateways.addresses", update.Gateways.GetAddresses(), netipcodec.DecodeAddrPort)
 	decoded.keyRing, errs[6] = decodeKeyRing(update.PacketKeys)
 	return decoded, errors.Join(errs[:]...)
 }
@@ -100,7 +101,7 @@ func decodePort(message *sessionv1.Port) (*Port, error) {
 	}
 	decoded.MAC = [6]byte(message.Mac)
 	for _, address := range message.Addresses {
-		prefix, err := decodePrefix(address.GetPrefix())
+		prefix, err := netipcodec.DecodePrefix(address.GetPrefix())
 		if err != nil {
 			return nil, err
 		}
@@ -119,12 +120,12 @@ func decodeNewHost(message *sessionv1.Departure) (netip.AddrPort, error) {
 	if len(message.GetNewHostAddress()) == 0 {
 		return netip.AddrPort{}, nil
 	}
-	return decodeAddrPort(message.NewHostAddress)
+	return netipcodec.DecodeAddrPort(message.NewHostAddress)
 }
 
 func decodeRule(message *sessionv1.DirectRule) (ruleSpec, error) {
 	flow, keyErr := decodeFlowKey(message.GetKey())
-	peerAddress, addressErr := decodeAddrPort(message.GetPeerAddress())
+	peerAddress, addressErr := netipcodec.DecodeAddrPort(message.GetPeerAddress())
 	if err := errors.Join(keyErr, addressErr); err != nil {
 		return ruleSpec{}, err
 	}
@@ -145,23 +146,9 @@ func decodePermissions(message *sessionv1.Permissions) *policy.Permissions {
 }
 
 func decodeFlowKey(message *sessionv1.FlowKey) (portFlow, error) {
-	local, localErr := decodePrefix(message.GetLocalPrefix())
-	remote, remoteErr := decodePrefix(message.GetRemotePrefix())
+	local, localErr := netipcodec.DecodePrefix(message.GetLocalPrefix())
+	remote, remoteErr := netipcodec.DecodePrefix(message.GetRemotePrefix())
 	return portFlow{message.GetPortId(), flowKey{local, remote}}, errors.Join(localErr, remoteErr)
-}
-
-func decodePrefix(encoded []byte) (prefix netip.Prefix, err error) {
-	if prefix.UnmarshalBinary(encoded) != nil || !prefix.IsValid() {
-		return prefix, fmt.Errorf("prefix %x: expected 4 or 16 bytes and a length", encoded)
-	}
-	return prefix, nil
-}
-
-func decodeAddrPort(encoded []byte) (address netip.AddrPort, err error) {
-	if address.UnmarshalBinary(encoded) != nil || !address.IsValid() {
-		return address, fmt.Errorf("underlay address %x: expected 4 or 16 bytes and a port", encoded)
-	}
-	return address, nil
 }
 
 func decodeKeyRing(message *sessionv1.PacketKeys) (*geneve.KeyRing, error) {

@@ -1,12 +1,12 @@
 package core
 
 import (
-	"net/netip"
 	"slices"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/densemap"
+	"fathom.example/fathom/internal/netipcodec"
 	"fathom.example/fathom/internal/packet"
 )
 
@@ -191,10 +191,5 @@ func (m *Machine) StartSession() *sessionv1.Hello {
 }
 
 func encodeFlowKey(portID uint64, key flowKey) *sessionv1.FlowKey {
-	return &sessionv1.FlowKey{PortId: portID, LocalPrefix: encodePrefix(key.local), RemotePrefix: encodePrefix(key.remote)}
-}
-
-func encodePrefix(prefix netip.Prefix) []byte {
-	encoded, _ := prefix.MarshalBinary() // It never fails.
-	return encoded
+	return &sessionv1.FlowKey{PortId: portID, LocalPrefix: netipcodec.Encode(key.local), RemotePrefix: netipcodec.Encode(key.remote)}
 }

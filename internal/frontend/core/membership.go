@@ -11,6 +11,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/netipcodec"
 )
 
 const (
@@ -91,7 +92,7 @@ func (m *membership) updateGateways(members []*feedv1.Member) bool {
 		if !isUsable || err != nil {
 			continue
 		}
-		encoded := encodeAddress(address)
+		encoded := netipcodec.Encode(address)
 		gateways = append(gateways, gateway{address: encoded, hash: xxhash.Sum64(encoded), rank: rank})
 		if member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
 			totalLoad += float64(member.Info.Load)

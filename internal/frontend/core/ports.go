@@ -1,11 +1,11 @@
 package core
 
 import (
-	"encoding"
 	"net/netip"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/netipcodec"
 )
 
 // slicePort is a port that a host holds or is about to be sent.
@@ -116,8 +116,8 @@ func (f *Frontend) encodePort(port model.Port) *sessionv1.Port {
 	for _, address := range port.AppendAddresses(make([]netip.Addr, 0, model.MaxAddressesPerPort)) {
 		subnet, _ := tenant.SubnetOf(address)
 		message.Addresses = append(message.Addresses, &sessionv1.PortAddress{
-			Prefix: encodeAddress(netip.PrefixFrom(address, subnet.Bits())),
-			Router: encodeAddress(model.RouterAddress(subnet)),
+			Prefix: netipcodec.Encode(netip.PrefixFrom(address, subnet.Bits())),
+			Router: netipcodec.Encode(model.RouterAddress(subnet)),
 		})
 	}
 	return message
@@ -131,14 +131,8 @@ func (f *Frontend) encodeDeparture(portID uint64, held slicePort, current model.
 	}
 	if current.Exists() {
 		if host, found := f.state.Registry.Host(current.HostID()); found {
-			departure.NewHostId, departure.NewHostAddress, departure.NewGeneration = host.ID, encodeAddress(host.UnderlayAddress), current.Generation()
+			departure.NewHostId, departure.NewHostAddress, departure.NewGeneration = host.ID, netipcodec.Encode(host.UnderlayAddress), current.Generation()
 		}
 	}
 	return departure
-}
-
-// encodeAddress returns the binary form of a netip value, whose MarshalBinary never fails.
-func encodeAddress[A encoding.BinaryMarshaler](address A) []byte {
-	encoded, _ := address.MarshalBinary()
-	return encoded
 }

@@ -6,6 +6,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/netipcodec"
 	"fathom.example/fathom/internal/offload"
 	"fathom.example/fathom/internal/policy"
 )
@@ -25,7 +26,7 @@ func decodeFlowKey(message *sessionv1.FlowKey) (offload.Key, error) {
 }
 
 func encodeFlowKey(key offload.Key) *sessionv1.FlowKey {
-	return &sessionv1.FlowKey{PortId: key.PortID, LocalPrefix: encodeAddress(key.Local), RemotePrefix: encodeAddress(key.Remote)}
+	return &sessionv1.FlowKey{PortId: key.PortID, LocalPrefix: netipcodec.Encode(key.Local), RemotePrefix: netipcodec.Encode(key.Remote)}
 }
 
 // findLocalPort returns a port that is bound to hostID, with its tenant; the tenant is nil if there is none.
@@ -70,7 +71,7 @@ func (f *Frontend) resolveRule(hostID uint64, key offload.Key, peerPortID uint64
 	}
 	return &sessionv1.DirectRule{
 		Key: encodeFlowKey(key), TenantId: tenant.ID(), Generation: port.Generation(),
-		PeerPortId: peerPortID, PeerGeneration: peer.Generation(), PeerHostId: peerHost.ID, PeerAddress: encodeAddress(peerHost.UnderlayAddress),
+		PeerPortId: peerPortID, PeerGeneration: peer.Generation(), PeerHostId: peerHost.ID, PeerAddress: netipcodec.Encode(peerHost.UnderlayAddress),
 		Outbound: outbound, Inbound: inbound, OutboundRouted: outbound != nil && outboundPath.Route.ID != 0,
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/netipcodec"
 	"fathom.example/fathom/internal/offload"
 	"fathom.example/fathom/internal/policy"
 )
@@ -81,7 +82,7 @@ func (f *Frontend) markRulesOfChangedPeers() {
 		for _, flow := range session.listFlows() {
 			rule := flow.Value
 			host, _ := f.state.Registry.Host(rule.message.PeerHostId)
-			if host.Fenced || !bytes.Equal(encodeAddress(host.UnderlayAddress), rule.message.PeerAddress) {
+			if host.Fenced || !bytes.Equal(netipcodec.Encode(host.UnderlayAddress), rule.message.PeerAddress) {
 				f.rules.markStale(rule)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/netipcodec"
 )
 
 func TestBootProgramsOneHostAtOnce(t *testing.T) {
@@ -20,8 +21,8 @@ func TestBootProgramsOneHostAtOnce(t *testing.T) {
 	require.EqualValues(t, 1, counters.SliceUpdateCount)
 
 	port := c.hosts[0].ports[portID]
-	require.Equal(t, encodeAddress(netip.MustParsePrefix("10.0.0.10/16")), port.Addresses[0].Prefix)
-	require.Equal(t, encodeAddress(netip.MustParseAddr("10.0.0.1")), port.Addresses[0].Router)
+	require.Equal(t, netipcodec.Encode(netip.MustParsePrefix("10.0.0.10/16")), port.Addresses[0].Prefix)
+	require.Equal(t, netipcodec.Encode(netip.MustParseAddr("10.0.0.1")), port.Addresses[0].Router)
 	require.Equal(t, port.BoundVersion, c.hosts[0].appliedVersions[port.TenantId])
 	require.Empty(t, c.hosts[2].appliedVersions)
 }
@@ -35,7 +36,7 @@ func TestMoveLeavesTombstoneWithVersionAndNewHost(t *testing.T) {
 
 	expected := &sessionv1.Departure{
 		TenantId: port.TenantId, PortId: port.Id, Generation: 1, Version: moved.Version,
-		NewHostId: c.hosts[1].id, NewHostAddress: encodeAddress(netip.MustParseAddrPort("192.0.2.1:1001")), NewGeneration: 2,
+		NewHostId: c.hosts[1].id, NewHostAddress: netipcodec.Encode(netip.MustParseAddrPort("192.0.2.1:1001")), NewGeneration: 2,
 	}
 	require.Len(t, c.hosts[0].departures, 1)
 	require.True(t, expected.EqualVT(c.hosts[0].departures[0]), "%v", c.hosts[0].departures[0])
