@@ -9,7 +9,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/bench"
 	"fathom.example/fathom/internal/bench/report"
 	"fathom.example/fathom/internal/checker"
+	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/history"
 )
 
@@ -61,27 +61,14 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
-// outputFormat is the value of --output.
-type outputFormat string
-
-func (f *outputFormat) String() string { return string(*f) }
-func (f *outputFormat) Type() string   { return "format" }
-
-func (f *outputFormat) Set(value string) error {
-	if *f = outputFormat(strings.ToLower(strings.TrimSpace(value))); *f != "table" && *f != "json" {
-		return errors.New("expected table or json")
-	}
-	return nil
-}
-
-func addOutputFlag(command *cobra.Command) *outputFormat {
-	format := outputFormat("table")
+func addOutputFlag(command *cobra.Command) *cliflag.OutputFormat {
+	format := cliflag.OutputFormat("table")
 	command.Flags().VarP(&format, "output", "o", "table or json")
 	return &format
 }
 
 // checkRun judges the run in directory and prints the result. It returns errFailedRun unless the run passed.
-func checkRun(command *cobra.Command, directory, faultsPath string, format outputFormat) error {
+func checkRun(command *cobra.Command, directory, faultsPath string, format cliflag.OutputFormat) error {
 	start := time.Now()
 	result, err := bench.Check(directory, faultsPath)
 	if err != nil {
@@ -99,7 +86,7 @@ func checkRun(command *cobra.Command, directory, faultsPath string, format outpu
 }
 
 // checkHistory judges the history files that another driver recorded in directory, and prints the verdict.
-func checkHistory(command *cobra.Command, directory string, format outputFormat) error {
+func checkHistory(command *cobra.Command, directory string, format cliflag.OutputFormat) error {
 	verdict, err := checker.Check(directory, checker.Options{})
 	if err != nil {
 		return err

@@ -169,7 +169,7 @@ func TestBadInputIsRefused(t *testing.T) {
 	for expected, arguments := range map[string][]string{
 		`--scale: "0" must be positive`:  {"run", reference, "--scale", "0"},
 		"--start-time: 5 must be within": {"run", reference, "--start-time", "5"},
-		"expected table or json":         {"run", reference, "-o", "xml"},
+		"must be table or json":          {"run", reference, "-o", "xml"},
 		"is not empty":                   {"run", reference, "--output-dir", binaryDirectory},
 		"no cluster in directory":        {"run", reference, "--cluster", absent, "--output-dir", absent},
 		"run.json":                       {"check", absent},

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/cli/output"
 )
 
@@ -30,7 +31,7 @@ type session struct {
 	stdout io.Writer
 
 	configPath string
-	format     outputFormat
+	format     cliflag.OutputFormat
 	timeout    time.Duration
 	// timeoutIsWait means that --timeout limits only the wait for a version, not each call.
 	timeoutIsWait bool
@@ -66,18 +67,13 @@ func (s *session) addOutputFlag(command *cobra.Command) {
 	completeChoices(command, "output", "table", "json")
 }
 
-// outputFormat is the value of --output.
-type outputFormat string
-
-func (f *outputFormat) Set(text string) error {
-	if *f = outputFormat(strings.ToLower(strings.TrimSpace(text))); *f != "table" && *f != "json" {
-		return errors.New("must be table or json")
+// requireFlags makes the named flags of command mandatory and marks them in the help text.
+func requireFlags(command *cobra.Command, names ...string) {
+	cliflag.MarkRequired(command, names...)
+	for _, name := range names {
+		command.Flag(name).Usage += " (required)"
 	}
-	return nil
 }
-
-func (f *outputFormat) String() string { return string(*f) }
-func (f *outputFormat) Type() string   { return "format" }
 
 func (s *session) makeRunner(run runFunc) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
@@ -136,13 +132,6 @@ func (s *session) addTenantFlag(command *cobra.Command, isRequired bool) {
 
 func (s *session) addRequestIDFlag() {
 	s.flags.StringVar(&s.requestID, "request-id", "", "idempotency `key`: a retry with the same key and content returns the first result (default random)")
-}
-
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-		command.Flag(name).Usage += " (required)"
-	}
 }
 
 // printObject prints object as JSON or as tables.

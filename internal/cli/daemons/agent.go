@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/hostagent"
 )
 
@@ -27,6 +28,6 @@ func NewAgentCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Frontends, "frontends", nil, "session addresses of frontends"+enrolledDefault)
 	flags.TextVar(&config.UnderlayAddress, "underlay-address", netip.AddrPort{}, "UDP `IP:PORT` of the Geneve socket"+enrolledDefault)
 	flags.StringVar(&config.SocketPath, "socket", "", hostagent.SocketUsage)
-	markRequired(command, "data-dir")
+	cliflag.MarkRequired(command, "data-dir")
 	return command
 }

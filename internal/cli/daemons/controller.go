@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/controller"
 	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/daemon"
@@ -47,6 +48,6 @@ func newControllerCommand() *cobra.Command {
 	flags.StringVar(&config.PeerAddress, "peer-address", "", "IP:PORT for other controllers")
 	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT for frontends and gateways")
 	flags.StringVar(&bootstrapPath, "bootstrap", "", "bootstrap file written by 'fathom cluster init' (default: "+bootstrap.FileName+" in the credentials directory)")
-	markRequired(command, "data-dir", "api-address", "peer-address", "feed-address")
+	cliflag.MarkRequired(command, "data-dir", "api-address", "peer-address", "feed-address")
 	return command
 }

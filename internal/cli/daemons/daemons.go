@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/daemon"
 )
 
@@ -76,14 +77,7 @@ func newDaemonCommand(name, summary string, role auth.Role, run func(context.Con
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	if role != "" {
 		flags.StringVar(&shared.CredentialsDirectory, "credentials", "", "directory with ca.crt, tls.crt and tls.key")
-		markRequired(command, "credentials")
+		cliflag.MarkRequired(command, "credentials")
 	}
 	return command
-}
-
-// markRequired makes the named flags of command mandatory.
-func markRequired(command *cobra.Command, flagNames ...string) {
-	for _, name := range flagNames {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
 }

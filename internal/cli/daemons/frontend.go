@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/daemon"
 	"fathom.example/fathom/internal/frontend"
 	"fathom.example/fathom/internal/frontend/core"
@@ -37,6 +38,6 @@ func newFrontendCommand() *cobra.Command {
 	flags.DurationVar(&offload.MaxHold, "offload-max-hold", offload.MaxHold, "limit to which that time grows for a flow that keeps coming back")
 	flags.IntVar(&offload.MaxRulesPerPort, "offload-max-rules-per-port", offload.MaxRulesPerPort, "direct rules per port")
 	flags.IntVar(&offload.MaxRulesPerHost, "offload-max-rules-per-host", offload.MaxRulesPerHost, "direct rules per host")
-	markRequired(command, "controllers", "session-address", "feed-address")
+	cliflag.MarkRequired(command, "controllers", "session-address", "feed-address")
 	return command
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/gateway"
 )
 
@@ -27,6 +28,6 @@ func newGatewayCommand() *cobra.Command {
 	flags.IntVar(&config.Capacity, "capacity", 0, "packets per second beyond which the heaviest tenants' packets are dropped; 0 means what the CPUs allow")
 	flags.StringVar(&config.XDPInterface, "xdp-interface", "", "network interface on which to use AF_XDP, which is faster for light flows; needs root and IPv4")
 	flags.DurationVar(&config.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout, "longest time to keep forwarding after SIGTERM while hosts move away")
-	markRequired(command, "controllers", "underlay-address")
+	cliflag.MarkRequired(command, "controllers", "underlay-address")
 	return command
 }

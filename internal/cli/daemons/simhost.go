@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/simhost"
 )
 
@@ -35,6 +36,6 @@ func newSimhostCommand() *cobra.Command {
 	flags.Uint32Var(&config.HostCount, "host-count", 100, fmt.Sprintf("number of hosts, at most %d", simhost.MaxHostCount))
 	flags.StringVar(&underlayAddress, "underlay-address", "", "IP:PORT of the first host; each further host uses the next UDP port")
 	flags.StringVar(&config.ControlAddress, "control-address", "", "IP:PORT of the control API")
-	markRequired(command, "data-dir", "frontends", "underlay-address", "control-address")
+	cliflag.MarkRequired(command, "data-dir", "frontends", "underlay-address", "control-address")
 	return command
 }
