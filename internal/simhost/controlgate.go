@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fathom.example/fathom/internal/notify"
 )
 
 // maxHeldOutput stands for the socket buffer of a connection that is cut.
@@ -25,8 +27,8 @@ type controlGate struct {
 	cutOut atomic.Bool
 
 	mutex sync.Mutex
-	// changed, if not nil, is closed at the next change of the cuts.
-	changed     chan struct{}
+	// changed is broadcast at each change of the cuts.
+	changed     notify.Signal
 	connections []*gatedConn
 }
 
@@ -34,25 +36,12 @@ func (g *controlGate) setCuts(cutIn, cutOut bool) {
 	g.mutex.Lock()
 	g.cutIn.Store(cutIn)
 	g.cutOut.Store(cutOut)
-	if g.changed != nil {
-		close(g.changed)
-		g.changed = nil
-	}
+	g.changed.Broadcast()
 	connections := slices.Clone(g.connections)
 	g.mutex.Unlock()
 	for _, connection := range connections {
 		connection.releaseOutput()
 	}
-}
-
-// watchChange returns a channel that is closed at the next change of the cuts.
-func (g *controlGate) watchChange() <-chan struct{} {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.changed == nil {
-		g.changed = make(chan struct{})
-	}
-	return g.changed
 }
 
 func (g *controlGate) isCut() bool { return g.cutIn.Load() || g.cutOut.Load() }
@@ -66,7 +55,7 @@ func (g *controlGate) allowDatagram(isInbound bool) bool {
 }
 
 func (g *controlGate) dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
-	for changed := g.watchChange(); g.isCut(); changed = g.watchChange() {
+	for changed := g.changed.Next(); g.isCut(); changed = g.changed.Next() {
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -123,7 +112,7 @@ func (c *gatedConn) Read(buffer []byte) (int, error) {
 // waitForInput returns when the inbound cut has ended, or with the error that ends the read.
 func (c *gatedConn) waitForInput() error {
 	for {
-		changed := c.gate.watchChange()
+		changed := c.gate.changed.Next()
 		if c.closed.Load() {
 			return net.ErrClosed
 		}
