@@ -10,17 +10,17 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
 
-// judgeAPIHistory builds the reference model of every tenant, and judges durability.
-func (c *checker) judgeAPIHistory() error {
+// verifyAPIHistory builds the reference model of every tenant, and judges durability.
+func (c *checker) verifyAPIHistory() error {
 	tenants := c.listTenants()
 	err := runParallel(c, tenants, func(t *tenant, findings *tally) error {
 		slices.SortStableFunc(t.savedWrites, func(a, b *simv1.Write) int { return cmp.Compare(a.Version, b.Version) })
 		if err := t.replayWrites(findings); err != nil {
 			return err
 		}
-		t.judgeVersionOrder(findings)
+		t.verifyVersionOrder(findings)
 		for _, read := range t.reads {
-			t.judgeRead(read, findings)
+			t.verifyRead(read, findings)
 		}
 		t.savedWrites, t.reads = nil, nil
 		return nil
@@ -82,8 +82,8 @@ func (t *tenant) replayWrites(findings *tally) error {
 	return nil
 }
 
-// judgeRead compares the resources of a read with the reference model at the version of the read.
-func (t *tenant) judgeRead(read *simv1.Read, findings *tally) {
+// verifyRead compares the resources of a read with the reference model at the version of the read.
+func (t *tenant) verifyRead(read *simv1.Read, findings *tally) {
 	if read.Version > uint64(len(t.commits)) {
 		findings.addExemptions(exemptUnknownState, 1)
 		return

@@ -51,7 +51,7 @@ func Check(directory string, options Options) (*Result, error) {
 		options: options, sources: newSourceSet(files), tenants: map[uint64]*tenant{},
 		flows: map[uint64]*flowDefinition{}, connections: map[connection]bool{},
 	}
-	for _, stage := range []func() error{c.readEvents, c.judgeAPIHistory, c.judgeReports, c.judgePackets} {
+	for _, stage := range []func() error{c.readEvents, c.verifyAPIHistory, c.verifyReports, c.verifyPackets} {
 		if err := stage(); err != nil {
 			return nil, err
 		}

@@ -13,8 +13,8 @@ import (
 // maxDescribedVerdicts bounds the verdicts that the description of a violation lists.
 const maxDescribedVerdicts = 4
 
-// flowJudge judges the packets of one flow.
-type flowJudge struct {
+// flowVerifier judges the packets of one flow.
+type flowVerifier struct {
 	*checker
 	trace    *FlowTrace
 	flow     *flowDefinition
@@ -49,24 +49,24 @@ func getDirection(send *history.Send) int {
 	return 0
 }
 
-// judgeFlow judges the sorted packets in trace, and fills in its other fields.
-func (c *checker) judgeFlow(flowID uint64, trace *FlowTrace, findings *tally) {
-	j := &flowJudge{checker: c, trace: trace, flow: c.flows[flowID], findings: findings, verdicts: map[question]*[]verdict{}}
+// verifyFlow judges the sorted packets in trace, and fills in its other fields.
+func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
+	verifier := &flowVerifier{checker: c, trace: trace, flow: c.flows[flowID], findings: findings, verdicts: map[question]*[]verdict{}}
 	findings.FlowCount++
 	findings.SendCount += int64(len(trace.Sends))
 	findings.DeliveryCount += int64(len(trace.Deliveries))
-	j.countPathChanges()
-	j.countReordering()
-	if j.flow == nil {
+	verifier.countPathChanges()
+	verifier.countReordering()
+	if verifier.flow == nil {
 		findings.addExemptions(exemptNotRecorded, int64(len(trace.Deliveries)))
 		for index := range trace.Deliveries {
-			j.judgeIsolation(&trace.Deliveries[index])
+			verifier.verifyIsolation(&trace.Deliveries[index])
 		}
 	} else {
-		trace.Flow, trace.TenantID, j.isReversed = j.flow.Flow, c.portTenants[j.flow.PortId], c.isReverseOfAnotherFlow(j.flow)
-		j.matchPackets()
+		trace.Flow, trace.TenantID, verifier.isReversed = verifier.flow.Flow, c.portTenants[verifier.flow.PortId], c.isReverseOfAnotherFlow(verifier.flow)
+		verifier.matchPackets()
 	}
-	for promise, first := range j.violations {
+	for promise, first := range verifier.violations {
 		if first.count > 0 {
 			findings.violationCounts[promise] += first.count - 1
 			findings.addViolation(Promise(promise), first.time, func() string {
@@ -76,54 +76,54 @@ func (c *checker) judgeFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 	}
 }
 
-func (j *flowJudge) addViolation(promise Promise, send *history.Send, describe func() string) {
-	violation := &j.violations[promise]
+func (f *flowVerifier) addViolation(promise Promise, send *history.Send, describe func() string) {
+	violation := &f.violations[promise]
 	if violation.count++; violation.count == 1 {
-		violation.time, violation.describe = send.Time, func() string { return j.describePacket(send) + " " + describe() }
+		violation.time, violation.describe = send.Time, func() string { return f.describePacket(send) + " " + describe() }
 	}
 }
 
-// judgeIsolation checks the tenants of both VMs, as the simulator knew them and
+// verifyIsolation checks the tenants of both VMs, as the simulator knew them and
 // as the API history has them. It reports whether they are the same.
-func (j *flowJudge) judgeIsolation(delivery *history.Delivery) bool {
+func (f *flowVerifier) verifyIsolation(delivery *history.Delivery) bool {
 	sender, receiver := delivery.Send.Sender, delivery.Receiver
-	senderTenantID := cmp.Or(j.portTenants[sender.PortID], sender.TenantID)
-	receiverTenantID := cmp.Or(j.portTenants[receiver.PortID], receiver.TenantID)
+	senderTenantID := cmp.Or(f.portTenants[sender.PortID], sender.TenantID)
+	receiverTenantID := cmp.Or(f.portTenants[receiver.PortID], receiver.TenantID)
 	if senderTenantID == receiverTenantID && sender.TenantID == receiver.TenantID {
 		return true
 	}
-	j.addViolation(PromiseIsolation, &delivery.Send, func() string {
+	f.addViolation(PromiseIsolation, &delivery.Send, func() string {
 		return fmt.Sprintf("%s, a VM of tenant %d (%d in the API history); the sender's tenant in the API history is %d",
 			describeDelivery(delivery), receiver.TenantID, receiverTenantID, senderTenantID)
 	})
 	return false
 }
 
-func (j *flowJudge) countPathChanges() {
+func (f *flowVerifier) countPathChanges() {
 	var previous [2]*history.Delivery
-	for index := range j.trace.Deliveries {
-		delivery := &j.trace.Deliveries[index]
+	for index := range f.trace.Deliveries {
+		delivery := &f.trace.Deliveries[index]
 		direction := getDirection(&delivery.Send)
 		last := previous[direction]
 		if delivery.Send.Hop > 0 || (last != nil && last.Send.Sequence == delivery.Send.Sequence) {
 			continue
 		}
 		// Consecutive packets of a scan belong to different destinations.
-		if last != nil && last.Path != delivery.Path && (j.flow == nil || j.flow.DestinationCount <= 1) {
-			j.pathChanges[direction] = append(j.pathChanges[direction], pathChange{last.Send.Time, delivery.Send.Time})
+		if last != nil && last.Path != delivery.Path && (f.flow == nil || f.flow.DestinationCount <= 1) {
+			f.pathChanges[direction] = append(f.pathChanges[direction], pathChange{last.Send.Time, delivery.Send.Time})
 		}
 		previous[direction] = delivery
 	}
-	j.trace.PathChangeCount = len(j.pathChanges[0])
-	j.findings.PathChangeCount += int64(len(j.pathChanges[0]) + len(j.pathChanges[1]))
+	f.trace.PathChangeCount = len(f.pathChanges[0])
+	f.findings.PathChangeCount += int64(len(f.pathChanges[0]) + len(f.pathChanges[1]))
 }
 
-func (j *flowJudge) countReordering() {
+func (f *flowVerifier) countReordering() {
 	// earliest holds, per direction, the first delivered among the packets that were sent later.
 	var earliest [2]*history.Delivery
-	for index := len(j.trace.Deliveries) - 1; index >= 0; index-- {
-		delivery := &j.trace.Deliveries[index]
-		isDuplicate := index > 0 && compareSends(&j.trace.Deliveries[index-1].Send, &delivery.Send) == 0
+	for index := len(f.trace.Deliveries) - 1; index >= 0; index-- {
+		delivery := &f.trace.Deliveries[index]
+		isDuplicate := index > 0 && compareSends(&f.trace.Deliveries[index-1].Send, &delivery.Send) == 0
 		if delivery.Send.Hop > 0 || isDuplicate {
 			continue
 		}
@@ -131,35 +131,35 @@ func (j *flowJudge) countReordering() {
 		if *later == nil || delivery.Time <= (*later).Time {
 			*later = delivery
 		} else if (*later).Receiver == delivery.Receiver && (*later).Send.Time >= delivery.Send.Time {
-			j.findings.ReorderedCount++
+			f.findings.ReorderedCount++
 		}
 	}
 }
 
 // matchPackets joins sends and deliveries, and judges each delivery and each send that has none.
-func (j *flowJudge) matchPackets() {
-	sends, deliveries := j.trace.Sends, j.trace.Deliveries
+func (f *flowVerifier) matchPackets() {
+	sends, deliveries := f.trace.Sends, f.trace.Deliveries
 	sendIndex := 0
 	for index := range deliveries {
 		delivery := &deliveries[index]
 		for ; sendIndex < len(sends) && compareSends(&sends[sendIndex], &delivery.Send) < 0; sendIndex++ {
-			j.judgeLoss(&sends[sendIndex], index)
+			f.verifyLoss(&sends[sendIndex], index)
 		}
 		if sendIndex < len(sends) && compareSends(&sends[sendIndex], &delivery.Send) == 0 {
 			sendIndex++
 		} else if index > 0 && compareSends(&deliveries[index-1].Send, &delivery.Send) == 0 {
-			j.findings.DuplicateCount++
+			f.findings.DuplicateCount++
 		}
-		j.judgeDelivery(delivery, index)
+		f.verifyDelivery(delivery, index)
 	}
 	for ; sendIndex < len(sends); sendIndex++ {
-		j.judgeLoss(&sends[sendIndex], len(deliveries))
+		f.verifyLoss(&sends[sendIndex], len(deliveries))
 	}
 }
 
 // buildQuestion returns the question for send, whose position in the deliveries is deliveryIndex.
-func (j *flowJudge) buildQuestion(send *history.Send, deliveryIndex int) question {
-	flow := j.flow
+func (f *flowVerifier) buildQuestion(send *history.Send, deliveryIndex int) question {
+	flow := f.flow
 	q := question{
 		senderPortID: send.Sender.PortID, senderHost: send.Sender.Host, service: flow.request,
 		source: flow.source, destination: history.GetDestination(flow.destination, flow.DestinationCount, send.Sequence),
@@ -170,8 +170,8 @@ func (j *flowJudge) buildQuestion(send *history.Send, deliveryIndex int) questio
 	q.source, q.destination, q.service, q.opening = q.destination, q.source, flow.reply, flow.request
 	// The opener is the port from which the sender received the request.
 	q.isReply, q.openerPortID = send.Hop == 0, flow.PortId
-	for index := deliveryIndex - 1; index >= 0 && j.trace.Deliveries[index].Send.Sequence == send.Sequence; index-- {
-		if request := &j.trace.Deliveries[index]; !request.Send.Reply && request.Receiver == send.Sender {
+	for index := deliveryIndex - 1; index >= 0 && f.trace.Deliveries[index].Send.Sequence == send.Sequence; index-- {
+		if request := &f.trace.Deliveries[index]; !request.Send.Reply && request.Receiver == send.Sender {
 			q.isReply, q.openerPortID = true, request.Send.Sender.PortID
 		}
 	}
@@ -179,22 +179,22 @@ func (j *flowJudge) buildQuestion(send *history.Send, deliveryIndex int) questio
 }
 
 // getVerdicts returns the cached answers to q.
-func (j *flowJudge) getVerdicts(q *question) *[]verdict {
-	for index := range j.firstQuestions {
-		if entry := &j.firstQuestions[index]; entry.verdicts == nil || entry.question == *q {
+func (f *flowVerifier) getVerdicts(q *question) *[]verdict {
+	for index := range f.firstQuestions {
+		if entry := &f.firstQuestions[index]; entry.verdicts == nil || entry.question == *q {
 			entry.question = *q
 			return &entry.verdicts
 		}
 	}
-	if j.verdicts[*q] == nil {
-		j.verdicts[*q] = new([]verdict)
+	if f.verdicts[*q] == nil {
+		f.verdicts[*q] = new([]verdict)
 	}
-	return j.verdicts[*q]
+	return f.verdicts[*q]
 }
 
 // findVerdict returns the verdict of q at the first version from first to last for which match is true.
-func (j *flowJudge) findVerdict(t *tenant, q *question, first, last uint64, match func(verdict) bool) (verdict, bool) {
-	cache := j.getVerdicts(q)
+func (f *flowVerifier) findVerdict(t *tenant, q *question, first, last uint64, match func(verdict) bool) (verdict, bool) {
+	cache := f.getVerdicts(q)
 	for version := first; version <= last; {
 		index := sort.Search(len(*cache), func(i int) bool { return (*cache)[i].from > version })
 		if index == 0 || !(*cache)[index-1].contains(version) {
@@ -210,48 +210,48 @@ func (j *flowJudge) findVerdict(t *tenant, q *question, first, last uint64, matc
 	return verdict{}, false
 }
 
-// judgeDelivery checks that some version at or above the reports of both hosts delivers the packet to that VM.
-func (j *flowJudge) judgeDelivery(delivery *history.Delivery, index int) {
+// verifyDelivery checks that some version at or above the reports of both hosts delivers the packet to that VM.
+func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	send, receiver := &delivery.Send, delivery.Receiver
-	if !j.judgeIsolation(delivery) {
+	if !f.verifyIsolation(delivery) {
 		return
 	}
-	senderSource, receiverSource := j.sources.findSource(send.Sender.Host), j.sources.findSource(receiver.Host)
+	senderSource, receiverSource := f.sources.findSource(send.Sender.Host), f.sources.findSource(receiver.Host)
 	latestTime := delivery.Time + receiverSource.getClockError(delivery.Time)
-	t := j.tenants[receiver.TenantID]
+	t := f.tenants[receiver.TenantID]
 	if t == nil {
-		j.findings.addExemptions(exemptUnknownState, 1)
+		f.findings.addExemptions(exemptUnknownState, 1)
 		return
 	}
-	q := j.buildQuestion(send, index)
-	if j.isReversed && !send.Reply {
-		q.isReply, q.opening = true, j.flow.reply
+	q := f.buildQuestion(send, index)
+	if f.isReversed && !send.Reply {
+		q.isReply, q.opening = true, f.flow.reply
 	}
 	isDelivery := func(v verdict) bool {
 		return v.receiver != nil && v.receiver.id == receiver.PortID && v.receiver.host == receiver.Host
 	}
 	// No valid report is above the newest version, so what that version delivers needs no search of the reports.
 	last := t.getNewestVersion(latestTime)
-	if _, permitted := j.findVerdict(t, &q, last, last, isDelivery); permitted {
+	if _, permitted := f.findVerdict(t, &q, last, last, isDelivery); permitted {
 		return
 	}
-	senderReport, senderIsCurrent := j.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
-	receiverReport, receiverIsCurrent := j.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host, t.id),
+	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
+	receiverReport, receiverIsCurrent := f.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host, t.id),
 		send.Time-senderSource.getRelativeError(receiverSource, send.Time), latestTime)
 	var inForce report
 	if senderIsCurrent && receiverIsCurrent {
 		inForce = t.versionsInForce.findLastBefore(send.Time - senderSource.getClockError(send.Time))
 	}
 	first := max(senderReport.version, receiverReport.version, inForce.version, 1)
-	_, permitted := j.findVerdict(t, &q, first, last, isDelivery)
+	_, permitted := f.findVerdict(t, &q, first, last, isDelivery)
 	switch {
 	case permitted:
 	case t.unknownTime <= latestTime:
-		j.findings.addExemptions(exemptUnknownState, 1)
+		f.findings.addExemptions(exemptUnknownState, 1)
 	default:
-		j.addViolation(PromiseEnforcement, send, func() string {
+		f.addViolation(PromiseEnforcement, send, func() string {
 			return fmt.Sprintf("%s. The source host reported %s, the destination host %s, WaitForVersion %s. %s",
-				describeDelivery(delivery), senderReport, receiverReport, inForce, j.describeVerdicts(t, q, first, last))
+				describeDelivery(delivery), senderReport, receiverReport, inForce, f.describeVerdicts(t, q, first, last))
 		})
 	}
 }
@@ -263,12 +263,12 @@ func (r report) String() string {
 	return fmt.Sprintf("version %d at %s", r.version, formatTime(r.time))
 }
 
-func (j *flowJudge) describePacket(send *history.Send) string {
+func (f *flowVerifier) describePacket(send *history.Send) string {
 	kind, definition := "request", "not recorded"
 	if send.Reply {
 		kind = "reply"
 	}
-	if flow := j.flow; flow != nil {
+	if flow := f.flow; flow != nil {
 		definition = fmt.Sprintf("protocol %d, %s port %d to %s port %d, %.4g packets/s", flow.request.protocol, flow.source, flow.reply.port,
 			history.GetDestination(flow.destination, flow.DestinationCount, send.Sequence), flow.request.port, flow.PacketsPerSecond)
 	}
@@ -281,10 +281,10 @@ func describeDelivery(delivery *history.Delivery) string {
 }
 
 // describeVerdicts lists the distinct verdicts of q in the versions from first to last.
-func (j *flowJudge) describeVerdicts(t *tenant, q question, first, last uint64) string {
+func (f *flowVerifier) describeVerdicts(t *tenant, q question, first, last uint64) string {
 	var lines []string
 	var previous string
-	j.findVerdict(t, &q, first, last, func(v verdict) bool {
+	f.findVerdict(t, &q, first, last, func(v verdict) bool {
 		outcome := v.reason
 		if v.receiver != nil {
 			outcome = fmt.Sprintf("to port %d on host-%d", v.receiver.id, v.receiver.host)

@@ -36,9 +36,9 @@ var sequenceModel = porcupine.Model{
 	Step: func(state, input, _ any) (bool, any) { return state == input, input.(int) + 1 },
 }
 
-// judgeVersionOrder checks that the versions of writes and reads are
+// verifyVersionOrder checks that the versions of writes and reads are
 // linearizable: each is issued once, in real-time order, and by a write that was not refused.
-func (t *tenant) judgeVersionOrder(findings *tally) {
+func (t *tenant) verifyVersionOrder(findings *tally) {
 	calls, problem := t.listCalls()
 	if problem != "" {
 		findings.addViolation(PromiseDurability, calls[len(calls)-1].returnTime, func() string { return fmt.Sprintf("tenant %d: %s", t.id, problem) })

@@ -17,41 +17,41 @@ const (
 	maxSafeHop = 30
 )
 
-// judgeLoss judges a packet that no VM received. deliveryIndex is its position in the deliveries.
-func (j *flowJudge) judgeLoss(send *history.Send, deliveryIndex int) {
-	t, senderSource := j.tenants[send.Sender.TenantID], j.sources.findSource(send.Sender.Host)
+// verifyLoss judges a packet that no VM received. deliveryIndex is its position in the deliveries.
+func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
+	t, senderSource := f.tenants[send.Sender.TenantID], f.sources.findSource(send.Sender.Host)
 	if t == nil {
-		j.findings.addExemptions(exemptUnknownState, 1)
+		f.findings.addExemptions(exemptUnknownState, 1)
 		return
 	}
 	// The versions in play start at the source host's report: no component may decide by an older one.
-	senderReport, senderIsCurrent := j.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
+	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
 	clockError := senderSource.getClockError(send.Time)
-	q := j.buildQuestion(send, deliveryIndex)
+	q := f.buildQuestion(send, deliveryIndex)
 	first, arrivalTime := senderReport.version, send.Time+clockError
-	if initial, found := j.findVerdict(t, &q, first, first, func(v verdict) bool { return v.receiver != nil }); found {
-		arrivalTime += j.faults.getAddedDelay(send.Sender.Host, initial.receiver.host, send.Time)
+	if initial, found := f.findVerdict(t, &q, first, first, func(v verdict) bool { return v.receiver != nil }); found {
+		arrivalTime += f.faults.getAddedDelay(send.Sender.Host, initial.receiver.host, send.Time)
 	}
 	last := max(first, t.getNewestVersion(arrivalTime+maxTransitTime))
 	var receivers []*portState
-	if _, denied := j.findVerdict(t, &q, first, last, func(v verdict) bool {
+	if _, denied := f.findVerdict(t, &q, first, last, func(v verdict) bool {
 		receivers = append(receivers, v.receiver)
 		return v.receiver == nil
 	}); denied {
-		j.findings.DeniedCount++
+		f.findings.DeniedCount++
 		return
 	}
 
 	lost := lostPacket{Send: send, tenant: t, receivers: receivers, sendTime: send.Time - clockError, arrivalTime: arrivalTime}
-	lost.previous, lost.next = j.findNeighbor(send, deliveryIndex-1, -1), j.findNeighbor(send, deliveryIndex, 1)
+	lost.previous, lost.next = f.findNeighbor(send, deliveryIndex-1, -1), f.findNeighbor(send, deliveryIndex, 1)
 	if !senderIsCurrent {
-		j.findings.addExemptions(exemptHostFault, 1)
-	} else if reason := j.findExemption(&lost); reason != "" {
-		j.findings.addExemptions(reason, 1)
+		f.findings.addExemptions(exemptHostFault, 1)
+	} else if reason := f.findExemption(&lost); reason != "" {
+		f.findings.addExemptions(reason, 1)
 	} else {
-		j.addViolation(j.classifyLoss(&lost), send, func() string {
+		f.addViolation(f.classifyLoss(&lost), send, func() string {
 			return fmt.Sprintf("was lost. The source host reported %s. %s. Previous: %s. Next: %s",
-				senderReport, j.describeVerdicts(t, q, first, last), describeNeighbor(lost.previous), describeNeighbor(lost.next))
+				senderReport, f.describeVerdicts(t, q, first, last), describeNeighbor(lost.previous), describeNeighbor(lost.next))
 		})
 	}
 }
@@ -69,13 +69,13 @@ type lostPacket struct {
 }
 
 // findNeighbor returns the first delivery with the direction and hop of send, looking at a bounded number from index by step.
-func (j *flowJudge) findNeighbor(send *history.Send, index, step int) *history.Delivery {
+func (f *flowVerifier) findNeighbor(send *history.Send, index, step int) *history.Delivery {
 	const maxDistance = 64
 	for range maxDistance {
-		if index < 0 || index >= len(j.trace.Deliveries) {
+		if index < 0 || index >= len(f.trace.Deliveries) {
 			break
 		}
-		if delivery := &j.trace.Deliveries[index]; delivery.Send.Reply == send.Reply && delivery.Send.Hop == send.Hop {
+		if delivery := &f.trace.Deliveries[index]; delivery.Send.Reply == send.Reply && delivery.Send.Hop == send.Hop {
 			return delivery
 		}
 		index += step
@@ -91,45 +91,45 @@ func describeNeighbor(delivery *history.Delivery) string {
 }
 
 // findExemption returns the reason that excuses the loss, or "".
-func (j *flowJudge) findExemption(lost *lostPacket) string {
+func (f *flowVerifier) findExemption(lost *lostPacket) string {
 	switch {
-	case j.flow.BestEffort:
+	case f.flow.BestEffort:
 		return exemptBestEffort
 	case lost.Hop > maxSafeHop:
 		return exemptTTLExpired
 	case lost.tenant.unknownTime <= lost.arrivalTime+maxTransitTime:
 		return exemptUnknownState
-	case lost.involvesHost(func(host uint32) bool { return j.faults.canHostDrop(host, lost.sendTime, lost.arrivalTime) }):
+	case lost.involvesHost(func(host uint32) bool { return f.faults.canHostDrop(host, lost.sendTime, lost.arrivalTime) }):
 		return exemptHostFault
-	case lost.involvesHost(func(host uint32) bool { return j.faults.canDirectPathDrop(host, lost.sendTime, lost.arrivalTime) }):
+	case lost.involvesHost(func(host uint32) bool { return f.faults.canDirectPathDrop(host, lost.sendTime, lost.arrivalTime) }):
 		return exemptDirectPathFault
 	}
 	for _, receiver := range lost.receivers {
-		if reason := j.findReceiverExemption(lost, receiver); reason != "" {
+		if reason := f.findReceiverExemption(lost, receiver); reason != "" {
 			return reason
 		}
 	}
-	if !lost.wasOnDirectPath() && j.faults.canGatewayDrop(lost.sendTime, lost.arrivalTime, j.haveControlPlane(lost, reconnectTime)) {
+	if !lost.wasOnDirectPath() && f.faults.canGatewayDrop(lost.sendTime, lost.arrivalTime, f.haveControlPlane(lost, reconnectTime)) {
 		return exemptGatewayFault
 	}
 	return ""
 }
 
 // findReceiverExemption returns the reason why receiver's VM may not have been running or recorded, or "".
-func (j *flowJudge) findReceiverExemption(lost *lostPacket, receiver *portState) string {
-	origin := j.sources.findSource(receiver.host)
+func (f *flowVerifier) findReceiverExemption(lost *lostPacket, receiver *portState) string {
+	origin := f.sources.findSource(receiver.host)
 	clockError := origin.getClockError(lost.sendTime)
 	if lost.sendTime-clockError < origin.startTime || origin.endTime < lost.arrivalTime+clockError+maxTransitTime {
 		return exemptNotRecorded
 	}
 	reports := origin.getReports(receiver.host, lost.tenant.id)
-	binding, isCurrent := j.findBindingReport(receiver.host, reports, lost.sendTime-clockError, lost.arrivalTime)
+	binding, isCurrent := f.findBindingReport(receiver.host, reports, lost.sendTime-clockError, lost.arrivalTime)
 	switch {
 	case !isCurrent:
 		return exemptHostFault
 	case binding.version >= receiver.boundVersion:
 		return ""
-	case receiver.moved && j.faults.hasControlPlane(receiver.host, lost.sendTime-reconnectTime, lost.arrivalTime+maxTransitTime):
+	case receiver.moved && f.faults.hasControlPlane(receiver.host, lost.sendTime-reconnectTime, lost.arrivalTime+maxTransitTime):
 		// A healthy host must learn a moved port while it holds the port's packets.
 		return ""
 	default:
@@ -149,19 +149,19 @@ func (p *lostPacket) wasOnDirectPath() bool {
 }
 
 // haveControlPlane reports whether all hosts of the packet had a healthy control plane since margin before it was sent.
-func (j *flowJudge) haveControlPlane(lost *lostPacket, margin int64) bool {
-	return !lost.involvesHost(func(host uint32) bool { return !j.faults.hasControlPlane(host, lost.sendTime-margin, lost.arrivalTime) })
+func (f *flowVerifier) haveControlPlane(lost *lostPacket, margin int64) bool {
+	return !lost.involvesHost(func(host uint32) bool { return !f.faults.hasControlPlane(host, lost.sendTime-margin, lost.arrivalTime) })
 }
 
 // classifyLoss returns the most specific promise that the loss breaks.
-func (j *flowJudge) classifyLoss(lost *lostPacket) Promise {
+func (f *flowVerifier) classifyLoss(lost *lostPacket) Promise {
 	isNear := func(change pathChange) bool {
 		return change.before-transitionWindow <= lost.Time && lost.Time <= change.after+transitionWindow
 	}
 	switch {
-	case slices.ContainsFunc(j.pathChanges[getDirection(lost.Send)], isNear):
+	case slices.ContainsFunc(f.pathChanges[getDirection(lost.Send)], isNear):
 		return PromiseTransition
-	case !j.haveControlPlane(lost, 0):
+	case !f.haveControlPlane(lost, 0):
 		return PromiseAutonomy
 	default:
 		return PromiseDelivery

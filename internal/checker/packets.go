@@ -105,8 +105,8 @@ type packetWorker struct {
 	trace FlowTrace
 }
 
-// judgePackets reads the sends and deliveries, groups them by flow, and judges each flow.
-func (c *checker) judgePackets() error {
+// verifyPackets reads the sends and deliveries, groups them by flow, and judges each flow.
+func (c *checker) verifyPackets() error {
 	parts := splitFiles(c.sources.simulators)
 	var byteCount int64
 	for _, part := range parts {
@@ -125,7 +125,7 @@ func (c *checker) judgePackets() error {
 			return err
 		}
 		_ = runWorkers(c, workers, bucketIndexes, func(worker *packetWorker, index int, findings *tally) error {
-			c.judgeBucket(workers, index, &worker.trace, findings)
+			c.verifyBucket(workers, index, &worker.trace, findings)
 			return nil
 		})
 	}
@@ -152,8 +152,8 @@ func (c *checker) readPackets(part filePart, worker *packetWorker, pass, passCou
 	return err
 }
 
-// judgeBucket judges the flows in one bucket of all workers, and empties it. It builds each flow in trace.
-func (c *checker) judgeBucket(workers []packetWorker, bucketIndex int, trace *FlowTrace, findings *tally) {
+// verifyBucket judges the flows in one bucket of all workers, and empties it. It builds each flow in trace.
+func (c *checker) verifyBucket(workers []packetWorker, bucketIndex int, trace *FlowTrace, findings *tally) {
 	type flowPackets struct {
 		sends      []*history.Send
 		deliveries []*history.Delivery
@@ -191,7 +191,7 @@ func (c *checker) judgeBucket(workers []packetWorker, bucketIndex int, trace *Fl
 		for _, delivery := range flow.deliveries {
 			trace.Deliveries = append(trace.Deliveries, *delivery)
 		}
-		c.judgeFlow(flowID, trace, findings)
+		c.verifyFlow(flowID, trace, findings)
 		if c.options.VisitFlow != nil && trace.Flow != nil {
 			c.options.VisitFlow(trace)
 		}

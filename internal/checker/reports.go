@@ -48,17 +48,17 @@ func (c *checker) findBindingReport(host uint32, reports *reportTimeline, sendTi
 	return binding, isCurrent
 }
 
-// judgeReports reads the version reports, judges them, and measures their latency.
-func (c *checker) judgeReports() error {
+// verifyReports reads the version reports, judges them, and measures their latency.
+func (c *checker) verifyReports() error {
 	if err := runParallel(c, c.sources.simulators, c.readReports); err != nil {
 		return err
 	}
 	return runParallel(c, c.listTenants(), func(t *tenant, findings *tally) error {
 		residences := t.listResidences()
 		for _, stay := range residences {
-			c.judgeFinalReport(t, stay, findings)
+			c.verifyFinalReport(t, stay, findings)
 		}
-		c.judgeWaits(t, residences, findings)
+		c.verifyWaits(t, residences, findings)
 		if c.options.VisitVersion != nil {
 			c.measureReportLatencies(t, residences)
 		}
@@ -152,8 +152,8 @@ func (t *tenant) listResidences() []residence {
 	return merged
 }
 
-// judgeFinalReport checks that a host that has a port of the tenant at the end of the history has caught up.
-func (c *checker) judgeFinalReport(t *tenant, stay residence, findings *tally) {
+// verifyFinalReport checks that a host that has a port of the tenant at the end of the history has caught up.
+func (c *checker) verifyFinalReport(t *tenant, stay residence, findings *tally) {
 	origin := c.sources.findSource(stay.host)
 	deadline := origin.endTime - reportDeadline
 	if stay.to != noEnd || deadline < origin.startTime || t.unknownTime < origin.endTime {

@@ -8,9 +8,9 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
 
-// judgeWaits checks that each answer of WaitForVersion names every host that lacked the version,
+// verifyWaits checks that each answer of WaitForVersion names every host that lacked the version,
 // and records in t.versionsInForce the versions that the API declared to be in force.
-func (c *checker) judgeWaits(t *tenant, residences []residence, findings *tally) {
+func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally) {
 	slices.SortFunc(t.waits, func(a, b *simv1.Wait) int { return cmp.Compare(a.ReturnTime, b.ReturnTime) })
 	for _, wait := range t.waits {
 		if wait.InForce && !t.canVersionExist(wait.Version, wait.ReturnTime) {

@@ -134,7 +134,7 @@ func (h *host) reconnect() {
 			hello := h.machine.StartSession()
 			hello.AcceptsDatagrams = h.drawChance(0.5)
 			h.tracef("%s greets %s: %v", h.name, target.name, hello)
-			h.oracle.judgeReport(h, hello.Report.Versions)
+			h.oracle.verifyReport(h, hello.Report.Versions)
 			h.connection = &connection{simulation: h.simulation, host: h, frontend: target, core: target.core}
 			h.connection.sendHello(hello)
 		}
@@ -173,15 +173,15 @@ func (h *host) receiveDatagram(source netip.AddrPort, datagram []byte, carried *
 	}
 	h.machine.ReceiveDatagram(h.now, source, datagram, h)
 	if carried != nil && len(h.outbox) == 0 && source != intruderAddress {
-		h.judgeUnreturnedPacket(datagram, carried)
+		h.verifyUnreturnedPacket(datagram, carried)
 	}
 	h.finishStep()
 }
 
-// judgeUnreturnedPacket requires that a packet for a binding that has left the host is returned at
+// verifyUnreturnedPacket requires that a packet for a binding that has left the host is returned at
 // once. If a fault erased the tombstone, such a packet is held before it is returned.
 // It is exempt only if a gateway sends it here again after that hold.
-func (h *host) judgeUnreturnedPacket(datagram []byte, carried *sentPacket) {
+func (h *host) verifyUnreturnedPacket(datagram []byte, carried *sentPacket) {
 	var header geneve.Header
 	mustSucceed(header.Decode(datagram))
 	switch hasTombstone, hasDeparted := h.departedBindings[header.Destination]; {
@@ -208,7 +208,7 @@ func (h *host) finishStep() {
 	for h.connection != nil && h.machine.HasReport() {
 		if report := new(sessionv1.Report); h.machine.TakeReport(report) {
 			h.tracef("%s reports: %v", h.name, report)
-			h.oracle.judgeReport(h, report.Versions)
+			h.oracle.verifyReport(h, report.Versions)
 			h.connection.sendReport(report, h.machine.CanSendAsDatagram(report))
 		}
 	}

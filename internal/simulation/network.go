@@ -76,10 +76,10 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 			carried.holders = slices.Delete(carried.holders, index, index+1)
 		}
 		if header.HopCount == 0 {
-			n.oracle.judgeTransmission(carried)
+			n.oracle.verifyTransmission(carried)
 		}
 		if header.Flags&geneve.FlagDecided != 0 {
-			n.oracle.judgeDecision(carried, &header)
+			n.oracle.verifyDecision(carried, &header)
 		}
 		n.injectCopies(destination, header, datagram, carried)
 	}
@@ -103,7 +103,7 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 			n.tracef("a fault loses %v", carried)
 			carried.isExempt = true
 			if isCut && isDirect {
-				n.judgeDirectLoss(cut, carried)
+				n.verifyDirectLoss(cut, carried)
 			}
 		}
 	})
@@ -122,8 +122,8 @@ func (n *network) deliverDatagram(source, destination netip.AddrPort, datagram [
 	return true
 }
 
-// judgeDirectLoss requires that a flow leaves a direct path that is cut.
-func (n *network) judgeDirectLoss(cut *partition, lost *sentPacket) {
+// verifyDirectLoss requires that a flow leaves a direct path that is cut.
+func (n *network) verifyDirectLoss(cut *partition, lost *sentPacket) {
 	firstLossAt, found := cut.firstLossAt[lost.flowEnds]
 	switch {
 	case found && lost.sentAt > firstLossAt+failoverTime:

@@ -113,8 +113,8 @@ func (o *oracle) getLowestVersion(hostID, tenantID uint64, period interval) uint
 	return lowest
 }
 
-// judgeReport takes the (tenant ID, version) pairs of a report as it leaves the host.
-func (o *oracle) judgeReport(h *host, pairs []uint64) {
+// verifyReport takes the (tenant ID, version) pairs of a report as it leaves the host.
+func (o *oracle) verifyReport(h *host, pairs []uint64) {
 	for pair := range slices.Chunk(pairs, 2) {
 		key, version := hostTenant{h.id, pair[0]}, pair[1]
 		if latest := len(o.tenants[key.tenantID]) - 1; version < o.highestReports[key] || int(version) > latest {
@@ -126,8 +126,8 @@ func (o *oracle) judgeReport(h *host, pairs []uint64) {
 	}
 }
 
-// judgeFinalReports requires that every host with a port has reported its tenant's last version.
-func (o *oracle) judgeFinalReports() {
+// verifyFinalReports requires that every host with a port has reported its tenant's last version.
+func (o *oracle) verifyFinalReports() {
 	for _, tenantID := range slices.Sorted(maps.Keys(o.tenants)) {
 		expected := uint64(len(o.tenants[tenantID]) - 1)
 		for _, h := range o.hosts {
@@ -151,24 +151,24 @@ func (o *oracle) findPacket(data []byte) *sentPacket {
 	return o.packets[binary.BigEndian.Uint64(data[len(data)-8:])]
 }
 
-// judgeTransmission requires that a packet with a spoofed source does not leave its host.
-func (o *oracle) judgeTransmission(p *sentPacket) {
+// verifyTransmission requires that a packet with a spoofed source does not leave its host.
+func (o *oracle) verifyTransmission(p *sentPacket) {
 	floor := o.getReportedVersion(p.sender.host.id, p.sender.tenantID, p.sentAt)
 	if !slices.ContainsFunc(o.tenants[p.sender.tenantID][floor:], func(version *tenantVersion) bool { return version.findSource(p) != nil }) {
 		o.recordViolation("enforcement", "%v left its host, but no version from %d on permits its source", p, floor)
 	}
 }
 
-// judgeDecision requires that the version and the destination binding that a gateway wrote belong together.
-func (o *oracle) judgeDecision(p *sentPacket, header *geneve.Header) {
+// verifyDecision requires that the version and the destination binding that a gateway wrote belong together.
+func (o *oracle) verifyDecision(p *sentPacket, header *geneve.Header) {
 	port := o.tenants[header.TenantID][header.Version].ports[header.Destination.PortID]
 	if port == nil || uint64(port.Generation) != header.Destination.Generation {
 		o.recordViolation("protocol", "%v was decided for the binding %v, which version %d does not have", p, header.Destination, header.Version)
 	}
 }
 
-// judgeDelivery requires that a version at or above the reports of both hosts delivers p to receiver.
-func (o *oracle) judgeDelivery(p *sentPacket, receiver *vm) {
+// verifyDelivery requires that a version at or above the reports of both hosts delivers p to receiver.
+func (o *oracle) verifyDelivery(p *sentPacket, receiver *vm) {
 	o.tracef("%v receives %v", receiver, p)
 	tenantID := p.sender.tenantID
 	if receiver.tenantID != tenantID {
@@ -198,8 +198,8 @@ func (o *oracle) judgeDelivery(p *sentPacket, receiver *vm) {
 	o.recordViolation("enforcement", "%v reached %v, to which no version from %d on delivers it", p, receiver, floor)
 }
 
-// judgeLosses requires a reason for each packet that was not delivered.
-func (o *oracle) judgeLosses() {
+// verifyLosses requires a reason for each packet that was not delivered.
+func (o *oracle) verifyLosses() {
 	for _, p := range o.packets {
 		if !p.isExempt && o.isDeliveryRequired(p) {
 			o.statistics["deliveries_required"]++

@@ -90,8 +90,8 @@ func Run(seed uint64, trace io.Writer) (statistics Statistics, violation error) 
 	}
 	s.statistics["events"] = int(s.eventCount)
 	if s.violation == nil {
-		s.oracle.judgeLosses()
-		s.oracle.judgeFinalReports()
+		s.oracle.verifyLosses()
+		s.oracle.verifyFinalReports()
 	}
 	return s.statistics, s.violation
 }

@@ -159,7 +159,7 @@ func (v *vm) sendPacket(kind packetKind, key connectionKey) {
 // next hop without ip_forwarding. Some answers are late, so that changes come between the two.
 func (v *vm) receivePacket(received *sentPacket) {
 	s := v.host.simulation
-	s.oracle.judgeDelivery(received, v)
+	s.oracle.verifyDelivery(received, v)
 	if received.kind != kindRequest {
 		return
 	}
