@@ -149,8 +149,14 @@ func (r *runner) fetchRecordings(ctx context.Context) error {
 	})
 }
 
+// surgeBallastSize unused bytes raise the heap goal, so that a surge starts fewer garbage collections, which delay the generator.
+const surgeBallastSize = 300 << 20
+
 // runLoad returns when all changes have returned, all faults are undone and the last probe has ended.
 func (r *runner) runLoad(ctx context.Context, origin time.Time) []error {
+	if len(r.Workload.Changes.Surges) > 0 {
+		defer runtime.KeepAlive(make([]byte, surgeBallastSize))
+	}
 	injector := &faults.Injector{Target: r.target, Cluster: r.cluster, Network: r.network, History: r.history, Logf: r.logf}
 	var flowErr, faultErr error
 	var tasks sync.WaitGroup

@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"strconv"
 	"sync"
@@ -14,12 +13,6 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/bench/stats"
 	"fathom.example/fathom/internal/history"
-)
-
-// The ballast is never written, so it raises the garbage collector's heap goal without being resident.
-const (
-	ballastSizePerChange = 1 << 10
-	maxBallastSize       = 512 << 20
 )
 
 var errExpired = errors.New("changes.timeout passed in the generator, or while an earlier change of the same resource was in progress")
@@ -34,9 +27,6 @@ type changeState struct {
 // RunChanges makes each change of the plan at origin plus its due time, however many earlier
 // ones are in progress. It returns when all have returned.
 func (d *Driver) RunChanges(ctx context.Context, origin int64) {
-	// With a small heap, a surge starts many garbage collections, and each makes this goroutine late.
-	ballast := make([]byte, min(len(d.plan.Changes)*ballastSizePerChange, maxBallastSize))
-	defer runtime.KeepAlive(ballast)
 	// An idle worker takes the next change, because its stack has already grown. Otherwise a new one starts.
 	queue := make(chan int)
 	var workers sync.WaitGroup
