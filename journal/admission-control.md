@@ -39,3 +39,39 @@ and a repeat had no failure.
 On real machines at 50,000 writes/s, clients saw a p99 of 481 ms, while the controllers timed only 0.1% of writes above 128 ms. So writes waited
 before they were read. A tenant's first write on a controller looked up its quota under the shard's lock, in the goroutine that reads the stream, and a busy
 shard holds that lock most of the time. The state machine now maintains those summaries, and admission takes no lock of a tenant shard.
+
+## Flood and overload, end to end
+
+No earlier run of `flood.yaml` or `overload.yaml` was valid. At scale 0.1 the simulators saturated the machine. At 0.03 the same files got no refusal:
+9,000 changes/s is within a tenant's quota, and 45,000 within the cluster's capacity. At 150,000/s on 12 shared cores the generator fell 1.4 s behind, and 98% of failures never left it.
+Now the flood is 30,000/s at scale 0.03, and the overload is 60,000/s against controllers of one core each. A change to a resource whose creation was refused is skipped, which removes about 12% of that.
+
+Two earlier edits of the workloads stay. Late address reuse raises the offered load, but no longer tests immediate reuse under lag. The flooder's own client
+models separate tenants, and leaves tenants that share one client untested.
+
+| Fault | Change |
+|---|---|
+| The client sent each refused write four or five times over a second, and a deadline during the last attempt made its outcome unknown. | No retry above 1,000 refusals/s, or near the deadline. Not measured alone. |
+| Queue limits are per shard, so a load spread over shards saturated the CPU first. Writes were refused after 700 ms, or timed out. | `LoadShedder` limits a controller's pending writes while its latency stays high. |
+
+A fixed limit on pending writes was not built, because it would refuse the backlog of an election. These runs of `overload.yaml --scale 0.03` had a 32-core VM to themselves.
+"Off" disables only the shedder, and lasts 18 s instead of 30 s.
+
+| Load shedding | Refused | Expired unsent | Other failures | Refused call p50, p99 ms | From due time p50, p99 ms | Recovered boot, version p99 ms | Verdict |
+|---|---:|---:|---:|---:|---:|---:|---|
+| On | 86,297 | 0 | 0 | 34, 159 | 38, 369 | 14, 172 | Passed |
+| On | 86,273 | 1 | 0 | 37, 209 | 41, 626 | 13, 172 | Passed |
+| On | 101,344 | 1,370 | 0 | 63, 309 | 73, 1,245 | 14, 171 | Invalid: generator 153 ms late |
+| Off | 31,724 | 33,897 | 8,077 | 131, 1,700 | 1,337, 6,968 | 13, 173 | Invalid: 445 ms late |
+| Off | 3,887 | 4,754 | 0 | 916, 1,000 | 1,342, 3,684 | 16, 172 | Invalid: 83 ms late |
+| Off | 12,967 | 13,744 | 40 | 352, 999 | 1,400, 5,407 | 13, 174 | Invalid: 29 ms late |
+
+Shedding saves fewer writes: 149,000 to 177,000 against 209,000 to 291,000. Without it, the backlog is saved seconds late. The VM also waited longer for its host's CPUs in the "On" runs,
+so the cost in throughput is not isolated.
+
+The first limit was 100 ms of work. It saved 121,000 to 205,000 writes, refused calls had a p99 of 165, 478 and 916 ms, and one run of three was valid. The limit of 50 ms
+came together with a heap ballast in the generator. With both, 50,000 changes/s had no refusal but a write p99 of 117 to 186 ms, on a busy host; before, 28 and 35 ms on a quiet host and 1,987 ms on a busy one.
+The ballast was not ruled out as a cause, so only workloads with surges have it.
+
+The default quota stays at 20,000 writes/s. That is twice the goal for one tenant, and a flood held to it left small tenants a boot p99 of 19, 24 and 60 ms.
+The limit of 40,000 operations/s admits the largest tenant's bulk load in about a second.
