@@ -208,8 +208,3 @@ func (d PortDelta) AddressesChanged() bool {
 	var before, after [MaxAddressesPerPort]netip.Addr
 	return d.existenceChanged() || !slices.Equal(d.Before.AppendAddresses(before[:0]), d.After.AppendAddresses(after[:0]))
 }
-
-// TagsChanged reports whether the port was created or deleted, or its tags differ.
-func (d PortDelta) TagsChanged() bool {
-	return d.existenceChanged() || !slices.Equal(d.Before.Tags(), d.After.Tags())
-}

@@ -127,9 +127,9 @@ func TestDelta(t *testing.T) {
 		change.TenantId, change.Version, change.Mutations = tenantID, delta.Version+1, mutations
 		require.NoError(t, shard.Apply(change, &delta))
 	}
-	listPortChanges := func() [3]bool {
+	listPortChanges := func() [2]bool {
 		require.Len(t, delta.Ports, 1)
-		return [3]bool{delta.Ports[0].BindingChanged(), delta.Ports[0].AddressesChanged(), delta.Ports[0].TagsChanged()}
+		return [2]bool{delta.Ports[0].BindingChanged(), delta.Ports[0].AddressesChanged()}
 	}
 	require.False(t, shard.IsDeleted(tenantID))
 	subnet := Route{ID: MakeID(3, 1), Prefix: netip.MustParsePrefix("10.0.0.0/8"), Subnet: true}
@@ -146,14 +146,14 @@ func TestDelta(t *testing.T) {
 
 	port := makeTestPort(portID, 7, makeTestAddress(2))
 	applyChange(&statev1.Change{}, makePortMutation(portID, port))
-	require.Equal(t, [3]bool{true, true, true}, listPortChanges())
+	require.Equal(t, [2]bool{true, true}, listPortChanges())
 	port.HostId, port.Generation = 8, 2
 	applyChange(&statev1.Change{}, makePortMutation(portID, port))
-	require.Equal(t, [3]bool{true, false, false}, listPortChanges())
+	require.Equal(t, [2]bool{true, false}, listPortChanges())
 	move := delta.Ports[0]
 	port.TagIds = []uint32{1}
 	applyChange(&statev1.Change{}, makePortMutation(portID, port))
-	require.Equal(t, [3]bool{false, false, true}, listPortChanges())
+	require.Equal(t, [2]bool{false, false}, listPortChanges())
 	require.False(t, shard.IsDeleted(portID))
 
 	applyChange(&statev1.Change{DeleteTenant: true})
