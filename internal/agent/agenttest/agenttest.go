@@ -3,11 +3,11 @@ package agenttest
 
 import (
 	"bytes"
-	"encoding"
 	"net/netip"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/netipcodec"
 	"fathom.example/fathom/internal/packet"
 )
 
@@ -31,7 +31,7 @@ func (p Port) BuildMessage() *sessionv1.Port {
 	}
 	return &sessionv1.Port{
 		TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation, BoundVersion: 1, Mac: []byte{2, 0, 0, 0, 0, byte(p.ID)},
-		Addresses: []*sessionv1.PortAddress{{Prefix: Encode(prefix), Router: Encode(prefix.Masked().Addr().Next())}},
+		Addresses: []*sessionv1.PortAddress{{Prefix: netipcodec.Encode(prefix), Router: netipcodec.Encode(prefix.Masked().Addr().Next())}},
 	}
 }
 
@@ -44,8 +44,8 @@ func (p Port) BuildUDP(sourcePort uint16, destination Port, destinationPort uint
 func (p Port) BuildFlowKey(peer Port) *sessionv1.FlowKey {
 	return &sessionv1.FlowKey{
 		PortId:       p.ID,
-		LocalPrefix:  Encode(netip.PrefixFrom(p.Address, p.Address.BitLen())),
-		RemotePrefix: Encode(netip.PrefixFrom(peer.Address, peer.Address.BitLen())),
+		LocalPrefix:  netipcodec.Encode(netip.PrefixFrom(p.Address, p.Address.BitLen())),
+		RemotePrefix: netipcodec.Encode(netip.PrefixFrom(peer.Address, peer.Address.BitLen())),
 	}
 }
 
@@ -53,7 +53,7 @@ func (p Port) BuildFlowKey(peer Port) *sessionv1.FlowKey {
 func (p Port) BuildRule(peer Port, peerAddress netip.AddrPort, isInitiator bool) *sessionv1.DirectRule {
 	return &sessionv1.DirectRule{
 		Key: p.BuildFlowKey(peer), TenantId: p.TenantID, Generation: p.Generation, Initiator: isInitiator,
-		PeerPortId: peer.ID, PeerGeneration: peer.Generation, PeerAddress: Encode(peerAddress),
+		PeerPortId: peer.ID, PeerGeneration: peer.Generation, PeerAddress: netipcodec.Encode(peerAddress),
 		Outbound: &sessionv1.Permissions{Forward: []uint32{0, 256 << 16}},
 		Inbound:  &sessionv1.Permissions{Forward: []uint32{0, 256 << 16}},
 	}
@@ -62,12 +62,6 @@ func (p Port) BuildRule(peer Port, peerAddress netip.AddrPort, isInitiator bool)
 // BuildDecidedHeader returns the header with which a gateway forwards a packet from p to destination at version.
 func (p Port) BuildDecidedHeader(destination Port, version uint64) geneve.Header {
 	return geneve.Header{TenantID: p.TenantID, Version: version, Source: p.Binding(), Destination: destination.Binding(), Flags: geneve.FlagDecided}
-}
-
-// Encode returns the binary form of a netip value.
-func Encode(value encoding.BinaryMarshaler) []byte {
-	encoded, _ := value.MarshalBinary() // It never fails for netip values.
-	return encoded
 }
 
 // BuildKeys returns the test keys with the given IDs, of which the first is used for sending.
@@ -98,7 +92,7 @@ func Seal(keyID uint32, header geneve.Header, payload []byte) []byte {
 func BuildGatewayPool(addresses ...netip.AddrPort) *sessionv1.GatewayPool {
 	pool := &sessionv1.GatewayPool{PreferredCount: uint32(len(addresses))}
 	for _, address := range addresses {
-		pool.Addresses = append(pool.Addresses, Encode(address))
+		pool.Addresses = append(pool.Addresses, netipcodec.Encode(address))
 	}
 	return pool
 }

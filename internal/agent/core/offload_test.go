@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/netipcodec"
 	"fathom.example/fathom/internal/packet"
 )
 
@@ -179,7 +180,7 @@ func TestNewSessionKeepsConfirmedPaths(t *testing.T) {
 func TestRoutedDirectRuleCoversPrefixAndDecrementsTTL(t *testing.T) {
 	clientHost, applianceHost := newHost(t, clientHostAddress, client), newHost(t, serverHostAddress, server)
 	outbound, inbound := client.BuildRule(server, serverHostAddress, true), server.BuildRule(client, clientHostAddress, false)
-	outbound.Key.RemotePrefix = agenttest.Encode(netip.MustParsePrefix("172.16.0.0/12"))
+	outbound.Key.RemotePrefix = netipcodec.Encode(netip.MustParsePrefix("172.16.0.0/12"))
 	outbound.OutboundRouted, inbound.Key.LocalPrefix = true, outbound.Key.RemotePrefix
 	clientHost.applyRules(outbound)
 	applianceHost.applyRules(inbound)

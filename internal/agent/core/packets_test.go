@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/netipcodec"
 	"fathom.example/fathom/internal/packet"
 )
 
@@ -187,7 +188,7 @@ func TestMovedPortKeepsItsConnections(t *testing.T) {
 		oldHost.receive(client.BuildDecidedHeader(server, startVersion), client.BuildUDP(sourcePort, server, 53, 0))
 	}
 	oldHost.apply(&sessionv1.Update{RemovedTenantIds: []uint64{tenantID}, Departures: []*sessionv1.Departure{{
-		TenantId: tenantID, PortId: server.ID, Generation: 1, Version: 11, NewHostAddress: agenttest.Encode(newHost.address), NewGeneration: 2,
+		TenantId: tenantID, PortId: server.ID, Generation: 1, Version: 11, NewHostAddress: netipcodec.Encode(newHost.address), NewGeneration: 2,
 	}}})
 	exchange(oldHost, newHost) // The handoff arrives before the binding.
 	moved := server

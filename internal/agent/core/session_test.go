@@ -10,6 +10,7 @@ import (
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/netipcodec"
 )
 
 func TestVersionsAreReportedOnlyWhenDurableAndNeverLowered(t *testing.T) {
@@ -121,7 +122,7 @@ func FuzzApplyUpdate(f *testing.F) {
 		agenttest.BuildSlice(20, gateways, client, server, otherServer),
 		{Versions: []uint64{tenantID, 20, 3}, Indexes: []uint64{1, 2}},
 		{Rules: []*sessionv1.DirectRule{server.BuildRule(client, clientHostAddress, true)}, RemovedRules: []*sessionv1.FlowKey{server.BuildFlowKey(client)}},
-		{RemovedTenantIds: []uint64{tenantID}, Departures: []*sessionv1.Departure{{PortId: server.ID, Generation: 1, NewHostAddress: agenttest.Encode(clientHostAddress)}}},
+		{RemovedTenantIds: []uint64{tenantID}, Departures: []*sessionv1.Departure{{PortId: server.ID, Generation: 1, NewHostAddress: netipcodec.Encode(clientHostAddress)}}},
 	} {
 		seed.Sequence = 3
 		encoded, err := (&sessionv1.FrontendMessage{Update: seed}).MarshalVT()
