@@ -6,9 +6,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/signal"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -19,6 +16,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli"
+	"fathom.example/fathom/internal/cli/clitest"
 	"fathom.example/fathom/internal/devcluster"
 	"fathom.example/fathom/internal/inventory"
 )
@@ -28,10 +26,7 @@ const testTimeout = 40 * time.Second
 
 // TestMain lets the test binary act as the fathom command, so that the tests run every daemon as a real process.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-		os.Exit(cli.Execute(ctx, cli.NewRootCommand()))
-	}
+	clitest.RunSubcommandIfPresent()
 	os.Exit(m.Run())
 }
 

@@ -3,8 +3,6 @@ package simhost_test
 import (
 	"context"
 	"fmt"
-	"os/exec"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -16,6 +14,7 @@ import (
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/checker"
+	"fathom.example/fathom/internal/cli/clitest"
 	"fathom.example/fathom/internal/devcluster"
 	"fathom.example/fathom/internal/history"
 	"fathom.example/fathom/internal/inventory"
@@ -41,14 +40,16 @@ type fixture struct {
 	ports [5]*fathomv1.Port
 }
 
+func TestMain(m *testing.M) {
+	clitest.RunSubcommandIfPresent()
+	m.Run()
+}
+
 func startFixture(t *testing.T) *fixture {
-	binary := filepath.Join(t.TempDir(), "fathom")
-	output, err := exec.Command("go", "build", "-o", binary, "fathom.example/fathom/cmd/fathom").CombinedOutput()
-	require.NoError(t, err, "%s", output)
 	f := &fixture{T: t, directory: t.TempDir()}
+	var err error
 	f.cluster, err = devcluster.Create(t.TempDir(), devcluster.Size{Controllers: 1, Frontends: 1, Gateways: 1, Hosts: 4})
 	require.NoError(t, err)
-	f.cluster.Command = []string{binary}
 	t.Cleanup(func() { require.NoError(t, f.cluster.Down()) })
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()

@@ -13,13 +13,12 @@ import (
 	"os"
 	"runtime"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/vishvananda/netlink"
 
 	"fathom.example/fathom/internal/bench/faults"
-	"fathom.example/fathom/internal/cli"
+	"fathom.example/fathom/internal/cli/clitest"
 )
 
 // namespaceErr is nil if the tests run in their own network namespace, where they may filter packets.
@@ -27,9 +26,7 @@ var namespaceErr error
 
 // TestMain lets the test binary act as the fathom command, and runs the tests in a new network namespace if it can.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main())
-	}
+	clitest.RunSubcommandIfPresent()
 	exitCode, err := runInNamespace(m)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)

@@ -6,11 +6,10 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"strings"
 	"syscall"
 	"testing"
 
-	"fathom.example/fathom/internal/cli"
+	"fathom.example/fathom/internal/cli/clitest"
 )
 
 // isolatedVariable is set in the process that runs in the new namespaces.
@@ -23,9 +22,7 @@ var skipReason error
 
 // TestMain lets the test binary act as the fathom command.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main())
-	}
+	clitest.RunSubcommandIfPresent()
 	if os.Getenv(isolatedVariable) != "" {
 		os.Exit(m.Run())
 	}
