@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,16 +15,14 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/cli"
+	"fathom.example/fathom/internal/cli/clitest"
 	"fathom.example/fathom/internal/devcluster"
 	"fathom.example/fathom/internal/inventory"
 )
 
 // TestMain lets the test binary act as the fathom command.
 func TestMain(m *testing.M) {
-	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
-		os.Exit(cli.Main())
-	}
+	clitest.RunSubcommandIfPresent()
 	os.Exit(m.Run())
 }
 
