@@ -55,8 +55,8 @@ func (c *checker) verifyReports() error {
 	}
 	return runParallel(c, c.listTenants(), func(t *tenant, findings *tally) error {
 		residences := t.listResidences()
-		for _, stay := range residences {
-			c.verifyFinalReport(t, stay, findings)
+		for _, interval := range residences {
+			c.verifyFinalReport(t, interval, findings)
 		}
 		c.verifyWaits(t, residences, findings)
 		if c.options.VisitVersion != nil {
@@ -153,28 +153,28 @@ func (t *tenant) listResidences() []residence {
 }
 
 // verifyFinalReport checks that a host that has a port of the tenant at the end of the history has caught up.
-func (c *checker) verifyFinalReport(t *tenant, stay residence, findings *tally) {
-	origin := c.sources.findSource(stay.host)
+func (c *checker) verifyFinalReport(t *tenant, interval residence, findings *tally) {
+	origin := c.sources.findSource(interval.host)
 	deadline := origin.endTime - reportDeadline
-	if stay.to != noEnd || deadline < origin.startTime || t.unknownTime < origin.endTime {
+	if interval.to != noEnd || deadline < origin.startTime || t.unknownTime < origin.endTime {
 		return
 	}
 	expected := t.getNewestVersion(deadline)
 	for expected > 0 && t.commits[expected-1].returnTime > deadline {
 		expected--
 	}
-	last := origin.getReports(stay.host, t.id).findLastBefore(endless)
-	if expected < stay.from || last.version >= expected {
+	last := origin.getReports(interval.host, t.id).findLastBefore(endless)
+	if expected < interval.from || last.version >= expected {
 		return
 	}
 	// Hosts report a version only once the gateways have it, so a faulty gateway also delays reports.
-	if !c.faults.hasControlPlane(stay.host, origin.endTime-reconnectTime, origin.endTime) || c.faults.canGatewayDrop(deadline, origin.endTime, true) {
+	if !c.faults.hasControlPlane(interval.host, origin.endTime-reconnectTime, origin.endTime) || c.faults.canGatewayDrop(deadline, origin.endTime, true) {
 		findings.addExemptions(exemptHostUnreachable, 1)
 		return
 	}
 	findings.addViolation(PromiseReports, origin.endTime, func() string {
 		return fmt.Sprintf("host-%d has a port of tenant %d since version %d, and never reported version %d, acknowledged at %s; its last report is version %d at %s",
-			stay.host, t.id, stay.from, expected, formatTime(t.commits[expected-1].returnTime), last.version, formatTime(last.time))
+			interval.host, t.id, interval.from, expected, formatTime(t.commits[expected-1].returnTime), last.version, formatTime(last.time))
 	})
 }
 
@@ -191,14 +191,14 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 		}
 		for drawnCount := 0; saved.dueTime != 0 && drawnCount < len(active) && len(sample.Latencies) < hostCount; {
 			choice := drawnCount + random.IntN(len(active)-drawnCount)
-			stay := active[choice]
-			if stay.to <= sample.Version {
+			interval := active[choice]
+			if interval.to <= sample.Version {
 				active[choice], active = active[len(active)-1], active[:len(active)-1]
 				continue
 			}
-			active[choice], active[drawnCount] = active[drawnCount], stay
+			active[choice], active[drawnCount] = active[drawnCount], interval
 			drawnCount++
-			if latency, counts := c.measureReportLatency(t.id, stay, sample.Version, saved.dueTime); counts {
+			if latency, counts := c.measureReportLatency(t.id, interval, sample.Version, saved.dueTime); counts {
 				sample.Latencies = append(sample.Latencies, latency)
 			}
 		}
@@ -210,14 +210,14 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 
 // measureReportLatency returns the time from dueTime to the host's first report
 // of version. The pair does not count if the host is unreachable, left the tenant first, or was not recorded for long enough.
-func (c *checker) measureReportLatency(tenantID uint64, stay residence, version uint64, dueTime int64) (latency time.Duration, counts bool) {
-	origin := c.sources.findSource(stay.host)
-	first := origin.getReports(stay.host, tenantID).findFirstOf(version)
-	if first.version == 0 || first.version >= stay.to {
+func (c *checker) measureReportLatency(tenantID uint64, interval residence, version uint64, dueTime int64) (latency time.Duration, counts bool) {
+	origin := c.sources.findSource(interval.host)
+	first := origin.getReports(interval.host, tenantID).findFirstOf(version)
+	if first.version == 0 || first.version >= interval.to {
 		deadline := dueTime + promisedReportLatency
-		return NeverReported, stay.to == noEnd && deadline <= origin.endTime && c.faults.isReachable(stay.host, dueTime, endless)
+		return NeverReported, interval.to == noEnd && deadline <= origin.endTime && c.faults.isReachable(interval.host, dueTime, endless)
 	}
-	faultEndTime := c.faults.findLastSessionFaultEnd(stay.host, dueTime, first.time)
+	faultEndTime := c.faults.findLastSessionFaultEnd(interval.host, dueTime, first.time)
 	if faultEndTime != 0 && faultEndTime < first.time && c.options.VisitCatchUp != nil {
 		c.options.VisitCatchUp(faultEndTime, first.time)
 	}

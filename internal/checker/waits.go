@@ -41,15 +41,15 @@ func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally
 // from its version until it returned, and had not reported that version.
 func (c *checker) listOmittedHosts(t *tenant, residences []residence, wait *simv1.Wait) (hosts []uint32) {
 	newestVersion := t.getNewestVersion(wait.ReturnTime)
-	for _, stay := range residences {
-		if !stay.contains(wait.Version) || !stay.contains(newestVersion) {
+	for _, interval := range residences {
+		if !interval.contains(wait.Version) || !interval.contains(newestVersion) {
 			continue
 		}
-		origin := c.sources.findSource(stay.host)
+		origin := c.sources.findSource(interval.host)
 		returnTime := wait.ReturnTime + origin.getClockError(wait.ReturnTime)
-		if origin.getReports(stay.host, t.id).findLastBefore(returnTime).version < wait.Version &&
-			origin.hasAllRecords(t.commits[wait.Version-1].earliestTime, returnTime) && !slices.Contains(wait.PendingHosts, stay.host) {
-			hosts = append(hosts, stay.host)
+		if origin.getReports(interval.host, t.id).findLastBefore(returnTime).version < wait.Version &&
+			origin.hasAllRecords(t.commits[wait.Version-1].earliestTime, returnTime) && !slices.Contains(wait.PendingHosts, interval.host) {
+			hosts = append(hosts, interval.host)
 		}
 	}
 	return hosts
