@@ -31,6 +31,8 @@ import (
 const (
 	testTimeout     = 30 * time.Second
 	anyLoopbackPort = "127.0.0.1:0"
+	// anySessionPort is on an address without other UDP sockets, because a frontend binds the UDP port that equals its TCP port.
+	anySessionPort = "127.0.3.1:0"
 )
 
 // testController serves the feed of one tenant shard and one host. Every change is stable at once.
@@ -124,7 +126,7 @@ type testFrontend struct {
 func (c *testController) newFrontendConfig(name string) Config {
 	return Config{
 		Credentials: authtest.IssueCredentials(c.t, c.authority, auth.RoleFrontend, name), Monitor: daemon.NewMonitor(),
-		Controllers: []string{c.address}, SessionAddress: anyLoopbackPort, FeedAddress: anyLoopbackPort,
+		Controllers: []string{c.address}, SessionAddress: anySessionPort, FeedAddress: anyLoopbackPort,
 		Transport: TransportDatagram, Core: core.DefaultConfig(),
 	}
 }
