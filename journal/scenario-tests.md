@@ -28,6 +28,7 @@ All are fixed.
 | About 1 in 5 tests | A new cluster dropped its first 1 to 3 packets with `no_gateway`, after a version was in force. | A frontend was ready before it knew a gateway. | Readiness waits for one, for up to 5 s. |
 | `TestRateNearTheThresholdDoesNotFlap` on a busy machine | A direct path within one host fell back to the gateways. | The agent's own stall counted as the next hop's silence. | A timeout needs a repeated request; see `TestPausedAgentKeepsItsDirectPaths`. |
 | `TestDiagnosticCommandsShowLiveStateWithoutAQuorum` | `fathom flow list --tenant` showed an echoed flow once or twice. This was first taken for an error in the test. | Each end that had crossed the threshold listed it. | The controller keeps the heavier end. |
+| `TestEveryControllerIsReplacedUnderLoad` on a busy machine | A rolling restart of two gateways lost 44 packets. | A gateway skipped its drain if its membership had no other gateway. The first one can be ready before the second has learned of it. | A gateway always drains. |
 | `TestConcurrentStartsLaunchOneProcess` in `internal/devcluster` | A running controller was reported as exited. | Concurrent starts recorded the ID of a process that had failed to bind. | A lock on the cluster directory. |
 
 ## Wrong guesses
@@ -50,4 +51,5 @@ load average reached 400 and almost every test timed out. Polls now slow down wi
 gets at most 4 cores. Pass a small `-parallel` with `-race`.
 
 A host that is not scheduled for a few hundred milliseconds is a failed next hop to its peers. On a machine that is
-overloaded to that degree, the tests that count path changes can fail.
+overloaded to that degree, the tests that count path changes can fail. So did `TestStaleSourceReachesOnlyTheNewOwnerOfAnAddress`, once, at
+a load average of about 90: a direct packet took 213 ms, so its reply went to a gateway, which knew that its port was deleted.

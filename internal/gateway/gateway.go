@@ -42,8 +42,6 @@ type server struct {
 	stateChanged notify.Signal
 	// membership is the last one that HandleStatus saw; the follower's lock guards it.
 	membership *feedv1.Membership
-	// isPoolDraining is true if every gateway in the membership is draining, so hosts have none to move to.
-	isPoolDraining atomic.Bool
 	// isReady stays true from the first time that the replica is current: a gateway serves without a controller.
 	isReady    atomic.Bool
 	isDraining atomic.Bool
@@ -113,7 +111,7 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		}
 		// A draining gateway forwards but answers no probe, so that hosts without a frontend leave it too.
 		s.datapath.SetServing(s.checkReadiness() == nil)
-		if s.isDraining.Load() && (s.isPoolDraining.Load() || now.Sub(lastPacketAt) >= drainIdleTime || now.After(drainDeadline)) {
+		if s.isDraining.Load() && (now.Sub(lastPacketAt) >= drainIdleTime || now.After(drainDeadline)) {
 			return
 		}
 	}
@@ -175,13 +173,10 @@ func (s *server) HandleStatus(status feed.Status) {
 	}
 	s.membership = status.Membership
 	var peers []netip.AddrPort
-	isPoolDraining := len(status.Membership.GetGateways()) > 0
 	for _, member := range status.Membership.GetGateways() {
-		isPoolDraining = isPoolDraining && member.GetInfo().GetIsDraining()
 		if address, err := netip.ParseAddrPort(member.GetInfo().GetAddress()); err == nil && address != s.datapath.Address() {
 			peers = append(peers, address)
 		}
 	}
 	s.datapath.SetPeers(peers)
-	s.isPoolDraining.Store(isPoolDraining)
 }

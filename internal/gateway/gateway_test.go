@@ -196,17 +196,17 @@ func TestDropCountersReachQueriesAndMetrics(t *testing.T) {
 	require.EqualValues(t, 1, values["fathom_gateway_packets_total forwarded"])
 }
 
+// The gateway knows no peer, as in a rolling restart when the previous one is ready but not yet in the membership.
 func TestDrainingGatewayForwardsButDoesNotAnswer(t *testing.T) {
 	f := newFixture(t)
 	controller, _ := f.startController()
-	f.startGateway(controller, f.newConfig(controller, "gateway-1"))
-	config := f.newConfig(controller, "gateway-2")
+	config := f.newConfig(controller, "gateway-1")
 	address, stop := f.startGateway(controller, config)
 
 	var stopping sync.WaitGroup
 	stopping.Go(stop)
 	defer stopping.Wait()
-	f.waitForState(controller, "gateway-2", feedv1.MemberState_MEMBER_STATE_DRAINING)
+	f.waitForState(controller, "gateway-1", feedv1.MemberState_MEMBER_STATE_DRAINING)
 	require.ErrorContains(t, config.Monitor.CheckReadiness(), "draining")
 	// Traffic keeps the gateway running for longer than it would wait when idle.
 	for end := time.Now().Add(2 * drainIdleTime); time.Now().Before(end); time.Sleep(time.Millisecond) {
