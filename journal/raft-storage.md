@@ -39,3 +39,8 @@ Its gain was measured only together with the name table's ([controller-write-pat
 
 All are at version 1. The golden data has log entries after its snapshots, so it also pins what commands do: a release that
 allocates another address or ID for an old entry fails the test.
+
+## A disk that fails at the first start
+
+`TestRandomFaults -fault-seed=9562504476491270645` wiped a node whose fsync was failing. The node exited, because only errors after
+the data directory was open were retried. It now also retries a full or failing disk while it creates that directory.

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
@@ -76,7 +77,7 @@ func New(config Config) (*Node, error) {
 
 // Run serves until ctx is canceled, then transfers leadership and returns nil.
 // It recovers from full, failing and corrupt disks by itself, and returns an
-// error only if the data directory is locked or belongs to something else.
+// error only if the data directory is locked, inaccessible or belongs to something else.
 func (n *Node) Run(ctx context.Context) error {
 	defer n.config.Listener.Close()
 	defer n.publishStopped("the node has stopped")
@@ -87,8 +88,8 @@ func (n *Node) Run(ctx context.Context) error {
 		}
 		replica.emptySnapshot = encoded.Bytes()
 	}
-	directory, err := storage.OpenDirectory(n.config.FS, n.config.DataDirectory)
-	if err != nil {
+	directory, err := n.openDirectory(ctx)
+	if directory == nil {
 		return err
 	}
 	defer directory.Close()
@@ -110,6 +111,30 @@ func (n *Node) Run(ctx context.Context) error {
 	return n.superviseEngines(ctx, directory)
 }
 
+// openDirectory retries while the disk is full or failing. It returns nil and no error if ctx ends first.
+func (n *Node) openDirectory(ctx context.Context) (*storage.Directory, error) {
+	for {
+		directory, err := storage.OpenDirectory(n.config.FS, n.config.DataDirectory)
+		if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
+			return directory, err
+		}
+		if n.waitAfterStorageFailure(ctx, err, maxRestartDelay); ctx.Err() != nil {
+			return nil, nil
+		}
+	}
+}
+
+// waitAfterStorageFailure reports err, and returns after delay or when ctx ends.
+func (n *Node) waitAfterStorageFailure(ctx context.Context, err error, delay time.Duration) {
+	n.metrics.storageFailures.Inc()
+	n.logger.Error("storage failed", "error", err, "retry_delay", delay)
+	n.publishStopped("storage failed: " + err.Error())
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}
+
 func (n *Node) superviseEngines(ctx context.Context, directory *storage.Directory) error {
 	delay := minRestartDelay
 	for ctx.Err() == nil {
@@ -124,13 +149,7 @@ func (n *Node) superviseEngines(ctx context.Context, directory *storage.Director
 		if time.Since(startTime) > maxRestartDelay {
 			delay = minRestartDelay
 		}
-		n.metrics.storageFailures.Inc()
-		n.logger.Error("storage failed", "error", err, "retry_delay", delay)
-		n.publishStopped("storage failed: " + err.Error())
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		n.waitAfterStorageFailure(ctx, err, delay)
 		delay = min(2*delay, maxRestartDelay)
 	}
 	return nil

@@ -58,6 +58,22 @@ func TestFullDiskOnAMinorityDoesNotStopWrites(t *testing.T) {
 	c.verify(c.nodes...)
 }
 
+func TestNodeThatCannotCreateItsDirectoryRecovers(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	n := c.nodes[0]
+	for expectedError, injectFault := range map[string]func(){"no space left on device": n.failWrites, "input/output error": n.failSyncs} {
+		c.write(n, 5)
+		c.crash(n)
+		n.wipeDisk()
+		injectFault()
+		c.start(n)
+		c.waitForReason(n, expectedError)
+		n.diskFault.Store(nil)
+		c.verify(c.nodes...)
+	}
+}
+
 func TestRunRefusesAnotherNodesDirectory(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{memberCount: 2})
