@@ -28,6 +28,40 @@ which takes user time from 2.6 to 1.4 µs. Its first version left the tenant in 
 Light flows reach 76 to 84% of the bare forwarder, depending on the set of runs, and 72% at full size. Four fifths of the time is the kernel's, which
 only [AF_XDP](af-xdp.md) reduces.
 
+## A second attempt at the two goals
+
+Nanoseconds per 64-byte packet, rounded from profiles of commit 8a9a50b on a shared machine:
+
+| Part | Light flows, loopback | Runs of 32, veth |
+|---|---:|---:|
+| Kernel, in the worker: receiving, sending and delivery | 5,400 | 900 |
+| Kernel, in the device's receive thread | none | 1,050 |
+| Two GMACs | 200 | 170 |
+| Prefetching about 21 cache lines | 380 | 0 |
+| Firewall rules | 320 | 0 |
+| Other lookups, parsing and queueing | 240 | 120 |
+| Total | 6,540 | 2,240 |
+| What the goal allows | 6,450 | 1,470 |
+
+2x Open vSwitch is out of reach on a veth pair, because the kernel's part alone exceeds it. For light flows these were tried, each in alternation with its predecessor.
+Nanoseconds are the median and quartiles of 41 paired samples of the path without sockets; rates are thousands of packets per CPU second.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| Scanning rules without branches, with a summary of their ports | 109 (78-134) ns of 1,387 | yes |
+| `As4` instead of `As16` for IPv4 addresses | 25 (-1 to 64) ns | yes |
+| Taking a busy socket out of epoll, whose wait queue the kernel locks for each datagram | 127 (119-133) to 135 (125-147), with 200,000 ports | yes, also in the bare forwarder |
+| Scanning up to 64 rules | 38 (-18 to 82) ns, but [slower when warm](rule-lookup.md) | no |
+| Prefetching a hash entry's second cache line; no loop over a record's lines; not prefetching rule terms | none | no |
+| Reading 256 datagrams at a time | 137 (127-152) to 155 (136-183), all in the kernel. Probably more packets share a message to one of the 1,024 sinks, which 200,000 hosts would not allow. | no |
+| `napi_defer_hard_irqs` and `gro_flush_timeout` on the veth device (heavy flows; not alternated) | none | no |
+
+Together they are within the noise of the whole benchmark. In three sets on an idle machine, many-small had medians of 125, 153 and 146 before, and 117, 158 and 144 after,
+which is 70, 80 and 68% of the bare forwarder. Two sets on a shared machine went from 74 to 78% and from 75 to 81%. The goal of 80% is not reliably met.
+
+These runs also found a cost of starting the [queues per tenant](gateway-fair-queueing.md) at a quarter of the socket instead of half. The 4,096 packets in flight of
+few-full-32 exceed that, and on loopback it fell from 904 to 406. With `backlogFillRatio` at 0.33 it went from 310 (251-320) to 678 (574-760) on a shared machine. The value is still 0.25.
+
 ## Changes during forwarding
 
 Workers and the feed share one read-write lock. The feed took it once per batch, and each acquisition put the workers to sleep. Now frames that arrived

@@ -27,6 +27,9 @@ extreme). The figures include drawing three random numbers.
 The two cross near 12 rules, much lower than the first guess of 48. But an index takes at least 3.6 kB, which for all 60,000
 tenants would be over 200 MB, and its rows are more cache lines than a short scan when the tenant is cold. The threshold is 32.
 
+The scan was later made free of branches, with a 16-bit summary of each rule's ports. That took 8 rules from 251 to 191 ns and 32 rules from 463 to 328.
+A threshold of 64 then saved 19 MB in a full gateway and about 40 ns on cold tenants, but took a warm tenant of 64 rules from 248 to 531 ns, so it stays 32.
+
 The worst case for the index is many rules that all match one packet: each is then compared by priority.
 
 ## Routes

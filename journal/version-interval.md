@@ -21,8 +21,8 @@ Sending one interval after the first pending change, instead of in a fixed slot,
 
 ## Small clusters
 
-With 50 hosts, a fixed 200 ms gave a p99 of 216 ms to save a few messages. The interval is now 1 ms per connected host, from 20 ms up to the flag's value. A different
-workload on 50 hosts then had a p50 of 12 ms.
+With 50 hosts, a fixed 200 ms gave a p99 of 216 ms to save a few messages. The interval became 1 ms per connected host, from 20 ms up to the flag's value. A different
+workload on 50 hosts then had a p50 of 12 ms. It is now 0.25 ms per host, from 2 ms ([OVN comparison](ovn-comparison.md#the-reports-delay)).
 
 ## High change rates
 
