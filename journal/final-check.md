@@ -33,10 +33,16 @@ partitioned one way, and all frontends lost power.
 | 01a131a | `faults` | 7354852, which failed earlier | A | 33,945 | 4,559,841 | Passed |
 | 01a131a | `faults` | 61840217 | B | 33,900 | 4,628,996 | Passed |
 | 01a131a | `faults-dense` | 90412733 | B | 60,047 | 4,322,641 | Passed |
+| acbfcff | `faults` | 52739146 | A | 34,127 | 4,599,172 | Passed |
+| acbfcff | `faults` | 14086625 | B | 33,757 | 4,631,050 | Passed |
+| acbfcff | `faults-dense` | 37751908 | B | 60,043 | 4,267,878 | Passed |
 
 At 01a131a, writes stalled for 0.7 to 1.0 s when a minority of controllers was lost, and for 6.7 to 7.1 s around the power loss. Hosts of a silent frontend were
 current after 2.7 to 3.4 s. The slowest version report took 13.3 s (seed 61840217); its cause was not traced. `check --faults` refused the kind `cut_control`, so the
 cut simulator was not declared, and excused nothing.
+
+At acbfcff those figures were 0.7 to 0.8 s, 6.3 to 6.8 s, 2.3 to 3.1 s and 11.3 s. Hosts were current 5.7 to 8.5 s after the start of a 4.5 s power loss on all frontends.
+These three runs declared their faults at the planned times, which were within 2.1 s of the actual ones, and within 0.2 s for the gateway.
 
 ## One machine
 
@@ -49,10 +55,16 @@ The 32-core machine was shared with other jobs, at a load average of up to 130.
 | dbf91b6 | `faults-dense` | 0.03 | 3308817 | 1,340,903 | Passed |
 | dbf91b6 | `reference` | 0.02 | 4419026 | 679,797 | Passed; p99 of boot 16, revocation 13, version 172 ms |
 | dbf91b6 | `faults-dense` without faults | 0.03 | 6602193 | 1,327,764 | Passed; p99 of boot 22, revocation 20, version 74 ms |
+| acbfcff | `faults-dense` | 0.03 | 28104457 | 1,374,336 | **Invalid:** 2.0% of packets late. No violation. |
+| acbfcff | `faults-correlated` | 0.02 | 83920174 | 760,383 | Passed |
+| acbfcff | `faults` | 0.02 | 47015562 | 879,033 | Passed |
+| acbfcff | `reference` | 0.02 | 19558203 | 680,738 | Passed; p99 of boot 36, revocation 16, version 176 ms |
+| acbfcff | `faults-dense` without faults | 0.03 | 70263918 | 1,329,032 | Passed; p99 of boot 13, revocation 5, version 66 ms |
 
 ## Command line
 
-A one-off script drove `fathom` against five local controllers at dbf91b6, with seed 8812. All 34 assertions held.
+A one-off script drove `fathom` against five local controllers at dbf91b6 with seed 8812, and at acbfcff with seed 30571. All 35 assertions held
+both times. The counts are from the first run.
 
 - Six writers raced with `--expected-version`, and repeated each request ID, while one to five controllers were killed or paused. Of 659 writes, 9 first had an
   unknown outcome. After a kill of all controllers, exactly the 244 saved ones existed.
