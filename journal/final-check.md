@@ -88,3 +88,9 @@ Two builds with a check removed from `internal/agent/core/receive.go` ran `fault
 - Fault workloads disable the latency promises. Their p99 includes the outages: 6 to 10 s for versions, or infinite with over 1% of writes refused.
 - The workloads send only UDP.
 - `host_unreachable` and `unknown_tenant_state` have no upper limit in the verdict. Neither occurred in these runs.
+
+## Twenty seeds on the final code
+
+At acbfcff, `faults.yaml --scale 0.005` passed 20 of 20 fresh seeds, all valid: 409780682, 150140986, 17831724, 896441376, 828727689, 93510056,
+33237929, 640378476, 721709818, 847570163, 183988099, 430326087, 375923283, 599294302, 324587322, 854529257, 463996501, 574799305, 282033074,
+112405497.
