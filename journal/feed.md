@@ -35,7 +35,8 @@ Subscribers follow controllers directly. A controller has about ten of them, and
 ## What went wrong
 
 The first benchmark at 50,000 changes/s and 100 subscribers never finished. The likely cause: subscribers fell behind by more than the log retains, and the
-benchmark's source had no snapshot to give them. It now retains everything.
+benchmark's source had no snapshot to give them. It now retains everything. Rerun at a load average near 150, it got 2 to 3 cores and could not keep
+the rate: p50 was 69 to 103 ms direct and 883 to 1,313 ms through relays. That case has no clean measurement.
 
 "A controller has about ten subscribers" was wrong at first. Each subscriber kept the first source that worked, so in one full-size run 51 of 52 followed
 three of the five controllers, and a restarted controller never got any. A subscriber's index in the membership now assigns it a controller, to which it
