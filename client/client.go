@@ -19,8 +19,8 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/apicodec"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/network/apicodec"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // Client has a method for every call of the API. It is safe for concurrent use.

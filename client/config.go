@@ -13,7 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"fathom.example/fathom/internal/durable"
+	"fathom.example/fathom/internal/base/durable"
 )
 
 // Environment variables that LoadConfig reads.

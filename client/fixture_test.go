@@ -16,7 +16,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // answer is a fake controller's reaction to one attempt. The zero value saves the write.

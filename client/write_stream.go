@@ -11,7 +11,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/apicodec"
+	"fathom.example/fathom/internal/network/apicodec"
 )
 
 const (

@@ -23,7 +23,7 @@ cannot be sampled or iterated deterministically, which the seeded simulation nee
 A full table samples 16 entries and evicts one of the peer with the most entries. Least recently used would let one
 peer's flood evict everybody's idle connections, and refusing new entries would let it block all new ones.
 
-`go test ./internal/conntrack -run xxx -bench Track`, one run on a loaded machine:
+`go test ./internal/agent/conntrack -run xxx -bench Track`, one run on a loaded machine:
 
 | Case | ns per packet | Bytes per entry |
 |---|---:|---:|

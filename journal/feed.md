@@ -9,7 +9,7 @@ not changes. The feed's delay is part of every latency figure.
 ## Options
 
 A batch is always encoded once, into a log that each subscriber's goroutine follows at its own speed. What varied was the minimum time between two
-writes to a subscriber, and whether subscribers relay to each other. `go test -bench FanOut ./internal/feed`, three runs each on 12 cores of a busy
+writes to a subscriber, and whether subscribers relay to each other. `go test -bench FanOut ./internal/replication/feed`, three runs each on 12 cores of a busy
 shared machine, loopback TLS, cores of both ends together. The p99 figures are mostly that machine's noise.
 
 | Changes/s | Subscribers | Design | Cores | p50 ms | p99 ms |

@@ -1,7 +1,7 @@
 # A model of the replica rejoin protocol
 
 Raft assumes that a disk never loses what it acknowledged. A Fathom controller may return with an empty or older disk, and cannot
-tell. `internal/shard/rejoin.go` therefore adds phases to Raft, and tests of a few chosen histories cannot show that those are safe.
+tell. `internal/controller/raftnode/rejoin.go` therefore adds phases to Raft, and tests of a few chosen histories cannot show that those are safe.
 `spec/rejoin.pml` models Raft with these phases, and `spec/check.sh` searches it with spin 6.5.2.
 
 The model asserts that a term has at most one leader, and that all nodes commit prefixes of one log.
@@ -58,5 +58,5 @@ elect a leader without it. With rounds, the leader's new connection makes A and 
 
 ## Not modelled
 
-Liveness, changes of membership, snapshots, pre-votes, reads, epochs, and damage to a majority. The Go tests in `internal/shard` cover those.
+Liveness, changes of membership, snapshots, pre-votes, reads, epochs, and damage to a majority. The Go tests in `internal/controller/raftnode` cover those.
 The model was compared with the code by reading; nothing checks that mechanically.

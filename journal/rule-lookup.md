@@ -16,7 +16,7 @@ remaining candidates exactly. The index can therefore only give too many candida
 the bits of one or two columns, and a port change does not touch it.
 
 Nanoseconds for `Resolve` and `Permits` on random flows among 1,000 ports, on one core of a loaded AMD EPYC machine, as the median
-of three alternating runs (`go test ./internal/policy -run xxx -bench 'Resolve/^packet'`, with `maxUnindexedRuleCount` set to each
+of three alternating runs (`go test ./internal/model/policy -run xxx -bench 'Resolve/^packet'`, with `maxUnindexedRuleCount` set to each
 extreme). The figures include drawing three random numbers.
 
 | Rules | 1 | 8 | 16 | 32 | 48 | 64 | 200 | 1,000 |

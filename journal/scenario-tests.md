@@ -29,7 +29,7 @@ All are fixed.
 | `TestRateNearTheThresholdDoesNotFlap` on a busy machine | A direct path within one host fell back to the gateways. | The agent's own stall counted as the next hop's silence. | A timeout needs a repeated request; see `TestPausedAgentKeepsItsDirectPaths`. |
 | `TestDiagnosticCommandsShowLiveStateWithoutAQuorum` | `fathom flow list --tenant` showed an echoed flow once or twice. This was first taken for an error in the test. | Each end that had crossed the threshold listed it. | The controller keeps the heavier end. |
 | `TestEveryControllerIsReplacedUnderLoad` on a busy machine | A rolling restart of two gateways lost 44 packets. | A gateway skipped its drain if its membership had no other gateway. The first one can be ready before the second has learned of it. | A gateway always drains. |
-| `TestConcurrentStartsLaunchOneProcess` in `internal/devcluster` | A running controller was reported as exited. | Concurrent starts recorded the ID of a process that had failed to bind. | A lock on the cluster directory. |
+| `TestConcurrentStartsLaunchOneProcess` in `internal/harness/devcluster` | A running controller was reported as exited. | Concurrent starts recorded the ID of a process that had failed to bind. | A lock on the cluster directory. |
 
 ## Wrong guesses
 

@@ -1,13 +1,13 @@
 # Deterministic simulation
 
 The packet rules are safe only if they hold for every combination of versions at two hosts and the gateways. Tests on real processes
-reach few such combinations, and cannot repeat one. `internal/simulation` drives the production cores of agents, frontends and
+reach few such combinations, and cannot repeat one. `internal/harness/simulation` drives the production cores of agents, frontends and
 gateways on one goroutine, in simulated time.
 
 ```sh
-go test ./internal/simulation                                                # 200 seeds and all mutations; 47 s on 2 cores
-go test ./internal/simulation -run RandomHistories -seeds 30000 -timeout 0   # a long search
-go test ./internal/simulation -run RandomHistories -seed 7 -seeds 1 -steps -v   # every step of one seed
+go test ./internal/harness/simulation                                                # 200 seeds and all mutations; 47 s on 2 cores
+go test ./internal/harness/simulation -run RandomHistories -seeds 30000 -timeout 0   # a long search
+go test ./internal/harness/simulation -run RandomHistories -seed 7 -seeds 1 -steps -v   # every step of one seed
 ```
 
 A history has 2 to 5 hosts, 3 gateways, 2 frontends and 2 tenants with the same addresses. For 8 s it makes changes to ports, rules and

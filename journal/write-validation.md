@@ -17,7 +17,7 @@ and IPv6 alike, and is rebuilt from the ports at load. Tag IDs use the same allo
 
 ## Cost
 
-`go test ./internal/model/catalog -run xxx -bench .` on a loaded AMD EPYC machine, one run:
+`go test ./internal/controller/catalog -run xxx -bench .` on a loaded AMD EPYC machine, one run:
 
 | Write | 40 ports, 8 rules | 40,000 ports, 1,000 rules |
 |---|---:|---:|

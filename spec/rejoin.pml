@@ -1,5 +1,5 @@
 /*
- * Raft with the rejoin protocol of internal/shard/rejoin.go, for one shard with
+ * Raft with the rejoin protocol of internal/controller/raftnode/rejoin.go, for one shard with
  * fixed members. check.sh sets the bounds and the mutations.
  *
  * Any node may restart. A minority may restart with an empty or older disk.

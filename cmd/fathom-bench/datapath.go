@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fathom.example/fathom/internal/gateway/benchmark"
+	"fathom.example/fathom/internal/harness/bench/gatewaybench"
 )
 
 func newDatapathCommand() *cobra.Command {
-	var config benchmark.Config
+	var config gatewaybench.Config
 	bare := newBareCommand()
 	command := &cobra.Command{
 		Use:   "datapath FATHOM_BINARY...",
@@ -24,14 +24,14 @@ func newDatapathCommand() *cobra.Command {
 				return err
 			}
 			config.Programs, config.BareCommand, config.Output = programs, []string{executable, command.Name(), bare.Name()}, command.OutOrStdout()
-			return benchmark.Run(command.Context(), config)
+			return gatewaybench.Run(command.Context(), config)
 		},
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&config.CaseNames, "cases", benchmark.ListCaseNames(), "kinds of traffic")
+	flags.StringSliceVar(&config.CaseNames, "cases", gatewaybench.ListCaseNames(), "kinds of traffic")
 	flags.IntVar(&config.PortCount, "ports", 2_000_000, "ports in the gateway's state")
 	flags.IntVar(&config.CoreCount, "cores", 1, "CPUs and workers of each forwarder; the load needs twice as many, plus 4")
-	flags.StringSliceVar(&config.TableNames, "tables", nil, "measurements, from "+strings.Join(benchmark.ListTableNames(), ",")+" (default: all)")
+	flags.StringSliceVar(&config.TableNames, "tables", nil, "measurements, from "+strings.Join(gatewaybench.ListTableNames(), ",")+" (default: all)")
 	flags.BoolVar(&config.UseVeth, "veth", false, "measure throughput over a veth pair without segmentation offload instead of loopback; needs root, iproute2 and ethtool")
 	flags.BoolVar(&config.UseSegmentationOffload, "segmentation-offload", false, "with --veth, give the gateways' device UDP segmentation offload")
 	flags.BoolVar(&config.UseXDP, "xdp", false, "with --veth, start the gateway with --xdp-interface")
@@ -49,7 +49,7 @@ func newBareCommand() *cobra.Command {
 	var workerCount int
 	command := &cobra.Command{
 		Use: "bare", Hidden: true, Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return benchmark.RunBareForwarder(address, workerCount) },
+		RunE: func(*cobra.Command, []string) error { return gatewaybench.RunBareForwarder(address, workerCount) },
 	}
 	command.Flags().TextVar(&address, "underlay-address", netip.AddrPort{}, "UDP address")
 	command.Flags().IntVar(&workerCount, "workers", 1, "forwarding goroutines")

@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fathom.example/fathom/internal/bench"
-	"fathom.example/fathom/internal/bench/report"
-	"fathom.example/fathom/internal/checker"
 	"fathom.example/fathom/internal/cli/cliflag"
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/bench"
+	"fathom.example/fathom/internal/harness/bench/report"
+	"fathom.example/fathom/internal/harness/checker"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // Exit codes.

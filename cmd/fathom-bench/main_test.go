@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"fathom.example/fathom/internal/bench/analysis"
-	"fathom.example/fathom/internal/bench/record"
+	"fathom.example/fathom/internal/harness/bench/analysis"
+	"fathom.example/fathom/internal/harness/bench/record"
 )
 
 // binaryDirectory holds fathom and fathom-bench, built by TestMain.

@@ -14,9 +14,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fathom.example/fathom/internal/bench"
-	"fathom.example/fathom/internal/bench/faults"
-	"fathom.example/fathom/internal/bench/workload"
+	"fathom.example/fathom/internal/harness/bench"
+	"fathom.example/fathom/internal/harness/bench/faults"
+	"fathom.example/fathom/internal/harness/bench/workload"
 )
 
 const maxStartDelay = time.Hour

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 func init() { register(newCertificateCommand) }

@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/base/durable"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/bootstrap"
-	"fathom.example/fathom/internal/durable"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 func newClusterBackupCommand() *cobra.Command {
@@ -57,7 +57,7 @@ func newClusterRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer backup.Close()
-		return s.printEpoch(shard.Restore(shard.RestoreConfig{Name: credentials.Identity().Name, DataDirectory: dataDirectory, Bootstrap: file.Bootstrap}, backup))
+		return s.printEpoch(raftnode.Restore(raftnode.RestoreConfig{Name: credentials.Identity().Name, DataDirectory: dataDirectory, Bootstrap: file.Bootstrap}, backup))
 	})
 	command.Long = command.Short + ".\n\nStop every controller, run this on one of them, then start them all. Writes made after\n" +
 		"the backup are discarded. Versions and IDs continue above any that were issued."
@@ -70,9 +70,9 @@ func newClusterRestoreCommand() *cobra.Command {
 
 func newClusterRecoverCommand() *cobra.Command {
 	s := &session{}
-	var config shard.RecoverConfig
+	var config raftnode.RecoverConfig
 	command := s.newOfflineCommand("recover", "Prepare one stopped controller to start a new epoch with the surviving controllers", func(context.Context, []string) error {
-		return s.printEpoch(shard.Recover(config))
+		return s.printEpoch(raftnode.Recover(config))
 	})
 	command.Long = command.Short + ".\n\nUse it only when 'fathom status' says that the cluster cannot prove safety and the missing\n" +
 		"controllers will not return. Writes that only they hold are lost. Then start all survivors."

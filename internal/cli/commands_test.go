@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 func TestUsageErrors(t *testing.T) {

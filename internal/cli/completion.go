@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/cli/output"
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/controller/catalog"
 )
 
 // completionTimeout keeps the shell responsive when the cluster is unreachable.

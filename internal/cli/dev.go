@@ -13,9 +13,9 @@ import (
 
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/output"
-	"fathom.example/fathom/internal/demo"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/demo"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
 const (

@@ -16,11 +16,11 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/cli/output"
-	"fathom.example/fathom/internal/inventory"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/simhost/simclient"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/simhost/simclient"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 var pingProtocols = map[string]simv1.Protocol{

@@ -10,8 +10,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/inventory"
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
 // portCache is the path of a file with a tenant's ports, one JSON object per

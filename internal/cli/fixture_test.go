@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster"
 )
 
 // daemonVariable makes the test binary run as the fathom command, so that a local cluster can start it.

@@ -15,10 +15,10 @@ import (
 	"github.com/spf13/cobra"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/agent"
+	"fathom.example/fathom/internal/base/durable"
 	"fathom.example/fathom/internal/cli/output"
-	"fathom.example/fathom/internal/durable"
-	"fathom.example/fathom/internal/hostagent"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const underlayAddressUsage = "`IP:PORT` of the agent's Geneve socket"
@@ -85,7 +85,7 @@ func (s *session) saveAgentAddresses(ctx context.Context, underlayAddress, direc
 	if err != nil {
 		return err
 	}
-	var addresses hostagent.Addresses
+	var addresses agent.Addresses
 	if addresses.UnderlayAddress, err = netip.ParseAddrPort(strings.TrimSpace(underlayAddress)); err != nil {
 		return err
 	}

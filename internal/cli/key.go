@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/cli/output"
-	"fathom.example/fathom/internal/notify"
 )
 
 func init() { register(newKeyCommand) }

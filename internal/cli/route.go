@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/controller/catalog"
 )
 
 func init() { register(newRouteCommand) }

@@ -16,7 +16,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // TestAPI runs the tests that need no fault on one cluster. Each uses its own tenants and hosts.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/member"
-	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/replication/link"
 )
 
 const lagCheckInterval = 50 * time.Millisecond
@@ -27,7 +27,7 @@ func (s *server) getReplicaLag() time.Duration {
 
 // computeMajorityLag uses each responsive member's lag at its last report, because
 // refusing writes does not help a member that is silent.
-func computeMajorityLag(members []member.Member, now time.Time) time.Duration {
+func computeMajorityLag(members []link.Member, now time.Time) time.Duration {
 	var lags []time.Duration
 	for _, listed := range members {
 		if listed.IsResponsive() {

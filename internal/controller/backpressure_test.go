@@ -7,24 +7,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/member"
+	"fathom.example/fathom/internal/replication/link"
 )
 
 func TestComputeMajorityLag(t *testing.T) {
 	now := time.Now()
-	current := member.Member{State: feedv1.MemberState_MEMBER_STATE_SERVING, LastContact: now}
-	lagging := member.Member{State: feedv1.MemberState_MEMBER_STATE_LAGGING, Lag: time.Second, LastContact: now}
-	paused := member.Member{State: feedv1.MemberState_MEMBER_STATE_LAGGING, Lag: time.Second, LastContact: now.Add(-time.Second)}
-	starting := member.Member{State: feedv1.MemberState_MEMBER_STATE_STARTING, Lag: time.Minute, LastContact: now}
+	current := link.Member{State: feedv1.MemberState_MEMBER_STATE_SERVING, LastContact: now}
+	lagging := link.Member{State: feedv1.MemberState_MEMBER_STATE_LAGGING, Lag: time.Second, LastContact: now}
+	paused := link.Member{State: feedv1.MemberState_MEMBER_STATE_LAGGING, Lag: time.Second, LastContact: now.Add(-time.Second)}
+	starting := link.Member{State: feedv1.MemberState_MEMBER_STATE_STARTING, Lag: time.Minute, LastContact: now}
 	for name, test := range map[string]struct {
-		members     []member.Member
+		members     []link.Member
 		expectedLag time.Duration
 	}{
 		"no members":    {nil, 0},
-		"half lag":      {[]member.Member{lagging, current}, 0},
-		"most lag":      {[]member.Member{lagging, current, lagging}, time.Second},
-		"most paused":   {[]member.Member{paused, current, paused}, 0},
-		"most starting": {[]member.Member{starting, current, starting}, 0},
+		"half lag":      {[]link.Member{lagging, current}, 0},
+		"most lag":      {[]link.Member{lagging, current, lagging}, time.Second},
+		"most paused":   {[]link.Member{paused, current, paused}, 0},
+		"most starting": {[]link.Member{starting, current, starting}, 0},
 	} {
 		require.Equal(t, test.expectedLag, computeMajorityLag(test.members, now), name)
 	}

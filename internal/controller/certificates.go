@@ -12,10 +12,10 @@ import (
 	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const maxCertificateAddresses = 16

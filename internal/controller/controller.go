@@ -17,18 +17,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/bootstrap"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/daemon"
-	"fathom.example/fathom/internal/feed"
-	"fathom.example/fathom/internal/member"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/notify"
-	"fathom.example/fathom/internal/shard"
-	"fathom.example/fathom/internal/wire"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/link"
 )
 
 const startupPollInterval = 20 * time.Millisecond
@@ -48,14 +48,14 @@ type Config struct {
 	FS vfs.FS
 }
 
-// memberMetadata is the encoding of shard.Member.Metadata.
+// memberMetadata is the encoding of raftnode.Member.Metadata.
 type memberMetadata struct {
 	APIAddress  string `json:"api_address"`
 	FeedAddress string `json:"feed_address"`
 }
 
 // decodeMetadata returns empty addresses for a member that has not published its own yet.
-func decodeMetadata(controller shard.Member) (metadata memberMetadata) {
+func decodeMetadata(controller raftnode.Member) (metadata memberMetadata) {
 	_ = json.Unmarshal(controller.Metadata, &metadata)
 	return metadata
 }
@@ -63,9 +63,9 @@ func decodeMetadata(controller shard.Member) (metadata memberMetadata) {
 // server is one running controller. It implements the handlers of all API services.
 type server struct {
 	config  Config
-	node    *shard.Node
+	node    *raftnode.Node
 	source  *feed.Source
-	hub     *member.Hub
+	hub     *link.Hub
 	metrics *metrics
 	// hasServed is the state of config.UsageMarker at start.
 	hasServed bool
@@ -115,7 +115,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.source.Serve(ctx, feedListener) })
 	group.Go(func() error { return s.serveAPI(ctx, apiListener) })
 	group.Go(func() error {
-		return s.hub.Run(ctx, member.HubConfig{GetHead: s.source.GetHead, SetStatus: s.source.SetStatus, ListControllers: s.listFeedAddresses})
+		return s.hub.Run(ctx, link.HubConfig{GetHead: s.source.GetHead, SetStatus: s.source.SetStatus, ListControllers: s.listFeedAddresses})
 	})
 	tasks := []func(context.Context){s.createInitialPacketKey, s.setUsageMarker, s.watchLeaders, s.watchReplicaLag, s.pruneDepartures, s.runProposers}
 	for _, task := range tasks {
@@ -132,7 +132,7 @@ func Run(ctx context.Context, config Config) error {
 
 func newServer(config Config, peerListener net.Listener) (*server, error) {
 	shardCount := config.Bootstrap.ShardCount
-	s := &server{config: config, hub: member.NewHub(), tenantShards: make([]*tenantShard, shardCount)}
+	s := &server{config: config, hub: link.NewHub(), tenantShards: make([]*tenantShard, shardCount)}
 	s.source = feed.NewSource(feed.SourceConfig{
 		Credentials:  config.Credentials,
 		CaptureShard: s.captureShard,
@@ -142,7 +142,7 @@ func newServer(config Config, peerListener net.Listener) (*server, error) {
 		HandleLink:   s.hub.HandleLink,
 	})
 	s.system = machine.NewSystem(shardCount, s.source)
-	machines := []shard.StateMachine{s.system}
+	machines := []raftnode.StateMachine{s.system}
 	for index := 1; index < shardCount; index++ {
 		tenants := machine.NewTenants(index, shardCount, s.source)
 		tenants.OnRemoteWrite = func(tenant string, writesPerSecond, operationCount int) {
@@ -153,7 +153,7 @@ func newServer(config Config, peerListener net.Listener) (*server, error) {
 		}
 		machines = append(machines, tenants)
 		s.tenantShards[index] = &tenantShard{Tenants: tenants, index: index, proposer: newProposer(
-			func(command []byte, done func(shard.Result, error)) { s.node.ProposeAsync(index, command, done) },
+			func(command []byte, done func(raftnode.Result, error)) { s.node.ProposeAsync(index, command, done) },
 			func() error { return s.checkQuorumContact(index) },
 			&s.hasQueuedWrites,
 		)}
@@ -165,7 +165,7 @@ func newServer(config Config, peerListener net.Listener) (*server, error) {
 	if s.hasServed, err = config.UsageMarker.IsSet(config.Bootstrap.ClusterID); err != nil {
 		return nil, err
 	}
-	s.node, err = shard.New(shard.Config{
+	s.node, err = raftnode.New(raftnode.Config{
 		Credentials: config.Credentials, DataDirectory: config.DataDirectory, Metadata: metadata,
 		Bootstrap: config.Bootstrap.Bootstrap, HasServed: s.hasServed, Listener: peerListener,
 		StateMachines: machines, Registerer: config.Monitor.Registry, FS: config.FS,

@@ -8,7 +8,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/controller/raftnode"
 )
 
 func newError(code connect.Code, format string, arguments ...any) error {
@@ -27,7 +27,7 @@ func newRefusal(err error) *fathomv1.WriteError {
 
 // newProposalError describes an attempt whose proposal failed with err.
 func newProposalError(err error) *fathomv1.WriteError {
-	if errors.Is(err, shard.ErrNotSaved) || errors.Is(err, shard.ErrInvalidArgument) {
+	if errors.Is(err, raftnode.ErrNotSaved) || errors.Is(err, raftnode.ErrInvalidArgument) {
 		return newNotSavedError(err)
 	}
 	return machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, err)

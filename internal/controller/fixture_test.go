@@ -17,8 +17,8 @@ import (
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli"
 	"fathom.example/fathom/internal/cli/clitest"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
 // testTimeout bounds a wait for something that must happen. It is not a performance limit.

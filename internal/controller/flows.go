@@ -11,10 +11,10 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // Values of DropCounter.location.

@@ -8,7 +8,7 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 func TestMergeRulesKeepsTheHeavierEndOfEachFlow(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/cli"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 func testHostEnrollment(t *testing.T, c *testCluster) {

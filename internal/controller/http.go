@@ -12,8 +12,8 @@ import (
 	"connectrpc.com/grpcreflect"
 
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/apicodec"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/network/apicodec"
 )
 
 // serveAPI serves Connect, gRPC and reflection on one TLS listener until ctx ends.

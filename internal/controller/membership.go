@@ -10,9 +10,9 @@ import (
 	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/controller/raftnode"
 )
 
 const backupChunkSize = 1 << 20
@@ -27,7 +27,7 @@ func (s *server) AddController(ctx context.Context, request *fathomv1.AddControl
 	if err != nil {
 		return nil, newError(connect.CodeInvalidArgument, "peer_address %.100q: expected IP:PORT", request.GetPeerAddress())
 	}
-	if err := s.node.AddMember(ctx, shard.Member{Name: name, PeerAddress: address.String()}); err != nil {
+	if err := s.node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()}); err != nil {
 		return nil, convertWriteError(newProposalError(err))
 	}
 	slog.Info("audit", "action", "AddControllerRequest", "target", name, "token", getCaller(ctx).GetName())

@@ -9,10 +9,10 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // maxNamesInError bounds the hosts and gateways that a refusal names.
@@ -25,7 +25,7 @@ func (s *server) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.GetPacketKe
 	}
 	status := &fathomv1.PacketKeyStatus{}
 	blockingHosts := hostSet{}
-	var position shard.Position
+	var position raftnode.Position
 	s.system.Read(func(state machine.SystemState) {
 		keys := state.Registry.Replica().PacketKeys()
 		status.Version, status.SendingKeyId, status.NextStep = keys.GetVersion(), keys.GetSendingKeyId(), machine.GetNextKeyStep(state.Registry)

@@ -11,10 +11,10 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/notify"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/controller/raftnode"
 )
 
 // A write's cost is its number of operations, or its size in units of bytesPerCost if that is higher.
@@ -61,7 +61,7 @@ type proposal struct {
 
 // proposer packs the writes of one shard into log entries, in an order that is fair between tenants.
 type proposer struct {
-	propose     func(command []byte, done func(shard.Result, error))
+	propose     func(command []byte, done func(raftnode.Result, error))
 	checkQuorum func() error
 	// hasWork is shared by the proposers of all shards.
 	hasWork *notify.Signal
@@ -73,7 +73,7 @@ type proposer struct {
 	isStopped    bool
 }
 
-func newProposer(propose func([]byte, func(shard.Result, error)), checkQuorum func() error, hasWork *notify.Signal) *proposer {
+func newProposer(propose func([]byte, func(raftnode.Result, error)), checkQuorum func() error, hasWork *notify.Signal) *proposer {
 	return &proposer{
 		propose: propose, checkQuorum: checkQuorum, hasWork: hasWork,
 		queue: admission.NewQueue[queuedWrite](queueLimits), proposals: map[*proposal]struct{}{},
@@ -170,10 +170,12 @@ func (p *proposer) encodeProposal(next *proposal) (send func()) {
 		command.Writes[index] = write.command
 	}
 	encoded := mustMarshal(&command)
-	return func() { p.propose(encoded, func(result shard.Result, err error) { p.answerWrites(next, result, err) }) }
+	return func() {
+		p.propose(encoded, func(result raftnode.Result, err error) { p.answerWrites(next, result, err) })
+	}
 }
 
-func (p *proposer) answerWrites(finished *proposal, result shard.Result, err error) {
+func (p *proposer) answerWrites(finished *proposal, result raftnode.Result, err error) {
 	switch {
 	case !p.finishProposal(finished):
 	case err != nil:

@@ -10,9 +10,9 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/notify"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/controller/raftnode"
 )
 
 // testProposer is a proposer whose log commits an entry when the test says so.
@@ -27,14 +27,14 @@ type testProposer struct {
 
 func newTestProposer(t *testing.T) *testProposer {
 	p := &testProposer{t: t}
-	p.proposer = newProposer(func(encoded []byte, done func(shard.Result, error)) {
+	p.proposer = newProposer(func(encoded []byte, done func(raftnode.Result, error)) {
 		var command commandv1.TenantCommand
 		require.NoError(t, command.UnmarshalVT(encoded))
 		result := &machine.TenantCommandResult{}
 		for range command.Writes {
 			result.Writes = append(result.Writes, &commandv1.Result{})
 		}
-		p.commits = append(p.commits, func() { done(shard.Result{Value: result}, nil) })
+		p.commits = append(p.commits, func() { done(raftnode.Result{Value: result}, nil) })
 		p.writeCounts = append(p.writeCounts, len(command.Writes))
 	}, func() error { return p.quorumErr }, &notify.Signal{})
 	return p

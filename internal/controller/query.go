@@ -9,9 +9,9 @@ import (
 	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
-	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const (

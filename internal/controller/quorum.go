@@ -8,7 +8,7 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
-	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 // maxStaleness is how long a controller may be out of touch with a shard's

@@ -18,10 +18,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/apicodec"
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/network/apicodec"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"fathom.example/fathom/internal/apicodec"
+	"fathom.example/fathom/internal/network/apicodec"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/apicodec"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/network/apicodec"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 func testRequestBudget(t *testing.T, c *testCluster) {

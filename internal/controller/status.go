@@ -7,8 +7,8 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 var memberStateNames = map[feedv1.MemberState]string{

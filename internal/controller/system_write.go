@@ -9,8 +9,8 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/shard"
 )
 
 // systemRequest is an API request that changes the system shard.
@@ -44,15 +44,15 @@ func (s *server) writeSystem(ctx context.Context, request systemRequest, target 
 	return result, nil
 }
 
-func (s *server) proposeToSystem(ctx context.Context, command *commandv1.SystemCommand) (shard.Result, error) {
+func (s *server) proposeToSystem(ctx context.Context, command *commandv1.SystemCommand) (raftnode.Result, error) {
 	command.FormatVersion = machine.FormatVersion
 	return s.propose(ctx, model.SystemShard, mustMarshal(command))
 }
 
 // propose saves one command. Its error has an outcome.
-func (s *server) propose(ctx context.Context, shardIndex int, command []byte) (shard.Result, error) {
+func (s *server) propose(ctx context.Context, shardIndex int, command []byte) (raftnode.Result, error) {
 	if err := s.checkQuorumContact(shardIndex); err != nil {
-		return shard.Result{}, convertWriteError(newNotSavedError(err))
+		return raftnode.Result{}, convertWriteError(newNotSavedError(err))
 	}
 	result, err := s.node.Propose(ctx, shardIndex, command)
 	if err != nil {

@@ -12,10 +12,10 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/policy"
+	"fathom.example/fathom/internal/model/policy"
 )
 
 // tracedPacket is a TraceRequest with its names resolved.

@@ -10,12 +10,12 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/notify"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const (
@@ -34,7 +34,7 @@ const (
 type versionWait struct {
 	tenantID, version uint64
 	// position is at or after the entry that made the version.
-	position shard.Position
+	position raftnode.Position
 	// isWholeTenant adds the hosts that only frontends know to hold the tenant.
 	isWholeTenant bool
 	pending       hostSet

@@ -11,9 +11,9 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
 )
 
 const maxRequestIDLength = 128

@@ -24,10 +24,10 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/feed"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 var (

@@ -13,8 +13,8 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/catalog"
 )
 
 const (

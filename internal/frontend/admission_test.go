@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"fathom.example/fathom/internal/wire"
+	"fathom.example/fathom/internal/network/wire"
 )
 
 // testListener accepts in the background, with one handshake slot.

@@ -12,8 +12,8 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/core"
-	"fathom.example/fathom/internal/sessiondatagram"
-	"fathom.example/fathom/internal/wire"
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/session/sessiondatagram"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/sessiondatagram"
-	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/internal/session/sessiondatagram"
 )
 
 // maxReportReadCount bounds the reads of one receiveReports, so that a flood does not stop the timers.

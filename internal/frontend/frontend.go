@@ -20,13 +20,13 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/daemon"
+	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/frontend/core"
-	"fathom.example/fathom/internal/notify"
-	"fathom.example/fathom/internal/replica"
-	"fathom.example/fathom/internal/underlay"
-	"fathom.example/fathom/internal/wire"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/replication/follower"
 )
 
 const (
@@ -67,7 +67,7 @@ type Config struct {
 // server is a running frontend.
 type server struct {
 	// follower's lock also guards core.
-	follower        *replica.Follower
+	follower        *follower.Follower
 	core            *core.Frontend
 	startedAt       time.Time
 	priority        feedPriority
@@ -152,7 +152,7 @@ func newServer(config Config, datagramSocket *underlay.Socket, sessionListener, 
 		feedAddress:     feedListener.Addr().String(),
 		barrierRequests: make(chan struct{}, 1),
 	}
-	s.follower = replica.NewFollower(replica.Config{
+	s.follower = follower.NewFollower(follower.Config{
 		Credentials: config.Credentials, LocalAddress: netip.MustParseAddrPort(s.feedAddress).Addr(),
 		Controllers: config.Controllers, Peers: config.Peers, IndexHosts: true,
 		Observer: observer{s}, GetInfo: s.getMemberInfo, HandleQuery: s.handleQuery,

@@ -16,16 +16,16 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/auth/authtest"
-	"fathom.example/fathom/internal/daemon"
-	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/frontend/core"
-	"fathom.example/fathom/internal/member"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/sessiondatagram"
-	"fathom.example/fathom/internal/wire"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/auth/authtest"
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/link"
+	"fathom.example/fathom/internal/session/sessiondatagram"
 )
 
 const (
@@ -41,7 +41,7 @@ type testController struct {
 	authority *auth.Authority
 	address   string
 	source    *feed.Source
-	hub       *member.Hub
+	hub       *link.Hub
 	running   sync.WaitGroup
 
 	hostID     uint64
@@ -54,7 +54,7 @@ type testController struct {
 }
 
 func startController(t *testing.T) *testController {
-	c := &testController{t: t, authority: authtest.NewAuthority(t), hub: member.NewHub(), registry: catalog.NewRegistry(), shard: catalog.NewShard(1)}
+	c := &testController{t: t, authority: authtest.NewAuthority(t), hub: link.NewHub(), registry: catalog.NewRegistry(), shard: catalog.NewShard(1)}
 	t.Cleanup(c.running.Wait)
 	socket, err := net.ListenPacket("udp", anyLoopbackPort)
 	require.NoError(t, err)
@@ -77,7 +77,7 @@ func startController(t *testing.T) *testController {
 	c.address = listener.Addr().String()
 	c.running.Go(func() { _ = c.source.Serve(t.Context(), listener) })
 	c.running.Go(func() {
-		_ = c.hub.Run(t.Context(), member.HubConfig{
+		_ = c.hub.Run(t.Context(), link.HubConfig{
 			GetHead: c.source.GetHead, ListControllers: func() []string { return []string{c.address} },
 			SetStatus: func(status feed.Status) {
 				status.Stable, _ = c.source.GetHead()
@@ -118,7 +118,7 @@ func (c *testController) createPort(name, host string) catalog.Result {
 
 // testFrontend is a running frontend.
 type testFrontend struct {
-	member.Member
+	link.Member
 	monitor *daemon.Monitor
 	stop    context.CancelFunc
 }

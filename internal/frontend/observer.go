@@ -2,8 +2,8 @@ package frontend
 
 import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/feed"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 // observer passes the replica's events to the core. The replica holds the lock.

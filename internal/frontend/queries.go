@@ -7,7 +7,7 @@ import (
 	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
-	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/base/notify"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/frontend/core"
-	"fathom.example/fathom/internal/sessiondatagram"
-	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/internal/session/sessiondatagram"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"fathom.example/fathom/internal/wire"
+	"fathom.example/fathom/internal/network/wire"
 )
 
 func connectSockets(t *testing.T) (buffering, peer net.Conn) {

@@ -7,8 +7,8 @@ import (
 	"runtime"
 	"time"
 
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/daemon"
+	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const (

@@ -9,11 +9,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/gateway/core"
-	"fathom.example/fathom/internal/notify"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/underlay"
-	"fathom.example/fathom/internal/underlay/xdp"
+	"fathom.example/fathom/internal/gateway/xdp"
+	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"golang.org/x/net/bpf"
 
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // admission is the share of a flooding tenant's packets that the kernel passes to the gateway.

@@ -16,11 +16,11 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/notify"
-	"fathom.example/fathom/internal/replica"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/follower"
 )
 
 const (
@@ -32,10 +32,10 @@ const (
 	drainIdleTime = time.Second
 )
 
-// server is one gateway process. It implements replica.Observer.
+// server is one gateway process. It implements follower.Observer.
 type server struct {
 	config   Config
-	follower *replica.Follower
+	follower *follower.Follower
 	datapath *Datapath
 	load     loadMeter
 
@@ -53,7 +53,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	s := &server{config: config, load: loadMeter{workerCount: config.WorkerCount, capacity: config.Capacity}}
-	s.follower = replica.NewFollower(replica.Config{
+	s.follower = follower.NewFollower(follower.Config{
 		Credentials: config.Credentials, LocalAddress: config.UnderlayAddress.Addr(), Monitor: config.Monitor,
 		Controllers: config.Controllers, Peers: config.Peers, DeferPortRemoval: true,
 		Observer: s, GetInfo: s.getInfo, HandleQuery: s.handleQuery,
@@ -153,19 +153,19 @@ func (s *server) handleStateChange() {
 	s.stateChanged.Broadcast()
 }
 
-// HandleSnapshot implements replica.Observer.
+// HandleSnapshot implements follower.Observer.
 func (s *server) HandleSnapshot() { s.handleStateChange() }
 
-// HandleBatchEnd implements replica.Observer.
+// HandleBatchEnd implements follower.Observer.
 func (s *server) HandleBatchEnd(int) { s.handleStateChange() }
 
-// HandleChange implements replica.Observer. A gateway derives nothing from single changes.
+// HandleChange implements follower.Observer. A gateway derives nothing from single changes.
 func (s *server) HandleChange(int, uint64, *model.Delta) {}
 
-// HandleRegistryChange implements replica.Observer.
+// HandleRegistryChange implements follower.Observer.
 func (s *server) HandleRegistryChange(*statev1.RegistryChange) {}
 
-// HandleStatus implements replica.Observer. Peers in every state are kept, because the membership
+// HandleStatus implements follower.Observer. Peers in every state are kept, because the membership
 // of a gateway that needs them is out of date, and only one that is serving answers.
 func (s *server) HandleStatus(status feed.Status) {
 	if status.Membership == s.membership {

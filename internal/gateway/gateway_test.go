@@ -12,16 +12,16 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/auth/authtest"
-	"fathom.example/fathom/internal/daemon"
+	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/member"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/auth/authtest"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/internal/replication/link"
 )
 
 const (
@@ -120,7 +120,7 @@ func (f *fixture) newConfig(controller *gatewaytest.Controller, name string) Con
 	}
 }
 
-func (f *fixture) waitForState(controller *gatewaytest.Controller, name string, state feedv1.MemberState) (found member.Member) {
+func (f *fixture) waitForState(controller *gatewaytest.Controller, name string, state feedv1.MemberState) (found link.Member) {
 	require.Eventually(f.t, func() bool {
 		for _, found = range controller.ListMembers(auth.RoleGateway) {
 			if found.Identity.Name == name && found.State == state {

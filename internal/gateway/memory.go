@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"fathom.example/fathom/internal/daemon"
+	"fathom.example/fathom/internal/base/daemon"
 )
 
 const (

@@ -3,7 +3,7 @@ package gateway
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 func describeMetric(name, help string, labels ...string) *prometheus.Desc {

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"fathom.example/fathom/internal/gateway/core"
-	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 func TestFloodFilterDropsOnlySingleDataPacketsOfItsTenants(t *testing.T) {

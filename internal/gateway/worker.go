@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/gateway/core"
-	"fathom.example/fathom/internal/underlay"
-	"fathom.example/fathom/internal/underlay/xdp"
+	"fathom.example/fathom/internal/gateway/xdp"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/netipcodec"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 // Delta describes the effect of one change. The next Apply with this Delta reuses its slices.

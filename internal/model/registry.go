@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/netipcodec"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 // Host is a registered host.

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/netipcodec"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 // Words that one remote prefix occupies in ruleTable.terms: the length, then the address.

@@ -17,9 +17,9 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/history"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // failureTimeout limits a call that must fail.

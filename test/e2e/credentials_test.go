@@ -13,11 +13,11 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/cli"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/history"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // rotateKey completes a rotation of the packet key, and returns the IDs of the keys that remain.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // changeInterval spreads a series of writes, so that packets meet each version.

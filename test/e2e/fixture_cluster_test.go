@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/inventory"
-	"fathom.example/fathom/internal/simhost/simclient"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/simhost/simclient"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // controlPartition silences a host's session in both directions.

@@ -8,7 +8,7 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // sampleSize is the least number of packets on which an assertion rests.

@@ -11,8 +11,8 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/history"
-	"fathom.example/fathom/internal/notify"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // writeInterval is the pause between two background writes of one tenant.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
-	"fathom.example/fathom/internal/checker"
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/checker"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 const (

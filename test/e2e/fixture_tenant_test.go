@@ -12,8 +12,8 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // addressFamily holds the prefixes that all tenants of one IP version use.

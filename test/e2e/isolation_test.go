@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 func TestStaleSourceReachesOnlyTheNewOwnerOfAnAddress(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 
-	"fathom.example/fathom/internal/bench/faults"
 	"fathom.example/fathom/internal/cli/clitest"
+	"fathom.example/fathom/internal/harness/bench/faults"
 )
 
 // namespaceErr is nil if the tests run in their own network namespace, where they may filter packets.

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
 // waitForBalancedVoters waits until exactly names vote, and each leads its share of the shards.

@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // The opener of the connection stays silent, so only the entry from the old host can admit the server's packets.

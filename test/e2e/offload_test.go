@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // A tenant's path selects the rate at which its flow starts: 1.1 times the threshold if direct, otherwise 0.9 times.

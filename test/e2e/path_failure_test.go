@@ -8,9 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/history"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // killControlPlane kills every controller and frontend.

@@ -7,9 +7,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/history"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // requireNewOffload adds a heavy flow to a tenant whose path was the gateways, and waits until it is direct.

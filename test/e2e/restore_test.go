@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/history"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 const backupFileName = "backup"

@@ -14,9 +14,9 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/history"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 // compactLogs writes more to the only tenant shard than its Raft log and its feed retain. It leaves
@@ -44,7 +44,7 @@ func (c *cluster) compactLogs() {
 	}
 	write(newTenantCreation(ipv4.subnet))
 	write(creations...)
-	for range 3 * shard.DefaultSnapshotThreshold / 2 / (ruleCount * prefixCount * prefixByteCount) {
+	for range 3 * raftnode.DefaultSnapshotThreshold / 2 / (ruleCount * prefixCount * prefixByteCount) {
 		write(deletions...)
 		write(creations...)
 	}

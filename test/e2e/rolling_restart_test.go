@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
 func TestRollingRestartLosesNoPacketAndNoWrite(t *testing.T) {

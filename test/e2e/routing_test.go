@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/history"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 func TestFlowFollowsRouteChanges(t *testing.T) {

@@ -14,14 +14,11 @@ import (
 const modulePrefix = "fathom.example/fathom/"
 
 var (
-	roles = []string{"internal/controller", "internal/frontend", "internal/gateway", "internal/agent"}
+	roles = []string{"internal/controller", "internal/frontend", "internal/gateway", "internal/agent/host"}
 	// roleUsers are the packages that assemble, run or measure roles.
-	roleUsers = []string{
-		"cmd", "test", "internal/cli", "internal/bench", "internal/demo", "internal/devcluster",
-		"internal/hostagent", "internal/guest", "internal/inventory", "internal/simhost", "internal/simulation",
-	}
+	roleUsers    = []string{"cmd", "test", "internal/cli", "internal/harness"}
 	purePackages = []string{
-		"internal/model", "internal/policy", "internal/offload", "internal/packet", "internal/geneve", "internal/conntrack",
+		"internal/model", "internal/controller/catalog", "internal/frontend/offload", "internal/network/packet", "internal/network/geneve", "internal/agent/conntrack",
 		"internal/agent/core", "internal/frontend/core", "internal/gateway/core",
 	}
 )
@@ -35,7 +32,7 @@ func listDependencies(t *testing.T, field string) map[string][]string {
 		paths := strings.Fields(line)
 		dependencies[paths[0]] = paths[1:]
 	}
-	for _, path := range slices.Concat(roles, purePackages, []string{"internal/checker"}) {
+	for _, path := range slices.Concat(roles, purePackages, []string{"internal/harness/checker"}) {
 		require.Contains(t, dependencies, path)
 	}
 	return dependencies
@@ -67,7 +64,7 @@ func TestPurePackagesImportNoIO(t *testing.T) {
 		if findRoot(path, purePackages) == "" {
 			continue
 		}
-		for _, forbidden := range []string{"os", "crypto/tls", "net/http", "internal/wire", "syscall", "golang.org/x/sys/unix"} {
+		for _, forbidden := range []string{"os", "crypto/tls", "net/http", "internal/network/wire", "syscall", "golang.org/x/sys/unix"} {
 			assert.NotContains(t, imports, forbidden, path)
 		}
 	}
@@ -75,9 +72,9 @@ func TestPurePackagesImportNoIO(t *testing.T) {
 
 func TestCheckerSharesNoLogicWithTheProduct(t *testing.T) {
 	dependencies := listDependencies(t, "Deps")
-	for _, dependency := range dependencies["internal/checker"] {
+	for _, dependency := range dependencies["internal/harness/checker"] {
 		if _, isInModule := dependencies[dependency]; isInModule {
-			assert.NotEmpty(t, findRoot(dependency, []string{"api", "internal/history", "internal/checker"}), "checker depends on %s", dependency)
+			assert.NotEmpty(t, findRoot(dependency, []string{"api", "internal/harness/history", "internal/harness/checker"}), "checker depends on %s", dependency)
 		}
 	}
 }

@@ -6,9 +6,9 @@ import (
 	"net/netip"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/netipcodec"
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // Port is a binding with one address. Its subnet is the address's /24 or /64.

@@ -11,7 +11,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 // discardingOutput keeps only the last datagram.

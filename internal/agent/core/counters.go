@@ -1,6 +1,6 @@
 package core
 
-import "fathom.example/fathom/internal/packet"
+import "fathom.example/fathom/internal/network/packet"
 
 // counter names an event other than a drop.
 type counter uint8

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/netipcodec"
-	"fathom.example/fathom/internal/policy"
+	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 // versionFieldCount is the number of elements of Update.versions per tenant.

@@ -5,8 +5,8 @@ import (
 	"net/netip"
 	"time"
 
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const (

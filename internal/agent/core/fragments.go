@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"fathom.example/fathom/internal/densemap"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/policy"
+	"fathom.example/fathom/internal/base/densemap"
+	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const udpOverhead = packet.IPv4HeaderLength + packet.UDPHeaderLength

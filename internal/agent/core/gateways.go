@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 const (

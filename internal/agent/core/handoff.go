@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"fathom.example/fathom/internal/conntrack"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/agent/conntrack"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const handoffPayloadLength = geneve.TenantMTU / conntrack.RecordLength * conntrack.RecordLength

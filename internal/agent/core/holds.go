@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"time"
 
-	"fathom.example/fathom/internal/densemap"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/base/densemap"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const (

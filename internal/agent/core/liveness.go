@@ -3,7 +3,7 @@ package core
 import (
 	"time"
 
-	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 // A next hop that stops answering is abandoned by the first packet after confirmInterval + confirmTimeout.

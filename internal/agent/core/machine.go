@@ -5,9 +5,9 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/conntrack"
-	"fathom.example/fathom/internal/densemap"
-	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/agent/conntrack"
+	"fathom.example/fathom/internal/base/densemap"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/netipcodec"
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 var request = client.BuildUDP(40000, server, 53, 100)

@@ -4,10 +4,10 @@ import (
 	"net/netip"
 	"time"
 
-	"fathom.example/fathom/internal/densemap"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/policy"
+	"fathom.example/fathom/internal/base/densemap"
+	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // Control messages between hosts.

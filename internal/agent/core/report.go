@@ -5,9 +5,9 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/densemap"
-	"fathom.example/fathom/internal/netipcodec"
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/base/densemap"
+	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const (

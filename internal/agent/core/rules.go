@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"fathom.example/fathom/internal/densemap"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/policy"
+	"fathom.example/fathom/internal/base/densemap"
+	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 // flowKey names the traffic between a range of a port's addresses and a remote range.

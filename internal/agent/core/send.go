@@ -5,9 +5,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/policy"
+	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 var limitedBroadcast = netip.AddrFrom4([4]byte{255, 255, 255, 255})

@@ -9,8 +9,8 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/netipcodec"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 func TestVersionsAreReportedOnlyWhenDurableAndNeverLowered(t *testing.T) {

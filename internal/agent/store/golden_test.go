@@ -11,7 +11,7 @@ import (
 
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/geneve"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 // datagramOutput is a core.Output that keeps the last datagram.

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/pebblefs"
+	"fathom.example/fathom/internal/base/durable/pebblefs"
 )
 
 const (

@@ -6,28 +6,28 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/agent"
 	"fathom.example/fathom/internal/cli/cliflag"
-	"fathom.example/fathom/internal/hostagent"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // NewAgentCommand returns the command of a real host. It is not among NewCommands, because it has client subcommands.
 func NewAgentCommand() *cobra.Command {
-	var config hostagent.Config
+	var config agent.Config
 	command := newDaemonCommand("agent", "Run the agent of a real host, which carries the packets of its guests", auth.RoleHost,
 		func(ctx context.Context, shared process) error {
 			config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
 			if err := config.LoadDefaults(shared.CredentialsDirectory); err != nil {
 				return err
 			}
-			return hostagent.Run(ctx, config)
+			return agent.Run(ctx, config)
 		})
-	const enrolledDefault = " (default from " + hostagent.AddressesFileName + " in the credentials directory)"
+	const enrolledDefault = " (default from " + agent.AddressesFileName + " in the credentials directory)"
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the host's saved state")
 	flags.StringSliceVar(&config.Frontends, "frontends", nil, "session addresses of frontends"+enrolledDefault)
 	flags.TextVar(&config.UnderlayAddress, "underlay-address", netip.AddrPort{}, "UDP `IP:PORT` of the Geneve socket"+enrolledDefault)
-	flags.StringVar(&config.SocketPath, "socket", "", hostagent.SocketUsage)
+	flags.StringVar(&config.SocketPath, "socket", "", agent.SocketUsage)
 	cliflag.MarkRequired(command, "data-dir")
 	return command
 }

@@ -9,11 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/controller"
 	"fathom.example/fathom/internal/controller/bootstrap"
-	"fathom.example/fathom/internal/daemon"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // controllerGCPercent is low because most of a controller's heap has no pointers to scan.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/cli/cliflag"
-	"fathom.example/fathom/internal/daemon"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 var constructors []func() *cobra.Command

@@ -5,11 +5,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/cli/cliflag"
-	"fathom.example/fathom/internal/daemon"
 	"fathom.example/fathom/internal/frontend"
 	"fathom.example/fathom/internal/frontend/core"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // frontendGCPercent is low because most of a frontend's heap is the replica, which has few pointers to scan.

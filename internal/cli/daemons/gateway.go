@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"fathom.example/fathom/internal/auth"
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/gateway"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 func init() { register(newGatewayCommand) }

@@ -9,7 +9,7 @@ import (
 
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/cliflag"
-	"fathom.example/fathom/internal/simhost"
+	"fathom.example/fathom/internal/harness/simhost"
 )
 
 func init() { register(newSimhostCommand) }

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/controller/catalog"
 )
 
 func readSample(t *testing.T) string {

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
 )
 
 // resource is an element of a section.

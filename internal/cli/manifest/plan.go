@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/controller/catalog"
 )
 
 // Difference describes the change to one resource.

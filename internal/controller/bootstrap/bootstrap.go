@@ -12,10 +12,10 @@ import (
 	"path/filepath"
 
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/auth"
+	"fathom.example/fathom/internal/base/durable"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/token"
-	"fathom.example/fathom/internal/durable"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const (
@@ -32,7 +32,7 @@ const (
 // File is the content of a bootstrap file. It is equal on all controllers, and secret.
 type File struct {
 	FormatVersion int `json:"format_version"`
-	shard.Bootstrap
+	raftnode.Bootstrap
 	// TokenKey signs API tokens.
 	TokenKey token.Key `json:"token_key"`
 }
@@ -44,10 +44,10 @@ type Controller struct {
 	PeerAddress netip.AddrPort
 }
 
-// ListMembers converts controllers to the members of a shard.Bootstrap.
-func ListMembers(controllers []Controller) (members []shard.Member) {
+// ListMembers converts controllers to the members of a raftnode.Bootstrap.
+func ListMembers(controllers []Controller) (members []raftnode.Member) {
 	for _, controller := range controllers {
-		members = append(members, shard.Member{Name: controller.Name, PeerAddress: controller.PeerAddress.String()})
+		members = append(members, raftnode.Member{Name: controller.Name, PeerAddress: controller.PeerAddress.String()})
 	}
 	return members
 }
@@ -70,8 +70,8 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 	if options.TenantShardCount == 0 {
 		options.TenantShardCount = DefaultTenantShardCount
 	}
-	if options.TenantShardCount < 1 || options.TenantShardCount >= shard.MaxShardCount {
-		return nil, fmt.Errorf("tenant shard count %d: expected 1 to %d", options.TenantShardCount, shard.MaxShardCount-1)
+	if options.TenantShardCount < 1 || options.TenantShardCount >= raftnode.MaxShardCount {
+		return nil, fmt.Errorf("tenant shard count %d: expected 1 to %d", options.TenantShardCount, raftnode.MaxShardCount-1)
 	}
 	authority, err := auth.NewAuthority()
 	if err != nil {
@@ -79,7 +79,7 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 	}
 	file := &File{
 		FormatVersion: formatVersion,
-		Bootstrap:     shard.Bootstrap{ClusterID: authority.ClusterID(), ShardCount: options.TenantShardCount + 1, Members: ListMembers(options.Controllers)},
+		Bootstrap:     raftnode.Bootstrap{ClusterID: authority.ClusterID(), ShardCount: options.TenantShardCount + 1, Members: ListMembers(options.Controllers)},
 		TokenKey:      make(token.Key, token.KeySize),
 	}
 	rand.Read(file.TokenKey)

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/token"
-	"fathom.example/fathom/internal/shard"
 )
 
 const goldenPath = "testdata/format-1.json"
@@ -17,7 +17,7 @@ const goldenPath = "testdata/format-1.json"
 func TestGoldenFileSignsTheSameToken(t *testing.T) {
 	file, err := LoadFile(goldenPath)
 	require.NoError(t, err)
-	require.Equal(t, shard.Bootstrap{ClusterID: "golden", ShardCount: 9, Members: []shard.Member{{Name: "controller-1", PeerAddress: "192.0.2.1:7401"}}}, file.Bootstrap)
+	require.Equal(t, raftnode.Bootstrap{ClusterID: "golden", ShardCount: 9, Members: []raftnode.Member{{Name: "controller-1", PeerAddress: "192.0.2.1:7401"}}}, file.Bootstrap)
 	require.Equal(t, "fathom_1_CYQMk3SkMv8O_eLQWlqvL3kFS7S9ccg44peSCzGjc74", file.TokenKey.Sign(token.InitialID))
 }
 

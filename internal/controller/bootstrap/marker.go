@@ -6,7 +6,7 @@ import (
 	"os"
 	"strings"
 
-	"fathom.example/fathom/internal/durable"
+	"fathom.example/fathom/internal/base/durable"
 )
 
 // UsageMarker is a file beside the bootstrap file that holds the cluster ID once

@@ -9,8 +9,8 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
 )
 
 // newBatch returns writes that create and delete 1,000 ports, each on its own host.

@@ -6,8 +6,8 @@ import (
 	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/raftnode"
 )
 
 var catalogCodes = map[catalog.Code]connect.Code{
@@ -27,9 +27,9 @@ func ConvertError(err error) *connect.Error {
 	code := connect.CodeUnavailable
 	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
 		code = catalogCodes[refusal.Code]
-	} else if errors.Is(err, shard.ErrOverloaded) {
+	} else if errors.Is(err, raftnode.ErrOverloaded) {
 		code = connect.CodeResourceExhausted
-	} else if errors.Is(err, shard.ErrInvalidArgument) {
+	} else if errors.Is(err, raftnode.ErrInvalidArgument) {
 		code = connect.CodeInvalidArgument
 	}
 	return connect.NewError(code, err)

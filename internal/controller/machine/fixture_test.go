@@ -9,8 +9,8 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/feed"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 // countingPublisher is a Publisher that counts records.
@@ -43,11 +43,11 @@ func (m *testTenants) newWrite(requestID string, operations ...*fathomv1.Operati
 	return &commandv1.Write{Header: NewHeader("acme", requestID, encoded, 1), Request: encoded}
 }
 
-func (m *testTenants) newEntries(command *commandv1.TenantCommand) []shard.Entry {
+func (m *testTenants) newEntries(command *commandv1.TenantCommand) []raftnode.Entry {
 	command.FormatVersion = FormatVersion
 	encoded, err := command.MarshalVT()
 	require.NoError(m.t, err)
-	return []shard.Entry{{Index: m.position.Index + 1, Time: time.Now(), Command: encoded}}
+	return []raftnode.Entry{{Index: m.position.Index + 1, Time: time.Now(), Command: encoded}}
 }
 
 func (m *testTenants) applyCommand(command *commandv1.TenantCommand) *TenantCommandResult {
@@ -60,7 +60,7 @@ func (m *testTenants) applyWrite(write *commandv1.Write) *commandv1.Result {
 	return m.applyCommand(&commandv1.TenantCommand{Writes: []*commandv1.Write{write}}).Writes[0]
 }
 
-func encodeSnapshot(t testing.TB, machine shard.StateMachine) []byte {
+func encodeSnapshot(t testing.TB, machine raftnode.StateMachine) []byte {
 	var encoded bytes.Buffer
 	require.NoError(t, machine.Snapshot()(&encoded))
 	return encoded.Bytes()

@@ -22,9 +22,9 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // Each directory of testdata holds what one release wrote: a data directory with snapshots
@@ -38,7 +38,7 @@ const (
 	testTimeout      = 30 * time.Second
 )
 
-var goldenBootstrap = shard.Bootstrap{ClusterID: "golden", ShardCount: 2, Members: []shard.Member{{Name: goldenMemberName, PeerAddress: "127.0.0.1:7401"}}}
+var goldenBootstrap = raftnode.Bootstrap{ClusterID: "golden", ShardCount: 2, Members: []raftnode.Member{{Name: goldenMemberName, PeerAddress: "127.0.0.1:7401"}}}
 
 // The commands run once before the snapshots and once after, with # replaced by 1 and 2.
 var (
@@ -67,7 +67,7 @@ var (
 
 // goldenNode is a cluster of one member.
 type goldenNode struct {
-	*shard.Node
+	*raftnode.Node
 	t       *testing.T
 	system  *System
 	tenants *Tenants
@@ -82,9 +82,9 @@ func startGoldenNode(t *testing.T, dataDirectory string, snapshotThreshold uint6
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	n := &goldenNode{t: t, system: NewSystem(2, &countingPublisher{}), tenants: NewTenants(1, 2, &countingPublisher{})}
-	n.Node, err = shard.New(shard.Config{
+	n.Node, err = raftnode.New(raftnode.Config{
 		Credentials: credentials, DataDirectory: dataDirectory, Bootstrap: goldenBootstrap, Listener: listener,
-		StateMachines: []shard.StateMachine{n.system, n.tenants}, SnapshotThreshold: snapshotThreshold, Logger: slog.New(slog.DiscardHandler),
+		StateMachines: []raftnode.StateMachine{n.system, n.tenants}, SnapshotThreshold: snapshotThreshold, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -176,7 +176,7 @@ func createGoldenData(t *testing.T, directory string) {
 	time.Sleep(time.Second)
 	n.stop()
 
-	n = startGoldenNode(t, dataDirectory, shard.DefaultSnapshotThreshold)
+	n = startGoldenNode(t, dataDirectory, raftnode.DefaultSnapshotThreshold)
 	n.runCommands(goldenRounds[1])
 	var backup bytes.Buffer
 	require.NoError(t, n.Backup(t.Context(), &backup))
@@ -196,7 +196,7 @@ func TestGoldenData(t *testing.T) {
 		requireState := func(t *testing.T, dataDirectory string) {
 			expected, err := os.ReadFile(filepath.Join(directory, "state.json"))
 			require.NoError(t, err)
-			require.JSONEq(t, string(expected), string(startGoldenNode(t, dataDirectory, shard.DefaultSnapshotThreshold).describeState()))
+			require.JSONEq(t, string(expected), string(startGoldenNode(t, dataDirectory, raftnode.DefaultSnapshotThreshold).describeState()))
 		}
 		t.Run(filepath.Base(directory)+"/data_directory", func(t *testing.T) {
 			dataDirectory := t.TempDir()
@@ -206,8 +206,8 @@ func TestGoldenData(t *testing.T) {
 		t.Run(filepath.Base(directory)+"/backup", func(t *testing.T) {
 			backup, err := os.ReadFile(filepath.Join(directory, "backup"))
 			require.NoError(t, err)
-			config := shard.RestoreConfig{Name: goldenMemberName, DataDirectory: t.TempDir(), Bootstrap: goldenBootstrap}
-			_, err = shard.Restore(config, bytes.NewReader(backup))
+			config := raftnode.RestoreConfig{Name: goldenMemberName, DataDirectory: t.TempDir(), Bootstrap: goldenBootstrap}
+			_, err = raftnode.Restore(config, bytes.NewReader(backup))
 			require.NoError(t, err)
 			requireState(t, config.DataDirectory)
 		})

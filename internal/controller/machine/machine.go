@@ -14,9 +14,9 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
-	"fathom.example/fathom/internal/feed"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 // FormatVersion is the version of the command and snapshot encodings.
@@ -35,12 +35,12 @@ type base struct {
 
 	// mutex guards the following fields and the state of the embedding machine.
 	mutex    sync.RWMutex
-	position shard.Position
+	position raftnode.Position
 	requests *requestlog.Log
 }
 
 // resetPosition declares a position that does not continue the published changes.
-func (b *base) resetPosition(position shard.Position) {
+func (b *base) resetPosition(position raftnode.Position) {
 	b.position = position
 	b.publisher.Reset(b.shardIndex, b.shardCount, position.Epoch, position.Index)
 }
@@ -99,7 +99,7 @@ type command interface {
 
 // decodeCommand decodes a committed entry. A replica that cannot do so must
 // stop, because skipping the entry would make it differ from the others.
-func decodeCommand(entry *shard.Entry, message command) {
+func decodeCommand(entry *raftnode.Entry, message command) {
 	if err := message.UnmarshalVT(entry.Command); err != nil {
 		panic(fmt.Sprintf("log entry %d: %v", entry.Index, err))
 	}

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
-	"fathom.example/fathom/internal/shard"
 )
 
 const (
@@ -22,7 +22,7 @@ const (
 
 // newSnapshotFunc captures the request log, and returns a function that encodes
 // it with header, catalogChunks and the result of listChunks. The caller holds the mutex.
-func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks iter.Seq2[[]byte, error], listChunks func() []*commandv1.SnapshotChunk) shard.SnapshotFunc {
+func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks iter.Seq2[[]byte, error], listChunks func() []*commandv1.SnapshotChunk) raftnode.SnapshotFunc {
 	clock, segments := b.requests.Capture()
 	header.FormatVersion, header.RequestClock = FormatVersion, clock
 	chunks := []*commandv1.SnapshotChunk{{Header: header}}

@@ -10,12 +10,12 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
 	"fathom.example/fathom/internal/controller/token"
-	"fathom.example/fathom/internal/feed"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 // Steps of a packet key rotation, in order.
@@ -41,11 +41,11 @@ func GetNextKeyStep(registry *catalog.Registry) string {
 type SystemState struct {
 	Registry *catalog.Registry
 	Tokens   *token.Table
-	Position shard.Position
+	Position raftnode.Position
 }
 
-// System is the shard.StateMachine of the system shard: hosts, packet keys and tokens.
-// The shard.Entry.Result of a command with a header is a *commandv1.Result.
+// System is the raftnode.StateMachine of the system shard: hosts, packet keys and tokens.
+// The raftnode.Entry.Result of a command with a header is a *commandv1.Result.
 type System struct {
 	base
 	registry          *catalog.Registry
@@ -60,7 +60,7 @@ func NewSystem(shardCount int, publisher Publisher) *System {
 		registry: catalog.NewRegistry(),
 		tokens:   token.NewTable(),
 	}
-	s.resetPosition(shard.Position{})
+	s.resetPosition(raftnode.Position{})
 	return s
 }
 
@@ -71,14 +71,14 @@ func (s *System) Read(read func(SystemState)) {
 	read(SystemState{Registry: s.registry, Tokens: s.tokens, Position: s.position})
 }
 
-// Apply implements shard.StateMachine.
-func (s *System) Apply(entries []shard.Entry) {
+// Apply implements raftnode.StateMachine.
+func (s *System) Apply(entries []raftnode.Entry) {
 	for index := range entries {
 		s.applyEntry(&entries[index])
 	}
 }
 
-func (s *System) applyEntry(entry *shard.Entry) {
+func (s *System) applyEntry(entry *raftnode.Entry) {
 	var command commandv1.SystemCommand
 	if entry.Command != nil {
 		decodeCommand(entry, &command)
@@ -107,7 +107,7 @@ func (s *System) applyEntry(entry *shard.Entry) {
 }
 
 // execute returns a nil change for a command that replicas do not see, or that fails.
-func (s *System) execute(entry *shard.Entry, command *commandv1.SystemCommand) (*commandv1.Result, *statev1.RegistryChange, error) {
+func (s *System) execute(entry *raftnode.Entry, command *commandv1.SystemCommand) (*commandv1.Result, *statev1.RegistryChange, error) {
 	switch kind := command.GetKind().(type) {
 	case *commandv1.SystemCommand_EnrollHosts:
 		return s.enrollHosts(kind.EnrollHosts)
@@ -188,8 +188,8 @@ func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.R
 	}
 }
 
-// StartEpoch implements shard.StateMachine.
-func (s *System) StartEpoch(position shard.Position) {
+// StartEpoch implements raftnode.StateMachine.
+func (s *System) StartEpoch(position raftnode.Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.registry.JumpEpoch(position.Epoch)
@@ -198,8 +198,8 @@ func (s *System) StartEpoch(position shard.Position) {
 	s.resetPosition(position)
 }
 
-// Snapshot implements shard.StateMachine.
-func (s *System) Snapshot() shard.SnapshotFunc {
+// Snapshot implements raftnode.StateMachine.
+func (s *System) Snapshot() raftnode.SnapshotFunc {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	tokenVersion, allTokens := s.tokens.Capture()
@@ -213,8 +213,8 @@ func (s *System) Snapshot() shard.SnapshotFunc {
 	return s.newSnapshotFunc(header, s.registry.Capture().Chunks(), listChunks)
 }
 
-// Restore implements shard.StateMachine.
-func (s *System) Restore(position shard.Position, snapshot io.Reader) error {
+// Restore implements raftnode.StateMachine.
+func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	loader := catalog.NewRegistryLoader()
 	requests, loaded, err := readSnapshot(snapshot, loader.Load)
 	if err != nil {

@@ -14,10 +14,10 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/audit"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
-	"fathom.example/fathom/internal/feed"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/shard"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 var (
@@ -30,7 +30,7 @@ func NewTenantDeniedError(tenant string) error {
 	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("tenant %q: the token belongs to another or a deleted tenant", tenant))
 }
 
-// TenantCommandResult is the shard.Entry.Result of a TenantCommand.
+// TenantCommandResult is the raftnode.Entry.Result of a TenantCommand.
 type TenantCommandResult struct {
 	// Writes has an element for each write of the command.
 	Writes []*commandv1.Result
@@ -42,7 +42,7 @@ type TenantCommandResult struct {
 type TenantState struct {
 	Catalog  *catalog.Shard
 	Audit    *audit.Log
-	Position shard.Position
+	Position raftnode.Position
 	// RegistryIndex is the index of the system shard that has every host that Catalog names.
 	RegistryIndex uint64
 }
@@ -53,7 +53,7 @@ type TenantSummary struct {
 	WritesPerSecond int
 }
 
-// Tenants is the shard.StateMachine of one tenant shard.
+// Tenants is the raftnode.StateMachine of one tenant shard.
 type Tenants struct {
 	base
 	// Departures is maintained by Apply and pruned by the caller.
@@ -79,7 +79,7 @@ func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
 		audit:   audit.New(),
 	}
 	t.summaries.Store(&sync.Map{})
-	t.resetPosition(shard.Position{})
+	t.resetPosition(raftnode.Position{})
 	return t
 }
 
@@ -126,14 +126,14 @@ func (t *Tenants) DryRun(write *commandv1.Write, request *fathomv1.WriteRequest)
 	return convertResult(result)
 }
 
-// Apply implements shard.StateMachine. It releases the mutex between entries.
-func (t *Tenants) Apply(entries []shard.Entry) {
+// Apply implements raftnode.StateMachine. It releases the mutex between entries.
+func (t *Tenants) Apply(entries []raftnode.Entry) {
 	for index := range entries {
 		t.applyEntry(&entries[index])
 	}
 }
 
-func (t *Tenants) applyEntry(entry *shard.Entry) {
+func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 	var command commandv1.TenantCommand
 	if entry.Command != nil {
 		decodeCommand(entry, &command)
@@ -200,7 +200,7 @@ func (t *Tenants) checkAttempt(write *commandv1.Write, request *fathomv1.WriteRe
 	return nil
 }
 
-func (t *Tenants) executeWrite(entry *shard.Entry, write *commandv1.Write, request *fathomv1.WriteRequest) (catalog.Result, error) {
+func (t *Tenants) executeWrite(entry *raftnode.Entry, write *commandv1.Write, request *fathomv1.WriteRequest) (catalog.Result, error) {
 	leftHostIDs := t.listHostsBeforeWrite(request)
 	result, err := t.catalog.Write(newCatalogRequest(write, request))
 	if err != nil {
@@ -259,8 +259,8 @@ func convertResult(result catalog.Result) *commandv1.Result {
 	return &commandv1.Result{Write: &fathomv1.WriteResponse{TenantId: result.TenantID, Version: result.Version, Results: result.Results}}
 }
 
-// StartEpoch implements shard.StateMachine.
-func (t *Tenants) StartEpoch(position shard.Position) {
+// StartEpoch implements raftnode.StateMachine.
+func (t *Tenants) StartEpoch(position raftnode.Position) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.catalog.JumpEpoch(position.Epoch)
@@ -270,8 +270,8 @@ func (t *Tenants) StartEpoch(position shard.Position) {
 	t.resetPosition(position)
 }
 
-// Snapshot implements shard.StateMachine.
-func (t *Tenants) Snapshot() shard.SnapshotFunc {
+// Snapshot implements raftnode.StateMachine.
+func (t *Tenants) Snapshot() raftnode.SnapshotFunc {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	departures, auditLogs := t.Departures.capture(), t.audit.Capture()
@@ -288,8 +288,8 @@ func (t *Tenants) Snapshot() shard.SnapshotFunc {
 	return t.newSnapshotFunc(header, t.catalog.Capture().Chunks(), listChunks)
 }
 
-// Restore implements shard.StateMachine.
-func (t *Tenants) Restore(position shard.Position, snapshot io.Reader) error {
+// Restore implements raftnode.StateMachine.
+func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error {
 	loader := catalog.NewLoader(t.shardIndex)
 	requests, loaded, err := readSnapshot(snapshot, loader.Load)
 	if err != nil {

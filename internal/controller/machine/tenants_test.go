@@ -8,7 +8,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/controller/catalog"
 )
 
 const testHostID = 1 << 8

@@ -11,8 +11,8 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/offload"
 )
 
 // newBenchmarkCluster returns a tenant with a port on each host, ruleCount firewall

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/sessiondatagram"
+	"fathom.example/fathom/internal/session/sessiondatagram"
 )
 
 const (

@@ -13,11 +13,11 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/offload"
-	"fathom.example/fathom/internal/replica"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/follower"
 )
 
 const (
@@ -32,7 +32,7 @@ type testCluster struct {
 	now      time.Duration
 	registry *catalog.Registry
 	shards   [testShardCount]*catalog.Shard
-	state    *replica.State
+	state    *follower.State
 	frontend *Frontend
 	hosts    []*testHost
 	// isStableFrozen stops the stable position from following the writes.
@@ -41,7 +41,7 @@ type testCluster struct {
 
 // newTestCluster returns a cluster with testTenant (10.0.0.0/16) and connected hosts named host-0, host-1, ...
 func newTestCluster(t testing.TB, hostCount int) *testCluster {
-	c := &testCluster{t: t, registry: catalog.NewRegistry(), state: replica.NewState(testShardCount, model.Options{IndexHosts: true})}
+	c := &testCluster{t: t, registry: catalog.NewRegistry(), state: follower.NewState(testShardCount, model.Options{IndexHosts: true})}
 	for shard := 1; shard < testShardCount; shard++ {
 		c.shards[shard] = catalog.NewShard(shard)
 	}

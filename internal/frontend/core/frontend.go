@@ -17,10 +17,10 @@ import (
 	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/feed"
+	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/offload"
-	"fathom.example/fathom/internal/replica"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/follower"
 )
 
 // TickInterval is the period at which the caller calls Tick.
@@ -60,10 +60,10 @@ func (c Config) Validate() error {
 }
 
 // Frontend holds the sessions of one frontend. Its Handle methods without a time
-// parameter make it a replica.Observer.
+// parameter make it a follower.Observer.
 type Frontend struct {
 	config Config
-	state  *replica.State
+	state  *follower.State
 	// now is the latest time that the caller passed.
 	now       time.Duration
 	staleness time.Duration
@@ -98,7 +98,7 @@ type Frontend struct {
 }
 
 // New returns a frontend over state, whose shards must index hosts. config must be valid.
-func New(config Config, state *replica.State) *Frontend {
+func New(config Config, state *follower.State) *Frontend {
 	frontend := &Frontend{
 		config:     config,
 		state:      state,

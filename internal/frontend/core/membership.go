@@ -11,7 +11,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/netipcodec"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 const (

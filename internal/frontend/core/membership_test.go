@@ -10,7 +10,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/offload"
+	"fathom.example/fathom/internal/frontend/offload"
 )
 
 func newServingMembers(role string, count int) []*feedv1.Member {

@@ -5,7 +5,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/netipcodec"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 // slicePort is a port that a host holds or is about to be sent.

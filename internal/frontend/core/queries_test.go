@@ -8,7 +8,7 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model/catalog"
+	"fathom.example/fathom/internal/controller/catalog"
 )
 
 func (c *testCluster) requireWaitResult(request *queryv1.WaitRequest, expectedFinal bool, expectedConfirmed, expectedPending []uint64) {

@@ -11,7 +11,7 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/offload"
+	"fathom.example/fathom/internal/frontend/offload"
 )
 
 const randomHostCount = 4

@@ -5,10 +5,10 @@ import (
 	"net/netip"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/netipcodec"
-	"fathom.example/fathom/internal/offload"
-	"fathom.example/fathom/internal/policy"
+	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 // decodeFlowKey returns an error unless message has two masked prefixes of one

@@ -8,9 +8,9 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/offload"
-	"fathom.example/fathom/internal/policy"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/frontend/offload"
+	"fathom.example/fathom/internal/model/policy"
 )
 
 const (

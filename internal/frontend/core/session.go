@@ -6,8 +6,8 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/feed"
-	"fathom.example/fathom/internal/offload"
+	"fathom.example/fathom/internal/frontend/offload"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 const (

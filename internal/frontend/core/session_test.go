@@ -9,8 +9,8 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/model/catalog"
-	"fathom.example/fathom/internal/netipcodec"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 func TestBootProgramsOneHostAtOnce(t *testing.T) {

@@ -1,6 +1,6 @@
 package core
 
-import "fathom.example/fathom/internal/feed"
+import "fathom.example/fathom/internal/replication/feed"
 
 // maxUnstableChangeCount bounds one shard's queue while no gateway acknowledges.
 const maxUnstableChangeCount = 1 << 18

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/offload"
+	"fathom.example/fathom/internal/frontend/offload"
 )
 
 const (

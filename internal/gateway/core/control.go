@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"time"
 
-	"fathom.example/fathom/internal/geneve"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 // handleControl handles an authenticated control message.

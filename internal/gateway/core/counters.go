@@ -4,7 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"fathom.example/fathom/internal/packet"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // MaxDropKeyCount bounds the drop counters of one Forwarder. Beyond it, the count of an arbitrary

@@ -10,10 +10,10 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
-	"fathom.example/fathom/internal/geneve"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 // Every test tenant has the same addresses. Its resources have the IDs that follow its own.

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/geneve"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 // batchSize is the number of packets decided under one acquisition of the state lock.

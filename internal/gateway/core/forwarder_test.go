@@ -9,10 +9,10 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
-	"fathom.example/fathom/internal/geneve"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/packet"
-	"fathom.example/fathom/internal/underlay"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 func TestPermittedPacketGetsVersionAndDestination(t *testing.T) {

@@ -7,16 +7,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"fathom.example/fathom/internal/auth"
-	"fathom.example/fathom/internal/feed"
-	"fathom.example/fathom/internal/member"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/wire"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/link"
 )
 
 // Controller serves a Network as the feed, and accepts member links, on a loopback port.
 type Controller struct {
-	*member.Hub
+	*link.Hub
 	Authority *auth.Authority
 	network   *Network
 	listener  net.Listener
@@ -32,7 +32,7 @@ func NewController(network *Network) (*Controller, error) {
 	if err != nil {
 		return nil, err
 	}
-	controller := &Controller{Hub: member.NewHub(), Authority: authority, network: network}
+	controller := &Controller{Hub: link.NewHub(), Authority: authority, network: network}
 	if controller.listener, err = wire.Listen("127.0.0.1:0"); err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return source.Serve(ctx, c.listener) })
 	group.Go(func() error {
-		return c.Hub.Run(ctx, member.HubConfig{GetHead: source.GetHead, SetStatus: source.SetStatus, ListControllers: c.ListAddresses})
+		return c.Hub.Run(ctx, link.HubConfig{GetHead: source.GetHead, SetStatus: source.SetStatus, ListControllers: c.ListAddresses})
 	})
 	return group.Wait()
 }

@@ -7,24 +7,24 @@ import (
 	"sync"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
-	"fathom.example/fathom/internal/feed"
-	"fathom.example/fathom/internal/geneve"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/replica"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/follower"
 )
 
-// Network is a replica.State that is changed directly. Its lock guards State. Its methods panic on a
+// Network is a follower.State that is changed directly. Its lock guards State. Its methods panic on a
 // change that does not apply, which is a bug in the caller.
 type Network struct {
 	sync.RWMutex
-	State *replica.State
+	State *follower.State
 	// source, if set, publishes the changes.
 	source *feed.Source
 }
 
 // NewNetwork returns a network with packet key 1 and no host or tenant.
 func NewNetwork(tenantShardCount int) *Network {
-	network := &Network{State: replica.NewState(tenantShardCount+1, model.Options{})}
+	network := &Network{State: follower.NewState(tenantShardCount+1, model.Options{})}
 	network.SetKeys(1)
 	return network
 }

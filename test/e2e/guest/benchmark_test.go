@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
 // BenchmarkIperf reports the throughput of iperf3 between guests on two agents. Each iteration takes 3 seconds.

@@ -18,9 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
-	"fathom.example/fathom/internal/devcluster"
-	"fathom.example/fathom/internal/hostagent"
-	"fathom.example/fathom/internal/inventory"
+	"fathom.example/fathom/internal/agent"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
 const (
@@ -149,7 +149,7 @@ func (h *host) runFathom(format string, arguments ...any) map[string]any {
 }
 
 func (h *host) getStatus() *agentv1.Status {
-	status, err := hostagent.NewClient(h.socketPath).GetStatus(h.cluster.t.Context(), &agentv1.GetStatusRequest{})
+	status, err := agent.NewClient(h.socketPath).GetStatus(h.cluster.t.Context(), &agentv1.GetStatusRequest{})
 	require.NoError(h.cluster.t, err)
 	return status
 }

@@ -1,0 +1,88 @@
+// Package agent is the daemon of a real host: it connects the devices of guests to one host.Host, and serves the
+// local API through which a hypervisor attaches them.
+package agent
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/host"
+	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+// Config configures Run.
+type Config struct {
+	Addresses
+	Credentials   *auth.Credentials
+	DataDirectory string
+	// SocketPath is the Unix socket of the local API.
+	SocketPath string
+	Monitor    *daemon.Monitor
+}
+
+// hostAgent is the state of Run. It implements the local API.
+type hostAgent struct {
+	runtime *host.Runtime
+	table   portTable
+	// frontend is the address of the session's frontend, or "".
+	frontend atomic.Pointer[string]
+}
+
+// Run forwards the packets of the host's guests until ctx ends, and then saves their connections.
+func Run(ctx context.Context, config Config) (err error) {
+	listener, err := listenOnUnixSocket(config.SocketPath)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	identity := config.Credentials.Identity()
+	a := &hostAgent{table: portTable{
+		owner: xxhash.Sum64String(identity.ClusterID + "/" + identity.Name), ports: map[uint64]*core.Port{}, attachments: map[uint64]*attachment{},
+	}}
+	a.frontend.Store(new(""))
+	if a.runtime, err = host.NewRuntime(host.RuntimeConfig{DataDirectory: config.DataDirectory, PollerCount: 1}); err != nil {
+		return err
+	}
+	// The host stops first, so that it does not report the ports as detached.
+	defer a.table.closeAttachments()
+	defer func() { err = errors.Join(err, a.runtime.Close()) }()
+	a.table.host, err = a.runtime.NewHost(host.HostConfig{
+		Credentials: config.Credentials, UnderlayAddress: config.UnderlayAddress, Frontends: config.Frontends,
+		Observer: host.Observer{
+			PortAdded:   func(port core.Port) { a.table.setPort(port.ID, &port) },
+			PortRemoved: func(port core.Port) { a.table.setPort(port.ID, nil) },
+			SessionChanged: func(frontend string) {
+				a.frontend.Store(&frontend)
+				slog.Info("session changed", "frontend", frontend)
+			},
+		},
+	})
+	if err == nil {
+		err = a.table.startHost()
+	}
+	if err != nil {
+		return err
+	}
+	config.Monitor.Registry.MustRegister(collector{a})
+	config.Monitor.SetReadinessCheck(a.checkReadiness)
+	slog.Info("forwarding", "host_id", identity.Name, "underlay_address", config.UnderlayAddress, "socket", listener.Addr().String())
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go a.table.maintainAttachments(ctx)
+	return serveAPI(ctx, listener, a)
+}
+
+// checkReadiness fails while the host cannot apply or report changes. It forwards packets regardless.
+func (a *hostAgent) checkReadiness() error {
+	if *a.frontend.Load() == "" {
+		return errors.New("no session with a frontend")
+	}
+	return a.runtime.CheckStore()
+}

@@ -1,0 +1,38 @@
+package conntrack_test
+
+import (
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/agent/conntrack"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+func readLiveHeapBytes() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc)
+}
+
+// BenchmarkTrackInbound delivers packets of a number of connections in scattered order. In "flood" nearly every packet evicts an entry.
+func BenchmarkTrackInbound(b *testing.B) {
+	for name, connectionCount := range map[string]uint32{"few": 4, "full": conntrack.DefaultLimit, "flood": 1 << 30} {
+		b.Run(name, func(b *testing.B) {
+			var info packet.Info
+			require.NoError(b, info.Parse(buildTCPIn(packet.TCPAck)))
+			heapBytes, table := readLiveHeapBytes(), conntrack.NewTable(conntrack.DefaultLimit)
+			for index := uint32(0); b.Loop(); index++ {
+				connection := index * 0x9e3779b1 % connectionCount
+				info.SourcePort, info.DestinationPort = uint16(connection), uint16(connection>>16)
+				table.TrackInbound(time.Second, &info, 1, false)
+			}
+			if table.Len() == conntrack.DefaultLimit {
+				b.ReportMetric((readLiveHeapBytes()-heapBytes)/float64(table.Len()), "bytes/entry")
+			}
+		})
+	}
+}

@@ -1,0 +1,143 @@
+package device
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"runtime"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/safchain/ethtool"
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
+	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/guest"
+	"fathom.example/fathom/internal/network/geneve"
+)
+
+// unsupportedOffloads are on by default in a veth device, but a virtio_net_hdr cannot describe them.
+var unsupportedOffloads = map[string]bool{
+	"tx-checksum-sctp": false, "tx-sctp-segmentation": false, "tx-gre-segmentation": false, "tx-gre-csum-segmentation": false,
+	"tx-ipxip4-segmentation": false, "tx-ipxip6-segmentation": false, "tx-udp_tnl-segmentation": false, "tx-udp_tnl-csum-segmentation": false,
+}
+
+// createVeth creates a veth pair whose guest end is up and whose host end is down.
+func (d *Device) createVeth(guestMAC []byte) error {
+	if err := checkName("interface", d.Interface); err != nil {
+		return err
+	}
+	namespace, err := openNamespace(d.Namespace)
+	if err != nil {
+		return err
+	}
+	defer namespace.Close()
+	veth := netlink.NewVeth(netlink.NewLinkAttrs())
+	veth.Name = fmt.Sprintf("fth%012x", xxhash.Sum64String(fmt.Sprint(d.Owner, d.PortID))>>16)
+	// The host end accepts any length, so that a guest that raises its MTU gets ICMP errors.
+	veth.MTU, veth.PeerMTU = math.MaxUint16, geneve.TenantMTU
+	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = d.Interface, guestMAC, netlink.NsFd(namespace)
+	if unfinished, err := netlink.LinkByName(veth.Name); err == nil && parseAlias(unfinished).FormatVersion == 0 {
+		_ = netlink.LinkDel(unfinished) // An agent crashed in Create. LinkAdd reports a failure.
+	}
+	if err := netlink.LinkAdd(veth); errors.Is(err, unix.EEXIST) {
+		return fmt.Errorf("interface %q is %w in netns %q", d.Interface, ErrInUse, d.Namespace)
+	} else if err != nil {
+		return fmt.Errorf("create veth pair for netns %q: %w", d.Namespace, err)
+	}
+	d.link = veth
+	if err := d.runOnGuestInterface(namespace, enableGuestInterface); err != nil {
+		return errors.Join(err, d.Remove())
+	}
+	return nil
+}
+
+func enableGuestInterface(link netlink.Link) error {
+	tool, err := ethtool.NewEthtool()
+	if err != nil {
+		return err
+	}
+	defer tool.Close()
+	return errors.Join(tool.Change(link.Attrs().Name, unsupportedOffloads), netlink.LinkSetUp(link))
+}
+
+// ConfigureNamespace gives the guest's interface the addresses of port, and the namespace a default route for each of
+// their families unless it has one.
+func (d *Device) ConfigureNamespace(port *core.Port) error {
+	namespace, err := openNamespace(d.Namespace)
+	if err != nil {
+		return err
+	}
+	defer namespace.Close()
+	return d.runOnGuestInterface(namespace, func(link netlink.Link) error {
+		for index, address := range port.Addresses {
+			if err := addAddress(link, address, port.Subnets[index].Bits(), port.Routers[index]); err != nil {
+				return fmt.Errorf("address %s: %w", address, err)
+			}
+		}
+		return nil
+	})
+}
+
+func addAddress(link netlink.Link, address netip.Addr, prefixLength int, router netip.Addr) error {
+	entry := &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(prefixLength, address.BitLen())}}
+	if address.Is6() {
+		entry.Flags, router = unix.IFA_F_NODAD, guest.LinkLocalRouter
+	}
+	if err := netlink.AddrReplace(link, entry); err != nil {
+		return err
+	}
+	if err := netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Gw: router.AsSlice()}); !errors.Is(err, unix.EEXIST) {
+		return err
+	}
+	return nil
+}
+
+// openNamespace opens a network namespace other than the agent's own.
+func openNamespace(path string) (netns.NsHandle, error) {
+	// Opening any other kind of file could block or have side effects.
+	var filesystem unix.Statfs_t
+	if err := unix.Statfs(path, &filesystem); err != nil {
+		return netns.None(), fmt.Errorf("netns %q is %w: %w", path, ErrInvalid, err)
+	} else if filesystem.Type != unix.NSFS_MAGIC {
+		return netns.None(), fmt.Errorf("netns %q is %w: not a namespace", path, ErrInvalid)
+	}
+	own, err := netns.Get()
+	if err != nil {
+		return netns.None(), err
+	}
+	defer own.Close()
+	namespace, err := netns.GetFromPath(path)
+	if err != nil {
+		return netns.None(), fmt.Errorf("open netns %q: %w", path, err)
+	}
+	if kind, _ := unix.IoctlRetInt(int(namespace), unix.NS_GET_NSTYPE); kind != unix.CLONE_NEWNET || namespace.Equal(own) {
+		namespace.Close()
+		return netns.None(), fmt.Errorf("netns %q is %w: expected a network namespace other than the agent's", path, ErrInvalid)
+	}
+	return namespace, nil
+}
+
+// runOnGuestInterface calls action on a thread in namespace.
+func (d *Device) runOnGuestInterface(namespace netns.NsHandle, action func(netlink.Link) error) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The thread stays locked, so that it ends with the goroutine.
+		var link netlink.Link
+		err := netns.Set(namespace)
+		if err == nil {
+			link, err = netlink.LinkByName(d.Interface)
+		}
+		if err == nil {
+			err = action(link)
+		}
+		result <- err
+	}()
+	if err := <-result; err != nil {
+		return fmt.Errorf("configure interface %q in netns %q: %w", d.Interface, d.Namespace, err)
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package device
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"github.com/vishvananda/netlink/nl"
+	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/agent/guest"
+)
+
+const (
+	// queueBytes is half the limit of each kernel queue of a socket. A TCP sender's whole window must fit, because
+	// nothing else pushes back on it.
+	queueBytes    = 8 << 20
+	readBatchSize = 16
+	// frameStride holds a frame with the largest IP packet. It is not a power of two, so that the headers of a batch
+	// are in different cache sets.
+	frameStride = 1<<16 + 5*64
+)
+
+// message is struct mmsghdr.
+type message struct {
+	unix.Msghdr
+	length uint32
+}
+
+// transfer holds the arguments of a recvmmsg or sendmmsg call.
+type transfer struct {
+	messages []message
+	vectors  []unix.Iovec
+}
+
+func (t *transfer) addMessage(parts ...[]byte) {
+	start := len(t.vectors)
+	for _, part := range parts {
+		t.vectors = append(t.vectors, unix.Iovec{Base: unsafe.SliceData(part), Len: uint64(len(part))})
+	}
+	t.messages = append(t.messages, message{Msghdr: unix.Msghdr{Iov: &t.vectors[start], Iovlen: uint64(len(parts))}})
+}
+
+func transferMessages(call, descriptor uintptr, messages []message) (int, syscall.Errno) {
+	count, _, errno := unix.RawSyscall6(call, descriptor, uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+	return int(count), errno
+}
+
+type readBuffer struct {
+	transfer
+	memory [readBatchSize][frameStride]byte
+	frames [readBatchSize][]byte
+}
+
+// Sockets share buffers, so that an idle guest holds none.
+var (
+	transferPool   = sync.Pool{New: func() any { return new(transfer) }}
+	readBufferPool = sync.Pool{New: func() any {
+		buffer := new(readBuffer)
+		for index := range buffer.memory {
+			buffer.addMessage(buffer.memory[index][:])
+		}
+		return buffer
+	}}
+)
+
+// Socket exchanges frames, each with a virtio_net_hdr, with the guest behind a device. It is safe for concurrent use.
+type Socket struct {
+	file       *os.File
+	connection syscall.RawConn
+}
+
+// OpenSocket returns a socket on which the guest's frames queue from now on.
+func (d *Device) OpenSocket() (*Socket, error) {
+	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("create packet socket for device %q: %w", d.Name(), err)
+	}
+	socket := &Socket{file: os.NewFile(uintptr(descriptor), d.Name())}
+	socket.connection, err = socket.file.SyscallConn()
+	err = errors.Join(err,
+		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, queueBytes),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, queueBytes),
+		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: nl.Swap16(unix.ETH_P_ALL), Ifindex: d.link.Attrs().Index}))
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("bind packet socket to device %q: %w", d.Name(), err), socket.Close())
+	}
+	return socket, nil
+}
+
+// ReadFrames passes batches of frames to handle until the socket is closed. A frame is valid only during the call.
+func (s *Socket) ReadFrames(handle func(frames [][]byte)) {
+	readBatch := func(descriptor uintptr) (isDone bool) {
+		buffer := readBufferPool.Get().(*readBuffer)
+		defer readBufferPool.Put(buffer)
+		count, errno := transferMessages(unix.SYS_RECVMMSG, descriptor, buffer.messages)
+		if errno != 0 {
+			// Any other error is reported once: the device went down, or a frame had an unsupported offload.
+			return errno != unix.EAGAIN
+		}
+		for index := range count {
+			buffer.frames[index] = buffer.memory[index][:buffer.messages[index].length]
+		}
+		handle(buffer.frames[:count])
+		return true
+	}
+	for err := error(nil); err == nil; {
+		err = s.connection.Read(readBatch)
+	}
+}
+
+// WriteFrames sends frames without blocking, and returns the number of packets in those that the device refused.
+func (s *Socket) WriteFrames(frames []guest.Frame) (droppedCount int) {
+	t := transferPool.Get().(*transfer)
+	defer transferPool.Put(t)
+	t.messages, t.vectors = t.messages[:0], t.vectors[:0]
+	for _, frame := range frames {
+		t.addMessage(frame...)
+	}
+	// Control fails only for a closed socket, whose guest is detached.
+	_ = s.connection.Control(func(descriptor uintptr) {
+		for index := 0; index < len(frames); {
+			count, errno := transferMessages(unix.SYS_SENDMMSG, descriptor, t.messages[index:])
+			if errno != 0 {
+				count, droppedCount = 1, droppedCount+len(frames[index])-1
+			}
+			index += count
+		}
+	})
+	return droppedCount
+}
+
+// Poll returns the number of the guest's frames that overflowed the queue since the last call, and whether the device
+// has been deleted.
+func (s *Socket) Poll() (overflowCount int, isDeleted bool) {
+	_ = s.connection.Control(func(descriptor uintptr) { // A closed socket has nothing to report.
+		if statistics, err := unix.GetsockoptTpacketStats(int(descriptor), unix.SOL_PACKET, unix.PACKET_STATISTICS); err == nil {
+			overflowCount = int(statistics.Drops)
+		}
+		address, _ := unix.Getsockname(int(descriptor))
+		bound, isKnown := address.(*unix.SockaddrLinklayer)
+		isDeleted = isKnown && bound.Ifindex < 0
+	})
+	return overflowCount, isDeleted
+}
+
+// Close waits for a running call of the handler of ReadFrames.
+func (s *Socket) Close() error { return s.file.Close() }

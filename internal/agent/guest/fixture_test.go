@@ -1,0 +1,61 @@
+package guest
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/gopacket/gopacket"
+	"github.com/gopacket/gopacket/layers"
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+var (
+	parseAddress = netip.MustParseAddr
+	guestMAC     = MAC{2, 0, 0, 0, 0, 0x99}
+	guestIPv4    = parseAddress("10.0.0.10")
+	guestIPv6    = parseAddress("fd00::10")
+	guestLocal   = parseAddress("fe80::99")
+	testPort     = core.Port{
+		ID: 1, MAC: MAC{2, 0, 0, 0, 0, 1}, Addresses: []netip.Addr{guestIPv4, guestIPv6},
+		Subnets: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24"), netip.MustParsePrefix("fd00::/64")},
+		Routers: []netip.Addr{parseAddress("10.0.0.1"), parseAddress("fd00::1")},
+	}
+)
+
+func newActiveLink() *Link {
+	link := new(Link)
+	link.SetPort(&testPort)
+	return link
+}
+
+func buildGuestFrame(offload offloadHeader, ipPacket []byte) []byte {
+	return append(frameHeader{offload, routerMAC, guestMAC, getEtherType(ipPacket)}.appendTo(nil), ipPacket...)
+}
+
+func buildARPRequest(source MAC, sender, target string) []byte {
+	header := frameHeader{destination: broadcastMAC, source: source, etherType: etherTypeARP}.appendTo(nil)
+	return slices.Concat(header, arpPrefix, []byte{arpRequest}, source[:], parseAddress(sender).AsSlice(), make([]byte, 6), parseAddress(target).AsSlice())
+}
+
+// decodeIndependently parses a frame for the guest with gopacket.
+func decodeIndependently(t *testing.T, frame Frame) gopacket.Packet {
+	decoded := gopacket.NewPacket(slices.Concat(frame...)[offloadHeaderLength:], layers.LayerTypeEthernet, gopacket.Default)
+	require.Nil(t, decoded.ErrorLayer())
+	return decoded
+}
+
+// getReply returns the virtual router's reply to frame, or nil. The frame must not be forwarded.
+func getReply(t *testing.T, frame []byte) gopacket.Packet {
+	t.Helper()
+	var batch Batch
+	require.Equal(t, packet.DropNone, newActiveLink().Decode(frame, &batch))
+	require.Empty(t, batch.Packets)
+	if len(batch.Replies) == 0 {
+		return nil
+	}
+	return decodeIndependently(t, batch.Replies[0])
+}

@@ -1,0 +1,123 @@
+package host
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/session/sessiondatagram"
+)
+
+// claimWriter returns true if the caller has become the session's only writer, and must call writeReports or
+// writeReportsWithoutBlocking. It returns false if there is a writer or no connection. host.mutex must be held.
+func (s *session) claimWriter() bool {
+	if s.isWriting || s.reportable == nil || s.ctx.Err() != nil {
+		return false
+	}
+	s.isWriting = true
+	s.goroutines.Add(1)
+	return true
+}
+
+// scheduleReport makes sure that the pending report is written. host.mutex must be held.
+func (s *session) scheduleReport() {
+	if s.claimWriter() {
+		go s.writeReports(reportBuffers.Get().(*reportBuffer))
+	}
+}
+
+// reportBuffer holds a report between the state machine and the network.
+type reportBuffer struct {
+	message  sessionv1.HostMessage
+	report   sessionv1.Report
+	versions []core.TenantVersion
+	// conn is nil if the buffer holds no report.
+	conn *connection
+	// datagramDestination is valid if the report is to be sent as a datagram.
+	datagramDestination netip.AddrPort
+}
+
+var reportBuffers = sync.Pool{New: func() any { return new(reportBuffer) }}
+
+// writeReports writes the report in buffer, if there is one, and then all pending ones. A blocked write only lets
+// changes accumulate in the state machine.
+func (s *session) writeReports(buffer *reportBuffer) {
+	for {
+		if buffer.conn != nil {
+			s.writeReport(buffer)
+		}
+		s.updateMutex.Lock()
+		if !s.takeReportAndUnlock(buffer) {
+			return
+		}
+	}
+}
+
+// writeReportsWithoutBlocking sends the reports that are datagrams, and leaves all that could block to a new goroutine.
+func (s *session) writeReportsWithoutBlocking() {
+	buffer := reportBuffers.Get().(*reportBuffer)
+	for s.updateMutex.TryLock() {
+		if !s.takeReportAndUnlock(buffer) {
+			return
+		}
+		if !buffer.datagramDestination.IsValid() {
+			break
+		}
+		s.writeReport(buffer)
+	}
+	go s.writeReports(buffer)
+}
+
+// takeReportAndUnlock fills buffer, tells the observer, and unlocks updateMutex. If there is no report it releases
+// buffer, ends the writer's claim and returns false.
+func (s *session) takeReportAndUnlock(buffer *reportBuffer) bool {
+	defer s.updateMutex.Unlock()
+	s.withLock(func() {
+		machine := s.instance.machine
+		if s.isWriting = s.reportable != nil && machine.HasReport() && machine.TakeReport(&buffer.report); !s.isWriting {
+			return
+		}
+		buffer.conn, buffer.datagramDestination = s.reportable, netip.AddrPort{}
+		if machine.CanSendAsDatagram(&buffer.report) && buffer.report.SizeVT() <= sessiondatagram.MaxMessageSize {
+			buffer.datagramDestination = s.datagramSource
+		}
+	})
+	if buffer.conn == nil {
+		reportBuffers.Put(buffer)
+		s.goroutines.Done()
+		return false
+	}
+	buffer.versions = s.observeVersions(buffer.report.Versions, buffer.versions[:0])
+	return true
+}
+
+func (s *session) writeReport(buffer *reportBuffer) {
+	conn := buffer.conn
+	buffer.conn, buffer.message.Report = nil, &buffer.report
+	switch {
+	case !buffer.datagramDestination.IsValid():
+		if conn.WriteMessage(&buffer.message) != nil {
+			conn.Close() // The reader then ends the session.
+		}
+	case s.allowDatagram(false):
+		step := s.instance.beginStep() // It is not nil: an instance stops after its session.
+		length := buffer.report.SizeVT() + sessiondatagram.Overhead
+		conn.codec.Seal(step.getWriter().Allocate(s.instance.socket, buffer.datagramDestination, length), &buffer.report)
+		step.end()
+	}
+}
+
+// observeVersions passes (tenant ID, version) pairs to the observer, and returns scratch for reuse.
+func (s *session) observeVersions(pairs []uint64, scratch []core.TenantVersion) []core.TenantVersion {
+	observe := s.instance.host.config.Observer.VersionsReported
+	if observe == nil || len(pairs) == 0 {
+		return scratch
+	}
+	for pair := range slices.Chunk(pairs, 2) {
+		scratch = append(scratch, core.TenantVersion{TenantID: pair[0], Version: pair[1]})
+	}
+	observe(scratch)
+	return scratch
+}

@@ -1,0 +1,118 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/store"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/wire"
+)
+
+const (
+	maxDefaultPollerCount = 4
+	// The dials of a Runtime's hosts are paced. Otherwise, when thousands reconnect at once, their handshakes would
+	// overflow the machine's transmit queue and take every thread from tenant packets. See journal/host-reconnection.md.
+	maxDialsPerSecond = 1000
+	maxDialBurst      = 8
+)
+
+// Runtime owns the pollers, timers and store that its hosts share. It is safe for concurrent use.
+type Runtime struct {
+	logger    *slog.Logger
+	store     *store.Store
+	pollers   []*poller
+	dials     *rate.Limiter
+	startedAt time.Time
+
+	mutex sync.Mutex
+	hosts map[uint64]*Host
+}
+
+// NewRuntime opens the store and starts the pollers.
+func NewRuntime(config RuntimeConfig) (*Runtime, error) {
+	if config.DataDirectory == "" {
+		return nil, errors.New(`data directory "": expected a path`)
+	}
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	if config.PollerCount <= 0 {
+		config.PollerCount = min(runtime.GOMAXPROCS(0), maxDefaultPollerCount)
+	}
+	savedStates, err := store.Open(vfs.Default, config.DataDirectory, config.Logger)
+	if err != nil {
+		return nil, err
+	}
+	r := &Runtime{
+		logger: config.Logger, store: savedStates, dials: rate.NewLimiter(maxDialsPerSecond, maxDialBurst),
+		startedAt: time.Now().Add(-time.Second), hosts: map[uint64]*Host{},
+	}
+	for range config.PollerCount {
+		started, err := startPoller(config.PollInterval)
+		if err != nil {
+			return nil, errors.Join(err, r.Close())
+		}
+		r.pollers = append(r.pollers, started)
+	}
+	return r, nil
+}
+
+// getTime returns the monotonic time of the state machines.
+func (r *Runtime) getTime() core.Time { return time.Since(r.startedAt) }
+
+// NewHost returns a stopped host. Attach VMs and set a filter before or after Start.
+func (r *Runtime) NewHost(config HostConfig) (*Host, error) {
+	identity := config.Credentials.Identity()
+	hostID, err := strconv.ParseUint(identity.Name, 10, 64)
+	if err != nil || identity.Role != auth.RoleHost {
+		return nil, fmt.Errorf("credentials of %s: expected role %s with a host ID as the name", identity, auth.RoleHost)
+	}
+	if len(config.Frontends) == 0 {
+		return nil, errors.New("frontends is empty: expected at least one session address")
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.hosts[hostID] != nil {
+		return nil, fmt.Errorf("host %d already exists in this runtime", hostID)
+	}
+	if config.Dial == nil {
+		config.Dial = newDefaultDial(config.UnderlayAddress.Addr())
+	}
+	host := &Host{
+		runtime: r, id: hostID, config: config, poller: r.pollers[len(r.hosts)%len(r.pollers)],
+		endpoint: wire.NewEndpoint(config.Credentials, sessionProtocol, auth.RoleFrontend),
+	}
+	r.hosts[hostID] = host
+	return host, nil
+}
+
+// CheckStore returns the error of a failed write of saved state, or nil. After such a failure the hosts keep
+// forwarding and applying updates, but report no version.
+func (r *Runtime) CheckStore() error { return r.store.Err() }
+
+// Close stops every host gracefully and closes the store.
+func (r *Runtime) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// The hosts stop concurrently, so that their last saves share commits.
+	var stops sync.WaitGroup
+	for _, host := range r.hosts {
+		stops.Go(func() { _ = host.Stop() }) // Its only error is the store's, which is returned below.
+	}
+	stops.Wait()
+	var errs []error
+	for _, running := range r.pollers {
+		errs = append(errs, running.close())
+	}
+	return errors.Join(append(errs, r.store.Close())...)
+}

@@ -1,0 +1,278 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/session/sessiondatagram"
+)
+
+var sessionProtocol = wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
+
+// These apply until a frontend has sent its settings.
+const (
+	defaultSilenceTimeout = 3 * time.Second
+	defaultMaxStaleness   = 3 * time.Second
+)
+
+// connection is a connection to a frontend that has sent its Greeting.
+type connection struct {
+	*wire.Conn
+	address string
+	// codec is nil if the frontend sends no datagrams.
+	codec *sessiondatagram.Codec
+}
+
+// session keeps a host connected to one frontend. Its goroutine reads and applies updates; reports are written and
+// other frontends are tried by goroutines that exist only while they have work.
+type session struct {
+	instance   *instance
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	// replacements passes the connection that a search found to the session's goroutine.
+	replacements chan *connection
+
+	// updateMutex is held from applying an update until the observer knows its ports, and while a report is taken
+	// and observed. The observer thus sees a port before its version, and versions in order.
+	updateMutex sync.Mutex
+
+	// The remaining fields are guarded by host.mutex.
+	// current is the connection from which updates are read; reportable is set to it once Hello is written.
+	current, reportable *connection
+	isWriting           bool
+	// datagramSource is the address from which the last update datagram came.
+	datagramSource netip.AddrPort
+	health         connectionHealth
+	watchdog       *time.Timer
+	search         searchState
+}
+
+// connectionHealth is what the current connection's last frame said.
+type connectionHealth struct {
+	lastFrameAt     core.Time
+	staleness       time.Duration
+	redirectAddress string
+	// stalenessFactor is fixed for the connection; see maxStalenessFactor.
+	stalenessFactor float64
+}
+
+func newSession(i *instance) *session {
+	s := &session{instance: i, replacements: make(chan *connection, 1)}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+func (s *session) start() {
+	s.withLock(func() {
+		s.watchdog = time.AfterFunc(defaultSilenceTimeout, s.checkSilence)
+		s.startSearch()
+	})
+	s.goroutines.Go(s.run)
+}
+
+// stop closes the connection and returns when no goroutine of the session is left.
+func (s *session) stop() {
+	s.withLock(func() {
+		s.cancel()
+		s.watchdog.Stop()
+		if s.current != nil {
+			s.current.Close()
+		}
+	})
+	s.goroutines.Wait()
+	select {
+	case unused := <-s.replacements:
+		unused.Close()
+	default:
+	}
+}
+
+func (s *session) withLock(action func()) {
+	s.instance.host.mutex.Lock()
+	defer s.instance.host.mutex.Unlock()
+	action()
+}
+
+func (s *session) run() {
+	host := s.instance.host
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case next := <-s.replacements:
+			startedAt := time.Now()
+			hasSlice, err := s.serve(next)
+			next.Close()
+			host.runtime.logger.Debug("session ended", "host_id", host.id, "frontend", next.address, "error", err)
+			s.withLock(func() {
+				s.current, s.reportable = nil, nil
+				s.search.recordHandshake(time.Since(startedAt))
+				s.search.recordSessionEnd(next.address, hasSlice, err)
+				s.startSearch()
+			})
+			if hasSlice && host.config.Observer.SessionChanged != nil {
+				host.config.Observer.SessionChanged("")
+			}
+		}
+	}
+}
+
+// serve runs the protocol on conn until it fails or is closed. hasSlice is true if the frontend sent a slice.
+func (s *session) serve(conn *connection) (hasSlice bool, err error) {
+	if err := s.sendHello(conn); err != nil {
+		return false, err
+	}
+	var update sessionv1.Update
+	for {
+		// The common message is decoded into the arrays of the previous one.
+		update = sessionv1.Update{Versions: update.Versions[:0], Indexes: update.Indexes[:0]}
+		message := sessionv1.FrontendMessage{Update: &update}
+		if err := conn.ReadMessage(&message); err != nil {
+			return hasSlice, err
+		}
+		if message.Refusal != nil {
+			return hasSlice, refusalError{message.Refusal}
+		}
+		if err := s.applyUpdate(&update); err != nil {
+			s.instance.host.runtime.logger.Warn("invalid update", "host_id", s.instance.host.id, "frontend", conn.address, "error", err)
+			return hasSlice, err
+		}
+		if !hasSlice && update.Sequence != 0 {
+			hasSlice = true
+			s.withLock(s.search.resetBackoff)
+			if observe := s.instance.host.config.Observer.SessionChanged; observe != nil {
+				observe(conn.address)
+			}
+		}
+	}
+}
+
+type refusalError struct{ *sessionv1.Refusal }
+
+func (e refusalError) Error() string { return fmt.Sprintf("refused with %s: %q", e.Reason, e.Detail) }
+
+func (s *session) sendHello(conn *connection) error {
+	var hello *sessionv1.Hello
+	s.updateMutex.Lock()
+	s.withLock(func() {
+		s.search.isRunning = false
+		if s.ctx.Err() == nil {
+			s.current, s.health = conn, connectionHealth{lastFrameAt: s.instance.host.runtime.getTime()}
+			s.health.stalenessFactor = 1 + (maxStalenessFactor-1)*rand.Float64()
+			s.watchdog.Reset(s.getSilenceTimeout())
+			hello = s.instance.machine.StartSession()
+			hello.AcceptsDatagrams = conn.codec != nil
+		}
+	})
+	s.observeVersions(hello.GetReport().GetVersions(), nil)
+	s.updateMutex.Unlock()
+	if hello == nil {
+		return s.ctx.Err()
+	}
+	if err := conn.WriteMessage(&sessionv1.HostMessage{Hello: hello}); err != nil {
+		return err
+	}
+	s.withLock(func() {
+		s.reportable = conn
+		s.scheduleReport()
+	})
+	return nil
+}
+
+func (s *session) applyUpdate(update *sessionv1.Update) error {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
+	if update.Sequence != 0 {
+		s.instance.drainSocket()
+	}
+	step := s.instance.beginStep() // It is not nil: an instance stops after its session.
+	havePortsChanged, err := step.machine.ApplyUpdate(step.now, update, step)
+	s.recordFrame(step.now, update)
+	var ports []*core.Port
+	if havePortsChanged {
+		ports = step.machine.ListPorts()
+	}
+	step.end()
+	if havePortsChanged {
+		s.instance.host.announcePorts(ports)
+	}
+	return err
+}
+
+// recordFrame updates the connection's health, and starts a search if that calls for one. host.mutex must be held.
+func (s *session) recordFrame(now core.Time, update *sessionv1.Update) {
+	s.health.lastFrameAt, s.health.staleness = now, time.Duration(update.StalenessMs)*time.Millisecond
+	if update.RedirectAddress != "" {
+		s.health.redirectAddress = update.RedirectAddress
+	}
+	if update.Settings != nil {
+		s.watchdog.Reset(s.getSilenceTimeout())
+	}
+	if s.getSearchReason(now) != reasonNone {
+		s.startSearch()
+	}
+}
+
+func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {
+	if milliseconds == 0 {
+		return defaultValue
+	}
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+// getSilenceTimeout and getMaxStaleness require host.mutex.
+func (s *session) getSilenceTimeout() time.Duration {
+	return getSetting(s.instance.machine.Settings().GetSilenceTimeoutMs(), defaultSilenceTimeout)
+}
+
+func (s *session) getMaxStaleness() time.Duration {
+	return getSetting(s.instance.machine.Settings().GetMaxStalenessMs(), defaultMaxStaleness)
+}
+
+// checkSilence starts a search if the current connection has been silent for the timeout.
+func (s *session) checkSilence() {
+	s.withLock(func() {
+		if s.current == nil || s.ctx.Err() != nil {
+			return
+		}
+		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - s.instance.host.runtime.getTime()
+		if remaining <= 0 {
+			s.startSearch()
+			remaining = s.getSilenceTimeout()
+		}
+		s.watchdog.Reset(remaining)
+	})
+}
+
+func isSessionDatagram(data []byte) bool {
+	_, isValid := sessiondatagram.ParseHeader(data, sessiondatagram.Frontend)
+	return isValid
+}
+
+func (s *session) allowDatagram(isInbound bool) bool {
+	allow := s.instance.host.config.AllowSessionDatagram
+	return allow == nil || allow(isInbound)
+}
+
+// receiveDatagram applies a version update from the underlay socket. The packets that were queued before it have
+// been processed, so the socket needs no draining.
+func (s *session) receiveDatagram(step *step, datagram *underlay.Datagram) {
+	update := &step.update
+	*update = sessionv1.Update{Versions: update.Versions[:0], Indexes: update.Indexes[:0]}
+	if s.current == nil || s.current.codec == nil || !s.allowDatagram(true) || s.current.codec.Open(datagram.Data, update) != nil {
+		return
+	}
+	if step.machine.ApplyDatagramUpdate(step.now, update, step) {
+		s.datagramSource = datagram.Source
+		s.recordFrame(step.now, update)
+	}
+}

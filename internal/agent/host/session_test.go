@@ -1,0 +1,162 @@
+package host_test
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/host"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/session/sessiondatagram"
+)
+
+func TestHostMovesToAnotherFrontend(t *testing.T) {
+	for name, disturb := range map[string]func(session *testSession){
+		"closed": func(session *testSession) { session.Close() },
+		"silent": func(session *testSession) {
+			session.sendUpdate(&sessionv1.Update{Settings: &sessionv1.Settings{SilenceTimeoutMs: 100}})
+		},
+		"stale":          func(session *testSession) { session.sendUpdate(&sessionv1.Update{StalenessMs: 60000}) },
+		"invalid update": func(session *testSession) { session.sendUpdate(&sessionv1.Update{Sequence: 99}) },
+		"refused": func(session *testSession) {
+			require.NoError(t, session.WriteMessage(&sessionv1.FrontendMessage{Refusal: &sessionv1.Refusal{}}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := newCluster(t, 2)
+			first := cluster.startHost(cluster.newHost(host.Observer{}), client)
+			disturb(first)
+			second := receiveEvent(t, cluster.sessions)
+			require.NotEqual(t, first.frontend.address, second.frontend.address)
+			require.False(t, second.hello.Restarted)
+			require.Equal(t, []uint64{1, 10}, second.hello.Indexes)
+			require.Equal(t, []uint64{tenantID, 10}, second.hello.Report.Versions)
+		})
+	}
+}
+
+func TestHostKeepsStaleFrontendUntilAnotherIsFresh(t *testing.T) {
+	cluster := newCluster(t, 2)
+	first := cluster.startHost(cluster.newHost(host.Observer{}), client)
+	other := cluster.frontends[0]
+	if other == first.frontend {
+		other = cluster.frontends[1]
+	}
+	first.frontend.stalenessMs.Store(60000)
+	other.stalenessMs.Store(60000)
+	first.sendUpdate(&sessionv1.Update{StalenessMs: 60000})
+	require.Eventually(t, func() bool { return other.greetings.Load() > 0 }, eventTimeout, time.Millisecond)
+	first.applyUpdate(&sessionv1.Update{StalenessMs: 60000, Versions: []uint64{tenantID, 11, 0}})
+	require.Empty(t, cluster.sessions)
+	other.stalenessMs.Store(0)
+	require.Same(t, other, receiveEvent(t, cluster.sessions).frontend)
+}
+
+func TestHostFollowsRedirectOnlyToWorkingFrontend(t *testing.T) {
+	cluster := newCluster(t, 3)
+	session := cluster.startHost(cluster.newHost(host.Observer{}), client)
+	for _, target := range cluster.frontends {
+		session.sendUpdate(&sessionv1.Update{RedirectAddress: target.address})
+		session = receiveEvent(t, cluster.sessions)
+		require.Same(t, target, session.frontend)
+		session.applyUpdate(cluster.buildSlice(10, client))
+	}
+	broken, err := net.Listen("tcp", anyLoopbackPort.String())
+	require.NoError(t, err)
+	defer broken.Close()
+	session.sendUpdate(&sessionv1.Update{RedirectAddress: broken.Addr().String()})
+	conn, err := broken.Accept()
+	require.NoError(t, err)
+	require.NoError(t, conn.Close())
+	require.Equal(t, []uint64{tenantID, 11}, session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}}).Versions)
+}
+
+func TestHostSkipsPausedFrontendAndUsesLearnedOne(t *testing.T) {
+	cluster := newCluster(t, 1)
+	paused, err := net.Listen("tcp", anyLoopbackPort.String()) // The kernel accepts connections that nobody serves.
+	require.NoError(t, err)
+	defer paused.Close()
+	config := host.HostConfig{
+		Credentials: cluster.issueCredentials(auth.RoleHost, "256"), UnderlayAddress: anyLoopbackPort,
+		Frontends: []string{cluster.frontends[0].address},
+	}
+	host, err := cluster.runtime.NewHost(config)
+	require.NoError(t, err)
+	session := cluster.startHost(host, client)
+	session.applyUpdate(&sessionv1.Update{Frontends: &sessionv1.FrontendList{Addresses: []string{paused.Addr().String()}}})
+	session.Close()
+	attempt, err := paused.Accept()
+	require.NoError(t, err)
+	defer attempt.Close()
+	require.Same(t, cluster.frontends[0], receiveEvent(t, cluster.sessions).frontend)
+
+	_, err = cluster.runtime.NewHost(config)
+	require.ErrorContains(t, err, "host 256 already exists")
+}
+
+func TestAllHostsReconnectAndSpreadOverFrontends(t *testing.T) {
+	const hostCount = 200
+	cluster := newCluster(t, 4)
+	for range hostCount {
+		require.NoError(t, cluster.newHost(host.Observer{}).Start())
+	}
+	for range 2 {
+		byHost := map[string]*testSession{}
+		for len(byHost) < hostCount {
+			session := receiveEvent(t, cluster.sessions)
+			session.applyUpdate(cluster.buildSlice(10, client))
+			byHost[session.Peer.Name] = session
+		}
+		sessionCounts := map[string]int{}
+		for _, session := range byHost {
+			sessionCounts[session.frontend.address]++
+			session.Close()
+		}
+		for _, frontend := range cluster.frontends {
+			require.Greater(t, sessionCounts[frontend.address], hostCount/16)
+		}
+	}
+}
+
+func TestVersionUpdateAndReportTravelAsDatagrams(t *testing.T) {
+	cluster := newCluster(t, 1)
+	host := cluster.newHost(host.Observer{})
+	session := cluster.startHost(host, client)
+	require.True(t, session.hello.AcceptsDatagrams)
+	codec, err := sessiondatagram.NewCodec(datagramKey, host.ID(), sessiondatagram.Frontend)
+	require.NoError(t, err)
+	socket := cluster.gateway
+	for _, update := range []*sessionv1.Update{{Sequence: 3, Versions: []uint64{tenantID, 99, 0}}, {Sequence: 2, Versions: []uint64{tenantID, 11, 0}}} {
+		datagram := make([]byte, update.SizeVT()+sessiondatagram.Overhead)
+		codec.Seal(datagram, update)
+		_, err = socket.WriteToUDPAddrPort(datagram, host.UnderlayAddress())
+		require.NoError(t, err)
+	}
+	buffer := make([]byte, sessiondatagram.MaxMessageSize)
+	require.NoError(t, socket.SetReadDeadline(time.Now().Add(eventTimeout)))
+	length, err := socket.Read(buffer)
+	require.NoError(t, err)
+	var report sessionv1.Report
+	require.NoError(t, codec.Open(buffer[:length], &report))
+	expected := &sessionv1.Report{AcknowledgedSequence: 2, Versions: []uint64{tenantID, 11}}
+	require.True(t, expected.EqualVT(&report), "actual: %v", &report)
+
+	repeated := session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}})
+	require.True(t, expected.EqualVT(repeated), "a repeated update is answered on the connection; actual: %v", repeated)
+}
+
+func TestShortSessionsIncreaseRetryDelay(t *testing.T) {
+	cluster := newCluster(t, 1)
+	session := cluster.startHost(cluster.newHost(host.Observer{}), client)
+	startedAt := time.Now()
+	for range 4 {
+		session.Close()
+		session = receiveEvent(t, cluster.sessions)
+		session.applyUpdate(cluster.buildSlice(10, client))
+	}
+	// Jitter shortens a delay to a quarter at most.
+	require.Greater(t, time.Since(startedAt), (250+500+1000+2000)*time.Millisecond/4)
+}

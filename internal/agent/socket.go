@@ -1,0 +1,100 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"fathom.example/fathom/api/fathom/agent/v1/agentv1connect"
+	"fathom.example/fathom/internal/network/apicodec"
+)
+
+const (
+	// SocketVariable is the environment variable that replaces DefaultSocketPath.
+	SocketVariable = "FATHOM_AGENT_SOCKET"
+	// DefaultSocketPath is where an agent serves its local API.
+	DefaultSocketPath = "/run/fathom/agent.sock"
+	// SocketUsage describes the flag that sets the socket's path.
+	SocketUsage = "`path` of the agent's local API (default $" + SocketVariable + " or " + DefaultSocketPath + ")"
+
+	maxRequestBytes   = 16 << 10
+	readHeaderTimeout = 10 * time.Second
+	shutdownTimeout   = 5 * time.Second
+)
+
+// resolveSocketPath applies the defaults. The result is absolute, and so never names an abstract socket, which has no permissions.
+func resolveSocketPath(path string) (string, error) {
+	return filepath.Abs(cmp.Or(path, os.Getenv(SocketVariable), DefaultSocketPath))
+}
+
+// listenOnUnixSocket returns a listener that only the process's user can reach. It replaces a socket without a listener.
+func listenOnUnixSocket(path string) (net.Listener, error) {
+	path, err := resolveSocketPath(path)
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o755)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("socket %q: %w", path, err)
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+		if connection, err := net.Dial("unix", path); err == nil {
+			connection.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			os.Remove(path)
+		}
+	}
+	// The file gets the mode that the socket has when it is bound.
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		controlErr := socket.Control(func(descriptor uintptr) { err = syscall.Fchmod(int(descriptor), 0o600) })
+		return errors.Join(controlErr, err)
+	}}
+	listener, err := config.Listen(context.Background(), "unix", path)
+	if err != nil {
+		return nil, fmt.Errorf("socket %q: %w", path, err)
+	}
+	return listener, nil
+}
+
+// serveAPI serves Connect and gRPC until ctx ends and the calls in progress have finished.
+func serveAPI(ctx context.Context, listener net.Listener, service agentv1connect.AgentServiceHandler) error {
+	_, handler := agentv1connect.NewAgentServiceHandler(service, connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCodec(apicodec.Binary{}), connect.WithCodec(apicodec.JSON("json")), connect.WithCodec(apicodec.JSON("json; charset=utf-8")))
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: readHeaderTimeout, Protocols: new(http.Protocols)}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	failure := make(chan error, 1)
+	go func() { failure <- server.Serve(listener) }()
+	select {
+	case err := <-failure:
+		return err
+	case <-ctx.Done():
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		return server.Close()
+	}
+	return nil
+}
+
+// NewClient returns a client of the local API at socketPath, or at the default path if that is empty.
+func NewClient(socketPath string) agentv1connect.AgentServiceClient {
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		path, err := resolveSocketPath(socketPath)
+		if err != nil {
+			return nil, err
+		}
+		return new(net.Dialer).DialContext(ctx, "unix", path)
+	}}
+	return agentv1connect.NewAgentServiceClient(&http.Client{Transport: transport}, "http://agent")
+}

@@ -1,0 +1,90 @@
+package agent
+
+import (
+	"context"
+	"maps"
+	"net"
+	"slices"
+
+	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/network/geneve"
+)
+
+// Values of agentv1.Port.State.
+const (
+	stateAttached = "attached"
+	stateDetached = "detached"
+	stateInactive = "inactive"
+)
+
+// GetStatus implements AgentService.
+func (a *hostAgent) GetStatus(context.Context, *agentv1.GetStatusRequest) (*agentv1.Status, error) {
+	return a.buildStatus(), nil
+}
+
+func (a *hostAgent) buildStatus() *agentv1.Status {
+	host := a.table.host
+	tables := host.Status()
+	status := &agentv1.Status{
+		HostId: host.ID(), UnderlayAddress: host.UnderlayAddress().String(), Frontend: *a.frontend.Load(),
+		Synchronized: tables.Synchronized, Counters: convertCounters(tables.Counters),
+	}
+	for _, tenant := range tables.Tenants {
+		status.Tenants = append(status.Tenants, &agentv1.Tenant{TenantId: tenant.TenantID, SliceVersion: tenant.SliceVersion, AppliedVersion: tenant.AppliedVersion})
+	}
+	boundPorts := map[uint64]core.PortStatus{}
+	for _, port := range tables.Ports {
+		boundPorts[port.ID] = port
+	}
+	for _, portID := range a.table.listPortIDs() {
+		port := a.table.describePort(portID)
+		port.ConnectionCount, port.Counters = uint32(boundPorts[portID].ConnectionCount), convertCounters(boundPorts[portID].Counters)
+		status.Ports = append(status.Ports, port)
+	}
+	for _, rule := range tables.DirectRules {
+		status.DirectRules = append(status.DirectRules, &agentv1.DirectRule{
+			PortId: rule.PortID, LocalPrefix: rule.Local.String(), RemotePrefix: rule.Remote.String(), PeerPortId: rule.PeerPortID, PeerAddress: rule.Peer.String(),
+			Outbound: rule.Outbound, Inbound: rule.Inbound, Confirmed: rule.Confirmed, BytesPerSecond: rule.BytesPerSecond,
+		})
+	}
+	for _, gateway := range tables.Gateways {
+		status.Gateways = append(status.Gateways, &agentv1.Gateway{Address: gateway.Address.String(), InUse: gateway.InUse, Failed: gateway.Failed})
+	}
+	return status
+}
+
+func convertCounters(byName map[string]uint64) (counters []*agentv1.Counter) {
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		counters = append(counters, &agentv1.Counter{Name: name, Value: byName[name]})
+	}
+	return counters
+}
+
+// listPortIDs returns the sorted IDs of the ports that are bound or attached.
+func (t *portTable) listPortIDs() []uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	portIDs := slices.AppendSeq(slices.Collect(maps.Keys(t.ports)), maps.Keys(t.attachments))
+	slices.Sort(portIDs)
+	return slices.Compact(portIDs)
+}
+
+func (t *portTable) describePort(portID uint64) *agentv1.Port {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	description := &agentv1.Port{PortId: portID, State: stateInactive, Mtu: geneve.TenantMTU}
+	if port := t.ports[portID]; port != nil {
+		description.State, description.TenantId, description.Generation = stateAttached, port.TenantID, port.Generation
+		description.Mac = net.HardwareAddr(port.MAC[:]).String()
+		for _, address := range port.Addresses {
+			description.Addresses = append(description.Addresses, address.String())
+		}
+	}
+	if attached := t.attachments[portID]; attached != nil {
+		description.Device, description.Netns, description.Interface = attached.device.Name(), attached.device.Namespace, attached.device.Interface
+	} else {
+		description.State = stateDetached
+	}
+	return description
+}

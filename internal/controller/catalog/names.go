@@ -1,0 +1,205 @@
+package catalog
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"math/bits"
+
+	"fathom.example/fathom/internal/controller/catalog/packedmap"
+)
+
+// kind is the kind of a named object. The values are stored in snapshots.
+type kind uint8
+
+const (
+	kindTenant kind = iota
+	kindSubnet
+	kindPort
+	kindRule
+	kindRoute
+	kindTag
+	kindHost
+
+	kindBits = 3
+)
+
+func (k kind) String() string {
+	return [...]string{"tenant", "subnet", "port", "rule", "route", "tag", "host"}[k]
+}
+
+// scope is a namespace: one kind within one tenant. Tenants and hosts have tenant ID 0.
+type scope uint64
+
+func makeScope(tenantID uint64, resource kind) scope {
+	return scope(tenantID<<kindBits | uint64(resource))
+}
+
+func (s scope) kind() kind       { return kind(s & (1<<kindBits - 1)) }
+func (s scope) tenantID() uint64 { return uint64(s >> kindBits) }
+
+const (
+	tenantScope = scope(kindTenant)
+	hostScope   = scope(kindHost)
+)
+
+type nameEntry struct {
+	scope scope
+	id    uint64
+	name  string
+}
+
+// keyBuffer holds the longest key or value of a nameTable.
+type keyBuffer [1 + 8 + MaxNameLength]byte
+
+// appendNumber appends a length and that many big-endian bytes, which sort as the numbers do.
+func appendNumber(buffer []byte, number uint64) []byte {
+	length := (bits.Len64(number) + 7) / 8
+	buffer = append(buffer, byte(length))
+	for shift := 8 * (length - 1); shift >= 0; shift -= 8 {
+		buffer = append(buffer, byte(number>>shift))
+	}
+	return buffer
+}
+
+// splitNumber decodes the output of appendNumber, and returns the bytes after it.
+func splitNumber(data []byte) (number uint64, rest []byte) {
+	end := 1 + int(data[0])
+	for _, digit := range data[1:end] {
+		number = number<<8 | uint64(digit)
+	}
+	return number, data[end:]
+}
+
+func (b *keyBuffer) encodeName(namespace scope, name string) []byte {
+	return append(appendNumber(b[:0], uint64(namespace)), name...)
+}
+
+func (b *keyBuffer) encodeID(namespace scope, id uint64) []byte {
+	return appendNumber(appendNumber(b[:0], uint64(namespace)), id)
+}
+
+// nameTable maps names to IDs and back, and lists each scope in name order.
+// Every key starts with its scope. The zero value is an empty table.
+type nameTable struct {
+	byName, byID packedmap.Map
+}
+
+func (t *nameTable) insert(entry nameEntry) {
+	var key, value keyBuffer
+	t.byName.Insert(key.encodeName(entry.scope, entry.name), appendNumber(value[:0], entry.id))
+	t.byID.Insert(key.encodeID(entry.scope, entry.id), append(value[:0], entry.name...))
+}
+
+func (t *nameTable) remove(entry nameEntry) {
+	var key keyBuffer
+	t.byName.Delete(key.encodeName(entry.scope, entry.name))
+	t.byID.Delete(key.encodeID(entry.scope, entry.id))
+}
+
+// getName returns the name of id, or "".
+func (t *nameTable) getName(namespace scope, id uint64) string {
+	var key keyBuffer
+	name, _ := t.byID.Get(key.encodeID(namespace, id))
+	return string(name)
+}
+
+// getEntry returns the entry with this normalized name.
+func (t *nameTable) getEntry(namespace scope, name string) (entry nameEntry, found bool) {
+	var key keyBuffer
+	value, found := t.byName.Get(key.encodeName(namespace, name))
+	if !found {
+		return nameEntry{}, false
+	}
+	id, _ := splitNumber(value)
+	return nameEntry{namespace, id, name}, true
+}
+
+// capture returns an iterator over the current entries, which may run concurrently with changes.
+func (t *nameTable) capture() iter.Seq[nameEntry] {
+	captured := t.byID.Capture()
+	return func(yield func(nameEntry) bool) {
+		for key, name := range captured {
+			namespace, encodedID := splitNumber(key)
+			id, _ := splitNumber(encodedID)
+			if !yield(nameEntry{scope(namespace), id, string(name)}) {
+				return
+			}
+		}
+	}
+}
+
+// find returns the entry for the user input value of field.
+func (t *nameTable) find(namespace scope, field, value string) (nameEntry, error) {
+	name, err := NormalizeName(field, value)
+	if err != nil {
+		return nameEntry{}, err
+	}
+	entry, found := t.getEntry(namespace, name)
+	if !found {
+		return nameEntry{}, newError(NotFound, field, name, "no such %s", namespace.kind())
+	}
+	return entry, nil
+}
+
+// checkUnused returns the normalized user input value, unless the scope has that name.
+func (t *nameTable) checkUnused(namespace scope, field, value string) (string, error) {
+	name, err := NormalizeName(field, value)
+	if err != nil {
+		return "", err
+	}
+	if _, found := t.getEntry(namespace, name); found {
+		return "", newError(AlreadyExists, field, name, "a %s with this name already exists", namespace.kind())
+	}
+	return name, nil
+}
+
+// iterate yields the scope's entries whose names are greater than after, in name order.
+func (t *nameTable) iterate(namespace scope, after string) iter.Seq[nameEntry] {
+	return func(yield func(nameEntry) bool) {
+		var first keyBuffer
+		prefix := appendNumber(nil, uint64(namespace))
+		for key, value := range t.byName.AscendFrom(first.encodeName(namespace, after+"\x00")) {
+			name, isInScope := bytes.CutPrefix(key, prefix)
+			id, _ := splitNumber(value)
+			if !isInScope || !yield(nameEntry{namespace, id, string(name)}) {
+				return
+			}
+		}
+	}
+}
+
+// Page selects part of a list that is ordered by name.
+type Page struct {
+	// After is the cursor returned with the previous page, or "" for the first page.
+	After string
+	// Limit is at most MaxPageSize; 0 means DefaultPageSize.
+	Limit int
+}
+
+func checkPageLimit(limit int) (int, error) {
+	if limit < 0 || limit > MaxPageSize {
+		return 0, newInvalidError("page_size", limit, "must be from 1 to %d", MaxPageSize)
+	}
+	return cmp.Or(limit, DefaultPageSize), nil
+}
+
+// listPage returns one page and the cursor of the next, which is "" after the last.
+func listPage[T any](names *nameTable, namespace scope, page Page, describe func(nameEntry) T) ([]T, string, error) {
+	limit, err := checkPageLimit(page.Limit)
+	if err != nil {
+		return nil, "", err
+	}
+	if _, err := NormalizeName("page_token", page.After); err != nil && page.After != "" {
+		return nil, "", newInvalidError("page_token", page.After, "not the next_page_token of this list")
+	}
+	var items []T
+	var lastName string
+	for entry := range names.iterate(namespace, page.After) {
+		if len(items) == limit {
+			return items, lastName, nil
+		}
+		items, lastName = append(items, describe(entry)), entry.name
+	}
+	return items, "", nil
+}

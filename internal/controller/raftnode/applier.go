@@ -1,0 +1,176 @@
+package raftnode
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+// replica is the part of a shard that outlives an engine.
+type replica struct {
+	// Only the current applier uses these fields while an engine runs.
+	stateMachine  StateMachine
+	emptySnapshot []byte
+	// position is that of the state machine. It is ahead of the log if an
+	// earlier engine applied entries that the disk then lost.
+	position Position
+	// needsRestore is set if the state machine's content must not be used.
+	needsRestore bool
+
+	pendingProposalCount atomic.Int64
+	pendingProposalBytes atomic.Int64
+
+	mutex  sync.Mutex
+	status ReplicaStatus
+}
+
+// committedEntry is an entry on its way to the state machine.
+type committedEntry struct {
+	Entry
+	// proposal is set if this node waits for the entry.
+	proposal *proposal
+	// startedEpoch is not 0 if the entry starts that epoch.
+	startedEpoch uint64
+}
+
+// applyTask holds either entries or an action.
+type applyTask struct {
+	entries   []committedEntry
+	responses []*raftpb.Message
+	// action runs between entries. An error stops the engine.
+	action func() error
+}
+
+// applier calls one shard's state machine, so that a slow one delays neither
+// Raft nor other shards. maxApplyingBytes bounds its queue.
+type applier struct {
+	group *group
+	tasks *queue[applyTask]
+	batch []Entry
+}
+
+func (a *applier) enqueue(task applyTask) {
+	if !a.tasks.push(task) {
+		a.abandonTask(task)
+	}
+}
+
+func (a *applier) run() {
+	g, e := a.group, a.group.engine
+	var tasks []applyTask
+	for {
+		select {
+		case <-e.ctx.Done():
+			return
+		case <-a.tasks.ready:
+		}
+		tasks = a.tasks.take(tasks)
+		for _, task := range tasks {
+			if e.ctx.Err() != nil {
+				a.abandonTask(task)
+				continue
+			}
+			var applyDuration time.Duration
+			if task.action == nil {
+				startTime := time.Now()
+				a.applyEntries(task.entries)
+				applyDuration = time.Since(startTime)
+			} else if err := task.action(); err != nil {
+				e.stop(fmt.Errorf("shard %d: %w", g.index, err))
+				continue
+			}
+			position := g.replica.position
+			e.post(func() {
+				g.applied, g.isDirty = position, true
+				g.snapshots.applyDuration += applyDuration
+				for _, response := range task.responses {
+					g.step(response)
+				}
+			})
+		}
+	}
+}
+
+// applyEntries splits entries at the start of an epoch.
+func (a *applier) applyEntries(entries []committedEntry) {
+	r := a.group.replica
+	start := 0
+	for i, entry := range entries {
+		switch {
+		case entry.Index <= r.position.Index:
+			start = i + 1
+			a.abandonTask(applyTask{entries: entries[i:start]})
+		case entry.startedEpoch != 0:
+			a.applyBatch(entries[start:i])
+			start = i + 1
+			r.position = Position{Epoch: entry.startedEpoch, Index: entry.Index}
+			r.stateMachine.StartEpoch(r.position)
+		}
+	}
+	a.applyBatch(entries[start:])
+}
+
+func (a *applier) applyBatch(entries []committedEntry) {
+	if len(entries) == 0 {
+		return
+	}
+	r := a.group.replica
+	for _, entry := range entries {
+		a.batch = append(a.batch, entry.Entry)
+	}
+	r.stateMachine.Apply(a.batch)
+	r.position.Index = entries[len(entries)-1].Index
+	for i, entry := range entries {
+		if entry.proposal != nil {
+			result := Result{Position: Position{r.position.Epoch, entry.Index}, Value: entry.Result}
+			if entry.Command != nil {
+				result.Value = a.batch[i].Result
+			}
+			entry.proposal.finish(result, nil)
+		}
+	}
+	clear(a.batch)
+	a.batch = a.batch[:0]
+}
+
+// restoreSnapshot loads snapshot unless the state machine already includes it.
+func (a *applier) restoreSnapshot(snapshot *shardv1.Snapshot) (err error) {
+	r := a.group.replica
+	if !r.needsRestore && snapshot.Index <= r.position.Index {
+		return nil
+	}
+	position := Position{Epoch: snapshot.State.Epoch, Index: snapshot.Index}
+	restore := func(input io.Reader) error { return r.stateMachine.Restore(position, input) }
+	if snapshot.File == nil {
+		err = restore(bytes.NewReader(r.emptySnapshot))
+	} else {
+		err = a.group.engine.store.ReadSnapshot(snapshot.File, restore)
+	}
+	r.position, r.needsRestore = position, err != nil
+	if err != nil {
+		return fmt.Errorf("restore the snapshot at index %d: %w", snapshot.Index, err)
+	}
+	return nil
+}
+
+func (a *applier) abandonTasks() {
+	for _, task := range a.tasks.close() {
+		a.abandonTask(task)
+	}
+}
+
+// abandonTask fails the proposals of a task that will not be applied.
+func (a *applier) abandonTask(task applyTask) {
+	for _, entry := range task.entries {
+		if entry.proposal != nil {
+			entry.proposal.finish(Result{}, newOutcomeUnknownError(a.group.replica.newUnavailableError()))
+		}
+	}
+}

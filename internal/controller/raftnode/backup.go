@@ -1,0 +1,219 @@
+package raftnode
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"hash"
+	"io"
+	"log/slog"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/controller/raftnode/storage"
+)
+
+// BackupFormatVersion is the version of the format that shardv1.BackupHeader describes.
+const BackupFormatVersion = 1
+
+// Backup writes every shard's state, each after a ReadBarrier. Shard 0 is
+// captured last, so it is at least as recent as the others.
+func (n *Node) Backup(ctx context.Context, output io.Writer) error {
+	system, err := n.getGroup(0)
+	if err != nil {
+		return err
+	}
+	e := system.engine
+	digest := sha256.New()
+	output = io.MultiWriter(output, digest)
+	header := &shardv1.BackupHeader{
+		FormatVersion: BackupFormatVersion, ClusterId: n.config.Bootstrap.ClusterID, ShardCount: uint32(len(e.groups)),
+	}
+	if _, err := protodelim.MarshalTo(output, header); err != nil {
+		return err
+	}
+	for shardIndex := len(e.groups) - 1; shardIndex >= 0; shardIndex-- {
+		if err := e.groups[shardIndex].writeBackup(ctx, output); err != nil {
+			return fmt.Errorf("back up shard %d: %w", shardIndex, err)
+		}
+	}
+	_, err = output.Write(digest.Sum(nil))
+	return err
+}
+
+// backupReader hashes exactly the bytes that have been consumed.
+type backupReader struct {
+	input  *bufio.Reader
+	digest hash.Hash
+}
+
+func (r backupReader) Read(buffer []byte) (int, error) {
+	return io.TeeReader(r.input, r.digest).Read(buffer)
+}
+
+func (r backupReader) ReadByte() (byte, error) {
+	var buffer [1]byte
+	_, err := io.ReadFull(r, buffer[:])
+	return buffer[0], err
+}
+
+// verifyDigest checks that the digest, and nothing else, remains.
+func (r backupReader) verifyDigest() error {
+	remaining, err := io.ReadAll(io.LimitReader(r.input, sha256.Size+1))
+	if err == nil && !bytes.Equal(remaining, r.digest.Sum(nil)) {
+		err = newInvalidArgumentError("the backup is truncated or damaged: its SHA-256 digest does not match")
+	}
+	return err
+}
+
+// writeBackup stages the snapshot in a file, because its size and checksum come
+// first. A slow output then retains no captured state in memory either.
+func (g *group) writeBackup(ctx context.Context, output io.Writer) error {
+	if _, err := g.engine.node.ReadBarrier(ctx, g.index); err != nil {
+		return err
+	}
+	captures := make(chan capturedSnapshot, 1)
+	g.engine.post(func() { g.captureSnapshot(func(captured capturedSnapshot) { captures <- captured }) })
+	var captured capturedSnapshot
+	select {
+	case captured = <-captures:
+	case <-g.engine.ctx.Done():
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if captured.encode == nil {
+		return newUnavailableError("the node is stopping or catching up")
+	}
+	store := g.engine.store
+	file, err := store.CreateSnapshot(captured.encode)
+	if err != nil {
+		return err
+	}
+	defer store.RemoveSnapshot(file)
+	captured.snapshot.File = file
+	if _, err := protodelim.MarshalTo(output, captured.snapshot); err != nil {
+		return err
+	}
+	return store.ReadSnapshot(file, func(input io.Reader) error {
+		_, err := io.Copy(output, input)
+		return err
+	})
+}
+
+// RestoreConfig configures Restore.
+type RestoreConfig struct {
+	// Name is the member that will use DataDirectory, which must be empty.
+	Name          string
+	DataDirectory string
+	// Bootstrap lists the members of the new epoch. If it lists none, they are the backup's.
+	Bootstrap Bootstrap
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+}
+
+// Restore prepares one stopped node to start a new epoch from a backup, and
+// returns the epoch. The other members may start with empty or old data
+// directories. The cluster serves once all members are running.
+func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
+	input := backupReader{bufio.NewReader(backup), sha256.New()}
+	if err := validateRestore(config, input); err != nil {
+		return 0, err
+	}
+	directory, err := storage.OpenDirectory(cmp.Or(config.FS, vfs.Default), config.DataDirectory)
+	if err != nil {
+		return 0, err
+	}
+	defer directory.Close()
+	if manifest, err := directory.ReadManifest(); manifest != nil || err != nil {
+		return 0, errors.Join(newInvalidArgumentError("data directory %q is not empty", config.DataDirectory), err)
+	}
+	if _, err := directory.DiscardData(); err != nil {
+		return 0, err
+	}
+	backupEpoch, roster, err := importSnapshots(directory, config.Bootstrap.ShardCount, input)
+	if err != nil {
+		return 0, err
+	}
+	if len(config.Bootstrap.Members) == 0 {
+		for _, member := range roster.GetMembers() {
+			if !member.IsLeaving {
+				config.Bootstrap.Members = append(config.Bootstrap.Members, Member{Name: member.Name, PeerAddress: member.PeerAddress})
+			}
+		}
+		if err := config.validateMembers(); err != nil {
+			return 0, err
+		}
+	}
+	cluster, err := newCluster(config.Bootstrap, chooseEpoch(backupEpoch))
+	if err != nil {
+		return 0, err
+	}
+	// The manifest comes last: without it, no node uses the imported data.
+	return cluster.Roster.Epoch, directory.WriteManifest(&shardv1.Manifest{MemberName: config.Name, Cluster: cluster})
+}
+
+func (c RestoreConfig) validateMembers() error {
+	var names []string
+	for _, member := range c.Bootstrap.Members {
+		names = append(names, member.Name)
+	}
+	if !slices.Contains(names, c.Name) {
+		return newInvalidArgumentError("name %q is not among the members %q", c.Name, names)
+	}
+	return c.Bootstrap.Validate()
+}
+
+// validateRestore checks config against the backup's header.
+func validateRestore(config RestoreConfig, input backupReader) error {
+	bootstrap := config.Bootstrap
+	if len(bootstrap.Members) > 0 {
+		if err := config.validateMembers(); err != nil {
+			return err
+		}
+	}
+	header := new(shardv1.BackupHeader)
+	switch err := protodelim.UnmarshalFrom(input, header); {
+	case err != nil:
+		return newInvalidArgumentError("the backup has no valid header: %v", err)
+	case header.FormatVersion != BackupFormatVersion:
+		return newInvalidArgumentError("the backup has format version %d, expected %d", header.FormatVersion, BackupFormatVersion)
+	case header.ClusterId != bootstrap.ClusterID || int(header.ShardCount) != bootstrap.ShardCount:
+		return newInvalidArgumentError("the backup is of cluster %q with %d shards, expected %q with %d",
+			header.ClusterId, header.ShardCount, bootstrap.ClusterID, bootstrap.ShardCount)
+	}
+	return nil
+}
+
+// importSnapshots stores the backup's snapshots and returns their highest epoch, and the roster of shard 0.
+func importSnapshots(directory *storage.Directory, shardCount int, input backupReader) (epoch uint64, roster *shardv1.Roster, err error) {
+	store, err := directory.OpenStore(slog.Default(), func(error) {})
+	if err != nil {
+		return 0, nil, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	var updates []storage.Update
+	for shardIndex := shardCount - 1; shardIndex >= 0; shardIndex-- {
+		snapshot := new(shardv1.Snapshot)
+		if err := protodelim.UnmarshalFrom(input, snapshot); err != nil || snapshot.File == nil || snapshot.State == nil {
+			return 0, nil, newInvalidArgumentError("the backup is truncated or damaged at shard %d", shardIndex)
+		}
+		if snapshot.File, err = store.ImportSnapshot(snapshot.File, input); err != nil {
+			return 0, nil, fmt.Errorf("restore shard %d: %w", shardIndex, err)
+		}
+		epoch, roster = max(epoch, snapshot.State.Epoch), snapshot.State.Roster
+		hardState := &raftpb.HardState{Term: &snapshot.Term, Commit: &snapshot.Index}
+		updates = append(updates, storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true})
+	}
+	if err := input.verifyDigest(); err != nil {
+		return 0, nil, err
+	}
+	return epoch, roster, store.Write(updates)
+}

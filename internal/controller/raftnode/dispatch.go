@@ -1,0 +1,67 @@
+package raftnode
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+// entryOverhead approximates the memory of an entry beyond its data, in bytes.
+const entryOverhead = 160
+
+// dispatchCommitted applies internal entries to the group's own state, and
+// queues all entries for the state machine. responses are stepped afterwards.
+func (g *group) dispatchCommitted(entries []*raftpb.Entry, responses []*raftpb.Message) {
+	if len(entries) == 0 {
+		return
+	}
+	previousTerm := g.dispatched.term
+	committed := make([]committedEntry, len(entries))
+	for i, entry := range entries {
+		committed[i] = g.dispatchEntry(entry)
+		g.dispatched = getEntryID(entry)
+		g.snapshots.logSize += uint64(len(entry.Data)) + entryOverhead
+	}
+	if g.dispatched.term > previousTerm {
+		g.resubmitDiscardedProposals()
+	}
+	g.applier.enqueue(applyTask{entries: committed, responses: responses})
+}
+
+func (g *group) dispatchEntry(entry *raftpb.Entry) committedEntry {
+	committed := committedEntry{Entry: Entry{Index: entry.GetIndex()}}
+	if entry.GetType() == raftpb.EntryConfChange {
+		g.applyConfigurationChange(entry.Data)
+		return committed
+	}
+	data := entryData(entry.Data)
+	switch data.getKind() {
+	case kindCommand:
+		committed.proposal = g.takeProposal(data)
+		committed.Time, committed.Command, committed.IsLocal = data.getTime(), data.getPayload(), committed.proposal != nil
+	case kindRoster:
+		committed.proposal = g.takeProposal(data)
+		committed.Result = g.applyRoster(data.getPayload())
+	case kindEpoch:
+		if epoch := data.getSequence(); epoch > g.state.Epoch {
+			g.state = g.state.CloneVT()
+			g.state.Epoch, committed.startedEpoch = epoch, epoch
+		}
+	case kindMarker:
+		g.grantRejoin(data, getEntryID(entry))
+	}
+	return committed
+}
+
+// applyRoster reports whether the encoded roster directly follows the current one.
+func (g *group) applyRoster(encoded []byte) bool {
+	roster := new(shardv1.Roster)
+	mustSucceed(roster.UnmarshalVT(encoded))
+	if roster.Epoch != g.state.Roster.Epoch || roster.Version != g.state.Roster.Version+1 {
+		return false
+	}
+	g.state = g.state.CloneVT()
+	g.state.Roster = roster
+	g.engine.observeRoster(roster)
+	return true
+}

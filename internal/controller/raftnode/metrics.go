@@ -1,0 +1,69 @@
+package raftnode
+
+import (
+	"errors"
+	"log/slog"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/raft/v3"
+)
+
+type metrics struct {
+	syncDuration     prometheus.Histogram
+	snapshotDuration prometheus.Histogram
+	electionsWon     prometheus.Counter
+	storageFailures  prometheus.Counter
+}
+
+func newMetrics(node *Node) (*metrics, error) {
+	m := &metrics{
+		syncDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "fathom_raft_sync_duration_seconds", Help: "Duration of a group commit to the Raft log.",
+			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
+		}),
+		snapshotDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "fathom_raft_snapshot_duration_seconds", Help: "Time to encode and store one shard's snapshot.",
+			Buckets: prometheus.ExponentialBuckets(0.004, 4, 8),
+		}),
+		electionsWon: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "fathom_raft_elections_won_total", Help: "Times that this node became the leader of a shard.",
+		}),
+		storageFailures: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "fathom_raft_storage_failures_total", Help: "Failures after which this node reopened its storage.",
+		}),
+	}
+	if node.config.Registerer == nil {
+		return m, nil
+	}
+	collectors := []prometheus.Collector{m.syncDuration, m.snapshotDuration, m.electionsWon, m.storageFailures}
+	for shardIndex, r := range node.replicas {
+		collectors = append(collectors, r.newGauges(shardIndex)...)
+	}
+	var err error
+	for _, collector := range collectors {
+		err = errors.Join(err, node.config.Registerer.Register(collector))
+	}
+	return m, err
+}
+
+func (r *replica) newGauges(shardIndex int) []prometheus.Collector {
+	newGauge := func(name, help string, getValue func() uint64) prometheus.Collector {
+		options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"shard": strconv.Itoa(shardIndex)}}
+		return prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) })
+	}
+	flagValues := map[bool]uint64{true: 1}
+	return []prometheus.Collector{
+		newGauge("fathom_raft_serving", "1 if the replica is serving.", func() uint64 { return flagValues[r.getStatus().IsServing] }),
+		newGauge("fathom_raft_leader", "1 if the replica is the leader.", func() uint64 { return flagValues[r.getStatus().IsLeader] }),
+		newGauge("fathom_raft_term", "The replica's term.", func() uint64 { return r.getStatus().Term }),
+		newGauge("fathom_raft_commit_index", "The last index known to be committed.", func() uint64 { return r.getStatus().CommitIndex }),
+		newGauge("fathom_raft_applied_index", "The last applied index.", func() uint64 { return r.getStatus().Applied.Index }),
+		newGauge("fathom_raft_pending_proposals", "Unfinished local proposals.", func() uint64 { return uint64(r.pendingProposalCount.Load()) }),
+	}
+}
+
+// newRaftLogger logs the library's messages at debug level.
+func newRaftLogger(logger *slog.Logger) raft.Logger {
+	return &raft.DefaultLogger{Logger: slog.NewLogLogger(logger.Handler(), slog.LevelDebug)}
+}

@@ -1,0 +1,224 @@
+package raftnode
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/controller/raftnode/storage"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/wire"
+)
+
+// The delay before storage is reopened doubles between these bounds.
+const (
+	minRestartDelay = 100 * time.Millisecond
+	maxRestartDelay = 2 * time.Second
+)
+
+// errIncompatibleDirectory ends Run, because only an operator can correct it.
+var errIncompatibleDirectory = errors.New("incompatible data directory")
+
+// Node runs all shards of one member. Its methods are safe for concurrent use.
+//
+// The work is done by an engine. After a storage failure, or a change of epoch
+// or member ID, the node replaces the engine as if the process had restarted,
+// except that the state machines keep their state.
+type Node struct {
+	config   Config
+	name     string
+	logger   *slog.Logger
+	endpoint *wire.Endpoint
+	metrics  *metrics
+	replicas []*replica
+
+	// engine is nil while storage is not open.
+	engine atomic.Pointer[engine]
+	// cluster is the most recent record. Its target is immutable.
+	cluster atomic.Pointer[shardv1.Cluster]
+	// reachableIDs holds the members that this node is connected to.
+	reachableIDs atomic.Pointer[[]uint64]
+}
+
+// New validates config. It performs no I/O.
+func New(config Config) (*Node, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	node := &Node{
+		config:   config,
+		name:     config.Credentials.Identity().Name,
+		logger:   config.Logger,
+		endpoint: wire.NewEndpoint(config.Credentials, peerProtocol, auth.RoleController),
+	}
+	if address, err := netip.ParseAddrPort(config.Listener.Addr().String()); err == nil {
+		node.endpoint.LocalAddress = address.Addr()
+	}
+	for _, stateMachine := range config.StateMachines {
+		node.replicas = append(node.replicas, &replica{stateMachine: stateMachine})
+	}
+	cluster, err := newCluster(config.Bootstrap, 0)
+	if err != nil {
+		return nil, err
+	}
+	node.cluster.Store(cluster)
+	node.publishStopped("starting")
+	node.metrics, err = newMetrics(node)
+	return node, err
+}
+
+// Run serves until ctx is canceled, then transfers leadership and returns nil.
+// It recovers from full, failing and corrupt disks by itself, and returns an
+// error only if the data directory is locked, inaccessible or belongs to something else.
+func (n *Node) Run(ctx context.Context) error {
+	defer n.config.Listener.Close()
+	defer n.publishStopped("the node has stopped")
+	for _, replica := range n.replicas {
+		var encoded bytes.Buffer
+		if err := replica.stateMachine.Snapshot()(&encoded); err != nil {
+			return fmt.Errorf("encode the empty state: %w", err)
+		}
+		replica.emptySnapshot = encoded.Bytes()
+	}
+	directory, err := n.openDirectory(ctx)
+	if directory == nil {
+		return err
+	}
+	defer directory.Close()
+
+	// Peers stay connected after ctx ends, for the leadership transfer.
+	serverCtx, stopServer := context.WithCancel(context.WithoutCancel(ctx))
+	var server sync.WaitGroup
+	defer server.Wait()
+	defer stopServer()
+	// Only the first Close waits until the address is free, and Serve's is asynchronous.
+	defer n.config.Listener.Close()
+	server.Go(func() {
+		_ = n.endpoint.Serve(serverCtx, n.config.Listener, func(_ context.Context, conn *wire.Conn) {
+			if engine := n.engine.Load(); engine != nil {
+				engine.serveConnection(conn)
+			}
+		})
+	})
+	return n.superviseEngines(ctx, directory)
+}
+
+// openDirectory retries while the disk is full or failing. It returns nil and no error if ctx ends first.
+func (n *Node) openDirectory(ctx context.Context) (*storage.Directory, error) {
+	for {
+		directory, err := storage.OpenDirectory(n.config.FS, n.config.DataDirectory)
+		if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
+			return directory, err
+		}
+		if n.waitAfterStorageFailure(ctx, err, maxRestartDelay); ctx.Err() != nil {
+			return nil, nil
+		}
+	}
+}
+
+// waitAfterStorageFailure reports err, and returns after delay or when ctx ends.
+func (n *Node) waitAfterStorageFailure(ctx context.Context, err error, delay time.Duration) {
+	n.metrics.storageFailures.Inc()
+	n.logger.Error("storage failed", "error", err, "retry_delay", delay)
+	n.publishStopped("storage failed: " + err.Error())
+	select {
+	case <-ctx.Done():
+	case <-time.After(delay):
+	}
+}
+
+func (n *Node) superviseEngines(ctx context.Context, directory *storage.Directory) error {
+	delay := minRestartDelay
+	for ctx.Err() == nil {
+		startTime := time.Now()
+		err := n.runEngine(ctx, directory)
+		if errors.Is(err, errIncompatibleDirectory) || errors.Is(err, storage.ErrUnsupportedFormat) {
+			return err
+		}
+		if err == nil {
+			continue
+		}
+		if time.Since(startTime) > maxRestartDelay {
+			delay = minRestartDelay
+		}
+		n.waitAfterStorageFailure(ctx, err, delay)
+		delay = min(2*delay, maxRestartDelay)
+	}
+	return nil
+}
+
+// runEngine runs one engine and prepares the directory for the next.
+func (n *Node) runEngine(ctx context.Context, directory *storage.Directory) error {
+	manifest, err := n.loadManifest(directory)
+	if err != nil {
+		return err
+	}
+	n.setCluster(manifest.Cluster)
+	err = newEngine(n, directory, manifest).run(ctx)
+	var change *identityChange
+	switch {
+	case errors.As(err, &change):
+		return n.adoptCluster(directory, manifest.Cluster, change.cluster)
+	case errors.Is(err, storage.ErrCorrupt):
+		manifest = &shardv1.Manifest{MemberName: n.name, Cluster: n.cluster.Load(), HasDiscardedData: true}
+		if writeErr := directory.WriteManifest(manifest); writeErr != nil {
+			return writeErr
+		}
+		return errors.Join(err, n.discardData(directory, err.Error()))
+	}
+	return err
+}
+
+// setCluster starts using cluster. A state machine of another epoch is reloaded.
+func (n *Node) setCluster(cluster *shardv1.Cluster) {
+	if previous := n.cluster.Swap(cluster); previous.Roster.Epoch != cluster.Roster.Epoch {
+		for _, replica := range n.replicas {
+			replica.needsRestore = replica.needsRestore || replica.position.Index > 0
+		}
+	}
+}
+
+// loadManifest reads the manifest, or replaces a missing or corrupt one.
+func (n *Node) loadManifest(directory *storage.Directory) (*shardv1.Manifest, error) {
+	manifest, err := directory.ReadManifest()
+	if err != nil && !errors.Is(err, storage.ErrCorrupt) {
+		return nil, err
+	}
+	if manifest == nil {
+		manifest = &shardv1.Manifest{MemberName: n.name, Cluster: n.cluster.Load(), HasDiscardedData: err != nil}
+		if err := n.discardData(directory, "the manifest is missing or corrupt"); err != nil {
+			return nil, err
+		}
+		return manifest, directory.WriteManifest(manifest)
+	}
+	cluster, bootstrap := manifest.Cluster, n.config.Bootstrap
+	if manifest.MemberName != n.name || cluster.ClusterId != bootstrap.ClusterID || int(cluster.ShardCount) != bootstrap.ShardCount {
+		return nil, fmt.Errorf("%w %q: it holds member %q of cluster %q with %d shards, expected member %q of cluster %q with %d shards",
+			errIncompatibleDirectory, n.config.DataDirectory, manifest.MemberName, cluster.ClusterId, cluster.ShardCount,
+			n.name, bootstrap.ClusterID, bootstrap.ShardCount)
+	}
+	return manifest, nil
+}
+
+func (n *Node) discardData(directory *storage.Directory, reason string) error {
+	path, err := directory.DiscardData()
+	if path != "" {
+		n.logger.Warn("discarded the logs and snapshots; peers will supply them", "reason", reason, "moved_to", path)
+	}
+	return err
+}
+
+func (n *Node) getReplica(shardIndex int) (*replica, error) {
+	if shardIndex < 0 || shardIndex >= len(n.replicas) {
+		return nil, newInvalidArgumentError("shard index %d is outside 0 to %d", shardIndex, len(n.replicas)-1)
+	}
+	return n.replicas[shardIndex], nil
+}

@@ -1,0 +1,241 @@
+package raftnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+)
+
+func TestEveryNodeAcceptsWritesAndReads(t *testing.T) {
+	for _, memberCount := range []int{1, 2, 3, 5} {
+		t.Run(fmt.Sprintf("%d members", memberCount), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, clusterOptions{memberCount: memberCount})
+			for _, n := range c.nodes {
+				c.write(n, 10)
+				c.verify(c.nodes...)
+			}
+		})
+	}
+}
+
+func TestPowerLossOnAllNodesKeepsSavedWrites(t *testing.T) {
+	for _, memberCount := range []int{1, 3, 5} {
+		t.Run(fmt.Sprintf("%d members", memberCount), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, clusterOptions{memberCount: memberCount, snapshotThreshold: 8 << 10})
+			stopLoad := c.startLoad(8)
+			for range 4 {
+				c.write(c.nodes[0], 50)
+				c.crash(c.nodes...)
+				c.start(c.nodes...)
+			}
+			stopLoad()
+			c.verify(c.nodes...)
+		})
+	}
+}
+
+func TestWritesContinueAfterLeaderCrash(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	stopLoad := c.startLoad(8)
+	leader := c.waitForLeader(0, c.nodes...)
+	c.write(leader, 20)
+	c.crash(leader)
+	c.write(c.getOtherNodes(leader)[0], 20)
+	c.start(leader)
+	stopLoad()
+	c.verify(c.nodes...)
+}
+
+// An isolated leader is what its peers see of a paused one: its old messages arrive late.
+func TestDeposedLeaderNeitherSavesNorServes(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{})
+	oldLeader := c.waitForLeader(0, c.nodes...)
+	c.write(oldLeader, 5)
+	c.partition(oldLeader)
+	c.requireNotServing(oldLeader)
+	writeTime := time.Now()
+	c.write(c.waitForLeader(0, c.getOtherNodes(oldLeader)...), 5)
+	require.True(t, oldLeader.getProcess().ShardStatus(0).LastQuorumContact.Before(writeTime))
+	c.network.heal()
+	c.verify(c.nodes...)
+	require.True(t, oldLeader.getProcess().ShardStatus(0).LastQuorumContact.After(writeTime))
+}
+
+func TestLeadersAreBalanced(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 6})
+	c.crash(c.nodes[0])
+	c.write(c.nodes[1], 1)
+	c.start(c.nodes[0])
+	for shardIndex := range 6 {
+		c.waitForLeader(shardIndex, c.nodes[shardIndex%3])
+	}
+}
+
+func TestRankVotersSpreadsSecondChoices(t *testing.T) {
+	voterIDs := []uint64{7, 2, 4}
+	require.Equal(t, []uint64{2, 4, 7}, rankVoters(voterIDs, 0))
+	require.Equal(t, []uint64{4, 7, 2}, rankVoters(voterIDs, 1))
+	require.Equal(t, []uint64{2, 7, 4}, rankVoters(voterIDs, 3))
+	require.Equal(t, []uint64{7}, rankVoters(voterIDs[:1], 5))
+}
+
+func TestShutdownTransfersLeadership(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 1})
+	leader := c.waitForLeader(0, c.nodes[0])
+	c.waitUntilPeersReady(leader)
+	term := leader.getProcess().ShardStatus(0).Term
+	c.stop(leader)
+	require.Greater(t, max(c.nodes[1].getProcess().ShardStatus(0).Term, c.nodes[2].getProcess().ShardStatus(0).Term), term)
+	c.write(c.nodes[1], 1)
+}
+
+// waitUntilPeersReady waits until leader could transfer shard 0 to another node.
+func (c *testCluster) waitUntilPeersReady(leader *testNode) {
+	e := leader.getProcess().engine.Load()
+	c.waitUntil(func() error {
+		successorIDs := make(chan uint64, 1)
+		e.post(func() { successorIDs <- e.groups[0].chooseSuccessor(true) })
+		if <-successorIDs == 0 {
+			return fmt.Errorf("%s has no successor", leader.member.Name)
+		}
+		return nil
+	})
+}
+
+func TestSnapshotsBoundTheDiskAndRestoreALaggingFollower(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 1, snapshotThreshold: 1 << 10})
+	c.crash(c.nodes[2])
+	leader := c.waitForLeader(0, c.nodes[:2]...)
+	lagIndex := leader.getProcess().ShardStatus(0).CommitIndex + 10
+	c.waitUntil(func() error {
+		c.write(leader, 20)
+		if firstIndex := getFirstIndex(leader.getProcess().engine.Load().groups[0]); firstIndex <= lagIndex {
+			return fmt.Errorf("the log starts at index %d, expected above %d", firstIndex, lagIndex)
+		}
+		return nil
+	})
+	c.start(c.nodes[2])
+	c.verify(c.nodes...)
+	for _, n := range c.nodes {
+		c.waitUntil(func() error {
+			if names, err := n.disk.List(dataDirectory + "/data/snapshots"); err != nil || len(names) != 1 {
+				return errors.Join(fmt.Errorf("%s has snapshots %q, expected one", n.member.Name, names), err)
+			}
+			return nil
+		})
+	}
+}
+
+func TestInvalidProposalsAreNotSaved(t *testing.T) {
+	t.Parallel()
+	process := startTestCluster(t, clusterOptions{memberCount: 1}).nodes[0].getProcess()
+	for expected, call := range map[string]struct{ shardIndex, size int }{
+		"shard index 2 is outside 0 to 1": {2, 8},
+		"shard index -1":                  {-1, 8},
+		"command has 0 bytes":             {0, 0},
+		"command has 8388609 bytes":       {0, MaxCommandSize + 1},
+	} {
+		_, err := process.Propose(t.Context(), call.shardIndex, make([]byte, call.size))
+		require.ErrorIs(t, err, ErrNotSaved)
+		require.ErrorIs(t, err, ErrInvalidArgument)
+		require.ErrorContains(t, err, expected)
+	}
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := process.Propose(canceled, 0, make([]byte, 8))
+	require.ErrorIs(t, err, ErrNotSaved)
+}
+
+func TestLargestCommandsReplicate(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 1})
+	var attemptCount byte
+	for _, n := range c.nodes {
+		// On a slow machine, an attempt can exceed commitTimeout.
+		c.waitUntil(func() error {
+			attemptCount++
+			command := make([]byte, MaxCommandSize)
+			command[0] = attemptCount
+			_, err := n.getProcess().Propose(t.Context(), 0, command)
+			return err
+		})
+	}
+	c.verify(c.nodes...)
+}
+
+func TestPendingProposalsAreBounded(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, clusterOptions{})
+	c.start(c.nodes[0])
+	c.waitForReason(c.nodes[0], "cannot prove yet")
+	process := c.nodes[0].getProcess()
+	var calls sync.WaitGroup
+	var notSavedCount, overloadedCount atomic.Int64
+	const callCount = MaxPendingProposalCount + 10
+	calls.Add(callCount)
+	for range callCount {
+		process.ProposeAsync(0, make([]byte, 8), func(_ Result, err error) {
+			defer calls.Done()
+			if errors.Is(err, ErrNotSaved) {
+				notSavedCount.Add(1)
+			}
+			if errors.Is(err, ErrOverloaded) {
+				overloadedCount.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	require.EqualValues(t, callCount, notSavedCount.Load())
+	require.EqualValues(t, 10, overloadedCount.Load())
+	require.Zero(t, process.replicas[0].pendingProposalBytes.Load())
+}
+
+func TestMetricsShowTheLeader(t *testing.T) {
+	t.Parallel()
+	registry := prometheus.NewRegistry()
+	startTestCluster(t, clusterOptions{memberCount: 1, configure: func(_ *testNode, config *Config) { config.Registerer = registry }})
+	families, err := registry.Gather()
+	require.NoError(t, err)
+	leaderCount := 0.0
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			if family.GetName() == "fathom_raft_leader" {
+				leaderCount += metric.GetGauge().GetValue()
+			}
+		}
+	}
+	require.EqualValues(t, 2, leaderCount)
+}
+
+func TestBootstrapValidation(t *testing.T) {
+	for expected, edit := range map[string]func(*Bootstrap){
+		"cluster_id is empty":          func(b *Bootstrap) { b.ClusterID = "" },
+		"shard_count 257":              func(b *Bootstrap) { b.ShardCount = 257 },
+		"members is empty":             func(b *Bootstrap) { b.Members = nil },
+		"member name is empty":         func(b *Bootstrap) { b.Members[1].Name = "" },
+		`conflicts with member "a"`:    func(b *Bootstrap) { b.Members[1].Name = "a" },
+		`peer_address "10.0.0.1:7"`:    func(b *Bootstrap) { b.Members[1].PeerAddress = "10.0.0.1:7" },
+		`peer_address "0.0.0.0:7"`:     func(b *Bootstrap) { b.Members[1].PeerAddress = "0.0.0.0:7" },
+		`peer_address "example.com:7"`: func(b *Bootstrap) { b.Members[1].PeerAddress = "example.com:7" },
+		"metadata has 4097 bytes":      func(b *Bootstrap) { b.Members[1].Metadata = make([]byte, MaxMetadataSize+1) },
+	} {
+		bootstrap := Bootstrap{ClusterID: "c", ShardCount: 1, Members: []Member{{Name: "a", PeerAddress: "10.0.0.1:7"}, {Name: "b", PeerAddress: "10.0.0.2:7"}}}
+		require.NoError(t, bootstrap.Validate())
+		edit(&bootstrap)
+		require.ErrorContains(t, bootstrap.Validate(), expected)
+	}
+}

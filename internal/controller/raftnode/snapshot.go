@@ -1,0 +1,140 @@
+package raftnode
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/controller/raftnode/storage"
+)
+
+// maxReplayDuration bounds the time that a restart spends on one shard's log, however small its entries are.
+const maxReplayDuration = 4 * time.Second
+
+type snapshotState struct {
+	// current is the most recent snapshot. Its file is durable, and its record
+	// is written or queued. Its target is immutable.
+	current *shardv1.Snapshot
+	// logSize is the size in bytes of the committed entries after the last capture.
+	logSize uint64
+	// applyDuration is the time that the state machine has taken for those entries.
+	applyDuration time.Duration
+	// isRequested is set if a follower needs a more recent snapshot.
+	isRequested bool
+	isSendingTo map[uint64]bool
+}
+
+// newRaftSnapshot returns the library's form of snapshot, with the record as its data.
+func newRaftSnapshot(snapshot *shardv1.Snapshot) *raftpb.Snapshot {
+	return &raftpb.Snapshot{
+		Data: mustEncode(snapshot.MarshalVT()),
+		Metadata: &raftpb.SnapshotMetadata{
+			Index: new(snapshot.Index), Term: new(snapshot.Term), ConfState: newConfState(snapshot.State.Configuration),
+		},
+	}
+}
+
+// resetToSnapshot makes snapshot the whole history of the group.
+func (g *group) resetToSnapshot(snapshot *shardv1.Snapshot) {
+	snapshot.State = normalizeState(snapshot.State, g.engine.node.cluster.Load(), g.index)
+	g.snapshots.current, g.snapshots.logSize = snapshot, 0
+	g.state = snapshot.State
+	g.dispatched = entryID{snapshot.Term, snapshot.Index}
+	g.lastEntry = g.dispatched
+	if roster := snapshot.State.Roster; roster != nil {
+		g.engine.observeRoster(roster)
+	}
+	g.applier.enqueue(applyTask{action: func() error { return g.applier.restoreSnapshot(snapshot) }})
+}
+
+// installSnapshot adopts a received snapshot that Raft has accepted.
+func (g *group) installSnapshot(accepted *raftpb.Snapshot) {
+	snapshot := new(shardv1.Snapshot)
+	mustSucceed(snapshot.UnmarshalVT(accepted.Data))
+	g.logger.Info("installing a snapshot from the leader", "index", snapshot.Index, "size", snapshot.File.Size)
+	g.resetToSnapshot(snapshot)
+	// The snapshot may include any of these proposals.
+	g.abandonSubmittedProposals(time.Now())
+}
+
+// removeSnapshotFile deletes the file after any queued restore has read it.
+func (g *group) removeSnapshotFile(snapshot *shardv1.Snapshot) {
+	if snapshot.File == nil {
+		return
+	}
+	e := g.engine
+	g.applier.enqueue(applyTask{action: func() error {
+		e.tasks.Go(func() { e.store.RemoveSnapshot(snapshot.File) })
+		return nil
+	}})
+}
+
+// capturedSnapshot is a snapshot that has no file yet.
+type capturedSnapshot struct {
+	snapshot *shardv1.Snapshot
+	// encode is nil if the state machine was ahead of the log.
+	encode SnapshotFunc
+}
+
+// captureSnapshot captures the state at the last dispatched entry, and calls
+// onCaptured from the applier, unless the engine stops first.
+func (g *group) captureSnapshot(onCaptured func(capturedSnapshot)) {
+	captured := capturedSnapshot{snapshot: &shardv1.Snapshot{Index: g.dispatched.index, Term: g.dispatched.term, State: g.state}}
+	g.applier.enqueue(applyTask{action: func() error {
+		if g.replica.position.Index == captured.snapshot.Index {
+			captured.encode = g.replica.stateMachine.Snapshot()
+		}
+		onCaptured(captured)
+		return nil
+	}})
+}
+
+// startSnapshotIfDue writes at most one snapshot at a time on a node. A log may
+// grow as large as the last snapshot, which bounds write amplification at 2.
+func (g *group) startSnapshotIfDue() {
+	e, state := g.engine, &g.snapshots
+	threshold := max(e.node.config.SnapshotThreshold, state.current.GetFile().GetSize())
+	// Members differ by up to a quarter, so that a quorum's disks are not busy together.
+	threshold += threshold / 32 * (e.selfID % 8)
+	if e.isWritingSnapshot || !state.isRequested && state.logSize < threshold && state.applyDuration < maxReplayDuration {
+		return
+	}
+	e.isWritingSnapshot, state.isRequested, state.logSize, state.applyDuration = true, false, 0, 0
+	g.captureSnapshot(func(captured capturedSnapshot) { e.tasks.Go(func() { g.writeSnapshot(captured) }) })
+}
+
+// writeSnapshot runs in its own goroutine.
+func (g *group) writeSnapshot(captured capturedSnapshot) {
+	e := g.engine
+	if captured.encode != nil {
+		startTime := time.Now()
+		file, err := e.store.CreateSnapshot(captured.encode)
+		if err != nil {
+			e.stop(fmt.Errorf("write a snapshot of shard %d: %w", g.index, err))
+			return
+		}
+		captured.snapshot.File = file
+		e.node.metrics.snapshotDuration.Observe(time.Since(startTime).Seconds())
+	}
+	e.post(func() {
+		e.isWritingSnapshot = false
+		g.compactLog(captured.snapshot)
+	})
+}
+
+// compactLog replaces the stored entries up to snapshot. Memory keeps the last
+// of them, so that a lagging follower needs no transfer.
+func (g *group) compactLog(snapshot *shardv1.Snapshot) {
+	previous := g.snapshots.current
+	if snapshot.File == nil || snapshot.Index <= previous.Index {
+		g.removeSnapshotFile(snapshot)
+		return
+	}
+	g.snapshots.current = snapshot
+	g.enqueueWrite(storage.Update{Snapshot: snapshot, MustSync: true}, func() {
+		g.log.discardEntries(snapshot.Index, g.engine.node.config.SnapshotThreshold/2)
+		g.removeSnapshotFile(previous)
+	})
+}

@@ -1,0 +1,157 @@
+package raftnode
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/network/wire"
+)
+
+// inboundStream is the connection on which one peer sends.
+type inboundStream struct {
+	conn *wire.Conn
+	// done is closed after its last message has been posted.
+	done chan struct{}
+}
+
+// serveConnection handles an accepted connection until it or the engine ends.
+func (e *engine) serveConnection(conn *wire.Conn) {
+	if !e.beginTask() {
+		return
+	}
+	defer e.tasks.Done()
+	defer closeWhenDone(e.ctx, conn)()
+	if err := e.handleInbound(conn); err != nil && e.ctx.Err() == nil {
+		e.node.logger.Debug("inbound peer connection ended", "peer", conn.Peer.Name, "error", err)
+	}
+}
+
+func (e *engine) handleInbound(conn *wire.Conn) error {
+	hello := new(shardv1.Hello)
+	if err := conn.ReadMessageWithTimeout(hello, peerTimeout); err != nil {
+		return err
+	}
+	refusal := e.checkHello(conn, hello)
+	// A refused peer gets the reply too: it may learn its removal or a new epoch.
+	if err := conn.WriteMessageWithTimeout(e.newHello(hello.SenderId, nil), peerTimeout); err != nil || refusal != nil {
+		return errors.Join(refusal, err)
+	}
+	if hello.SnapshotOffer != nil {
+		return e.receiveSnapshot(conn, hello.SnapshotOffer)
+	}
+	stream := &inboundStream{conn: conn, done: make(chan struct{})}
+	defer close(stream.done)
+	e.replaceInboundStream(hello.SenderId, stream)
+	e.post(e.startRejoinRounds)
+
+	ctx, cancel := context.WithCancel(e.ctx)
+	var statusWriter sync.WaitGroup
+	defer statusWriter.Wait()
+	defer cancel()
+	defer conn.Close()
+	statusWriter.Go(func() { e.writePeerStatus(ctx, conn, hello.SenderId) })
+	return e.readBatches(conn, hello.SenderId)
+}
+
+// replaceInboundStream ends the sender's previous stream, which keeps its messages in order.
+func (e *engine) replaceInboundStream(senderID uint64, stream *inboundStream) {
+	e.mutex.Lock()
+	previous := e.inboundStreams[senderID]
+	e.inboundStreams[senderID] = stream
+	e.mutex.Unlock()
+	if previous != nil {
+		previous.conn.Close()
+		<-previous.done
+	}
+}
+
+func (e *engine) startRejoinRounds() {
+	for _, g := range e.groups {
+		g.startRejoinRound()
+	}
+}
+
+// writePeerStatus closes conn when a write fails or the peer is no longer a member.
+func (e *engine) writePeerStatus(ctx context.Context, conn *wire.Conn, peerID uint64) {
+	defer conn.Close()
+	ticker := time.NewTicker(peerStatusInterval)
+	defer ticker.Stop()
+	for findMemberByID(e.getRoster(), peerID) != nil {
+		if conn.WriteMessageWithTimeout(&shardv1.PeerStatus{IsReady: e.isReady.Load()}, peerTimeout) != nil {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+// readBatches needs no backpressure: the sender's limits on unacknowledged
+// appends and pending proposals bound what it can have in the event queue.
+func (e *engine) readBatches(conn *wire.Conn, senderID uint64) error {
+	if err := conn.SetReadDeadline(time.Time{}); err != nil {
+		return err
+	}
+	for {
+		batch, err := e.readBatch(conn, senderID)
+		if err != nil {
+			return err
+		}
+		delayAcknowledgements(conn)
+		messages := make([]peerMessage, len(batch.Envelopes))
+		for i, envelope := range batch.Envelopes {
+			if messages[i], err = e.decodeEnvelope(envelope); err != nil {
+				return err
+			}
+		}
+		e.post(func() {
+			for _, message := range messages {
+				e.groups[message.shardIndex].receive(senderID, message)
+			}
+		})
+	}
+}
+
+// delayAcknowledgements makes TCP acknowledge every second segment instead of each
+// one, as it does on a connection that carries no replies. The kernel resets the option.
+func delayAcknowledgements(conn *wire.Conn) {
+	if socket, ok := conn.NetConn().(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			// A failure costs only packets.
+			_ = raw.Control(func(descriptor uintptr) {
+				_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+			})
+		}
+	}
+}
+
+// readBatch returns the next batch, which it reassembles if it is fragmented.
+func (e *engine) readBatch(conn *wire.Conn, senderID uint64) (*shardv1.Batch, error) {
+	var fragments [][]byte
+	for len(fragments)*fragmentSize < peerProtocol.MaxFrameSize {
+		batch := new(shardv1.Batch)
+		if err := conn.ReadMessage(batch); err != nil || batch.Fragment == nil {
+			return batch, err
+		}
+		e.post(func() {
+			if p := e.peers[senderID]; p != nil {
+				p.isSendingFragments = true
+			}
+		})
+		if fragments = append(fragments, batch.Fragment); batch.IsLastFragment {
+			whole := new(shardv1.Batch)
+			return whole, whole.UnmarshalVT(bytes.Join(fragments, nil))
+		}
+	}
+	return nil, fmt.Errorf("fragmented batch exceeds the limit of %d bytes", peerProtocol.MaxFrameSize)
+}

@@ -1,0 +1,94 @@
+package analysis
+
+import (
+	"time"
+
+	"fathom.example/fathom/internal/harness/bench/plan"
+	"fathom.example/fathom/internal/harness/bench/record"
+	"fathom.example/fathom/internal/harness/bench/stats"
+	"fathom.example/fathom/internal/harness/checker"
+	"fathom.example/fathom/internal/harness/history"
+)
+
+// minimumDeniedPeriod is how long a probe must have sent in vain for its revocation to count as observed.
+const minimumDeniedPeriod = 100 * time.Millisecond
+
+var probeFigures = map[plan.ProbeKind]string{
+	plan.ProbeBoot: FigureBoot, plan.ProbeOffload: FigureOffload,
+	plan.ProbeRevocation: FigureRevocation, plan.ProbeOffloadedRevocation: FigureRevocation,
+}
+
+type probeResult struct {
+	latency time.Duration
+	// wasDirect is set for a revocation whose last packet before the due time was delivered directly.
+	wasDirect bool
+}
+
+func measureProbe(probe record.Probe, trace *checker.FlowTrace) probeResult {
+	switch probe.Kind {
+	case plan.ProbeBoot:
+		return probeResult{latency: measureBoot(probe, trace)}
+	case plan.ProbeOffload:
+		return probeResult{latency: measureOffload(trace)}
+	default:
+		return measureRevocation(probe, trace)
+	}
+}
+
+// packetCounts holds the packets of one probe.
+type packetCounts struct{ sent, delivered int }
+
+// explainInfiniteLatency returns a key of Result.InfiniteProbes.
+func explainInfiniteLatency(probe record.Probe, packets packetCounts) string {
+	cause := "timed out"
+	switch {
+	case probe.Refused:
+		cause = "change refused"
+	case packets.sent == 0:
+		cause = "no packet sent"
+	case packets.delivered == 0:
+		cause = "no packet delivered"
+	}
+	return probeFigures[probe.Kind] + ": " + cause
+}
+
+// measureBoot returns the time until the first reply from the booted port. Replies from other
+// holders of its address do not count.
+func measureBoot(probe record.Probe, trace *checker.FlowTrace) time.Duration {
+	latency := stats.Infinite
+	for _, delivery := range trace.Deliveries {
+		if delivery.Send.Reply && delivery.Send.Sender.PortID == probe.PortID {
+			latency = min(latency, max(0, time.Duration(delivery.Time-probe.DueTime)))
+		}
+	}
+	return latency
+}
+
+// measureOffload returns the time from the first packet to the first direct delivery.
+func measureOffload(trace *checker.FlowTrace) time.Duration {
+	latency := stats.Infinite
+	for _, delivery := range trace.Deliveries {
+		if delivery.Path == history.PathDirect && len(trace.Sends) > 0 {
+			latency = min(latency, time.Duration(delivery.Time-trace.Sends[0].Time))
+		}
+	}
+	return latency
+}
+
+// measureRevocation returns the time until the last delivery. It is infinite if the flow was
+// never delivered, or was still being delivered at its end.
+func measureRevocation(probe record.Probe, trace *checker.FlowTrace) (result probeResult) {
+	var lastDeliveryTime int64
+	for _, delivery := range trace.Deliveries {
+		lastDeliveryTime = max(lastDeliveryTime, delivery.Time)
+		if delivery.Time <= probe.DueTime {
+			result.wasDirect = delivery.Path == history.PathDirect
+		}
+	}
+	result.latency = max(0, time.Duration(lastDeliveryTime-probe.DueTime))
+	if lastDeliveryTime == 0 || len(trace.Sends) == 0 ||
+		trace.Sends[len(trace.Sends)-1].Time < max(lastDeliveryTime, probe.DueTime)+int64(minimumDeniedPeriod) {
+		result.latency = stats.Infinite
+	}
+	return result
+}

@@ -1,0 +1,178 @@
+package analysis
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fathom.example/fathom/internal/harness/bench/record"
+	"fathom.example/fathom/internal/harness/bench/stats"
+	"fathom.example/fathom/internal/harness/checker"
+	"fathom.example/fathom/internal/harness/history"
+)
+
+const (
+	// BinLength is the resolution of Timeline.Traffic.
+	BinLength = 100 * time.Millisecond
+	// longFlowDuration is the shortest flow in Traffic.HeavyGatewayByteShare.
+	longFlowDuration = 30 * time.Second
+)
+
+// TrafficBin counts the tenant traffic of one BinLength. Bytes are those delivered.
+type TrafficBin struct {
+	SentPackets, DirectPackets, GatewayBytes, DirectBytes int64
+}
+
+// trafficTotals sums flows. Packets and bytes are those of the measured period.
+type trafficTotals struct {
+	flowCount, pathChangeCount, maxPathChanges int
+	sentPackets, deliveredPackets              int64
+	gatewayBytes, directBytes                  int64
+	// firstDirect has one element per offloaded flow.
+	firstDirect []stats.Sample
+}
+
+func (t *trafficTotals) add(other *trafficTotals) {
+	t.flowCount += other.flowCount
+	t.pathChangeCount += other.pathChangeCount
+	t.maxPathChanges = max(t.maxPathChanges, other.maxPathChanges)
+	t.sentPackets += other.sentPackets
+	t.deliveredPackets += other.deliveredPackets
+	t.gatewayBytes += other.gatewayBytes
+	t.directBytes += other.directBytes
+	t.firstDirect = append(t.firstDirect, other.firstDirect...)
+}
+
+func (t *trafficTotals) summarize(duration time.Duration) *TrafficFigures {
+	return &TrafficFigures{
+		PacketsPerSecond:     float64(t.sentPackets) / duration.Seconds(),
+		DeliveredShare:       divide(t.deliveredPackets, t.sentPackets),
+		GatewayByteShare:     divide(t.gatewayBytes, t.gatewayBytes+t.directBytes),
+		OffloadedFlowShare:   divide(len(t.firstDirect), t.flowCount),
+		PathChangesPerMinute: float64(t.pathChangeCount) / duration.Minutes(),
+		MaxPathChanges:       t.maxPathChanges,
+		FirstDirect:          stats.NewSeries(t.firstDirect).Summarize(0, duration),
+	}
+}
+
+// trafficCollector sums the flows of the traffic classes. addFlow is safe for concurrent use.
+type trafficCollector struct {
+	run *record.Run
+	// bins is updated atomically.
+	bins []TrafficBin
+
+	mutex     sync.Mutex
+	classes   []trafficTotals
+	longHeavy trafficTotals
+	// gaps holds the runs of lost packets; Due is the time of the first.
+	gaps []stats.Sample
+}
+
+func newTrafficCollector(run *record.Run) *trafficCollector {
+	return &trafficCollector{run: run, bins: make([]TrafficBin, run.Duration/BinLength), classes: make([]trafficTotals, len(run.Classes))}
+}
+
+// findBin returns nil for a time outside the measured period.
+func (c *trafficCollector) findBin(time int64) *TrafficBin {
+	if index := (time - c.run.StartTime) / int64(BinLength); time >= c.run.StartTime && index < int64(len(c.bins)) {
+		return &c.bins[index]
+	}
+	return nil
+}
+
+func (c *trafficCollector) addFlow(classIndex int, trace *checker.FlowTrace) {
+	if len(trace.Sends) == 0 {
+		return
+	}
+	flow, size := trafficTotals{flowCount: 1, pathChangeCount: trace.PathChangeCount, maxPathChanges: trace.PathChangeCount}, int64(trace.Flow.Size)
+	for _, send := range trace.Sends {
+		if bin := c.findBin(send.Time); bin != nil {
+			flow.sentPackets++
+			atomic.AddInt64(&bin.SentPackets, 1)
+		}
+	}
+	for _, delivery := range trace.Deliveries {
+		bin := c.findBin(delivery.Time)
+		if bin == nil {
+			continue
+		}
+		flow.deliveredPackets++
+		if delivery.Path == history.PathDirect {
+			flow.directBytes += size
+			atomic.AddInt64(&bin.DirectBytes, size)
+			atomic.AddInt64(&bin.DirectPackets, 1)
+		} else {
+			flow.gatewayBytes += size
+			atomic.AddInt64(&bin.GatewayBytes, size)
+		}
+	}
+	firstSendTime, lastSendTime := trace.Sends[0].Time, trace.Sends[len(trace.Sends)-1].Time
+	if latency := measureOffload(trace); latency != stats.Infinite {
+		flow.firstDirect = []stats.Sample{{Due: max(0, time.Duration(firstSendTime-c.run.StartTime)), Latency: latency}}
+	}
+	class := c.run.Classes[classIndex]
+	var gaps []stats.Sample
+	if class.MeasureGaps {
+		gaps = findGaps(trace, c.run.StartTime)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.classes[classIndex].add(&flow)
+	c.gaps = append(c.gaps, gaps...)
+	if class.Heavy && time.Duration(lastSendTime-firstSendTime) >= longFlowDuration {
+		c.longHeavy.add(&flow)
+	}
+}
+
+// findGaps returns, for each run of lost requests, the time from the first until the next one that
+// was delivered was sent, or until the flow ended.
+func findGaps(trace *checker.FlowTrace, startTime int64) (gaps []stats.Sample) {
+	isDelivered := map[uint32]bool{}
+	for _, delivery := range trace.Deliveries {
+		isDelivered[delivery.Send.Sequence] = true
+	}
+	var gapStart int64
+	for index, send := range trace.Sends {
+		if gapStart != 0 && (isDelivered[send.Sequence] || index == len(trace.Sends)-1) {
+			gaps = append(gaps, stats.Sample{Due: time.Duration(gapStart - startTime), Latency: time.Duration(send.Time - gapStart)})
+			gapStart = 0
+		} else if gapStart == 0 && !isDelivered[send.Sequence] {
+			gapStart = send.Time
+		}
+	}
+	return gaps
+}
+
+func (c *trafficCollector) summarize() (Traffic, map[string]*TrafficFigures) {
+	var total trafficTotals
+	classes := map[string]*TrafficFigures{}
+	for index, class := range c.run.Classes {
+		total.add(&c.classes[index])
+		classes[class.Name] = c.classes[index].summarize(c.run.Duration)
+	}
+	traffic := Traffic{
+		TrafficFigures:        *total.summarize(c.run.Duration),
+		HeavyGatewayByteShare: c.longHeavy.summarize(c.run.Duration).GatewayByteShare, HeavyFlowCount: c.longHeavy.flowCount,
+	}
+	for _, bin := range c.bins {
+		rate := bin.GetGatewayPacketsPerSecond()
+		traffic.PeakGatewayPacketsPerSecond = max(traffic.PeakGatewayPacketsPerSecond, rate)
+		if c.run.GatewayCapacity > 0 && rate > c.run.GatewayCapacity {
+			traffic.GatewayOverloadMilliseconds += stats.ToMilliseconds(BinLength)
+		}
+	}
+	sampleCount, flowCount, ruleCount := 0, 0, 0
+	for _, sample := range c.run.Fleet {
+		if c.findBin(sample.Time) != nil {
+			sampleCount, flowCount, ruleCount = sampleCount+1, flowCount+sample.FlowCount, ruleCount+sample.DirectRuleCount
+			traffic.MaxDirectRulesPerHost = max(traffic.MaxDirectRulesPerHost, sample.MaxDirectRulesPerHost)
+		}
+	}
+	traffic.ConcurrentFlows, traffic.DirectRulesPerHost = divide(flowCount, sampleCount), divide(ruleCount, sampleCount*c.run.HostCount)
+	return traffic, classes
+}
+
+// GetGatewayPacketsPerSecond returns the rate that was offered to the gateways: all packets but those delivered directly.
+func (b TrafficBin) GetGatewayPacketsPerSecond() float64 {
+	return float64(max(0, b.SentPackets-b.DirectPackets)) / BinLength.Seconds()
+}

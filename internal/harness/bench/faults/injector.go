@@ -1,0 +1,159 @@
+// Package faults applies the faults of a plan to processes and simulated hosts, and reads
+// the faults that someone else applied from a file.
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/harness/bench/plan"
+	"fathom.example/fathom/internal/harness/bench/record"
+	"fathom.example/fathom/internal/harness/bench/target"
+	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
+)
+
+const (
+	// recoveryTimeout bounds the time until a restarted process is ready.
+	recoveryTimeout = 90 * time.Second
+	// maxNamedTargets is the number of targets that a description of a fault lists.
+	maxNamedTargets = 5
+)
+
+var historyKinds = map[workload.Keyword]simv1.FaultKind{
+	workload.FaultKill:              simv1.FaultKind_FAULT_KIND_KILL,
+	workload.FaultStop:              simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP,
+	workload.FaultPause:             simv1.FaultKind_FAULT_KIND_PAUSE,
+	workload.FaultPartition:         simv1.FaultKind_FAULT_KIND_PARTITION,
+	workload.FaultPartitionInbound:  simv1.FaultKind_FAULT_KIND_PARTITION,
+	workload.FaultPartitionOutbound: simv1.FaultKind_FAULT_KIND_PARTITION,
+	workload.FaultLoss:              simv1.FaultKind_FAULT_KIND_LOSS,
+	workload.FaultDuplicate:         simv1.FaultKind_FAULT_KIND_DUPLICATION,
+	workload.FaultDelay:             simv1.FaultKind_FAULT_KIND_DELAY,
+	workload.FaultRollback:          simv1.FaultKind_FAULT_KIND_DISK_ROLLBACK,
+	workload.FaultWipe:              simv1.FaultKind_FAULT_KIND_DISK_WIPE,
+}
+
+var historyRoles = map[workload.Keyword]simv1.Role{
+	workload.RoleController: simv1.Role_ROLE_CONTROLLER,
+	workload.RoleFrontend:   simv1.Role_ROLE_FRONTEND,
+	workload.RoleGateway:    simv1.Role_ROLE_GATEWAY,
+	workload.RoleSimhost:    simv1.Role_ROLE_SIMHOST,
+}
+
+// Injector applies faults. A process or host has one fault at a time: a fault leaves out
+// the targets that have not yet recovered from an earlier one. A random fault also leaves
+// out the controllers whose disks could hold the last copy of an acknowledged write.
+type Injector struct {
+	Target *target.Target
+	// Cluster is needed for faults of processes, and Network for those of their packets.
+	Cluster *devcluster.Cluster
+	Network *Network
+	History *history.Writer
+	// Logf announces each fault, except the random ones of hosts.
+	Logf func(format string, arguments ...any)
+
+	mutex sync.Mutex
+	// affected holds the names of the targets that have a fault, and lostDisks those of the controllers among them that lost their disks.
+	affected, lostDisks map[string]bool
+}
+
+// NeedsCluster reports whether fault affects a process, which is possible only in a local cluster.
+func NeedsCluster(fault plan.Fault) bool {
+	return fault.Role != workload.RoleHost && fault.Kind != workload.FaultCutControl
+}
+
+// NeedsNetwork reports whether fault affects the packets of a process.
+func NeedsNetwork(fault plan.Fault) bool {
+	return NeedsCluster(fault) && getImpairment(fault) != impairment{}
+}
+
+// Run applies each fault at origin plus its time, and returns when all are undone and their targets are ready.
+func (i *Injector) Run(ctx context.Context, origin time.Time, faults []plan.Fault) ([]record.Fault, error) {
+	i.affected, i.lostDisks = map[string]bool{}, map[string]bool{}
+	applied, errs := make([]record.Fault, len(faults)), make([]error, len(faults))
+	var running sync.WaitGroup
+	for index, fault := range faults {
+		if notify.Sleep(ctx, time.Until(origin.Add(fault.At))) != nil {
+			break
+		}
+		running.Go(func() { applied[index], errs[index] = i.apply(ctx, fault) })
+	}
+	running.Wait()
+	return slices.DeleteFunc(applied, func(fault record.Fault) bool { return fault.StartTime == 0 }), errors.Join(errs...)
+}
+
+// apply returns the zero record if all targets already have a fault.
+func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, error) {
+	if fault.Role == workload.RoleSimhost && fault.Kind == workload.FaultCutControl {
+		fault.Role, fault.Targets = workload.RoleHost, i.listHosts(fault.Targets)
+	}
+	names := i.acquireTargets(&fault)
+	defer i.releaseTargets(names)
+	if len(names) == 0 {
+		return record.Fault{}, nil
+	}
+	entry := record.Fault{Kind: fault.Kind, Role: fault.Role, Targets: describeTargets(names), StartTime: history.Now()}
+	if fault.Role != workload.RoleHost || !fault.IsRandom {
+		i.Logf("fault: %s of %s for %s", fault.Kind, entry.Targets, fault.Duration.Round(time.Millisecond))
+	}
+	var err error
+	if fault.Role == workload.RoleHost {
+		err = i.applyToHosts(ctx, fault)
+		entry.UndoTime = history.Now()
+	} else {
+		err = i.applyToProcesses(ctx, fault, names, &entry)
+	}
+	entry.EndTime = history.Now()
+	if err != nil {
+		return entry, fmt.Errorf("fault %s of %s at %s: %w", fault.Kind, entry.Targets, fault.At, err)
+	}
+	return entry, nil
+}
+
+// acquireTargets removes the affected targets from fault, marks the others as affected and returns their names.
+func (i *Injector) acquireTargets(fault *plan.Fault) (names []string) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	var targets []uint32
+	losesDisk := fault.Role == workload.RoleController && (fault.Kind == workload.FaultWipe || fault.Kind == workload.FaultRollback)
+	for _, number := range fault.Targets {
+		if losesDisk && fault.IsRandom && len(i.lostDisks) >= len(i.Target.ListByRole(inventory.Controller))/2 {
+			break
+		}
+		if name := fmt.Sprintf("%s-%d", fault.Role, number); !i.affected[name] {
+			i.affected[name] = true
+			if losesDisk {
+				i.lostDisks[name] = true
+			}
+			targets, names = append(targets, number), append(names, name)
+		}
+	}
+	fault.Targets = targets
+	return names
+}
+
+func (i *Injector) releaseTargets(names []string) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	for _, name := range names {
+		delete(i.affected, name)
+		delete(i.lostDisks, name)
+	}
+}
+
+func describeTargets(names []string) string {
+	if len(names) > maxNamedTargets {
+		return fmt.Sprintf("%s and %d others", names[0], len(names)-1)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,214 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/harness/bench/analysis"
+	"fathom.example/fathom/internal/harness/bench/faults"
+	"fathom.example/fathom/internal/harness/bench/load"
+	"fathom.example/fathom/internal/harness/bench/monitor"
+	"fathom.example/fathom/internal/harness/bench/record"
+	"fathom.example/fathom/internal/harness/bench/target"
+	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
+)
+
+const (
+	// drainPeriod lets the last packets arrive and the last versions be reported.
+	drainPeriod = 3 * time.Second
+	// recoveryTimeout bounds the wait for all hosts after the last fault.
+	recoveryTimeout = time.Minute
+	// callTimeout bounds a control call to all processes.
+	callTimeout = 15 * time.Second
+	// maxProfileDuration bounds a CPU profile, which otherwise covers the middle half of the run.
+	maxProfileDuration = 20 * time.Second
+)
+
+// getMinimumSamples returns the required sample count of each figure that w enables.
+func getMinimumSamples(w *workload.Workload) map[string]int {
+	return map[string]int{
+		analysis.FigureBoot:       min(w.Probes.MinimumSamples, w.Probes.Boots),
+		analysis.FigureRevocation: min(w.Probes.MinimumSamples, w.Probes.Revocations),
+		analysis.FigureOffload:    min(w.Probes.MinimumSamples, w.Probes.Offloads),
+		analysis.FigureVersion:    min(w.Probes.MinimumSamples, w.Probes.Boots+w.Probes.Revocations),
+	}
+}
+
+// measure runs the warm-up and the measured period, and collects the simulators' histories.
+// Once the load has started, a failure makes the run invalid but does not end it.
+func (r *runner) measure(ctx context.Context) error {
+	runtime.GC() // The load's garbage would otherwise be collected during the measurement.
+	if err := r.startRecording(ctx); err != nil {
+		return err
+	}
+	origin := r.selectOrigin()
+	r.record.StartTime = history.Now() + int64(time.Until(origin))
+	r.logf("warming up; the measured period is from %.3f to %.3f in Unix time",
+		float64(origin.UnixMilli())/1e3, float64(origin.Add(r.Workload.Duration).UnixMilli())/1e3)
+
+	// A status visits every host, so it is frequent only if a recovery is to be timed.
+	statusInterval := time.Second
+	if len(r.Workload.Faults.Timed) > 0 || r.ExternalFaults {
+		statusInterval /= 4
+	}
+	monitorContext, stopMonitors := context.WithCancel(ctx)
+	var monitors sync.WaitGroup
+	monitors.Go(func() {
+		r.record.Fleet = monitor.SampleFleet(monitorContext, r.target, statusInterval, r.newProgressLogger(origin))
+	})
+	monitors.Go(func() { r.record.Resources = monitor.SampleResources(monitorContext, r.target) })
+	monitors.Go(func() { r.driver.RunReads(monitorContext) })
+	if interval := r.Workload.Probes.WaitInterval; interval > 0 {
+		monitors.Go(func() { r.driver.RunWaits(monitorContext, interval) })
+	}
+	if r.cluster == nil {
+		monitors.Go(func() { monitor.SampleClocks(monitorContext, r.target, r.history) })
+	}
+	if r.ExternalFaults {
+		monitors.Go(func() { r.record.Outages = monitor.WatchReadiness(monitorContext, r.target.Processes) })
+	}
+	errs := r.runLoad(ctx, origin)
+	errs = append(errs, r.findExitedProcesses()...)
+	errs = append(errs, r.waitForFleet(ctx, recoveryTimeout, 0), callWithTimeout(ctx, r.driver.StopFlows))
+	drained := time.Now().Add(drainPeriod)
+	errs = append(errs, r.driver.ReadFinalState(ctx))
+	_ = callWithTimeout(ctx, r.saveMetrics) // A process that an external fault has destroyed has none.
+	_ = notify.Sleep(ctx, time.Until(drained))
+	stopMonitors()
+	monitors.Wait()
+	if errs = append(errs, r.fetchRecordings(ctx)); ctx.Err() != nil {
+		return ctx.Err()
+	}
+
+	for _, err := range errs {
+		if err != nil {
+			r.record.Failures = append(r.record.Failures, err.Error())
+		}
+	}
+	r.driver.FillRecord(r.record)
+	return nil
+}
+
+// selectOrigin returns the start of the measured period.
+func (r *runner) selectOrigin() time.Time {
+	earliest := time.Now().Add(load.FlowLead + r.Workload.Warmup)
+	delay := r.MeasurementStart.Sub(earliest)
+	if !r.MeasurementStart.IsZero() && delay < 0 {
+		r.logf("the state was loaded too late: the measured period starts %.1f s after --start-time", -delay.Seconds())
+	}
+	return earliest.Add(max(0, delay))
+}
+
+// callWithTimeout bounds a call to processes that a fault may have destroyed.
+func callWithTimeout(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+func (r *runner) saveMetrics(ctx context.Context) error {
+	return monitor.SaveEndpoint(ctx, r.target.Processes, "/metrics", filepath.Join(r.OutputDirectory, "metrics"), ".txt")
+}
+
+func (r *runner) startRecording(ctx context.Context) error {
+	return r.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
+		if r.cluster == nil {
+			if err := monitor.MeasureClock(ctx, simulator, r.history); err != nil {
+				return err
+			}
+		}
+		_, err := simulator.StartRecording(ctx, &simv1.StartRecordingRequest{Source: simulator.Name})
+		return err
+	})
+}
+
+// fetchRecordings stops all recordings before it copies any, so that they end together.
+func (r *runner) fetchRecordings(ctx context.Context) error {
+	r.logf("fetching the simulators' histories")
+	stopErrors := make([]error, len(r.target.Simulators))
+	_ = callWithTimeout(ctx, func(ctx context.Context) error {
+		return r.target.ForEachSimulator(func(index int, simulator *target.Simulator) error {
+			_, stopErrors[index] = simulator.StopRecording(ctx, &simv1.StopRecordingRequest{})
+			return nil
+		})
+	})
+	return r.target.ForEachSimulator(func(index int, simulator *target.Simulator) error {
+		if stopErrors[index] != nil {
+			return stopErrors[index]
+		}
+		return simulator.FetchRecording(ctx, r.getHistoryDirectory())
+	})
+}
+
+// surgeBallastSize unused bytes raise the heap goal, so that a surge starts fewer garbage collections, which delay the generator.
+const surgeBallastSize = 300 << 20
+
+// runLoad returns when all changes have returned, all faults are undone and the last probe has ended.
+func (r *runner) runLoad(ctx context.Context, origin time.Time) []error {
+	if len(r.Workload.Changes.Surges) > 0 {
+		defer runtime.KeepAlive(make([]byte, surgeBallastSize))
+	}
+	injector := &faults.Injector{Target: r.target, Cluster: r.cluster, Network: r.network, History: r.history, Logf: r.logf}
+	var flowErr, faultErr error
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.driver.RunChanges(ctx, r.record.StartTime) })
+	tasks.Go(func() { flowErr = r.driver.RunFlows(ctx, r.record.StartTime) })
+	tasks.Go(func() { r.record.Faults, faultErr = injector.Run(ctx, origin, r.plan.Faults) })
+	if r.Profile {
+		tasks.Go(func() { r.saveProfiles(ctx, origin) })
+	}
+	_ = notify.Sleep(ctx, time.Until(origin.Add(r.Workload.Duration+r.Workload.Probes.Timeout)))
+	tasks.Wait()
+	return []error{flowErr, faultErr}
+}
+
+func (r *runner) saveProfiles(ctx context.Context, origin time.Time) {
+	var processes []inventory.Process
+	for _, role := range inventory.Roles {
+		processes = append(processes, r.target.ListByRole(role)[0])
+	}
+	_ = notify.Sleep(ctx, time.Until(origin.Add(r.Workload.Duration/4)))
+	path := fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(1, min(r.Workload.Duration/2, maxProfileDuration).Seconds()))
+	if err := monitor.SaveEndpoint(ctx, processes, path, filepath.Join(r.OutputDirectory, "profiles"), ".pprof"); err != nil {
+		r.logf("a profile is missing: %v", err)
+	}
+}
+
+// findExitedProcesses reports each local process that ended without a fault, and starts it again.
+func (r *runner) findExitedProcesses() (errs []error) {
+	if r.cluster == nil {
+		return nil
+	}
+	for _, process := range r.cluster.Processes {
+		if state, _ := r.cluster.GetState(process.Name); state == devcluster.Stopped {
+			errs = append(errs, fmt.Errorf("%s exited by itself; see %s", process.Name, r.cluster.GetLogPath(process.Name)), r.cluster.Start(process.Name))
+		}
+	}
+	return errs
+}
+
+// newProgressLogger returns a function that logs the rates every progressInterval of the measured period.
+func (r *runner) newProgressLogger(origin time.Time) func(record.FleetSample) {
+	var changeCount, packetCount int64
+	lastTime, nextTime := time.Now(), origin
+	return func(sample record.FleetSample) {
+		packetCount += sample.SentPacketCount
+		if time.Now().Before(nextTime) || time.Since(origin) > r.Workload.Duration+time.Second {
+			return
+		}
+		seconds, savedCount := time.Since(lastTime).Seconds(), r.driver.SavedChangeCount.Load()
+		r.logf("%3.0f of %.0f s: %.0f changes/s, %.0f packets/s, %d flows, %d direct rules, %d hosts connected",
+			time.Since(origin).Seconds(), r.Workload.Duration.Seconds(), float64(savedCount-changeCount)/seconds,
+			float64(packetCount)/seconds, sample.FlowCount, sample.DirectRuleCount, sample.ConnectedHostCount)
+		changeCount, packetCount, lastTime, nextTime = savedCount, 0, time.Now(), nextTime.Add(progressInterval)
+	}
+}

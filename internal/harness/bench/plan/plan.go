@@ -1,0 +1,236 @@
+// Package plan expands a workload into everything that a run does: the initial state, and each
+// change, flow, probe and fault with its due time. A plan is a pure function of the workload and
+// its seed, and is complete before the run starts, so that the system under test cannot slow the load.
+package plan
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"fathom.example/fathom/internal/harness/bench/workload"
+)
+
+// None is the value of an index that refers to nothing.
+const None = -1
+
+// Plan is an expanded workload. Its elements refer to each other by index. Times are offsets
+// from the start of the measured period, and are negative in the warm-up.
+type Plan struct {
+	Tenants []Tenant
+	// Ports, Rules and Routes hold the initial resources and those that changes create.
+	Ports  []Port
+	Rules  []Rule
+	Routes []Route
+	// Changes, Flows and Faults are ordered by time.
+	Changes []Change
+	Flows   []Flow
+	Probes  []Probe
+	Faults  []Fault
+}
+
+// Range is a run of consecutive indexes.
+type Range struct{ First, Count int32 }
+
+// End returns the index after the last one.
+func (r Range) End() int32 { return r.First + r.Count }
+
+// Tenant is a tenant and its initial resources.
+type Tenant struct {
+	Name string
+	// Group is the report group, or empty.
+	Group                string
+	Subnet               netip.Prefix
+	MaxWritesPerSecond   uint32
+	Ports, Rules, Routes Range
+	// HasExtraChanges is set for a tenant with an extra_change_rate.
+	HasExtraChanges bool
+}
+
+// Port is a port as it is created.
+type Port struct {
+	Tenant int32
+	// Host is K for the host named "host-K".
+	Host uint32
+	// AddressOffset is the distance of the address from the start of the tenant's subnet.
+	AddressOffset uint32
+	// Predecessor is the port that had the address before, or None.
+	Predecessor  int32
+	Tag          uint8
+	IPForwarding bool
+}
+
+// Rule is a firewall rule for one range of destination ports.
+type Rule struct {
+	RemotePrefix        netip.Prefix
+	Priority            uint16
+	FirstPort, LastPort uint16
+	// RemoteTag and TargetTag are 0 if the rule has none.
+	RemoteTag, TargetTag uint8
+	Egress, Deny, TCP    bool
+}
+
+// Route sends Prefix to the port NextHop, or drops it if that is None.
+type Route struct {
+	Prefix  netip.Prefix
+	NextHop int32
+}
+
+// ChangeKind is the operation that a Change applies to each of its resources.
+type ChangeKind uint8
+
+// The kinds of change.
+const (
+	CreatePort ChangeKind = iota
+	DeletePort
+	MovePort
+	CreateRule
+	DeleteRule
+	CreateRoute
+	DeleteRoute
+)
+
+// Change is one write.
+type Change struct {
+	Due time.Duration
+	// Prerequisites are the earlier changes that must have returned before this one is sent,
+	// such as the deletion that frees its address. The wait counts as latency.
+	Prerequisites []int32
+	// Resources indexes Ports, Rules or Routes, according to Kind.
+	Resources Range
+	Tenant    int32
+	// Host is the destination of a move.
+	Host uint32
+	Kind ChangeKind
+}
+
+// Flow is a sequence of UDP packets from one port.
+type Flow struct {
+	// ID holds the traffic class; see GetFlowClass.
+	ID               uint64
+	Start, Duration  time.Duration
+	On, Off          time.Duration
+	Destination      netip.Addr
+	PacketsPerSecond float64
+	Source           int32
+	// DestinationOwner is the port that receives the flow at its start, or None.
+	DestinationOwner int32
+	Host             uint32
+	// DestinationCount is the number of consecutive addresses of a scan.
+	DestinationCount uint32
+	DestinationPort  uint16
+	PacketBytes      uint16
+	Replies          bool
+	BestEffort       bool
+	// AwaitedPort, unless None, is the new port whose first reply ends the flow.
+	AwaitedPort int32
+}
+
+// flowClassShift is the position of the class in a flow ID.
+const flowClassShift = 40
+
+// GetFlowClass returns the index in the workload's traffic list of the flow's class, or None for a probe.
+func GetFlowClass(flowID uint64) int { return int(flowID>>flowClassShift) - 1 }
+
+// ProbeKind names the figure that a probe samples.
+type ProbeKind string
+
+// The kinds of probe.
+const (
+	ProbeBoot                ProbeKind = "boot"
+	ProbeRevocation          ProbeKind = "revocation"
+	ProbeOffloadedRevocation ProbeKind = "offloaded_revocation"
+	ProbeOffload             ProbeKind = "offload"
+)
+
+// Probe is one sample of a figure.
+type Probe struct {
+	Kind   ProbeKind
+	Due    time.Duration
+	FlowID uint64
+	Tenant int32
+	// Change is the sampled change; None for ProbeOffload.
+	Change int32
+	// Port is the booted port; None for the other kinds.
+	Port int32
+}
+
+// Fault is a fault with its targets resolved.
+type Fault struct {
+	At, Duration time.Duration
+	Kind, Role   workload.Keyword
+	// Targets holds the numbers in the names of the processes or hosts.
+	Targets []uint32
+	// IsRandom is false for a timed fault.
+	IsRandom bool
+	workload.FaultParameters
+}
+
+// GetAddress returns the address of the port with the given index.
+func (p *Plan) GetAddress(port int32) netip.Addr {
+	return addOffset(p.Tenants[p.Ports[port].Tenant].Subnet.Addr(), uint64(p.Ports[port].AddressOffset))
+}
+
+// event is a step of the generation. Events run in order of time, on the state that the earlier ones left.
+type event struct {
+	time time.Duration
+	run  func()
+}
+
+// generator holds the state that the cluster would have if every change succeeded.
+type generator struct {
+	*Plan
+	workload *workload.Workload
+	random   *rand.Rand
+	tenants  []tenantState
+	ports    []portState
+	events   []event
+	// now is the time of the running event.
+	now time.Duration
+	// nextHost is the cursor of round-robin placement.
+	nextHost uint32
+	// deletionDeficit counts deletions that became boots because their tenant had no deletable port.
+	deletionDeficit int
+	// probedPorts holds, oldest first, the new ports that become mutable when their boot probe has ended.
+	probedPorts []int32
+	// heavyFlows and lightFlows index Flows. They include ended flows until a draw removes them.
+	heavyFlows, lightFlows []int32
+	// offloadedPairs holds the pairs of ports, lower index first, that have carried a heavy flow.
+	offloadedPairs map[[2]int32]bool
+	// err is the first failure of an event.
+	err error
+}
+
+// Generate expands w. targetCounts gives the number of processes or hosts of each role, for faults.
+func Generate(w *workload.Workload, targetCounts map[workload.Keyword]int) (*Plan, error) {
+	g := &generator{
+		Plan:           &Plan{},
+		workload:       w,
+		random:         rand.New(rand.NewPCG(w.Seed, 0)),
+		offloadedPairs: map[[2]int32]bool{},
+	}
+	for _, step := range []func() error{
+		g.generatePopulation, g.scheduleChanges, g.scheduleTraffic,
+		func() error { return g.scheduleFaults(targetCounts) },
+	} {
+		if err := step(); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(g.events, func(a, b event) int { return cmp.Compare(a.time, b.time) })
+	for _, event := range g.events {
+		g.now = event.time
+		if event.run(); g.err != nil {
+			return nil, g.err
+		}
+	}
+	slices.SortFunc(g.Flows, func(a, b Flow) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortStableFunc(g.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return g.Plan, nil
+}
+
+func (g *generator) schedule(time time.Duration, run func()) {
+	g.events = append(g.events, event{time, run})
+}

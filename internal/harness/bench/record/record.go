@@ -1,0 +1,208 @@
+// Package record defines run.json: what the driver knows about a run beyond its history.
+// Together they determine every figure, so a run can be analyzed again. Times are Unix
+// nanoseconds on the driver's clock.
+package record
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"fathom.example/fathom/internal/harness/bench/plan"
+	"fathom.example/fathom/internal/harness/bench/workload"
+)
+
+// The contents of a run's output directory.
+const (
+	FileName             = "run.json"
+	HistoryDirectoryName = "history"
+)
+
+const formatVersion = 1
+
+// Description identifies a run and its size.
+type Description struct {
+	Workload    string  `json:"workload"`
+	Scale       float64 `json:"scale"`
+	Seed        uint64  `json:"seed"`
+	HostCount   int     `json:"host_count"`
+	PortCount   int     `json:"port_count"`
+	TenantCount int     `json:"tenant_count"`
+	// MachineCount is 1 for a local cluster, and otherwise the number of distinct addresses in the inventory.
+	MachineCount int `json:"machine_count"`
+	// DriverMachine describes the machine of the harness.
+	DriverMachine string  `json:"driver_machine"`
+	LoadSeconds   float64 `json:"load_seconds"`
+}
+
+// Run is the content of run.json.
+type Run struct {
+	FormatVersion int `json:"format_version"`
+	Description
+	// StartTime and Duration delimit the measured period.
+	StartTime       int64                    `json:"start_time"`
+	Duration        time.Duration            `json:"duration"`
+	Windows         []workload.Window        `json:"windows"`
+	LatencyPromises workload.LatencyPromises `json:"latency_promises"`
+	// MinimumSamples holds the required sample count by figure name.
+	MinimumSamples  map[string]int  `json:"minimum_samples"`
+	OffloadedShare  float64         `json:"offloaded_share"`
+	GatewayCapacity float64         `json:"gateway_capacity"`
+	Classes         []Class         `json:"classes"`
+	FullFanOut      plan.FullFanOut `json:"full_fan_out"`
+	// TenantGroups holds the report group by tenant ID, for the tenants that have one.
+	TenantGroups map[uint64]string `json:"tenant_groups"`
+	Probes       []Probe           `json:"probes"`
+	Generator    Generator         `json:"generator"`
+	Faults       []Fault           `json:"faults"`
+	// ExternalFaults were applied by someone else, and declared afterwards.
+	ExternalFaults []Fault `json:"external_faults"`
+	// Outages is recorded only in a run that expects external faults.
+	Outages   []Outage         `json:"outages"`
+	Fleet     []FleetSample    `json:"fleet"`
+	Resources []ResourceSample `json:"resources"`
+	// Failures lists what went wrong in the harness or made a process exit. Each makes the run invalid.
+	Failures []string `json:"failures"`
+}
+
+// Class is a traffic class.
+type Class struct {
+	Name        string `json:"name"`
+	Heavy       bool   `json:"heavy,omitempty"`
+	MeasureGaps bool   `json:"measure_gaps,omitempty"`
+}
+
+// Probe is one sample of a figure; the history holds its packets.
+type Probe struct {
+	Kind     plan.ProbeKind `json:"kind"`
+	FlowID   uint64         `json:"flow_id"`
+	DueTime  int64          `json:"due_time"`
+	TenantID uint64         `json:"tenant_id"`
+	// Refused is set if the sampled change was not saved.
+	Refused bool `json:"refused,omitempty"`
+	// PortID is the booted port.
+	PortID uint64 `json:"port_id,omitempty"`
+}
+
+// Generator says how closely the load followed the plan.
+type Generator struct {
+	// The lateness of a change is the time from its due time until its goroutine ran.
+	LatenessP99Milliseconds float64 `json:"lateness_p99_ms"`
+	LatenessMaxMilliseconds float64 `json:"lateness_max_ms"`
+	// SkippedChangeCount counts the changes of resources whose creation was refused.
+	SkippedChangeCount int64 `json:"skipped_change_count"`
+	// SkippedFlowCount counts the flows whose source port did not exist or whose simulator did not answer.
+	SkippedFlowCount int64 `json:"skipped_flow_count"`
+	LateFlowCount    int64 `json:"late_flow_count"`
+	// Refusals counts the changes that were not saved, by error code; "not_sent" is for those that expired in the driver.
+	Refusals map[string]*Refusal `json:"refusals,omitempty"`
+}
+
+// Refusal is the number of changes refused with one code, and the message of the first.
+type Refusal struct {
+	Count   int64  `json:"count"`
+	Example string `json:"example"`
+}
+
+// Fault is one fault as it was applied.
+type Fault struct {
+	Kind workload.Keyword `json:"kind"`
+	Role workload.Keyword `json:"role"`
+	// Targets names the processes or hosts, abbreviated if there are many.
+	Targets   string `json:"targets"`
+	StartTime int64  `json:"start_time"`
+	// UndoTime is when the fault was undone, and EndTime when the restarted processes were ready; 0 if never.
+	UndoTime int64 `json:"undo_time"`
+	EndTime  int64 `json:"end_time"`
+}
+
+// Outage is a period in which a process was not ready. EndTime is 0 if it lasted until the end of the run.
+type Outage struct {
+	Process   string `json:"process"`
+	StartTime int64  `json:"start_time"`
+	EndTime   int64  `json:"end_time"`
+}
+
+// FleetSample sums the simulators' status at one time.
+type FleetSample struct {
+	Time                  int64 `json:"time"`
+	ConnectedHostCount    int   `json:"connected_host_count"`
+	FlowCount             int   `json:"flow_count"`
+	DirectRuleCount       int   `json:"direct_rule_count"`
+	MaxDirectRulesPerHost int   `json:"max_direct_rules_per_host"`
+	// The packet counts are the increase since the previous sample.
+	SentPacketCount int64 `json:"sent_packet_count"`
+	LatePacketCount int64 `json:"late_packet_count"`
+}
+
+// HarnessRole is the role of fathom-bench itself in a ResourceSample.
+const HarnessRole = "harness"
+
+// ResourceSample sums the resource use of the processes of one role that answered at one time.
+type ResourceSample struct {
+	Time         int64  `json:"time"`
+	Role         string `json:"role"`
+	ProcessCount int    `json:"process_count"`
+	// Cores is the CPU time per second since the previous sample.
+	Cores         float64 `json:"cores"`
+	ResidentBytes float64 `json:"resident_bytes"`
+	// The other amounts are those of the process that has the most.
+	MaxResidentBytes float64 `json:"max_resident_bytes"`
+	Goroutines       float64 `json:"goroutines"`
+	OpenFiles        float64 `json:"open_files"`
+	// DiskBytes is measured only in a local cluster.
+	DiskBytes float64 `json:"disk_bytes"`
+	// Frontend is set for that role.
+	Frontend FrontendCounts `json:"frontend,omitzero"`
+}
+
+// FrontendCounts holds the ports and direct rules on the hosts of some frontends, and what those sent since the previous sample.
+type FrontendCounts struct {
+	Entries            float64 `json:"entries"`
+	MaxEntriesPerHost  float64 `json:"max_entries_per_host"`
+	ReprogrammedHosts  float64 `json:"reprogrammed_hosts"`
+	ReprogrammingBytes float64 `json:"reprogramming_bytes"`
+	VersionMessages    float64 `json:"version_messages"`
+	SentBytes          float64 `json:"sent_bytes"`
+}
+
+// Add adds other to c.
+func (c *FrontendCounts) Add(other FrontendCounts) {
+	c.Entries += other.Entries
+	c.MaxEntriesPerHost = max(c.MaxEntriesPerHost, other.MaxEntriesPerHost)
+	c.ReprogrammedHosts += other.ReprogrammedHosts
+	c.ReprogrammingBytes += other.ReprogrammingBytes
+	c.VersionMessages += other.VersionMessages
+	c.SentBytes += other.SentBytes
+}
+
+// Save writes run.json in directory.
+func (r *Run) Save(directory string) error {
+	r.FormatVersion = formatVersion
+	content, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(directory, FileName), content, 0o644)
+}
+
+// Load reads run.json in directory.
+func Load(directory string) (*Run, error) {
+	path := filepath.Join(directory, FileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var run Run
+	if err := json.Unmarshal(content, &run); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if run.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("%s: format_version %d: expected %d", path, run.FormatVersion, formatVersion)
+	}
+	return &run, nil
+}

@@ -1,0 +1,223 @@
+// Package report presents the result of a run as text, JSON and HTML.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"fathom.example/fathom/internal/harness/bench/analysis"
+	"fathom.example/fathom/internal/harness/bench/stats"
+	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/checker"
+)
+
+// maxPrintedViolations limits the text; the JSON holds all examples.
+const maxPrintedViolations = 20
+
+// table is a section that the text and the HTML report share.
+type table struct {
+	Title  string
+	Header []string
+	Rows   [][]string
+}
+
+func newTable(title string, header ...string) *table { return &table{Title: title, Header: header} }
+
+// addRow formats a row whose cells are separated by '|' in format.
+func (t *table) addRow(format string, arguments ...any) {
+	t.Rows = append(t.Rows, strings.Split(fmt.Sprintf(strings.ReplaceAll(format, "|", "\x00"), arguments...), "\x00"))
+}
+
+// WriteJSON writes result as one JSON object.
+func WriteJSON[Result *analysis.Result | *checker.Result](output io.Writer, result Result) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(result)
+}
+
+// WriteText writes result as aligned tables, followed by the verdict.
+func WriteText(output io.Writer, result *analysis.Result) error {
+	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(writer, strings.Join(describeRun(result), "\n"))
+	for _, table := range buildTables(result) {
+		fmt.Fprintf(writer, "\n%s\n", strings.ToUpper(strings.Join(table.Header, "\t")))
+		for _, row := range table.Rows {
+			fmt.Fprintln(writer, strings.Join(row, "\t"))
+		}
+	}
+	fmt.Fprintf(writer, "\n%s\n", strings.Join(describeVerdict(result), "\n"))
+	return writer.Flush()
+}
+
+func describeRun(r *analysis.Result) []string {
+	lines := []string{
+		fmt.Sprintf("Workload %s at scale %g, seed %d: %d hosts, %d ports, %d tenants, loaded in %.1f s and measured for %g s",
+			r.Workload, r.Scale, r.Seed, r.HostCount, r.PortCount, r.TenantCount, r.LoadSeconds, r.DurationSeconds),
+		fmt.Sprintf("Machines: %d; the harness ran on %s; clock error %s ms", r.MachineCount, r.DriverMachine, r.ClockErrorMilliseconds),
+		fmt.Sprintf("Changes: %.0f/s saved, %d refused; generator lateness p99 %.1f ms, max %.1f ms; %.2f%% of packets late",
+			r.ChangesPerSecond, r.RefusedChangeCount, r.Generator.LatenessP99Milliseconds, r.Generator.LatenessMaxMilliseconds, 100*r.LatePacketShare),
+		fmt.Sprintf("Traffic: %.0f concurrent flows; %.2f%% of the bytes of %d long heavy flows crossed a gateway; gateway peak %.0f packets/s, %s ms above capacity",
+			r.ConcurrentFlows, 100*r.HeavyGatewayByteShare, r.HeavyFlowCount, r.PeakGatewayPacketsPerSecond, r.GatewayOverloadMilliseconds),
+		fmt.Sprintf("Offload: %.3f direct rules per host, at most %d; %d path changes, %d packets lost in them, %d reordered, %d duplicated",
+			r.DirectRulesPerHost, r.MaxDirectRulesPerHost, r.PathChangeCount, r.TransitionLossCount, r.ReorderedCount, r.DuplicateCount),
+		fmt.Sprintf("%s, under %d faults", describeCounts(r.Counts), len(r.Faults)),
+	}
+	for _, cause := range slices.Sorted(maps.Keys(r.InfiniteProbes)) {
+		lines = append(lines, fmt.Sprintf("Infinite %s: %d probes", cause, r.InfiniteProbes[cause]))
+	}
+	for _, code := range slices.Sorted(maps.Keys(r.Generator.Refusals)) {
+		lines = append(lines, fmt.Sprintf("Refused (%s): %d, such as %s", code, r.Generator.Refusals[code].Count, r.Generator.Refusals[code].Example))
+	}
+	return lines
+}
+
+func describeVerdict(r *analysis.Result) (lines []string) {
+	for _, violation := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
+		offset := time.Duration(violation.Time - r.Timeline.Run.StartTime)
+		lines = append(lines, fmt.Sprintf("Violation of %s at %.3f s: %s", violation.Promise, offset.Seconds(), violation.Description))
+	}
+	for _, reason := range r.InvalidReasons {
+		lines = append(lines, "Invalid: "+reason)
+	}
+	for _, promise := range r.MissedPromises {
+		lines = append(lines, "Missed: "+promise)
+	}
+	return append(lines, fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, offload %s ms",
+		summarizeVerdict(r.Passed, r.Result), r.Boot.P99, r.Revocation.P99, r.Version.P99, r.Offload.P99))
+}
+
+func summarizeVerdict(passed bool, verdict *checker.Result) string {
+	summary := "FAILED"
+	if passed {
+		summary = "PASSED"
+	}
+	summary += fmt.Sprintf(": %d violations", verdict.ViolationCount)
+	for _, promise := range slices.Sorted(maps.Keys(verdict.ViolationsByPromise)) {
+		summary += fmt.Sprintf(", %d of %s", verdict.ViolationsByPromise[promise], promise)
+	}
+	return summary
+}
+
+func describeCounts(c checker.Counts) string {
+	return fmt.Sprintf("Checked: %d writes, %d reads, %d waits, %d reports, %d sends, %d deliveries",
+		c.WriteCount, c.ReadCount, c.WaitCount, c.ReportCount, c.SendCount, c.DeliveryCount)
+}
+
+// WriteVerdict writes the verdict on a history that has no run record.
+func WriteVerdict(output io.Writer, verdict *checker.Result) error {
+	lines := []string{describeCounts(verdict.Counts)}
+	for _, reason := range slices.Sorted(maps.Keys(verdict.Exemptions)) {
+		lines = append(lines, fmt.Sprintf("Exempt as %s: %d", reason, verdict.Exemptions[reason]))
+	}
+	for _, violation := range verdict.Violations {
+		lines = append(lines, fmt.Sprintf("Violation of %s: %s", violation.Promise, violation.Description))
+	}
+	_, err := fmt.Fprintf(output, "%s\n%s\n", strings.Join(lines, "\n"), summarizeVerdict(verdict.ViolationCount == 0, verdict))
+	return err
+}
+
+// buildTables returns the tables that have rows.
+func buildTables(r *analysis.Result) []*table {
+	exemptions := newTable("Cases that the checker did not judge", "exemption", "count")
+	for _, reason := range slices.Sorted(maps.Keys(r.Exemptions)) {
+		exemptions.addRow("%s|%d", reason, r.Exemptions[reason])
+	}
+	tables := []*table{buildLatencyTable(r), buildTrafficTable(r), buildFanOutTable(r), buildFaultTable(r), buildResourceTable(r), buildLevelTable(r), exemptions}
+	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
+}
+
+func buildLatencyTable(r *analysis.Result) *table {
+	t := newTable("Latency", "figure", "samples of", "count", "infinite", "p50", "p99", "max", "worst 10 s p99")
+	addSummary := func(name, label string, s *stats.Summary) {
+		if s.Count > 0 {
+			t.addRow("%s|%s|%d|%d|%s|%s|%s|%s", name, label, s.Count, s.InfiniteCount, s.P50, s.P99, s.Max, s.WorstWindowP99)
+		}
+	}
+	for _, name := range analysis.FigureNames {
+		addRow := func(label string, figures *analysis.Figures) { addSummary(name, label, figures.Get(name)) }
+		addRow("all", &r.Figures)
+		if _, hasPromise := analysis.Promises[name]; !hasPromise {
+			continue
+		}
+		for _, group := range slices.Sorted(maps.Keys(r.Groups)) {
+			addRow("group "+group, r.Groups[group])
+		}
+		for _, window := range slices.Sorted(maps.Keys(r.Windows)) {
+			addRow("window "+window, r.Windows[window])
+		}
+	}
+	addSummary(analysis.FigureRefusal, "all", &r.Refusal)
+	addSummary(analysis.FigureRefusedCall, "all", &r.RefusedCall)
+	return t
+}
+
+func buildTrafficTable(r *analysis.Result) *table {
+	t := newTable("Traffic", "class", "packets/s", "delivered", "gateway bytes", "offloaded flows", "path changes/min", "most per flow", "first direct p99 ms")
+	addRow := func(name string, f *analysis.TrafficFigures) {
+		t.addRow("%s|%.0f|%.2f%%|%.2f%%|%.2f%%|%.0f|%d|%s", name, f.PacketsPerSecond, 100*f.DeliveredShare,
+			100*f.GatewayByteShare, 100*f.OffloadedFlowShare, f.PathChangesPerMinute, f.MaxPathChanges, f.FirstDirect.P99)
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
+		addRow(name, r.Classes[name])
+	}
+	if len(r.Classes) > 1 {
+		addRow("all", &r.TrafficFigures)
+	}
+	return t
+}
+
+func buildFanOutTable(r *analysis.Result) *table {
+	t, f := newTable("Fan-out", "cost", "measured", "with full fan-out"), r.FanOut
+	t.addRow("entries per host|%.1f|%.0f", f.EntryCount/float64(r.HostCount), float64(f.Full.EntryCount)/float64(r.HostCount))
+	t.addRow("most entries on one host|%.0f|%d", f.MaxEntriesPerHost, f.Full.MaxEntriesPerHost)
+	t.addRow("hosts reprogrammed per change|%.2f|%.0f", f.HostsPerChange, f.Full.HostsPerChange)
+	if f.HostsPerChange > 0 {
+		// Full fan-out is credited with updates of the measured size.
+		t.addRow("bytes of those updates per change|%.0f|%.0f", f.BytesPerChange, f.BytesPerChange/f.HostsPerChange*f.Full.HostsPerChange)
+	}
+	t.addRow("version messages per host and second|%.2f|", f.VersionMessagesPerSecond/float64(r.HostCount))
+	t.addRow("all bytes per host and second|%.0f|", f.BytesPerSecond/float64(r.HostCount))
+	return t
+}
+
+// selectFaults omits the faults of single hosts from a run that has many faults.
+func selectFaults(r *analysis.Result) []analysis.Recovery {
+	return slices.DeleteFunc(slices.Clone(r.Faults), func(f analysis.Recovery) bool { return f.Role == workload.RoleHost && len(r.Faults) > maxFaultLabels })
+}
+
+func buildFaultTable(r *analysis.Result) *table {
+	t := newTable("Faults", "at s", "fault", "targets", "for s", "writes unavailable ms", "hosts current ms", "hosts connected ms", "catch-up ms", "forwarding gap ms", "ready ms")
+	for _, f := range selectFaults(r) {
+		hostsConnected := "-"
+		if f.HostsConnected != nil {
+			hostsConnected = f.HostsConnected.String()
+		}
+		t.addRow("%.2f|%s|%s|%.2f|%s|%s|%s|%s|%s|%s", f.AtSeconds, f.Kind, f.Targets, max(0, time.Duration(f.UndoTime-f.StartTime).Seconds()),
+			f.WritesUnavailable, f.HostsCurrent, hostsConnected, f.CatchUp, f.ForwardingGap, f.Ready)
+	}
+	return t
+}
+
+func buildResourceTable(r *analysis.Result) *table {
+	t := newTable("Resources", "role", "processes", "cores", "peak MB", "largest MB", "kB/host")
+	for _, role := range r.Resources {
+		t.addRow("%s|%d|%.2f|%.0f|%.0f|%.0f", role.Role, role.ProcessCount, role.MeanCores, role.PeakResidentMegabytes, role.PeakProcessMegabytes, role.KilobytesPerHost)
+	}
+	return t
+}
+
+func buildLevelTable(r *analysis.Result) *table {
+	t := newTable("Resource levels of the largest process", "role", "resource", "first third", "second third", "last third", "levels off")
+	for _, role := range r.Resources {
+		for _, level := range role.Levels {
+			t.addRow("%s|%s|%.0f|%.0f|%.0f|%t", role.Role, level.Resource, level.Thirds[0], level.Thirds[1], level.Thirds[2], level.LevelsOff)
+		}
+	}
+	return t
+}

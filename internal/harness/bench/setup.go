@@ -1,0 +1,248 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/harness/bench/faults"
+	"fathom.example/fathom/internal/harness/bench/load"
+	"fathom.example/fathom/internal/harness/bench/monitor"
+	"fathom.example/fathom/internal/harness/bench/plan"
+	"fathom.example/fathom/internal/harness/bench/record"
+	"fathom.example/fathom/internal/harness/bench/target"
+	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
+)
+
+const (
+	// readinessTimeout bounds the start of the cluster, and the attachment of the initial VMs.
+	readinessTimeout = 5 * time.Minute
+	pollInterval     = 100 * time.Millisecond
+	progressInterval = 5 * time.Second
+)
+
+// runner holds the state of one run. A field is nil until its stage has run.
+type runner struct {
+	Options
+	startTime time.Time
+	plan      *plan.Plan
+	// cluster and network are set only for a local cluster.
+	cluster *devcluster.Cluster
+	network *faults.Network
+	target  *target.Target
+	history *history.Writer
+	driver  *load.Driver
+	record  *record.Run
+}
+
+func (r *runner) logf(format string, arguments ...any) {
+	fmt.Fprintf(r.Progress, "[%6.1f s] %s\n", time.Since(r.startTime).Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+func (r *runner) execute(ctx context.Context) (err error) {
+	if r.ClusterDirectory == "" {
+		err = r.startLocalCluster(ctx)
+	} else {
+		err = r.openExistingCluster(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if r.history, err = history.Create(r.getHistoryDirectory(), &simv1.Header{Source: "driver"}); err != nil {
+		return err
+	}
+	r.driver, r.record = load.NewDriver(r.plan, r.target, r.history, r.Workload.Changes.Timeout), r.newRecord()
+	if err = r.loadInitialState(ctx); err == nil {
+		err = r.measure(ctx)
+	}
+	if err = errors.Join(err, r.history.Close()); err != nil {
+		return err
+	}
+	return r.record.Save(r.OutputDirectory)
+}
+
+func (r *runner) getHistoryDirectory() string {
+	return filepath.Join(r.OutputDirectory, record.HistoryDirectoryName)
+}
+
+func (r *runner) generatePlan(targetCounts map[workload.Keyword]int) (err error) {
+	if r.plan, err = plan.Generate(r.Workload, targetCounts); err == nil && r.ExternalFaults {
+		r.plan.Faults = slices.DeleteFunc(r.plan.Faults, faults.NeedsCluster)
+	}
+	return err
+}
+
+func (r *runner) startLocalCluster(ctx context.Context) (err error) {
+	counts := r.Workload.CountTargets()
+	if err = r.generatePlan(counts); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(r.plan.Faults, faults.NeedsNetwork) {
+		if r.network, err = faults.NewNetwork(); err != nil {
+			return err
+		}
+	}
+	r.logf("seed %d: starting %d controllers, %d frontends, %d gateways and %d hosts in %d simulators", r.Workload.Seed, counts[workload.RoleController],
+		counts[workload.RoleFrontend], counts[workload.RoleGateway], counts[workload.RoleHost], counts[workload.RoleSimhost])
+	arguments := convertArguments(r.Workload.Cluster.Arguments)
+	if capacity := r.Workload.Cluster.GatewayCapacity; capacity > 0 {
+		arguments[inventory.Gateway] = append(arguments[inventory.Gateway], fmt.Sprintf("--capacity=%.0f", capacity/float64(counts[workload.RoleGateway])))
+	}
+	r.cluster, err = devcluster.Create(filepath.Join(r.OutputDirectory, "cluster"), devcluster.Size{
+		Controllers: counts[workload.RoleController], Frontends: counts[workload.RoleFrontend], Gateways: counts[workload.RoleGateway],
+		Hosts: r.Workload.Fleet.Hosts, HostsPerSimhost: r.Workload.GetHostsPerSimhost(), ExtraArguments: arguments,
+	})
+	if err != nil {
+		return err
+	}
+	r.cluster.Command = []string{r.FathomPath}
+	if coreCount := r.Workload.Cluster.ControllerCores; coreCount > 0 {
+		r.cluster.ExtraEnvironment = map[inventory.Role][]string{inventory.Controller: {fmt.Sprintf("GOMAXPROCS=%d", coreCount)}}
+	}
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	if err := r.cluster.Up(ctx); err != nil {
+		return err
+	}
+	r.target, err = target.Open(r.cluster.Directory, r.Workload.Changes.Timeout)
+	return err
+}
+
+func convertArguments(arguments map[workload.Keyword][]string) map[inventory.Role][]string {
+	converted := map[inventory.Role][]string{}
+	for role, list := range arguments {
+		converted[inventory.Role(role)] = list
+	}
+	return converted
+}
+
+func (r *runner) openExistingCluster(ctx context.Context) (err error) {
+	if r.target, err = target.Open(r.ClusterDirectory, r.Workload.Changes.Timeout); err != nil {
+		return err
+	}
+	if hostCount := r.target.CountHosts(); hostCount < r.Workload.Fleet.Hosts {
+		return fmt.Errorf("fleet.hosts: %d is more than the %d hosts of the cluster in %s; use a smaller --scale", r.Workload.Fleet.Hosts, hostCount, r.ClusterDirectory)
+	}
+	if err = r.generatePlan(r.target.CountTargets()); err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(r.plan.Faults, faults.NeedsCluster); index >= 0 {
+		return fmt.Errorf("faults: %s of a %s needs a local cluster; pass --external-faults, apply it yourself, and declare it with check --faults",
+			r.plan.Faults[index].Kind, r.plan.Faults[index].Role)
+	}
+	r.logf("seed %d: waiting for %d processes", r.Workload.Seed, len(r.target.Processes))
+	for _, process := range r.target.Processes {
+		if err := r.waitUntil(ctx, readinessTimeout, process.Name+" is not ready", process.CheckReadiness); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waitUntil polls check until it returns nil, and logs its error every progressInterval.
+func (r *runner) waitUntil(ctx context.Context, timeout time.Duration, description string, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for logTime := time.Now(); ; {
+		reason := check(context.WithoutCancel(ctx))
+		if reason == nil {
+			return nil
+		}
+		if err := notify.Sleep(ctx, pollInterval); err != nil {
+			return fmt.Errorf("%s: %w: %w", description, reason, err)
+		}
+		if time.Since(logTime) >= progressInterval {
+			r.logf("%s: %v", description, reason)
+			logTime = time.Now()
+		}
+	}
+}
+
+// waitForFleet returns when all hosts are connected and there are at least expectedVMCount VMs.
+func (r *runner) waitForFleet(ctx context.Context, timeout time.Duration, expectedVMCount int) error {
+	return r.waitUntil(ctx, timeout, "the fleet is incomplete", func(ctx context.Context) error {
+		if hostCount, vmCount := r.target.CountAttachments(ctx); hostCount < r.target.CountHosts() || vmCount < expectedVMCount {
+			return fmt.Errorf("%d of %d hosts are connected, and %d VMs of at least %d are attached", hostCount, r.target.CountHosts(), vmCount, expectedVMCount)
+		}
+		return nil
+	})
+}
+
+func (r *runner) loadInitialState(ctx context.Context) error {
+	if err := r.waitForFleet(ctx, readinessTimeout, 0); err != nil {
+		return err
+	}
+	_, earlierVMCount := r.target.CountAttachments(ctx)
+	r.logf("loading %d tenants and %d ports", len(r.plan.Tenants), r.Workload.Fleet.Ports)
+	start := time.Now()
+	progressContext, stopProgress := context.WithCancel(ctx)
+	go func() {
+		for notify.Sleep(progressContext, progressInterval) == nil {
+			r.logf("loaded %d ports", r.driver.LoadedPortCount.Load())
+		}
+	}()
+	err := r.driver.LoadInitialState(ctx)
+	if stopProgress(); err != nil {
+		return fmt.Errorf("load the initial state: %w", err)
+	}
+	err = r.waitForFleet(ctx, readinessTimeout, earlierVMCount+r.Workload.Fleet.Ports)
+	r.record.LoadSeconds = time.Since(start).Seconds()
+	return err
+}
+
+func (r *runner) newRecord() *record.Run {
+	w := r.Workload
+	run := &record.Run{
+		Description: record.Description{
+			Workload: w.Name, Scale: r.Scale, Seed: w.Seed, HostCount: r.target.CountHosts(), PortCount: w.Fleet.Ports, TenantCount: w.Fleet.Tenants,
+			MachineCount: 1, DriverMachine: monitor.DescribeMachine(),
+		},
+		Duration: w.Duration, Windows: w.Windows, LatencyPromises: w.LatencyPromises, FullFanOut: r.plan.ComputeFullFanOut(w.Fleet.Hosts),
+		OffloadedShare: w.Probes.OffloadedShare, GatewayCapacity: w.Cluster.GatewayCapacity, MinimumSamples: getMinimumSamples(w),
+	}
+	machines := map[netip.Addr]bool{}
+	for _, process := range r.target.Processes {
+		if !process.IP.IsLoopback() {
+			machines[process.IP] = true
+		}
+	}
+	run.MachineCount = max(1, len(machines))
+	for _, class := range w.Traffic {
+		run.Classes = append(run.Classes, record.Class{Name: class.Name, Heavy: class.Heavy, MeasureGaps: class.MeasureGaps})
+	}
+	return run
+}
+
+// close stops a local cluster and removes the run's state.
+func (r *runner) close(ctx context.Context) error {
+	var errs []error
+	if r.driver != nil && r.cluster == nil && !r.KeepState && ctx.Err() == nil {
+		r.logf("deleting the tenants")
+		if err := r.driver.DeleteTenants(ctx); err != nil {
+			r.logf("some tenants remain: %v", err)
+		}
+	}
+	if r.target != nil {
+		r.target.Close()
+	}
+	if r.cluster != nil {
+		errs = append(errs, r.cluster.Kill(r.cluster.ListNames(inventory.Roles...)...))
+		if !r.KeepState {
+			errs = append(errs, os.RemoveAll(filepath.Join(r.cluster.Directory, "data")))
+		}
+	}
+	if r.network != nil {
+		errs = append(errs, r.network.Close())
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,169 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"fathom.example/fathom/internal/harness/history"
+)
+
+const (
+	// maxTransitTime is how long a packet may be queued or held. Versions invoked within it are in play.
+	maxTransitTime = int64(time.Second)
+	// transitionWindow is the distance from a path change within which a loss counts as a transition loss.
+	transitionWindow = int64(100 * time.Millisecond)
+	// maxSafeHop is the last hop at which a TTL of 64 cannot have expired: a VM and a route each decrement it.
+	maxSafeHop = 30
+)
+
+// verifyLoss judges a packet that no VM received. deliveryIndex is its position in the deliveries.
+func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
+	t, senderSource := f.tenants[send.Sender.TenantID], f.sources.findSource(send.Sender.Host)
+	if t == nil {
+		f.findings.addExemptions(exemptUnknownState, 1)
+		return
+	}
+	// The versions in play start at the source host's report: no component may decide by an older one.
+	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
+	clockError := senderSource.getClockError(send.Time)
+	q := f.buildQuestion(send, deliveryIndex)
+	first, arrivalTime := senderReport.version, send.Time+clockError
+	if initial, found := f.findVerdict(t, &q, first, first, func(v verdict) bool { return v.receiver != nil }); found {
+		arrivalTime += f.faults.getAddedDelay(send.Sender.Host, initial.receiver.host, send.Time)
+	}
+	last := max(first, t.getNewestVersion(arrivalTime+maxTransitTime))
+	var receivers []*portState
+	if _, denied := f.findVerdict(t, &q, first, last, func(v verdict) bool {
+		receivers = append(receivers, v.receiver)
+		return v.receiver == nil
+	}); denied {
+		f.findings.DeniedCount++
+		return
+	}
+
+	lost := lostPacket{Send: send, tenant: t, receivers: receivers, sendTime: send.Time - clockError, arrivalTime: arrivalTime}
+	lost.previous, lost.next = f.findNeighbor(send, deliveryIndex-1, -1), f.findNeighbor(send, deliveryIndex, 1)
+	if !senderIsCurrent {
+		f.findings.addExemptions(exemptHostFault, 1)
+	} else if reason := f.findExemption(&lost); reason != "" {
+		f.findings.addExemptions(reason, 1)
+	} else {
+		f.addViolation(f.classifyLoss(&lost), send, func() string {
+			return fmt.Sprintf("was lost. The source host reported %s. %s. Previous: %s. Next: %s",
+				senderReport, f.describeVerdicts(t, q, first, last), describeNeighbor(lost.previous), describeNeighbor(lost.next))
+		})
+	}
+}
+
+// lostPacket is an undelivered packet that every version in play permits.
+type lostPacket struct {
+	*history.Send
+	tenant *tenant
+	// receivers holds its destination in each version in play.
+	receivers []*portState
+	// sendTime and arrivalTime bound its transit, allowing for clock error and injected delay.
+	sendTime, arrivalTime int64
+	// previous and next are the nearest delivered packets of the same direction and hop, or nil.
+	previous, next *history.Delivery
+}
+
+// findNeighbor returns the first delivery with the direction and hop of send, looking at a bounded number from index by step.
+func (f *flowVerifier) findNeighbor(send *history.Send, index, step int) *history.Delivery {
+	const maxDistance = 64
+	for range maxDistance {
+		if index < 0 || index >= len(f.trace.Deliveries) {
+			break
+		}
+		if delivery := &f.trace.Deliveries[index]; delivery.Send.Reply == send.Reply && delivery.Send.Hop == send.Hop {
+			return delivery
+		}
+		index += step
+	}
+	return nil
+}
+
+func describeNeighbor(delivery *history.Delivery) string {
+	if delivery == nil {
+		return "none"
+	}
+	return fmt.Sprintf("%d, sent at %s, %s", delivery.Send.Sequence, formatTime(delivery.Send.Time), describeDelivery(delivery))
+}
+
+// findExemption returns the reason that excuses the loss, or "".
+func (f *flowVerifier) findExemption(lost *lostPacket) string {
+	switch {
+	case f.flow.BestEffort:
+		return exemptBestEffort
+	case lost.Hop > maxSafeHop:
+		return exemptTTLExpired
+	case lost.tenant.unknownTime <= lost.arrivalTime+maxTransitTime:
+		return exemptUnknownState
+	case lost.involvesHost(func(host uint32) bool { return f.faults.canHostDrop(host, lost.sendTime, lost.arrivalTime) }):
+		return exemptHostFault
+	case lost.involvesHost(func(host uint32) bool { return f.faults.canDirectPathDrop(host, lost.sendTime, lost.arrivalTime) }):
+		return exemptDirectPathFault
+	}
+	for _, receiver := range lost.receivers {
+		if reason := f.findReceiverExemption(lost, receiver); reason != "" {
+			return reason
+		}
+	}
+	if !lost.wasOnDirectPath() && f.faults.canGatewayDrop(lost.sendTime, lost.arrivalTime, f.haveControlPlane(lost, reconnectTime)) {
+		return exemptGatewayFault
+	}
+	return ""
+}
+
+// findReceiverExemption returns the reason why receiver's VM may not have been running or recorded, or "".
+func (f *flowVerifier) findReceiverExemption(lost *lostPacket, receiver *portState) string {
+	origin := f.sources.findSource(receiver.host)
+	clockError := origin.getClockError(lost.sendTime)
+	if lost.sendTime-clockError < origin.startTime || origin.endTime < lost.arrivalTime+clockError+maxTransitTime {
+		return exemptNotRecorded
+	}
+	reports := origin.getReports(receiver.host, lost.tenant.id)
+	binding, isCurrent := f.findBindingReport(receiver.host, reports, lost.sendTime-clockError, lost.arrivalTime)
+	switch {
+	case !isCurrent:
+		return exemptHostFault
+	case binding.version >= receiver.boundVersion:
+		return ""
+	case receiver.moved && f.faults.hasControlPlane(receiver.host, lost.sendTime-reconnectTime, lost.arrivalTime+maxTransitTime):
+		// A healthy host must learn a moved port while it holds the port's packets.
+		return ""
+	default:
+		return exemptVMNotStarted
+	}
+}
+
+// involvesHost reports whether match is true for the source host or for a destination host.
+func (p *lostPacket) involvesHost(match func(host uint32) bool) bool {
+	return match(p.Sender.Host) || slices.ContainsFunc(p.receivers, func(receiver *portState) bool { return match(receiver.host) })
+}
+
+// wasOnDirectPath reports whether the packets immediately before and after arrived directly at one VM, so that no gateway was involved.
+func (p *lostPacket) wasOnDirectPath() bool {
+	return p.previous != nil && p.next != nil && p.previous.Path == history.PathDirect && p.next.Path == history.PathDirect &&
+		p.previous.Receiver == p.next.Receiver && p.next.Send.Time-p.previous.Send.Time <= transitionWindow/10
+}
+
+// haveControlPlane reports whether all hosts of the packet had a healthy control plane since margin before it was sent.
+func (f *flowVerifier) haveControlPlane(lost *lostPacket, margin int64) bool {
+	return !lost.involvesHost(func(host uint32) bool { return !f.faults.hasControlPlane(host, lost.sendTime-margin, lost.arrivalTime) })
+}
+
+// classifyLoss returns the most specific promise that the loss breaks.
+func (f *flowVerifier) classifyLoss(lost *lostPacket) Promise {
+	isNear := func(change pathChange) bool {
+		return change.before-transitionWindow <= lost.Time && lost.Time <= change.after+transitionWindow
+	}
+	switch {
+	case slices.ContainsFunc(f.pathChanges[getDirection(lost.Send)], isNear):
+		return PromiseTransition
+	case !f.haveControlPlane(lost, 0):
+		return PromiseAutonomy
+	default:
+		return PromiseDelivery
+	}
+}

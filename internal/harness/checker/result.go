@@ -1,0 +1,112 @@
+package checker
+
+import (
+	"time"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/harness/history"
+)
+
+// Options configures Check. The zero value is valid.
+type Options struct {
+	// VisitEvent, if set, receives every event of the history, in any order and
+	// never concurrently. All calls precede the first call of VisitFlow.
+	VisitEvent func(*simv1.Event)
+	// VisitFlow, if set, receives each flow that sent a packet. Calls are
+	// concurrent, and the trace is valid only during the call.
+	VisitFlow func(*FlowTrace)
+	// VisitVersion, if set, receives the report latencies of each saved write
+	// that has a due time. Calls are concurrent, and the value is valid only during the call.
+	VisitVersion func(*VersionLatencies)
+	// VisitCatchUp, if set with VisitVersion, receives the hosts that were drawn for a version and had a
+	// fault before they reported it. Calls are concurrent.
+	VisitCatchUp func(faultEndTime, reportTime int64)
+}
+
+// FlowTrace is everything recorded about one flow, with times on the driver's clock.
+type FlowTrace struct {
+	Flow     *simv1.Flow
+	TenantID uint64
+	// Sends holds requests, replies and forwarded packets, ordered by sequence
+	// number, then requests before replies, then by hop.
+	Sends []history.Send
+	// Deliveries is in the same order as Sends; duplicates are ordered by time.
+	Deliveries []history.Delivery
+	// PathChangeCount counts the switches of requests between gateway and direct delivery.
+	PathChangeCount int
+}
+
+// NeverReported is the latency of a host that did not report a version.
+const NeverReported = time.Duration(1<<63 - 1)
+
+// VersionLatencies holds, for one write, the times from its due time until
+// reachable hosts of the tenant reported its version.
+type VersionLatencies struct {
+	TenantID uint64
+	Version  uint64
+	DueTime  int64
+	// Latencies is a uniform random sample of at most 32 hosts, and is not empty.
+	// For the write to weigh 1, each element weighs 1/len(Latencies).
+	Latencies []time.Duration
+}
+
+// Promise identifies one of the promises of docs/guarantees.md.
+type Promise int
+
+// The promises that Check judges.
+const (
+	PromiseDurability Promise = iota + 1
+	PromiseReports
+	PromiseEnforcement
+	PromiseDelivery
+	PromiseIsolation
+	PromiseTransition
+	PromiseAutonomy
+)
+
+// String returns the short name of the promise.
+func (p Promise) String() string {
+	return [...]string{"", "durability", "reports", "enforcement", "delivery", "isolation", "transition", "autonomy"}[p]
+}
+
+// MarshalText encodes the promise as its short name.
+func (p Promise) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// Violation is one example of a broken promise.
+type Violation struct {
+	Promise Promise `json:"promise"`
+	// Time is in Unix nanoseconds on the driver's clock.
+	Time        int64  `json:"time"`
+	Description string `json:"description"`
+}
+
+// Counts are the totals that Check accumulates.
+type Counts struct {
+	WriteCount    int64 `json:"write_count"`
+	ReadCount     int64 `json:"read_count"`
+	WaitCount     int64 `json:"wait_count"`
+	ReportCount   int64 `json:"report_count"`
+	FlowCount     int64 `json:"flow_count"`
+	SendCount     int64 `json:"send_count"`
+	DeliveryCount int64 `json:"delivery_count"`
+	// DeniedCount counts undelivered packets that some version in play denies.
+	DeniedCount int64 `json:"denied_count"`
+	// PathChangeCount counts switches between gateway and direct delivery, in both directions of each flow.
+	PathChangeCount int64 `json:"path_change_count"`
+	// TransitionLossCount counts permitted packets lost around a path change. Each is a violation.
+	TransitionLossCount int64 `json:"transition_loss_count"`
+	// ReorderedCount counts packets delivered after a later packet of their flow.
+	ReorderedCount int64 `json:"reordered_count"`
+	DuplicateCount int64 `json:"duplicate_count"`
+}
+
+// Result is the verdict on a history.
+type Result struct {
+	Counts
+	ViolationCount      int64             `json:"violation_count"`
+	ViolationsByPromise map[Promise]int64 `json:"violations_by_promise"`
+	// Violations holds up to 20 examples per promise, at most one per flow, ordered by time.
+	Violations []Violation `json:"violations"`
+	// Exemptions counts, by reason, the cases that could not be judged or that a fault excuses.
+	Exemptions map[string]int64 `json:"exemptions"`
+}

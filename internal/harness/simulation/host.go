@@ -1,0 +1,275 @@
+package simulation
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/network/geneve"
+)
+
+const maxReconnectDelay = 50 * time.Millisecond
+
+type diskImage struct {
+	core.SavedState
+	hasPacketKey     bool
+	departedBindings map[geneve.Binding]bool
+}
+
+type outgoingDatagram struct {
+	destination netip.AddrPort
+	data        []byte
+}
+
+// host drives one agent core, and is its core.Output.
+type host struct {
+	*simulation
+	id      uint64
+	name    string
+	address netip.AddrPort
+	// machine is nil while the agent is down.
+	machine    *core.Machine
+	connection *connection
+	vms        []*vm
+	outbox     []outgoingDatagram
+	timerAt    time.Duration
+	// departedBindings maps to false if a crash before the save or a rollback of the disk erased the departure.
+	departedBindings map[geneve.Binding]bool
+
+	// diskImages holds every state that the disk has had. The first is empty, and the last is current.
+	diskImages []diskImage
+	// pendingImage is being saved, or is nil.
+	pendingImage *diskImage
+
+	maxSessionDelay, maxSaveDelay time.Duration
+	// cutOffUntil ends a time in which no session message is sent successfully.
+	cutOffUntil time.Duration
+}
+
+func newHost(s *simulation, index int) *host {
+	h := &host{
+		simulation: s, name: fmt.Sprintf("host-%d", index), address: getUnderlayAddress(index), diskImages: []diskImage{{}},
+		departedBindings: map[geneve.Binding]bool{},
+		maxSessionDelay:  drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
+		maxSaveDelay:     drawElement(s, time.Millisecond, 10*time.Millisecond, 100*time.Millisecond),
+	}
+	h.id = s.controller.enrollHost(h.name, h.address)
+	s.network.endpoints[h.address] = h
+	h.start()
+	return h
+}
+
+func (h *host) isRunning() bool { return h.machine != nil }
+
+func (h *host) getDisk() diskImage { return h.diskImages[len(h.diskImages)-1] }
+
+// hasPacketKey returns false from a start with an empty disk until the first slice.
+func (h *host) hasPacketKey() bool { return h.machine.IsSynchronized() || h.getDisk().hasPacketKey }
+
+func (h *host) start() {
+	h.machine = core.NewMachine(core.Config{})
+	mustSucceed(h.machine.Restore(h.now, h.getDisk().SavedState))
+	h.diskImages[len(h.diskImages)-1].Connections = nil
+	for binding := range h.departedBindings {
+		h.departedBindings[binding] = h.getDisk().departedBindings[binding]
+	}
+	for _, guest := range h.vms {
+		h.machine.SetAttached(h.now, guest.portID, true, h)
+	}
+	h.reconnect()
+	h.finishStep()
+}
+
+func (h *host) stop(isGraceful bool) {
+	if isGraceful {
+		if h.pendingImage != nil {
+			h.finishSave()
+		}
+		h.beginSave()
+		h.pendingImage.Connections = h.machine.ExportConnections(h.now)
+		h.finishSave()
+	} else {
+		for _, guest := range h.vms {
+			clear(guest.trackedConnections)
+		}
+	}
+	h.disconnect()
+	h.machine, h.pendingImage = nil, nil
+	h.oracle.recordStop(h)
+}
+
+// rollBackDisk gives a stopped host an earlier or empty disk.
+func (h *host) rollBackDisk() {
+	image := drawElement(h.simulation, h.diskImages[0], drawElement(h.simulation, h.diskImages...))
+	h.diskImages = append(h.diskImages, image)
+	reader, versions := core.NewMachine(core.Config{}), map[uint64]uint64{}
+	mustSucceed(reader.Restore(h.now, image.SavedState))
+	for _, tenant := range reader.Status().Tenants {
+		versions[tenant.TenantID] = tenant.AppliedVersion
+	}
+	h.tracef("%s has a disk with the versions %v", h.name, versions)
+	h.oracle.recordRollback(h.id, versions)
+}
+
+func (h *host) disconnect() {
+	if h.connection != nil {
+		h.connection.close()
+		h.connection = nil
+	}
+}
+
+// reconnect ends the current session, and starts one with a random frontend, however stale that is.
+func (h *host) reconnect() {
+	h.disconnect()
+	h.scheduleAfter(h.drawDuration(maxReconnectDelay), func() {
+		switch target := drawElement(h.simulation, h.frontends...); {
+		case !h.isRunning() || h.connection != nil:
+		case !target.isRunning():
+			h.reconnect()
+		default:
+			hello := h.machine.StartSession()
+			hello.AcceptsDatagrams = h.drawChance(0.5)
+			h.tracef("%s greets %s: %v", h.name, target.name, hello)
+			h.oracle.verifyReport(h, hello.Report.Versions)
+			h.connection = &connection{simulation: h.simulation, host: h, frontend: target, core: target.core}
+			h.connection.sendHello(hello)
+		}
+	})
+}
+
+func (h *host) receiveMessage(message *sessionv1.FrontendMessage, isDatagram bool) {
+	h.tracef("%s receives (datagram: %t): %v", h.name, isDatagram, message)
+	switch {
+	case message.Refusal != nil:
+		if message.Refusal.Reason == sessionv1.Refusal_REASON_PROTOCOL {
+			h.recordViolation("protocol", "%s was refused: %s", h.name, message.Refusal.Detail)
+		}
+		h.reconnect()
+	case isDatagram:
+		h.machine.ApplyDatagramUpdate(h.now, message.Update, h)
+	default:
+		h.applyUpdate(message.Update)
+	}
+}
+
+func (h *host) applyUpdate(update *sessionv1.Update) {
+	if _, err := h.machine.ApplyUpdate(h.now, update, h); err != nil {
+		h.recordViolation("protocol", "%s refused an update: %v", h.name, err)
+	}
+	for _, departure := range update.Departures {
+		h.departedBindings[geneve.Binding{PortID: departure.PortId, Generation: uint64(departure.Generation)}] = true
+	}
+}
+
+func (h *host) receiveDatagram(source netip.AddrPort, datagram []byte, carried *sentPacket) {
+	if carried != nil && !h.hasPacketKey() {
+		carried.isExempt = true
+	} else if carried != nil {
+		carried.holders = append(carried.holders, h)
+	}
+	h.machine.ReceiveDatagram(h.now, source, datagram, h)
+	if carried != nil && len(h.outbox) == 0 && source != intruderAddress {
+		h.verifyUnreturnedPacket(datagram, carried)
+	}
+	h.finishStep()
+}
+
+// verifyUnreturnedPacket requires that a packet for a binding that has left the host is returned at
+// once. If a fault erased the tombstone, such a packet is held before it is returned.
+// It is exempt only if a gateway sends it here again after that hold.
+func (h *host) verifyUnreturnedPacket(datagram []byte, carried *sentPacket) {
+	var header geneve.Header
+	mustSucceed(header.Decode(datagram))
+	switch hasTombstone, hasDeparted := h.departedBindings[header.Destination]; {
+	case !hasDeparted || header.HopCount == geneve.MaxHopCount || h.oracle.getLatestVersion(header.TenantID).isDeleted:
+	case !hasTombstone:
+		carried.isExempt = carried.isExempt || header.Flags&geneve.FlagHeld != 0
+	default:
+		h.recordViolation("protocol", "%s did not return %v for the binding %v, which has left it", h.name, carried, header.Destination)
+	}
+}
+
+// finishStep does the duties of a driver after a call of the machine.
+func (h *host) finishStep() {
+	for _, datagram := range h.outbox {
+		h.network.sendDatagram(h.address, datagram.destination, datagram.data)
+	}
+	h.outbox = h.outbox[:0]
+	if deadline := h.machine.NextDeadline(); deadline != 0 {
+		h.armTimer(&h.timerAt, deadline, h.handleTimers)
+	}
+	if h.pendingImage == nil && h.machine.NeedsSave() {
+		h.scheduleSave()
+	}
+	for h.connection != nil && h.machine.HasReport() {
+		if report := new(sessionv1.Report); h.machine.TakeReport(report) {
+			h.tracef("%s reports: %v", h.name, report)
+			h.oracle.verifyReport(h, report.Versions)
+			h.connection.sendReport(report, h.machine.CanSendAsDatagram(report))
+		}
+	}
+}
+
+func (h *host) handleTimers() {
+	if h.isRunning() {
+		h.machine.HandleTimers(h.now, h)
+		h.finishStep()
+	}
+}
+
+func (h *host) scheduleSave() {
+	h.beginSave()
+	image := h.pendingImage
+	h.scheduleAfter(h.drawDuration(h.maxSaveDelay), func() {
+		if h.pendingImage == image {
+			h.finishSave()
+			h.finishStep()
+		}
+	})
+}
+
+func (h *host) beginSave() {
+	h.pendingImage = &diskImage{h.machine.BeginSave(new(core.Saver)), h.hasPacketKey(), maps.Clone(h.departedBindings)}
+	if h.pendingImage.Slice == nil {
+		h.pendingImage.Slice = h.getDisk().Slice
+	}
+}
+
+func (h *host) finishSave() {
+	h.diskImages, h.pendingImage = append(h.diskImages, *h.pendingImage), nil
+	h.machine.FinishSave()
+}
+
+// AllocateDatagram implements core.Output.
+func (h *host) AllocateDatagram(destination netip.AddrPort, length int) []byte {
+	data := make([]byte, length)
+	h.outbox = append(h.outbox, outgoingDatagram{destination, data})
+	return data
+}
+
+// DeliverPacket implements core.Output.
+func (h *host) DeliverPacket(portID uint64, delivery core.Delivery) {
+	h.statistics["deliveries_"+delivery.Path.String()]++
+	receiver, delivered := h.findVM(portID), h.oracle.findPacket(delivery.Packet)
+	if delivery.Path == core.PathDirect {
+		h.workload.directSender, h.workload.directReceiver = delivered.sender, receiver
+	}
+	receiver.receivePacket(delivered)
+}
+
+// RecordPathChange implements core.Output.
+func (h *host) RecordPathChange(change core.PathChange) {
+	h.tracef("%s changes a path: %+v", h.name, change)
+	h.statistics["path_changes_to_"+change.Path.String()]++
+}
+
+func (h *host) findVM(portID uint64) *vm {
+	if index := slices.IndexFunc(h.vms, func(guest *vm) bool { return guest.portID == portID }); index >= 0 {
+		return h.vms[index]
+	}
+	return nil
+}

@@ -1,0 +1,133 @@
+package simulation
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// mutation removes one check from a copy of a production file.
+type mutation struct {
+	name string
+	// file is relative to internal/. original must occur in it exactly once.
+	file, original string
+	// template replaces original. ORIGINAL stands for original, and MUTATED is true while the mutation is selected.
+	template string
+	// promises is a regular expression for the promises of which the mutant must violate one.
+	promises string
+}
+
+const (
+	makeTrue  = "(MUTATED || ORIGINAL)"
+	makeFalse = "(!MUTATED && ORIGINAL)"
+	makeZero  = "ORIGINAL * map[bool]uint64{false: 1}[MUTATED]"
+	skip      = "if !MUTATED { ORIGINAL }"
+)
+
+var mutations = []mutation{
+	{"source_address_unchecked", "agent/core/send.go", "!slices.Contains(p.Addresses, info.Source)", makeFalse, "enforcement"},
+	{"source_omits_applied_version", "agent/core/send.go", ".version.applied", makeZero, "enforcement"},
+	{"source_omits_bound_version", "agent/core/send.go", "p.BoundVersion", makeZero, "delivery"},
+	{"source_ignores_direct_permissions", "agent/core/send.go", "rule.outbound.Permits(traffic, rule.peer.PortID)", makeTrue, "enforcement"},
+	{"source_ignores_confirmation", "agent/core/send.go", "m.checkDirectPath(now, p, rule, &header, len(data), output)", "(ORIGINAL || MUTATED)", "transition"},
+
+	{"gateway_decides_below_version", "gateway/core/decide.go", "tenant.Version() < r.version", makeFalse, "enforcement"},
+	{"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasRoom(&tenant.queue, HoldLimitBytes)", makeTrue, "delivery"},
+	{"gateway_does_not_pass_to_peer", "gateway/core/hold.go", "slices.Contains(h.peers, peer)", makeFalse, "delivery"},
+	{"gateway_ignores_source_binding", "gateway/core/decide.go", "isSourceBindingCurrent(&path, r)", makeTrue, "enforcement"},
+	{"gateway_ignores_firewall", "gateway/core/decide.go", "path.Permits(r.traffic)", makeTrue, "enforcement"},
+	{"gateway_omits_version", "gateway/core/decide.go", "v.version", "map[bool]uint64{false: ORIGINAL, true: header.Version}[MUTATED]", "protocol"},
+	{"gateway_keeps_returned_flag", "gateway/core/decide.go", "header.Destination != v.destination", makeFalse, "enforcement"},
+
+	{"destination_ignores_tag", "network/geneve/codec.go", "return packet.DropAuthentication", skip, "isolation"},
+	{"destination_ignores_tenant", "agent/core/machine.go", "p.TenantID != header.TenantID", makeFalse, "isolation"},
+	{"destination_ignores_generation", "agent/core/machine.go", "p.getBinding() != header.Destination", makeFalse, "enforcement"},
+	{"destination_ignores_version", "agent/core/receive.go", "if header.Version <", "if !MUTATED && header.Version <", "enforcement"},
+	{"destination_ignores_returned_flag", "agent/core/receive.go", "header.Flags&geneve.FlagReturned == 0", makeTrue, "delivery"},
+	{"destination_ignores_direct_source", "agent/core/rules.go", "r.peer == source", makeTrue, "enforcement"},
+	{"destination_ignores_direct_permissions", "agent/core/receive.go", "rule.inbound.Permits(getTraffic(header), p.ID)", makeTrue, "enforcement"},
+
+	{"destination_does_not_return", "agent/core/receive.go", "!m.returns.admit(now, header.TenantID)", makeTrue, "delivery"},
+	{"destination_does_not_hold", "agent/core/receive.go", "m.holdPayload(now, &header, payload)", skip, "delivery"},
+	{"return_omits_applied_version", "agent/core/receive.go", "header.Version = max(header.Version, t.version.applied)", skip, "enforcement"},
+	{"return_omits_departure_version", "agent/core/receive.go", "header.Version = departureVersion", skip, "delivery"},
+	{"return_vouches_for_foreign_binding", "agent/core/receive.go", "header.Destination = geneve.Binding{}", skip, "enforcement"},
+	{"return_without_tombstone", "agent/core/receive.go", "record != nil", makeFalse, "protocol"},
+
+	{"reply_ignores_opener", "model/policy/firewall.go", "t.OpenerPortID == portID", makeTrue, "enforcement"},
+	{"reply_ignores_opening_rules", "model/policy/firewall.go", "p.allowsDirection(true, traffic.Opening)", makeTrue, "enforcement"},
+	{"reply_unmarked", "agent/core/send.go", "traffic.Reply = true", skip, "delivery"},
+	{"route_rule_ignores_scope", "frontend/core/resolve.go", "path.Scope().Bits() > destination.Bits()", makeFalse, "enforcement"},
+	{"route_change_keeps_direct_rule", "frontend/core/rules.go", "rule.dependency.IncludesRoute(prefix)", makeFalse, "enforcement"},
+	{"firewall_change_keeps_direct_rule", "frontend/core/rules.go", "rule.dependency.IncludesRule(&selector)", makeFalse, "enforcement"},
+
+	{"stale_frontend_updates_host", "frontend/core/session.go", "f.state.Positions.Covers(held)", makeTrue, "protocol|reports"},
+	{"restart_without_linearizable_read", "frontend/core/session.go", "hello.Restarted", makeFalse, "reports"},
+	{"restart_below_slice_version", "agent/core/update.go", "lag = 0", skip, "reports"},
+	{"report_before_save", "agent/core/saved.go", "t.version.saving = t.version.applied", "ORIGINAL; if MUTATED { t.version.durable = t.version.applied }", "enforcement|delivery|reports"},
+}
+
+const mutationVariable = "SIMULATION_MUTATION"
+
+// buildMutantBinary compiles this package's tests with an overlay that has all mutations, each
+// switched by mutationVariable. The production files themselves have no such switches.
+func buildMutantBinary(t *testing.T) string {
+	sources := map[string]string{}
+	for _, current := range mutations {
+		path, err := filepath.Abs(filepath.Join("../..", current.file))
+		require.NoError(t, err)
+		if sources[path] == "" {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			sources[path] = string(content)
+			sources[filepath.Join(filepath.Dir(path), "mutation.go")] = fmt.Sprintf(
+				"package %s\nimport \"os\"\nvar selectedMutation = os.Getenv(%q)\n", filepath.Base(filepath.Dir(path)), mutationVariable)
+		}
+		require.Equal(t, 1, strings.Count(sources[path], current.original),
+			"occurrences of %q in %s; if that check was rewritten, update the mutation %s", current.original, current.file, current.name)
+		replacer := strings.NewReplacer("ORIGINAL", current.original, "MUTATED", fmt.Sprintf("(selectedMutation == %q)", current.name))
+		sources[path] = strings.Replace(sources[path], current.original, replacer.Replace(current.template), 1)
+	}
+
+	directory, replacements := t.TempDir(), map[string]string{}
+	for path, source := range sources {
+		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(source), 0o600))
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	require.NoError(t, err)
+	overlayPath, binaryPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutant.test")
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binaryPath
+}
+
+func TestRemovedCheckIsCaught(t *testing.T) {
+	binaryPath := buildMutantBinary(t)
+	for _, current := range mutations {
+		t.Run(current.name, func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), binaryPath, "-test.run", "TestRandomHistories", "-seeds", "5000", "-promises", current.promises)
+			command.Env = append(os.Environ(), mutationVariable+"="+current.name, "GOMAXPROCS=1")
+			output, err := command.CombinedOutput()
+			require.Error(t, err, "no seed catches the mutation")
+			match := regexp.MustCompile(`seed (\d+) violates \w+`).FindStringSubmatch(string(output))
+			require.NotNil(t, match, "%s", output)
+			t.Log(match[0])
+
+			seed, err := strconv.ParseUint(match[1], 10, 64)
+			require.NoError(t, err)
+			_, violation := Run(seed, nil)
+			require.NoError(t, violation, "seed %d also fails without the mutation", seed)
+		})
+	}
+}

@@ -1,0 +1,89 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/follower"
+)
+
+// maxSnapshotLag is the number of records per shard by which a starting replica may be behind.
+const maxSnapshotLag = 10
+
+// subscriber is the replica of a frontend or gateway, with its lagging feed.
+type subscriber struct {
+	*simulation
+	name string
+	// state is nil while the process is down.
+	state    *follower.State
+	observer follower.Observer
+	// handleAdvance is called after state has advanced.
+	handleAdvance func()
+
+	maxFeedDelay time.Duration
+	stalledUntil [shardCount]time.Duration
+}
+
+func newSubscriber(s *simulation, name string, handleAdvance func()) *subscriber {
+	added := &subscriber{
+		simulation: s, name: name, handleAdvance: handleAdvance,
+		maxFeedDelay: drawElement(s, 2*time.Millisecond, 30*time.Millisecond, 300*time.Millisecond),
+	}
+	s.controller.subscribers = append(s.controller.subscribers, added)
+	return added
+}
+
+func (s *subscriber) isRunning() bool { return s.state != nil }
+
+func (s *subscriber) isStalled() bool { return s.now < slices.Max(s.stalledUntil[:]) }
+
+// scheduleRecord delivers the log of shard up to index after a random delay, and after any stall.
+func (s *subscriber) scheduleRecord(shard int, index uint64) {
+	s.scheduleAt(max(s.now+s.maxFeedDelay-s.drawDuration(s.maxFeedDelay/2), s.stalledUntil[shard]), func() {
+		if s.isRunning() {
+			s.applyRecords(s.state, shard, index, s.observer)
+			s.handleAdvance()
+		}
+	})
+}
+
+func (s *subscriber) applyRecords(state *follower.State, shard int, index uint64, observer follower.Observer) {
+	if shard != model.SystemShard {
+		// The feed delivers a change after the registry position against which it was validated.
+		s.applyRecords(state, model.SystemShard, uint64(len(s.controller.logs[model.SystemShard])), observer)
+	}
+	if applied := state.Positions.Indexes[shard]; applied < index {
+		mustSucceed(state.ApplyBatch(shard, index, s.controller.logs[shard][applied:index], observer))
+	}
+}
+
+// buildSnapshot returns a state that is up to maxLag records behind in each shard, and schedules those records.
+func (s *subscriber) buildSnapshot(maxLag int) *follower.State {
+	state := follower.NewState(shardCount, model.Options{IndexHosts: true})
+	for shard, log := range s.controller.logs {
+		s.applyRecords(state, shard, uint64(max(0, len(log)-s.random.IntN(maxLag+1))), nopObserver{})
+		s.scheduleRecord(shard, uint64(len(log)))
+	}
+	return state
+}
+
+// reloadSnapshot replaces the state of a running process, as when no source retains its position.
+func (s *subscriber) reloadSnapshot() {
+	if s.isRunning() {
+		s.tracef("%s loads a snapshot", s.name)
+		*s.state = *s.buildSnapshot(0)
+		s.observer.HandleSnapshot()
+		s.handleAdvance()
+	}
+}
+
+type nopObserver struct{}
+
+func (nopObserver) HandleSnapshot()                              {}
+func (nopObserver) HandleChange(int, uint64, *model.Delta)       {}
+func (nopObserver) HandleRegistryChange(*statev1.RegistryChange) {}
+func (nopObserver) HandleBatchEnd(int)                           {}
+func (nopObserver) HandleStatus(feed.Status)                     {}

@@ -1,0 +1,132 @@
+// Package wire carries length-prefixed protobuf messages on mutual TLS. A frame
+// is a 4-byte big-endian length followed by that many bytes.
+package wire
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"fathom.example/fathom/internal/network/auth"
+)
+
+const (
+	// LengthSize is the size of the length that starts a frame.
+	LengthSize = 4
+	// minRetainedBufferSize is the read buffer that any connection may keep between frames.
+	minRetainedBufferSize = 2048
+)
+
+// Message is a protobuf message with vtprotobuf methods.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+// Protocol describes one kind of connection.
+type Protocol struct {
+	// Name is the ALPN name, such as "fathom-feed/1". Peers with different names do not connect.
+	Name string
+	// MaxFrameSize is the largest frame that a reader accepts, in bytes.
+	MaxFrameSize int
+}
+
+// Conn is an authenticated connection. One goroutine may read while any number write.
+type Conn struct {
+	// Peer is the verified identity of the other end.
+	Peer auth.Identity
+
+	stream       *tls.Conn
+	maxFrameSize int
+	length       [LengthSize]byte
+	readBuffer   []byte
+}
+
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// AppendFrame appends the frame of message to buffer, so that several frames can
+// share one write or one encoding can serve several connections.
+func AppendFrame(buffer []byte, message Message) []byte {
+	size := message.SizeVT()
+	buffer = binary.BigEndian.AppendUint32(slices.Grow(buffer, LengthSize+size), uint32(size))
+	start := len(buffer)
+	buffer = buffer[:start+size]
+	if _, err := message.MarshalToSizedBufferVT(buffer[start:]); err != nil {
+		panic(fmt.Sprintf("encode %T of %d bytes: %v", message, size, err))
+	}
+	return buffer
+}
+
+// WriteFrames writes frames produced by AppendFrame.
+func (c *Conn) WriteFrames(frames []byte) error {
+	_, err := c.stream.Write(frames)
+	return err
+}
+
+// WriteMessage writes one message.
+func (c *Conn) WriteMessage(message Message) error {
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	*buffer = AppendFrame((*buffer)[:0], message)
+	return c.WriteFrames(*buffer)
+}
+
+// ReadFrame returns the content of the next frame, valid until the next read.
+func (c *Conn) ReadFrame() ([]byte, error) {
+	if cap(c.readBuffer) > max(minRetainedBufferSize, c.maxFrameSize/1024) {
+		c.readBuffer = nil
+	}
+	if _, err := io.ReadFull(c.stream, c.length[:]); err != nil {
+		return nil, err
+	}
+	size := int(binary.BigEndian.Uint32(c.length[:]))
+	if size > c.maxFrameSize {
+		return nil, fmt.Errorf("frame of %d bytes from %s exceeds the limit of %d", size, c.Peer, c.maxFrameSize)
+	}
+	c.readBuffer = slices.Grow(c.readBuffer[:0], size)[:size]
+	_, err := io.ReadFull(c.stream, c.readBuffer)
+	return c.readBuffer, err
+}
+
+// ReadMessage decodes the next frame into message, which must be empty.
+func (c *Conn) ReadMessage(message Message) error {
+	frame, err := c.ReadFrame()
+	if err != nil {
+		return err
+	}
+	return message.UnmarshalVT(frame)
+}
+
+// ReadMessageWithTimeout sets the read deadline to timeout from now and calls ReadMessage. The deadline remains set.
+func (c *Conn) ReadMessageWithTimeout(message Message, timeout time.Duration) error {
+	if err := c.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	return c.ReadMessage(message)
+}
+
+// WriteMessageWithTimeout sets the write deadline to timeout from now and calls WriteMessage. The deadline remains set.
+func (c *Conn) WriteMessageWithTimeout(message Message, timeout time.Duration) error {
+	if err := c.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+		return err
+	}
+	return c.WriteMessage(message)
+}
+
+// SetReadDeadline sets the time at which reads fail.
+func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.stream.SetReadDeadline(deadline) }
+
+// SetWriteDeadline sets the time at which writes fail. A timed-out write ends the connection.
+func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.stream.SetWriteDeadline(deadline) }
+
+// NetConn returns the connection below TLS.
+func (c *Conn) NetConn() net.Conn { return c.stream.NetConn() }
+
+// Close closes the socket without a TLS alert, so it never blocks on a silent peer.
+func (c *Conn) Close() error { return c.stream.NetConn().Close() }

@@ -1,0 +1,139 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/network/auth"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Endpoint dials and accepts the connections of one protocol.
+type Endpoint struct {
+	// LocalAddress, if valid, is the source address of dialed connections.
+	LocalAddress netip.Addr
+
+	protocol Protocol
+	config   *tls.Config
+}
+
+// NewEndpoint returns an endpoint that connects only with peers that have one of peerRoles.
+func NewEndpoint(credentials *auth.Credentials, protocol Protocol, peerRoles ...auth.Role) *Endpoint {
+	config := credentials.NewMutualConfig(protocol.Name, peerRoles...)
+	config.GetConfigForClient = recordClientHello
+	return &Endpoint{protocol: protocol, config: config}
+}
+
+// NewDialer returns a TCP dialer whose source address is localAddress, if that is valid and specified.
+// It sends no keep-alive probes, because every protocol has its own heartbeats.
+func NewDialer(localAddress netip.Addr) *net.Dialer {
+	dialer := &net.Dialer{KeepAlive: -1}
+	if localAddress.IsValid() && !localAddress.IsUnspecified() {
+		dialer.LocalAddr = &net.TCPAddr{IP: localAddress.AsSlice()}
+		// Choosing the port at connect time lets different destinations share ephemeral ports.
+		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+			var optionErr error
+			err := socket.Control(func(descriptor uintptr) {
+				optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+			})
+			return errors.Join(err, optionErr)
+		}
+	}
+	return dialer
+}
+
+// Listen opens a TCP listener for Serve.
+func Listen(address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
+}
+
+// Dial connects to address and completes the handshake. Cancelling ctx afterwards has no effect.
+func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	socket, err := NewDialer(e.LocalAddress).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return e.StartClient(ctx, socket)
+}
+
+// StartClient runs the client handshake on socket, and closes socket if it fails.
+func (e *Endpoint) StartClient(ctx context.Context, socket net.Conn) (*Conn, error) {
+	return e.completeHandshake(ctx, tls.Client(socket, e.config))
+}
+
+// StartServer runs the server handshake on socket, and closes socket if it fails.
+func (e *Endpoint) StartServer(ctx context.Context, socket net.Conn) (*Conn, error) {
+	return e.completeHandshake(ctx, tls.Server(socket, e.config))
+}
+
+func (e *Endpoint) completeHandshake(ctx context.Context, stream *tls.Conn) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	conn := &Conn{stream: stream, maxFrameSize: e.protocol.MaxFrameSize}
+	err := stream.HandshakeContext(ctx)
+	if err == nil {
+		conn.Peer, err = auth.ParseIdentity(stream.ConnectionState().PeerCertificates[0])
+	}
+	if err != nil {
+		conn.Close()
+		return nil, fmt.Errorf("%s handshake with %s: %w", e.protocol.Name, stream.RemoteAddr(), err)
+	}
+	return conn, nil
+}
+
+// Serve calls handle in a new goroutine for each authenticated connection, and closes the
+// connection when handle returns. When ctx ends it closes listener and every connection,
+// and returns after all handlers have returned.
+func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func(context.Context, *Conn)) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	limiter := newHandshakeLimiter()
+	for {
+		// Accept follows acquireSlot, because an accepted socket may hold a resource that pending handshakes need.
+		limiter.acquireSlot()
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return nil
+		}
+		if err != nil {
+			limiter.releaseSlot()
+			slog.Warn("accept failed", "protocol", e.protocol.Name, "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		// The handshake has its own goroutine so that handle does not inherit its large stack.
+		handlers.Go(func() {
+			handshakeContext, finishHandshake := limiter.startHandshake(ctx)
+			conn, err := e.StartServer(handshakeContext, socket)
+			finishHandshake()
+			if err != nil {
+				slog.Debug("connection refused", "error", err)
+				return
+			}
+			handlers.Go(func() {
+				defer conn.Close()
+				defer context.AfterFunc(ctx, func() { conn.Close() })()
+				handle(ctx, conn)
+			})
+		})
+	}
+}

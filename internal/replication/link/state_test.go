@@ -1,0 +1,50 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+)
+
+type testPool [4]memberRecord
+
+// listLagging gives the gateways lagsInMilliseconds at the given second, and returns the indexes of the lagging ones.
+func (p *testPool) listLagging(second int64, lagsInMilliseconds ...int) (indexes []int) {
+	var gateways []*memberRecord
+	for index, lag := range lagsInMilliseconds {
+		p[index].Lag, p[index].State = time.Duration(lag)*time.Millisecond, feedv1.MemberState_MEMBER_STATE_SERVING
+		gateways = append(gateways, &p[index])
+	}
+	selectGateways(time.Unix(second, 0), gateways)
+	for index, gateway := range gateways {
+		if gateway.State == feedv1.MemberState_MEMBER_STATE_LAGGING {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func TestHoldTimeGrowsWhileGatewayKeepsLagging(t *testing.T) {
+	var pool testPool
+	require.Equal(t, []int{0}, pool.listLagging(0, 200, 0, 0, 0))
+	require.Equal(t, []int{0}, pool.listLagging(1, 0, 0, 0, 0))
+	require.Empty(t, pool.listLagging(3, 0, 0, 0, 0))
+
+	require.Equal(t, []int{0}, pool.listLagging(10, 200, 0, 0, 0))
+	require.Equal(t, []int{0}, pool.listLagging(13, 0, 0, 0, 0))
+	require.Empty(t, pool.listLagging(15, 0, 0, 0, 0))
+
+	require.Equal(t, []int{0}, pool.listLagging(100, 200, 0, 0, 0))
+	require.Empty(t, pool.listLagging(103, 0, 0, 0, 0), "the hold time resets after maxLaggingHoldTime without lag")
+}
+
+func TestHostsKeepHalfOfThePool(t *testing.T) {
+	var pool testPool
+	require.Empty(t, pool.listLagging(0, 200, 200, 200, 0), "most gateways lag")
+	require.Equal(t, []int{2, 3}, pool.listLagging(0, 0, 0, 200, 200))
+	require.Equal(t, []int{2, 3}, pool.listLagging(1, 200, 0, 0, 0), "half of the pool is held")
+	require.Equal(t, []int{0, 2, 3}, pool.listLagging(1, 1500, 0, 0, 0), "lag exceeds poolLagThreshold")
+}
