@@ -26,6 +26,7 @@ import (
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/feed"
 )
@@ -199,17 +200,17 @@ type feedTimes struct {
 
 var benchmarkStart = time.Now()
 
-func (*feedTimes) AddChunk(int, []byte) error   { return nil }
-func (*feedTimes) Install(feed.Positions) error { return nil }
-func (*feedTimes) ApplyStatus(feed.Status)      {}
-func (f *feedTimes) NewLoader(int) feed.Loader  { return f }
+func (*feedTimes) AddChunk(int, []byte) error    { return nil }
+func (*feedTimes) Install(model.Positions) error { return nil }
+func (*feedTimes) ApplyStatus(model.FeedStatus)  {}
+func (f *feedTimes) NewLoader(int) feed.Loader   { return f }
 
 func (f *feedTimes) ApplyBatch(shardIndex int, _ uint64, records []*feed.Record) error {
 	now := time.Since(benchmarkStart)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, record := range records {
-		if change := (&statev1.Change{}); shardIndex != feed.SystemShard && change.UnmarshalVT(record.Data) == nil {
+		if change := (&statev1.Change{}); shardIndex != model.SystemShard && change.UnmarshalVT(record.Data) == nil {
 			f.times[[2]uint64{change.TenantId, change.Version}] = now
 		}
 	}

@@ -79,7 +79,7 @@ func startController(t *testing.T) *testController {
 	c.running.Go(func() {
 		_ = c.hub.Run(t.Context(), link.HubConfig{
 			GetHead: c.source.GetHead, ListControllers: func() []string { return []string{c.address} },
-			SetStatus: func(status feed.Status) {
+			SetStatus: func(status model.FeedStatus) {
 				status.Stable, _ = c.source.GetHead()
 				status.StableLag = 0
 				c.source.SetStatus(status)

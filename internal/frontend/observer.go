@@ -3,7 +3,6 @@ package frontend
 import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/replication/feed"
 )
 
 // observer passes the replica's events to the core. The replica holds the lock.
@@ -27,7 +26,7 @@ func (o observer) HandleBatchEnd(shard int) {
 	o.publishProgress()
 }
 
-func (o observer) HandleStatus(status feed.Status) {
+func (o observer) HandleStatus(status model.FeedStatus) {
 	o.core.HandleStatus(status)
 	o.sender.scheduleWakeUp(o.readClock())
 }

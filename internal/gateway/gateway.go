@@ -19,7 +19,6 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/follower"
 )
 
@@ -32,7 +31,7 @@ const (
 	drainIdleTime = time.Second
 )
 
-// server is one gateway process. It implements follower.Observer.
+// server is one gateway process. It implements model.Observer.
 type server struct {
 	config   Config
 	follower *follower.Follower
@@ -153,21 +152,21 @@ func (s *server) handleStateChange() {
 	s.stateChanged.Broadcast()
 }
 
-// HandleSnapshot implements follower.Observer.
+// HandleSnapshot implements model.Observer.
 func (s *server) HandleSnapshot() { s.handleStateChange() }
 
-// HandleBatchEnd implements follower.Observer.
+// HandleBatchEnd implements model.Observer.
 func (s *server) HandleBatchEnd(int) { s.handleStateChange() }
 
-// HandleChange implements follower.Observer. A gateway derives nothing from single changes.
+// HandleChange implements model.Observer. A gateway derives nothing from single changes.
 func (s *server) HandleChange(int, uint64, *model.Delta) {}
 
-// HandleRegistryChange implements follower.Observer.
+// HandleRegistryChange implements model.Observer.
 func (s *server) HandleRegistryChange(*statev1.RegistryChange) {}
 
-// HandleStatus implements follower.Observer. Peers in every state are kept, because the membership
+// HandleStatus implements model.Observer. Peers in every state are kept, because the membership
 // of a gateway that needs them is out of date, and only one that is serving answers.
-func (s *server) HandleStatus(status feed.Status) {
+func (s *server) HandleStatus(status model.FeedStatus) {
 	if status.Membership == s.membership {
 		return
 	}

@@ -12,7 +12,6 @@ import (
 	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/internal/network/underlay"
 )
 
 func TestFloodFilterDropsOnlySingleDataPacketsOfItsTenants(t *testing.T) {
@@ -66,8 +65,8 @@ func TestThrottleCountsItsDropsAndEndsWithTheBacklog(t *testing.T) {
 	f := newFixture(t)
 	datapath := f.newDatapath()
 	w, now := datapath.workers[0], time.Unix(1, 0)
-	flood := underlay.Datagram{Data: gatewaytest.SealPacket(testRing, newHeader(tenantID, 1), packet.AppendUDP(nil, vmAddress, vmAddress, make([]byte, 1000)))}
-	w.forwarder.Enqueue(now, slices.Repeat([]underlay.Datagram{flood}, core.BacklogLimitBytes/1000))
+	flood := packet.Datagram{Data: gatewaytest.SealPacket(testRing, newHeader(tenantID, 1), packet.AppendUDP(nil, vmAddress, vmAddress, make([]byte, 1000)))}
+	w.forwarder.Enqueue(now, slices.Repeat([]packet.Datagram{flood}, core.BacklogLimitBytes/1000))
 	require.NoError(t, w.udp.update(now))
 	before, err := datapath.ReadDropCounts()
 	require.NoError(t, err)

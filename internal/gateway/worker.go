@@ -9,6 +9,7 @@ import (
 
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/xdp"
+	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
 )
 
@@ -25,7 +26,7 @@ const (
 
 // receiveQueue is a UDP socket or an AF_XDP socket.
 type receiveQueue interface {
-	Read() (datagrams []underlay.Datagram, isDrained bool, err error)
+	Read() (datagrams []packet.Datagram, isDrained bool, err error)
 	// ReadFillRatio returns the used share of the kernel's queue.
 	ReadFillRatio() (float64, error)
 	// ReadStatistics may be called from any goroutine.
@@ -38,7 +39,7 @@ type udpQueue struct {
 	poller *underlay.Poller
 }
 
-func (q *udpQueue) Read() ([]underlay.Datagram, bool, error) {
+func (q *udpQueue) Read() ([]packet.Datagram, bool, error) {
 	datagrams, isDrained, err := q.reader.Read(q.socket)
 	return datagrams, isDrained, errors.Join(err, q.poller.SuspendIfBusy(q.socket, 0, len(datagrams)))
 }
@@ -153,7 +154,7 @@ func (w *worker) runPass(now time.Time) (areAllDrained bool, dueAt time.Time, er
 // receive forwards one batch from queue. If that is filling up, it moves the queue to the forwarder's
 // backlog instead, because the kernel would soon drop packets of all tenants alike.
 func (w *worker) receive(now time.Time, queue receiveQueue) (isDrained bool, err error) {
-	var datagrams []underlay.Datagram
+	var datagrams []packet.Datagram
 	if !w.forwarder.HasBacklog() {
 		if datagrams, isDrained, err = queue.Read(); len(datagrams) > 0 {
 			w.forwarder.Receive(now, datagrams)

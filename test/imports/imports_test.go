@@ -14,7 +14,7 @@ import (
 const modulePrefix = "fathom.example/fathom/"
 
 var (
-	roles = []string{"internal/controller", "internal/frontend", "internal/gateway", "internal/agent/host"}
+	roles = []string{"internal/controller", "internal/frontend", "internal/gateway", "internal/agent"}
 	// roleUsers are the packages that assemble, run or measure roles.
 	roleUsers    = []string{"cmd", "test", "internal/cli", "internal/harness"}
 	purePackages = []string{
@@ -59,13 +59,17 @@ func TestRolesAndLibrariesImportNoOtherRole(t *testing.T) {
 	}
 }
 
-func TestPurePackagesImportNoIO(t *testing.T) {
-	for path, imports := range listDependencies(t, "Imports") {
+// A seeded simulation can drive only code that does no I/O, itself or through another package of this module.
+func TestPurePackagesDependOnNoIO(t *testing.T) {
+	imports := listDependencies(t, "Imports")
+	for path, dependencies := range listDependencies(t, "Deps") {
 		if findRoot(path, purePackages) == "" {
 			continue
 		}
-		for _, forbidden := range []string{"os", "crypto/tls", "net/http", "internal/network/wire", "syscall", "golang.org/x/sys/unix"} {
-			assert.NotContains(t, imports, forbidden, path)
+		for _, dependency := range append(dependencies, path) {
+			for _, forbidden := range []string{"os", "crypto/tls", "net/http", "syscall", "golang.org/x/sys/unix"} {
+				assert.NotContains(t, imports[dependency], forbidden, "%s depends on %s", path, dependency)
+			}
 		}
 	}
 }

@@ -110,7 +110,7 @@ func (i *instance) receiveBatch(reader *underlay.Reader) bool {
 		i.host.runtime.logger.Debug("underlay read failed", "host_id", i.host.id, "error", err)
 	}
 	if filter := i.host.getFilter(); filter != nil {
-		datagrams = slices.DeleteFunc(datagrams, func(datagram underlay.Datagram) bool {
+		datagrams = slices.DeleteFunc(datagrams, func(datagram packet.Datagram) bool {
 			return !isSessionDatagram(datagram.Data) && !filter.AllowInbound(datagram.Source, datagram.Data)
 		})
 	}

@@ -10,7 +10,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessiondatagram"
 )
@@ -265,7 +265,7 @@ func (s *session) allowDatagram(isInbound bool) bool {
 
 // receiveDatagram applies a version update from the underlay socket. The packets that were queued before it have
 // been processed, so the socket needs no draining.
-func (s *session) receiveDatagram(step *step, datagram *underlay.Datagram) {
+func (s *session) receiveDatagram(step *step, datagram *packet.Datagram) {
 	update := &step.update
 	*update = sessionv1.Update{Versions: update.Versions[:0], Indexes: update.Indexes[:0]}
 	if s.current == nil || s.current.codec == nil || !s.allowDatagram(true) || s.current.codec.Open(datagram.Data, update) != nil {

@@ -17,7 +17,6 @@ import (
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/replication/feed"
-	"fathom.example/fathom/internal/replication/follower"
 )
 
 const (
@@ -32,7 +31,7 @@ type testCluster struct {
 	now      time.Duration
 	registry *catalog.Registry
 	shards   [testShardCount]*catalog.Shard
-	state    *follower.State
+	state    *model.State
 	frontend *Frontend
 	hosts    []*testHost
 	// isStableFrozen stops the stable position from following the writes.
@@ -41,7 +40,7 @@ type testCluster struct {
 
 // newTestCluster returns a cluster with testTenant (10.0.0.0/16) and connected hosts named host-0, host-1, ...
 func newTestCluster(t testing.TB, hostCount int) *testCluster {
-	c := &testCluster{t: t, registry: catalog.NewRegistry(), state: follower.NewState(testShardCount, model.Options{IndexHosts: true})}
+	c := &testCluster{t: t, registry: catalog.NewRegistry(), state: model.NewState(testShardCount, model.Options{IndexHosts: true})}
 	for shard := 1; shard < testShardCount; shard++ {
 		c.shards[shard] = catalog.NewShard(shard)
 	}
@@ -76,7 +75,7 @@ func (c *testCluster) applyRecord(shard int, change interface{ MarshalVT() ([]by
 }
 
 func (c *testCluster) advanceStablePosition() {
-	c.frontend.HandleStatus(feed.Status{Stable: c.state.Positions.Clone()})
+	c.frontend.HandleStatus(model.FeedStatus{Stable: c.state.Positions.Clone()})
 }
 
 func (c *testCluster) applyRegistryChange(change *statev1.RegistryChange, err error) {
@@ -147,7 +146,7 @@ func (c *testCluster) advanceTime(duration time.Duration) {
 }
 
 func (c *testCluster) setMembership(membership *feedv1.Membership) {
-	c.frontend.HandleStatus(feed.Status{Membership: membership})
+	c.frontend.HandleStatus(model.FeedStatus{Membership: membership})
 }
 
 // measureCounters returns the updates and resolutions that action causes.
@@ -174,7 +173,7 @@ type testHost struct {
 	// lostSequence is that of the last lost datagram, whose retransmission may be older than the replica.
 	lostSequence uint64
 
-	positions       feed.Positions
+	positions       model.Positions
 	sequence        uint64
 	ports           map[uint64]*sessionv1.Port
 	rules           map[offload.Key]*sessionv1.DirectRule
@@ -274,7 +273,7 @@ func (h *testHost) receiveMessage(message *sessionv1.FrontendMessage) {
 
 func (h *testHost) applyUpdate(update *sessionv1.Update) {
 	t := h.cluster.t
-	positions := feed.Positions{Epoch: h.positions.Epoch, Indexes: update.Indexes}
+	positions := model.Positions{Epoch: h.positions.Epoch, Indexes: update.Indexes}
 	for _, departure := range update.Departures {
 		require.Equal(t, h.ports[departure.PortId].GetGeneration(), departure.Generation)
 		delete(h.ports, departure.PortId)

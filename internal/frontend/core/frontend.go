@@ -19,8 +19,6 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/replication/feed"
-	"fathom.example/fathom/internal/replication/follower"
 )
 
 // TickInterval is the period at which the caller calls Tick.
@@ -60,10 +58,10 @@ func (c Config) Validate() error {
 }
 
 // Frontend holds the sessions of one frontend. Its Handle methods without a time
-// parameter make it a follower.Observer.
+// parameter make it a model.Observer.
 type Frontend struct {
 	config Config
-	state  *follower.State
+	state  *model.State
 	// now is the latest time that the caller passed.
 	now       time.Duration
 	staleness time.Duration
@@ -98,7 +96,7 @@ type Frontend struct {
 }
 
 // New returns a frontend over state, whose shards must index hosts. config must be valid.
-func New(config Config, state *follower.State) *Frontend {
+func New(config Config, state *model.State) *Frontend {
 	frontend := &Frontend{
 		config:     config,
 		state:      state,
@@ -174,7 +172,7 @@ func (f *Frontend) HandleBatchEnd(int) {
 }
 
 // HandleStatus takes the stable positions and the membership from the feed.
-func (f *Frontend) HandleStatus(status feed.Status) {
+func (f *Frontend) HandleStatus(status model.FeedStatus) {
 	f.stable.positions = f.stable.positions.Advance(status.Stable)
 	f.advanceStableVersions()
 	f.updateMembership(status.Membership)

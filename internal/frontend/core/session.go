@@ -7,7 +7,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
-	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/model"
 )
 
 const (
@@ -200,7 +200,7 @@ func (f *Frontend) activateWaitingSessions() {
 func (f *Frontend) tryActivateSession(session *Session) bool {
 	if session.phase == phaseCatchingUp {
 		_, isRegistered := f.state.Registry.Host(session.hostID)
-		held := feed.Positions{Epoch: session.hello.Epoch, Indexes: session.hello.Indexes}
+		held := model.Positions{Epoch: session.hello.Epoch, Indexes: session.hello.Indexes}
 		switch {
 		case isRegistered && f.state.Positions.Covers(held):
 			session.phase, session.times.heartbeatAt = phaseAwaitingBarrier, f.now

@@ -1,6 +1,6 @@
 package core
 
-import "fathom.example/fathom/internal/replication/feed"
+import "fathom.example/fathom/internal/model"
 
 // maxUnstableChangeCount bounds one shard's queue while no gateway acknowledges.
 const maxUnstableChangeCount = 1 << 18
@@ -17,18 +17,18 @@ type unstableTenant struct {
 
 // stableTracker knows each tenant's version at the stable position.
 type stableTracker struct {
-	positions feed.Positions
+	positions model.Positions
 	// queues holds, per shard, the changes above the stable position.
 	queues  [][]unstableChange
 	tenants map[uint64]unstableTenant
 	// floor is where the queues start. Until positions reach it, isKnown is false
 	// and every stable version counts as 0.
-	floor   feed.Positions
+	floor   model.Positions
 	isKnown bool
 }
 
 // reset discards the history before floor.
-func (t *stableTracker) reset(floor feed.Positions) {
+func (t *stableTracker) reset(floor model.Positions) {
 	t.floor, t.isKnown = floor.Clone(), false
 	t.queues, t.tenants = make([][]unstableChange, len(floor.Indexes)), map[uint64]unstableTenant{}
 }

@@ -6,11 +6,10 @@ import (
 
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/internal/network/underlay"
 )
 
 // handleControl handles an authenticated control message.
-func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram *underlay.Datagram) {
+func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram *packet.Datagram) {
 	switch header.Control {
 	case geneve.ControlGatewayProbe:
 		f.sendAnswer(*header, geneve.ControlGatewayReply, datagram.Source, datagram.Data[geneve.HeaderLength:])

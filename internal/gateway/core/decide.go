@@ -3,10 +3,10 @@ package core
 import (
 	"net/netip"
 
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/internal/replication/follower"
 )
 
 // request is everything about a packet that its verdict depends on.
@@ -48,7 +48,7 @@ func (r *request) set(header *geneve.Header, info *packet.Info) {
 }
 
 // decide returns the verdict of state, all at one tenant version.
-func decide(state *follower.State, r *request) verdict {
+func decide(state *model.State, r *request) verdict {
 	tenant := state.GetTenant(r.tenantID)
 	if tenant == nil && state.IsTenantDeleted(r.tenantID) {
 		return verdict{dropReason: packet.DropTenantDeleted}

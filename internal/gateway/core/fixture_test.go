@@ -13,7 +13,6 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/internal/network/underlay"
 )
 
 // Every test tenant has the same addresses. Its resources have the IDs that follow its own.
@@ -61,7 +60,7 @@ type fixture struct {
 	now       time.Time
 	// outputRing must authenticate every output.
 	outputRing *geneve.KeyRing
-	queued     []underlay.Datagram
+	queued     []packet.Datagram
 	sent       []message
 }
 
@@ -129,7 +128,7 @@ func newReply() message {
 
 // Send implements Output. It reads the datagram only in Flush, as a real Output does.
 func (f *fixture) Send(destination netip.AddrPort, datagram []byte) {
-	f.queued = append(f.queued, underlay.Datagram{Data: datagram, Source: destination})
+	f.queued = append(f.queued, packet.Datagram{Data: datagram, Source: destination})
 }
 
 // Flush implements Output.
@@ -142,9 +141,9 @@ func (f *fixture) Flush() {
 	f.queued = nil
 }
 
-func sealMessages(messages ...message) (datagrams []underlay.Datagram) {
+func sealMessages(messages ...message) (datagrams []packet.Datagram) {
 	for _, input := range messages {
-		datagrams = append(datagrams, underlay.Datagram{Data: gatewaytest.SealPacket(testRing, input.header, input.payload), Source: input.address})
+		datagrams = append(datagrams, packet.Datagram{Data: gatewaytest.SealPacket(testRing, input.header, input.payload), Source: input.address})
 	}
 	return datagrams
 }
@@ -154,7 +153,7 @@ func (f *fixture) receive(messages ...message) []message {
 	return f.receiveDatagrams(sealMessages(messages...))
 }
 
-func (f *fixture) receiveDatagrams(datagrams []underlay.Datagram) []message {
+func (f *fixture) receiveDatagrams(datagrams []packet.Datagram) []message {
 	f.forwarder.Receive(f.now, datagrams)
 	for _, datagram := range datagrams {
 		clear(datagram.Data) // The gateway must not retain its input.

@@ -7,7 +7,6 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/internal/network/underlay"
 )
 
 // batchSize is the number of packets decided under one acquisition of the state lock.
@@ -59,7 +58,7 @@ func (g *Gateway) NewForwarder(output Output) *Forwarder {
 
 // Receive handles datagrams, and may modify their data. It forwards at once unless there is a
 // backlog or the configured capacity is used up, in which case Poll continues.
-func (f *Forwarder) Receive(now time.Time, datagrams []underlay.Datagram) {
+func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
 	immediateCount := 0
 	if !f.HasBacklog() {
 		immediateCount = f.gateway.limiter.take(now, len(datagrams))
@@ -69,7 +68,7 @@ func (f *Forwarder) Receive(now time.Time, datagrams []underlay.Datagram) {
 
 // Enqueue is Receive for a caller that cannot keep up with its socket. It answers control messages
 // and moves the data packets to the backlog, which is much cheaper than forwarding them.
-func (f *Forwarder) Enqueue(now time.Time, datagrams []underlay.Datagram) {
+func (f *Forwarder) Enqueue(now time.Time, datagrams []packet.Datagram) {
 	f.takeDatagrams(now, datagrams, 0)
 }
 
@@ -90,7 +89,7 @@ func (f *Forwarder) Poll(now time.Time) time.Time {
 }
 
 // takeDatagrams forwards the first immediateCount data packets and queues the others.
-func (f *Forwarder) takeDatagrams(now time.Time, datagrams []underlay.Datagram, immediateCount int) {
+func (f *Forwarder) takeDatagrams(now time.Time, datagrams []packet.Datagram, immediateCount int) {
 	f.updateKeys()
 	var receivedCount uint64
 	var header geneve.Header

@@ -12,7 +12,6 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/internal/network/underlay"
 )
 
 func TestPermittedPacketGetsVersionAndDestination(t *testing.T) {
@@ -133,7 +132,7 @@ func TestAuthenticationFollowsTheKeySet(t *testing.T) {
 	f := newFixture(t, 0)
 	tampered := sealMessages(newRequest(tenantID))
 	tampered[0].Data[len(tampered[0].Data)-1]++
-	require.Empty(t, f.receiveDatagrams(append(tampered, underlay.Datagram{Data: []byte("short")})))
+	require.Empty(t, f.receiveDatagrams(append(tampered, packet.Datagram{Data: []byte("short")})))
 
 	f.SetKeys(2, 1)
 	f.outputRing = gatewaytest.NewKeyRing(2)

@@ -14,13 +14,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fathom.example/fathom/internal/replication/follower"
+	"fathom.example/fathom/internal/model"
 )
 
 // Config configures a Gateway.
 type Config struct {
 	// State is read, never changed.
-	State *follower.State
+	State *model.State
 	// StateLock, if set, is held while State is read.
 	StateLock sync.Locker
 	// Capacity, if positive, limits the packets per second that all Forwarders together decide.
@@ -70,7 +70,7 @@ func (g *Gateway) GetHeldCount() int { return g.hold.getPacketCount() }
 const deletedTenantVersion = math.MaxUint64
 
 // getTenantVersion returns 0 for a tenant that state does not have yet.
-func getTenantVersion(state *follower.State, tenantID uint64) uint64 {
+func getTenantVersion(state *model.State, tenantID uint64) uint64 {
 	if tenant := state.GetTenant(tenantID); tenant != nil {
 		return tenant.Version()
 	}

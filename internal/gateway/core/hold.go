@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/packet"
-	"fathom.example/fathom/internal/replication/follower"
 )
 
 const (
@@ -162,7 +162,7 @@ func (h *hold) getNextScanTime() time.Time {
 
 // scan adds to result the packets that can now be decided or passed and the queries that are due,
 // and drops expired packets. The caller holds the state lock.
-func (h *hold) scan(now time.Time, state *follower.State, result *scanResult, drops *dropCounters) {
+func (h *hold) scan(now time.Time, state *model.State, result *scanResult, drops *dropCounters) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.lastScanAt, h.isScanRequested = now, false

@@ -10,21 +10,20 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/replication/feed"
-	"fathom.example/fathom/internal/replication/follower"
 )
 
-// Network is a follower.State that is changed directly. Its lock guards State. Its methods panic on a
+// Network is a model.State that is changed directly. Its lock guards State. Its methods panic on a
 // change that does not apply, which is a bug in the caller.
 type Network struct {
 	sync.RWMutex
-	State *follower.State
+	State *model.State
 	// source, if set, publishes the changes.
 	source *feed.Source
 }
 
 // NewNetwork returns a network with packet key 1 and no host or tenant.
 func NewNetwork(tenantShardCount int) *Network {
-	network := &Network{State: follower.NewState(tenantShardCount+1, model.Options{})}
+	network := &Network{State: model.NewState(tenantShardCount+1, model.Options{})}
 	network.SetKeys(1)
 	return network
 }

@@ -46,7 +46,7 @@ type Socket struct {
 	fillPosition, sendPosition uint32
 	// freeFrames has the offsets in frames that Send may use.
 	freeFrames     []uint64
-	datagrams      []underlay.Datagram
+	datagrams      []packet.Datagram
 	sendErrorCount atomic.Uint64
 }
 
@@ -54,7 +54,7 @@ type Socket struct {
 func (s *Socket) Descriptor() int { return s.fd }
 
 // Read is underlay.Reader.Read. It does not verify checksums, so the caller must authenticate the datagrams.
-func (s *Socket) Read() (datagrams []underlay.Datagram, isDrained bool, err error) {
+func (s *Socket) Read() (datagrams []packet.Datagram, isDrained bool, err error) {
 	// The frames of the previous batch go back to the kernel.
 	s.fill.producer.Store(receiveFrameCount + s.fillPosition)
 	position := s.receive.consumer.Load()
@@ -67,7 +67,7 @@ func (s *Socket) Read() (datagrams []underlay.Datagram, isDrained bool, err erro
 		frame := s.frames[descriptor.Addr:][:descriptor.Len]
 		if end := offsetUDPHeader + int(binary.BigEndian.Uint16(frame[offsetUDPLength:])); end > headersLength && end <= len(frame) {
 			source := netip.AddrPortFrom(netip.AddrFrom4([4]byte(frame[offsetSourceIP:])), binary.BigEndian.Uint16(frame[offsetUDPHeader:]))
-			s.datagrams = append(s.datagrams, underlay.Datagram{Data: frame[headersLength:end:end], Source: source})
+			s.datagrams = append(s.datagrams, packet.Datagram{Data: frame[headersLength:end:end], Source: source})
 		}
 	}
 	s.receive.consumer.Store(position + count)

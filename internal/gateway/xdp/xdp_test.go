@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
 )
 
@@ -78,7 +79,7 @@ func (f *fixture) send(source, destination *underlay.Socket, data []byte) {
 }
 
 // receive returns the next datagrams of socket, or of the Device if socket is nil.
-func (f *fixture) receive(socket *underlay.Socket) (datagrams []underlay.Datagram) {
+func (f *fixture) receive(socket *underlay.Socket) (datagrams []packet.Datagram) {
 	var err error
 	for attempt, deadline := 0, time.Now().Add(testTimeout); len(datagrams) == 0 && err == nil && time.Now().Before(deadline); attempt++ {
 		if socket == nil {
@@ -105,10 +106,10 @@ func TestDatagramsAreEchoedUntilEveryRingHasWrapped(t *testing.T) {
 		host, socket := []*underlay.Socket{f.host, f.routedHost}[index%2], f.device.Sockets[index%2]
 		data := bytes.Repeat([]byte{byte(index)}, 1+index%1472)
 		f.send(host, f.gateway, data)
-		require.Equal(t, []underlay.Datagram{{Data: data, Source: host.Address()}}, f.receive(nil))
+		require.Equal(t, []packet.Datagram{{Data: data, Source: host.Address()}}, f.receive(nil))
 		require.True(t, socket.Send(host.Address(), data))
 		socket.Flush()
-		require.Equal(t, []underlay.Datagram{{Data: data, Source: gatewayAddress}}, f.receive(host))
+		require.Equal(t, []packet.Datagram{{Data: data, Source: gatewayAddress}}, f.receive(host))
 	}
 }
 

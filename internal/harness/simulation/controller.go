@@ -25,7 +25,7 @@ type controller struct {
 	// isPoolMisjudged makes the stable position and the membership ignore the gateways' lag and
 	// crashes. They are optimizations, so every promise must hold without them.
 	isPoolMisjudged bool
-	status          feed.Status
+	status          model.FeedStatus
 	subscribers     []*subscriber
 }
 
@@ -74,8 +74,8 @@ func (c *controller) write(tenant string, operations ...*fathomv1.Operation) []*
 	return result.Results
 }
 
-func (c *controller) getHead() feed.Positions {
-	var head feed.Positions
+func (c *controller) getHead() model.Positions {
+	var head model.Positions
 	for _, log := range c.logs {
 		head.Indexes = append(head.Indexes, uint64(len(log)))
 	}
@@ -100,7 +100,7 @@ func (c *controller) publishStatus() {
 		}
 		membership.Gateways = append(membership.Gateways, &feedv1.Member{Name: g.name, State: state, Info: &feedv1.MemberInfo{Address: g.address.String()}})
 	}
-	c.status = feed.Status{Stable: c.status.Stable.Advance(acknowledged), Membership: membership}
+	c.status = model.FeedStatus{Stable: c.status.Stable.Advance(acknowledged), Membership: membership}
 	for _, f := range c.frontends {
 		f.receiveStatus()
 	}

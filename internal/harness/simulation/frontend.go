@@ -6,7 +6,7 @@ import (
 
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/frontend/offload"
-	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/model"
 )
 
 // frontend drives one frontend core.
@@ -18,7 +18,7 @@ type frontend struct {
 	pollAt time.Duration
 	// The linearizable read for barrierTicket returned barrierPositions. The ticket is 0 if none is pending.
 	barrierTicket    uint64
-	barrierPositions feed.Positions
+	barrierPositions model.Positions
 }
 
 // drawFrontendConfig returns parameters with which a few packets get a direct rule, and rules are withdrawn and evicted.

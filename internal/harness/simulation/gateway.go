@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/gateway/core"
-	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // clockOrigin is the wall time of simulated time 0.
@@ -61,7 +61,7 @@ func (g *gateway) receiveDatagram(source netip.AddrPort, datagram []byte, carrie
 	if carried != nil {
 		g.heldPackets = append(g.heldPackets, carried)
 	}
-	g.forwarder.Receive(clockOrigin.Add(g.now), []underlay.Datagram{{Source: source, Data: datagram}})
+	g.forwarder.Receive(clockOrigin.Add(g.now), []packet.Datagram{{Source: source, Data: datagram}})
 	g.poll()
 }
 

@@ -6,8 +6,6 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/replication/feed"
-	"fathom.example/fathom/internal/replication/follower"
 )
 
 // maxSnapshotLag is the number of records per shard by which a starting replica may be behind.
@@ -18,8 +16,8 @@ type subscriber struct {
 	*simulation
 	name string
 	// state is nil while the process is down.
-	state    *follower.State
-	observer follower.Observer
+	state    *model.State
+	observer model.Observer
 	// handleAdvance is called after state has advanced.
 	handleAdvance func()
 
@@ -50,7 +48,7 @@ func (s *subscriber) scheduleRecord(shard int, index uint64) {
 	})
 }
 
-func (s *subscriber) applyRecords(state *follower.State, shard int, index uint64, observer follower.Observer) {
+func (s *subscriber) applyRecords(state *model.State, shard int, index uint64, observer model.Observer) {
 	if shard != model.SystemShard {
 		// The feed delivers a change after the registry position against which it was validated.
 		s.applyRecords(state, model.SystemShard, uint64(len(s.controller.logs[model.SystemShard])), observer)
@@ -61,8 +59,8 @@ func (s *subscriber) applyRecords(state *follower.State, shard int, index uint64
 }
 
 // buildSnapshot returns a state that is up to maxLag records behind in each shard, and schedules those records.
-func (s *subscriber) buildSnapshot(maxLag int) *follower.State {
-	state := follower.NewState(shardCount, model.Options{IndexHosts: true})
+func (s *subscriber) buildSnapshot(maxLag int) *model.State {
+	state := model.NewState(shardCount, model.Options{IndexHosts: true})
 	for shard, log := range s.controller.logs {
 		s.applyRecords(state, shard, uint64(max(0, len(log)-s.random.IntN(maxLag+1))), nopObserver{})
 		s.scheduleRecord(shard, uint64(len(log)))
@@ -86,4 +84,4 @@ func (nopObserver) HandleSnapshot()                              {}
 func (nopObserver) HandleChange(int, uint64, *model.Delta)       {}
 func (nopObserver) HandleRegistryChange(*statev1.RegistryChange) {}
 func (nopObserver) HandleBatchEnd(int)                           {}
-func (nopObserver) HandleStatus(feed.Status)                     {}
+func (nopObserver) HandleStatus(model.FeedStatus)                {}

@@ -2,11 +2,12 @@ package underlay
 
 import (
 	"encoding/binary"
-	"net/netip"
 	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const (
@@ -18,18 +19,11 @@ const (
 	slotStride = maxMessageLength + 5*64
 )
 
-// Datagram is one received UDP payload.
-type Datagram struct {
-	// Data may be modified in place. It is valid until the next Read of the same Reader.
-	Data   []byte
-	Source netip.AddrPort
-}
-
 // Reader holds the buffers for receiving batches from any Socket. It is not safe for concurrent use.
 type Reader struct {
 	messages  []messageHeader
 	slots     []readSlot
-	datagrams []Datagram
+	datagrams []packet.Datagram
 }
 
 type readSlot struct {
@@ -64,7 +58,7 @@ func resetLengths(message *messageHeader) {
 
 // Read returns one batch of the datagrams queued on socket, without blocking. The result isDrained
 // is true if the queue became empty. Empty datagrams are skipped.
-func (reader *Reader) Read(socket *Socket) (datagrams []Datagram, isDrained bool, err error) {
+func (reader *Reader) Read(socket *Socket) (datagrams []packet.Datagram, isDrained bool, err error) {
 	count, errno := transferMessages(unix.SYS_RECVMMSG, socket, reader.messages)
 	if errno == unix.EAGAIN {
 		return nil, true, nil
@@ -82,7 +76,7 @@ func (reader *Reader) Read(socket *Socket) (datagrams []Datagram, isDrained bool
 		}
 		for len(data) > 0 {
 			length := min(segmentLength, len(data))
-			datagrams = append(datagrams, Datagram{Data: data[:length:length], Source: source})
+			datagrams = append(datagrams, packet.Datagram{Data: data[:length:length], Source: source})
 			data = data[length:]
 		}
 		resetLengths(message)

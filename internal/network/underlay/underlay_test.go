@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
+
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // testTimeout is reached only by a failing test.
@@ -33,8 +35,8 @@ func newTestPoller(t *testing.T, sockets ...*Socket) *Poller {
 }
 
 // receiveDatagrams returns copies of the next count datagrams, by index in sockets.
-func receiveDatagrams(t require.TestingT, poller *Poller, reader *Reader, sockets []*Socket, count int) map[int][]Datagram {
-	received := map[int][]Datagram{}
+func receiveDatagrams(t require.TestingT, poller *Poller, reader *Reader, sockets []*Socket, count int) map[int][]packet.Datagram {
+	received := map[int][]packet.Datagram{}
 	for deadline := time.Now().Add(testTimeout); count > 0; {
 		tokens, err := poller.Wait(deadline)
 		require.NoError(t, err)
@@ -43,7 +45,7 @@ func receiveDatagrams(t require.TestingT, poller *Poller, reader *Reader, socket
 			datagrams, _, err := reader.Read(sockets[token])
 			require.NoError(t, err)
 			for _, datagram := range datagrams {
-				received[token] = append(received[token], Datagram{slices.Clone(datagram.Data), datagram.Source})
+				received[token] = append(received[token], packet.Datagram{Data: slices.Clone(datagram.Data), Source: datagram.Source})
 			}
 			count -= len(datagrams)
 		}
@@ -55,7 +57,7 @@ func TestDatagramsKeepBoundariesAndOrder(t *testing.T) {
 	sockets := []*Socket{listenOnLoopback(t, Options{}), listenOnLoopback(t, Options{}), listenOnLoopback(t, Options{})}
 	poller, reader, writer := newTestPoller(t, sockets...), NewReader(8), NewWriter()
 	rapid.Check(t, func(t *rapid.T) {
-		expected, total := map[int][]Datagram{}, 0
+		expected, total := map[int][]packet.Datagram{}, 0
 		for range rapid.IntRange(1, 12).Draw(t, "runCount") {
 			source := sockets[rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "source")]
 			target := rapid.IntRange(0, 2).Draw(t, "target")
@@ -65,7 +67,7 @@ func TestDatagramsKeepBoundariesAndOrder(t *testing.T) {
 				total++
 				data := bytes.Repeat([]byte{byte(total)}, length)
 				write(source, sockets[target].Address(), data)
-				expected[target] = append(expected[target], Datagram{data, source.Address()})
+				expected[target] = append(expected[target], packet.Datagram{Data: data, Source: source.Address()})
 			}
 		}
 		writer.Flush()

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth/authtest"
 )
 
@@ -26,7 +27,7 @@ func TestSubscriberMovesToItsAssignedControllerWithoutASnapshot(t *testing.T) {
 	first, assigned := startSource(t, authority, 0, 0), startSource(t, authority, 0, 0)
 	for _, source := range []*testSource{first, assigned} {
 		source.appendValues(1, "shared")
-		source.SetStatus(Status{Membership: &feedv1.Membership{ControllerFeedAddresses: []string{assigned.address}, Gateways: []*feedv1.Member{{Name: "gateway"}}}})
+		source.SetStatus(model.FeedStatus{Membership: &feedv1.Membership{ControllerFeedAddresses: []string{assigned.address}, Gateways: []*feedv1.Member{{Name: "gateway"}}}})
 	}
 	assigned.appendValues(1, "only on the assigned source")
 	subscriber, sink := newTestSubscriber(t, authority, first)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/model"
 )
 
 const barrierRetryDelay = 50 * time.Millisecond
@@ -15,18 +16,18 @@ type barrierState struct {
 	requiredID  uint64
 	sentID      uint64
 	completedID uint64
-	positions   Positions
+	positions   model.Positions
 }
 
 // ReadBarrier returns once the sink holds everything that was committed before the
 // call. Without a quorum it blocks until ctx ends.
-func (s *Subscriber) ReadBarrier(ctx context.Context) (Positions, error) {
+func (s *Subscriber) ReadBarrier(ctx context.Context) (model.Positions, error) {
 	s.mutex.Lock()
 	barrierID := s.barriers.sentID + 1
 	s.barriers.requiredID = barrierID
 	s.mutex.Unlock()
 	s.changed.Broadcast()
-	var positions Positions
+	var positions model.Positions
 	err := s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -67,7 +68,7 @@ func (s *Subscriber) sendBarriers(ctx context.Context, current *subscription) er
 				continue
 			}
 			s.mutex.Lock()
-			s.barriers.completedID, s.barriers.positions = result.BarrierId, DecodePositions(result.Positions)
+			s.barriers.completedID, s.barriers.positions = result.BarrierId, model.DecodePositions(result.Positions)
 			s.mutex.Unlock()
 			s.changed.Broadcast()
 		}

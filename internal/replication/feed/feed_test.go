@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth/authtest"
 )
 
@@ -42,7 +43,7 @@ func TestSubscriberResumesOnFresherSource(t *testing.T) {
 func TestSubscriberLeavesStaleSourceWhileStablePositionsLag(t *testing.T) {
 	authority := authtest.NewAuthority(t)
 	first, second := startSource(t, authority, 0, 0), startSource(t, authority, 0, 0)
-	second.SetStatus(Status{StableLag: time.Hour})
+	second.SetStatus(model.FeedStatus{StableLag: time.Hour})
 	first.appendValues(1, "a")
 	subscriber, sink := newTestSubscriber(t, authority, first, second)
 	startInBackground(t, subscriber.Run)
@@ -68,7 +69,7 @@ func TestSubscriberLoadsSnapshotAfterCompactionAndInNewEpoch(t *testing.T) {
 		require.Equal(t, index+1, waitForValues(t, sink, source), "snapshot count")
 		stop()
 	}
-	require.Equal(t, Positions{7, []uint64{0, 0, 1}}, subscriber.GetPositions())
+	require.Equal(t, model.Positions{Epoch: 7, Indexes: []uint64{0, 0, 1}}, subscriber.GetPositions())
 }
 
 func TestSubscriberKeepsStateAgainstUnusableSources(t *testing.T) {
@@ -107,7 +108,7 @@ func TestRecordWaitsForRegistryIndex(t *testing.T) {
 	source.appendValues(2, "unrelated")
 	require.Eventually(t, func() bool { return subscriber.GetPositions().Indexes[2] == 1 }, testTimeout, time.Millisecond)
 	require.Zero(t, subscriber.GetPositions().Indexes[1])
-	source.appendValues(SystemShard, "host")
+	source.appendValues(model.SystemShard, "host")
 	waitForValues(t, sink, source)
 }
 

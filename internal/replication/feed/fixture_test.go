@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
 	"fathom.example/fathom/internal/network/wire"
@@ -111,8 +112,8 @@ type testLoader struct {
 	values [testShardCount][]string
 }
 
-func (s *testSink) NewLoader(int) Loader { return &testLoader{sink: s} }
-func (s *testSink) ApplyStatus(Status)   {}
+func (s *testSink) NewLoader(int) Loader         { return &testLoader{sink: s} }
+func (s *testSink) ApplyStatus(model.FeedStatus) {}
 
 func (s *testSink) ApplyBatch(shard int, _ uint64, records []*Record) error {
 	s.mutex.Lock()
@@ -134,7 +135,7 @@ func (l *testLoader) AddChunk(shard int, chunk []byte) error {
 	return nil
 }
 
-func (l *testLoader) Install(Positions) error {
+func (l *testLoader) Install(model.Positions) error {
 	l.sink.mutex.Lock()
 	defer l.sink.mutex.Unlock()
 	l.sink.values = l.values

@@ -10,6 +10,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -225,7 +226,7 @@ func (s *Subscriber) readOffer(candidate *subscription) error {
 		return err
 	}
 	candidate.offer, candidate.offeredAt = frame.GetHeartbeat(), time.Now()
-	head, positions := DecodePositions(candidate.offer.GetHead()), s.GetPositions()
+	head, positions := model.DecodePositions(candidate.offer.GetHead()), s.GetPositions()
 	// A fresh source that is slightly behind catches up before it streams; a stale one may never.
 	isAboutToCover := head.Epoch == positions.Epoch && convertMilliseconds(candidate.offer.GetStalenessMs()) < maxSourceDelay
 	if len(head.Indexes) == 0 || !head.Covers(positions) && !isAboutToCover {

@@ -14,6 +14,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/wire"
 )
 
@@ -47,7 +48,7 @@ func NewChunkEncoder(chunks iter.Seq2[[]byte, error]) func(emit func([]byte) err
 
 // encodedSnapshot holds the frames of a snapshot of all shards. Streams send them while later ones are encoded.
 type encodedSnapshot struct {
-	positions Positions
+	positions model.Positions
 	changed   notify.Signal
 
 	mutex      sync.Mutex
@@ -104,7 +105,7 @@ type snapshotCache struct {
 }
 
 // getSnapshot returns a snapshot that covers minimum and that the log continues.
-func (s *Source) getSnapshot(ctx context.Context, minimum Positions) (*encodedSnapshot, error) {
+func (s *Source) getSnapshot(ctx context.Context, minimum model.Positions) (*encodedSnapshot, error) {
 	for isFirstAttempt := true; ctx.Err() == nil; isFirstAttempt = false {
 		// A failed encoding is replaced once; after that the stream reports its error.
 		latest := s.snapshots.latest.Load()
@@ -127,7 +128,7 @@ func (s *Source) getSnapshot(ctx context.Context, minimum Positions) (*encodedSn
 }
 
 // canResume reports whether the log holds everything after positions.
-func (s *Source) canResume(positions Positions) bool {
+func (s *Source) canResume(positions model.Positions) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if len(positions.Indexes) != len(s.logs) {
@@ -149,9 +150,9 @@ func (s *Source) startSnapshot(ctx context.Context) (*encodedSnapshot, error) {
 	}
 	snapshot := &encodedSnapshot{positions: head}
 	var encoders errgroup.Group
-	required := Positions{Epoch: head.Epoch, Indexes: make([]uint64, len(head.Indexes))}
-	for shard := len(head.Indexes) - 1; shard >= SystemShard; shard-- {
-		if shard == SystemShard {
+	required := model.Positions{Epoch: head.Epoch, Indexes: make([]uint64, len(head.Indexes))}
+	for shard := len(head.Indexes) - 1; shard >= model.SystemShard; shard-- {
+		if shard == model.SystemShard {
 			if err := s.waitForHead(ctx, required); err != nil {
 				return nil, err
 			}
@@ -164,7 +165,7 @@ func (s *Source) startSnapshot(ctx context.Context) (*encodedSnapshot, error) {
 			return nil, fmt.Errorf("shard %d moved from epoch %d to %d during the snapshot", shard, head.Epoch, captured.Epoch)
 		}
 		snapshot.positions.Indexes[shard] = captured.Index
-		required.Indexes[SystemShard] = max(required.Indexes[SystemShard], captured.RegistryIndex)
+		required.Indexes[model.SystemShard] = max(required.Indexes[model.SystemShard], captured.RegistryIndex)
 		encoders.Go(func() error {
 			return captured.Encode(func(data []byte) error {
 				chunk := &feedv1.Frame_SnapshotChunk{SnapshotChunk: &feedv1.SnapshotChunk{Shard: uint32(shard), Data: data}}
@@ -178,7 +179,7 @@ func (s *Source) startSnapshot(ctx context.Context) (*encodedSnapshot, error) {
 }
 
 // waitForHead returns when the published positions cover positions, or after requestTimeout.
-func (s *Source) waitForHead(ctx context.Context, positions Positions) error {
+func (s *Source) waitForHead(ctx context.Context, positions model.Positions) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return s.changed.WaitUntil(ctx, func() bool {

@@ -11,6 +11,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
 )
@@ -50,7 +51,7 @@ type Source struct {
 
 	mutex  sync.RWMutex
 	logs   []shardLog
-	status Status
+	status model.FeedStatus
 }
 
 // NewSource returns a source that refuses subscribers until every shard has been reset in one epoch.
@@ -88,7 +89,7 @@ func (s *Source) Publish(shard int, index uint64, records []*Record) {
 }
 
 // SetStatus replaces the status that subscribers receive.
-func (s *Source) SetStatus(status Status) {
+func (s *Source) SetStatus(status model.FeedStatus) {
 	s.mutex.Lock()
 	isChanged := status.Membership != s.status.Membership || !s.status.Stable.Covers(status.Stable)
 	s.status = status
@@ -99,20 +100,20 @@ func (s *Source) SetStatus(status Status) {
 }
 
 // GetHead returns the published positions, or an error while the shards are not all in one epoch.
-func (s *Source) GetHead() (Positions, error) {
+func (s *Source) GetHead() (model.Positions, error) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.getHeadLocked()
 }
 
-func (s *Source) getHeadLocked() (Positions, error) {
+func (s *Source) getHeadLocked() (model.Positions, error) {
 	if len(s.logs) == 0 {
-		return Positions{}, fmt.Errorf("no shard is loaded")
+		return model.Positions{}, fmt.Errorf("no shard is loaded")
 	}
-	head := Positions{Epoch: s.logs[SystemShard].epoch, Indexes: make([]uint64, len(s.logs))}
+	head := model.Positions{Epoch: s.logs[model.SystemShard].epoch, Indexes: make([]uint64, len(s.logs))}
 	for shard := range s.logs {
 		if !s.logs[shard].isStarted || s.logs[shard].epoch != head.Epoch {
-			return Positions{}, fmt.Errorf("shard %d is not loaded in epoch %d", shard, head.Epoch)
+			return model.Positions{}, fmt.Errorf("shard %d is not loaded in epoch %d", shard, head.Epoch)
 		}
 		head.Indexes[shard] = s.logs[shard].headIndex
 	}

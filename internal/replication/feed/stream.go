@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/wire"
 )
 
@@ -25,8 +26,8 @@ type stream struct {
 	source *Source
 	conn   *wire.Conn
 
-	sent            Positions
-	sentStatus      Status
+	sent            model.Positions
+	sentStatus      model.FeedStatus
 	lastHeartbeatAt time.Time
 	buffer          []byte
 }
@@ -61,8 +62,8 @@ func (s *stream) serve(ctx context.Context) error {
 
 // startAt resumes from the subscriber's positions, or sends a snapshot that is not older.
 func (s *stream) startAt(ctx context.Context, subscribe *feedv1.Subscribe) error {
-	s.sent = DecodePositions(subscribe.GetPositions())
-	s.sentStatus = Status{}
+	s.sent = model.DecodePositions(subscribe.GetPositions())
+	s.sentStatus = model.FeedStatus{}
 	if err := s.source.waitForHead(ctx, s.sent); err != nil {
 		return fmt.Errorf("source is behind the subscriber's positions %v: %w", s.sent, err)
 	}
@@ -99,7 +100,7 @@ func (s *stream) sendPending() error {
 	}
 	for shard, entries := range entriesByShard {
 		for _, entry := range entries {
-			if entry.registryIndex > s.sent.Indexes[SystemShard] {
+			if entry.registryIndex > s.sent.Indexes[model.SystemShard] {
 				break
 			}
 			if err := s.appendFrame(entry.frame); err != nil {
@@ -114,7 +115,7 @@ func (s *stream) sendPending() error {
 	return s.flush()
 }
 
-func (s *stream) collectEntries() (Positions, [][]logEntry, error) {
+func (s *stream) collectEntries() (model.Positions, [][]logEntry, error) {
 	s.source.mutex.RLock()
 	defer s.source.mutex.RUnlock()
 	head, err := s.source.getHeadLocked()
@@ -133,7 +134,7 @@ func (s *stream) collectEntries() (Positions, [][]logEntry, error) {
 }
 
 // appendHeartbeat buffers a heartbeat if the status has changed or heartbeatInterval has passed.
-func (s *stream) appendHeartbeat(head Positions) error {
+func (s *stream) appendHeartbeat(head model.Positions) error {
 	s.source.mutex.RLock()
 	status := s.source.status
 	s.source.mutex.RUnlock()

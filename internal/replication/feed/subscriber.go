@@ -10,6 +10,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
 )
@@ -22,7 +23,7 @@ type Sink interface {
 	// After an error the subscriber loads a snapshot before any further batch.
 	ApplyBatch(shard int, index uint64, records []*Record) error
 	// ApplyStatus is called at each heartbeat, after the first snapshot.
-	ApplyStatus(Status)
+	ApplyStatus(model.FeedStatus)
 }
 
 // Loader builds a new state beside the current one.
@@ -30,7 +31,7 @@ type Loader interface {
 	// AddChunk receives the chunks of each shard in order, and may retain them.
 	AddChunk(shard int, chunk []byte) error
 	// Install replaces the whole state atomically.
-	Install(Positions) error
+	Install(model.Positions) error
 }
 
 // SubscriberConfig configures a Subscriber.
@@ -58,9 +59,9 @@ type Subscriber struct {
 
 	mutex sync.Mutex
 	// Only the goroutine of the current subscription writes the fields from positions to needsSnapshot.
-	positions     Positions
+	positions     model.Positions
 	lastRecords   []*feedv1.RecordDigest
-	status        Status
+	status        model.FeedStatus
 	freshAt       time.Time
 	isReady       bool
 	needsSnapshot bool
@@ -78,14 +79,14 @@ func NewSubscriber(config SubscriberConfig) *Subscriber {
 }
 
 // GetPositions returns what the sink has applied.
-func (s *Subscriber) GetPositions() Positions {
+func (s *Subscriber) GetPositions() model.Positions {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.positions.Clone()
 }
 
 // GetStatus returns the status that the sink last received.
-func (s *Subscriber) GetStatus() Status {
+func (s *Subscriber) GetStatus() model.FeedStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.status

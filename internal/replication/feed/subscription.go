@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/wire"
 )
 
@@ -86,7 +87,7 @@ func (s *Subscriber) applyFrame(current *subscription, frame *feedv1.Frame) erro
 		}
 		return s.getLoader(current).AddChunk(int(kind.SnapshotChunk.Shard), kind.SnapshotChunk.Data)
 	case *feedv1.Frame_SnapshotEnd:
-		return s.installSnapshot(current, DecodePositions(kind.SnapshotEnd))
+		return s.installSnapshot(current, model.DecodePositions(kind.SnapshotEnd))
 	case *feedv1.Frame_Batch:
 		return s.applyBatch(kind.Batch)
 	case *feedv1.Frame_Heartbeat:
@@ -109,7 +110,7 @@ func (s *Subscriber) getLoader(current *subscription) Loader {
 	return current.loader
 }
 
-func (s *Subscriber) installSnapshot(current *subscription, positions Positions) error {
+func (s *Subscriber) installSnapshot(current *subscription, positions model.Positions) error {
 	if len(positions.Indexes) != len(current.offer.Head.Indexes) || !positions.Covers(s.positions) {
 		return fmt.Errorf("snapshot at %v is older than the replica at %v", positions, s.positions)
 	}
@@ -146,7 +147,7 @@ func (s *Subscriber) applyBatch(batch *feedv1.Batch) error {
 		records = records[1:]
 	}
 	for _, record := range records {
-		if record.RegistryIndex > s.positions.Indexes[SystemShard] {
+		if record.RegistryIndex > s.positions.Indexes[model.SystemShard] {
 			return fmt.Errorf("record %d of shard %d needs registry index %d: replica is at %v", record.Index, shard, record.RegistryIndex, s.positions)
 		}
 	}
@@ -170,12 +171,12 @@ func (s *Subscriber) applyBatch(batch *feedv1.Batch) error {
 }
 
 func (s *Subscriber) applyHeartbeat(heartbeat *feedv1.Heartbeat) error {
-	head := DecodePositions(heartbeat.Head)
+	head := model.DecodePositions(heartbeat.Head)
 	if len(s.positions.Indexes) == 0 || head.Epoch != s.positions.Epoch {
 		return fmt.Errorf("heartbeat at %v does not continue %v", head, s.positions)
 	}
 	s.mutex.Lock()
-	s.status.Stable = s.status.Stable.Advance(Positions{head.Epoch, heartbeat.StableIndexes})
+	s.status.Stable = s.status.Stable.Advance(model.Positions{Epoch: head.Epoch, Indexes: heartbeat.StableIndexes})
 	s.status.StableLag = convertMilliseconds(heartbeat.StableLagMs)
 	if heartbeat.Membership != nil && !heartbeat.Membership.EqualVT(s.status.Membership) {
 		s.status.Membership = heartbeat.Membership

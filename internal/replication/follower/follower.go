@@ -36,7 +36,7 @@ type Config struct {
 	// DeferPortRemoval is that of model.Options. It excludes FeedListener.
 	DeferPortRemoval bool
 	// Observer is called with the write lock held.
-	Observer Observer
+	Observer model.Observer
 	// GetInfo and HandleQuery are those of link.Config.
 	GetInfo     func() *feedv1.MemberInfo
 	HandleQuery func(ctx context.Context, query []byte) ([]byte, error)
@@ -51,7 +51,7 @@ type Config struct {
 // embedded subscriber and link do not take that lock.
 type Follower struct {
 	sync.RWMutex
-	State *State
+	State *model.State
 	*feed.Subscriber
 	*link.Link
 
@@ -61,7 +61,7 @@ type Follower struct {
 
 // NewFollower returns a follower that starts with Run.
 func NewFollower(config Config) *Follower {
-	f := &Follower{config: config, State: &State{Registry: model.NewRegistry()}}
+	f := &Follower{config: config, State: &model.State{Registry: model.NewRegistry()}}
 	if config.FeedListener != nil {
 		f.relay = feed.NewSource(feed.SourceConfig{
 			Credentials:   config.Credentials,
@@ -120,7 +120,7 @@ func (f *Follower) captureShard(shard int) (feed.ShardSnapshot, error) {
 type sink struct{ *Follower }
 
 func (s sink) NewLoader(shardCount int) feed.Loader {
-	return newLoader(shardCount, model.Options{IndexHosts: s.config.IndexHosts, DeferPortRemoval: s.config.DeferPortRemoval}, func(state *State) {
+	return newLoader(shardCount, model.Options{IndexHosts: s.config.IndexHosts, DeferPortRemoval: s.config.DeferPortRemoval}, func(state *model.State) {
 		s.Lock()
 		defer s.Unlock()
 		*s.State = *state
@@ -134,6 +134,6 @@ func (s sink) ApplyBatch(shard int, index uint64, records []*feed.Record) error 
 	return s.State.ApplyBatch(shard, index, records, s.config.Observer)
 }
 
-func (s sink) ApplyStatus(status feed.Status) {
+func (s sink) ApplyStatus(status model.FeedStatus) {
 	s.config.Observer.HandleStatus(status)
 }

@@ -5,12 +5,11 @@ import (
 	"fmt"
 
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/replication/feed"
 )
 
 // loader decodes the shards of a snapshot in parallel.
 type loader struct {
-	install  func(*State)
+	install  func(*model.State)
 	registry *model.RegistryLoader
 	shards   []*model.Loader
 	// lastResults holds, per shard, the result of its latest chunk. Each chunk's goroutine waits
@@ -18,7 +17,7 @@ type loader struct {
 	lastResults []chan error
 }
 
-func newLoader(shardCount int, options model.Options, install func(*State)) *loader {
+func newLoader(shardCount int, options model.Options, install func(*model.State)) *loader {
 	l := &loader{install: install, registry: model.NewRegistryLoader(), shards: make([]*model.Loader, shardCount)}
 	for shard := range shardCount {
 		if shard != model.SystemShard {
@@ -52,8 +51,8 @@ func (l *loader) AddChunk(shard int, chunk []byte) error {
 	return nil
 }
 
-func (l *loader) Install(positions feed.Positions) error {
-	state := &State{Shards: make([]*model.Shard, len(l.shards)), Positions: positions}
+func (l *loader) Install(positions model.Positions) error {
+	state := &model.State{Shards: make([]*model.Shard, len(l.shards)), Positions: positions}
 	for shard := range l.shards {
 		l.enqueueStep(shard, func() (err error) {
 			if shard == model.SystemShard {

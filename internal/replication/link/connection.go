@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
-	"fathom.example/fathom/internal/replication/feed"
 )
 
 // maxQueuedCommands bounds the unsent commands of one link.
@@ -84,7 +84,7 @@ func (h *Hub) readReports(current *connection, record *memberRecord) error {
 		}
 		record.LastContact = time.Now()
 		if report.Acknowledged != nil {
-			record.Acknowledged = feed.DecodePositions(report.Acknowledged)
+			record.Acknowledged = model.DecodePositions(report.Acknowledged)
 		}
 		if report.Info != nil {
 			record.Info = report.Info

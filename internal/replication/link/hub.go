@@ -9,8 +9,8 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/internal/replication/feed"
 )
 
 const (
@@ -28,7 +28,7 @@ type Member struct {
 	Identity     auth.Identity
 	Info         *feedv1.MemberInfo
 	State        feedv1.MemberState
-	Acknowledged feed.Positions
+	Acknowledged model.Positions
 	// Lag is the age of the oldest published change that the member has not acknowledged.
 	Lag         time.Duration
 	LastContact time.Time
@@ -42,9 +42,9 @@ func (m Member) IsResponsive() bool {
 // HubConfig connects a Hub to its controller.
 type HubConfig struct {
 	// GetHead returns the published positions, as feed.Source.GetHead does.
-	GetHead func() (feed.Positions, error)
+	GetHead func() (model.Positions, error)
 	// SetStatus receives the stable positions and the membership, as feed.Source.SetStatus does.
-	SetStatus func(feed.Status)
+	SetStatus func(model.FeedStatus)
 	// ListControllers returns the feed addresses of the cluster's controllers.
 	ListControllers func() []string
 }
@@ -67,7 +67,7 @@ func NewHub() *Hub { return &Hub{members: map[auth.Identity]*memberRecord{}} }
 func (h *Hub) Run(ctx context.Context, config HubConfig) error {
 	h.config = config
 	var tracker stableTracker
-	var status feed.Status
+	var status model.FeedStatus
 	var membershipBuiltAt time.Time
 	startedAt := time.Now()
 	_ = h.reported.RunCoalesced(ctx, minUpdateInterval, maxUpdateInterval, func() error {
@@ -95,7 +95,7 @@ func (h *Hub) Run(ctx context.Context, config HubConfig) error {
 }
 
 // updateStates returns the acknowledged positions of the gateways that the stable positions wait for.
-func (h *Hub) updateStates(now time.Time, tracker *stableTracker, isWarm bool) []feed.Positions {
+func (h *Hub) updateStates(now time.Time, tracker *stableTracker, isWarm bool) []model.Positions {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.isWarm = isWarm

@@ -16,6 +16,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
@@ -51,7 +52,7 @@ type Link struct {
 	changed  notify.Signal
 
 	mutex        sync.Mutex
-	acknowledged feed.Positions
+	acknowledged model.Positions
 }
 
 // NewLink returns a link that starts with Run.
@@ -62,7 +63,7 @@ func NewLink(config Config) *Link {
 }
 
 // Acknowledge tells the controllers that positions are in force here. It does not block or retain positions.
-func (l *Link) Acknowledge(positions feed.Positions) {
+func (l *Link) Acknowledge(positions model.Positions) {
 	l.mutex.Lock()
 	previous := l.acknowledged
 	l.acknowledged = previous.Advance(positions)
@@ -113,7 +114,7 @@ func (l *Link) connect(ctx context.Context, address string) error {
 
 func (l *Link) sendReports(ctx context.Context, conn *wire.Conn) error {
 	var infoSentAt time.Time
-	var sent feed.Positions
+	var sent model.Positions
 	return l.changed.RunCoalesced(ctx, gatewayAcknowledgeInterval, reportInterval, func() error {
 		var report feedv1.LinkReport
 		l.mutex.Lock()

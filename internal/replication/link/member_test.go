@@ -10,15 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
-func listPositions(indexes ...uint64) (positions []feed.Positions) {
+func listPositions(indexes ...uint64) (positions []model.Positions) {
 	for _, index := range indexes {
-		positions = append(positions, feed.Positions{Indexes: []uint64{index}})
+		positions = append(positions, model.Positions{Indexes: []uint64{index}})
 	}
 	return positions
 }

@@ -4,7 +4,7 @@ import (
 	"sort"
 	"time"
 
-	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/model"
 )
 
 // maxHeadSamples bounds the history, and with it the largest lag that can be measured.
@@ -12,16 +12,16 @@ const maxHeadSamples = 8192
 
 type headSample struct {
 	time time.Time
-	head feed.Positions
+	head model.Positions
 }
 
 // stableTracker derives lags and the stable positions from the history of the published positions.
 type stableTracker struct {
 	samples []headSample
-	stable  feed.Positions
+	stable  model.Positions
 }
 
-func (t *stableTracker) recordHead(now time.Time, head feed.Positions) {
+func (t *stableTracker) recordHead(now time.Time, head model.Positions) {
 	if count := len(t.samples); count > 0 && t.samples[count-1].head.Covers(head) {
 		return
 	}
@@ -30,7 +30,7 @@ func (t *stableTracker) recordHead(now time.Time, head feed.Positions) {
 }
 
 // getLag returns the age of the oldest head that positions do not cover.
-func (t *stableTracker) getLag(now time.Time, positions feed.Positions) time.Duration {
+func (t *stableTracker) getLag(now time.Time, positions model.Positions) time.Duration {
 	first := sort.Search(len(t.samples), func(i int) bool { return !positions.Covers(t.samples[i].head) })
 	if first == len(t.samples) {
 		return 0
@@ -39,7 +39,7 @@ func (t *stableTracker) getLag(now time.Time, positions feed.Positions) time.Dur
 }
 
 // advanceStable raises the stable positions to the minimum of included.
-func (t *stableTracker) advanceStable(included []feed.Positions) feed.Positions {
+func (t *stableTracker) advanceStable(included []model.Positions) model.Positions {
 	if len(included) == 0 {
 		return t.stable
 	}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/model"
 )
 
 const (
@@ -64,7 +64,7 @@ func (r *memberRecord) markLagging(now time.Time, isLagging bool) {
 
 // selectGateways marks the lagging ones among the responsive gateways, and returns the acknowledged positions of the others.
 // Hosts avoid at most half of the pool for a lag below poolLagThreshold, because the rest could not carry their traffic.
-func selectGateways(now time.Time, gateways []*memberRecord) (selected []feed.Positions) {
+func selectGateways(now time.Time, gateways []*memberRecord) (selected []model.Positions) {
 	laggingCount, heldCount := 0, 0
 	for _, gateway := range gateways {
 		if gateway.Lag > gatewayLagThreshold {

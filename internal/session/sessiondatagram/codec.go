@@ -21,9 +21,14 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-
-	"fathom.example/fathom/internal/network/wire"
 )
+
+// Message is a protobuf message with generated encoders.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
 
 const (
 	// KeyLength is the length of a session's key.
@@ -89,7 +94,7 @@ func NewCodec(key []byte, hostID uint64, sender Sender) (*Codec, error) {
 }
 
 // Seal fills datagram, whose length must be message.SizeVT() + Overhead.
-func (c *Codec) Seal(datagram []byte, message wire.Message) {
+func (c *Codec) Seal(datagram []byte, message Message) {
 	header, body := datagram[:headerLength], datagram[headerLength:len(datagram)-c.aead.Overhead()]
 	header[0] = byte(c.sender)
 	binary.BigEndian.PutUint64(header[1:], c.hostID)
@@ -101,7 +106,7 @@ func (c *Codec) Seal(datagram []byte, message wire.Message) {
 }
 
 // Open decrypts datagram in place and decodes it into message, which must be empty.
-func (c *Codec) Open(datagram []byte, message wire.Message) error {
+func (c *Codec) Open(datagram []byte, message Message) error {
 	if len(datagram) < Overhead || datagram[0] == byte(c.sender) {
 		return ErrUnauthenticated
 	}

@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
 )
 
@@ -31,7 +32,7 @@ type socketlessLoad struct {
 	flows     []flow
 	ring      *geneve.KeyRing
 	codec     geneve.Codec
-	batch     []underlay.Datagram
+	batch     []packet.Datagram
 	output    countingOutput
 	forwarder *core.Forwarder
 }
@@ -47,7 +48,7 @@ func buildSocketlessFleet(portCount int) *fleet {
 func newSocketlessLoad(state *fleet, traffic Case) *socketlessLoad {
 	l := &socketlessLoad{traffic: traffic, flows: state.createFlows(traffic), ring: gatewaytest.NewKeyRing(1)}
 	for range underlay.DefaultBatchSize {
-		l.batch = append(l.batch, underlay.Datagram{Data: make([]byte, geneve.HeaderLength+traffic.PacketLength)})
+		l.batch = append(l.batch, packet.Datagram{Data: make([]byte, geneve.HeaderLength+traffic.PacketLength)})
 	}
 	l.forwarder = core.NewGateway(core.Config{State: state.State, StateLock: state.RLocker()}).NewForwarder(&l.output)
 	return l

@@ -10,6 +10,7 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
 )
 
@@ -88,7 +89,7 @@ func (h *hosts) drainSinks(ctx context.Context) error {
 // discardDatagrams empties the queue of socket and returns the number of datagrams.
 func discardDatagrams(reader *underlay.Reader, socket *underlay.Socket) (count int, err error) {
 	for isDrained := false; !isDrained && err == nil; {
-		var datagrams []underlay.Datagram
+		var datagrams []packet.Datagram
 		datagrams, isDrained, err = reader.Read(socket)
 		count += len(datagrams)
 	}
