@@ -154,21 +154,28 @@ const (
 	FaultKind_FAULT_KIND_DISK_WIPE FaultKind = 8
 	// SIGTERM and a restart.
 	FaultKind_FAULT_KIND_GRACEFUL_STOP FaultKind = 9
+	// The process gets a fraction of a core.
+	FaultKind_FAULT_KIND_SLOW_CPU  FaultKind = 10
+	FaultKind_FAULT_KIND_SLOW_DISK FaultKind = 11
+	FaultKind_FAULT_KIND_FULL_DISK FaultKind = 12
 )
 
 // Enum value maps for FaultKind.
 var (
 	FaultKind_name = map[int32]string{
-		0: "FAULT_KIND_UNSPECIFIED",
-		1: "FAULT_KIND_KILL",
-		2: "FAULT_KIND_PAUSE",
-		3: "FAULT_KIND_PARTITION",
-		4: "FAULT_KIND_LOSS",
-		5: "FAULT_KIND_DUPLICATION",
-		6: "FAULT_KIND_DELAY",
-		7: "FAULT_KIND_DISK_ROLLBACK",
-		8: "FAULT_KIND_DISK_WIPE",
-		9: "FAULT_KIND_GRACEFUL_STOP",
+		0:  "FAULT_KIND_UNSPECIFIED",
+		1:  "FAULT_KIND_KILL",
+		2:  "FAULT_KIND_PAUSE",
+		3:  "FAULT_KIND_PARTITION",
+		4:  "FAULT_KIND_LOSS",
+		5:  "FAULT_KIND_DUPLICATION",
+		6:  "FAULT_KIND_DELAY",
+		7:  "FAULT_KIND_DISK_ROLLBACK",
+		8:  "FAULT_KIND_DISK_WIPE",
+		9:  "FAULT_KIND_GRACEFUL_STOP",
+		10: "FAULT_KIND_SLOW_CPU",
+		11: "FAULT_KIND_SLOW_DISK",
+		12: "FAULT_KIND_FULL_DISK",
 	}
 	FaultKind_value = map[string]int32{
 		"FAULT_KIND_UNSPECIFIED":   0,
@@ -181,6 +188,9 @@ var (
 		"FAULT_KIND_DISK_ROLLBACK": 7,
 		"FAULT_KIND_DISK_WIPE":     8,
 		"FAULT_KIND_GRACEFUL_STOP": 9,
+		"FAULT_KIND_SLOW_CPU":      10,
+		"FAULT_KIND_SLOW_DISK":     11,
+		"FAULT_KIND_FULL_DISK":     12,
 	}
 )
 
@@ -390,6 +400,7 @@ type Event struct {
 	//	*Event_Read
 	//	*Event_ClockSample
 	//	*Event_Wait
+	//	*Event_Topology
 	//	*Event_Fault
 	//	*Event_Flow
 	Event         isEvent_Event `protobuf_oneof:"event"`
@@ -470,6 +481,15 @@ func (x *Event) GetWait() *Wait {
 	return nil
 }
 
+func (x *Event) GetTopology() *Topology {
+	if x != nil {
+		if x, ok := x.Event.(*Event_Topology); ok {
+			return x.Topology
+		}
+	}
+	return nil
+}
+
 func (x *Event) GetFault() *Fault {
 	if x != nil {
 		if x, ok := x.Event.(*Event_Fault); ok {
@@ -509,6 +529,10 @@ type Event_Wait struct {
 	Wait *Wait `protobuf:"bytes,6,opt,name=wait,proto3,oneof"`
 }
 
+type Event_Topology struct {
+	Topology *Topology `protobuf:"bytes,7,opt,name=topology,proto3,oneof"`
+}
+
 type Event_Fault struct {
 	// Written by the driver for processes, and by a simulator for its hosts.
 	Fault *Fault `protobuf:"bytes,4,opt,name=fault,proto3,oneof"`
@@ -526,6 +550,8 @@ func (*Event_Read) isEvent_Event() {}
 func (*Event_ClockSample) isEvent_Event() {}
 
 func (*Event_Wait) isEvent_Event() {}
+
+func (*Event_Topology) isEvent_Event() {}
 
 func (*Event_Fault) isEvent_Event() {}
 
@@ -934,6 +960,68 @@ func (x *ClockSample) GetError() int64 {
 	return 0
 }
 
+// Topology is the number of processes of each role at the start of the run. It tells the
+// checker when a role is unavailable. Without it, every fault of a role makes it unavailable.
+type Topology struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ControllerCount uint32                 `protobuf:"varint,1,opt,name=controller_count,json=controllerCount,proto3" json:"controller_count,omitempty"`
+	FrontendCount   uint32                 `protobuf:"varint,2,opt,name=frontend_count,json=frontendCount,proto3" json:"frontend_count,omitempty"`
+	GatewayCount    uint32                 `protobuf:"varint,3,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Topology) Reset() {
+	*x = Topology{}
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Topology) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Topology) ProtoMessage() {}
+
+func (x *Topology) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Topology.ProtoReflect.Descriptor instead.
+func (*Topology) Descriptor() ([]byte, []int) {
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Topology) GetControllerCount() uint32 {
+	if x != nil {
+		return x.ControllerCount
+	}
+	return 0
+}
+
+func (x *Topology) GetFrontendCount() uint32 {
+	if x != nil {
+		return x.FrontendCount
+	}
+	return 0
+}
+
+func (x *Topology) GetGatewayCount() uint32 {
+	if x != nil {
+		return x.GatewayCount
+	}
+	return 0
+}
+
 // Fault is one interval of the fault schedule. It may be written twice, first
 // with end_time 0: the later record with the same file, role, targets, hosts,
 // kind, plane and start_time replaces the earlier.
@@ -953,14 +1041,16 @@ type Fault struct {
 	// For FAULT_KIND_DISK_ROLLBACK: taken before the disk was copied.
 	SnapshotTime int64 `protobuf:"varint,8,opt,name=snapshot_time,json=snapshotTime,proto3" json:"snapshot_time,omitempty"`
 	// For FAULT_KIND_DELAY: the largest added delay.
-	Delay         int64 `protobuf:"varint,9,opt,name=delay,proto3" json:"delay,omitempty"`
+	Delay int64 `protobuf:"varint,9,opt,name=delay,proto3" json:"delay,omitempty"`
+	// For a network fault: the roles whose traffic with the targets it affects. Empty means all.
+	PeerRoles     []Role `protobuf:"varint,10,rep,packed,name=peer_roles,json=peerRoles,proto3,enum=fathom.sim.v1.Role" json:"peer_roles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1062,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_sim_v1_history_proto_msgTypes[7]
+	mi := &file_fathom_sim_v1_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1075,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{7}
+	return file_fathom_sim_v1_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Fault) GetKind() FaultKind {
@@ -1051,6 +1141,13 @@ func (x *Fault) GetDelay() int64 {
 	return 0
 }
 
+func (x *Fault) GetPeerRoles() []Role {
+	if x != nil {
+		return x.PeerRoles
+	}
+	return nil
+}
+
 var File_fathom_sim_v1_history_proto protoreflect.FileDescriptor
 
 const file_fathom_sim_v1_history_proto_rawDesc = "" +
@@ -1066,12 +1163,13 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"host_count\x18\x04 \x01(\rR\thostCount\":\n" +
 	"\n" +
 	"EventBatch\x12,\n" +
-	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xae\x02\n" +
+	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xe5\x02\n" +
 	"\x05Event\x12,\n" +
 	"\x05write\x18\x01 \x01(\v2\x14.fathom.sim.v1.WriteH\x00R\x05write\x12)\n" +
 	"\x04read\x18\x02 \x01(\v2\x13.fathom.sim.v1.ReadH\x00R\x04read\x12?\n" +
 	"\fclock_sample\x18\x03 \x01(\v2\x1a.fathom.sim.v1.ClockSampleH\x00R\vclockSample\x12)\n" +
-	"\x04wait\x18\x06 \x01(\v2\x13.fathom.sim.v1.WaitH\x00R\x04wait\x12,\n" +
+	"\x04wait\x18\x06 \x01(\v2\x13.fathom.sim.v1.WaitH\x00R\x04wait\x125\n" +
+	"\btopology\x18\a \x01(\v2\x17.fathom.sim.v1.TopologyH\x00R\btopology\x12,\n" +
 	"\x05fault\x18\x04 \x01(\v2\x14.fathom.sim.v1.FaultH\x00R\x05fault\x12)\n" +
 	"\x04flow\x18\x05 \x01(\v2\x13.fathom.sim.v1.FlowH\x00R\x04flowB\a\n" +
 	"\x05event\"\xd8\x02\n" +
@@ -1119,7 +1217,11 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\x03R\x05error\"\xaf\x02\n" +
+	"\x05error\x18\x04 \x01(\x03R\x05error\"\x81\x01\n" +
+	"\bTopology\x12)\n" +
+	"\x10controller_count\x18\x01 \x01(\rR\x0fcontrollerCount\x12%\n" +
+	"\x0efrontend_count\x18\x02 \x01(\rR\rfrontendCount\x12#\n" +
+	"\rgateway_count\x18\x03 \x01(\rR\fgatewayCount\"\xe3\x02\n" +
 	"\x05Fault\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.fathom.sim.v1.FaultKindR\x04kind\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.fathom.sim.v1.RoleR\x04role\x12\x18\n" +
@@ -1130,7 +1232,10 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"start_time\x18\x06 \x01(\x03R\tstartTime\x12\x19\n" +
 	"\bend_time\x18\a \x01(\x03R\aendTime\x12#\n" +
 	"\rsnapshot_time\x18\b \x01(\x03R\fsnapshotTime\x12\x14\n" +
-	"\x05delay\x18\t \x01(\x03R\x05delay*a\n" +
+	"\x05delay\x18\t \x01(\x03R\x05delay\x122\n" +
+	"\n" +
+	"peer_roles\x18\n" +
+	" \x03(\x0e2\x13.fathom.sim.v1.RoleR\tpeerRoles*a\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rOUTCOME_SAVED\x10\x01\x12\x15\n" +
@@ -1142,7 +1247,7 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\rROLE_FRONTEND\x10\x02\x12\x10\n" +
 	"\fROLE_GATEWAY\x10\x03\x12\x10\n" +
 	"\fROLE_SIMHOST\x10\x04\x12\r\n" +
-	"\tROLE_HOST\x10\x05*\x89\x02\n" +
+	"\tROLE_HOST\x10\x05*\xd6\x02\n" +
 	"\tFaultKind\x12\x1a\n" +
 	"\x16FAULT_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fFAULT_KIND_KILL\x10\x01\x12\x14\n" +
@@ -1153,7 +1258,11 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x10FAULT_KIND_DELAY\x10\x06\x12\x1c\n" +
 	"\x18FAULT_KIND_DISK_ROLLBACK\x10\a\x12\x18\n" +
 	"\x14FAULT_KIND_DISK_WIPE\x10\b\x12\x1c\n" +
-	"\x18FAULT_KIND_GRACEFUL_STOP\x10\t*S\n" +
+	"\x18FAULT_KIND_GRACEFUL_STOP\x10\t\x12\x17\n" +
+	"\x13FAULT_KIND_SLOW_CPU\x10\n" +
+	"\x12\x18\n" +
+	"\x14FAULT_KIND_SLOW_DISK\x10\v\x12\x18\n" +
+	"\x14FAULT_KIND_FULL_DISK\x10\f*S\n" +
 	"\x05Plane\x12\x15\n" +
 	"\x11PLANE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPLANE_CONTROL\x10\x01\x12\x0e\n" +
@@ -1175,7 +1284,7 @@ func file_fathom_sim_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_sim_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(Outcome)(0),               // 0: fathom.sim.v1.Outcome
 	(Role)(0),                  // 1: fathom.sim.v1.Role
@@ -1188,13 +1297,14 @@ var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(*Read)(nil),               // 8: fathom.sim.v1.Read
 	(*Wait)(nil),               // 9: fathom.sim.v1.Wait
 	(*ClockSample)(nil),        // 10: fathom.sim.v1.ClockSample
-	(*Fault)(nil),              // 11: fathom.sim.v1.Fault
-	(*Flow)(nil),               // 12: fathom.sim.v1.Flow
-	(*v1.Operation)(nil),       // 13: fathom.v1.Operation
-	(*v1.OperationResult)(nil), // 14: fathom.v1.OperationResult
-	(*v1.Port)(nil),            // 15: fathom.v1.Port
-	(*v1.FirewallRule)(nil),    // 16: fathom.v1.FirewallRule
-	(*v1.Route)(nil),           // 17: fathom.v1.Route
+	(*Topology)(nil),           // 11: fathom.sim.v1.Topology
+	(*Fault)(nil),              // 12: fathom.sim.v1.Fault
+	(*Flow)(nil),               // 13: fathom.sim.v1.Flow
+	(*v1.Operation)(nil),       // 14: fathom.v1.Operation
+	(*v1.OperationResult)(nil), // 15: fathom.v1.OperationResult
+	(*v1.Port)(nil),            // 16: fathom.v1.Port
+	(*v1.FirewallRule)(nil),    // 17: fathom.v1.FirewallRule
+	(*v1.Route)(nil),           // 18: fathom.v1.Route
 }
 var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	6,  // 0: fathom.sim.v1.EventBatch.events:type_name -> fathom.sim.v1.Event
@@ -1202,22 +1312,24 @@ var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	8,  // 2: fathom.sim.v1.Event.read:type_name -> fathom.sim.v1.Read
 	10, // 3: fathom.sim.v1.Event.clock_sample:type_name -> fathom.sim.v1.ClockSample
 	9,  // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
-	11, // 5: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
-	12, // 6: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
-	0,  // 7: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
-	13, // 8: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
-	14, // 9: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
-	15, // 10: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
-	16, // 11: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
-	17, // 12: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
-	2,  // 13: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
-	1,  // 14: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
-	3,  // 15: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
+	12, // 6: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
+	13, // 7: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
+	0,  // 8: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
+	14, // 9: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
+	15, // 10: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
+	16, // 11: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
+	17, // 12: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
+	18, // 13: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
+	2,  // 14: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
+	1,  // 15: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
+	3,  // 16: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
+	1,  // 17: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_fathom_sim_v1_history_proto_init() }
@@ -1231,6 +1343,7 @@ func file_fathom_sim_v1_history_proto_init() {
 		(*Event_Read)(nil),
 		(*Event_ClockSample)(nil),
 		(*Event_Wait)(nil),
+		(*Event_Topology)(nil),
 		(*Event_Fault)(nil),
 		(*Event_Flow)(nil),
 	}
@@ -1240,7 +1353,7 @@ func file_fathom_sim_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_sim_v1_history_proto_rawDesc), len(file_fathom_sim_v1_history_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,9 @@ const (
 	Protocol_PROTOCOL_UDP         Protocol = 1
 	// ICMP echo, or ICMPv6 echo for an IPv6 destination.
 	Protocol_PROTOCOL_ICMP Protocol = 2
-	// Independent TCP segments with ACK set; there is no handshake or retransmission.
+	// With echo, a connection: SYN until the first SYN-ACK, then ACK, and FIN on the last packet.
+	// Without echo, segments with ACK set, such as the server's side of another flow's connection.
+	// There is no retransmission.
 	Protocol_PROTOCOL_TCP Protocol = 3
 )
 
@@ -169,7 +171,9 @@ type Flow struct {
 	Forward bool `protobuf:"varint,19,opt,name=forward,proto3" json:"forward,omitempty"`
 	// For traffic that exceeds a limit on purpose, such as a flood or a scan that
 	// fills the connection table: the checker counts its losses as exemptions.
-	BestEffort    bool `protobuf:"varint,20,opt,name=best_effort,json=bestEffort,proto3" json:"best_effort,omitempty"`
+	BestEffort bool `protobuf:"varint,20,opt,name=best_effort,json=bestEffort,proto3" json:"best_effort,omitempty"`
+	// Set by the simulator: the flow opens its connection with a SYN.
+	Handshake     bool `protobuf:"varint,21,opt,name=handshake,proto3" json:"handshake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,6 +344,13 @@ func (x *Flow) GetForward() bool {
 func (x *Flow) GetBestEffort() bool {
 	if x != nil {
 		return x.BestEffort
+	}
+	return false
+}
+
+func (x *Flow) GetHandshake() bool {
+	if x != nil {
+		return x.Handshake
 	}
 	return false
 }
@@ -1700,7 +1711,7 @@ var File_fathom_sim_v1_simulator_proto protoreflect.FileDescriptor
 
 const file_fathom_sim_v1_simulator_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/sim/v1/simulator.proto\x12\rfathom.sim.v1\"\xd6\x05\n" +
+	"\x1dfathom/sim/v1/simulator.proto\x12\rfathom.sim.v1\"\xf4\x05\n" +
 	"\x04Flow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\rR\x04host\x12\x17\n" +
@@ -1726,7 +1737,8 @@ const file_fathom_sim_v1_simulator_proto_rawDesc = "" +
 	"sourcePort\x12\x18\n" +
 	"\aforward\x18\x13 \x01(\bR\aforward\x12\x1f\n" +
 	"\vbest_effort\x18\x14 \x01(\bR\n" +
-	"bestEffortB\x1e\n" +
+	"bestEffort\x12\x1c\n" +
+	"\thandshake\x18\x15 \x01(\bR\thandshakeB\x1e\n" +
 	"\x1c_stop_on_reply_above_port_id\">\n" +
 	"\x11StartFlowsRequest\x12)\n" +
 	"\x05flows\x18\x01 \x03(\v2\x13.fathom.sim.v1.FlowR\x05flows\"3\n" +

@@ -45,6 +45,7 @@ func (m *Flow) CloneVT() *Flow {
 	r.SourcePort = m.SourcePort
 	r.Forward = m.Forward
 	r.BestEffort = m.BestEffort
+	r.Handshake = m.Handshake
 	if rhs := m.StopOnReplyAbovePortId; rhs != nil {
 		tmpVal := *rhs
 		r.StopOnReplyAbovePortId = &tmpVal
@@ -614,6 +615,9 @@ func (this *Flow) EqualVT(that *Flow) bool {
 		return false
 	}
 	if this.BestEffort != that.BestEffort {
+		return false
+	}
+	if this.Handshake != that.Handshake {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1289,6 +1293,18 @@ func (m *Flow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Handshake {
+		i--
+		if m.Handshake {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.BestEffort {
 		i--
@@ -2756,6 +2772,9 @@ func (m *Flow) SizeVT() (n int) {
 	if m.BestEffort {
 		n += 3
 	}
+	if m.Handshake {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3655,6 +3674,26 @@ func (m *Flow) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.BestEffort = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Handshake", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Handshake = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
