@@ -44,6 +44,8 @@ type Config struct {
 	// APIAddress, PeerAddress and FeedAddress are each IP:PORT, listened on and advertised.
 	APIAddress, PeerAddress, FeedAddress string
 	Monitor                              *daemon.Monitor
+	// Zone is the failure domain of this controller. It may be empty.
+	Zone string
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 }
@@ -52,6 +54,7 @@ type Config struct {
 type memberMetadata struct {
 	APIAddress  string `json:"api_address"`
 	FeedAddress string `json:"feed_address"`
+	Zone        string `json:"zone,omitempty"`
 }
 
 // decodeMetadata returns empty addresses for a member that has not published its own yet.
@@ -158,7 +161,7 @@ func newServer(config Config, peerListener net.Listener) (*server, error) {
 			&s.hasQueuedWrites,
 		)}
 	}
-	metadata, err := json.Marshal(memberMetadata{APIAddress: config.APIAddress, FeedAddress: config.FeedAddress})
+	metadata, err := json.Marshal(memberMetadata{APIAddress: config.APIAddress, FeedAddress: config.FeedAddress, Zone: config.Zone})
 	if err != nil {
 		return nil, err
 	}

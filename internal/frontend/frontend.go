@@ -60,6 +60,8 @@ type Config struct {
 	// an IP:PORT that is both listened on and advertised.
 	SessionAddress, FeedAddress string
 	Transport                   Transport
+	// Zone is the failure domain of this frontend. It may be empty.
+	Zone string
 	// Core holds the parameters of sessions and offload. Its Name is taken from Credentials.
 	Core core.Config
 }
@@ -74,6 +76,7 @@ type server struct {
 	connectionCalls callQueue
 
 	sessionAddress, feedAddress string
+	zone                        string
 	transport                   Transport
 	datagramSocket              *underlay.Socket
 	sender                      *sender
@@ -148,6 +151,7 @@ func newServer(config Config, datagramSocket *underlay.Socket, sessionListener, 
 		startedAt:       time.Now(),
 		sessionAddress:  datagramSocket.Address().String(),
 		datagramSocket:  datagramSocket,
+		zone:            config.Zone,
 		transport:       config.Transport,
 		feedAddress:     feedListener.Addr().String(),
 		barrierRequests: make(chan struct{}, 1),
@@ -210,6 +214,7 @@ func (s *server) getMemberInfo() *feedv1.MemberInfo {
 	s.follower.RLock()
 	defer s.follower.RUnlock()
 	info.IsDraining, info.SessionCount = s.core.IsDraining(), uint32(s.core.GetSessionCount())
+	info.Zone = s.zone
 	info.Load = s.core.GetLoad()
 	return info
 }

@@ -29,6 +29,8 @@ type Config struct {
 	Controllers, Peers []string
 	// UnderlayAddress is listened on and advertised to hosts.
 	UnderlayAddress netip.AddrPort
+	// Zone is the failure domain of this gateway. It may be empty.
+	Zone string
 	// WorkerCount is the number of forwarding goroutines; 0 means one per CPU, up to 8.
 	WorkerCount int
 	// Capacity, if positive, limits the packets per second that the gateway forwards. The excess is

@@ -31,7 +31,9 @@ func newControllerCommand() *cobra.Command {
 			}
 		}
 		daemon.SetDefaultGCPercent(controllerGCPercent)
-		config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
+		config.Credentials = shared.Credentials
+		config.Monitor = shared.Monitor
+		config.Zone = shared.Zone
 		if config.Authority, err = auth.LoadAuthority(shared.CredentialsDirectory); err != nil {
 			return err
 		}

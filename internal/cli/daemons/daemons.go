@@ -3,9 +3,12 @@ package daemons
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -34,9 +37,21 @@ type process struct {
 	CredentialsDirectory string
 	Credentials          *auth.Credentials
 	Monitor              *daemon.Monitor
+	// Zone is empty if the operator named none.
+	Zone string
 }
 
-// newDaemonCommand returns a command with --metrics-address, --log-level and, unless role
+var zonePattern = regexp.MustCompile(`^[a-z0-9._-]{0,63}$`)
+
+func (p *process) setZone(value string) error {
+	p.Zone = strings.ToLower(strings.TrimSpace(value))
+	if !zonePattern.MatchString(p.Zone) {
+		return errors.New("expected at most 63 letters, digits, dots, hyphens and underscores")
+	}
+	return nil
+}
+
+// newDaemonCommand returns a command with --metrics-address, --log-level, --zone and, unless role
 // is empty, --credentials. The context of run ends at SIGTERM or SIGINT; the monitor serves until run returns.
 func newDaemonCommand(name, summary string, role auth.Role, run func(context.Context, process) error) *cobra.Command {
 	var shared process
@@ -75,6 +90,7 @@ func newDaemonCommand(name, summary string, role auth.Role, run func(context.Con
 	flags := command.Flags()
 	flags.StringVar(&metricsAddress, "metrics-address", "127.0.0.1:0", "IP:PORT of /healthz, /readyz, /metrics and /debug/pprof/ (not authenticated)")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.Func("zone", "`NAME` of the failure domain of this process, such as an availability zone", shared.setZone)
 	if role != "" {
 		flags.StringVar(&shared.CredentialsDirectory, "credentials", "", "directory with ca.crt, tls.crt and tls.key")
 		cliflag.MarkRequired(command, "credentials")

@@ -21,7 +21,9 @@ func newFrontendCommand() *cobra.Command {
 	config := frontend.Config{Core: core.DefaultConfig()}
 	command := newDaemonCommand("frontend", "Run a frontend, which serves host sessions", auth.RoleFrontend, func(ctx context.Context, shared process) error {
 		daemon.SetDefaultGCPercent(frontendGCPercent)
-		config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
+		config.Credentials = shared.Credentials
+		config.Monitor = shared.Monitor
+		config.Zone = shared.Zone
 		return frontend.Run(ctx, config)
 	})
 	flags, offload := command.Flags(), &config.Core.Offload

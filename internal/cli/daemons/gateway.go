@@ -17,7 +17,9 @@ func newGatewayCommand() *cobra.Command {
 	var config gateway.Config
 	command := newDaemonCommand("gateway", "Run a gateway, which forwards packets on the default path", auth.RoleGateway,
 		func(ctx context.Context, shared process) error {
-			config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
+			config.Credentials = shared.Credentials
+			config.Monitor = shared.Monitor
+			config.Zone = shared.Zone
 			return gateway.Run(ctx, config)
 		})
 	flags := command.Flags()

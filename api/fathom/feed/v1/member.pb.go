@@ -150,7 +150,9 @@ type MemberInfo struct {
 	// Used share of capacity; 1 is saturated.
 	Load float32 `protobuf:"fixed32,5,opt,name=load,proto3" json:"load,omitempty"`
 	// A frontend's connected hosts.
-	SessionCount  uint32 `protobuf:"varint,6,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	SessionCount uint32 `protobuf:"varint,6,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	// The failure domain of the process; empty if the operator named none.
+	Zone          string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +227,13 @@ func (x *MemberInfo) GetSessionCount() uint32 {
 		return x.SessionCount
 	}
 	return 0
+}
+
+func (x *MemberInfo) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type Member struct {
@@ -538,7 +547,7 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x1bfathom/feed/v1/member.proto\x12\x0efathom.feed.v1\";\n" +
 	"\tPositions\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xbe\x01\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xd2\x01\n" +
 	"\n" +
 	"MemberInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
@@ -547,7 +556,8 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\vis_draining\x18\x04 \x01(\bR\n" +
 	"isDraining\x12\x12\n" +
 	"\x04load\x18\x05 \x01(\x02R\x04load\x12#\n" +
-	"\rsession_count\x18\x06 \x01(\rR\fsessionCount\"\x7f\n" +
+	"\rsession_count\x18\x06 \x01(\rR\fsessionCount\x12\x12\n" +
+	"\x04zone\x18\a \x01(\tR\x04zone\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04info\x18\x02 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x121\n" +

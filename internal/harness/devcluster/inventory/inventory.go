@@ -38,6 +38,8 @@ type Process struct {
 	Role           Role           `yaml:"role"`
 	IP             netip.Addr     `yaml:"ip"`
 	MetricsAddress netip.AddrPort `yaml:"metrics_address"`
+	// Zone is empty in an inventory that was written before processes had zones.
+	Zone string `yaml:"zone,omitempty"`
 	// Address is a controller's API, a frontend's session, a gateway's underlay or a simhost's control address.
 	Address netip.AddrPort `yaml:"address"`
 	// FeedAddress is set for controllers and frontends, and PeerAddress for controllers.

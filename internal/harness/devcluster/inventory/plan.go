@@ -19,6 +19,9 @@ const (
 	lastPort  = 16383
 )
 
+// ZoneCount is the number of zones, zone-1 to zone-3. The processes of each role are assigned to them in turn.
+const ZoneCount = 3
+
 // Layout says where the processes of a new cluster run.
 type Layout struct {
 	// Addresses holds one IP address per process. An address may repeat.
@@ -73,6 +76,7 @@ func assignAddresses(layout Layout) (*Inventory, error) {
 				return netip.AddrPortFrom(ip, uint16(port))
 			}
 			process := Process{Name: fmt.Sprintf("%s-%d", role, index+1), Role: role, IP: ip, Address: allocatePorts(1), MetricsAddress: allocatePorts(1)}
+			process.Zone = fmt.Sprintf("zone-%d", 1+index%ZoneCount)
 			switch role {
 			case Controller:
 				process.DataDirectory = filepath.Join("data", process.Name)
@@ -95,7 +99,7 @@ func assignAddresses(layout Layout) (*Inventory, error) {
 }
 
 func (i *Inventory) buildArguments(process Process) []string {
-	arguments := []string{string(process.Role), "--metrics-address", process.MetricsAddress.String()}
+	arguments := []string{string(process.Role), "--zone", process.Zone, "--metrics-address", process.MetricsAddress.String()}
 	getFeedAddress := func(process Process) netip.AddrPort { return process.FeedAddress }
 	replicaArguments := []string{"--credentials", process.Name,
 		"--controllers", i.joinAddresses(Controller, getFeedAddress), "--peers", i.joinAddresses(Frontend, getFeedAddress)}
