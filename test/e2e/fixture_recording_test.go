@@ -11,6 +11,7 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/checker"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/history"
 )
 
@@ -57,6 +58,11 @@ func (c *cluster) startRecording() {
 	var err error
 	c.recording.Writer, err = history.Create(c.recording.directory, &simv1.Header{Source: "driver"})
 	require.NoError(c.t, err)
+	c.recording.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: &simv1.Topology{
+		ControllerCount: uint32(len(c.ListNames(inventory.Controller))),
+		FrontendCount:   uint32(len(c.ListNames(inventory.Frontend))),
+		GatewayCount:    uint32(len(c.ListNames(inventory.Gateway))),
+	}}})
 	c.t.Cleanup(c.judgeRecording)
 }
 
@@ -107,8 +113,12 @@ func (c *cluster) readRecords() (*records, error) {
 	}
 	read := &records{exchanges: map[uint64][]exchange{}}
 	visitor := history.Visitor{
-		Report:   func(report history.Report) { read.reports = append(read.reports, report) },
-		Send:     func(send history.Send) { read.addSend(send) },
+		Report: func(report history.Report) { read.reports = append(read.reports, report) },
+		Send: func(send history.Send) {
+			if !send.Refused {
+				read.addSend(send)
+			}
+		},
 		Delivery: read.addDelivery,
 	}
 	for _, file := range files {

@@ -30,8 +30,10 @@ type checker struct {
 	// portTenants maps each port ID of the API history to its tenant ID.
 	portTenants map[uint64]uint64
 	flows       map[uint64]*flowDefinition
-	// connections holds the opening 5-tuple of every flow.
-	connections map[connection]bool
+	// openerFlowIDs maps the ID of each flow that is the server's side of a TCP connection to that of its opener.
+	openerFlowIDs map[uint64]uint64
+	// topology is nil if the history does not state it.
+	topology *simv1.Topology
 
 	mutex sync.Mutex
 	total tally
@@ -49,7 +51,7 @@ func Check(directory string, options Options) (*Result, error) {
 	}
 	c := &checker{
 		options: options, sources: newSourceSet(files), tenants: map[uint64]*tenant{},
-		flows: map[uint64]*flowDefinition{}, connections: map[connection]bool{},
+		flows: map[uint64]*flowDefinition{},
 	}
 	for _, stage := range []func() error{c.readEvents, c.verifyAPIHistory, c.verifyReports, c.verifyPackets} {
 		if err := stage(); err != nil {
@@ -61,27 +63,37 @@ func Check(directory string, options Options) (*Result, error) {
 
 // readEvents reads the API calls, flow definitions, clock samples and faults.
 func (c *checker) readEvents() error {
+	eventsBySource := map[*source][]*simv1.Event{}
 	err := runParallel(c, splitFiles(c.sources.all), func(part filePart, _ *tally) error {
 		var events []*simv1.Event
 		endTime, err := part.Read(history.Visitor{Event: func(event *simv1.Event) { events = append(events, event) }})
-		if err != nil {
-			return err
-		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if endTime != 0 {
 			part.origin.fileEndTimes[part.fileIndex] = endTime
 		}
 		for _, event := range events {
-			if err := c.addEvent(event, part.origin); err != nil {
-				return fmt.Errorf("history file %s: %w", part.Path, err)
+			if sample := event.GetClockSample(); sample != nil {
+				c.sources.addClockSample(sample)
 			}
 		}
-		return nil
+		eventsBySource[part.origin] = append(eventsBySource[part.origin], events...)
+		return err
 	})
+	if err != nil {
+		return err
+	}
 	c.sources.calibrateClocks()
-	c.faults = newFaultSchedule(c.recordedFaults, &c.sources)
-	return err
+	for origin, events := range eventsBySource {
+		for _, event := range events {
+			origin.convertCallTimes(event)
+			if err := c.addEvent(event, origin); err != nil {
+				return fmt.Errorf("history of %s: %w", origin.name, err)
+			}
+		}
+	}
+	c.faults = newFaultSchedule(c.recordedFaults, &c.sources, c.topology)
+	return nil
 }
 
 func (c *checker) addEvent(event *simv1.Event, origin *source) error {
@@ -101,6 +113,8 @@ func (c *checker) addEvent(event *simv1.Event, origin *source) error {
 		owner.waits = append(owner.waits, record.Wait)
 	case *simv1.Event_ClockSample:
 		c.sources.addClockSample(record.ClockSample)
+	case *simv1.Event_Topology:
+		c.topology = record.Topology
 	case *simv1.Event_Fault:
 		c.recordedFaults = append(c.recordedFaults, recordedFault{record.Fault, origin})
 	case *simv1.Event_Flow:

@@ -3,23 +3,13 @@ package checker
 import (
 	"fmt"
 	"math"
-	"time"
+	"slices"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
 
-const (
-	// faultLeadTime is how long before a fault a packet may have been sent and
-	// still be lost to it. It covers history.FlushInterval.
-	faultLeadTime = int64(500 * time.Millisecond)
-	// recoveryTime is how long forwarding may take to resume after a fault has
-	// ended, or to leave a direct path that was cut.
-	recoveryTime = int64(time.Second)
-	// reconnectTime is how long hosts may take to be current after a fault of the control plane has ended.
-	reconnectTime = int64(30 * time.Second)
-	// endless is the end of a fault that never ends. Adding a duration to it does not overflow.
-	endless = math.MaxInt64 / 2
-)
+// endless is the end of a fault that never ends. Adding a duration to it does not overflow.
+const endless = math.MaxInt64 / 2
 
 // recordedFault is a fault with the source whose clock its times are on.
 type recordedFault struct {
@@ -29,11 +19,12 @@ type recordedFault struct {
 
 // fault is an interval of the schedule, widened by its clock error.
 type fault struct {
-	kind               simv1.FaultKind
-	plane              simv1.Plane
-	startTime, endTime int64
-	snapshotTime       int64
-	delay              int64
+	period
+	kind         simv1.FaultKind
+	plane        simv1.Plane
+	targets      []string
+	snapshotTime int64
+	delay        int64
 }
 
 // faultSchedule decides which components are healthy, from the injected faults alone.
@@ -43,17 +34,22 @@ type faultSchedule struct {
 	bySource     map[*source][]fault
 	gateways     []fault
 	controlPlane []fault
+	// In controlOutages a shard may have no quorum, or no frontend works. In forwardingOutages no gateway
+	// forwards, and in gatewayFeedOutages none receives changes.
+	controlOutages, forwardingOutages, gatewayFeedOutages outages
 }
 
-func newFaultSchedule(records []recordedFault, sources *sourceSet) faultSchedule {
+func newFaultSchedule(records []recordedFault, sources *sourceSet, topology *simv1.Topology) faultSchedule {
 	latest := map[string]recordedFault{}
 	for _, record := range records {
-		key := fmt.Sprint(record.origin.name, record.Role, record.Targets, record.Hosts, record.Kind, record.Plane, record.StartTime)
+		key := fmt.Sprint(record.origin.name, record.Role, record.Targets, record.Hosts, record.Kind, record.Plane,
+			record.PeerRoles, record.StartTime)
 		if record.EndTime >= latest[key].GetEndTime() {
 			latest[key] = record
 		}
 	}
 	schedule := faultSchedule{sources: sources, byHost: map[uint32][]fault{}, bySource: map[*source][]fault{}}
+	var controllers, frontends []fault
 	for _, record := range latest {
 		converted := record.convert()
 		switch record.Role {
@@ -67,18 +63,62 @@ func newFaultSchedule(records []recordedFault, sources *sourceSet) faultSchedule
 			}
 		case simv1.Role_ROLE_GATEWAY:
 			schedule.gateways = append(schedule.gateways, converted)
+		case simv1.Role_ROLE_FRONTEND:
+			frontends = append(frontends, converted)
 		default:
-			schedule.controlPlane = append(schedule.controlPlane, converted)
+			controllers = append(controllers, converted)
 		}
 	}
+	const control = simv1.Plane_PLANE_CONTROL
+	schedule.controlPlane = slices.Concat(controllers, frontends)
+	schedule.controlOutages = slices.Concat(
+		findOutages(controllers, control, countControllersForQuorumLoss(topology.GetControllerCount())),
+		findOutages(frontends, control, topology.GetFrontendCount()))
+	// Without a topology, a gateway that drains is taken to have a peer.
+	gateways := slices.DeleteFunc(slices.Clone(schedule.gateways), func(f fault) bool {
+		return topology == nil && f.kind == simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP
+	})
+	schedule.forwardingOutages = findOutages(gateways, simv1.Plane_PLANE_DATA, topology.GetGatewayCount())
+	schedule.gatewayFeedOutages = findOutages(gateways, control, topology.GetGatewayCount())
 	return schedule
+}
+
+// getPlane returns the traffic that the fault affects. Only hosts and gateways exchange tenants' packets.
+func (r recordedFault) getPlane() simv1.Plane {
+	if r.Kind == simv1.FaultKind_FAULT_KIND_SLOW_DISK || r.Kind == simv1.FaultKind_FAULT_KIND_FULL_DISK {
+		return simv1.Plane_PLANE_CONTROL
+	}
+	if r.Plane != simv1.Plane_PLANE_UNSPECIFIED || len(r.PeerRoles) == 0 {
+		return r.Plane
+	}
+	isControlRole := func(role simv1.Role) bool {
+		return role == simv1.Role_ROLE_CONTROLLER || role == simv1.Role_ROLE_FRONTEND
+	}
+	controlPeerCount := 0
+	for _, peer := range r.PeerRoles {
+		if isControlRole(r.Role) || isControlRole(peer) || r.Role == simv1.Role_ROLE_GATEWAY && peer == r.Role {
+			controlPeerCount++
+		}
+	}
+	switch controlPeerCount {
+	case len(r.PeerRoles):
+		return simv1.Plane_PLANE_CONTROL
+	case 0:
+		return simv1.Plane_PLANE_DATA
+	default:
+		return simv1.Plane_PLANE_UNSPECIFIED
+	}
 }
 
 func (r recordedFault) convert() fault {
 	startTime := r.origin.convertTime(r.StartTime)
 	clockError := r.origin.getClockError(startTime)
 	converted := fault{
-		kind: r.Kind, plane: r.Plane, delay: r.Delay, startTime: startTime - clockError, endTime: endless,
+		period:       period{startTime - clockError, endless},
+		kind:         r.Kind,
+		plane:        r.getPlane(),
+		targets:      r.Targets,
+		delay:        r.Delay,
 		snapshotTime: r.origin.convertTime(r.SnapshotTime) - clockError,
 	}
 	if r.EndTime != 0 {
@@ -94,13 +134,10 @@ func (r recordedFault) convert() fault {
 	return converted
 }
 
-func (f *fault) overlaps(startTime, endTime int64) bool {
-	return f.startTime <= endTime && startTime <= f.endTime
-}
-
 // isLossy reports whether the fault can lose messages, as opposed to duplicating or delaying them.
 func (f *fault) isLossy() bool {
-	return f.kind != simv1.FaultKind_FAULT_KIND_DUPLICATION && f.kind != simv1.FaultKind_FAULT_KIND_DELAY
+	return f.kind != simv1.FaultKind_FAULT_KIND_DUPLICATION && f.kind != simv1.FaultKind_FAULT_KIND_DELAY &&
+		f.kind != simv1.FaultKind_FAULT_KIND_SLOW_DISK
 }
 
 func (f *fault) affects(plane simv1.Plane) bool {
@@ -135,13 +172,20 @@ func (s *faultSchedule) canDirectPathDrop(host uint32, sendTime, arrivalTime int
 	})
 }
 
-// canGatewayDrop reports whether a fault of a gateway explains the loss of a
-// packet. A graceful stop does so only for hosts that cannot learn of it.
-func (s *faultSchedule) canGatewayDrop(sendTime, arrivalTime int64, hostsAreCurrent bool) bool {
-	return hasFault(s.gateways, func(f *fault) bool {
-		announced := f.kind == simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP && hostsAreCurrent
-		return f.isLossy() && !announced && f.overlaps(sendTime-recoveryTime, arrivalTime+faultLeadTime)
-	})
+// canHostBeBehind reports whether a fault may keep host from learning a version between the two times:
+// a fault of its own session, or an outage of the controllers or the frontends.
+func (s *faultSchedule) canHostBeBehind(host uint32, startTime, endTime int64) bool {
+	return !s.isReachable(host, startTime-reconnectTime, endTime) ||
+		s.controlOutages.overlap(startTime-outageRecoveryTime, endTime)
+}
+
+// hasLostDisk reports whether the disk of host was wiped or rolled back between the two times.
+func (s *faultSchedule) hasLostDisk(host uint32, startTime, endTime int64) bool {
+	return s.hasHostFault(host, func(f *fault) bool { return f.losesDisk() && f.overlaps(startTime, endTime) })
+}
+
+func (f *fault) losesDisk() bool {
+	return f.kind == simv1.FaultKind_FAULT_KIND_DISK_WIPE || f.kind == simv1.FaultKind_FAULT_KIND_DISK_ROLLBACK
 }
 
 // getAddedDelay returns the sum of the injected delays that a packet between two hosts can meet at sendTime.

@@ -19,8 +19,8 @@ type flowVerifier struct {
 	trace    *FlowTrace
 	flow     *flowDefinition
 	findings *tally
-	// isReversed is the result of isReverseOfAnotherFlow.
-	isReversed bool
+	// detections is nil until a gateway fault that the control plane cannot announce loses a packet.
+	detections map[detectionKey]*detection
 	// firstQuestions and verdicts cache the answers to each question, ordered by version. Most flows have only two.
 	firstQuestions [2]struct {
 		question question
@@ -53,7 +53,6 @@ func getDirection(send *history.Send) int {
 func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 	verifier := &flowVerifier{checker: c, trace: trace, flow: c.flows[flowID], findings: findings, verdicts: map[question]*[]verdict{}}
 	findings.FlowCount++
-	findings.SendCount += int64(len(trace.Sends))
 	findings.DeliveryCount += int64(len(trace.Deliveries))
 	verifier.countPathChanges()
 	verifier.countReordering()
@@ -63,8 +62,10 @@ func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 			verifier.verifyIsolation(&trace.Deliveries[index])
 		}
 	} else {
-		trace.Flow, trace.TenantID, verifier.isReversed = verifier.flow.Flow, c.portTenants[verifier.flow.PortId], c.isReverseOfAnotherFlow(verifier.flow)
+		trace.Flow = verifier.flow.Flow
+		trace.TenantID = c.portTenants[verifier.flow.PortId]
 		verifier.matchPackets()
+		verifier.retainRequests()
 	}
 	for promise, first := range verifier.violations {
 		if first.count > 0 {
@@ -74,6 +75,8 @@ func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 			})
 		}
 	}
+	trace.Sends = slices.DeleteFunc(trace.Sends, func(send history.Send) bool { return send.Refused })
+	findings.SendCount += int64(len(trace.Sends))
 }
 
 func (f *flowVerifier) addViolation(promise Promise, send *history.Send, describe func() string) {
@@ -224,8 +227,10 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 		return
 	}
 	q := f.buildQuestion(send, index)
-	if f.isReversed && !send.Reply {
-		q.isReply, q.opening = true, f.flow.reply
+	if f.canBeTakenForReply(t, delivery) {
+		q.isReply = true
+		q.isGuess = f.flow.Handshake && !f.flow.hasOppositeHandshake
+		q.opening = f.flow.reply
 	}
 	isDelivery := func(v verdict) bool {
 		return v.receiver != nil && v.receiver.id == receiver.PortID && v.receiver.host == receiver.Host

@@ -28,7 +28,13 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
 	clockError := senderSource.getClockError(send.Time)
 	q := f.buildQuestion(send, deliveryIndex)
-	first, arrivalTime := senderReport.version, send.Time+clockError
+	if openerPortID := f.findOpenerPort(t, send); openerPortID != 0 {
+		q.isReply = true
+		q.openerPortID = openerPortID
+		q.opening = f.flow.reply
+	}
+	first := senderReport.version
+	arrivalTime := send.Time + clockError
 	if initial, found := f.findVerdict(t, &q, first, first, func(v verdict) bool { return v.receiver != nil }); found {
 		arrivalTime += f.faults.getAddedDelay(send.Sender.Host, initial.receiver.host, send.Time)
 	}
@@ -38,20 +44,34 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 		receivers = append(receivers, v.receiver)
 		return v.receiver == nil
 	}); denied {
-		f.findings.DeniedCount++
+		if !send.Refused {
+			f.findings.DeniedCount++
+		}
 		return
 	}
 
-	lost := lostPacket{Send: send, tenant: t, receivers: receivers, sendTime: send.Time - clockError, arrivalTime: arrivalTime}
-	lost.previous, lost.next = f.findNeighbor(send, deliveryIndex-1, -1), f.findNeighbor(send, deliveryIndex, 1)
-	if !senderIsCurrent {
-		f.findings.addExemptions(exemptHostFault, 1)
-	} else if reason := f.findExemption(&lost); reason != "" {
+	lost := lostPacket{
+		Send:            send,
+		tenant:          t,
+		receivers:       receivers,
+		isSenderCurrent: senderIsCurrent,
+		sendTime:        send.Time - clockError,
+		arrivalTime:     arrivalTime,
+		previous:        f.findNeighbor(send, deliveryIndex-1, -1),
+		next:            f.findNeighbor(send, deliveryIndex, 1),
+	}
+	f.trace.LostCount++
+	if reason := f.findExemption(&lost); reason != "" {
+		f.trace.ExcusedLossCount++
 		f.findings.addExemptions(reason, 1)
 	} else {
 		f.addViolation(f.classifyLoss(&lost), send, func() string {
-			return fmt.Sprintf("was lost. The source host reported %s. %s. Previous: %s. Next: %s",
-				senderReport, f.describeVerdicts(t, q, first, last), describeNeighbor(lost.previous), describeNeighbor(lost.next))
+			outcome := "was lost"
+			if send.Refused {
+				outcome = "was refused by its host"
+			}
+			return fmt.Sprintf("%s. The source host reported %s. %s. Previous: %s. Next: %s", outcome, senderReport,
+				f.describeVerdicts(t, q, first, last), describeNeighbor(lost.previous), describeNeighbor(lost.next))
 		})
 	}
 }
@@ -62,6 +82,8 @@ type lostPacket struct {
 	tenant *tenant
 	// receivers holds its destination in each version in play.
 	receivers []*portState
+	// isSenderCurrent is false if the source host had lost its disk and not yet resynchronized.
+	isSenderCurrent bool
 	// sendTime and arrivalTime bound its transit, allowing for clock error and injected delay.
 	sendTime, arrivalTime int64
 	// previous and next are the nearest delivered packets of the same direction and hop, or nil.
@@ -90,53 +112,6 @@ func describeNeighbor(delivery *history.Delivery) string {
 	return fmt.Sprintf("%d, sent at %s, %s", delivery.Send.Sequence, formatTime(delivery.Send.Time), describeDelivery(delivery))
 }
 
-// findExemption returns the reason that excuses the loss, or "".
-func (f *flowVerifier) findExemption(lost *lostPacket) string {
-	switch {
-	case f.flow.BestEffort:
-		return exemptBestEffort
-	case lost.Hop > maxSafeHop:
-		return exemptTTLExpired
-	case lost.tenant.unknownTime <= lost.arrivalTime+maxTransitTime:
-		return exemptUnknownState
-	case lost.involvesHost(func(host uint32) bool { return f.faults.canHostDrop(host, lost.sendTime, lost.arrivalTime) }):
-		return exemptHostFault
-	case lost.involvesHost(func(host uint32) bool { return f.faults.canDirectPathDrop(host, lost.sendTime, lost.arrivalTime) }):
-		return exemptDirectPathFault
-	}
-	for _, receiver := range lost.receivers {
-		if reason := f.findReceiverExemption(lost, receiver); reason != "" {
-			return reason
-		}
-	}
-	if !lost.wasOnDirectPath() && f.faults.canGatewayDrop(lost.sendTime, lost.arrivalTime, f.haveControlPlane(lost, reconnectTime)) {
-		return exemptGatewayFault
-	}
-	return ""
-}
-
-// findReceiverExemption returns the reason why receiver's VM may not have been running or recorded, or "".
-func (f *flowVerifier) findReceiverExemption(lost *lostPacket, receiver *portState) string {
-	origin := f.sources.findSource(receiver.host)
-	clockError := origin.getClockError(lost.sendTime)
-	if lost.sendTime-clockError < origin.startTime || origin.endTime < lost.arrivalTime+clockError+maxTransitTime {
-		return exemptNotRecorded
-	}
-	reports := origin.getReports(receiver.host, lost.tenant.id)
-	binding, isCurrent := f.findBindingReport(receiver.host, reports, lost.sendTime-clockError, lost.arrivalTime)
-	switch {
-	case !isCurrent:
-		return exemptHostFault
-	case binding.version >= receiver.boundVersion:
-		return ""
-	case receiver.moved && f.faults.hasControlPlane(receiver.host, lost.sendTime-reconnectTime, lost.arrivalTime+maxTransitTime):
-		// A healthy host must learn a moved port while it holds the port's packets.
-		return ""
-	default:
-		return exemptVMNotStarted
-	}
-}
-
 // involvesHost reports whether match is true for the source host or for a destination host.
 func (p *lostPacket) involvesHost(match func(host uint32) bool) bool {
 	return match(p.Sender.Host) || slices.ContainsFunc(p.receivers, func(receiver *portState) bool { return match(receiver.host) })
@@ -148,20 +123,16 @@ func (p *lostPacket) wasOnDirectPath() bool {
 		p.previous.Receiver == p.next.Receiver && p.next.Send.Time-p.previous.Send.Time <= transitionWindow/10
 }
 
-// haveControlPlane reports whether all hosts of the packet had a healthy control plane since margin before it was sent.
-func (f *flowVerifier) haveControlPlane(lost *lostPacket, margin int64) bool {
-	return !lost.involvesHost(func(host uint32) bool { return !f.faults.hasControlPlane(host, lost.sendTime-margin, lost.arrivalTime) })
-}
-
 // classifyLoss returns the most specific promise that the loss breaks.
 func (f *flowVerifier) classifyLoss(lost *lostPacket) Promise {
 	isNear := func(change pathChange) bool {
 		return change.before-transitionWindow <= lost.Time && lost.Time <= change.after+transitionWindow
 	}
+	isAutonomous := func(host uint32) bool { return !f.faults.hasControlPlane(host, lost.sendTime, lost.arrivalTime) }
 	switch {
 	case slices.ContainsFunc(f.pathChanges[getDirection(lost.Send)], isNear):
 		return PromiseTransition
-	case !f.haveControlPlane(lost, 0):
+	case lost.involvesHost(isAutonomous):
 		return PromiseAutonomy
 	default:
 		return PromiseDelivery

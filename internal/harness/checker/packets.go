@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -25,12 +26,12 @@ type flowDefinition struct {
 	source, destination netip.Addr
 	// request and reply are the services of the two directions.
 	request, reply service
-}
-
-// connection is the 5-tuple of a flow's requests.
-type connection struct {
-	source, destination netip.AddrPort
-	protocol            uint8
+	// hasOpposite is set if another flow has the reversed 5-tuple, and hasOppositeHandshake if it sends a SYN.
+	hasOpposite, hasOppositeHandshake bool
+	// opener is set for the server's side of a TCP connection.
+	opener *flowDefinition
+	// deliveredRequests is set for such an opener once it is judged, and is ordered by delivery time.
+	deliveredRequests []history.Delivery
 }
 
 func (c *checker) addFlow(flow *simv1.Flow) error {
@@ -53,17 +54,14 @@ func (c *checker) addFlow(flow *simv1.Flow) error {
 	default:
 		protocol = protocolICMPv6
 	}
-	definition := &flowDefinition{flow, source, destination, service{protocol, uint16(flow.DestinationPort)}, service{protocol, uint16(flow.SourcePort)}}
-	c.flows[flow.Id] = definition
-	c.connections[connection{netip.AddrPortFrom(source, definition.reply.port), netip.AddrPortFrom(destination, definition.request.port), protocol}] = true
+	c.flows[flow.Id] = &flowDefinition{
+		Flow:        flow,
+		source:      source,
+		destination: destination,
+		request:     service{protocol, uint16(flow.DestinationPort)},
+		reply:       service{protocol, uint16(flow.SourcePort)},
+	}
 	return nil
-}
-
-// isReverseOfAnotherFlow reports whether the requests of flow have the 5-tuple of another flow's replies.
-func (c *checker) isReverseOfAnotherFlow(flow *flowDefinition) bool {
-	return c.connections[connection{
-		netip.AddrPortFrom(flow.destination, flow.request.port), netip.AddrPortFrom(flow.source, flow.reply.port), flow.request.protocol,
-	}]
 }
 
 // packetBucket holds the packets that one reader found for the flows whose IDs hash to it.
@@ -93,7 +91,9 @@ func (l *chunkList[Record]) visitAll(visit func(*Record)) {
 	}
 }
 
-func getBucketIndex(flowID uint64) int {
+// getBucketIndex returns the same index for both sides of a TCP connection.
+func (c *checker) getBucketIndex(flowID uint64) int {
+	flowID = cmp.Or(c.openerFlowIDs[flowID], flowID)
 	const goldenRatio = 0x9E3779B97F4A7C15
 	return int(flowID * goldenRatio >> 32 % bucketCount)
 }
@@ -107,6 +107,7 @@ type packetWorker struct {
 
 // verifyPackets reads the sends and deliveries, groups them by flow, and judges each flow.
 func (c *checker) verifyPackets() error {
+	c.pairFlows()
 	parts := splitFiles(c.sources.simulators)
 	var byteCount int64
 	for _, part := range parts {
@@ -136,13 +137,13 @@ func (c *checker) verifyPackets() error {
 func (c *checker) readPackets(part filePart, worker *packetWorker, pass, passCount int) error {
 	_, err := part.Read(history.Visitor{
 		Send: func(send history.Send) {
-			if index := getBucketIndex(send.FlowID); index%passCount == pass {
+			if index := c.getBucketIndex(send.FlowID); index%passCount == pass {
 				send.Time = part.origin.convertTime(send.Time)
 				worker.buckets[index].sends.add(send)
 			}
 		},
 		Delivery: func(delivery history.Delivery) {
-			if index := getBucketIndex(delivery.Send.FlowID); index%passCount == pass {
+			if index := c.getBucketIndex(delivery.Send.FlowID); index%passCount == pass {
 				delivery.Time = part.origin.convertTime(delivery.Time)
 				delivery.Send.Time = c.sources.findSource(delivery.Send.Sender.Host).convertTime(delivery.Send.Time)
 				worker.buckets[index].deliveries.add(delivery)
@@ -179,7 +180,10 @@ func (c *checker) verifyBucket(workers []packetWorker, bucketIndex int, trace *F
 		})
 		*bucket = packetBucket{}
 	}
-	for flowID, flow := range flows {
+	// The server's side of a connection is judged after its opener.
+	compareOpeners := func(a, b uint64) int { return cmp.Compare(c.openerFlowIDs[a], c.openerFlowIDs[b]) }
+	for _, flowID := range slices.SortedFunc(maps.Keys(flows), compareOpeners) {
+		flow := flows[flowID]
 		slices.SortFunc(flow.sends, compareSends)
 		slices.SortFunc(flow.deliveries, func(a, b *history.Delivery) int {
 			return cmp.Or(compareSends(&a.Send, &b.Send), cmp.Compare(a.Time, b.Time))
@@ -192,7 +196,7 @@ func (c *checker) verifyBucket(workers []packetWorker, bucketIndex int, trace *F
 			trace.Deliveries = append(trace.Deliveries, *delivery)
 		}
 		c.verifyFlow(flowID, trace, findings)
-		if c.options.VisitFlow != nil && trace.Flow != nil {
+		if c.options.VisitFlow != nil && trace.Flow != nil && len(trace.Sends)+len(trace.Deliveries) > 0 {
 			c.options.VisitFlow(trace)
 		}
 	}

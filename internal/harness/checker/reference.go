@@ -124,6 +124,8 @@ type question struct {
 	isReply      bool
 	openerPortID uint64
 	opening      service
+	// isGuess is set if no SYN opened that connection. Such a reply never overrides an explicit deny rule.
+	isGuess bool
 }
 
 // verdict is the answer to a question for a range of versions.
@@ -158,7 +160,8 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 		return result
 	}
 	permitted, rule := t.applyFirewall(party{sender, q.source}, party{receiver, q.destination}, q.service, version, until)
-	if !permitted && q.isReply && (q.openerPortID == 0 || q.openerPortID == receiver.id) {
+	isFinal := permitted || q.isGuess && rule != nil
+	if !isFinal && q.isReply && (q.openerPortID == 0 || q.openerPortID == receiver.id) {
 		permitted, rule = t.applyFirewall(party{receiver, q.destination}, party{sender, q.source}, q.opening, version, until)
 	}
 	if permitted {

@@ -35,7 +35,7 @@ func (c *checker) findBindingReport(host uint32, reports *reportTimeline, sendTi
 	c.faults.hasHostFault(host, func(f *fault) bool {
 		isWipe := f.kind == simv1.FaultKind_FAULT_KIND_DISK_WIPE
 		// The midpoint of the fault separates the reports before the kill from those after the restart.
-		if (isWipe || f.kind == simv1.FaultKind_FAULT_KIND_DISK_ROLLBACK) && f.startTime <= arrivalTime && last.time < f.startTime/2+f.endTime/2 {
+		if f.losesDisk() && f.startTime <= arrivalTime && last.time < f.startTime/2+f.endTime/2 {
 			isCurrent = false
 			if isWipe {
 				binding = report{}
@@ -167,8 +167,9 @@ func (c *checker) verifyFinalReport(t *tenant, interval residence, findings *tal
 	if expected < interval.from || last.version >= expected {
 		return
 	}
-	// Hosts report a version only once the gateways have it, so a faulty gateway also delays reports.
-	if !c.faults.hasControlPlane(interval.host, origin.endTime-reconnectTime, origin.endTime) || c.faults.canGatewayDrop(deadline, origin.endTime, true) {
+	// Hosts report a version only once the gateways have it, so an outage of the gateways also delays reports.
+	if c.faults.canHostBeBehind(interval.host, origin.endTime, origin.endTime) ||
+		c.faults.gatewayFeedOutages.overlap(deadline, origin.endTime) {
 		findings.addExemptions(exemptHostUnreachable, 1)
 		return
 	}

@@ -34,6 +34,9 @@ type FlowTrace struct {
 	Deliveries []history.Delivery
 	// PathChangeCount counts the switches of requests between gateway and direct delivery.
 	PathChangeCount int
+	// LostCount counts the undelivered packets that every version in play permits. An exemption covers
+	// ExcusedLossCount of them.
+	LostCount, ExcusedLossCount int
 }
 
 // NeverReported is the latency of a host that did not report a version.

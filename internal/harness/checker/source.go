@@ -145,3 +145,24 @@ func (s *source) getRelativeError(other *source, converted int64) int64 {
 	}
 	return s.getClockError(converted) + other.getClockError(converted)
 }
+
+// convertCallTimes converts the times of an API call to the driver's clock, and widens the call by the clock error.
+func (s *source) convertCallTimes(event *simv1.Event) {
+	convertCall := func(invokeTime, returnTime *int64) {
+		*invokeTime = s.convertTime(*invokeTime)
+		*invokeTime -= s.getClockError(*invokeTime)
+		*returnTime = s.convertTime(*returnTime)
+		*returnTime += s.getClockError(*returnTime)
+	}
+	switch call := event.Event.(type) {
+	case *simv1.Event_Write:
+		convertCall(&call.Write.InvokeTime, &call.Write.ReturnTime)
+		if call.Write.DueTime != 0 {
+			call.Write.DueTime = s.convertTime(call.Write.DueTime)
+		}
+	case *simv1.Event_Read:
+		convertCall(&call.Read.InvokeTime, &call.Read.ReturnTime)
+	case *simv1.Event_Wait:
+		convertCall(&call.Wait.InvokeTime, &call.Wait.ReturnTime)
+	}
+}

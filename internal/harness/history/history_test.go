@@ -37,6 +37,7 @@ func generateRecords(count int) (all records) {
 	for index := range count {
 		now := 1_800_000_000_000_000_000 + int64(index)*nanosecondsPerUnit
 		send := Send{FlowID: random.Uint64N(50), Time: now, Sender: generateEndpoint(), Sequence: random.Uint32(), Reply: index%2 == 0, Hop: uint8(index)}
+		send.Refused = index%3 == 0
 		all.reports = append(all.reports, Report{now, random.Uint64N(50), random.Uint64(), random.Uint32(), index%3 == 0})
 		all.sends = append(all.sends, send)
 		all.deliveries = append(all.deliveries, Delivery{send, now - 5*nanosecondsPerUnit, generateEndpoint(), Path(index % 2)})

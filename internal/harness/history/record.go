@@ -17,8 +17,13 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
+	"math"
 	"net/netip"
+	"time"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 )
 
 // Report is one tenant's entry in a version report, at the time the host sent it.
@@ -73,6 +78,8 @@ type Send struct {
 	Reply bool
 	// Hop counts the VMs that forwarded the packet, Sender included.
 	Hop uint8
+	// Refused marks a packet that the host did not accept, because it was stopped or did not have the port.
+	Refused bool
 }
 
 // Delivery is one packet that a host passed to a VM.
@@ -96,4 +103,19 @@ func GetDestination(first netip.Addr, destinationCount, sequence uint32) netip.A
 		return netip.AddrFrom16(bytes).Unmap()
 	}
 	return netip.AddrFrom16(bytes)
+}
+
+// MaxFlowDuration is the duration of a flow that has no limit.
+const MaxFlowDuration = 365 * 24 * time.Hour
+
+// GetDueTime returns the due time of the packet of flow with the given sequence number, or false if the flow ends before it.
+func GetDueTime(flow *simv1.Flow, sequence uint32) (int64, bool) {
+	if sequence >= cmp.Or(flow.PacketCount, math.MaxUint32) {
+		return 0, false
+	}
+	offset := float64(sequence) * float64(time.Second) / flow.PacketsPerSecond
+	if flow.OnPeriod > 0 {
+		offset += math.Floor(offset/float64(flow.OnPeriod)) * float64(flow.OffPeriod)
+	}
+	return flow.StartTime + int64(offset), offset < float64(cmp.Or(flow.Duration, int64(MaxFlowDuration)))
 }

@@ -10,6 +10,8 @@ import (
 const (
 	nanosecondsPerUnit = 1000
 	maxColumnCount     = 12
+	// refusedBit follows the reply bit and the eight bits of the hop count in their column.
+	refusedBit = 9
 )
 
 var errMalformedTable = errors.New("malformed table block")
@@ -63,7 +65,8 @@ var deliveryCodec = tableCodec[Delivery]{
 
 func encodeSend(s *Send, out *row) {
 	*out = row{
-		int64(s.FlowID), int64(s.Sequence), s.Time / nanosecondsPerUnit, int64(s.Hop)<<1 | encodeBool(s.Reply),
+		int64(s.FlowID), int64(s.Sequence), s.Time / nanosecondsPerUnit,
+		encodeBool(s.Refused)<<refusedBit | int64(s.Hop)<<1 | encodeBool(s.Reply),
 		int64(s.Sender.TenantID), int64(s.Sender.PortID), int64(s.Sender.Host),
 	}
 }
@@ -71,7 +74,8 @@ func encodeSend(s *Send, out *row) {
 func decodeSend(r *row) Send {
 	return Send{
 		FlowID: uint64(r[0]), Sequence: uint32(r[1]), Time: r[2] * nanosecondsPerUnit, Reply: r[3]&1 != 0, Hop: uint8(r[3] >> 1),
-		Sender: Endpoint{TenantID: uint64(r[4]), PortID: uint64(r[5]), Host: uint32(r[6])},
+		Refused: r[3]>>refusedBit&1 != 0,
+		Sender:  Endpoint{TenantID: uint64(r[4]), PortID: uint64(r[5]), Host: uint32(r[6])},
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"math"
 	"net/netip"
 	"sync/atomic"
-	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/history"
@@ -20,13 +19,13 @@ const (
 	firstPingFlowID        = 1 << 62
 	minPacketsPerSecond    = 0.001
 	maxPacketsPerSecond    = 1e6
-	maxFlowDuration        = 365 * 24 * time.Hour
+	maxFlowDuration        = history.MaxFlowDuration
 	defaultDestinationPort = 7
 	firstSourcePort        = 32768
 	sourcePortCount        = 28000
 )
 
-// flow generates the packets of one simv1.Flow. Except for stopped and
+// flow generates the packets of one simv1.Flow. Except for stopped, isEstablished and
 // observeReply, its fields belong to one scheduler goroutine.
 type flow struct {
 	// definition has its defaults filled in, except source_address before the first packet.
@@ -44,6 +43,8 @@ type flow struct {
 	// finish, if set, is called when the flow has ended, and its owner then removes the flow from the table.
 	finish  func()
 	stopped atomic.Bool
+	// isEstablished is set by the first reply.
+	isEstablished atomic.Bool
 
 	sequence  uint32
 	sentCount int
@@ -80,6 +81,7 @@ func newFlow(definition *simv1.Flow, owner *simulatedHost, now int64) (*flow, er
 	}
 	f.payloadLength = max(int(definition.Size)-headerLength, markerLength)
 	definition.Size = uint32(headerLength + f.payloadLength)
+	definition.Handshake = definition.Protocol == simv1.Protocol_PROTOCOL_TCP && definition.Echo
 	if definition.Echo {
 		f.flags |= flagEcho
 	}
@@ -136,15 +138,7 @@ func checkRange[Number cmp.Ordered](field string, value, low, high Number) error
 
 // getDueTime returns the due time of the packet with the given sequence number, or false if the flow ends before it.
 func (f *flow) getDueTime(sequence uint32) (int64, bool) {
-	definition := f.definition
-	if sequence >= cmp.Or(definition.PacketCount, math.MaxUint32) {
-		return 0, false
-	}
-	offset := float64(sequence) * float64(time.Second) / definition.PacketsPerSecond
-	if definition.OnPeriod > 0 {
-		offset += math.Floor(offset/float64(definition.OnPeriod)) * float64(definition.OffPeriod)
-	}
-	return definition.StartTime + int64(offset), offset < float64(cmp.Or(definition.Duration, int64(maxFlowDuration)))
+	return history.GetDueTime(f.definition, sequence)
 }
 
 // sendPackets sends the packets from f.sequence to end-1, if the VM is running.
@@ -152,6 +146,8 @@ func (f *flow) getDueTime(sequence uint32) (int64, bool) {
 func (f *flow) sendPackets(end uint32, batch *sendBatch, payload []byte) {
 	first := f.sequence
 	f.sequence = end
+	// The time precedes the search for the VM, so that a refusal cannot appear to follow the report of its binding.
+	now := history.Now()
 	if first == end || !f.resolveSender() {
 		return
 	}
@@ -159,13 +155,16 @@ func (f *flow) sendPackets(end uint32, batch *sendBatch, payload []byte) {
 		f.recordedIn = writer
 		writer.AddFlow(f.definition)
 	}
-	now := history.Now()
 	if f.observeSends != nil {
 		f.observeSends(first, end, now)
 	}
 	payload = payload[:f.payloadLength]
+	flags := f.flags
+	if f.isOpening() {
+		flags |= flagObserved
+	}
 	for sequence := first; sequence < end; sequence++ {
-		next := marker{flags: f.flags, send: history.Send{FlowID: f.definition.Id, Time: now, Sender: f.guest.identity, Sequence: sequence}}
+		next := marker{flags: flags, send: history.Send{FlowID: f.definition.Id, Time: now, Sender: f.guest.identity, Sequence: sequence}}
 		next.encode(payload)
 		batch.addPacket(f.appendPacket(batch.buffer, sequence, payload))
 		batch.sends = append(batch.sends, next.send)
@@ -173,10 +172,11 @@ func (f *flow) sendPackets(end uint32, batch *sendBatch, payload []byte) {
 	f.sentCount += f.guest.transmit(batch)
 }
 
-// resolveSender finds the flow's VM and fixes its source address. It reports whether the VM can send.
+// resolveSender finds the flow's VM and fixes its source address. It reports whether the VM tries to send.
+// A VM whose port the host has removed keeps trying, so that the checker can judge the removal.
 func (f *flow) resolveSender() bool {
 	if f.guest == nil || f.guest.endpoint.Load() == nil {
-		f.guest = f.host.findVM(f.definition.PortId)
+		f.guest = cmp.Or(f.host.findVM(f.definition.PortId), f.guest)
 	}
 	if f.guest == nil || f.host.faults.current.Load().GetPaused() {
 		return false
@@ -199,8 +199,25 @@ func (f *flow) appendPacket(buffer []byte, sequence uint32, payload []byte) []by
 	case simv1.Protocol_PROTOCOL_ICMP:
 		return packet.AppendEchoRequest(buffer, source.Addr(), destination.Addr(), source.Port(), uint16(sequence), payload)
 	case simv1.Protocol_PROTOCOL_TCP:
-		return packet.AppendTCP(buffer, source, destination, packet.TCPAck, payload)
+		return packet.AppendTCP(buffer, source, destination, f.getTCPFlags(sequence), payload)
 	default:
 		return packet.AppendUDP(buffer, source, destination, payload)
+	}
+}
+
+// isOpening reports whether the flow's next packet is a SYN. Each packet of a scan opens a connection.
+func (f *flow) isOpening() bool {
+	return f.definition.Handshake && (f.definition.DestinationCount > 1 || !f.isEstablished.Load())
+}
+
+func (f *flow) getTCPFlags(sequence uint32) uint8 {
+	_, hasNextPacket := f.getDueTime(sequence + 1)
+	switch {
+	case f.isOpening():
+		return packet.TCPSyn
+	case f.definition.Handshake && !hasNextPacket:
+		return packet.TCPFin | packet.TCPAck
+	default:
+		return packet.TCPAck
 	}
 }

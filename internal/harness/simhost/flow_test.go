@@ -80,3 +80,16 @@ func TestPacketAndEchoHaveTheRequestedSizeAndTheMarker(t *testing.T) {
 		}
 	}
 }
+
+func TestTCPFlowOpensAndClosesItsConnection(t *testing.T) {
+	definition := &simv1.Flow{
+		DestinationAddress: "10.0.0.2", Protocol: simv1.Protocol_PROTOCOL_TCP, Echo: true, PacketsPerSecond: 1, PacketCount: 4,
+	}
+	f, err := newFlow(definition, nil, 1)
+	require.NoError(t, err)
+	require.Equal(t, packet.TCPSyn, f.getTCPFlags(1))
+	table := flowTable{flows: map[uint64]*flow{0: f}}
+	table.observeReply(marker{}, 2)
+	require.Equal(t, packet.TCPAck, f.getTCPFlags(2))
+	require.Equal(t, packet.TCPFin|packet.TCPAck, f.getTCPFlags(3))
+}

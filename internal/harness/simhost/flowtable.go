@@ -92,7 +92,11 @@ func (t *flowTable) observeReply(reply marker, now int64) {
 	t.mutex.RLock()
 	f := t.flows[reply.send.FlowID]
 	t.mutex.RUnlock()
-	if f != nil && f.observeReply != nil {
+	if f == nil {
+		return
+	}
+	f.isEstablished.Store(true)
+	if f.observeReply != nil {
 		f.observeReply(reply, now)
 	}
 }

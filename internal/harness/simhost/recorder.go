@@ -34,9 +34,9 @@ type recorder struct {
 	reportCount   atomic.Uint64
 }
 
-func (r *recorder) recordSends(sends []history.Send) {
-	r.sendCount.Add(uint64(len(sends)))
-	if writer := r.writer.Load(); writer != nil {
+func (r *recorder) recordSends(sends []history.Send, acceptedCount int) {
+	r.sendCount.Add(uint64(acceptedCount))
+	if writer := r.writer.Load(); writer != nil && len(sends) > 0 {
 		writer.AddSends(sends...)
 	}
 }

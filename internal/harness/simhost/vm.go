@@ -44,9 +44,12 @@ func (v *vm) transmit(batch *sendBatch) int {
 	sentCount := 0
 	if endpoint := v.endpoint.Load(); endpoint != nil && len(batch.packets) > 0 && endpoint.Send(batch.packets) {
 		sentCount = len(batch.sends)
-		v.host.simulator.recorder.recordSends(batch.sends)
 	}
-	batch.buffer, batch.packets, batch.sends = batch.buffer[:0], batch.packets[:0], batch.sends[:0]
+	for index := sentCount; index < len(batch.sends); index++ {
+		batch.sends[index].Refused = true
+	}
+	v.host.simulator.recorder.recordSends(batch.sends, sentCount)
+	*batch = sendBatch{buffer: batch.buffer[:0], packets: batch.packets[:0], sends: batch.sends[:0]}
 	return sentCount
 }
 
@@ -140,7 +143,7 @@ func appendEcho(buffer, data []byte, info *packet.Info) []byte {
 	}
 	source, destination := netip.AddrPortFrom(info.Destination, info.DestinationPort), netip.AddrPortFrom(info.Source, info.SourcePort)
 	if info.Protocol == packet.ProtocolTCP {
-		return packet.AppendTCP(buffer, source, destination, packet.TCPAck, payload)
+		return packet.AppendTCP(buffer, source, destination, info.TCPFlags|packet.TCPAck, payload)
 	}
 	return packet.AppendUDP(buffer, source, destination, payload)
 }
