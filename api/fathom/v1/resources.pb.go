@@ -217,8 +217,12 @@ type Subnet struct {
 	RouterAddress string `protobuf:"bytes,4,opt,name=router_address,json=routerAddress,proto3" json:"router_address,omitempty"`
 	// Output only. The number of addresses assigned to ports.
 	UsedAddressCount uint32 `protobuf:"varint,5,opt,name=used_address_count,json=usedAddressCount,proto3" json:"used_address_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The DNS servers that guests are told to use, in order of preference. They have the subnet's address family.
+	DnsServers []string `protobuf:"bytes,6,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	// The domain that guests are told to append to unqualified names, such as "corp.example".
+	SearchDomain  string `protobuf:"bytes,7,opt,name=search_domain,json=searchDomain,proto3" json:"search_domain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Subnet) Reset() {
@@ -286,6 +290,20 @@ func (x *Subnet) GetUsedAddressCount() uint32 {
 	return 0
 }
 
+func (x *Subnet) GetDnsServers() []string {
+	if x != nil {
+		return x.DnsServers
+	}
+	return nil
+}
+
+func (x *Subnet) GetSearchDomain() string {
+	if x != nil {
+		return x.SearchDomain
+	}
+	return ""
+}
+
 // A port is a VM's network interface.
 type Port struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -305,9 +323,12 @@ type Port struct {
 	// Incremented by each change of host; 0 if the port was never bound.
 	Generation uint32 `protobuf:"varint,11,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The tenant version that last changed the host.
-	BoundVersion  uint64 `protobuf:"varint,12,opt,name=bound_version,json=boundVersion,proto3" json:"bound_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BoundVersion uint64 `protobuf:"varint,12,opt,name=bound_version,json=boundVersion,proto3" json:"bound_version,omitempty"`
+	// Limits on the IP packets that the port sends; the excess is dropped. 0 is no limit. Only operators set them.
+	MaxBitsPerSecond    uint64 `protobuf:"varint,13,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
+	MaxPacketsPerSecond uint64 `protobuf:"varint,14,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -420,6 +441,20 @@ func (x *Port) GetGeneration() uint32 {
 func (x *Port) GetBoundVersion() uint64 {
 	if x != nil {
 		return x.BoundVersion
+	}
+	return 0
+}
+
+func (x *Port) GetMaxBitsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBitsPerSecond
+	}
+	return 0
+}
+
+func (x *Port) GetMaxPacketsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxPacketsPerSecond
 	}
 	return 0
 }
@@ -1201,13 +1236,16 @@ func (x *DeleteResource) GetName() string {
 	return ""
 }
 
-// Replaces the non-empty fields among prefix and new_name. A subnet with ports
-// can only grow, at the same network address.
+// A subnet with ports can only grow, at the same network address.
 type UpdateSubnet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Prefix        string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	NewName       string                 `protobuf:"bytes,3,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Prefix       string                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	NewName      string                 `protobuf:"bytes,3,opt,name=new_name,json=newName,proto3" json:"new_name,omitempty"`
+	DnsServers   []string               `protobuf:"bytes,4,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	SearchDomain string                 `protobuf:"bytes,5,opt,name=search_domain,json=searchDomain,proto3" json:"search_domain,omitempty"`
+	// The fields to replace, such as "dns_servers". Default: those with a non-empty value.
+	UpdateFields  []string `protobuf:"bytes,6,rep,name=update_fields,json=updateFields,proto3" json:"update_fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1263,6 +1301,27 @@ func (x *UpdateSubnet) GetNewName() string {
 	return ""
 }
 
+func (x *UpdateSubnet) GetDnsServers() []string {
+	if x != nil {
+		return x.DnsServers
+	}
+	return nil
+}
+
+func (x *UpdateSubnet) GetSearchDomain() string {
+	if x != nil {
+		return x.SearchDomain
+	}
+	return ""
+}
+
+func (x *UpdateSubnet) GetUpdateFields() []string {
+	if x != nil {
+		return x.UpdateFields
+	}
+	return nil
+}
+
 type CreatePort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1274,11 +1333,14 @@ type CreatePort struct {
 	// are empty, the port gets one address of each family that has a subnet.
 	Subnets []string `protobuf:"bytes,4,rep,name=subnets,proto3" json:"subnets,omitempty"`
 	// Default: derived from the port ID.
-	Mac           string   `protobuf:"bytes,5,opt,name=mac,proto3" json:"mac,omitempty"`
-	Tags          []string `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
-	IpForwarding  bool     `protobuf:"varint,7,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mac          string   `protobuf:"bytes,5,opt,name=mac,proto3" json:"mac,omitempty"`
+	Tags         []string `protobuf:"bytes,6,rep,name=tags,proto3" json:"tags,omitempty"`
+	IpForwarding bool     `protobuf:"varint,7,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
+	// Operators only.
+	MaxBitsPerSecond    uint64 `protobuf:"varint,8,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
+	MaxPacketsPerSecond uint64 `protobuf:"varint,9,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CreatePort) Reset() {
@@ -1360,6 +1422,20 @@ func (x *CreatePort) GetIpForwarding() bool {
 	return false
 }
 
+func (x *CreatePort) GetMaxBitsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBitsPerSecond
+	}
+	return 0
+}
+
+func (x *CreatePort) GetMaxPacketsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxPacketsPerSecond
+	}
+	return 0
+}
+
 type UpdatePort struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1369,9 +1445,12 @@ type UpdatePort struct {
 	Tags         []string `protobuf:"bytes,4,rep,name=tags,proto3" json:"tags,omitempty"`
 	IpForwarding bool     `protobuf:"varint,5,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
 	// The fields to replace, such as "tags". Default: those with a non-empty value.
-	UpdateFields  []string `protobuf:"bytes,6,rep,name=update_fields,json=updateFields,proto3" json:"update_fields,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UpdateFields []string `protobuf:"bytes,6,rep,name=update_fields,json=updateFields,proto3" json:"update_fields,omitempty"`
+	// Operators only.
+	MaxBitsPerSecond    uint64 `protobuf:"varint,7,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
+	MaxPacketsPerSecond uint64 `protobuf:"varint,8,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *UpdatePort) Reset() {
@@ -1444,6 +1523,20 @@ func (x *UpdatePort) GetUpdateFields() []string {
 		return x.UpdateFields
 	}
 	return nil
+}
+
+func (x *UpdatePort) GetMaxBitsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBitsPerSecond
+	}
+	return 0
+}
+
+func (x *UpdatePort) GetMaxPacketsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxPacketsPerSecond
+	}
+	return 0
 }
 
 // Binds a port to another host and increments its generation. Naming the
@@ -1840,13 +1933,16 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\tmax_rules\x18\x03 \x01(\rR\bmaxRules\x12\x1d\n" +
 	"\n" +
 	"max_routes\x18\x04 \x01(\rR\tmaxRoutes\x121\n" +
-	"\x15max_writes_per_second\x18\x05 \x01(\rR\x12maxWritesPerSecond\"\x99\x01\n" +
+	"\x15max_writes_per_second\x18\x05 \x01(\rR\x12maxWritesPerSecond\"\xdf\x01\n" +
 	"\x06Subnet\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12%\n" +
 	"\x0erouter_address\x18\x04 \x01(\tR\rrouterAddress\x12,\n" +
-	"\x12used_address_count\x18\x05 \x01(\rR\x10usedAddressCount\"\xba\x02\n" +
+	"\x12used_address_count\x18\x05 \x01(\rR\x10usedAddressCount\x12\x1f\n" +
+	"\vdns_servers\x18\x06 \x03(\tR\n" +
+	"dnsServers\x12#\n" +
+	"\rsearch_domain\x18\a \x01(\tR\fsearchDomain\"\x9e\x03\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1862,7 +1958,9 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\v \x01(\rR\n" +
 	"generation\x12#\n" +
-	"\rbound_version\x18\f \x01(\x04R\fboundVersion\"\xb3\x02\n" +
+	"\rbound_version\x18\f \x01(\x04R\fboundVersion\x12-\n" +
+	"\x13max_bits_per_second\x18\r \x01(\x04R\x10maxBitsPerSecond\x123\n" +
+	"\x16max_packets_per_second\x18\x0e \x01(\x04R\x13maxPacketsPerSecond\"\xb3\x02\n" +
 	"\fFirewallRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
@@ -1922,11 +2020,15 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x05quota\x18\x01 \x01(\v2\x10.fathom.v1.QuotaR\x05quota\"\x0e\n" +
 	"\fDeleteTenant\"$\n" +
 	"\x0eDeleteResource\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"U\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xc0\x01\n" +
 	"\fUpdateSubnet\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x19\n" +
-	"\bnew_name\x18\x03 \x01(\tR\anewName\"\xb7\x01\n" +
+	"\bnew_name\x18\x03 \x01(\tR\anewName\x12\x1f\n" +
+	"\vdns_servers\x18\x04 \x03(\tR\n" +
+	"dnsServers\x12#\n" +
+	"\rsearch_domain\x18\x05 \x01(\tR\fsearchDomain\x12#\n" +
+	"\rupdate_fields\x18\x06 \x03(\tR\fupdateFields\"\x9b\x02\n" +
 	"\n" +
 	"CreatePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1935,7 +2037,9 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\asubnets\x18\x04 \x03(\tR\asubnets\x12\x10\n" +
 	"\x03mac\x18\x05 \x01(\tR\x03mac\x12\x12\n" +
 	"\x04tags\x18\x06 \x03(\tR\x04tags\x12#\n" +
-	"\rip_forwarding\x18\a \x01(\bR\fipForwarding\"\xae\x01\n" +
+	"\rip_forwarding\x18\a \x01(\bR\fipForwarding\x12-\n" +
+	"\x13max_bits_per_second\x18\b \x01(\x04R\x10maxBitsPerSecond\x123\n" +
+	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\"\x92\x02\n" +
 	"\n" +
 	"UpdatePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -1943,7 +2047,9 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x03mac\x18\x03 \x01(\tR\x03mac\x12\x12\n" +
 	"\x04tags\x18\x04 \x03(\tR\x04tags\x12#\n" +
 	"\rip_forwarding\x18\x05 \x01(\bR\fipForwarding\x12#\n" +
-	"\rupdate_fields\x18\x06 \x03(\tR\fupdateFields\"\x98\x01\n" +
+	"\rupdate_fields\x18\x06 \x03(\tR\fupdateFields\x12-\n" +
+	"\x13max_bits_per_second\x18\a \x01(\x04R\x10maxBitsPerSecond\x123\n" +
+	"\x16max_packets_per_second\x18\b \x01(\x04R\x13maxPacketsPerSecond\"\x98\x01\n" +
 	"\bMovePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x124\n" +

@@ -74,6 +74,12 @@ func (m *Subnet) CloneVT() *Subnet {
 	r.Prefix = m.Prefix
 	r.RouterAddress = m.RouterAddress
 	r.UsedAddressCount = m.UsedAddressCount
+	r.SearchDomain = m.SearchDomain
+	if rhs := m.DnsServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DnsServers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -100,6 +106,8 @@ func (m *Port) CloneVT() *Port {
 	r.HostId = m.HostId
 	r.Generation = m.Generation
 	r.BoundVersion = m.BoundVersion
+	r.MaxBitsPerSecond = m.MaxBitsPerSecond
+	r.MaxPacketsPerSecond = m.MaxPacketsPerSecond
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -451,6 +459,17 @@ func (m *UpdateSubnet) CloneVT() *UpdateSubnet {
 	r.Name = m.Name
 	r.Prefix = m.Prefix
 	r.NewName = m.NewName
+	r.SearchDomain = m.SearchDomain
+	if rhs := m.DnsServers; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DnsServers = tmpContainer
+	}
+	if rhs := m.UpdateFields; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UpdateFields = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -471,6 +490,8 @@ func (m *CreatePort) CloneVT() *CreatePort {
 	r.Host = m.Host
 	r.Mac = m.Mac
 	r.IpForwarding = m.IpForwarding
+	r.MaxBitsPerSecond = m.MaxBitsPerSecond
+	r.MaxPacketsPerSecond = m.MaxPacketsPerSecond
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -505,6 +526,8 @@ func (m *UpdatePort) CloneVT() *UpdatePort {
 	r.Name = m.Name
 	r.Mac = m.Mac
 	r.IpForwarding = m.IpForwarding
+	r.MaxBitsPerSecond = m.MaxBitsPerSecond
+	r.MaxPacketsPerSecond = m.MaxPacketsPerSecond
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -774,6 +797,18 @@ func (this *Subnet) EqualVT(that *Subnet) bool {
 	if this.UsedAddressCount != that.UsedAddressCount {
 		return false
 	}
+	if len(this.DnsServers) != len(that.DnsServers) {
+		return false
+	}
+	for i, vx := range this.DnsServers {
+		vy := that.DnsServers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.SearchDomain != that.SearchDomain {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -836,6 +871,12 @@ func (this *Port) EqualVT(that *Port) bool {
 		return false
 	}
 	if this.BoundVersion != that.BoundVersion {
+		return false
+	}
+	if this.MaxBitsPerSecond != that.MaxBitsPerSecond {
+		return false
+	}
+	if this.MaxPacketsPerSecond != that.MaxPacketsPerSecond {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1503,6 +1544,27 @@ func (this *UpdateSubnet) EqualVT(that *UpdateSubnet) bool {
 	if this.NewName != that.NewName {
 		return false
 	}
+	if len(this.DnsServers) != len(that.DnsServers) {
+		return false
+	}
+	for i, vx := range this.DnsServers {
+		vy := that.DnsServers[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.SearchDomain != that.SearchDomain {
+		return false
+	}
+	if len(this.UpdateFields) != len(that.UpdateFields) {
+		return false
+	}
+	for i, vx := range this.UpdateFields {
+		vy := that.UpdateFields[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1558,6 +1620,12 @@ func (this *CreatePort) EqualVT(that *CreatePort) bool {
 	if this.IpForwarding != that.IpForwarding {
 		return false
 	}
+	if this.MaxBitsPerSecond != that.MaxBitsPerSecond {
+		return false
+	}
+	if this.MaxPacketsPerSecond != that.MaxPacketsPerSecond {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1609,6 +1677,12 @@ func (this *UpdatePort) EqualVT(that *UpdatePort) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.MaxBitsPerSecond != that.MaxBitsPerSecond {
+		return false
+	}
+	if this.MaxPacketsPerSecond != that.MaxPacketsPerSecond {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2044,6 +2118,22 @@ func (m *Subnet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SearchDomain) > 0 {
+		i -= len(m.SearchDomain)
+		copy(dAtA[i:], m.SearchDomain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SearchDomain)))
+		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.DnsServers) > 0 {
+		for iNdEx := len(m.DnsServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DnsServers[iNdEx])
+			copy(dAtA[i:], m.DnsServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DnsServers[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if m.UsedAddressCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedAddressCount))
 		i--
@@ -2107,6 +2197,16 @@ func (m *Port) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxPacketsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPacketsPerSecond))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.MaxBitsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBitsPerSecond))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.BoundVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BoundVersion))
@@ -3052,6 +3152,31 @@ func (m *UpdateSubnet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UpdateFields) > 0 {
+		for iNdEx := len(m.UpdateFields) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UpdateFields[iNdEx])
+			copy(dAtA[i:], m.UpdateFields[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UpdateFields[iNdEx])))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
+	if len(m.SearchDomain) > 0 {
+		i -= len(m.SearchDomain)
+		copy(dAtA[i:], m.SearchDomain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SearchDomain)))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if len(m.DnsServers) > 0 {
+		for iNdEx := len(m.DnsServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DnsServers[iNdEx])
+			copy(dAtA[i:], m.DnsServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DnsServers[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.NewName) > 0 {
 		i -= len(m.NewName)
 		copy(dAtA[i:], m.NewName)
@@ -3105,6 +3230,16 @@ func (m *CreatePort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxPacketsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPacketsPerSecond))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.MaxBitsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBitsPerSecond))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IpForwarding {
 		i--
@@ -3196,6 +3331,16 @@ func (m *UpdatePort) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxPacketsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPacketsPerSecond))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.MaxBitsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBitsPerSecond))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.UpdateFields) > 0 {
 		for iNdEx := len(m.UpdateFields) - 1; iNdEx >= 0; iNdEx-- {
@@ -3706,6 +3851,16 @@ func (m *Subnet) SizeVT() (n int) {
 	if m.UsedAddressCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedAddressCount))
 	}
+	if len(m.DnsServers) > 0 {
+		for _, s := range m.DnsServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.SearchDomain)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3761,6 +3916,12 @@ func (m *Port) SizeVT() (n int) {
 	}
 	if m.BoundVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BoundVersion))
+	}
+	if m.MaxBitsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBitsPerSecond))
+	}
+	if m.MaxPacketsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPacketsPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4190,6 +4351,22 @@ func (m *UpdateSubnet) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.DnsServers) > 0 {
+		for _, s := range m.DnsServers {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.SearchDomain)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UpdateFields) > 0 {
+		for _, s := range m.UpdateFields {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4233,6 +4410,12 @@ func (m *CreatePort) SizeVT() (n int) {
 	if m.IpForwarding {
 		n += 2
 	}
+	if m.MaxBitsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBitsPerSecond))
+	}
+	if m.MaxPacketsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPacketsPerSecond))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4271,6 +4454,12 @@ func (m *UpdatePort) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.MaxBitsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBitsPerSecond))
+	}
+	if m.MaxPacketsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPacketsPerSecond))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5008,6 +5197,70 @@ func (m *Subnet) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DnsServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DnsServers = append(m.DnsServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchDomain", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SearchDomain = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5370,6 +5623,44 @@ func (m *Port) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BoundVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBitsPerSecond", wireType)
+			}
+			m.MaxBitsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBitsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPacketsPerSecond", wireType)
+			}
+			m.MaxPacketsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPacketsPerSecond |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7346,6 +7637,102 @@ func (m *UpdateSubnet) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.NewName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DnsServers", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DnsServers = append(m.DnsServers, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchDomain", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SearchDomain = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UpdateFields", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UpdateFields = append(m.UpdateFields, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7617,6 +8004,44 @@ func (m *CreatePort) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IpForwarding = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBitsPerSecond", wireType)
+			}
+			m.MaxBitsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBitsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPacketsPerSecond", wireType)
+			}
+			m.MaxPacketsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPacketsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7856,6 +8281,44 @@ func (m *UpdatePort) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.UpdateFields = append(m.UpdateFields, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBitsPerSecond", wireType)
+			}
+			m.MaxBitsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBitsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPacketsPerSecond", wireType)
+			}
+			m.MaxPacketsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPacketsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

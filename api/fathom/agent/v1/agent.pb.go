@@ -370,6 +370,8 @@ type Port struct {
 	Device    string `protobuf:"bytes,8,opt,name=device,proto3" json:"device,omitempty"`
 	Netns     string `protobuf:"bytes,9,opt,name=netns,proto3" json:"netns,omitempty"`
 	Interface string `protobuf:"bytes,10,opt,name=interface,proto3" json:"interface,omitempty"`
+	// One element for each element of addresses.
+	AddressConfigurations []*AddressConfiguration `protobuf:"bytes,13,rep,name=address_configurations,json=addressConfigurations,proto3" json:"address_configurations,omitempty"`
 	// The remaining fields are set only by GetStatus.
 	ConnectionCount uint32     `protobuf:"varint,11,opt,name=connection_count,json=connectionCount,proto3" json:"connection_count,omitempty"`
 	Counters        []*Counter `protobuf:"bytes,12,rep,name=counters,proto3" json:"counters,omitempty"`
@@ -477,6 +479,13 @@ func (x *Port) GetInterface() string {
 	return ""
 }
 
+func (x *Port) GetAddressConfigurations() []*AddressConfiguration {
+	if x != nil {
+		return x.AddressConfigurations
+	}
+	return nil
+}
+
 func (x *Port) GetConnectionCount() uint32 {
 	if x != nil {
 		return x.ConnectionCount
@@ -489,6 +498,77 @@ func (x *Port) GetCounters() []*Counter {
 		return x.Counters
 	}
 	return nil
+}
+
+// What DHCP and router advertisements tell a guest about one address.
+type AddressConfiguration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The address with the length of its subnet, such as "10.0.0.5/24".
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The next hop of the default route: the subnet's router for IPv4, and "fe80::1" for IPv6.
+	Router        string   `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
+	DnsServers    []string `protobuf:"bytes,3,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	SearchDomain  string   `protobuf:"bytes,4,opt,name=search_domain,json=searchDomain,proto3" json:"search_domain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddressConfiguration) Reset() {
+	*x = AddressConfiguration{}
+	mi := &file_fathom_agent_v1_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddressConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddressConfiguration) ProtoMessage() {}
+
+func (x *AddressConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_agent_v1_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddressConfiguration.ProtoReflect.Descriptor instead.
+func (*AddressConfiguration) Descriptor() ([]byte, []int) {
+	return file_fathom_agent_v1_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AddressConfiguration) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *AddressConfiguration) GetRouter() string {
+	if x != nil {
+		return x.Router
+	}
+	return ""
+}
+
+func (x *AddressConfiguration) GetDnsServers() []string {
+	if x != nil {
+		return x.DnsServers
+	}
+	return nil
+}
+
+func (x *AddressConfiguration) GetSearchDomain() string {
+	if x != nil {
+		return x.SearchDomain
+	}
+	return ""
 }
 
 type DirectRule struct {
@@ -509,7 +589,7 @@ type DirectRule struct {
 
 func (x *DirectRule) Reset() {
 	*x = DirectRule{}
-	mi := &file_fathom_agent_v1_agent_proto_msgTypes[6]
+	mi := &file_fathom_agent_v1_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +601,7 @@ func (x *DirectRule) String() string {
 func (*DirectRule) ProtoMessage() {}
 
 func (x *DirectRule) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_agent_v1_agent_proto_msgTypes[6]
+	mi := &file_fathom_agent_v1_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +614,7 @@ func (x *DirectRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectRule.ProtoReflect.Descriptor instead.
 func (*DirectRule) Descriptor() ([]byte, []int) {
-	return file_fathom_agent_v1_agent_proto_rawDescGZIP(), []int{6}
+	return file_fathom_agent_v1_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DirectRule) GetPortId() uint64 {
@@ -611,7 +691,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_fathom_agent_v1_agent_proto_msgTypes[7]
+	mi := &file_fathom_agent_v1_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +703,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_agent_v1_agent_proto_msgTypes[7]
+	mi := &file_fathom_agent_v1_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +716,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_fathom_agent_v1_agent_proto_rawDescGZIP(), []int{7}
+	return file_fathom_agent_v1_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gateway) GetAddress() string {
@@ -670,7 +750,7 @@ type Counter struct {
 
 func (x *Counter) Reset() {
 	*x = Counter{}
-	mi := &file_fathom_agent_v1_agent_proto_msgTypes[8]
+	mi := &file_fathom_agent_v1_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +762,7 @@ func (x *Counter) String() string {
 func (*Counter) ProtoMessage() {}
 
 func (x *Counter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_agent_v1_agent_proto_msgTypes[8]
+	mi := &file_fathom_agent_v1_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +775,7 @@ func (x *Counter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counter.ProtoReflect.Descriptor instead.
 func (*Counter) Descriptor() ([]byte, []int) {
-	return file_fathom_agent_v1_agent_proto_rawDescGZIP(), []int{8}
+	return file_fathom_agent_v1_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Counter) GetName() string {
@@ -739,7 +819,7 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\x06Tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
 	"\rslice_version\x18\x02 \x01(\x04R\fsliceVersion\x12'\n" +
-	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\"\xe1\x02\n" +
+	"\x0fapplied_version\x18\x03 \x01(\x04R\x0eappliedVersion\"\xbf\x03\n" +
 	"\x04Port\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1b\n" +
@@ -753,9 +833,16 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\x06device\x18\b \x01(\tR\x06device\x12\x14\n" +
 	"\x05netns\x18\t \x01(\tR\x05netns\x12\x1c\n" +
 	"\tinterface\x18\n" +
-	" \x01(\tR\tinterface\x12)\n" +
+	" \x01(\tR\tinterface\x12\\\n" +
+	"\x16address_configurations\x18\r \x03(\v2%.fathom.agent.v1.AddressConfigurationR\x15addressConfigurations\x12)\n" +
 	"\x10connection_count\x18\v \x01(\rR\x0fconnectionCount\x124\n" +
-	"\bcounters\x18\f \x03(\v2\x18.fathom.agent.v1.CounterR\bcounters\"\xb0\x02\n" +
+	"\bcounters\x18\f \x03(\v2\x18.fathom.agent.v1.CounterR\bcounters\"\x8c\x01\n" +
+	"\x14AddressConfiguration\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06router\x18\x02 \x01(\tR\x06router\x12\x1f\n" +
+	"\vdns_servers\x18\x03 \x03(\tR\n" +
+	"dnsServers\x12#\n" +
+	"\rsearch_domain\x18\x04 \x01(\tR\fsearchDomain\"\xb0\x02\n" +
 	"\n" +
 	"DirectRule\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12!\n" +
@@ -796,36 +883,38 @@ func file_fathom_agent_v1_agent_proto_rawDescGZIP() []byte {
 	return file_fathom_agent_v1_agent_proto_rawDescData
 }
 
-var file_fathom_agent_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fathom_agent_v1_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fathom_agent_v1_agent_proto_goTypes = []any{
-	(*AttachPortRequest)(nil), // 0: fathom.agent.v1.AttachPortRequest
-	(*DetachPortRequest)(nil), // 1: fathom.agent.v1.DetachPortRequest
-	(*GetStatusRequest)(nil),  // 2: fathom.agent.v1.GetStatusRequest
-	(*Status)(nil),            // 3: fathom.agent.v1.Status
-	(*Tenant)(nil),            // 4: fathom.agent.v1.Tenant
-	(*Port)(nil),              // 5: fathom.agent.v1.Port
-	(*DirectRule)(nil),        // 6: fathom.agent.v1.DirectRule
-	(*Gateway)(nil),           // 7: fathom.agent.v1.Gateway
-	(*Counter)(nil),           // 8: fathom.agent.v1.Counter
+	(*AttachPortRequest)(nil),    // 0: fathom.agent.v1.AttachPortRequest
+	(*DetachPortRequest)(nil),    // 1: fathom.agent.v1.DetachPortRequest
+	(*GetStatusRequest)(nil),     // 2: fathom.agent.v1.GetStatusRequest
+	(*Status)(nil),               // 3: fathom.agent.v1.Status
+	(*Tenant)(nil),               // 4: fathom.agent.v1.Tenant
+	(*Port)(nil),                 // 5: fathom.agent.v1.Port
+	(*AddressConfiguration)(nil), // 6: fathom.agent.v1.AddressConfiguration
+	(*DirectRule)(nil),           // 7: fathom.agent.v1.DirectRule
+	(*Gateway)(nil),              // 8: fathom.agent.v1.Gateway
+	(*Counter)(nil),              // 9: fathom.agent.v1.Counter
 }
 var file_fathom_agent_v1_agent_proto_depIdxs = []int32{
-	4, // 0: fathom.agent.v1.Status.tenants:type_name -> fathom.agent.v1.Tenant
-	5, // 1: fathom.agent.v1.Status.ports:type_name -> fathom.agent.v1.Port
-	6, // 2: fathom.agent.v1.Status.direct_rules:type_name -> fathom.agent.v1.DirectRule
-	7, // 3: fathom.agent.v1.Status.gateways:type_name -> fathom.agent.v1.Gateway
-	8, // 4: fathom.agent.v1.Status.counters:type_name -> fathom.agent.v1.Counter
-	8, // 5: fathom.agent.v1.Port.counters:type_name -> fathom.agent.v1.Counter
-	0, // 6: fathom.agent.v1.AgentService.AttachPort:input_type -> fathom.agent.v1.AttachPortRequest
-	1, // 7: fathom.agent.v1.AgentService.DetachPort:input_type -> fathom.agent.v1.DetachPortRequest
-	2, // 8: fathom.agent.v1.AgentService.GetStatus:input_type -> fathom.agent.v1.GetStatusRequest
-	5, // 9: fathom.agent.v1.AgentService.AttachPort:output_type -> fathom.agent.v1.Port
-	5, // 10: fathom.agent.v1.AgentService.DetachPort:output_type -> fathom.agent.v1.Port
-	3, // 11: fathom.agent.v1.AgentService.GetStatus:output_type -> fathom.agent.v1.Status
-	9, // [9:12] is the sub-list for method output_type
-	6, // [6:9] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4,  // 0: fathom.agent.v1.Status.tenants:type_name -> fathom.agent.v1.Tenant
+	5,  // 1: fathom.agent.v1.Status.ports:type_name -> fathom.agent.v1.Port
+	7,  // 2: fathom.agent.v1.Status.direct_rules:type_name -> fathom.agent.v1.DirectRule
+	8,  // 3: fathom.agent.v1.Status.gateways:type_name -> fathom.agent.v1.Gateway
+	9,  // 4: fathom.agent.v1.Status.counters:type_name -> fathom.agent.v1.Counter
+	6,  // 5: fathom.agent.v1.Port.address_configurations:type_name -> fathom.agent.v1.AddressConfiguration
+	9,  // 6: fathom.agent.v1.Port.counters:type_name -> fathom.agent.v1.Counter
+	0,  // 7: fathom.agent.v1.AgentService.AttachPort:input_type -> fathom.agent.v1.AttachPortRequest
+	1,  // 8: fathom.agent.v1.AgentService.DetachPort:input_type -> fathom.agent.v1.DetachPortRequest
+	2,  // 9: fathom.agent.v1.AgentService.GetStatus:input_type -> fathom.agent.v1.GetStatusRequest
+	5,  // 10: fathom.agent.v1.AgentService.AttachPort:output_type -> fathom.agent.v1.Port
+	5,  // 11: fathom.agent.v1.AgentService.DetachPort:output_type -> fathom.agent.v1.Port
+	3,  // 12: fathom.agent.v1.AgentService.GetStatus:output_type -> fathom.agent.v1.Status
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fathom_agent_v1_agent_proto_init() }
@@ -839,7 +928,7 @@ func file_fathom_agent_v1_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_agent_v1_agent_proto_rawDesc), len(file_fathom_agent_v1_agent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

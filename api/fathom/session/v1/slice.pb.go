@@ -36,7 +36,12 @@ type Port struct {
 	// The source addresses that the VM may use.
 	Addresses []*PortAddress `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// True if the VM may also send from other addresses.
-	IpForwarding  bool `protobuf:"varint,7,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
+	IpForwarding bool `protobuf:"varint,7,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
+	// Limits on the IP packets that the VM sends. 0 is no limit.
+	MaxBitsPerSecond    uint64 `protobuf:"varint,8,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
+	MaxPacketsPerSecond uint64 `protobuf:"varint,9,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
+	// The cluster's underlay MTU, from which the host derives the VM's. 0 means 1,500.
+	UnderlayMtu   uint32 `protobuf:"varint,10,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,13 +125,37 @@ func (x *Port) GetIpForwarding() bool {
 	return false
 }
 
+func (x *Port) GetMaxBitsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBitsPerSecond
+	}
+	return 0
+}
+
+func (x *Port) GetMaxPacketsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxPacketsPerSecond
+	}
+	return 0
+}
+
+func (x *Port) GetUnderlayMtu() uint32 {
+	if x != nil {
+		return x.UnderlayMtu
+	}
+	return 0
+}
+
 // PortAddress is an address with what DHCP and router advertisements need.
 type PortAddress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Prefix: the port's address, not masked, with the length of its subnet.
 	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Addr: the subnet's router, for which the host answers.
-	Router        []byte `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
+	Router []byte `protobuf:"bytes,2,opt,name=router,proto3" json:"router,omitempty"`
+	// Addr each: the subnet's DNS servers.
+	DnsServers    [][]byte `protobuf:"bytes,3,rep,name=dns_servers,json=dnsServers,proto3" json:"dns_servers,omitempty"`
+	SearchDomain  string   `protobuf:"bytes,4,opt,name=search_domain,json=searchDomain,proto3" json:"search_domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +202,20 @@ func (x *PortAddress) GetRouter() []byte {
 		return x.Router
 	}
 	return nil
+}
+
+func (x *PortAddress) GetDnsServers() [][]byte {
+	if x != nil {
+		return x.DnsServers
+	}
+	return nil
+}
+
+func (x *PortAddress) GetSearchDomain() string {
+	if x != nil {
+		return x.SearchDomain
+	}
+	return ""
 }
 
 // Departure ends a binding. The host keeps it as a tombstone for a bounded time.
@@ -753,7 +796,7 @@ var File_fathom_session_v1_slice_proto protoreflect.FileDescriptor
 
 const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\"\xf6\x01\n" +
+	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\"\xfd\x02\n" +
 	"\x04Port\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
@@ -763,10 +806,17 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\rbound_version\x18\x04 \x01(\x04R\fboundVersion\x12\x10\n" +
 	"\x03mac\x18\x05 \x01(\fR\x03mac\x12<\n" +
 	"\taddresses\x18\x06 \x03(\v2\x1e.fathom.session.v1.PortAddressR\taddresses\x12#\n" +
-	"\rip_forwarding\x18\a \x01(\bR\fipForwarding\"=\n" +
+	"\rip_forwarding\x18\a \x01(\bR\fipForwarding\x12-\n" +
+	"\x13max_bits_per_second\x18\b \x01(\x04R\x10maxBitsPerSecond\x123\n" +
+	"\x16max_packets_per_second\x18\t \x01(\x04R\x13maxPacketsPerSecond\x12!\n" +
+	"\funderlay_mtu\x18\n" +
+	" \x01(\rR\vunderlayMtu\"\x83\x01\n" +
 	"\vPortAddress\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
-	"\x06router\x18\x02 \x01(\fR\x06router\"\xec\x01\n" +
+	"\x06router\x18\x02 \x01(\fR\x06router\x12\x1f\n" +
+	"\vdns_servers\x18\x03 \x03(\fR\n" +
+	"dnsServers\x12#\n" +
+	"\rsearch_domain\x18\x04 \x01(\tR\fsearchDomain\"\xec\x01\n" +
 	"\tDeparture\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +

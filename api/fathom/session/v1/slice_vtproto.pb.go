@@ -29,6 +29,9 @@ func (m *Port) CloneVT() *Port {
 	r.Generation = m.Generation
 	r.BoundVersion = m.BoundVersion
 	r.IpForwarding = m.IpForwarding
+	r.MaxBitsPerSecond = m.MaxBitsPerSecond
+	r.MaxPacketsPerSecond = m.MaxPacketsPerSecond
+	r.UnderlayMtu = m.UnderlayMtu
 	if rhs := m.Mac; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -57,6 +60,7 @@ func (m *PortAddress) CloneVT() *PortAddress {
 		return (*PortAddress)(nil)
 	}
 	r := new(PortAddress)
+	r.SearchDomain = m.SearchDomain
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -66,6 +70,15 @@ func (m *PortAddress) CloneVT() *PortAddress {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Router = tmpBytes
+	}
+	if rhs := m.DnsServers; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.DnsServers = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -323,6 +336,15 @@ func (this *Port) EqualVT(that *Port) bool {
 	if this.IpForwarding != that.IpForwarding {
 		return false
 	}
+	if this.MaxBitsPerSecond != that.MaxBitsPerSecond {
+		return false
+	}
+	if this.MaxPacketsPerSecond != that.MaxPacketsPerSecond {
+		return false
+	}
+	if this.UnderlayMtu != that.UnderlayMtu {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -343,6 +365,18 @@ func (this *PortAddress) EqualVT(that *PortAddress) bool {
 		return false
 	}
 	if string(this.Router) != string(that.Router) {
+		return false
+	}
+	if len(this.DnsServers) != len(that.DnsServers) {
+		return false
+	}
+	for i, vx := range this.DnsServers {
+		vy := that.DnsServers[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.SearchDomain != that.SearchDomain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -641,6 +675,21 @@ func (m *Port) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnderlayMtu != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderlayMtu))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.MaxPacketsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxPacketsPerSecond))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.MaxBitsPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBitsPerSecond))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IpForwarding {
 		i--
 		if m.IpForwarding {
@@ -722,6 +771,22 @@ func (m *PortAddress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SearchDomain) > 0 {
+		i -= len(m.SearchDomain)
+		copy(dAtA[i:], m.SearchDomain)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SearchDomain)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.DnsServers) > 0 {
+		for iNdEx := len(m.DnsServers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DnsServers[iNdEx])
+			copy(dAtA[i:], m.DnsServers[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DnsServers[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if len(m.Router) > 0 {
 		i -= len(m.Router)
@@ -1265,6 +1330,15 @@ func (m *Port) SizeVT() (n int) {
 	if m.IpForwarding {
 		n += 2
 	}
+	if m.MaxBitsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBitsPerSecond))
+	}
+	if m.MaxPacketsPerSecond != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxPacketsPerSecond))
+	}
+	if m.UnderlayMtu != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnderlayMtu))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1280,6 +1354,16 @@ func (m *PortAddress) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Router)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.DnsServers) > 0 {
+		for _, b := range m.DnsServers {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	l = len(m.SearchDomain)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1683,6 +1767,63 @@ func (m *Port) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IpForwarding = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxBitsPerSecond", wireType)
+			}
+			m.MaxBitsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxBitsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxPacketsPerSecond", wireType)
+			}
+			m.MaxPacketsPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxPacketsPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderlayMtu", wireType)
+			}
+			m.UnderlayMtu = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnderlayMtu |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1809,6 +1950,70 @@ func (m *PortAddress) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.Router == nil {
 				m.Router = []byte{}
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DnsServers", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DnsServers = append(m.DnsServers, make([]byte, postIndex-iNdEx))
+			copy(m.DnsServers[len(m.DnsServers)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchDomain", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SearchDomain = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -269,9 +269,12 @@ type Port struct {
 	TagIds       []uint32 `protobuf:"varint,8,rep,packed,name=tag_ids,json=tagIds,proto3" json:"tag_ids,omitempty"`
 	IpForwarding bool     `protobuf:"varint,9,opt,name=ip_forwarding,json=ipForwarding,proto3" json:"ip_forwarding,omitempty"`
 	// Set in snapshots only.
-	TenantId      uint64 `protobuf:"varint,10,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TenantId uint64 `protobuf:"varint,10,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// 0 is no limit.
+	MaxBitsPerSecond    uint64 `protobuf:"varint,11,opt,name=max_bits_per_second,json=maxBitsPerSecond,proto3" json:"max_bits_per_second,omitempty"`
+	MaxPacketsPerSecond uint64 `protobuf:"varint,12,opt,name=max_packets_per_second,json=maxPacketsPerSecond,proto3" json:"max_packets_per_second,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Port) Reset() {
@@ -370,6 +373,20 @@ func (x *Port) GetIpForwarding() bool {
 func (x *Port) GetTenantId() uint64 {
 	if x != nil {
 		return x.TenantId
+	}
+	return 0
+}
+
+func (x *Port) GetMaxBitsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxBitsPerSecond
+	}
+	return 0
+}
+
+func (x *Port) GetMaxPacketsPerSecond() uint64 {
+	if x != nil {
+		return x.MaxPacketsPerSecond
 	}
 	return 0
 }
@@ -494,6 +511,8 @@ type Route struct {
 	// 0 drops, unless subnet is set.
 	NextHopPortId uint64 `protobuf:"varint,3,opt,name=next_hop_port_id,json=nextHopPortId,proto3" json:"next_hop_port_id,omitempty"`
 	Subnet        bool   `protobuf:"varint,4,opt,name=subnet,proto3" json:"subnet,omitempty"`
+	// Absent unless the entry is a subnet with a DNS server or a search domain.
+	Dns           *DnsSettings `protobuf:"bytes,5,opt,name=dns,proto3" json:"dns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +575,67 @@ func (x *Route) GetSubnet() bool {
 	return false
 }
 
+func (x *Route) GetDns() *DnsSettings {
+	if x != nil {
+		return x.Dns
+	}
+	return nil
+}
+
+// The resolver configuration of a subnet's guests.
+type DnsSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Addresses of 4 or 16 bytes.
+	Servers       [][]byte `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
+	SearchDomain  string   `protobuf:"bytes,2,opt,name=search_domain,json=searchDomain,proto3" json:"search_domain,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DnsSettings) Reset() {
+	*x = DnsSettings{}
+	mi := &file_fathom_state_v1_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DnsSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DnsSettings) ProtoMessage() {}
+
+func (x *DnsSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_state_v1_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DnsSettings.ProtoReflect.Descriptor instead.
+func (*DnsSettings) Descriptor() ([]byte, []int) {
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DnsSettings) GetServers() [][]byte {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+func (x *DnsSettings) GetSearchDomain() string {
+	if x != nil {
+		return x.SearchDomain
+	}
+	return ""
+}
+
 // One chunk of a tenant shard's snapshot. The header is in the first chunk, and
 // all tenants precede all ports.
 type ShardChunk struct {
@@ -569,7 +649,7 @@ type ShardChunk struct {
 
 func (x *ShardChunk) Reset() {
 	*x = ShardChunk{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[5]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +661,7 @@ func (x *ShardChunk) String() string {
 func (*ShardChunk) ProtoMessage() {}
 
 func (x *ShardChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[5]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +674,7 @@ func (x *ShardChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChunk.ProtoReflect.Descriptor instead.
 func (*ShardChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{5}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardChunk) GetHeader() *SnapshotHeader {
@@ -635,7 +715,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[6]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +727,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[6]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +740,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{6}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotHeader) GetFormatVersion() uint32 {
@@ -724,7 +804,7 @@ type Tenant struct {
 
 func (x *Tenant) Reset() {
 	*x = Tenant{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[7]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +816,7 @@ func (x *Tenant) String() string {
 func (*Tenant) ProtoMessage() {}
 
 func (x *Tenant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[7]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +829,7 @@ func (x *Tenant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tenant.ProtoReflect.Descriptor instead.
 func (*Tenant) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{7}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tenant) GetId() uint64 {
@@ -795,7 +875,7 @@ type RegistryChange struct {
 
 func (x *RegistryChange) Reset() {
 	*x = RegistryChange{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[8]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +887,7 @@ func (x *RegistryChange) String() string {
 func (*RegistryChange) ProtoMessage() {}
 
 func (x *RegistryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[8]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +900,7 @@ func (x *RegistryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryChange.ProtoReflect.Descriptor instead.
 func (*RegistryChange) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{8}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegistryChange) GetVersion() uint64 {
@@ -865,7 +945,7 @@ type Host struct {
 
 func (x *Host) Reset() {
 	*x = Host{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[9]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +957,7 @@ func (x *Host) String() string {
 func (*Host) ProtoMessage() {}
 
 func (x *Host) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[9]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +970,7 @@ func (x *Host) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Host.ProtoReflect.Descriptor instead.
 func (*Host) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{9}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Host) GetId() uint64 {
@@ -935,14 +1015,17 @@ type PacketKeySet struct {
 	Keys         []*PacketKey `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	SendingKeyId uint32       `protobuf:"varint,2,opt,name=sending_key_id,json=sendingKeyId,proto3" json:"sending_key_id,omitempty"`
 	// The registry version that produced this set; hosts acknowledge it.
-	Version       uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The MTU of the network that carries the authenticated packets; 0 means 1,500. It is set with the
+	// cluster's first key, and so before the first host exists.
+	UnderlayMtu   uint32 `protobuf:"varint,4,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PacketKeySet) Reset() {
 	*x = PacketKeySet{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[10]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1037,7 @@ func (x *PacketKeySet) String() string {
 func (*PacketKeySet) ProtoMessage() {}
 
 func (x *PacketKeySet) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[10]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1050,7 @@ func (x *PacketKeySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeySet.ProtoReflect.Descriptor instead.
 func (*PacketKeySet) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{10}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PacketKeySet) GetKeys() []*PacketKey {
@@ -991,6 +1074,13 @@ func (x *PacketKeySet) GetVersion() uint64 {
 	return 0
 }
 
+func (x *PacketKeySet) GetUnderlayMtu() uint32 {
+	if x != nil {
+		return x.UnderlayMtu
+	}
+	return 0
+}
+
 type PacketKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 255, wrapping around.
@@ -1002,7 +1092,7 @@ type PacketKey struct {
 
 func (x *PacketKey) Reset() {
 	*x = PacketKey{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[11]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1104,7 @@ func (x *PacketKey) String() string {
 func (*PacketKey) ProtoMessage() {}
 
 func (x *PacketKey) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[11]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1117,7 @@ func (x *PacketKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKey.ProtoReflect.Descriptor instead.
 func (*PacketKey) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{11}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PacketKey) GetId() uint32 {
@@ -1056,7 +1146,7 @@ type RegistryChunk struct {
 
 func (x *RegistryChunk) Reset() {
 	*x = RegistryChunk{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[12]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1158,7 @@ func (x *RegistryChunk) String() string {
 func (*RegistryChunk) ProtoMessage() {}
 
 func (x *RegistryChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[12]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1171,7 @@ func (x *RegistryChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegistryChunk.ProtoReflect.Descriptor instead.
 func (*RegistryChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{12}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RegistryChunk) GetHeader() *SnapshotHeader {
@@ -1124,7 +1214,7 @@ type CatalogChunk struct {
 
 func (x *CatalogChunk) Reset() {
 	*x = CatalogChunk{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1226,7 @@ func (x *CatalogChunk) String() string {
 func (*CatalogChunk) ProtoMessage() {}
 
 func (x *CatalogChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[13]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1239,7 @@ func (x *CatalogChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatalogChunk.ProtoReflect.Descriptor instead.
 func (*CatalogChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{13}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CatalogChunk) GetReplicaChunk() []byte {
@@ -1207,7 +1297,7 @@ type Name struct {
 
 func (x *Name) Reset() {
 	*x = Name{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1309,7 @@ func (x *Name) String() string {
 func (*Name) ProtoMessage() {}
 
 func (x *Name) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[14]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1322,7 @@ func (x *Name) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Name.ProtoReflect.Descriptor instead.
 func (*Name) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{14}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Name) GetScope() uint64 {
@@ -1272,7 +1362,7 @@ type TenantSettings struct {
 
 func (x *TenantSettings) Reset() {
 	*x = TenantSettings{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1374,7 @@ func (x *TenantSettings) String() string {
 func (*TenantSettings) ProtoMessage() {}
 
 func (x *TenantSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[15]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1387,7 @@ func (x *TenantSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantSettings.ProtoReflect.Descriptor instead.
 func (*TenantSettings) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{15}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TenantSettings) GetTenantId() uint64 {
@@ -1360,7 +1450,7 @@ type VersionGap struct {
 
 func (x *VersionGap) Reset() {
 	*x = VersionGap{}
-	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1462,7 @@ func (x *VersionGap) String() string {
 func (*VersionGap) ProtoMessage() {}
 
 func (x *VersionGap) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_state_v1_state_proto_msgTypes[16]
+	mi := &file_fathom_state_v1_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1475,7 @@ func (x *VersionGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionGap.ProtoReflect.Descriptor instead.
 func (*VersionGap) Descriptor() ([]byte, []int) {
-	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{16}
+	return file_fathom_state_v1_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VersionGap) GetAfter() uint64 {
@@ -1420,7 +1510,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x0edelete_rule_id\x18\x04 \x01(\x04H\x00R\fdeleteRuleId\x125\n" +
 	"\tput_route\x18\x05 \x01(\v2\x16.fathom.state.v1.RouteH\x00R\bputRoute\x120\n" +
 	"\x13delete_route_prefix\x18\x06 \x01(\fH\x00R\x11deleteRoutePrefixB\x06\n" +
-	"\x04kind\"\xaf\x02\n" +
+	"\x04kind\"\x93\x03\n" +
 	"\x04Port\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\x12\x1e\n" +
@@ -1434,7 +1524,9 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\atag_ids\x18\b \x03(\rR\x06tagIds\x12#\n" +
 	"\rip_forwarding\x18\t \x01(\bR\fipForwarding\x12\x1b\n" +
 	"\ttenant_id\x18\n" +
-	" \x01(\x04R\btenantId\"\x90\x02\n" +
+	" \x01(\x04R\btenantId\x12-\n" +
+	"\x13max_bits_per_second\x18\v \x01(\x04R\x10maxBitsPerSecond\x123\n" +
+	"\x16max_packets_per_second\x18\f \x01(\x04R\x13maxPacketsPerSecond\"\x90\x02\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12\x16\n" +
@@ -1445,12 +1537,16 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"portRanges\x12'\n" +
 	"\x0fremote_prefixes\x18\a \x03(\fR\x0eremotePrefixes\x12$\n" +
 	"\x0eremote_tag_ids\x18\b \x03(\rR\fremoteTagIds\x12$\n" +
-	"\x0etarget_tag_ids\x18\t \x03(\rR\ftargetTagIds\"p\n" +
+	"\x0etarget_tag_ids\x18\t \x03(\rR\ftargetTagIds\"\xa0\x01\n" +
 	"\x05Route\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12'\n" +
 	"\x10next_hop_port_id\x18\x03 \x01(\x04R\rnextHopPortId\x12\x16\n" +
-	"\x06subnet\x18\x04 \x01(\bR\x06subnet\"\xa5\x01\n" +
+	"\x06subnet\x18\x04 \x01(\bR\x06subnet\x12.\n" +
+	"\x03dns\x18\x05 \x01(\v2\x1c.fathom.state.v1.DnsSettingsR\x03dns\"L\n" +
+	"\vDnsSettings\x12\x18\n" +
+	"\aservers\x18\x01 \x03(\fR\aservers\x12#\n" +
+	"\rsearch_domain\x18\x02 \x01(\tR\fsearchDomain\"\xa5\x01\n" +
 	"\n" +
 	"ShardChunk\x127\n" +
 	"\x06header\x18\x01 \x01(\v2\x1f.fathom.state.v1.SnapshotHeaderR\x06header\x121\n" +
@@ -1483,11 +1579,12 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
 	"\x10underlay_address\x18\x03 \x01(\fR\x0funderlayAddress\x12\x1a\n" +
 	"\bcordoned\x18\x04 \x01(\bR\bcordoned\x12\x16\n" +
-	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"~\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\xa1\x01\n" +
 	"\fPacketKeySet\x12.\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1a.fathom.state.v1.PacketKeyR\x04keys\x12$\n" +
 	"\x0esending_key_id\x18\x02 \x01(\rR\fsendingKeyId\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"3\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
+	"\funderlay_mtu\x18\x04 \x01(\rR\vunderlayMtu\"3\n" +
 	"\tPacketKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xb5\x01\n" +
@@ -1537,50 +1634,52 @@ func file_fathom_state_v1_state_proto_rawDescGZIP() []byte {
 	return file_fathom_state_v1_state_proto_rawDescData
 }
 
-var file_fathom_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fathom_state_v1_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fathom_state_v1_state_proto_goTypes = []any{
 	(*Change)(nil),         // 0: fathom.state.v1.Change
 	(*Mutation)(nil),       // 1: fathom.state.v1.Mutation
 	(*Port)(nil),           // 2: fathom.state.v1.Port
 	(*Rule)(nil),           // 3: fathom.state.v1.Rule
 	(*Route)(nil),          // 4: fathom.state.v1.Route
-	(*ShardChunk)(nil),     // 5: fathom.state.v1.ShardChunk
-	(*SnapshotHeader)(nil), // 6: fathom.state.v1.SnapshotHeader
-	(*Tenant)(nil),         // 7: fathom.state.v1.Tenant
-	(*RegistryChange)(nil), // 8: fathom.state.v1.RegistryChange
-	(*Host)(nil),           // 9: fathom.state.v1.Host
-	(*PacketKeySet)(nil),   // 10: fathom.state.v1.PacketKeySet
-	(*PacketKey)(nil),      // 11: fathom.state.v1.PacketKey
-	(*RegistryChunk)(nil),  // 12: fathom.state.v1.RegistryChunk
-	(*CatalogChunk)(nil),   // 13: fathom.state.v1.CatalogChunk
-	(*Name)(nil),           // 14: fathom.state.v1.Name
-	(*TenantSettings)(nil), // 15: fathom.state.v1.TenantSettings
-	(*VersionGap)(nil),     // 16: fathom.state.v1.VersionGap
+	(*DnsSettings)(nil),    // 5: fathom.state.v1.DnsSettings
+	(*ShardChunk)(nil),     // 6: fathom.state.v1.ShardChunk
+	(*SnapshotHeader)(nil), // 7: fathom.state.v1.SnapshotHeader
+	(*Tenant)(nil),         // 8: fathom.state.v1.Tenant
+	(*RegistryChange)(nil), // 9: fathom.state.v1.RegistryChange
+	(*Host)(nil),           // 10: fathom.state.v1.Host
+	(*PacketKeySet)(nil),   // 11: fathom.state.v1.PacketKeySet
+	(*PacketKey)(nil),      // 12: fathom.state.v1.PacketKey
+	(*RegistryChunk)(nil),  // 13: fathom.state.v1.RegistryChunk
+	(*CatalogChunk)(nil),   // 14: fathom.state.v1.CatalogChunk
+	(*Name)(nil),           // 15: fathom.state.v1.Name
+	(*TenantSettings)(nil), // 16: fathom.state.v1.TenantSettings
+	(*VersionGap)(nil),     // 17: fathom.state.v1.VersionGap
 }
 var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	1,  // 0: fathom.state.v1.Change.mutations:type_name -> fathom.state.v1.Mutation
 	2,  // 1: fathom.state.v1.Mutation.put_port:type_name -> fathom.state.v1.Port
 	3,  // 2: fathom.state.v1.Mutation.put_rule:type_name -> fathom.state.v1.Rule
 	4,  // 3: fathom.state.v1.Mutation.put_route:type_name -> fathom.state.v1.Route
-	6,  // 4: fathom.state.v1.ShardChunk.header:type_name -> fathom.state.v1.SnapshotHeader
-	7,  // 5: fathom.state.v1.ShardChunk.tenants:type_name -> fathom.state.v1.Tenant
-	2,  // 6: fathom.state.v1.ShardChunk.ports:type_name -> fathom.state.v1.Port
-	3,  // 7: fathom.state.v1.Tenant.rules:type_name -> fathom.state.v1.Rule
-	4,  // 8: fathom.state.v1.Tenant.routes:type_name -> fathom.state.v1.Route
-	9,  // 9: fathom.state.v1.RegistryChange.put_hosts:type_name -> fathom.state.v1.Host
-	10, // 10: fathom.state.v1.RegistryChange.packet_keys:type_name -> fathom.state.v1.PacketKeySet
-	11, // 11: fathom.state.v1.PacketKeySet.keys:type_name -> fathom.state.v1.PacketKey
-	6,  // 12: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
-	10, // 13: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
-	9,  // 14: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
-	14, // 15: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
-	15, // 16: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
-	16, // 17: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 4: fathom.state.v1.Route.dns:type_name -> fathom.state.v1.DnsSettings
+	7,  // 5: fathom.state.v1.ShardChunk.header:type_name -> fathom.state.v1.SnapshotHeader
+	8,  // 6: fathom.state.v1.ShardChunk.tenants:type_name -> fathom.state.v1.Tenant
+	2,  // 7: fathom.state.v1.ShardChunk.ports:type_name -> fathom.state.v1.Port
+	3,  // 8: fathom.state.v1.Tenant.rules:type_name -> fathom.state.v1.Rule
+	4,  // 9: fathom.state.v1.Tenant.routes:type_name -> fathom.state.v1.Route
+	10, // 10: fathom.state.v1.RegistryChange.put_hosts:type_name -> fathom.state.v1.Host
+	11, // 11: fathom.state.v1.RegistryChange.packet_keys:type_name -> fathom.state.v1.PacketKeySet
+	12, // 12: fathom.state.v1.PacketKeySet.keys:type_name -> fathom.state.v1.PacketKey
+	7,  // 13: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
+	11, // 14: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
+	10, // 15: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
+	15, // 16: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
+	16, // 17: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
+	17, // 18: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fathom_state_v1_state_proto_init() }
@@ -1602,7 +1701,7 @@ func file_fathom_state_v1_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_state_v1_state_proto_rawDesc), len(file_fathom_state_v1_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
