@@ -25,6 +25,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
@@ -52,9 +53,11 @@ type Config struct {
 
 // memberMetadata is the encoding of raftnode.Member.Metadata.
 type memberMetadata struct {
-	APIAddress  string `json:"api_address"`
-	FeedAddress string `json:"feed_address"`
-	Zone        string `json:"zone,omitempty"`
+	// FeatureVersion is the highest version that the build supports; 0 stands for feature.Version1.
+	FeatureVersion feature.Version `json:"feature_version"`
+	APIAddress     string          `json:"api_address"`
+	FeedAddress    string          `json:"feed_address"`
+	Zone           string          `json:"zone,omitempty"`
 }
 
 // decodeMetadata returns empty addresses for a member that has not published its own yet.
@@ -120,7 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error {
 		return s.hub.Run(ctx, link.HubConfig{GetHead: s.source.GetHead, SetStatus: s.source.SetStatus, ListControllers: s.listFeedAddresses})
 	})
-	tasks := []func(context.Context){s.createInitialPacketKey, s.setUsageMarker, s.watchLeaders, s.watchReplicaLag, s.pruneDepartures, s.runProposers}
+	tasks := []func(context.Context){s.createInitialPacketKey, s.setUsageMarker, s.raiseFeatureVersion, s.watchLeaders, s.watchReplicaLag, s.pruneDepartures, s.runProposers}
 	for _, task := range tasks {
 		group.Go(func() error {
 			task(ctx)
@@ -161,7 +164,9 @@ func newServer(config Config, peerListener net.Listener) (*server, error) {
 			&s.hasQueuedWrites,
 		)}
 	}
-	metadata, err := json.Marshal(memberMetadata{APIAddress: config.APIAddress, FeedAddress: config.FeedAddress, Zone: config.Zone})
+	metadata, err := json.Marshal(memberMetadata{
+		APIAddress: config.APIAddress, FeedAddress: config.FeedAddress, Zone: config.Zone, FeatureVersion: feature.Latest,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +219,8 @@ func (s *server) hasPacketKey() (hasKey bool) {
 	return hasKey
 }
 
-// createInitialPacketKey gives a new cluster its key. Every controller may propose one; the first in the log wins.
+// createInitialPacketKey gives a new cluster its key and its feature version.
+// Every controller may propose a key; the first in the log wins.
 func (s *server) createInitialPacketKey(ctx context.Context) {
 	for notify.Sleep(ctx, startupPollInterval) == nil {
 		if s.checkQuorumContact(model.SystemShard) != nil {
@@ -224,7 +230,10 @@ func (s *server) createInitialPacketKey(ctx context.Context) {
 			return
 		}
 		// A failure is retried by the loop.
-		_, _ = s.proposeToSystem(ctx, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: newPacketKeySecret()}})
+		_, _ = s.propose(ctx, model.SystemShard, mustMarshal(&commandv1.SystemCommand{
+			FeatureVersion: uint32(feature.Latest),
+			Kind:           &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: newPacketKeySecret()},
+		}))
 	}
 }
 

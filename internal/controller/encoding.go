@@ -1,10 +1,12 @@
 package controller
 
 import (
+	"errors"
+
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"fathom.example/fathom/internal/model/feature"
 )
 
 type generatedMessage interface {
@@ -24,25 +26,17 @@ func mustMarshal(message generatedMessage) []byte {
 // encodeRequest encodes request, and refuses it if it has a field that this build would ignore.
 func encodeRequest(request generatedMessage) ([]byte, error) {
 	encoded := mustMarshal(request)
-	return encoded, checkUnknownFields(request.ProtoReflect().Descriptor(), encoded)
+	return encoded, checkFields(request, encoded, feature.Latest)
 }
 
-// checkUnknownFields reads the encoding, which is several times faster than reflection on the message.
-func checkUnknownFields(descriptor protoreflect.MessageDescriptor, encoded []byte) error {
-	for fields := descriptor.Fields(); len(encoded) > 0; {
-		number, wireType, tagSize := protowire.ConsumeTag(encoded)
-		field := fields.ByNumber(number)
-		if field == nil {
-			return newError(connect.CodeInvalidArgument, "%s: unknown field number %d", descriptor.FullName(), number)
-		}
-		value := encoded[tagSize:]
-		if nested := field.Message(); nested != nil {
-			content, _ := protowire.ConsumeBytes(value)
-			if err := checkUnknownFields(nested, content); err != nil {
-				return err
-			}
-		}
-		encoded = value[protowire.ConsumeFieldValue(number, wireType, value):]
+// checkFields refuses encoded, the encoding of message, if it has a field that is unknown or that version lacks.
+func checkFields(message proto.Message, encoded []byte, version feature.Version) error {
+	err := feature.GetSchema(message).CheckFields(encoded, version)
+	if err == nil {
+		return nil
 	}
-	return nil
+	if _, isDisabled := errors.AsType[*feature.DisabledFieldError](err); isDisabled {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return connect.NewError(connect.CodeInvalidArgument, err)
 }

@@ -103,7 +103,7 @@ func (s *server) DeleteHost(ctx context.Context, request *fathomv1.DeleteHostReq
 
 // proposeHostBarrier saves barrier in every tenant shard, and returns the number of ports on its host.
 func (s *server) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) (int64, error) {
-	command := mustMarshal(&commandv1.TenantCommand{FormatVersion: machine.FormatVersion, HostBarrier: barrier})
+	command := mustMarshal(&commandv1.TenantCommand{FeatureVersion: uint32(s.system.GetFeatureVersion()), HostBarrier: barrier})
 	var portCount atomic.Int64
 	var group errgroup.Group
 	for _, tenants := range s.tenantShards[1:] {

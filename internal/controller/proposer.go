@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 // A write's cost is its number of operations, or its size in units of bytesPerCost if that is higher.
@@ -46,11 +47,12 @@ var (
 
 // queuedWrite is a validated write. done receives its result exactly once, and does not block.
 type queuedWrite struct {
-	tenant      string
-	receiptTime time.Time
-	command     *commandv1.Write
-	cost        int
-	done        func(*commandv1.Result)
+	tenant         string
+	receiptTime    time.Time
+	command        *commandv1.Write
+	cost           int
+	done           func(*commandv1.Result)
+	featureVersion feature.Version
 }
 
 // proposal is one log entry of writes.
@@ -165,9 +167,10 @@ func (p *proposer) startProposals(now time.Time) (started []*proposal) {
 }
 
 func (p *proposer) encodeProposal(next *proposal) (send func()) {
-	command := commandv1.TenantCommand{FormatVersion: machine.FormatVersion, Writes: make([]*commandv1.Write, len(next.writes))}
+	command := commandv1.TenantCommand{Writes: make([]*commandv1.Write, len(next.writes))}
 	for index, write := range next.writes {
 		command.Writes[index] = write.command
+		command.FeatureVersion = max(command.FeatureVersion, uint32(write.featureVersion))
 	}
 	encoded := mustMarshal(&command)
 	return func() {

@@ -44,7 +44,7 @@ func newTestProposer(t *testing.T) *testProposer {
 func (p *testProposer) submitWrite(tenant string, cost int, receiptTime time.Time) *[]*commandv1.Result {
 	results := new([]*commandv1.Result)
 	done := func(result *commandv1.Result) { *results = append(*results, result) }
-	require.NoError(p.t, p.submit(queuedWrite{tenant, receiptTime, &commandv1.Write{}, cost, done}))
+	require.NoError(p.t, p.submit(queuedWrite{tenant, receiptTime, &commandv1.Write{}, cost, done, 1}))
 	return results
 }
 

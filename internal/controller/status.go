@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -62,6 +64,10 @@ func (s *server) GetStatus(context.Context, *fathomv1.GetStatusRequest) (*fathom
 	}
 	if len(staleShards) > 0 {
 		addProblem("controller %s has no contact with a quorum of shards %v", response.GetController(), staleShards)
+	}
+	response.FeatureVersion = uint32(s.system.GetFeatureVersion())
+	if outdated := s.listOutdatedProcesses(); len(outdated) > 0 && s.system.GetFeatureVersion() < feature.Latest {
+		addProblem("feature version %d waits for the upgrade of %s", feature.Latest, strings.Join(outdated, ", "))
 	}
 	response.Frontends = s.describeReplicas(auth.RoleFrontend, addProblem)
 	response.Gateways = s.describeReplicas(auth.RoleGateway, addProblem)

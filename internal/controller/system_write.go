@@ -45,8 +45,16 @@ func (s *server) writeSystem(ctx context.Context, request systemRequest, target 
 }
 
 func (s *server) proposeToSystem(ctx context.Context, command *commandv1.SystemCommand) (raftnode.Result, error) {
-	command.FormatVersion = machine.FormatVersion
-	return s.propose(ctx, model.SystemShard, mustMarshal(command))
+	version, err := s.getFeatureVersion()
+	if err != nil {
+		return raftnode.Result{}, convertWriteError(newNotSavedError(err))
+	}
+	command.FeatureVersion = uint32(version)
+	encoded := mustMarshal(command)
+	if err := checkFields(command, encoded, version); err != nil {
+		return raftnode.Result{}, convertWriteError(newNotSavedError(err))
+	}
+	return s.propose(ctx, model.SystemShard, encoded)
 }
 
 // propose saves one command. Its error has an outcome.

@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 const maxRequestIDLength = 128
@@ -64,6 +65,14 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 		fail(newRefusal(err))
 		return
 	}
+	version, err := s.getFeatureVersion()
+	if err == nil && version < feature.Latest {
+		err = checkFields(request, encoded, version)
+	}
+	if err != nil {
+		fail(newNotSavedError(err))
+		return
+	}
 	tenants := s.getTenantShard(request.GetTenant())
 	if err := s.admitWrite(caller, tenants, request, startTime); err != nil {
 		fail(newNotSavedError(err))
@@ -79,7 +88,7 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 		Request: encoded, TokenTenantId: caller.GetTenantId(),
 	}
 	submit := func() {
-		queued := queuedWrite{request.GetTenant(), startTime, write, max(operationCount, len(encoded)/bytesPerCost), finish}
+		queued := queuedWrite{request.GetTenant(), startTime, write, max(operationCount, len(encoded)/bytesPerCost), finish, version}
 		if err := tenants.proposer.submit(queued); err != nil {
 			fail(newNotSavedError(err))
 		}
@@ -100,7 +109,7 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 		}
 		s.resolveHosts(write, request)
 		if request.GetDryRun() {
-			finish(tenants.DryRun(write, request))
+			finish(tenants.DryRun(write, request, version))
 		} else {
 			submit()
 		}

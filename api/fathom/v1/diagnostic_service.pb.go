@@ -65,15 +65,17 @@ type GetStatusResponse struct {
 	// The controller that answered.
 	Controller string `protobuf:"bytes,3,opt,name=controller,proto3" json:"controller,omitempty"`
 	// One sentence for each failing or lagging component; empty if all is well.
-	Problems      []string         `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
-	Controllers   []*Controller    `protobuf:"bytes,5,rep,name=controllers,proto3" json:"controllers,omitempty"`
-	Shards        []*ShardStatus   `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
-	Frontends     []*ReplicaStatus `protobuf:"bytes,7,rep,name=frontends,proto3" json:"frontends,omitempty"`
-	Gateways      []*ReplicaStatus `protobuf:"bytes,8,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	HostCount     uint64           `protobuf:"varint,9,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
-	StalenessMs   uint64           `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problems    []string         `protobuf:"bytes,4,rep,name=problems,proto3" json:"problems,omitempty"`
+	Controllers []*Controller    `protobuf:"bytes,5,rep,name=controllers,proto3" json:"controllers,omitempty"`
+	Shards      []*ShardStatus   `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	Frontends   []*ReplicaStatus `protobuf:"bytes,7,rep,name=frontends,proto3" json:"frontends,omitempty"`
+	Gateways    []*ReplicaStatus `protobuf:"bytes,8,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	HostCount   uint64           `protobuf:"varint,9,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	StalenessMs uint64           `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// Selects the semantics of writes. It rises when every controller, frontend and gateway supports a higher one.
+	FeatureVersion uint32 `protobuf:"varint,11,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -172,6 +174,13 @@ func (x *GetStatusResponse) GetHostCount() uint64 {
 func (x *GetStatusResponse) GetStalenessMs() uint64 {
 	if x != nil {
 		return x.StalenessMs
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
 	}
 	return 0
 }
@@ -1226,7 +1235,7 @@ var File_fathom_v1_diagnostic_service_proto protoreflect.FileDescriptor
 const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fathom/v1/diagnostic_service.proto\x12\tfathom.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\x9d\x03\n" +
+	"\x10GetStatusRequest\"\xc6\x03\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1242,7 +1251,8 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\n" +
 	"host_count\x18\t \x01(\x04R\thostCount\x12!\n" +
 	"\fstaleness_ms\x18\n" +
-	" \x01(\x04R\vstalenessMs\"\xbf\x01\n" +
+	" \x01(\x04R\vstalenessMs\x12'\n" +
+	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\"\xbf\x01\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +

@@ -1,12 +1,14 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 // Request is one atomic write to one tenant.
@@ -19,6 +21,8 @@ type Request struct {
 	HostIDs map[string]uint64
 	// DryRun computes the result and discards the write.
 	DryRun bool
+	// FeatureVersion selects the validation rules and defaults. Zero selects feature.Latest.
+	FeatureVersion feature.Version
 }
 
 // Result describes a successful write.
@@ -37,6 +41,9 @@ type write struct {
 	tenant      *model.Tenant
 	tenantEntry nameEntry
 	hostIDs     map[string]uint64
+	// featureVersion must guard every change to the validation, defaults or effects of a request
+	// that an earlier release could log, so that its logs replay to the same state.
+	featureVersion feature.Version
 	// clearedPortIDs lists ports whose addresses an operation removed.
 	clearedPortIDs []uint64
 	// rollbackSteps undo the changes to the Shard's own fields.
@@ -105,6 +112,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		return nil, err
 	}
 	w := &write{Shard: s, hostIDs: request.HostIDs, rollbackSteps: make([]func(), 0, 3*len(request.Operations))}
+	w.featureVersion = cmp.Or(request.FeatureVersion, feature.Latest)
 	var version uint64
 	isNew := request.Operations[0].GetCreateTenant() != nil
 	if isNew {

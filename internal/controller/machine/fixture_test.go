@@ -10,6 +10,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
@@ -44,7 +45,7 @@ func (m *testTenants) newWrite(requestID string, operations ...*fathomv1.Operati
 }
 
 func (m *testTenants) newEntries(command *commandv1.TenantCommand) []raftnode.Entry {
-	command.FormatVersion = FormatVersion
+	command.FeatureVersion = uint32(feature.Latest)
 	encoded, err := command.MarshalVT()
 	require.NoError(m.t, err)
 	return []raftnode.Entry{{Index: m.position.Index + 1, Time: time.Now(), Command: encoded}}

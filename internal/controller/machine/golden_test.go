@@ -24,6 +24,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -112,7 +113,8 @@ func (n *goldenNode) runCommands(round string) (results []*commandv1.Result) {
 	for index, text := range goldenSystemCommands {
 		command := &commandv1.SystemCommand{}
 		require.NoError(n.t, prototext.Unmarshal([]byte(strings.ReplaceAll(text, "#", round)), command))
-		command.FormatVersion, command.Header = FormatVersion, NewHeader(round, fmt.Sprint(index), nil, 1)
+		command.FeatureVersion = uint32(feature.Latest)
+		command.Header = NewHeader(round, fmt.Sprint(index), nil, 1)
 		results = append(results, n.proposeCommand(0, command).(*commandv1.Result))
 	}
 	for index, text := range goldenWrites {
@@ -123,7 +125,7 @@ func (n *goldenNode) runCommands(round string) (results []*commandv1.Result) {
 		write := &commandv1.Write{Header: NewHeader(request.Tenant, fmt.Sprint(index), encoded, 1), Request: encoded}
 		n.system.Read(func(state SystemState) { write.HostIds, err = state.Registry.ResolveHosts(request.Operations) })
 		require.NoError(n.t, err)
-		command := &commandv1.TenantCommand{FormatVersion: FormatVersion, Writes: []*commandv1.Write{write}}
+		command := &commandv1.TenantCommand{FeatureVersion: uint32(feature.Latest), Writes: []*commandv1.Write{write}}
 		results = append(results, n.proposeCommand(1, command).(*TenantCommandResult).Writes...)
 	}
 	return results
@@ -170,7 +172,7 @@ func createGoldenData(t *testing.T, directory string) {
 	dataDirectory := filepath.Join(directory, "controller")
 	n := startGoldenNode(t, dataDirectory, 1)
 	secret := &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: bytes.Repeat([]byte{1}, catalog.PacketKeyLength)}
-	n.proposeCommand(0, &commandv1.SystemCommand{FormatVersion: FormatVersion, Kind: secret})
+	n.proposeCommand(0, &commandv1.SystemCommand{FeatureVersion: uint32(feature.Latest), Kind: secret})
 	n.runCommands(goldenRounds[0])
 	// Each shard takes a snapshot at its next poll.
 	time.Sleep(time.Second)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -16,11 +17,9 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/replication/feed"
 )
-
-// FormatVersion is the version of the command and snapshot encodings.
-const FormatVersion = 1
 
 // Publisher receives the changes of every shard. *feed.Source implements it.
 type Publisher interface {
@@ -32,11 +31,22 @@ type Publisher interface {
 type base struct {
 	shardIndex, shardCount int
 	publisher              Publisher
+	// featureVersion is the highest feature version of an applied entry.
+	featureVersion atomic.Uint32
 
 	// mutex guards the following fields and the state of the embedding machine.
 	mutex    sync.RWMutex
 	position raftnode.Position
 	requests *requestlog.Log
+}
+
+// GetFeatureVersion returns the highest feature version of an applied entry, or 0 before the first command.
+// That of the system shard is the cluster's feature version.
+func (b *base) GetFeatureVersion() feature.Version { return feature.Version(b.featureVersion.Load()) }
+
+// raiseFeatureVersion adopts the version of a command. The caller holds the mutex.
+func (b *base) raiseFeatureVersion(version uint32) {
+	b.featureVersion.Store(max(b.featureVersion.Load(), version))
 }
 
 // resetPosition declares a position that does not continue the published changes.
@@ -94,17 +104,34 @@ func NewHeader(scope, requestID string, content []byte, tokenID uint64) *command
 
 type command interface {
 	UnmarshalVT([]byte) error
-	GetFormatVersion() uint32
+	GetFeatureVersion() uint32
 }
 
-// decodeCommand decodes a committed entry. A replica that cannot do so must
-// stop, because skipping the entry would make it differ from the others.
-func decodeCommand(entry *raftnode.Entry, message command) {
-	if err := message.UnmarshalVT(entry.Command); err != nil {
-		panic(fmt.Sprintf("log entry %d: %v", entry.Index, err))
+var (
+	systemCommandSchema = feature.GetSchema(&commandv1.SystemCommand{})
+	tenantCommandSchema = feature.GetSchema(&commandv1.TenantCommand{})
+	writeRequestSchema  = feature.GetSchema(&fathomv1.WriteRequest{})
+)
+
+// decodeCommand decodes a committed entry into message, whose type has this schema.
+func (b *base) decodeCommand(entry *raftnode.Entry, schema *feature.Schema, message command) {
+	b.stopOnUnknownContent(entry, message.UnmarshalVT(entry.Command))
+	b.stopOnUnknownContent(entry, checkFeatureVersion(message.GetFeatureVersion()))
+	b.stopOnUnknownContent(entry, schema.CheckFields(entry.Command, feature.Latest))
+}
+
+func checkFeatureVersion(version uint32) error {
+	if version < uint32(feature.Version1) || version > uint32(feature.Latest) {
+		return fmt.Errorf("feature version %d is not supported", version)
 	}
-	if version := message.GetFormatVersion(); version != FormatVersion {
-		panic(fmt.Sprintf("log entry %d has format version %d: this build reads %d", entry.Index, version, FormatVersion))
+	return nil
+}
+
+// stopOnUnknownContent panics if err is set, because a replica that skipped a part of entry would differ from the others.
+func (b *base) stopOnUnknownContent(entry *raftnode.Entry, err error) {
+	if err != nil {
+		panic(fmt.Sprintf("shard %d, log entry %d: %v; this build supports feature versions up to %d, so upgrade it",
+			b.shardIndex, entry.Index, err, feature.Latest))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 const (
@@ -24,7 +25,8 @@ const (
 // it with header, catalogChunks and the result of listChunks. The caller holds the mutex.
 func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks iter.Seq2[[]byte, error], listChunks func() []*commandv1.SnapshotChunk) raftnode.SnapshotFunc {
 	clock, segments := b.requests.Capture()
-	header.FormatVersion, header.RequestClock = FormatVersion, clock
+	header.FeatureVersion = uint32(max(b.GetFeatureVersion(), feature.Version1))
+	header.RequestClock = clock
 	chunks := []*commandv1.SnapshotChunk{{Header: header}}
 	for _, segment := range segments {
 		chunks = append(chunks, &commandv1.SnapshotChunk{RequestSegment: segment})
@@ -67,8 +69,8 @@ func readSnapshot(input io.Reader, loadCatalog func([]byte) error) (*requestlog.
 	if err != nil {
 		return nil, nil, fmt.Errorf("snapshot header: %w", err)
 	}
-	if version := merged.GetHeader().GetFormatVersion(); version != FormatVersion {
-		return nil, nil, fmt.Errorf("snapshot has format version %d: this build reads %d", version, FormatVersion)
+	if err := checkFeatureVersion(merged.GetHeader().GetFeatureVersion()); err != nil {
+		return nil, nil, fmt.Errorf("snapshot: %w; this build supports feature versions up to %d", err, feature.Latest)
 	}
 	requests := requestlog.New(merged.GetHeader().GetRequestClock())
 	for {

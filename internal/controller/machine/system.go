@@ -81,10 +81,11 @@ func (s *System) Apply(entries []raftnode.Entry) {
 func (s *System) applyEntry(entry *raftnode.Entry) {
 	var command commandv1.SystemCommand
 	if entry.Command != nil {
-		decodeCommand(entry, &command)
+		s.decodeCommand(entry, systemCommandSchema, &command)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.raiseFeatureVersion(command.GetFeatureVersion())
 	var change *statev1.RegistryChange
 	if command.GetHeader() != nil {
 		s.requests.AdvanceClock(entry.Time)
@@ -228,6 +229,7 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	defer s.mutex.Unlock()
 	s.registry, s.requests = registry, requests
 	s.tokens = token.LoadTable(loaded.GetHeader().GetTokenVersion(), loaded.GetTokens())
+	s.featureVersion.Store(loaded.GetHeader().GetFeatureVersion())
 	s.lastUncordonIndex = loaded.GetHeader().GetLastUncordonIndex()
 	s.resetPosition(position)
 	return nil

@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
@@ -110,7 +111,7 @@ func summarizeTenants(state *catalog.Shard) *sync.Map {
 }
 
 // DryRun returns what write would do to the current state. request is the decoded write.Request.
-func (t *Tenants) DryRun(write *commandv1.Write, request *fathomv1.WriteRequest) *commandv1.Result {
+func (t *Tenants) DryRun(write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version) *commandv1.Result {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if failure := t.checkAttempt(write, request); failure != nil {
@@ -119,7 +120,7 @@ func (t *Tenants) DryRun(write *commandv1.Write, request *fathomv1.WriteRequest)
 	if refusal := write.GetHeader().GetRefusal(); refusal != nil {
 		return &commandv1.Result{Error: refusal}
 	}
-	result, err := t.catalog.Write(newCatalogRequest(write, request))
+	result, err := t.catalog.Write(newCatalogRequest(write, request, max(version, t.GetFeatureVersion())))
 	if err != nil {
 		return &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err)}
 	}
@@ -136,16 +137,18 @@ func (t *Tenants) Apply(entries []raftnode.Entry) {
 func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 	var command commandv1.TenantCommand
 	if entry.Command != nil {
-		decodeCommand(entry, &command)
+		t.decodeCommand(entry, tenantCommandSchema, &command)
 	}
 	requests := make([]fathomv1.WriteRequest, len(command.GetWrites()))
 	for index, write := range command.GetWrites() {
-		mustSucceed(requests[index].UnmarshalVT(write.GetRequest()))
+		t.stopOnUnknownContent(entry, writeRequestSchema.CheckFields(write.GetRequest(), feature.Latest))
+		t.stopOnUnknownContent(entry, requests[index].UnmarshalVT(write.GetRequest()))
 	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if entry.Command != nil {
+		t.raiseFeatureVersion(command.GetFeatureVersion())
 		t.requests.AdvanceClock(entry.Time)
 	}
 	result := &TenantCommandResult{Writes: make([]*commandv1.Result, len(requests))}
@@ -202,7 +205,7 @@ func (t *Tenants) checkAttempt(write *commandv1.Write, request *fathomv1.WriteRe
 
 func (t *Tenants) executeWrite(entry *raftnode.Entry, write *commandv1.Write, request *fathomv1.WriteRequest) (catalog.Result, error) {
 	leftHostIDs := t.listHostsBeforeWrite(request)
-	result, err := t.catalog.Write(newCatalogRequest(write, request))
+	result, err := t.catalog.Write(newCatalogRequest(write, request, t.GetFeatureVersion()))
 	if err != nil {
 		return result, err
 	}
@@ -248,10 +251,10 @@ func (t *Tenants) listHostsBeforeWrite(request *fathomv1.WriteRequest) (hostIDs 
 	return hostIDs
 }
 
-func newCatalogRequest(write *commandv1.Write, request *fathomv1.WriteRequest) catalog.Request {
+func newCatalogRequest(write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version) catalog.Request {
 	return catalog.Request{
 		Tenant: request.GetTenant(), Operations: request.GetOperations(), ExpectedVersion: request.ExpectedVersion,
-		HostIDs: write.GetHostIds(), DryRun: request.GetDryRun(),
+		HostIDs: write.GetHostIds(), DryRun: request.GetDryRun(), FeatureVersion: version,
 	}
 }
 
@@ -304,6 +307,7 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	t.catalog, t.requests, t.audit = restored, requests, audit.New()
 	t.audit.Load(loaded.GetAuditLogs())
 	t.Departures.replace(decodeDepartures(loaded.GetDepartures()), position.Index)
+	t.featureVersion.Store(loaded.GetHeader().GetFeatureVersion())
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barrierRegistryIndex = loaded.GetHeader().GetBarrierRegistryIndex()
 	t.summaries.Store(summarizeTenants(restored))

@@ -9,6 +9,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 const testHostID = 1 << 8
@@ -88,14 +89,14 @@ func TestRestoreRefusesEveryTruncation(t *testing.T) {
 	}
 }
 
-func TestLaterFormatVersionIsNotApplied(t *testing.T) {
+func TestLaterFeatureVersionIsNotApplied(t *testing.T) {
 	m := newTestTenants(t)
 	entries := m.newEntries(&commandv1.TenantCommand{})
-	entries[0].Command, _ = (&commandv1.TenantCommand{FormatVersion: FormatVersion + 1}).MarshalVT()
+	entries[0].Command, _ = (&commandv1.TenantCommand{FeatureVersion: uint32(feature.Latest) + 1}).MarshalVT()
 	require.Panics(t, func() { m.Apply(entries) })
 
-	header, _ := (&commandv1.SnapshotChunk{Header: &commandv1.SnapshotHeader{FormatVersion: FormatVersion + 1}}).MarshalVT()
-	require.ErrorContains(t, m.Restore(m.position, bytes.NewReader(append([]byte{byte(len(header))}, header...))), "format version")
+	header, _ := (&commandv1.SnapshotChunk{Header: &commandv1.SnapshotHeader{FeatureVersion: uint32(feature.Latest) + 1}}).MarshalVT()
+	require.ErrorContains(t, m.Restore(m.position, bytes.NewReader(append([]byte{byte(len(header))}, header...))), "feature version 3")
 }
 
 func TestRetainedRefusalDoesNotReachALaterTenant(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
@@ -124,7 +125,9 @@ func (l *Link) sendReports(ctx context.Context, conn *wire.Conn) error {
 			report.Acknowledged, sent = acknowledged.Encode(), acknowledged
 		}
 		if time.Since(infoSentAt) >= reportInterval {
-			report.Info, infoSentAt = l.config.GetInfo(), time.Now()
+			report.Info = l.config.GetInfo()
+			report.Info.FeatureVersion = uint32(feature.Latest)
+			infoSentAt = time.Now()
 		}
 		return conn.WriteMessage(&report)
 	})

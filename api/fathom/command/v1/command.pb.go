@@ -99,8 +99,9 @@ func (x *Header) GetRefusal() *v1.WriteError {
 
 // TenantCommand is one log entry of a tenant shard.
 type TenantCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cluster's feature version at the proposer. It raises the shard's, which selects the semantics.
+	FeatureVersion uint32 `protobuf:"varint,1,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// Independent writes, applied in order.
 	Writes        []*Write     `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	HostBarrier   *HostBarrier `protobuf:"bytes,3,opt,name=host_barrier,json=hostBarrier,proto3" json:"host_barrier,omitempty"`
@@ -138,9 +139,9 @@ func (*TenantCommand) Descriptor() ([]byte, []int) {
 	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *TenantCommand) GetFormatVersion() uint32 {
+func (x *TenantCommand) GetFeatureVersion() uint32 {
 	if x != nil {
-		return x.FormatVersion
+		return x.FeatureVersion
 	}
 	return 0
 }
@@ -294,8 +295,9 @@ func (x *HostBarrier) GetHostId() uint64 {
 
 // SystemCommand is one log entry of the system shard.
 type SystemCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Raises the cluster's feature version. A command may have no other field.
+	FeatureVersion uint32 `protobuf:"varint,1,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// Absent for initial_packet_key.
 	Header *Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
 	// Types that are valid to be assigned to Kind:
@@ -342,9 +344,9 @@ func (*SystemCommand) Descriptor() ([]byte, []int) {
 	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *SystemCommand) GetFormatVersion() uint32 {
+func (x *SystemCommand) GetFeatureVersion() uint32 {
 	if x != nil {
-		return x.FormatVersion
+		return x.FeatureVersion
 	}
 	return 0
 }
@@ -839,9 +841,10 @@ func (x *SnapshotChunk) GetTokens() []*v1.Token {
 }
 
 type SnapshotHeader struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	RequestClock  *RequestClock          `protobuf:"bytes,2,opt,name=request_clock,json=requestClock,proto3" json:"request_clock,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest feature version of an applied entry, and at least 1.
+	FeatureVersion uint32        `protobuf:"varint,1,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	RequestClock   *RequestClock `protobuf:"bytes,2,opt,name=request_clock,json=requestClock,proto3" json:"request_clock,omitempty"`
 	// Tenant shards: the highest registry_index of a saved write, and of a HostBarrier.
 	RequiredRegistryIndex uint64 `protobuf:"varint,3,opt,name=required_registry_index,json=requiredRegistryIndex,proto3" json:"required_registry_index,omitempty"`
 	BarrierRegistryIndex  uint64 `protobuf:"varint,4,opt,name=barrier_registry_index,json=barrierRegistryIndex,proto3" json:"barrier_registry_index,omitempty"`
@@ -882,9 +885,9 @@ func (*SnapshotHeader) Descriptor() ([]byte, []int) {
 	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *SnapshotHeader) GetFormatVersion() uint32 {
+func (x *SnapshotHeader) GetFeatureVersion() uint32 {
 	if x != nil {
-		return x.FormatVersion
+		return x.FeatureVersion
 	}
 	return 0
 }
@@ -1170,9 +1173,9 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\x06R\vcontentHash\x12\x19\n" +
 	"\btoken_id\x18\x03 \x01(\x04R\atokenId\x12/\n" +
-	"\arefusal\x18\x04 \x01(\v2\x15.fathom.v1.WriteErrorR\arefusal\"\xab\x01\n" +
-	"\rTenantCommand\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x120\n" +
+	"\arefusal\x18\x04 \x01(\v2\x15.fathom.v1.WriteErrorR\arefusal\"\xad\x01\n" +
+	"\rTenantCommand\x12'\n" +
+	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x120\n" +
 	"\x06writes\x18\x02 \x03(\v2\x18.fathom.command.v1.WriteR\x06writes\x12A\n" +
 	"\fhost_barrier\x18\x03 \x01(\v2\x1e.fathom.command.v1.HostBarrierR\vhostBarrier\"\xa1\x02\n" +
 	"\x05Write\x121\n" +
@@ -1186,9 +1189,9 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
-	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xa7\x04\n" +
-	"\rSystemCommand\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x121\n" +
+	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xa9\x04\n" +
+	"\rSystemCommand\x12'\n" +
+	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12B\n" +
 	"\fenroll_hosts\x18\x03 \x01(\v2\x1d.fathom.v1.EnrollHostsRequestH\x00R\venrollHosts\x12?\n" +
 	"\vupdate_host\x18\x04 \x01(\v2\x1c.fathom.v1.UpdateHostRequestH\x00R\n" +
@@ -1233,9 +1236,9 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x05 \x03(\v2\x1c.fathom.command.v1.DepartureR\n" +
 	"departures\x12(\n" +
-	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xc0\x02\n" +
-	"\x0eSnapshotHeader\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12D\n" +
+	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xc2\x02\n" +
+	"\x0eSnapshotHeader\x12'\n" +
+	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12D\n" +
 	"\rrequest_clock\x18\x02 \x01(\v2\x1f.fathom.command.v1.RequestClockR\frequestClock\x126\n" +
 	"\x17required_registry_index\x18\x03 \x01(\x04R\x15requiredRegistryIndex\x124\n" +
 	"\x16barrier_registry_index\x18\x04 \x01(\x04R\x14barrierRegistryIndex\x12.\n" +

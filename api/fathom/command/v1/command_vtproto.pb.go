@@ -56,7 +56,7 @@ func (m *TenantCommand) CloneVT() *TenantCommand {
 		return (*TenantCommand)(nil)
 	}
 	r := new(TenantCommand)
-	r.FormatVersion = m.FormatVersion
+	r.FeatureVersion = m.FeatureVersion
 	r.HostBarrier = m.HostBarrier.CloneVT()
 	if rhs := m.Writes; rhs != nil {
 		tmpContainer := make([]*Write, len(rhs))
@@ -130,7 +130,7 @@ func (m *SystemCommand) CloneVT() *SystemCommand {
 		return (*SystemCommand)(nil)
 	}
 	r := new(SystemCommand)
-	r.FormatVersion = m.FormatVersion
+	r.FeatureVersion = m.FeatureVersion
 	r.Header = m.Header.CloneVT()
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isSystemCommand_Kind }).CloneVT()
@@ -402,7 +402,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 		return (*SnapshotHeader)(nil)
 	}
 	r := new(SnapshotHeader)
-	r.FormatVersion = m.FormatVersion
+	r.FeatureVersion = m.FeatureVersion
 	r.RequestClock = m.RequestClock.CloneVT()
 	r.RequiredRegistryIndex = m.RequiredRegistryIndex
 	r.BarrierRegistryIndex = m.BarrierRegistryIndex
@@ -544,7 +544,7 @@ func (this *TenantCommand) EqualVT(that *TenantCommand) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.FormatVersion != that.FormatVersion {
+	if this.FeatureVersion != that.FeatureVersion {
 		return false
 	}
 	if len(this.Writes) != len(that.Writes) {
@@ -657,7 +657,7 @@ func (this *SystemCommand) EqualVT(that *SystemCommand) bool {
 			return false
 		}
 	}
-	if this.FormatVersion != that.FormatVersion {
+	if this.FeatureVersion != that.FeatureVersion {
 		return false
 	}
 	if !this.Header.EqualVT(that.Header) {
@@ -1074,7 +1074,7 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.FormatVersion != that.FormatVersion {
+	if this.FeatureVersion != that.FeatureVersion {
 		return false
 	}
 	if !this.RequestClock.EqualVT(that.RequestClock) {
@@ -1324,8 +1324,8 @@ func (m *TenantCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if m.FormatVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1501,8 +1501,8 @@ func (m *SystemCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.FormatVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2168,8 +2168,8 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.FormatVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -2405,8 +2405,8 @@ func (m *TenantCommand) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.FormatVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	if len(m.Writes) > 0 {
 		for _, e := range m.Writes {
@@ -2476,8 +2476,8 @@ func (m *SystemCommand) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.FormatVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	if m.Header != nil {
 		l = m.Header.SizeVT()
@@ -2779,8 +2779,8 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.FormatVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	if m.RequestClock != nil {
 		l = m.RequestClock.SizeVT()
@@ -3083,9 +3083,9 @@ func (m *TenantCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
 			}
-			m.FormatVersion = 0
+			m.FeatureVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3095,7 +3095,7 @@ func (m *TenantCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FormatVersion |= uint32(b&0x7F) << shift
+				m.FeatureVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3608,9 +3608,9 @@ func (m *SystemCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
 			}
-			m.FormatVersion = 0
+			m.FeatureVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3620,7 +3620,7 @@ func (m *SystemCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FormatVersion |= uint32(b&0x7F) << shift
+				m.FeatureVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5056,9 +5056,9 @@ func (m *SnapshotHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
 			}
-			m.FormatVersion = 0
+			m.FeatureVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5068,7 +5068,7 @@ func (m *SnapshotHeader) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FormatVersion |= uint32(b&0x7F) << shift
+				m.FeatureVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -152,9 +152,11 @@ type MemberInfo struct {
 	// A frontend's connected hosts.
 	SessionCount uint32 `protobuf:"varint,6,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	// The failure domain of the process; empty if the operator named none.
-	Zone          string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Zone string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The highest cluster feature version that the build supports; 0 stands for 1.
+	FeatureVersion uint32 `protobuf:"varint,15,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberInfo) Reset() {
@@ -234,6 +236,13 @@ func (x *MemberInfo) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *MemberInfo) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
 }
 
 type Member struct {
@@ -547,7 +556,7 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x1bfathom/feed/v1/member.proto\x12\x0efathom.feed.v1\";\n" +
 	"\tPositions\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xd2\x01\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xfb\x01\n" +
 	"\n" +
 	"MemberInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
@@ -557,7 +566,8 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"isDraining\x12\x12\n" +
 	"\x04load\x18\x05 \x01(\x02R\x04load\x12#\n" +
 	"\rsession_count\x18\x06 \x01(\rR\fsessionCount\x12\x12\n" +
-	"\x04zone\x18\a \x01(\tR\x04zone\"\x7f\n" +
+	"\x04zone\x18\a \x01(\tR\x04zone\x12'\n" +
+	"\x0ffeature_version\x18\x0f \x01(\rR\x0efeatureVersion\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04info\x18\x02 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x121\n" +

@@ -55,6 +55,7 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.Load = m.Load
 	r.SessionCount = m.SessionCount
 	r.Zone = m.Zone
+	r.FeatureVersion = m.FeatureVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -238,6 +239,9 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.Zone != that.Zone {
+		return false
+	}
+	if this.FeatureVersion != that.FeatureVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -496,6 +500,11 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FeatureVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.Zone) > 0 {
 		i -= len(m.Zone)
@@ -892,6 +901,9 @@ func (m *MemberInfo) SizeVT() (n int) {
 	l = len(m.Zone)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FeatureVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1366,6 +1378,25 @@ func (m *MemberInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Zone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)
+			}
+			m.FeatureVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

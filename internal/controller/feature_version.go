@@ -1,0 +1,70 @@
+package controller
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+const (
+	featureCheckInterval = 250 * time.Millisecond
+	// featureRaiseDelay is how long all processes must support a version before the cluster adopts it.
+	// It gives every running frontend and gateway time to connect to a controller that has just started.
+	featureRaiseDelay = 5 * time.Second
+)
+
+// getFeatureVersion returns the version that new log entries get.
+func (s *server) getFeatureVersion() (feature.Version, error) {
+	version := s.system.GetFeatureVersion()
+	if version == feature.Latest {
+		return version, nil
+	}
+	if version == 0 {
+		return 0, newError(connect.CodeUnavailable, "the system shard is not initialized yet")
+	}
+	// A replica that is still replaying its log may not have reached the entry that raised the version.
+	return version, s.checkServing(model.SystemShard)
+}
+
+// listOutdatedProcesses returns the controllers, frontends and gateways that are not known to support feature.Latest.
+func (s *server) listOutdatedProcesses() (names []string) {
+	for _, controller := range s.node.Members() {
+		if decodeMetadata(controller).FeatureVersion < feature.Latest {
+			names = append(names, controller.Name)
+		}
+	}
+	for _, role := range []auth.Role{auth.RoleFrontend, auth.RoleGateway} {
+		for _, member := range s.hub.ListMembers(role) {
+			if feature.Version(member.Info.GetFeatureVersion()) < feature.Latest {
+				names = append(names, member.Identity.Name)
+			}
+		}
+	}
+	return names
+}
+
+// raiseFeatureVersion returns when the cluster has feature.Latest. The system
+// shard's leader proposes that version once every process supports it.
+func (s *server) raiseFeatureVersion(ctx context.Context) {
+	lastBlockedTime := time.Now()
+	for s.system.GetFeatureVersion() < feature.Latest && notify.Sleep(ctx, featureCheckInterval) == nil {
+		if s.checkReadiness() != nil || len(s.listOutdatedProcesses()) > 0 {
+			lastBlockedTime = time.Now()
+		}
+		if time.Since(lastBlockedTime) < featureRaiseDelay || !s.node.ShardStatus(model.SystemShard).IsLeader {
+			continue
+		}
+		command := &commandv1.SystemCommand{FeatureVersion: uint32(feature.Latest)}
+		if _, err := s.propose(ctx, model.SystemShard, mustMarshal(command)); err == nil {
+			slog.Info("raised the cluster's feature version", "feature_version", feature.Latest)
+		}
+	}
+}

@@ -1,0 +1,17 @@
+// Package feature defines the cluster feature version, which selects the
+// semantics of writes: the fields that they may have, their validation and their
+// defaults. Every log entry states its version, so all builds that can apply an
+// entry reach the same state, and the others stop.
+package feature
+
+// Version is a cluster feature version. A cluster's version never decreases.
+type Version uint32
+
+const (
+	// Version1 has the semantics of the first release.
+	Version1 Version = 1
+	// Version2 has the fields, validation rules and defaults that the second release added.
+	Version2 Version = 2
+	// Latest is the highest version that this build supports. A new cluster starts with it.
+	Latest = Version2
+)

@@ -1,0 +1,132 @@
+package feature
+
+import (
+	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// version1FieldCounts has the highest field number that each message of a log entry had in Version1.
+// Every other field needs Version2, so a new field is gated without an entry here.
+var version1FieldCounts = map[protoreflect.FullName]protowire.Number{
+	"fathom.command.v1.CreateToken":        3,
+	"fathom.command.v1.DeleteHost":         3,
+	"fathom.command.v1.Header":             4,
+	"fathom.command.v1.HostBarrier":        2,
+	"fathom.command.v1.PacketKeyStep":      3,
+	"fathom.command.v1.SystemCommand":      9,
+	"fathom.command.v1.TenantCommand":      3,
+	"fathom.command.v1.Write":              5,
+	"fathom.command.v1.Write.HostIdsEntry": 2,
+	"fathom.v1.CreatePort":                 7,
+	"fathom.v1.CreateTenant":               2,
+	"fathom.v1.DeletePort":                 2,
+	"fathom.v1.DeleteResource":             1,
+	"fathom.v1.EnrollHostsRequest":         2,
+	"fathom.v1.FirewallRule":               10,
+	"fathom.v1.HostEnrollment":             3,
+	"fathom.v1.MovePort":                   4,
+	"fathom.v1.Operation":                  16,
+	"fathom.v1.Quota":                      5,
+	"fathom.v1.Route":                      5,
+	"fathom.v1.Subnet":                     5,
+	"fathom.v1.UpdateHostRequest":          5,
+	"fathom.v1.UpdatePort":                 6,
+	"fathom.v1.UpdateRoute":                3,
+	"fathom.v1.UpdateRule":                 2,
+	"fathom.v1.UpdateSubnet":               3,
+	"fathom.v1.UpdateTenant":               1,
+	"fathom.v1.WriteError":                 3,
+	"fathom.v1.WriteRequest":               5,
+}
+
+// DisabledFieldError reports a field that this build knows, but that needs a higher feature version.
+type DisabledFieldError struct {
+	Field           protoreflect.FullName
+	RequiredVersion Version
+	CurrentVersion  Version
+}
+
+func (e *DisabledFieldError) Error() string {
+	return fmt.Sprintf("%s: requires feature version %d; the cluster has version %d "+
+		"until all controllers, frontends and gateways are upgraded", e.Field, e.RequiredVersion, e.CurrentVersion)
+}
+
+// Schema lists the fields of a message type, indexed by field number. It checks
+// an encoding several times faster than reflection checks a decoded message.
+type Schema struct {
+	name   protoreflect.FullName
+	fields []fieldSchema
+}
+
+// fieldSchema is the zero value for an unknown field number.
+type fieldSchema struct {
+	name    protoreflect.FullName
+	version Version
+	nested  *Schema
+}
+
+var schemaByName sync.Map
+
+// GetSchema returns the schema of the type of message, which must not be recursive.
+func GetSchema(message proto.Message) *Schema {
+	descriptor := message.ProtoReflect().Descriptor()
+	schema, found := schemaByName.Load(descriptor.FullName())
+	if !found {
+		schema, _ = schemaByName.LoadOrStore(descriptor.FullName(), compileSchema(descriptor))
+	}
+	return schema.(*Schema)
+}
+
+func compileSchema(descriptor protoreflect.MessageDescriptor) *Schema {
+	schema := &Schema{name: descriptor.FullName()}
+	for index := range descriptor.Fields().Len() {
+		field := descriptor.Fields().Get(index)
+		compiled := fieldSchema{name: field.FullName(), version: Version2}
+		if field.Number() <= version1FieldCounts[schema.name] {
+			compiled.version = Version1
+		}
+		if field.Message() != nil {
+			compiled.nested = compileSchema(field.Message())
+		}
+		for len(schema.fields) <= int(field.Number()) {
+			schema.fields = append(schema.fields, fieldSchema{})
+		}
+		schema.fields[field.Number()] = compiled
+	}
+	return schema
+}
+
+// CheckFields returns an error if encoded is malformed or has a field that this
+// build does not know, and a *DisabledFieldError if it has one that version lacks.
+func (s *Schema) CheckFields(encoded []byte, version Version) error {
+	for len(encoded) > 0 {
+		number, wireType, tagSize := protowire.ConsumeTag(encoded)
+		if tagSize < 0 {
+			return fmt.Errorf("%s: %w", s.name, protowire.ParseError(tagSize))
+		}
+		if int(number) >= len(s.fields) || s.fields[number].version == 0 {
+			return fmt.Errorf("%s: unknown field number %d", s.name, number)
+		}
+		field := &s.fields[number]
+		if field.version > version {
+			return &DisabledFieldError{Field: field.name, RequiredVersion: field.version, CurrentVersion: version}
+		}
+		value := encoded[tagSize:]
+		valueSize := protowire.ConsumeFieldValue(number, wireType, value)
+		if valueSize < 0 {
+			return fmt.Errorf("%s: %w", field.name, protowire.ParseError(valueSize))
+		}
+		if field.nested != nil {
+			content, _ := protowire.ConsumeBytes(value)
+			if err := field.nested.CheckFields(content, version); err != nil {
+				return err
+			}
+		}
+		encoded = value[valueSize:]
+	}
+	return nil
+}
