@@ -615,11 +615,11 @@ func (x *HostRequest) GetHostId() uint64 {
 	return 0
 }
 
-// HostResponse is a frontend's view of a host. Of several with known set, the
-// controller takes the one with the smallest last_contact_age_ms.
+// HostResponse is a frontend's view of a host. A frontend cannot tell that a host has abandoned
+// its session, so the controller uses is_confirmed and history_ms to find the host's latest one.
 type HostResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if the host has had no session here lately; nothing else is set then.
+	// False if the host has had no session here lately; only history_ms is set then.
 	Known     bool `protobuf:"varint,1,opt,name=known,proto3" json:"known,omitempty"`
 	Connected bool `protobuf:"varint,2,opt,name=connected,proto3" json:"connected,omitempty"`
 	// The time since the host's last frame.
@@ -631,7 +631,11 @@ type HostResponse struct {
 	PacketKeySetVersion uint64         `protobuf:"varint,7,opt,name=packet_key_set_version,json=packetKeySetVersion,proto3" json:"packet_key_set_version,omitempty"`
 	DropCounters        []*DropCounter `protobuf:"bytes,8,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
 	// The size of the slice is port_count + len(flows).
-	PortCount     uint32 `protobuf:"varint,9,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	PortCount uint32 `protobuf:"varint,9,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	// True if the host acknowledged an Update that this session sent after the request arrived.
+	IsConfirmed bool `protobuf:"varint,10,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
+	// The frontend remembers every session that was open within this time.
+	HistoryMs     uint64 `protobuf:"varint,11,opt,name=history_ms,json=historyMs,proto3" json:"history_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +729,20 @@ func (x *HostResponse) GetDropCounters() []*DropCounter {
 func (x *HostResponse) GetPortCount() uint32 {
 	if x != nil {
 		return x.PortCount
+	}
+	return 0
+}
+
+func (x *HostResponse) GetIsConfirmed() bool {
+	if x != nil {
+		return x.IsConfirmed
+	}
+	return false
+}
+
+func (x *HostResponse) GetHistoryMs() uint64 {
+	if x != nil {
+		return x.HistoryMs
 	}
 	return 0
 }
@@ -1332,7 +1350,7 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x19\n" +
 	"\bhost_ids\x18\x03 \x03(\x04R\ahostIds\"&\n" +
 	"\vHostRequest\x12\x17\n" +
-	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\"\x9c\x03\n" +
+	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\"\xde\x03\n" +
 	"\fHostResponse\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\bR\x05known\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12-\n" +
@@ -1343,7 +1361,11 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x16packet_key_set_version\x18\a \x01(\x04R\x13packetKeySetVersion\x12A\n" +
 	"\rdrop_counters\x18\b \x03(\v2\x1c.fathom.query.v1.DropCounterR\fdropCounters\x12\x1d\n" +
 	"\n" +
-	"port_count\x18\t \x01(\rR\tportCount\"{\n" +
+	"port_count\x18\t \x01(\rR\tportCount\x12!\n" +
+	"\fis_confirmed\x18\n" +
+	" \x01(\bR\visConfirmed\x12\x1d\n" +
+	"\n" +
+	"history_ms\x18\v \x01(\x04R\thistoryMs\"{\n" +
 	"\x0eTenantVersions\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
 	"\rslice_version\x18\x02 \x01(\x04R\fsliceVersion\x12'\n" +

@@ -286,6 +286,8 @@ func (m *HostResponse) CloneVT() *HostResponse {
 	r.LastContactAgeMs = m.LastContactAgeMs
 	r.PacketKeySetVersion = m.PacketKeySetVersion
 	r.PortCount = m.PortCount
+	r.IsConfirmed = m.IsConfirmed
+	r.HistoryMs = m.HistoryMs
 	if rhs := m.Tenants; rhs != nil {
 		tmpContainer := make([]*TenantVersions, len(rhs))
 		for k, v := range rhs {
@@ -1092,6 +1094,12 @@ func (this *HostResponse) EqualVT(that *HostResponse) bool {
 		}
 	}
 	if this.PortCount != that.PortCount {
+		return false
+	}
+	if this.IsConfirmed != that.IsConfirmed {
+		return false
+	}
+	if this.HistoryMs != that.HistoryMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2048,6 +2056,21 @@ func (m *HostResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryMs))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.IsConfirmed {
+		i--
+		if m.IsConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.PortCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PortCount))
 		i--
@@ -2961,6 +2984,12 @@ func (m *HostResponse) SizeVT() (n int) {
 	}
 	if m.PortCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PortCount))
+	}
+	if m.IsConfirmed {
+		n += 2
+	}
+	if m.HistoryMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4857,6 +4886,45 @@ func (m *HostResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PortCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmed = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryMs", wireType)
+			}
+			m.HistoryMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
