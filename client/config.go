@@ -1,19 +1,16 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
 	"fathom.example/fathom/internal/base/durable"
+	"fathom.example/fathom/internal/base/yamlfile"
 )
 
 // Environment variables that LoadConfig reads.
@@ -62,14 +59,12 @@ func LoadConfig(path string) (Config, error) {
 	if path == "" {
 		return Config{}, fmt.Errorf("no client configuration: set %s to the path of client.yaml", ConfigVariable)
 	}
-	data, err := os.ReadFile(path)
-	if err != nil {
+	var file configFile
+	format := yamlfile.Format{Version: configFormatVersion, MaxSize: 1 << 20}
+	if err := format.DecodeFile(path, &file); err != nil {
 		return Config{}, fmt.Errorf("read client configuration: %w", err)
 	}
-	config, err := decodeConfig(data)
-	if err != nil {
-		return Config{}, fmt.Errorf("%s: %w", path, err)
-	}
+	config := file.Config
 	config.Token = strings.TrimSpace(cmp.Or(os.Getenv(TokenVariable), config.Token))
 	if err := config.validate(); err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
@@ -77,23 +72,9 @@ func LoadConfig(path string) (Config, error) {
 	return config, nil
 }
 
-func decodeConfig(data []byte) (Config, error) {
-	file := configFile{FormatVersion: 1}
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	decoder.KnownFields(true)
-	// The version is checked first, because a later version may have unknown fields.
-	switch err := decoder.Decode(&file); {
-	case file.FormatVersion != configFormatVersion:
-		return Config{}, fmt.Errorf("format_version %d: expected %d", file.FormatVersion, configFormatVersion)
-	case err != nil && !errors.Is(err, io.EOF):
-		return Config{}, err
-	}
-	return file.Config, nil
-}
-
 // Save writes the configuration to a file that only its owner can read.
 func (c Config) Save(path string) error {
-	data, err := yaml.Marshal(configFile{configFormatVersion, c})
+	data, err := yamlfile.Encode(configFile{configFormatVersion, c})
 	if err != nil {
 		return err
 	}

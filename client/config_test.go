@@ -41,7 +41,7 @@ func TestSavedConfigHasAFormatVersion(t *testing.T) {
 func TestLoadConfigNamesTheInvalidField(t *testing.T) {
 	t.Setenv(TokenVariable, "")
 	for text, expected := range map[string]string{
-		"":                                  "endpoints: at least one",
+		"":                                  "the file is empty",
 		"token: t":                          "endpoints: at least one",
 		"{endpoints: [host], token: t}":     `endpoints[0] "host"`,
 		"endpoints: ['h:1']":                "token: required",

@@ -1,17 +1,14 @@
 package agent
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 
-	"go.yaml.in/yaml/v3"
-
 	"fathom.example/fathom/internal/base/durable"
+	"fathom.example/fathom/internal/base/yamlfile"
 )
 
 // AddressesFileName is the file in a host's credentials directory that holds the defaults of its Addresses.
@@ -33,7 +30,7 @@ type addressesFile struct {
 
 // Save writes AddressesFileName in directory.
 func (a *Addresses) Save(directory string) error {
-	content, err := yaml.Marshal(addressesFile{addressesFormatVersion, *a})
+	content, err := yamlfile.Encode(addressesFile{addressesFormatVersion, *a})
 	if err != nil {
 		return err
 	}
@@ -43,8 +40,9 @@ func (a *Addresses) Save(directory string) error {
 // LoadDefaults fills the unset fields from AddressesFileName in directory, and validates the result.
 func (a *Addresses) LoadDefaults(directory string) error {
 	if !a.UnderlayAddress.IsValid() || len(a.Frontends) == 0 {
-		saved, err := readAddressesFile(filepath.Join(directory, AddressesFileName))
-		if err != nil {
+		var saved addressesFile
+		format := yamlfile.Format{Version: addressesFormatVersion, MaxSize: 1 << 20}
+		if err := format.DecodeFile(filepath.Join(directory, AddressesFileName), &saved); err != nil {
 			return fmt.Errorf("read the defaults of underlay-address and frontends: %w", err)
 		}
 		a.UnderlayAddress = cmp.Or(a.UnderlayAddress, saved.UnderlayAddress)
@@ -64,20 +62,4 @@ func (a *Addresses) LoadDefaults(directory string) error {
 		return fmt.Errorf("underlay-address %q: expected the IP:PORT with which the host was enrolled", a.UnderlayAddress)
 	}
 	return nil
-}
-
-func readAddressesFile(path string) (file addressesFile, err error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return file, err
-	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(&file); err != nil {
-		return file, fmt.Errorf("%s: %w", path, err)
-	}
-	if file.FormatVersion != addressesFormatVersion {
-		return file, fmt.Errorf("%s: format_version %d: expected %d", path, file.FormatVersion, addressesFormatVersion)
-	}
-	return file, nil
 }

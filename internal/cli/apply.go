@@ -32,6 +32,7 @@ const (
 type tenantReader struct {
 	writer
 	ignoresConcurrentWrites bool
+	isForced                bool
 }
 
 func (r *tenantReader) addIgnoreWritesFlag() {
@@ -122,6 +123,7 @@ func newApplyCommand() *cobra.Command {
 		"a section are deleted; a missing section is left alone. If nothing differs, nothing\n" +
 		"is written. --dry-run shows the difference."
 	r.flags.StringVarP(&path, "file", "f", "", "`path` of the file, or - for standard input")
+	r.flags.BoolVar(&r.isForced, "force", false, "delete or move bound ports, and overwrite changes made since the export")
 	requireFlags(command, "file")
 	r.addWriteFlags()
 	r.addIgnoreWritesFlag()
@@ -156,6 +158,9 @@ func (r *tenantReader) applyManifest(ctx context.Context, desired *manifest.Mani
 		tenant, current = &fathomv1.Tenant{}, nil
 	}
 	plan, err := manifest.ComputePlan(current, desired)
+	if err == nil && !r.isForced {
+		err = plan.CheckConflicts(current, desired)
+	}
 	if err != nil {
 		return newNotSavedError(err)
 	}

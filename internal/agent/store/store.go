@@ -55,6 +55,9 @@ type Store struct {
 // opened read-only: Load works, and Err returns the disk's error.
 func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Store, error) {
 	path := filepath.Join(directory, databaseName)
+	if err := pebblefs.CheckFormat(filesystem, path); err != nil {
+		return nil, err
+	}
 	store, err := openDatabase(filesystem, path, logger, nil)
 	var errno syscall.Errno
 	isCorrupt := pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno) && !errors.Is(err, errLocked)

@@ -84,6 +84,40 @@ func TestApplyConverges(t *testing.T) {
 	}, applyText(t, shard, "{tenant: acme, subnets: [{name: other, prefix: 192.168.0.0/24}], ports: [{name: web, addresses: 192.168.0.2}]}"))
 }
 
+func TestApplyDoesNotUndoOtherWriters(t *testing.T) {
+	sample := readSample(t)
+	checkConflicts := func(shard *catalog.Shard, text string) error {
+		current := exportTenant(t, shard)
+		desired := mustParse(t, strings.Replace(text, "2200-2299", "2300", 1))
+		plan, err := ComputePlan(current, desired)
+		require.NoError(t, err)
+		return plan.CheckConflicts(current, desired)
+	}
+	for _, test := range []struct {
+		original, replacement, expected string
+		endsBinding                     bool
+	}{
+		{original: "host-2", replacement: "host-1", expected: "update port db host: host-1 -> host-2", endsBinding: true},
+		{original: "\nports:", replacement: "\nports:\n  - {name: new, host: host-1}", expected: "delete port new", endsBinding: true},
+		{original: "tags: [db]", replacement: "tags: [quarantined]", expected: "update port db tags"},
+		{original: "name: no-ssh", replacement: "name: renamed", expected: "delete rule renamed"},
+	} {
+		shard := catalog.NewShard(1)
+		applyText(t, shard, sample)
+		var exported strings.Builder
+		require.NoError(t, exportTenant(t, shard).WriteYAML(&exported))
+		require.NoError(t, checkConflicts(shard, strings.Replace(exported.String(), "host-2", "host-1", 1)))
+
+		applyText(t, shard, strings.Replace(sample, test.original, test.replacement, 1))
+		require.ErrorContains(t, checkConflicts(shard, exported.String()), test.expected)
+		if test.endsBinding {
+			require.ErrorContains(t, checkConflicts(shard, sample), test.expected)
+		} else {
+			require.NoError(t, checkConflicts(shard, sample))
+		}
+	}
+}
+
 func TestExportRoundTrips(t *testing.T) {
 	for _, text := range []string{readSample(t), "{tenant: acme, rules: []}",
 		`{tenant: acme, subnets: [{name: "007", prefix: 10.0.0.0/8}], ports: [{name: "null", host: host-1, tags: ["true", "1e3"]}]}`} {
@@ -109,6 +143,7 @@ func TestOrdinarySpellingsGiveTheSameManifest(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(sample)
 	require.NoError(t, err)
 	for _, text := range []string{
+		strings.Replace(sample, "[22, 2200-2299]", "22,2200-2299", 1),
 		utf16, "\ufeff" + strings.ReplaceAll(sample, "\n", " \r\n"), "---\n" + sample + "---\n# end\n",
 		strings.NewReplacer("tcp", "TCP", "ingress", "Ingress", "fd00::", "FD00:0::", "[web]", `" web "`, ": 100", `: "100"`).Replace(sample),
 	} {
@@ -120,24 +155,30 @@ func TestAmbiguousInputIsRefused(t *testing.T) {
 	sample := readSample(t)
 	replace := func(old, replacement string) string { return strings.Replace(sample, old, replacement, 1) }
 	for message, text := range map[string]string{
-		"the file is empty":                 "# nothing\n",
-		`tenant "": is required`:            "rules: []",
-		`format_version "2"`:                "format_version: 2\n" + sample,
-		"line 1 has a Markdown code fence":  "```yaml\n" + sample,
-		"line 3 has a tab":                  "tenant: acme\nrules:\n\t- name: r\n",
-		"line 1 has a no-break space":       "tenant:\u00a0acme\nrules: []\n",
-		"a second document":                 sample + "---\n" + sample,
-		`"rules" already defined`:           sample + "rules: []\n",
-		`line 2: rules "": has no value`:    "tenant: acme\nrules:\n",
-		`remote_prefixes "~": has no value`: replace("[10.0.0.0/8]", "[~]"),
-		"field target_tag not found":        replace("target_tags", "target_tag"),
-		`value "0100"`:                      replace(": 100", ": 0100"),
-		`rules[1].ports "022"`:              replace("[22,", "[022,"),
-		`subnets[0].prefix "10.0.0.5/16"`:   replace("10.0.0.0/16", "10.0.0.5/16"),
-		`ports[1].addresses "010.0.0.2"`:    replace("[10.0.0.2]", "[010.0.0.2]"),
-		`ports[2].name "db": is listed`:     replace("name: web", "name: db"),
-		`routes[0].next_hop "old": is not`:  replace("next_hop: nat", "next_hop: old"),
-		"one atomic write has at most 1000": "tenant: acme\nports:\n" + listPorts(catalog.MaxOperationsPerWrite),
+		"the file is empty":                    "# nothing\n",
+		`tenant "": is required`:               "rules: []",
+		"format_version 2":                     "format_version: 2\n" + sample,
+		"line 1 has a Markdown code fence":     "```yaml\n" + sample,
+		"line 3 has a tab":                     "tenant: acme\nrules:\n\t- name: r\n",
+		"line 1 has a no-break space":          "tenant:\u00a0acme\nrules: []\n",
+		"a second document":                    sample + "---\n" + sample,
+		"rules: is already defined":            sample + "rules: []\n",
+		`line 2: rules "": has no value`:       "tenant: acme\nrules:\n",
+		`remote_prefixes[0] "~": has no value`: replace("[10.0.0.0/8]", "[~]"),
+		"target_tag: unknown field":            replace("target_tags", "target_tag"),
+		`rules[1].protocol "!tcp"`:             replace(": tcp", ": !tcp"),
+		`rules[1].remote_prefixes "[]"`:        replace("[10.0.0.0/8]", "[]"),
+		`rules[1].ports "[]"`:                  replace("[22, 2200-2299]", "[]"),
+		`rules[1].target_tags "[]"`:            replace("target_tags: [web]", "target_tags: []"),
+		`rules[1].remote_tags "[]"`:            replace("target_tags: [web]", "remote_tags: []"),
+		`rules[1].remote_prefixes ""`:          replace("[10.0.0.0/8]", `""`),
+		`priority "0100": must be a decimal`:   replace(": 100", ": 0100"),
+		`rules[1].ports "022"`:                 replace("[22,", "[022,"),
+		`subnets[0].prefix "10.0.0.5/16"`:      replace("10.0.0.0/16", "10.0.0.5/16"),
+		`ports[1].addresses "010.0.0.2"`:       replace("[10.0.0.2]", "[010.0.0.2]"),
+		`ports[2].name "db": is listed`:        replace("name: web", "name: db"),
+		`routes[0].next_hop "old": is not`:     replace("next_hop: nat", "next_hop: old"),
+		"one atomic write has at most 1000":    "tenant: acme\nports:\n" + listPorts(catalog.MaxOperationsPerWrite),
 	} {
 		manifest, err := Parse(strings.NewReader(text))
 		if err == nil {

@@ -60,11 +60,26 @@ func (r Route) normalize() (Route, error) {
 }
 
 func (r Rule) normalize() (Rule, error) {
+	if err := r.checkEmptyMatches(); err != nil {
+		return r, err
+	}
 	message, err := catalog.NormalizeRule(r.toMessage())
 	if err != nil {
 		return r, err
 	}
 	return convertRule(message), nil
+}
+
+// checkEmptyMatches refuses an explicitly empty match list. It reads as "match nothing", but would match everything.
+func (r Rule) checkEmptyMatches() error {
+	fields := []string{"ports", "remote_prefixes", "remote_tags", "target_tags"}
+	for index, list := range []stringList{r.Ports, r.RemotePrefixes, r.RemoteTags, r.TargetTags} {
+		if list != nil && len(list) == 0 {
+			return fmt.Errorf(`%s "[]": an empty list is ambiguous; remove the rule to match nothing, `+
+				"or remove the field to drop this condition", fields[index])
+		}
+	}
+	return nil
 }
 
 func (p Port) normalize() (_ Port, err error) {
@@ -116,8 +131,10 @@ func convertEach[From, To any](elements []From, convert func(From) To) []To {
 
 // FromResources returns the manifest, with every section, of resources read from the API.
 func FromResources(tenant string, subnets []*fathomv1.Subnet, ports []*fathomv1.Port, rules []*fathomv1.FirewallRule, routes []*fathomv1.Route) *Manifest {
-	return &Manifest{
-		FormatVersion: FormatVersion, Tenant: tenant,
+	manifest := &Manifest{
+		portGenerations: map[string]uint32{},
+		isPortBound:     map[string]bool{},
+		FormatVersion:   FormatVersion, Tenant: tenant,
 		Subnets: new(convertEach(subnets, func(s *fathomv1.Subnet) Subnet { return Subnet{s.Name, s.Prefix} })),
 		Ports: new(convertEach(ports, func(p *fathomv1.Port) Port {
 			return Port{p.Name, p.Host, p.Addresses, p.Mac, p.Tags, p.IpForwarding}
@@ -125,4 +142,12 @@ func FromResources(tenant string, subnets []*fathomv1.Subnet, ports []*fathomv1.
 		Rules:  new(convertEach(rules, convertRule)),
 		Routes: new(convertEach(routes, func(r *fathomv1.Route) Route { return Route{r.Name, r.Prefix, r.NextHop} })),
 	}
+	// A tenant's token sees no hosts, so for it every port that was ever bound counts as bound.
+	showsHosts := slices.ContainsFunc(ports, func(port *fathomv1.Port) bool { return port.Host != "" })
+	for _, port := range ports {
+		manifest.portGenerations[port.Name] = port.Generation
+		manifest.isPortBound[port.Name] = port.Host != "" || !showsHosts && port.Generation > 0
+	}
+	manifest.Exported = manifest.computeFingerprints()
+	return manifest
 }

@@ -37,7 +37,7 @@ var (
 	// ErrCorrupt means that stored data is damaged or incomplete.
 	ErrCorrupt = errors.New("corrupt data")
 	// ErrUnsupportedFormat means that another release wrote the directory.
-	ErrUnsupportedFormat = errors.New("unsupported format version")
+	ErrUnsupportedFormat = pebblefs.ErrUnsupportedFormat
 
 	checksumTable = crc32.MakeTable(crc32.Castagnoli)
 )

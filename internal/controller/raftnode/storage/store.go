@@ -57,6 +57,9 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 	if err := errors.Join(pebblefs.CreateDirectory(d.fs, store.snapshotPath), pebblefs.CreateDirectory(d.fs, logPath)); err != nil {
 		return nil, err
 	}
+	if err := pebblefs.CheckFormat(d.fs, logPath); err != nil {
+		return nil, err
+	}
 	options := &pebble.Options{
 		FS:                 store.failStop,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
@@ -92,7 +95,8 @@ func (s *Store) classifyReadError(err error) error {
 		return failure
 	}
 	var errno syscall.Errno
-	if errors.Is(err, ErrCorrupt) || errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, ErrUnsupportedFormat) ||
+		errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupt, err)
@@ -168,7 +172,7 @@ func (l *Log) decodeRecord(kind byte, value []byte) error {
 		l.Entries = append(l.Entries, entry)
 		return proto.Unmarshal(value, entry)
 	default:
-		return fmt.Errorf("unknown record kind %q", kind)
+		return fmt.Errorf("%w: unknown record kind %q", ErrUnsupportedFormat, kind)
 	}
 }
 

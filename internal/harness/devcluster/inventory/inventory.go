@@ -3,14 +3,16 @@
 package inventory
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/google/renameio/v2"
-	"go.yaml.in/yaml/v3"
+
+	"fathom.example/fathom/internal/base/yamlfile"
 )
 
 // FileName is the inventory in a cluster directory.
@@ -63,24 +65,21 @@ type Inventory struct {
 
 // Load reads the inventory in directory.
 func Load(directory string) (*Inventory, error) {
-	path := filepath.Join(directory, FileName)
-	content, err := os.ReadFile(path)
-	if err != nil {
+	var inventory Inventory
+	format := yamlfile.Format{Version: formatVersion, MaxSize: 32 << 20}
+	err := format.DecodeFile(filepath.Join(directory, FileName), &inventory)
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("no cluster in directory %q: %w", directory, err)
 	}
-	var inventory Inventory
-	if err := yaml.Unmarshal(content, &inventory); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if inventory.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%s: format_version %d: expected %d", path, inventory.FormatVersion, formatVersion)
+	if err != nil {
+		return nil, err
 	}
 	return &inventory, nil
 }
 
 // Save writes the inventory in directory.
 func (i *Inventory) Save(directory string) error {
-	content, err := yaml.Marshal(i)
+	content, err := yamlfile.Encode(i)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,126 @@
+// Package yamlfile decodes versioned YAML and JSON files strictly: whatever a file says is either used or refused.
+package yamlfile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"reflect"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v4"
+)
+
+// versionField is the top-level key of the format version. A file without it has version 1.
+const versionField = "format_version"
+
+// Format describes one kind of file.
+type Format struct {
+	// Version is the highest format version that is accepted.
+	Version int
+	// MaxSize is the limit on the file in bytes.
+	MaxSize int
+	// RefusesNull makes a key or list element without a value an error.
+	RefusesNull bool
+}
+
+// DecodeFile is Decode for the file at path. Its errors name path.
+func (f Format) DecodeFile(path string, target any) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := f.Decode(file, target); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// Decode stores the only document of input in target, which points to a struct. Omitted fields keep their values.
+func (f Format) Decode(input io.Reader, target any) error {
+	content, err := io.ReadAll(io.LimitReader(input, int64(f.MaxSize)+1))
+	if err != nil {
+		return err
+	}
+	if len(content) > f.MaxSize {
+		return fmt.Errorf("the file is larger than the limit of %d bytes", f.MaxSize)
+	}
+	root, err := parseDocument(content)
+	if err != nil {
+		return err
+	}
+	// The version is checked first, because a later version may have unknown fields.
+	if err := f.checkVersion(root); err != nil {
+		return err
+	}
+	checker := nodeChecker{format: f, isChecked: map[aliasUse]bool{}}
+	if err := checker.checkNode(root, reflect.TypeOf(target), ""); err != nil {
+		return addLikelyCause(err, content)
+	}
+	return root.Load(target, yaml.WithV3Defaults(), yaml.WithKnownFields())
+}
+
+func parseDocument(content []byte) (*yaml.Node, error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	var root *yaml.Node
+	for {
+		var document yaml.Node
+		err := decoder.Decode(&document)
+		switch {
+		case errors.Is(err, io.EOF) && root == nil:
+			return nil, errors.New("the file is empty")
+		case errors.Is(err, io.EOF):
+			return root, nil
+		case err != nil:
+			return nil, addLikelyCause(err, content)
+		case len(document.Content) == 0 || isNull(document.Content[0]):
+		case root != nil:
+			return nil, fmt.Errorf("line %d: a second document; expected one YAML document", document.Line)
+		default:
+			root = document.Content[0]
+		}
+	}
+}
+
+func (f Format) checkVersion(root *yaml.Node) error {
+	for key, value := range iterateEntries(root) {
+		if key.Value != versionField {
+			continue
+		}
+		version, err := strconv.Atoi(strings.TrimSpace(value.Value))
+		if err != nil || version < 1 || version > f.Version {
+			return fmt.Errorf("%s %.100s: expected %d", versionField, value.Value, f.Version)
+		}
+	}
+	return nil
+}
+
+// likelyCauses are common in pasted text. The parser's messages do not name them, and two are invisible.
+var likelyCauses = []struct {
+	pattern     *regexp.Regexp
+	description string
+}{
+	{regexp.MustCompile("(?m)^```"), "a Markdown code fence; remove it"},
+	{regexp.MustCompile(`(?m)^ *\t+[-\w]`), "a tab in its indentation; use spaces"},
+	{regexp.MustCompile(`\x{a0}`), "a no-break space (U+00A0); use an ordinary space"},
+}
+
+func addLikelyCause(err error, content []byte) error {
+	for _, cause := range likelyCauses {
+		if location := cause.pattern.FindIndex(content); location != nil {
+			lineNumber := 1 + bytes.Count(content[:location[0]], []byte("\n"))
+			return fmt.Errorf("%w (line %d has %s)", err, lineNumber, cause.description)
+		}
+	}
+	return err
+}
+
+// Encode returns value as a YAML document that Decode reads.
+func Encode(value any) ([]byte, error) {
+	return yaml.Dump(value, yaml.WithV3Defaults(), yaml.WithIndent(2))
+}
