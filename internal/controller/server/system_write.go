@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -22,7 +22,7 @@ type systemRequest interface {
 
 // writeSystem saves command as the effect of request, and logs who changed target.
 // If refusal is set, it is the result instead, unless request is a retry.
-func (s *server) writeSystem(ctx context.Context, request systemRequest, target string, command *commandv1.SystemCommand, refusal error) (*commandv1.Result, error) {
+func (p *writePipeline) writeSystem(ctx context.Context, request systemRequest, target string, command *commandv1.SystemCommand, refusal error) (*commandv1.Result, error) {
 	requestID, err := normalizeRequestID(request.GetRequestId())
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
@@ -32,7 +32,7 @@ func (s *server) writeSystem(ctx context.Context, request systemRequest, target 
 	if refusal != nil {
 		command.Header.Refusal = newRefusal(refusal)
 	}
-	applied, err := s.proposeToSystem(ctx, command)
+	applied, err := p.proposeToSystem(ctx, command)
 	if err != nil {
 		return nil, err
 	}
@@ -44,8 +44,8 @@ func (s *server) writeSystem(ctx context.Context, request systemRequest, target 
 	return result, nil
 }
 
-func (s *server) proposeToSystem(ctx context.Context, command *commandv1.SystemCommand) (raftnode.Result, error) {
-	version, err := s.getFeatureVersion()
+func (p *writePipeline) proposeToSystem(ctx context.Context, command *commandv1.SystemCommand) (raftnode.Result, error) {
+	version, err := p.shards.getFeatureVersion()
 	if err != nil {
 		return raftnode.Result{}, convertWriteError(newNotSavedError(err))
 	}
@@ -54,11 +54,11 @@ func (s *server) proposeToSystem(ctx context.Context, command *commandv1.SystemC
 	if err := checkFields(command, encoded, version); err != nil {
 		return raftnode.Result{}, convertWriteError(newNotSavedError(err))
 	}
-	return s.propose(ctx, model.SystemShard, encoded)
+	return p.shards.propose(ctx, model.SystemShard, encoded)
 }
 
 // propose saves one command. Its error has an outcome.
-func (s *server) propose(ctx context.Context, shardIndex int, command []byte) (raftnode.Result, error) {
+func (s *Shards) propose(ctx context.Context, shardIndex int, command []byte) (raftnode.Result, error) {
 	if err := s.checkQuorumContact(shardIndex); err != nil {
 		return raftnode.Result{}, convertWriteError(newNotSavedError(err))
 	}

@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"cmp"
@@ -24,7 +24,7 @@ const (
 )
 
 // ListFlows implements DiagnosticService.
-func (s *server) ListFlows(ctx context.Context, request *fathomv1.ListFlowsRequest) (*fathomv1.ListFlowsResponse, error) {
+func (s *diagnosticService) ListFlows(ctx context.Context, request *fathomv1.ListFlowsRequest) (*fathomv1.ListFlowsResponse, error) {
 	limit, err := parseLimit("limit", request.GetLimit())
 	if err != nil {
 		return nil, err
@@ -38,14 +38,14 @@ func (s *server) ListFlows(ctx context.Context, request *fathomv1.ListFlowsReque
 		if !getCaller(ctx).isOperator() {
 			return nil, newError(connect.CodePermissionDenied, "host %.100q: only an operator token may see hosts", request.GetHost())
 		}
-		host, err := s.findHost(request.GetHost())
+		host, err := s.shards.findHost(request.GetHost())
 		if err != nil {
 			return nil, err
 		}
 		filter.HostId = host.ID
 	}
-	answers := slices.Collect(s.queryMembers(ctx, auth.RoleFrontend, &queryv1.Request{Query: &queryv1.Request_Flows{Flows: filter}}))
-	response := &fathomv1.ListFlowsResponse{StalenessMs: s.getStalenessMs(answers...)}
+	answers := slices.Collect(s.members.queryMembers(ctx, auth.RoleFrontend, &queryv1.Request{Query: &queryv1.Request_Flows{Flows: filter}}))
+	response := &fathomv1.ListFlowsResponse{StalenessMs: s.shards.getStalenessMs(answers...)}
 	response.Unresponsive, response.Incomplete = listUnresponsive(getCaller(ctx), answers)
 	var rules []*queryv1.Flow
 	for _, answer := range answers {
@@ -54,7 +54,7 @@ func (s *server) ListFlows(ctx context.Context, request *fathomv1.ListFlowsReque
 	}
 	flows := mergeRules(rules)
 	response.TotalCount -= uint64(len(rules) - len(flows))
-	response.Flows = s.describeFlows(getCaller(ctx), flows[:min(len(flows), limit)])
+	response.Flows = s.shards.describeFlows(getCaller(ctx), flows[:min(len(flows), limit)])
 	return response, nil
 }
 
@@ -79,16 +79,16 @@ func mergeRules(rules []*queryv1.Flow) (flows []*queryv1.Flow) {
 
 // resolveFilter returns the IDs of a tenant and one of its ports, or 0 for an
 // empty name. For a tenant token the tenant defaults to its own.
-func (s *server) resolveFilter(ctx context.Context, tenantName, portName string) (tenantID, portID uint64, err error) {
-	if err := s.checkAllServing(); err != nil {
+func (s *diagnosticService) resolveFilter(ctx context.Context, tenantName, portName string) (tenantID, portID uint64, err error) {
+	if err := s.shards.CheckAllServing(); err != nil {
 		return 0, 0, err
 	}
-	s.refreshIfPossible(ctx)
+	s.shards.refreshIfPossible(ctx)
 	tenantName = cmp.Or(tenantName, getCaller(ctx).GetTenant())
 	if tenantName == "" && portName == "" {
 		return 0, 0, nil
 	}
-	err = s.readTenant(ctx, s.acceptStale, tenantName, func(state machine.TenantState, tenant *model.Tenant) error {
+	err = s.shards.readTenant(ctx, s.shards.acceptStale, tenantName, func(state machine.TenantState, tenant *model.Tenant) error {
 		tenantID = tenant.ID()
 		if portName == "" {
 			return nil
@@ -114,7 +114,7 @@ func listUnresponsive(caller caller, answers []queryAnswer) (names []string, isI
 	return names, len(names) > 0
 }
 
-func (s *server) describeFlows(caller caller, flows []*queryv1.Flow) (described []*fathomv1.Flow) {
+func (s *Shards) describeFlows(caller caller, flows []*queryv1.Flow) (described []*fathomv1.Flow) {
 	for _, flow := range flows {
 		described = append(described, &fathomv1.Flow{
 			Tenant: s.getTenantName(flow.GetTenantId()),
@@ -133,7 +133,7 @@ func decodePrefix(encoded []byte) (prefix netip.Prefix) {
 }
 
 // ListDropCounters implements DiagnosticService.
-func (s *server) ListDropCounters(ctx context.Context, request *fathomv1.ListDropCountersRequest) (*fathomv1.ListDropCountersResponse, error) {
+func (s *diagnosticService) ListDropCounters(ctx context.Context, request *fathomv1.ListDropCountersRequest) (*fathomv1.ListDropCountersResponse, error) {
 	tenantID, _, err := s.resolveFilter(ctx, request.GetTenant(), "")
 	if err != nil {
 		return nil, err
@@ -142,12 +142,12 @@ func (s *server) ListDropCounters(ctx context.Context, request *fathomv1.ListDro
 	var answers []queryAnswer
 	sums := dropSums{}
 	for role, location := range map[auth.Role]string{auth.RoleFrontend: locationHost, auth.RoleGateway: locationGateway} {
-		for answer := range s.queryMembers(ctx, role, query) {
+		for answer := range s.members.queryMembers(ctx, role, query) {
 			answers = append(answers, answer)
 			sums.add(location, answer.response.GetDropCounters().GetCounters())
 		}
 	}
-	response := &fathomv1.ListDropCountersResponse{Counters: s.describeDropCounters(sums), StalenessMs: s.getStalenessMs(answers...)}
+	response := &fathomv1.ListDropCountersResponse{Counters: s.shards.describeDropCounters(sums), StalenessMs: s.shards.getStalenessMs(answers...)}
 	response.Unresponsive, response.Incomplete = listUnresponsive(getCaller(ctx), answers)
 	return response, nil
 }
@@ -168,7 +168,7 @@ func (d dropSums) add(location string, counters []*queryv1.DropCounter) dropSums
 }
 
 // describeDropCounters returns the largest sums, in descending order.
-func (s *server) describeDropCounters(sums dropSums) (counters []*fathomv1.DropCounter) {
+func (s *Shards) describeDropCounters(sums dropSums) (counters []*fathomv1.DropCounter) {
 	keys := slices.SortedFunc(maps.Keys(sums), func(a, b dropKey) int {
 		return cmp.Or(cmp.Compare(sums[b], sums[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason), cmp.Compare(a.location, b.location))
 	})

@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -10,7 +10,8 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/admission"
+	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -31,18 +32,27 @@ type callerKey struct{}
 
 func getCaller(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
 
+// authenticator checks the token of each call, and bounds the calls in progress.
+type authenticator struct {
+	shards        *Shards
+	tokenKey      token.Key
+	metrics       *metrics
+	callLimiter   admission.ConcurrencyLimiter
+	requestBudget requestBudget
+}
+
 // requireToken authenticates and authorizes each call before its body is read.
-func (s *server) requireToken(next http.Handler, errorWriter *connect.ErrorWriter) http.Handler {
+func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.ErrorWriter) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		caller, err := s.admitCall(request)
+		caller, err := a.admitCall(request)
 		if err != nil {
-			s.metrics.rejectedCalls.WithLabelValues(connect.CodeOf(err).String()).Inc()
+			a.metrics.rejectedCalls.WithLabelValues(connect.CodeOf(err).String()).Inc()
 			_ = errorWriter.Write(writer, request, convertWriteError(newNotSavedError(err)))
 			return
 		}
-		defer s.callLimiter.Release(caller.GetTenantId())
+		defer a.callLimiter.Release(caller.GetTenantId())
 		body := &chargedBody{
-			ReadCloser: request.Body, budget: &s.requestBudget, caller: caller,
+			ReadCloser: request.Body, budget: &a.requestBudget, caller: caller,
 			isStream: request.URL.Path == fathomv1connect.NetworkServiceStreamWritesProcedure,
 		}
 		defer func() { body.finishMessage()() }()
@@ -54,9 +64,9 @@ func (s *server) requireToken(next http.Handler, errorWriter *connect.ErrorWrite
 }
 
 // admitCall acquires s.callLimiter unless it returns an error.
-func (s *server) admitCall(request *http.Request) (caller, error) {
+func (a *authenticator) admitCall(request *http.Request) (caller, error) {
 	procedure := request.URL.Path
-	authenticated, err := s.authenticate(request.Context(), procedure, request.Header.Get("Authorization"))
+	authenticated, err := a.authenticate(request.Context(), procedure, request.Header.Get("Authorization"))
 	if err != nil {
 		return caller{}, err
 	}
@@ -69,7 +79,7 @@ func (s *server) admitCall(request *http.Request) (caller, error) {
 			return caller{}, newError(connect.CodePermissionDenied, "%s needs an operator token", procedure)
 		}
 	}
-	if !s.callLimiter.Acquire(authenticated.GetTenantId(), limit) {
+	if !a.callLimiter.Acquire(authenticated.GetTenantId(), limit) {
 		return caller{}, newError(connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit)
 	}
 	return authenticated, nil
@@ -77,9 +87,9 @@ func (s *server) admitCall(request *http.Request) (caller, error) {
 
 func hasService(procedure, service string) bool { return strings.HasPrefix(procedure, "/"+service+"/") }
 
-func (s *server) authenticate(ctx context.Context, procedure, authorization string) (caller, error) {
+func (a *authenticator) authenticate(ctx context.Context, procedure, authorization string) (caller, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
-	tokenID, ok := s.config.Bootstrap.TokenKey.Verify(strings.TrimSpace(secret))
+	tokenID, ok := a.tokenKey.Verify(strings.TrimSpace(secret))
 	if !ok || !strings.EqualFold(scheme, "Bearer") {
 		return caller{}, errInvalidToken
 	}
@@ -88,39 +98,34 @@ func (s *server) authenticate(ctx context.Context, procedure, authorization stri
 	switch {
 	case procedure == fathomv1connect.DiagnosticServiceGetStatusProcedure:
 	case hasService(procedure, fathomv1connect.DiagnosticServiceName), procedure == fathomv1connect.HostServiceGetHostProcedure:
-		err = s.checkServing(model.SystemShard)
+		err = a.shards.checkServing(model.SystemShard)
 	default:
-		err = s.checkQuorumContact(model.SystemShard)
+		err = a.shards.checkQuorumContact(model.SystemShard)
 	}
 	if err != nil {
 		return caller{}, err
 	}
-	if s.findToken(tokenID) == nil {
+	if a.shards.findToken(tokenID) == nil {
 		// The token may be newer than this replica.
-		if err := s.waitForShard(ctx, model.SystemShard); err != nil {
+		if err := a.shards.waitForShard(ctx, model.SystemShard); err != nil {
 			return caller{}, err
 		}
 	}
-	return s.findCaller(tokenID)
+	return a.findCaller(tokenID)
 }
 
 // refreshCaller authenticates the caller of a stream again.
-func (s *server) refreshCaller(previous caller) (caller, error) {
-	if err := s.checkQuorumContact(model.SystemShard); err != nil {
+func (a *authenticator) refreshCaller(previous caller) (caller, error) {
+	if err := a.shards.checkQuorumContact(model.SystemShard); err != nil {
 		return caller{}, err
 	}
-	return s.findCaller(previous.GetId())
+	return a.findCaller(previous.GetId())
 }
 
-func (s *server) findCaller(tokenID uint64) (caller, error) {
-	found := s.findToken(tokenID)
+func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
+	found := a.shards.findToken(tokenID)
 	if found == nil || found.GetRevoked() {
 		return caller{}, errInvalidToken
 	}
 	return caller{found}, nil
-}
-
-func (s *server) findToken(tokenID uint64) (found *fathomv1.Token) {
-	s.system.Read(func(state machine.SystemState) { found = state.Tokens.Find(tokenID) })
-	return found
 }

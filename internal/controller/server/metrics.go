@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"path"
@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/machine"
 )
 
 const metricPrefix = "fathom_controller_"
@@ -23,13 +22,14 @@ var outcomeLabels = map[fathomv1.Outcome]string{
 
 // metrics has no label that a client can choose.
 type metrics struct {
+	factory                            promauto.Factory
 	calls, rejectedCalls, failedWrites *prometheus.CounterVec
 	callDuration                       *prometheus.HistogramVec
 	writeDuration                      prometheus.Histogram
 	operations                         prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer, s *server) *metrics {
+func newMetrics(registerer prometheus.Registerer, s *Shards) *metrics {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registerer))
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 16)
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func() int) {
@@ -37,9 +37,7 @@ func newMetrics(registerer prometheus.Registerer, s *server) *metrics {
 	}
 	addGauge("hosts", "Enrolled hosts.", nil, s.countHosts)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "staleness_seconds", Help: "Time since every shard was known to be current."},
-		func() float64 { return s.getClusterStaleness().Seconds() })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "replica_lag_seconds", Help: "Lag of most frontends or most gateways, which lowers the tenants' rate limits."},
-		func() float64 { return s.getReplicaLag().Seconds() })
+		func() float64 { return s.GetClusterStaleness().Seconds() })
 	for _, tenants := range s.tenantShards[1:] {
 		labels := prometheus.Labels{"shard": strconv.Itoa(tenants.index)}
 		addGauge("tenants", "Tenants in the shard.", labels, func() int {
@@ -50,16 +48,27 @@ func newMetrics(registerer prometheus.Registerer, s *server) *metrics {
 			_, portCount := tenants.countResources()
 			return portCount
 		})
-		addGauge("queued_operations", "Operations that wait to be proposed.", labels, tenants.proposer.getQueuedCost)
 		addGauge("request_log_bytes", "Size of the results retained for retries.", labels, tenants.GetRequestLogSize)
 	}
 	return &metrics{
+		factory:       factory,
 		calls:         factory.NewCounterVec(prometheus.CounterOpts{Name: "calls_total", Help: "Unary API calls."}, []string{"method", "code"}),
 		rejectedCalls: factory.NewCounterVec(prometheus.CounterOpts{Name: "rejected_calls_total", Help: "API calls rejected before their request was read."}, []string{"code"}),
 		failedWrites:  factory.NewCounterVec(prometheus.CounterOpts{Name: "failed_writes_total", Help: "Write attempts that returned an error."}, []string{"outcome", "code"}),
 		callDuration:  factory.NewHistogramVec(prometheus.HistogramOpts{Name: "call_duration_seconds", Help: "Duration of unary API calls.", Buckets: buckets}, []string{"method"}),
 		writeDuration: factory.NewHistogram(prometheus.HistogramOpts{Name: "write_duration_seconds", Help: "Time from the receipt of a successful write to its result.", Buckets: buckets}),
 		operations:    factory.NewCounter(prometheus.CounterOpts{Name: "operations_total", Help: "Operations in the successful writes that this controller received."}),
+	}
+}
+
+func (m *metrics) addWriteGauges(writes *writePipeline) {
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "replica_lag_seconds", Help: "Lag of most frontends or most gateways, which lowers the tenants' rate limits."},
+		func() float64 { return writes.getReplicaLag().Seconds() })
+	for index, proposer := range writes.proposers[1:] {
+		m.factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "queued_operations", Help: "Operations that wait to be proposed.",
+			ConstLabels: prometheus.Labels{"shard": strconv.Itoa(index + 1)},
+		}, func() float64 { return float64(proposer.getQueuedCost()) })
 	}
 }
 
@@ -79,16 +88,4 @@ func (m *metrics) observeWrite(failure *fathomv1.WriteError, operationCount int,
 	}
 	m.writeDuration.Observe(duration.Seconds())
 	m.operations.Add(float64(operationCount))
-}
-
-func (s *server) countHosts() (hostCount int) {
-	s.system.Read(func(state machine.SystemState) { hostCount = state.Registry.Replica().HostCount() })
-	return hostCount
-}
-
-func (t *tenantShard) countResources() (tenantCount, portCount int) {
-	t.Read(func(state machine.TenantState) {
-		tenantCount, portCount = state.Catalog.Replica().TenantCount(), state.Catalog.Replica().PortCount()
-	})
-	return tenantCount, portCount
 }

@@ -1,8 +1,14 @@
-package controller
+package server
 
 import (
 	"context"
+	"crypto/rand"
 	"strings"
+	"time"
+
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/feature"
 
 	"connectrpc.com/connect"
 
@@ -18,15 +24,17 @@ import (
 // maxNamesInError bounds the hosts and gateways that a refusal names.
 const maxNamesInError = 10
 
+const initialKeyRetryInterval = 20 * time.Millisecond
+
 // GetPacketKeyStatus implements ClusterService.
-func (s *server) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.GetPacketKeyStatusRequest) (*fathomv1.PacketKeyStatus, error) {
-	if err := s.waitForShard(ctx, model.SystemShard); err != nil {
+func (s *clusterService) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.GetPacketKeyStatusRequest) (*fathomv1.PacketKeyStatus, error) {
+	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
 	status := &fathomv1.PacketKeyStatus{}
 	blockingHosts := hostSet{}
 	var position raftnode.Position
-	s.system.Read(func(state machine.SystemState) {
+	s.shards.system.Read(func(state machine.SystemState) {
 		keys := state.Registry.Replica().PacketKeys()
 		status.Version, status.SendingKeyId, status.NextStep = keys.GetVersion(), keys.GetSendingKeyId(), machine.GetNextKeyStep(state.Registry)
 		for _, key := range keys.GetKeys() {
@@ -46,15 +54,15 @@ func (s *server) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.GetPacketKe
 		return status, nil
 	}
 	request := &queryv1.Request{Query: &queryv1.Request_PacketKey{PacketKey: &queryv1.PacketKeyRequest{KeySetVersion: status.GetVersion()}}}
-	for answer := range s.queryMembers(ctx, auth.RoleFrontend, request) {
+	for answer := range s.members.queryMembers(ctx, auth.RoleFrontend, request) {
 		blockingHosts.remove(answer.response.GetPacketKey().GetAcknowledgedHostIds()...)
 	}
-	status.BlockingHosts, status.BlockingHostCount = s.listHostNames(getCaller(ctx), blockingHosts), uint32(len(blockingHosts))
+	status.BlockingHosts, status.BlockingHostCount = s.shards.listHostNames(getCaller(ctx), blockingHosts), uint32(len(blockingHosts))
 	// A gateway that is cut off from the controllers may still forward packets, so it blocks too.
 	gatewayContext, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	var err error
-	status.BlockingGateways, err = s.hub.WaitForGateways(gatewayContext, model.SystemShard, position.Epoch, position.Index)
+	status.BlockingGateways, err = s.members.hub.WaitForGateways(gatewayContext, model.SystemShard, position.Epoch, position.Index)
 	if err != nil && len(status.GetBlockingGateways()) == 0 {
 		// Hosts keep their last pool, which this controller may not know, until a gateway connects.
 		status.BlockingGateways = []string{"(no gateway is connected)"}
@@ -63,7 +71,7 @@ func (s *server) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.GetPacketKe
 }
 
 // AdvancePacketKeyRotation implements ClusterService.
-func (s *server) AdvancePacketKeyRotation(ctx context.Context, request *fathomv1.AdvancePacketKeyRotationRequest) (*fathomv1.AdvancePacketKeyRotationResponse, error) {
+func (s *clusterService) AdvancePacketKeyRotation(ctx context.Context, request *fathomv1.AdvancePacketKeyRotationRequest) (*fathomv1.AdvancePacketKeyRotationResponse, error) {
 	status, err := s.GetPacketKeyStatus(ctx, nil)
 	if err != nil {
 		return nil, err
@@ -79,6 +87,30 @@ func (s *server) AdvancePacketKeyRotation(ctx context.Context, request *fathomv1
 	case step.GetStep() == machine.KeyStepAdd:
 		step.Secret = newPacketKeySecret()
 	}
-	result, err := s.writeSystem(ctx, request, status.GetNextStep(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_PacketKeyStep{PacketKeyStep: step}}, refusal)
+	result, err := s.writes.writeSystem(ctx, request, status.GetNextStep(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_PacketKeyStep{PacketKeyStep: step}}, refusal)
 	return result.GetPacketKey(), err
+}
+
+// createInitialPacketKey gives a new cluster its key and its feature version.
+// Every controller may propose a key; the first in the log wins.
+func (s *Shards) createInitialPacketKey(ctx context.Context) {
+	for notify.Sleep(ctx, initialKeyRetryInterval) == nil {
+		if s.checkQuorumContact(model.SystemShard) != nil {
+			continue
+		}
+		if s.hasPacketKey() {
+			return
+		}
+		// A failure is retried by the loop.
+		_, _ = s.propose(ctx, model.SystemShard, mustMarshal(&commandv1.SystemCommand{
+			FeatureVersion: uint32(feature.Latest),
+			Kind:           &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: newPacketKeySecret()},
+		}))
+	}
+}
+
+func newPacketKeySecret() []byte {
+	secret := make([]byte, catalog.PacketKeyLength)
+	rand.Read(secret)
+	return secret
 }

@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -107,11 +107,11 @@ func (p *proposer) getQueuedCost() int {
 
 // runProposers proposes the queued writes of all shards together, so that they share
 // packets and fsyncs, until ctx ends. A write that follows an idle interval does not wait.
-func (s *server) runProposers(ctx context.Context) {
+func (p *writePipeline) runProposers(ctx context.Context) {
 	var sends []func()
-	_ = s.hasQueuedWrites.RunCoalesced(ctx, proposalInterval, quorumCheckInterval, func() error {
-		for _, tenants := range s.tenantShards[1:] {
-			sends = tenants.proposer.prepareProposals(sends)
+	_ = p.hasQueuedWrites.RunCoalesced(ctx, proposalInterval, quorumCheckInterval, func() error {
+		for _, proposer := range p.proposers[1:] {
+			sends = proposer.prepareProposals(sends)
 		}
 		for _, send := range sends {
 			send()
@@ -119,8 +119,8 @@ func (s *server) runProposers(ctx context.Context) {
 		sends = slices.Delete(sends, 0, len(sends))
 		return nil
 	})
-	for _, tenants := range s.tenantShards[1:] {
-		tenants.proposer.failAll(errStopping, true)
+	for _, proposer := range p.proposers[1:] {
+		proposer.failAll(errStopping, true)
 	}
 }
 

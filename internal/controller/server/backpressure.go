@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -13,16 +13,16 @@ import (
 const lagCheckInterval = 50 * time.Millisecond
 
 // watchReplicaLag keeps the rate limiter's view of the frontends and gateways current until ctx ends.
-func (s *server) watchReplicaLag(ctx context.Context) {
+func (p *writePipeline) watchReplicaLag(ctx context.Context) {
 	for notify.Sleep(ctx, lagCheckInterval) == nil {
-		s.rateLimiter.SetReplicaLag(s.getReplicaLag())
+		p.rateLimiter.SetReplicaLag(p.getReplicaLag())
 	}
 }
 
 // getReplicaLag returns the lag that most frontends, or most gateways, have reached.
-func (s *server) getReplicaLag() time.Duration {
+func (p *writePipeline) getReplicaLag() time.Duration {
 	now := time.Now()
-	return max(computeMajorityLag(s.hub.ListMembers(auth.RoleFrontend), now), computeMajorityLag(s.hub.ListMembers(auth.RoleGateway), now))
+	return max(computeMajorityLag(p.members.hub.ListMembers(auth.RoleFrontend), now), computeMajorityLag(p.members.hub.ListMembers(auth.RoleGateway), now))
 }
 
 // computeMajorityLag uses each responsive member's lag at its last report, because

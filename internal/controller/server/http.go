@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 )
 
 // serveAPI serves Connect, gRPC and reflection on one TLS listener until ctx ends.
-func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
+func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(apicodec.Limited{Codec: apicodec.Binary{}}),
 		connect.WithCodec(apicodec.Limited{Codec: apicodec.JSON("json")}),
@@ -28,12 +28,12 @@ func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 	)
 	mux := http.NewServeMux()
 	addService := func(path string, handler http.Handler) {
-		mux.Handle(path, s.requireToken(handler, connect.NewErrorWriter(options)))
+		mux.Handle(path, s.authenticator.requireToken(handler, connect.NewErrorWriter(options)))
 	}
-	addService(fathomv1connect.NewNetworkServiceHandler(s, options))
-	addService(fathomv1connect.NewHostServiceHandler(s, options))
-	addService(fathomv1connect.NewClusterServiceHandler(s, options))
-	addService(fathomv1connect.NewDiagnosticServiceHandler(s, options))
+	addService(fathomv1connect.NewNetworkServiceHandler(s.network, options))
+	addService(fathomv1connect.NewHostServiceHandler(s.hosts, options))
+	addService(fathomv1connect.NewClusterServiceHandler(s.cluster, options))
+	addService(fathomv1connect.NewDiagnosticServiceHandler(s.diagnostics, options))
 	reflector := grpcreflect.NewStaticReflector(fathomv1connect.NetworkServiceName, fathomv1connect.HostServiceName,
 		fathomv1connect.ClusterServiceName, fathomv1connect.DiagnosticServiceName)
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithReadMaxBytes(4096)))
@@ -66,7 +66,7 @@ func (s *server) serveAPI(ctx context.Context, listener net.Listener) error {
 //
 // The error of a call that changes state is marked as not saved unless it has an
 // outcome, so a handler must set one on every error that follows a proposal.
-func (s *server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
+func (s *Server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		startTime := time.Now()
 		if _, err = encodeRequest(request.Any().(generatedMessage)); err == nil {

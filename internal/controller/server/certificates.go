@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -21,7 +21,7 @@ import (
 const maxCertificateAddresses = 16
 
 // IssueCertificate implements ClusterService.
-func (s *server) IssueCertificate(ctx context.Context, request *fathomv1.IssueCertificateRequest) (*fathomv1.IssueCertificateResponse, error) {
+func (s *clusterService) IssueCertificate(ctx context.Context, request *fathomv1.IssueCertificateRequest) (*fathomv1.IssueCertificateResponse, error) {
 	if err := checkPublicKey("public_key", request.GetPublicKey()); err != nil {
 		return nil, err
 	}
@@ -50,7 +50,7 @@ func (s *server) IssueCertificate(ctx context.Context, request *fathomv1.IssueCe
 			return nil, err
 		}
 	}
-	certificate, err := s.config.Authority.IssueCertificate(role, name, request.GetPublicKey(), addresses...)
+	certificate, err := s.authority.IssueCertificate(role, name, request.GetPublicKey(), addresses...)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
@@ -59,19 +59,19 @@ func (s *server) IssueCertificate(ctx context.Context, request *fathomv1.IssueCe
 }
 
 // getHostIdentityName returns the decimal ID of the requested host, which must be enrolled and not fenced.
-func (s *server) getHostIdentityName(ctx context.Context, request *fathomv1.IssueCertificateRequest) (string, error) {
-	err := s.waitForShard(ctx, model.SystemShard)
+func (s *clusterService) getHostIdentityName(ctx context.Context, request *fathomv1.IssueCertificateRequest) (string, error) {
+	err := s.shards.waitForShard(ctx, model.SystemShard)
 	if err != nil {
 		return "", err
 	}
 	var host model.Host
 	switch {
 	case request.GetHostId() == 0:
-		host, err = s.findHost(request.GetName())
+		host, err = s.shards.findHost(request.GetName())
 	case request.GetName() != "":
 		err = newError(connect.CodeInvalidArgument, "name %.100q, host_id %d: only one may be set", request.GetName(), request.GetHostId())
 	default:
-		s.system.Read(func(state machine.SystemState) { host, _ = state.Registry.Replica().Host(request.GetHostId()) })
+		s.shards.system.Read(func(state machine.SystemState) { host, _ = state.Registry.Replica().Host(request.GetHostId()) })
 		if host.ID == 0 {
 			err = newError(connect.CodeNotFound, "host_id %d: no such host", request.GetHostId())
 		}

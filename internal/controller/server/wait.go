@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -30,6 +30,12 @@ const (
 	departurePruneInterval = 5 * time.Second
 )
 
+// versionWaiter finds out when a tenant version is in force.
+type versionWaiter struct {
+	shards  *Shards
+	members *memberQuerier
+}
+
 // versionWait is one WaitForVersion call.
 type versionWait struct {
 	tenantID, version uint64
@@ -41,7 +47,7 @@ type versionWait struct {
 }
 
 // WaitForVersion implements NetworkService.
-func (s *server) WaitForVersion(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*fathomv1.WaitForVersionResponse, error) {
+func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*fathomv1.WaitForVersionResponse, error) {
 	timeout := time.Duration(request.GetTimeoutMs()) * time.Millisecond
 	if timeout > maxWaitTimeout {
 		return nil, newError(connect.CodeInvalidArgument, "timeout_ms %d: the limit is %d", request.GetTimeoutMs(), maxWaitTimeout.Milliseconds())
@@ -50,19 +56,19 @@ func (s *server) WaitForVersion(ctx context.Context, request *fathomv1.WaitForVe
 		return nil, newError(connect.CodeInvalidArgument, "ports: has %d elements, the limit is %d", count, catalog.MaxOperationsPerWrite)
 	}
 	deadline := time.Now().Add(timeout)
-	wait, err := s.prepareWait(ctx, request)
+	wait, err := v.prepareWait(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	isUnreachable := s.waitForHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
+	isUnreachable := v.waitForHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
 	if isUnreachable && time.Until(deadline) > reconnectTime {
 		deadline = time.Now().Add(reconnectTime)
 	}
 	gatewayContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	shardIndex := model.ShardOfID(wait.tenantID)
-	pendingGateways, gatewayErr := s.hub.WaitForGateways(gatewayContext, shardIndex, wait.position.Epoch, wait.position.Index)
-	if s.node.ShardStatus(shardIndex).Applied.Epoch != wait.position.Epoch {
+	pendingGateways, gatewayErr := v.members.hub.WaitForGateways(gatewayContext, shardIndex, wait.position.Epoch, wait.position.Index)
+	if v.shards.node.ShardStatus(shardIndex).Applied.Epoch != wait.position.Epoch {
 		// The retry finds out whether the new epoch discarded the version.
 		return nil, newError(connect.CodeUnavailable, "the cluster started a new epoch during the wait")
 	}
@@ -70,7 +76,7 @@ func (s *server) WaitForVersion(ctx context.Context, request *fathomv1.WaitForVe
 	caller := getCaller(ctx)
 	response := &fathomv1.WaitForVersionResponse{
 		InForce:      gatewayErr == nil && len(wait.pending) == 0,
-		PendingHosts: s.listHostNames(caller, wait.pending), PendingHostCount: uint32(len(wait.pending)),
+		PendingHosts: v.shards.listHostNames(caller, wait.pending), PendingHostCount: uint32(len(wait.pending)),
 		PendingGatewayCount: uint32(len(pendingGateways)),
 	}
 	if caller.isOperator() {
@@ -80,22 +86,22 @@ func (s *server) WaitForVersion(ctx context.Context, request *fathomv1.WaitForVe
 }
 
 // prepareWait checks that the version exists, and lists the hosts that must confirm it.
-func (s *server) prepareWait(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*versionWait, error) {
+func (v *versionWaiter) prepareWait(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*versionWait, error) {
 	wait := &versionWait{tenantID: request.GetTenantId(), version: request.GetVersion(), isWholeTenant: len(request.GetPorts()) == 0, pending: hostSet{}}
 	var err error
 	if wait.tenantID == 0 {
-		err = s.readTenant(ctx, s.waitForShard, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
+		err = v.shards.readTenant(ctx, v.shards.waitForShard, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
 			wait.tenantID = tenant.ID()
 			return wait.addCurrentHosts(state, request.GetPorts())
 		})
 	} else if caller := getCaller(ctx); !caller.isOperator() && caller.GetTenantId() != wait.tenantID {
 		err = machine.NewTenantDeniedError(formatName("", wait.tenantID))
-	} else if err = s.waitForAllShards(ctx); err == nil {
+	} else if err = v.shards.WaitForAllShards(ctx); err == nil {
 		err = newTenantIDError(wait.tenantID)
-		s.readShardOfID(wait.tenantID, func(state machine.TenantState) { err = wait.addCurrentHosts(state, request.GetPorts()) })
+		v.shards.readShardOfID(wait.tenantID, func(state machine.TenantState) { err = wait.addCurrentHosts(state, request.GetPorts()) })
 	}
 	if err == nil && wait.isWholeTenant {
-		wait.pending.add(s.tenantShards[model.ShardOfID(wait.tenantID)].Departures.ListHosts(wait.tenantID)...)
+		wait.pending.add(v.shards.tenantShards[model.ShardOfID(wait.tenantID)].Departures.ListHosts(wait.tenantID)...)
 	}
 	wait.pending.remove(0)
 	return wait, err
@@ -138,14 +144,14 @@ func (w *versionWait) addCurrentHosts(state machine.TenantState, portNames []str
 
 // waitForHosts queries the frontends until no host is pending or deadline has passed.
 // Unless waitsForUnreachable is set, it returns true once only unreachable hosts are pending.
-func (s *server) waitForHosts(ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool) (isUnreachable bool) {
+func (v *versionWaiter) waitForHosts(ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool) (isUnreachable bool) {
 	if wait.isWholeTenant {
-		s.addFrontendHosts(ctx, wait)
+		v.addFrontendHosts(ctx, wait)
 	}
 	lastProgress := time.Now()
 	for len(wait.pending) > 0 {
 		roundStart := time.Now()
-		if s.runWaitRound(ctx, wait, min(max(time.Until(deadline), 0), maxRoundTimeout)) {
+		if v.runWaitRound(ctx, wait, min(max(time.Until(deadline), 0), maxRoundTimeout)) {
 			lastProgress = time.Now()
 		}
 		if len(wait.pending) == 0 || !time.Now().Before(deadline) {
@@ -162,22 +168,22 @@ func (s *server) waitForHosts(ctx context.Context, wait *versionWait, deadline t
 }
 
 // addFrontendHosts merges every frontend's view of the whole tenant into wait.pending.
-func (s *server) addFrontendHosts(ctx context.Context, wait *versionWait) {
+func (v *versionWaiter) addFrontendHosts(ctx context.Context, wait *versionWait) {
 	var confirmed []uint64
-	for answer := range s.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, nil, 0)) {
+	for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, nil, 0)) {
 		wait.pending.add(answer.response.GetWait().GetPendingHostIds()...)
 		confirmed = append(confirmed, answer.response.GetWait().GetConfirmedHostIds()...)
 	}
 	wait.pending.remove(confirmed...)
-	s.system.Read(func(state machine.SystemState) {
+	v.shards.system.Read(func(state machine.SystemState) {
 		maps.DeleteFunc(wait.pending, func(hostID uint64, _ struct{}) bool { return state.Registry.Replica().IsDeleted(hostID) })
 	})
 }
 
 // runWaitRound removes confirmed hosts from wait.pending. It reports whether a pending host had a session.
-func (s *server) runWaitRound(ctx context.Context, wait *versionWait, timeout time.Duration) (hasSession bool) {
+func (v *versionWaiter) runWaitRound(ctx context.Context, wait *versionWait, timeout time.Duration) (hasSession bool) {
 	for hostIDs := range slices.Chunk(slices.Collect(maps.Keys(wait.pending)), maxHostsPerQuery) {
-		for answer := range s.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, hostIDs, timeout)) {
+		for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, hostIDs, timeout)) {
 			progress := answer.response.GetWait()
 			hasSession = hasSession || len(progress.GetPendingHostIds())+len(progress.GetConfirmedHostIds()) > 0
 			if wait.pending.remove(progress.GetConfirmedHostIds()...); len(wait.pending) == 0 {
@@ -196,37 +202,28 @@ func newWaitQuery(wait *versionWait, hostIDs []uint64, timeout time.Duration) *q
 
 // pruneDepartures forgets the departures that their host has acknowledged, and
 // those of fenced and deleted hosts, until ctx ends.
-func (s *server) pruneDepartures(ctx context.Context) {
+func (v *versionWaiter) pruneDepartures(ctx context.Context) {
 	request := &queryv1.Request{Query: &queryv1.Request_SettledHosts{SettledHosts: &queryv1.SettledHostsRequest{}}}
 	for notify.Sleep(ctx, departurePruneInterval) == nil {
-		if !slices.ContainsFunc(s.tenantShards[1:], func(tenants *tenantShard) bool { return !tenants.Departures.IsEmpty() }) {
+		if !slices.ContainsFunc(v.shards.tenantShards[1:], func(tenants *tenantShard) bool { return !tenants.Departures.IsEmpty() }) {
 			continue
 		}
 		answerByHost := map[uint64]*queryv1.SettledHostsResponse{}
-		for answer := range s.queryMembers(ctx, auth.RoleFrontend, request) {
-			if settled := answer.response.GetSettledHosts(); len(settled.GetIndexes()) == len(s.tenantShards) {
+		for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, request) {
+			if settled := answer.response.GetSettledHosts(); len(settled.GetIndexes()) == len(v.shards.tenantShards) {
 				for _, hostID := range settled.GetHostIds() {
 					answerByHost[hostID] = settled
 				}
 			}
 		}
-		for _, tenants := range s.tenantShards[1:] {
-			epoch := s.node.ShardStatus(tenants.index).Applied.Epoch
+		for _, tenants := range v.shards.tenantShards[1:] {
+			epoch := v.shards.node.ShardStatus(tenants.index).Applied.Epoch
 			tenants.Departures.Prune(func(hostID, index uint64) bool {
 				if settled := answerByHost[hostID]; settled != nil {
 					return settled.GetEpoch() == epoch && settled.GetIndexes()[tenants.index] >= index
 				}
-				return s.isHostRetired(hostID)
+				return v.shards.isHostRetired(hostID)
 			})
 		}
 	}
-}
-
-// isHostRetired reports whether a host is fenced or deleted, and so never reports again.
-func (s *server) isHostRetired(hostID uint64) (isRetired bool) {
-	s.system.Read(func(state machine.SystemState) {
-		host, _ := state.Registry.Replica().Host(hostID)
-		isRetired = host.Fenced || state.Registry.Replica().IsDeleted(hostID)
-	})
-	return isRetired
 }

@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -22,7 +22,7 @@ const (
 )
 
 // getFeatureVersion returns the version that new log entries get.
-func (s *server) getFeatureVersion() (feature.Version, error) {
+func (s *Shards) getFeatureVersion() (feature.Version, error) {
 	version := s.system.GetFeatureVersion()
 	if version == feature.Latest {
 		return version, nil
@@ -34,15 +34,21 @@ func (s *server) getFeatureVersion() (feature.Version, error) {
 	return version, s.checkServing(model.SystemShard)
 }
 
+// featureUpgrader raises the feature version of an upgraded cluster.
+type featureUpgrader struct {
+	shards  *Shards
+	members *memberQuerier
+}
+
 // listOutdatedProcesses returns the controllers, frontends and gateways that are not known to support feature.Latest.
-func (s *server) listOutdatedProcesses() (names []string) {
-	for _, controller := range s.node.Members() {
+func (u *featureUpgrader) listOutdatedProcesses() (names []string) {
+	for _, controller := range u.shards.node.Members() {
 		if decodeMetadata(controller).FeatureVersion < feature.Latest {
 			names = append(names, controller.Name)
 		}
 	}
 	for _, role := range []auth.Role{auth.RoleFrontend, auth.RoleGateway} {
-		for _, member := range s.hub.ListMembers(role) {
+		for _, member := range u.members.hub.ListMembers(role) {
 			if feature.Version(member.Info.GetFeatureVersion()) < feature.Latest {
 				names = append(names, member.Identity.Name)
 			}
@@ -53,17 +59,17 @@ func (s *server) listOutdatedProcesses() (names []string) {
 
 // raiseFeatureVersion returns when the cluster has feature.Latest. The system
 // shard's leader proposes that version once every process supports it.
-func (s *server) raiseFeatureVersion(ctx context.Context) {
+func (u *featureUpgrader) raiseFeatureVersion(ctx context.Context) {
 	lastBlockedTime := time.Now()
-	for s.system.GetFeatureVersion() < feature.Latest && notify.Sleep(ctx, featureCheckInterval) == nil {
-		if s.checkReadiness() != nil || len(s.listOutdatedProcesses()) > 0 {
+	for u.shards.system.GetFeatureVersion() < feature.Latest && notify.Sleep(ctx, featureCheckInterval) == nil {
+		if u.shards.CheckReadiness() != nil || len(u.listOutdatedProcesses()) > 0 {
 			lastBlockedTime = time.Now()
 		}
-		if time.Since(lastBlockedTime) < featureRaiseDelay || !s.node.ShardStatus(model.SystemShard).IsLeader {
+		if time.Since(lastBlockedTime) < featureRaiseDelay || !u.shards.node.ShardStatus(model.SystemShard).IsLeader {
 			continue
 		}
 		command := &commandv1.SystemCommand{FeatureVersion: uint32(feature.Latest)}
-		if _, err := s.propose(ctx, model.SystemShard, mustMarshal(command)); err == nil {
+		if _, err := u.shards.propose(ctx, model.SystemShard, mustMarshal(command)); err == nil {
 			slog.Info("raised the cluster's feature version", "feature_version", feature.Latest)
 		}
 	}

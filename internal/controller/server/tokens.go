@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -15,7 +15,7 @@ import (
 )
 
 // CreateToken implements ClusterService.
-func (s *server) CreateToken(ctx context.Context, request *fathomv1.CreateTokenRequest) (*fathomv1.TokenWriteResponse, error) {
+func (s *clusterService) CreateToken(ctx context.Context, request *fathomv1.CreateTokenRequest) (*fathomv1.TokenWriteResponse, error) {
 	name, err := catalog.NormalizeName("name", request.GetName())
 	if err == nil && request.GetOperator() == (request.GetTenant() != "") {
 		err = newError(connect.CodeInvalidArgument, "tenant %.100q, operator %t: exactly one must be set", request.GetTenant(), request.GetOperator())
@@ -26,28 +26,28 @@ func (s *server) CreateToken(ctx context.Context, request *fathomv1.CreateTokenR
 	creation := &commandv1.CreateToken{Name: name}
 	var refusal error
 	if !request.GetOperator() {
-		tenant, err := s.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: request.GetTenant()})
+		tenant, err := s.shards.getTenant(ctx, request.GetTenant())
 		if err != nil && machine.ConvertError(err).Code() == connect.CodeUnavailable {
 			return nil, err
 		}
 		creation.Tenant, creation.TenantId, refusal = tenant.GetName(), tenant.GetId(), err
 	}
-	result, err := s.writeSystem(ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}}, refusal)
+	result, err := s.writes.writeSystem(ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}}, refusal)
 	if err != nil {
 		return nil, err
 	}
 	response := result.GetToken()
-	response.Secret = s.config.Bootstrap.TokenKey.Sign(response.GetToken().GetId())
+	response.Secret = s.tokenKey.Sign(response.GetToken().GetId())
 	return response, nil
 }
 
 // RevokeToken implements ClusterService.
-func (s *server) RevokeToken(ctx context.Context, request *fathomv1.RevokeTokenRequest) (*fathomv1.TokenWriteResponse, error) {
+func (s *clusterService) RevokeToken(ctx context.Context, request *fathomv1.RevokeTokenRequest) (*fathomv1.TokenWriteResponse, error) {
 	name, err := catalog.NormalizeName("name", request.GetName())
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
 	}
-	result, err := s.writeSystem(ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_RevokeTokenName{RevokeTokenName: name}}, nil)
+	result, err := s.writes.writeSystem(ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_RevokeTokenName{RevokeTokenName: name}}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -60,16 +60,16 @@ func (s *server) RevokeToken(ctx context.Context, request *fathomv1.RevokeTokenR
 }
 
 // ListTokens implements ClusterService. The page token is the last listed ID.
-func (s *server) ListTokens(ctx context.Context, request *fathomv1.ListTokensRequest) (*fathomv1.ListTokensResponse, error) {
+func (s *clusterService) ListTokens(ctx context.Context, request *fathomv1.ListTokensRequest) (*fathomv1.ListTokensResponse, error) {
 	lastID, limit, err := parseNumericPage(request)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.waitForShard(ctx, model.SystemShard); err != nil {
+	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
 	var tokens []*fathomv1.Token
-	s.system.Read(func(state machine.SystemState) { tokens = state.Tokens.List(lastID, limit+1) })
+	s.shards.system.Read(func(state machine.SystemState) { tokens = state.Tokens.List(lastID, limit+1) })
 	if len(tokens) > limit {
 		return &fathomv1.ListTokensResponse{Tokens: tokens[:limit], NextPageToken: strconv.FormatUint(tokens[limit-1].GetId(), 10)}, nil
 	}

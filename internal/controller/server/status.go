@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"cmp"
@@ -23,11 +23,11 @@ var memberStateNames = map[feedv1.MemberState]string{
 }
 
 // GetStatus implements DiagnosticService.
-func (s *server) GetStatus(context.Context, *fathomv1.GetStatusRequest) (*fathomv1.GetStatusResponse, error) {
-	status := s.node.Status()
+func (s *diagnosticService) GetStatus(context.Context, *fathomv1.GetStatusRequest) (*fathomv1.GetStatusResponse, error) {
+	status := s.shards.node.Status()
 	response := &fathomv1.GetStatusResponse{
-		ClusterId: s.config.Bootstrap.ClusterID, Epoch: status.Epoch, Controller: s.config.Credentials.Identity().Name,
-		HostCount: uint64(s.countHosts()), StalenessMs: s.getStalenessMs(),
+		ClusterId: status.ClusterID, Epoch: status.Epoch, Controller: s.shards.controllerName,
+		HostCount: uint64(s.shards.countHosts()), StalenessMs: s.shards.getStalenessMs(),
 	}
 	addProblem := func(format string, arguments ...any) {
 		response.Problems = append(response.Problems, fmt.Sprintf(format, arguments...))
@@ -50,13 +50,13 @@ func (s *server) GetStatus(context.Context, *fathomv1.GetStatusRequest) (*fathom
 		described := &fathomv1.ShardStatus{
 			Index: uint32(shardIndex), Leader: shardStatus.LeaderName, Term: shardStatus.Term,
 			CommitIndex: shardStatus.CommitIndex, AppliedIndex: shardStatus.Applied.Index,
-			Serving: shardStatus.IsServing, WaitReason: shardStatus.WaitReason, StalenessMs: uint64(s.getStaleness(shardIndex).Milliseconds()),
+			Serving: shardStatus.IsServing, WaitReason: shardStatus.WaitReason, StalenessMs: uint64(s.shards.getStaleness(shardIndex).Milliseconds()),
 		}
 		if shardIndex != model.SystemShard {
-			tenantCount, portCount := s.tenantShards[shardIndex].countResources()
+			tenantCount, portCount := s.shards.tenantShards[shardIndex].countResources()
 			described.TenantCount, described.PortCount = uint64(tenantCount), uint64(portCount)
 		}
-		if s.getStaleness(shardIndex) > maxStaleness {
+		if s.shards.getStaleness(shardIndex) > maxStaleness {
 			described.Serving, described.WaitReason = false, cmp.Or(described.GetWaitReason(), "no contact with a quorum; only diagnostics are answered")
 			staleShards = append(staleShards, shardIndex)
 		}
@@ -65,8 +65,8 @@ func (s *server) GetStatus(context.Context, *fathomv1.GetStatusRequest) (*fathom
 	if len(staleShards) > 0 {
 		addProblem("controller %s has no contact with a quorum of shards %v", response.GetController(), staleShards)
 	}
-	response.FeatureVersion = uint32(s.system.GetFeatureVersion())
-	if outdated := s.listOutdatedProcesses(); len(outdated) > 0 && s.system.GetFeatureVersion() < feature.Latest {
+	response.FeatureVersion = uint32(s.shards.system.GetFeatureVersion())
+	if outdated := s.upgrader.listOutdatedProcesses(); len(outdated) > 0 && s.shards.system.GetFeatureVersion() < feature.Latest {
 		addProblem("feature version %d waits for the upgrade of %s", feature.Latest, strings.Join(outdated, ", "))
 	}
 	response.Frontends = s.describeReplicas(auth.RoleFrontend, addProblem)
@@ -74,10 +74,10 @@ func (s *server) GetStatus(context.Context, *fathomv1.GetStatusRequest) (*fathom
 	return response, nil
 }
 
-func (s *server) describeReplicas(role auth.Role, addProblem func(string, ...any)) (replicas []*fathomv1.ReplicaStatus) {
+func (s *diagnosticService) describeReplicas(role auth.Role, addProblem func(string, ...any)) (replicas []*fathomv1.ReplicaStatus) {
 	// While the shards are in different epochs there is no head, and no lag to count.
 	head, _ := s.source.GetHead()
-	for _, member := range s.hub.ListMembers(role) {
+	for _, member := range s.members.hub.ListMembers(role) {
 		replica := &fathomv1.ReplicaStatus{
 			Name: member.Identity.Name, Address: member.Info.GetAddress(), State: memberStateNames[member.State],
 			Load: float64(member.Info.GetLoad()), SessionCount: member.Info.GetSessionCount(),

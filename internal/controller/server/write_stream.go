@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -34,16 +34,16 @@ type leaderList struct {
 }
 
 // watchLeaders keeps s.leaders current until ctx ends.
-func (s *server) watchLeaders(ctx context.Context) {
+func (s *networkService) watchLeaders(ctx context.Context) {
 	var lastAddresses []string
 	for {
 		addressByName := map[string]string{}
-		for _, controller := range s.node.Members() {
+		for _, controller := range s.shards.node.Members() {
 			addressByName[controller.Name] = decodeMetadata(controller).APIAddress
 		}
-		addresses := make([]string, len(s.tenantShards))
+		addresses := make([]string, len(s.shards.tenantShards))
 		for shardIndex := range addresses {
-			addresses[shardIndex] = addressByName[s.node.ShardStatus(shardIndex).LeaderName]
+			addresses[shardIndex] = addressByName[s.shards.node.ShardStatus(shardIndex).LeaderName]
 		}
 		if !slices.Equal(addresses, lastAddresses) {
 			lastAddresses = addresses
@@ -102,7 +102,7 @@ func (b *resultBuffer) take() (results []*fathomv1.StreamedResult, weight int64)
 
 // StreamWrites implements NetworkService. Results that finish while a message
 // is being sent share the next message.
-func (s *server) StreamWrites(ctx context.Context, stream *writeStream) error {
+func (s *networkService) StreamWrites(ctx context.Context, stream *writeStream) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	buffer := &resultBuffer{capacity: semaphore.NewWeighted(maxStreamOperations), hasResults: make(chan struct{}, 1)}
@@ -120,14 +120,14 @@ func (s *server) StreamWrites(ctx context.Context, stream *writeStream) error {
 	return err
 }
 
-func (s *server) receiveWrites(ctx context.Context, stream *writeStream, buffer *resultBuffer) error {
+func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream, buffer *resultBuffer) error {
 	for {
 		message, err := stream.Receive()
 		if err != nil {
 			return err
 		}
 		// The token may have been revoked since the previous message.
-		caller, callerErr := s.refreshCaller(getCaller(ctx))
+		caller, callerErr := s.authenticator.refreshCaller(getCaller(ctx))
 		// A dry run uses its decoded request until it finishes. Other writes are queued in encoded form.
 		var dryRuns sync.WaitGroup
 		var hasDryRun bool
@@ -150,7 +150,7 @@ func (s *server) receiveWrites(ctx context.Context, stream *writeStream, buffer 
 			if callerErr != nil {
 				done(&commandv1.Result{Error: newNotSavedError(callerErr)})
 			} else {
-				s.startWrite(ctx, caller, write.GetRequest(), done)
+				s.writes.startWrite(ctx, caller, write.GetRequest(), done)
 			}
 		}
 		if release := getChargedBody(ctx).finishMessage(); hasDryRun {
@@ -165,7 +165,7 @@ func (s *server) receiveWrites(ctx context.Context, stream *writeStream, buffer 
 }
 
 // sendResults returns when ctx ends or the stream fails.
-func (s *server) sendResults(ctx context.Context, stream *writeStream, buffer *resultBuffer) {
+func (s *networkService) sendResults(ctx context.Context, stream *writeStream, buffer *resultBuffer) {
 	var sentLeaders *[]string
 	for {
 		leadersChanged := s.leaders.changed.Next()
@@ -176,7 +176,7 @@ func (s *server) sendResults(ctx context.Context, stream *writeStream, buffer *r
 		}
 		if len(results) > 0 || len(response.GetLeaderAddresses()) > 0 {
 			for _, result := range results {
-				s.describeResultHosts(getCaller(ctx), result.GetResponse())
+				s.shards.describeResultHosts(getCaller(ctx), result.GetResponse())
 			}
 			if stream.Send(response) != nil {
 				return

@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -28,11 +28,11 @@ type tracedPacket struct {
 }
 
 // Trace implements DiagnosticService.
-func (s *server) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*fathomv1.TraceResponse, error) {
-	s.refreshIfPossible(ctx)
+func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*fathomv1.TraceResponse, error) {
+	s.shards.refreshIfPossible(ctx)
 	var packet tracedPacket
 	var response *fathomv1.TraceResponse
-	err := s.readTenant(ctx, s.acceptStale, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
+	err := s.shards.readTenant(ctx, s.shards.acceptStale, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
 		if err := packet.resolveAddresses(state.Catalog, tenant, request); err != nil {
 			return err
 		}
@@ -50,7 +50,7 @@ func (s *server) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*fa
 	if response.GetReason() == "" && slices.ContainsFunc(source.response.GetHost().GetFlows(), packet.matchesFlow) {
 		response.Path = "direct"
 	}
-	response.StalenessMs = s.getStalenessMs(source, destination)
+	response.StalenessMs = s.shards.getStalenessMs(source, destination)
 	return response, nil
 }
 
@@ -165,12 +165,12 @@ func (p *tracedPacket) matchesFlow(flow *queryv1.Flow) bool {
 }
 
 // describeTraceHost fills the host's fields of endpoint, and returns its frontend's answer.
-func (s *server) describeTraceHost(ctx context.Context, tenantID, hostID uint64, endpoint *fathomv1.TraceEndpoint) queryAnswer {
+func (s *diagnosticService) describeTraceHost(ctx context.Context, tenantID, hostID uint64, endpoint *fathomv1.TraceEndpoint) queryAnswer {
 	if hostID == 0 {
 		return queryAnswer{}
 	}
-	endpoint.Host = s.getHostName(getCaller(ctx), hostID)
-	answer := s.queryHost(ctx, hostID)
+	endpoint.Host = s.shards.getHostName(getCaller(ctx), hostID)
+	answer := s.members.queryHost(ctx, hostID)
 	for _, versions := range answer.response.GetHost().GetTenants() {
 		if versions.GetTenantId() == tenantID {
 			endpoint.AppliedVersion = new(versions.GetAppliedVersion())

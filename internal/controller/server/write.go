@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -11,8 +11,11 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 )
@@ -21,16 +24,49 @@ const maxRequestIDLength = 128
 
 var errOverloaded = newError(connect.CodeResourceExhausted, "the controller is overloaded; retry later")
 
+// writePipeline takes every write from its validation through admission to its result.
+type writePipeline struct {
+	shards      *Shards
+	members     *memberQuerier
+	metrics     *metrics
+	rateLimiter admission.RateLimiter
+	loadShedder admission.LoadShedder
+	// proposers is indexed by shard index; element 0 is nil.
+	proposers       []*proposer
+	hasQueuedWrites notify.Signal
+}
+
+func newWritePipeline(shards *Shards, members *memberQuerier, metrics *metrics) *writePipeline {
+	p := &writePipeline{shards: shards, members: members, metrics: metrics, proposers: []*proposer{nil}}
+	for _, tenants := range shards.tenantShards[1:] {
+		tenants.OnRemoteWrite = func(tenant string, writesPerSecond, operationCount int) {
+			// A replica that catches up applies old writes faster than they were made.
+			if shards.getStaleness(tenants.index) <= maxStaleness {
+				p.rateLimiter.CountRemoteWrite(tenant, writesPerSecond, operationCount, time.Now())
+			}
+		}
+		p.proposers = append(p.proposers, newProposer(
+			func(command []byte, done func(raftnode.Result, error)) {
+				shards.node.ProposeAsync(tenants.index, command, done)
+			},
+			func() error { return shards.checkQuorumContact(tenants.index) },
+			&p.hasQueuedWrites,
+		))
+	}
+	metrics.addWriteGauges(p)
+	return p
+}
+
 // Write implements NetworkService.
-func (s *server) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
+func (s *networkService) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
 	results := make(chan *commandv1.Result, 1)
-	s.startWrite(ctx, getCaller(ctx), request, func(result *commandv1.Result) { results <- result })
+	s.writes.startWrite(ctx, getCaller(ctx), request, func(result *commandv1.Result) { results <- result })
 	select {
 	case result := <-results:
 		if result.GetError() != nil {
 			return nil, convertWriteError(result.GetError())
 		}
-		s.describeResultHosts(getCaller(ctx), result.GetWrite())
+		s.shards.describeResultHosts(getCaller(ctx), result.GetWrite())
 		return result.GetWrite(), nil
 	case <-ctx.Done():
 		return nil, convertWriteError(newProposalError(ctx.Err()))
@@ -39,7 +75,7 @@ func (s *server) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fa
 
 // startWrite validates and submits a write without blocking, and may modify
 // request. It calls done exactly once; done must not block.
-func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv1.WriteRequest, done func(*commandv1.Result)) {
+func (p *writePipeline) startWrite(ctx context.Context, caller caller, request *fathomv1.WriteRequest, done func(*commandv1.Result)) {
 	startTime := time.Now()
 	operationCount := len(request.GetOperations())
 	isTenantDeletion := operationCount == 1 && request.GetOperations()[0].GetDeleteTenant() != nil && !request.GetDryRun()
@@ -49,9 +85,9 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 	finish := func(result *commandv1.Result) {
 		now := time.Now()
 		if pendingTenant != "" {
-			s.loadShedder.Finish(pendingTenant, startTime, now)
+			p.loadShedder.Finish(pendingTenant, startTime, now)
 		}
-		s.metrics.observeWrite(result.GetError(), operationCount, now.Sub(startTime))
+		p.metrics.observeWrite(result.GetError(), operationCount, now.Sub(startTime))
 		if isTenantDeletion && result.GetError() == nil {
 			// The tenant's audit records are deleted with it.
 			slog.Info("audit", "action", "delete_tenant", "tenant", tenant, "version", result.GetWrite().GetVersion(), "token", caller.GetName())
@@ -65,7 +101,7 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 		fail(newRefusal(err))
 		return
 	}
-	version, err := s.getFeatureVersion()
+	version, err := p.shards.getFeatureVersion()
 	if err == nil && version < feature.Latest {
 		err = checkFields(request, encoded, version)
 	}
@@ -73,12 +109,12 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 		fail(newNotSavedError(err))
 		return
 	}
-	tenants := s.getTenantShard(request.GetTenant())
-	if err := s.admitWrite(caller, tenants, request, startTime); err != nil {
+	tenants := p.shards.getTenantShard(request.GetTenant())
+	if err := p.admitWrite(caller, tenants, request, startTime); err != nil {
 		fail(newNotSavedError(err))
 		return
 	}
-	if !s.loadShedder.Start(request.GetTenant(), startTime) {
+	if !p.loadShedder.Start(request.GetTenant(), startTime) {
 		fail(newNotSavedError(errOverloaded))
 		return
 	}
@@ -89,25 +125,25 @@ func (s *server) startWrite(ctx context.Context, caller caller, request *fathomv
 	}
 	submit := func() {
 		queued := queuedWrite{request.GetTenant(), startTime, write, max(operationCount, len(encoded)/bytesPerCost), finish, version}
-		if err := tenants.proposer.submit(queued); err != nil {
+		if err := p.proposers[tenants.index].submit(queued); err != nil {
 			fail(newNotSavedError(err))
 		}
 	}
-	if s.resolveHosts(write, request) && !request.GetDryRun() {
+	if p.resolveHosts(write, request) && !request.GetDryRun() {
 		submit()
 		return
 	}
 	go func() {
 		// A refusal for an unknown or cordoned host must not come from a stale registry.
-		err := s.waitForShard(ctx, model.SystemShard)
+		err := p.shards.waitForShard(ctx, model.SystemShard)
 		if err == nil && request.GetDryRun() {
-			err = s.waitForShard(ctx, tenants.index)
+			err = p.shards.waitForShard(ctx, tenants.index)
 		}
 		if err != nil {
 			fail(newNotSavedError(err))
 			return
 		}
-		s.resolveHosts(write, request)
+		p.resolveHosts(write, request)
 		if request.GetDryRun() {
 			finish(tenants.DryRun(write, request, version))
 		} else {
@@ -144,7 +180,7 @@ func normalizeRequestID(requestID string) (string, error) {
 }
 
 // admitWrite checks the caller's permission and the tenant's rate limit.
-func (s *server) admitWrite(caller caller, tenants *tenantShard, request *fathomv1.WriteRequest, now time.Time) error {
+func (p *writePipeline) admitWrite(caller caller, tenants *tenantShard, request *fathomv1.WriteRequest, now time.Time) error {
 	// An absent tenant may be new, or this replica may lag. The state machine decides.
 	summary, found := tenants.FindSummary(request.GetTenant())
 	if !found {
@@ -158,7 +194,7 @@ func (s *server) admitWrite(caller caller, tenants *tenantShard, request *fathom
 			return newError(connect.CodePermissionDenied, "operations[%d]: only an operator token may change a tenant or bind a port to a host", index)
 		}
 	}
-	if err := s.rateLimiter.Admit(request.GetTenant(), summary.WritesPerSecond, len(request.GetOperations()), now); err != nil {
+	if err := p.rateLimiter.Admit(request.GetTenant(), summary.WritesPerSecond, len(request.GetOperations()), now); err != nil {
 		return newError(connect.CodeResourceExhausted, "tenant %q: %w", request.GetTenant(), err)
 	}
 	return nil
@@ -166,12 +202,12 @@ func (s *server) admitWrite(caller caller, tenants *tenantShard, request *fathom
 
 // resolveHosts records in write the IDs of the hosts that request names. If that
 // fails it records the refusal, which applies unless the write is a retry, and returns false.
-func (s *server) resolveHosts(write *commandv1.Write, request *fathomv1.WriteRequest) bool {
+func (p *writePipeline) resolveHosts(write *commandv1.Write, request *fathomv1.WriteRequest) bool {
 	if !slices.ContainsFunc(request.GetOperations(), func(operation *fathomv1.Operation) bool { return catalog.GetBoundHostName(operation) != "" }) {
 		return true
 	}
 	var err error
-	s.system.Read(func(state machine.SystemState) {
+	p.shards.system.Read(func(state machine.SystemState) {
 		write.HostIds, err = state.Registry.ResolveHosts(request.GetOperations())
 		write.RegistryIndex = state.Position.Index
 	})
@@ -180,28 +216,4 @@ func (s *server) resolveHosts(write *commandv1.Write, request *fathomv1.WriteReq
 		write.Header.Refusal = newRefusal(err)
 	}
 	return err == nil
-}
-
-// getTenantShard returns the shard of the tenant with this normalized name.
-func (s *server) getTenantShard(tenant string) *tenantShard {
-	return s.tenantShards[model.ShardOfName(tenant, len(s.tenantShards)-1)]
-}
-
-func (s *server) describeResultHosts(caller caller, response *fathomv1.WriteResponse) {
-	s.system.Read(func(state machine.SystemState) {
-		for _, result := range response.GetResults() {
-			if port := result.GetPort(); port != nil {
-				describePortHost(caller, state, port)
-			}
-		}
-	})
-}
-
-// describePortHost names the port's host for an operator, and hides it from others.
-func describePortHost(caller caller, state machine.SystemState, port *fathomv1.Port) {
-	if !caller.isOperator() {
-		port.HostId = 0
-	} else if host, ok := state.Registry.Replica().Host(port.GetHostId()); ok {
-		port.Host = host.Name
-	}
 }

@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"cmp"
@@ -16,42 +16,8 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
-// consistency is a function that makes a shard's local state fit to be read.
-type consistency func(ctx context.Context, shardIndex int) error
-
-// acceptStale is the consistency of diagnostics, which need no quorum. waitForShard is that of all other reads.
-func (s *server) acceptStale(_ context.Context, shardIndex int) error {
-	return s.checkServing(shardIndex)
-}
-
-// readTenant calls read with the state of the tenant with this name, if the caller may see it.
-func (s *server) readTenant(ctx context.Context, prepare consistency, name string, read func(machine.TenantState, *model.Tenant) error) error {
-	name, err := catalog.NormalizeName("tenant", name)
-	if err != nil {
-		return err
-	}
-	caller := getCaller(ctx)
-	if !caller.isOperator() && caller.GetTenant() != name {
-		return machine.NewTenantDeniedError(name)
-	}
-	tenants := s.getTenantShard(name)
-	if err := prepare(ctx, tenants.index); err != nil {
-		return err
-	}
-	tenants.Read(func(state machine.TenantState) {
-		var tenant *model.Tenant
-		switch tenant, err = state.Catalog.FindTenant(name); {
-		case !caller.isOperator() && (err != nil || tenant.ID() != caller.GetTenantId()):
-			err = machine.NewTenantDeniedError(name)
-		case err == nil:
-			err = read(state, tenant)
-		}
-	})
-	return err
-}
-
 // getResource reads one named resource linearizably.
-func getResource[T any](ctx context.Context, s *server, request *fathomv1.GetRequest, get func(*catalog.Shard, string, string) (*T, error)) (resource *T, err error) {
+func getResource[T any](ctx context.Context, s *Shards, request *fathomv1.GetRequest, get func(*catalog.Shard, string, string) (*T, error)) (resource *T, err error) {
 	err = s.readTenant(ctx, s.waitForShard, request.GetTenant(), func(state machine.TenantState, _ *model.Tenant) (err error) {
 		resource, err = get(state.Catalog, request.GetTenant(), request.GetName())
 		return err
@@ -67,7 +33,7 @@ type resourcePage[T any] struct {
 }
 
 // listResources reads one page linearizably.
-func listResources[T any](ctx context.Context, s *server, request *fathomv1.ListRequest, list func(*catalog.Shard, string, catalog.Page) ([]*T, string, error)) (page resourcePage[T], err error) {
+func listResources[T any](ctx context.Context, s *Shards, request *fathomv1.ListRequest, list func(*catalog.Shard, string, catalog.Page) ([]*T, string, error)) (page resourcePage[T], err error) {
 	err = s.readTenant(ctx, s.waitForShard, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) (err error) {
 		page.version = tenant.Version()
 		page.items, page.nextToken, err = list(state.Catalog, request.GetTenant(), newPage(request))
@@ -102,34 +68,19 @@ func parseNumericPage(request pageRequest) (cursor uint64, limit int, err error)
 	return cursor, limit, err
 }
 
-// describePortHosts applies describePortHost to ports, once the local registry has their hosts.
-func (s *server) describePortHosts(ctx context.Context, ports ...*fathomv1.Port) error {
-	caller := getCaller(ctx)
-	describe := func(state machine.SystemState) {
-		for _, port := range ports {
-			describePortHost(caller, state, port)
-		}
-	}
-	s.system.Read(describe)
-	if !slices.ContainsFunc(ports, func(port *fathomv1.Port) bool { return port.GetHostId() != 0 && port.GetHost() == "" }) {
-		return nil
-	}
-	if err := s.waitForShard(ctx, model.SystemShard); err != nil {
-		return err
-	}
-	s.system.Read(describe)
-	return nil
+// GetTenant implements NetworkService.
+func (s *networkService) GetTenant(ctx context.Context, request *fathomv1.GetTenantRequest) (*fathomv1.Tenant, error) {
+	return s.shards.getTenant(ctx, request.GetName())
 }
 
-// GetTenant implements NetworkService.
-func (s *server) GetTenant(ctx context.Context, request *fathomv1.GetTenantRequest) (*fathomv1.Tenant, error) {
-	return getResource(ctx, s, &fathomv1.GetRequest{Tenant: request.GetName()}, func(state *catalog.Shard, name, _ string) (*fathomv1.Tenant, error) {
+func (s *Shards) getTenant(ctx context.Context, name string) (*fathomv1.Tenant, error) {
+	return getResource(ctx, s, &fathomv1.GetRequest{Tenant: name}, func(state *catalog.Shard, name, _ string) (*fathomv1.Tenant, error) {
 		return state.GetTenant(name)
 	})
 }
 
 // ListTenants implements NetworkService. It merges a page of every shard.
-func (s *server) ListTenants(ctx context.Context, request *fathomv1.ListTenantsRequest) (*fathomv1.ListTenantsResponse, error) {
+func (s *networkService) ListTenants(ctx context.Context, request *fathomv1.ListTenantsRequest) (*fathomv1.ListTenantsResponse, error) {
 	limit, err := parseLimit("page_size", request.GetPageSize())
 	if err != nil {
 		return nil, err
@@ -138,12 +89,12 @@ func (s *server) ListTenants(ctx context.Context, request *fathomv1.ListTenantsR
 		tenant, err := s.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: caller.GetTenant()})
 		return &fathomv1.ListTenantsResponse{Tenants: []*fathomv1.Tenant{tenant}}, err
 	}
-	if err := s.waitForAllShards(ctx); err != nil {
+	if err := s.shards.WaitForAllShards(ctx); err != nil {
 		return nil, err
 	}
 	var merged []*fathomv1.Tenant
 	hasMore := false
-	for _, tenants := range s.tenantShards[1:] {
+	for _, tenants := range s.shards.tenantShards[1:] {
 		var page resourcePage[fathomv1.Tenant]
 		tenants.Read(func(state machine.TenantState) {
 			page.items, page.nextToken, err = state.Catalog.ListTenants(newPage(request))
@@ -161,71 +112,71 @@ func (s *server) ListTenants(ctx context.Context, request *fathomv1.ListTenantsR
 }
 
 // GetSubnet implements NetworkService.
-func (s *server) GetSubnet(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.Subnet, error) {
-	return getResource(ctx, s, request, (*catalog.Shard).GetSubnet)
+func (s *networkService) GetSubnet(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.Subnet, error) {
+	return getResource(ctx, s.shards, request, (*catalog.Shard).GetSubnet)
 }
 
 // ListSubnets implements NetworkService.
-func (s *server) ListSubnets(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListSubnetsResponse, error) {
-	page, err := listResources(ctx, s, request, (*catalog.Shard).ListSubnets)
+func (s *networkService) ListSubnets(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListSubnetsResponse, error) {
+	page, err := listResources(ctx, s.shards, request, (*catalog.Shard).ListSubnets)
 	return &fathomv1.ListSubnetsResponse{Subnets: page.items, NextPageToken: page.nextToken, Version: page.version}, err
 }
 
 // GetPort implements NetworkService.
-func (s *server) GetPort(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.Port, error) {
-	port, err := getResource(ctx, s, request, (*catalog.Shard).GetPort)
+func (s *networkService) GetPort(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.Port, error) {
+	port, err := getResource(ctx, s.shards, request, (*catalog.Shard).GetPort)
 	if err != nil {
 		return nil, err
 	}
-	return port, s.describePortHosts(ctx, port)
+	return port, s.shards.describePortHosts(ctx, port)
 }
 
 // ListPorts implements NetworkService.
-func (s *server) ListPorts(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListPortsResponse, error) {
-	page, err := listResources(ctx, s, request, (*catalog.Shard).ListPorts)
+func (s *networkService) ListPorts(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListPortsResponse, error) {
+	page, err := listResources(ctx, s.shards, request, (*catalog.Shard).ListPorts)
 	if err != nil {
 		return nil, err
 	}
-	return &fathomv1.ListPortsResponse{Ports: page.items, NextPageToken: page.nextToken, Version: page.version}, s.describePortHosts(ctx, page.items...)
+	return &fathomv1.ListPortsResponse{Ports: page.items, NextPageToken: page.nextToken, Version: page.version}, s.shards.describePortHosts(ctx, page.items...)
 }
 
 // GetRule implements NetworkService.
-func (s *server) GetRule(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.FirewallRule, error) {
-	return getResource(ctx, s, request, (*catalog.Shard).GetRule)
+func (s *networkService) GetRule(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.FirewallRule, error) {
+	return getResource(ctx, s.shards, request, (*catalog.Shard).GetRule)
 }
 
 // ListRules implements NetworkService.
-func (s *server) ListRules(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListRulesResponse, error) {
-	page, err := listResources(ctx, s, request, (*catalog.Shard).ListRules)
+func (s *networkService) ListRules(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListRulesResponse, error) {
+	page, err := listResources(ctx, s.shards, request, (*catalog.Shard).ListRules)
 	return &fathomv1.ListRulesResponse{Rules: page.items, NextPageToken: page.nextToken, Version: page.version}, err
 }
 
 // GetRoute implements NetworkService.
-func (s *server) GetRoute(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.Route, error) {
-	return getResource(ctx, s, request, (*catalog.Shard).GetRoute)
+func (s *networkService) GetRoute(ctx context.Context, request *fathomv1.GetRequest) (*fathomv1.Route, error) {
+	return getResource(ctx, s.shards, request, (*catalog.Shard).GetRoute)
 }
 
 // ListRoutes implements NetworkService.
-func (s *server) ListRoutes(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListRoutesResponse, error) {
-	page, err := listResources(ctx, s, request, (*catalog.Shard).ListRoutes)
+func (s *networkService) ListRoutes(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListRoutesResponse, error) {
+	page, err := listResources(ctx, s.shards, request, (*catalog.Shard).ListRoutes)
 	return &fathomv1.ListRoutesResponse{Routes: page.items, NextPageToken: page.nextToken, Version: page.version}, err
 }
 
 // ListAuditRecords implements NetworkService. The page token is the last listed version.
-func (s *server) ListAuditRecords(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListAuditRecordsResponse, error) {
+func (s *networkService) ListAuditRecords(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListAuditRecordsResponse, error) {
 	lastVersion, limit, err := parseNumericPage(request)
 	if err != nil {
 		return nil, err
 	}
 	var records []audit.Record
-	err = s.readTenant(ctx, s.waitForShard, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
+	err = s.shards.readTenant(ctx, s.shards.waitForShard, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
 		records = state.Audit.ListRecords(tenant.ID())
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := s.waitForShard(ctx, model.SystemShard); err != nil {
+	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
 	records = slices.DeleteFunc(records, func(record audit.Record) bool { return lastVersion != 0 && record.Version >= lastVersion })
@@ -236,7 +187,7 @@ func (s *server) ListAuditRecords(ctx context.Context, request *fathomv1.ListReq
 	for _, record := range records {
 		response.Records = append(response.Records, &fathomv1.AuditRecord{
 			Version: record.Version, Time: record.Time.UTC().Format(time.RFC3339Nano),
-			TokenId: record.TokenID, TokenName: s.findToken(record.TokenID).GetName(),
+			TokenId: record.TokenID, TokenName: s.shards.findToken(record.TokenID).GetName(),
 			Operation: record.FirstOperation(), OperationCount: uint32(record.OperationCount),
 		})
 	}

@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -20,7 +20,7 @@ import (
 )
 
 // EnrollHosts implements HostService. Public keys stay out of the log; a retry signs them again.
-func (s *server) EnrollHosts(ctx context.Context, request *fathomv1.EnrollHostsRequest) (*fathomv1.EnrollHostsResponse, error) {
+func (s *hostService) EnrollHosts(ctx context.Context, request *fathomv1.EnrollHostsRequest) (*fathomv1.EnrollHostsResponse, error) {
 	hosts := request.GetHosts()
 	if len(hosts) == 0 || len(hosts) > catalog.MaxHostsPerEnroll {
 		return nil, convertWriteError(newRefusal(newError(connect.CodeInvalidArgument, "hosts: has %d elements, expected 1 to %d", len(hosts), catalog.MaxHostsPerEnroll)))
@@ -35,7 +35,7 @@ func (s *server) EnrollHosts(ctx context.Context, request *fathomv1.EnrollHostsR
 		logged.Hosts = append(logged.Hosts, &fathomv1.HostEnrollment{Name: host.GetName(), UnderlayAddress: host.GetUnderlayAddress()})
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_EnrollHosts{EnrollHosts: logged}}
-	result, err := s.writeSystem(ctx, request, fmt.Sprintf("%d hosts from %s", len(hosts), hosts[0].GetName()), command, nil)
+	result, err := s.writes.writeSystem(ctx, request, fmt.Sprintf("%d hosts from %s", len(hosts), hosts[0].GetName()), command, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func (s *server) EnrollHosts(ctx context.Context, request *fathomv1.EnrollHostsR
 	for index, host := range result.GetEnrollment().GetHosts() {
 		if publicKey := hosts[index].GetPublicKey(); len(publicKey) > 0 {
 			signers.Go(func() (err error) {
-				host.Certificate, err = s.config.Authority.IssueCertificate(auth.RoleHost, strconv.FormatUint(host.GetId(), 10), publicKey)
+				host.Certificate, err = s.authority.IssueCertificate(auth.RoleHost, strconv.FormatUint(host.GetId(), 10), publicKey)
 				return err
 			})
 		}
@@ -57,14 +57,14 @@ func (s *server) EnrollHosts(ctx context.Context, request *fathomv1.EnrollHostsR
 }
 
 // UpdateHost implements HostService.
-func (s *server) UpdateHost(ctx context.Context, request *fathomv1.UpdateHostRequest) (*fathomv1.HostWriteResponse, error) {
-	result, err := s.writeSystem(ctx, request, request.GetName(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}, nil)
+func (s *hostService) UpdateHost(ctx context.Context, request *fathomv1.UpdateHostRequest) (*fathomv1.HostWriteResponse, error) {
+	result, err := s.writes.writeSystem(ctx, request, request.GetName(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}, nil)
 	if err != nil {
 		return nil, err
 	}
 	if request.GetCordoned() || request.GetFence() {
 		barrier := &commandv1.HostBarrier{HostId: result.GetHost().GetHost().GetId()}
-		s.system.Read(func(state machine.SystemState) { barrier.RegistryIndex = state.Position.Index })
+		s.shards.system.Read(func(state machine.SystemState) { barrier.RegistryIndex = state.Position.Index })
 		if _, err := s.proposeHostBarrier(ctx, barrier); err != nil {
 			return nil, newIncompleteError(err)
 		}
@@ -74,14 +74,14 @@ func (s *server) UpdateHost(ctx context.Context, request *fathomv1.UpdateHostReq
 
 // DeleteHost implements HostService. A bind that was resolved before the cordon
 // is either counted by the barrier or rejected after it, so no port is left on a deleted host.
-func (s *server) DeleteHost(ctx context.Context, request *fathomv1.DeleteHostRequest) (*fathomv1.HostWriteResponse, error) {
-	if err := s.waitForShard(ctx, model.SystemShard); err != nil {
+func (s *hostService) DeleteHost(ctx context.Context, request *fathomv1.DeleteHostRequest) (*fathomv1.HostWriteResponse, error) {
+	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
 	var host model.Host
 	var refusal error
 	deletion := &commandv1.DeleteHost{Name: request.GetName()}
-	s.system.Read(func(state machine.SystemState) {
+	s.shards.system.Read(func(state machine.SystemState) {
 		host, refusal = state.Registry.FindHost(request.GetName())
 		deletion.HostId, deletion.RegistryIndex = host.ID, state.Position.Index
 	})
@@ -97,18 +97,18 @@ func (s *server) DeleteHost(ctx context.Context, request *fathomv1.DeleteHostReq
 			refusal = newError(connect.CodeFailedPrecondition, "name %q: the host still has %d ports", host.Name, portCount)
 		}
 	}
-	result, err := s.writeSystem(ctx, request, request.GetName(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_DeleteHost{DeleteHost: deletion}}, refusal)
+	result, err := s.writes.writeSystem(ctx, request, request.GetName(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_DeleteHost{DeleteHost: deletion}}, refusal)
 	return result.GetHost(), err
 }
 
 // proposeHostBarrier saves barrier in every tenant shard, and returns the number of ports on its host.
-func (s *server) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) (int64, error) {
-	command := mustMarshal(&commandv1.TenantCommand{FeatureVersion: uint32(s.system.GetFeatureVersion()), HostBarrier: barrier})
+func (s *hostService) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) (int64, error) {
+	command := mustMarshal(&commandv1.TenantCommand{FeatureVersion: uint32(s.shards.system.GetFeatureVersion()), HostBarrier: barrier})
 	var portCount atomic.Int64
 	var group errgroup.Group
-	for _, tenants := range s.tenantShards[1:] {
+	for _, tenants := range s.shards.tenantShards[1:] {
 		group.Go(func() error {
-			result, err := s.propose(ctx, tenants.index, command)
+			result, err := s.shards.propose(ctx, tenants.index, command)
 			if err == nil {
 				portCount.Add(int64(result.Value.(*machine.TenantCommandResult).HostPortCount))
 			}
@@ -120,30 +120,30 @@ func (s *server) proposeHostBarrier(ctx context.Context, barrier *commandv1.Host
 }
 
 // ListHosts implements HostService.
-func (s *server) ListHosts(ctx context.Context, request *fathomv1.ListHostsRequest) (*fathomv1.ListHostsResponse, error) {
-	err := s.waitForShard(ctx, model.SystemShard)
+func (s *hostService) ListHosts(ctx context.Context, request *fathomv1.ListHostsRequest) (*fathomv1.ListHostsResponse, error) {
+	err := s.shards.waitForShard(ctx, model.SystemShard)
 	if err != nil {
 		return nil, err
 	}
 	response := &fathomv1.ListHostsResponse{}
-	s.system.Read(func(state machine.SystemState) {
+	s.shards.system.Read(func(state machine.SystemState) {
 		response.Hosts, response.NextPageToken, err = state.Registry.ListHosts(newPage(request))
 	})
 	return response, err
 }
 
 // ListHostPorts implements HostService.
-func (s *server) ListHostPorts(ctx context.Context, request *fathomv1.GetHostRequest) (*fathomv1.ListHostPortsResponse, error) {
-	if err := s.waitForAllShards(ctx); err != nil {
+func (s *hostService) ListHostPorts(ctx context.Context, request *fathomv1.GetHostRequest) (*fathomv1.ListHostPortsResponse, error) {
+	if err := s.shards.WaitForAllShards(ctx); err != nil {
 		return nil, err
 	}
-	host, err := s.findHost(request.GetName())
+	host, err := s.shards.findHost(request.GetName())
 	if err != nil {
 		return nil, err
 	}
-	session := s.queryHost(ctx, host.ID).response.GetHost()
+	session := s.members.queryHost(ctx, host.ID).response.GetHost()
 	response := &fathomv1.ListHostPortsResponse{}
-	for _, port := range s.listPortsOnHost(host.ID) {
+	for _, port := range s.shards.listPortsOnHost(host.ID) {
 		port.Host = host.Name
 		attachmentState := "unknown"
 		if slices.Contains(session.GetAttachedPortIds(), port.GetId()) && session.GetConnected() {
@@ -157,30 +157,30 @@ func (s *server) ListHostPorts(ctx context.Context, request *fathomv1.GetHostReq
 }
 
 // GetHost implements HostService.
-func (s *server) GetHost(ctx context.Context, request *fathomv1.GetHostRequest) (*fathomv1.GetHostResponse, error) {
-	if err := s.checkAllServing(); err != nil {
+func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequest) (*fathomv1.GetHostResponse, error) {
+	if err := s.shards.CheckAllServing(); err != nil {
 		return nil, err
 	}
-	s.refreshIfPossible(ctx)
-	host, err := s.findHost(request.GetName())
+	s.shards.refreshIfPossible(ctx)
+	host, err := s.shards.findHost(request.GetName())
 	if err != nil {
 		return nil, err
 	}
-	answer := s.queryHost(ctx, host.ID)
+	answer := s.members.queryHost(ctx, host.ID)
 	session := answer.response.GetHost()
 	response := &fathomv1.GetHostResponse{
 		Host: catalog.DescribeHost(host), Connected: session.GetConnected(), Frontend: answer.member.Name,
-		PortCount: uint32(len(s.listPortsOnHost(host.ID))), PacketKeySetVersion: session.GetPacketKeySetVersion(),
-		DirectRules:  s.describeFlows(getCaller(ctx), session.GetFlows()),
-		DropCounters: s.describeDropCounters(dropSums{}.add(locationHost, session.GetDropCounters())),
-		StalenessMs:  s.getStalenessMs(answer),
+		PortCount: uint32(len(s.shards.listPortsOnHost(host.ID))), PacketKeySetVersion: session.GetPacketKeySetVersion(),
+		DirectRules:  s.shards.describeFlows(getCaller(ctx), session.GetFlows()),
+		DropCounters: s.shards.describeDropCounters(dropSums{}.add(locationHost, session.GetDropCounters())),
+		StalenessMs:  s.shards.getStalenessMs(answer),
 	}
 	if session.GetKnown() {
 		response.LastContactAgeMs = new(session.GetLastContactAgeMs())
 	}
 	for _, versions := range session.GetTenants() {
 		described := &fathomv1.HostTenant{TenantId: versions.GetTenantId(), AppliedVersion: versions.GetAppliedVersion(), SliceVersion: versions.GetSliceVersion()}
-		s.readShardOfID(versions.GetTenantId(), func(state machine.TenantState) {
+		s.shards.readShardOfID(versions.GetTenantId(), func(state machine.TenantState) {
 			if tenant := state.Catalog.Replica().Tenant(versions.GetTenantId()); tenant != nil {
 				described.Tenant, described.CurrentVersion = state.Catalog.TenantName(tenant.ID()), tenant.Version()
 			}
@@ -188,16 +188,4 @@ func (s *server) GetHost(ctx context.Context, request *fathomv1.GetHostRequest) 
 		response.Tenants = append(response.Tenants, described)
 	}
 	return response, nil
-}
-
-func (s *server) findHost(name string) (host model.Host, err error) {
-	s.system.Read(func(state machine.SystemState) { host, err = state.Registry.FindHost(name) })
-	return host, err
-}
-
-func (s *server) listPortsOnHost(hostID uint64) (ports []*fathomv1.Port) {
-	for _, tenants := range s.tenantShards[1:] {
-		tenants.Read(func(state machine.TenantState) { ports = append(ports, state.Catalog.ListPortsOnHost(hostID)...) })
-	}
-	return ports
 }

@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"context"
@@ -16,12 +16,12 @@ import (
 const maxStaleness = 600 * time.Millisecond
 
 // getStaleness returns the time since this controller's replica of a shard was known to be current.
-func (s *server) getStaleness(shardIndex int) time.Duration {
+func (s *Shards) getStaleness(shardIndex int) time.Duration {
 	return min(time.Since(s.node.ShardStatus(shardIndex).LastQuorumContact), feed.MaxStaleness)
 }
 
-// getClusterStaleness returns the highest staleness of any shard.
-func (s *server) getClusterStaleness() (staleness time.Duration) {
+// GetClusterStaleness returns the highest staleness of any shard.
+func (s *Shards) GetClusterStaleness() (staleness time.Duration) {
 	for shardIndex := range s.tenantShards {
 		staleness = max(staleness, s.getStaleness(shardIndex))
 	}
@@ -29,14 +29,14 @@ func (s *server) getClusterStaleness() (staleness time.Duration) {
 }
 
 // checkServing returns an error while a shard's local state must not be exposed, even as stale.
-func (s *server) checkServing(shardIndex int) error {
+func (s *Shards) checkServing(shardIndex int) error {
 	if status := s.node.ShardStatus(shardIndex); !status.IsServing {
-		return newError(connect.CodeUnavailable, "%s is not serving shard %d: %s", s.config.Credentials.Identity().Name, shardIndex, status.WaitReason)
+		return newError(connect.CodeUnavailable, "%s is not serving shard %d: %s", s.controllerName, shardIndex, status.WaitReason)
 	}
 	return nil
 }
 
-func (s *server) checkAllServing() error {
+func (s *Shards) CheckAllServing() error {
 	for shardIndex := range s.tenantShards {
 		if err := s.checkServing(shardIndex); err != nil {
 			return err
@@ -46,18 +46,18 @@ func (s *server) checkAllServing() error {
 }
 
 // checkQuorumContact returns an error unless the shard's local state is at most maxStaleness old.
-func (s *server) checkQuorumContact(shardIndex int) error {
+func (s *Shards) checkQuorumContact(shardIndex int) error {
 	if err := s.checkServing(shardIndex); err != nil {
 		return err
 	}
 	if s.getStaleness(shardIndex) > maxStaleness {
-		return newError(connect.CodeUnavailable, "%s has no contact with a quorum of shard %d", s.config.Credentials.Identity().Name, shardIndex)
+		return newError(connect.CodeUnavailable, "%s has no contact with a quorum of shard %d", s.controllerName, shardIndex)
 	}
 	return nil
 }
 
 // waitForShard makes the following reads of a shard's local state linearizable.
-func (s *server) waitForShard(ctx context.Context, shardIndex int) error {
+func (s *Shards) waitForShard(ctx context.Context, shardIndex int) error {
 	if err := s.checkQuorumContact(shardIndex); err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func (s *server) waitForShard(ctx context.Context, shardIndex int) error {
 	return nil
 }
 
-func (s *server) waitForAllShards(ctx context.Context) error {
+func (s *Shards) WaitForAllShards(ctx context.Context) error {
 	var group errgroup.Group
 	for shardIndex := range s.tenantShards {
 		group.Go(func() error { return s.waitForShard(ctx, shardIndex) })

@@ -1,4 +1,4 @@
-package controller
+package server
 
 import (
 	"bufio"
@@ -18,7 +18,7 @@ import (
 const backupChunkSize = 1 << 20
 
 // AddController implements ClusterService.
-func (s *server) AddController(ctx context.Context, request *fathomv1.AddControllerRequest) (*fathomv1.AddControllerResponse, error) {
+func (s *clusterService) AddController(ctx context.Context, request *fathomv1.AddControllerRequest) (*fathomv1.AddControllerResponse, error) {
 	name, err := catalog.NormalizeName("name", request.GetName())
 	if err != nil {
 		return nil, err
@@ -27,7 +27,7 @@ func (s *server) AddController(ctx context.Context, request *fathomv1.AddControl
 	if err != nil {
 		return nil, newError(connect.CodeInvalidArgument, "peer_address %.100q: expected IP:PORT", request.GetPeerAddress())
 	}
-	if err := s.node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()}); err != nil {
+	if err := s.shards.node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()}); err != nil {
 		return nil, convertWriteError(newProposalError(err))
 	}
 	slog.Info("audit", "action", "AddControllerRequest", "target", name, "token", getCaller(ctx).GetName())
@@ -35,12 +35,12 @@ func (s *server) AddController(ctx context.Context, request *fathomv1.AddControl
 }
 
 // RemoveController implements ClusterService.
-func (s *server) RemoveController(ctx context.Context, request *fathomv1.RemoveControllerRequest) (*fathomv1.RemoveControllerResponse, error) {
+func (s *clusterService) RemoveController(ctx context.Context, request *fathomv1.RemoveControllerRequest) (*fathomv1.RemoveControllerResponse, error) {
 	name, err := catalog.NormalizeName("name", request.GetName())
 	if err != nil {
 		return nil, err
 	}
-	if err := s.node.RemoveMember(ctx, name); err != nil {
+	if err := s.shards.node.RemoveMember(ctx, name); err != nil {
 		return nil, convertWriteError(newProposalError(err))
 	}
 	slog.Info("audit", "action", "RemoveControllerRequest", "target", name, "token", getCaller(ctx).GetName())
@@ -63,9 +63,9 @@ func (w backupWriter) Write(data []byte) (written int, err error) {
 }
 
 // Backup implements ClusterService.
-func (s *server) Backup(ctx context.Context, _ *fathomv1.BackupRequest, stream *connect.ServerStream[fathomv1.BackupResponse]) error {
+func (s *clusterService) Backup(ctx context.Context, _ *fathomv1.BackupRequest, stream *connect.ServerStream[fathomv1.BackupResponse]) error {
 	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
-	if err := s.node.Backup(ctx, output); err != nil {
+	if err := s.shards.node.Backup(ctx, output); err != nil {
 		return machine.ConvertError(err)
 	}
 	slog.Info("audit", "action", "BackupRequest", "token", getCaller(ctx).GetName())

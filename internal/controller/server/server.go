@@ -1,0 +1,114 @@
+// Package server implements the controller's public API: four services that read
+// the local replicas of the shards, and share one pipeline for writes.
+package server
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"fathom.example/fathom/internal/controller/token"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/link"
+)
+
+// Config holds what a Server depends on.
+type Config struct {
+	Credentials *auth.Credentials
+	// Authority issues certificates.
+	Authority *auth.Authority
+	TokenKey  token.Key
+	// Shards must be open, and its node must not be running yet.
+	Shards     *Shards
+	Source     *feed.Source
+	Hub        *link.Hub
+	Registerer prometheus.Registerer
+}
+
+// networkService implements fathomv1connect.NetworkServiceHandler.
+type networkService struct {
+	*versionWaiter
+	shards        *Shards
+	writes        *writePipeline
+	authenticator *authenticator
+	leaders       leaderList
+}
+
+// hostService implements fathomv1connect.HostServiceHandler.
+type hostService struct {
+	shards    *Shards
+	members   *memberQuerier
+	writes    *writePipeline
+	authority *auth.Authority
+}
+
+// clusterService implements fathomv1connect.ClusterServiceHandler.
+type clusterService struct {
+	shards    *Shards
+	members   *memberQuerier
+	writes    *writePipeline
+	authority *auth.Authority
+	tokenKey  token.Key
+}
+
+// diagnosticService implements fathomv1connect.DiagnosticServiceHandler.
+type diagnosticService struct {
+	shards   *Shards
+	members  *memberQuerier
+	source   *feed.Source
+	upgrader *featureUpgrader
+}
+
+// Server serves the API of one controller.
+type Server struct {
+	config        Config
+	metrics       *metrics
+	authenticator *authenticator
+	network       *networkService
+	hosts         *hostService
+	cluster       *clusterService
+	diagnostics   *diagnosticService
+	// tasks run in the background until their context ends.
+	tasks []func(context.Context)
+}
+
+// New returns a server that is not running yet.
+func New(config Config) *Server {
+	shards := config.Shards
+	members := &memberQuerier{hub: config.Hub}
+	s := &Server{config: config, metrics: newMetrics(config.Registerer, shards)}
+	writes := newWritePipeline(shards, members, s.metrics)
+	waiter := &versionWaiter{shards: shards, members: members}
+	upgrader := &featureUpgrader{shards: shards, members: members}
+	s.authenticator = &authenticator{shards: shards, tokenKey: config.TokenKey, metrics: s.metrics}
+	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
+	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Authority}
+	s.cluster = &clusterService{
+		shards: shards, members: members, writes: writes, authority: config.Authority, tokenKey: config.TokenKey,
+	}
+	s.diagnostics = &diagnosticService{shards: shards, members: members, source: config.Source, upgrader: upgrader}
+	s.tasks = []func(context.Context){
+		shards.createInitialPacketKey,
+		upgrader.raiseFeatureVersion,
+		writes.runProposers,
+		writes.watchReplicaLag,
+		waiter.pruneDepartures,
+		s.network.watchLeaders,
+	}
+	return s
+}
+
+// Run serves the API on listener until ctx ends.
+func (s *Server) Run(ctx context.Context, listener net.Listener) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, task := range s.tasks {
+		tasks.Go(func() { task(ctx) })
+	}
+	return s.serveAPI(ctx, listener)
+}

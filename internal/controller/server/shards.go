@@ -1,0 +1,161 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/replication/feed"
+)
+
+// Shards is one controller's replicas of all shards.
+type Shards struct {
+	controllerName string
+	node           *raftnode.Node
+	system         *machine.System
+	// tenantShards is indexed by shard index; element 0 is nil.
+	tenantShards []*tenantShard
+}
+
+// tenantShard is the state machine of the tenant shard at index.
+type tenantShard struct {
+	*machine.Tenants
+	index int
+}
+
+// Open creates the state machines, which publish to publisher, and the Raft node that drives them.
+// It must precede every other call. The caller runs the node.
+func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node *raftnode.Node, err error) {
+	shardCount := config.Bootstrap.ShardCount
+	s.controllerName = config.Credentials.Identity().Name
+	s.system = machine.NewSystem(shardCount, publisher)
+	s.tenantShards = make([]*tenantShard, shardCount)
+	config.StateMachines = []raftnode.StateMachine{s.system}
+	for index := 1; index < shardCount; index++ {
+		tenants := machine.NewTenants(index, shardCount, publisher)
+		config.StateMachines = append(config.StateMachines, tenants)
+		s.tenantShards[index] = &tenantShard{Tenants: tenants, index: index}
+	}
+	s.node, err = raftnode.New(config)
+	return s.node, err
+}
+
+// CaptureShard returns the state that frontends and gateways load.
+func (s *Shards) CaptureShard(shardIndex int) (feed.ShardSnapshot, error) {
+	if shardIndex == model.SystemShard {
+		return s.system.CaptureReplica(), nil
+	}
+	return s.tenantShards[shardIndex].CaptureReplica(), nil
+}
+
+// CheckReadiness returns nil if this controller can save writes to every shard.
+func (s *Shards) CheckReadiness() error {
+	for shardIndex := range s.tenantShards {
+		if err := s.checkQuorumContact(shardIndex); err != nil {
+			return err
+		}
+	}
+	if !s.hasPacketKey() {
+		return errors.New("the cluster has no packet key yet")
+	}
+	return nil
+}
+
+func (s *Shards) hasPacketKey() (hasKey bool) {
+	s.system.Read(func(state machine.SystemState) { hasKey = len(state.Registry.Replica().PacketKeys().GetKeys()) > 0 })
+	return hasKey
+}
+
+// getTenantShard returns the shard of the tenant with this normalized name.
+func (s *Shards) getTenantShard(tenant string) *tenantShard {
+	return s.tenantShards[model.ShardOfName(tenant, len(s.tenantShards)-1)]
+}
+
+// consistency is a function that makes a shard's local state fit to be read.
+type consistency func(ctx context.Context, shardIndex int) error
+
+// acceptStale is the consistency of diagnostics, which need no quorum. waitForShard is that of all other reads.
+func (s *Shards) acceptStale(_ context.Context, shardIndex int) error {
+	return s.checkServing(shardIndex)
+}
+
+// readTenant calls read with the state of the tenant with this name, if the caller may see it.
+func (s *Shards) readTenant(ctx context.Context, prepare consistency, name string, read func(machine.TenantState, *model.Tenant) error) error {
+	name, err := catalog.NormalizeName("tenant", name)
+	if err != nil {
+		return err
+	}
+	caller := getCaller(ctx)
+	if !caller.isOperator() && caller.GetTenant() != name {
+		return machine.NewTenantDeniedError(name)
+	}
+	tenants := s.getTenantShard(name)
+	if err := prepare(ctx, tenants.index); err != nil {
+		return err
+	}
+	tenants.Read(func(state machine.TenantState) {
+		var tenant *model.Tenant
+		switch tenant, err = state.Catalog.FindTenant(name); {
+		case !caller.isOperator() && (err != nil || tenant.ID() != caller.GetTenantId()):
+			err = machine.NewTenantDeniedError(name)
+		case err == nil:
+			err = read(state, tenant)
+		}
+	})
+	return err
+}
+
+// refreshIfPossible lets a diagnostic see every acknowledged write while there is a quorum.
+func (s *Shards) refreshIfPossible(ctx context.Context) {
+	// Without a quorum this fails at once, and the response states its staleness.
+	_ = s.WaitForAllShards(ctx)
+}
+
+// readShardOfID calls read with the state of the tenant shard that issued id, if there is one.
+func (s *Shards) readShardOfID(id uint64, read func(machine.TenantState)) {
+	if shardIndex := model.ShardOfID(id); shardIndex != model.SystemShard && shardIndex < len(s.tenantShards) {
+		s.tenantShards[shardIndex].Read(read)
+	}
+}
+
+func (s *Shards) findHost(name string) (host model.Host, err error) {
+	s.system.Read(func(state machine.SystemState) { host, err = state.Registry.FindHost(name) })
+	return host, err
+}
+
+func (s *Shards) listPortsOnHost(hostID uint64) (ports []*fathomv1.Port) {
+	for _, tenants := range s.tenantShards[1:] {
+		tenants.Read(func(state machine.TenantState) { ports = append(ports, state.Catalog.ListPortsOnHost(hostID)...) })
+	}
+	return ports
+}
+
+// isHostRetired reports whether a host is fenced or deleted, and so never reports again.
+func (s *Shards) isHostRetired(hostID uint64) (isRetired bool) {
+	s.system.Read(func(state machine.SystemState) {
+		host, _ := state.Registry.Replica().Host(hostID)
+		isRetired = host.Fenced || state.Registry.Replica().IsDeleted(hostID)
+	})
+	return isRetired
+}
+
+func (s *Shards) findToken(tokenID uint64) (found *fathomv1.Token) {
+	s.system.Read(func(state machine.SystemState) { found = state.Tokens.Find(tokenID) })
+	return found
+}
+
+func (s *Shards) countHosts() (hostCount int) {
+	s.system.Read(func(state machine.SystemState) { hostCount = state.Registry.Replica().HostCount() })
+	return hostCount
+}
+
+func (t *tenantShard) countResources() (tenantCount, portCount int) {
+	t.Read(func(state machine.TenantState) {
+		tenantCount, portCount = state.Catalog.Replica().TenantCount(), state.Catalog.Replica().PortCount()
+	})
+	return tenantCount, portCount
+}
