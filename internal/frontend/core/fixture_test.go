@@ -312,28 +312,6 @@ func (h *testHost) applyUpdate(update *sessionv1.Update) {
 	h.isRestarted = false
 }
 
-// checkSlice requires that the host holds what a fresh computation from the replica gives.
-func (h *testHost) checkSlice() {
-	t, frontend := h.cluster.t, h.cluster.frontend
-	defer func(counters Counters) { frontend.counters = counters }(frontend.counters)
-	expectedTenants, expectedPortCount := map[uint64]bool{}, 0
-	for _, shard := range h.cluster.state.Shards[1:] {
-		for port := range shard.PortsOnHost(h.id) {
-			require.True(t, frontend.encodePort(port).EqualVT(h.ports[port.ID()]), "port %d on host %d", port.ID(), h.id)
-			expectedTenants[port.TenantID()] = true
-			expectedPortCount++
-		}
-	}
-	require.Len(t, h.ports, expectedPortCount)
-	require.Equal(t, sortKeys(expectedTenants), sortKeys(h.appliedVersions))
-	for key, rule := range h.rules {
-		expected := frontend.resolveRule(h.id, key, rule.PeerPortId)
-		require.NotNil(t, expected, "rule %v on host %d", key, h.id)
-		expected.Initiator = rule.Initiator
-		require.True(t, expected.EqualVT(rule), "rule %v on host %d", key, h.id)
-	}
-}
-
 func (h *testHost) getLastUpdate() *sessionv1.Update { return h.updates[len(h.updates)-1] }
 
 func mustDecodeKey(t testing.TB, message *sessionv1.FlowKey) offload.Key {

@@ -132,7 +132,21 @@ func (f *Frontend) HandleChange(shard int, index uint64, delta *model.Delta) {
 	for _, port := range delta.Ports {
 		f.markPortChange(delta, port)
 	}
+	if tenant := f.tenants[delta.TenantID]; tenant != nil && delta.SubnetsChanged {
+		for _, entry := range tenant.hosts {
+			f.markTenantPorts(entry.session, tenant.id)
+		}
+	}
 	f.markAffectedRules(delta)
+}
+
+func (f *Frontend) markTenantPorts(session *Session, tenantID uint64) {
+	for _, portID := range sortKeys(session.ports) {
+		if session.phase == phaseActive && session.ports[portID].tenantID == tenantID {
+			f.markPort(session, tenantID, portID, 0)
+			f.scheduleSession(session)
+		}
+	}
 }
 
 // HandleRegistryChange is called after the replica has applied change.

@@ -1,6 +1,21 @@
 package core
 
-import fathomv1 "fathom.example/fathom/api/fathom/v1"
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+// parseOperation returns the operation that format and arguments describe in protobuf's text format.
+func parseOperation(format string, arguments ...any) *fathomv1.Operation {
+	operation := &fathomv1.Operation{}
+	if err := prototext.Unmarshal(fmt.Appendf(nil, format, arguments...), operation); err != nil {
+		panic(err)
+	}
+	return operation
+}
 
 func newCreateTenant() *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/16"}}}}

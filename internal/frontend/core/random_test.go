@@ -33,7 +33,13 @@ func (r randomHistory) pickAddress() string {
 func (r randomHistory) pickOperation() *fathomv1.Operation {
 	port, tags, hostIndex := r.pickName("port-", 6), []string{r.pickName("tag-", 2)}, r.random.IntN(randomHostCount)
 	isForwarding := r.random.IntN(2) == 0
-	switch choice := r.random.IntN(40); {
+	switch choice := r.random.IntN(43); {
+	case choice == 40:
+		return parseOperation(`update_subnet: {name: "subnet-1", prefix: "10.0.0.0/%d"}`, 8+r.random.IntN(9))
+	case choice == 41:
+		return parseOperation(`create_subnet: {name: "second", prefix: "172.16.0.0/29"}`)
+	case choice == 42:
+		return parseOperation(`delete_subnet: {name: "second"}`)
 	case choice < 14:
 		return newCreatePort(&fathomv1.CreatePort{Name: port, Host: formatHostName(hostIndex), Tags: tags, IpForwarding: isForwarding})
 	case choice < 17:

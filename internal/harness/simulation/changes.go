@@ -53,6 +53,11 @@ func (s *simulation) drawTenantCreation() []*fathomv1.Operation {
 
 // drawChange returns operations that are usually valid at version.
 func (s *simulation) drawChange(version *tenantVersion) []*fathomv1.Operation {
+	if s.drawChance(0.03) {
+		grown := netip.PrefixFrom(subnets[0].Addr(), max(8, subnets[0].Bits()-version.subnetGrowthBits-1))
+		update := &fathomv1.UpdateSubnet{Name: "subnet-1", Prefix: grown.String()}
+		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateSubnet{UpdateSubnet: update}}}
+	}
 	if s.drawChance(0.4) {
 		return s.drawPortChange(version, drawElement(s, portNames...), drawElement(s,
 			changeHost, changeHost, changeHost, changeHost, changeUnbind, changeDelete, changeRecreate, changeRecreate,

@@ -121,6 +121,7 @@ func (o *oracle) verifyReport(h *host, pairs []uint64) {
 			o.recordViolation("reports", "%s reported version %d of tenant %d: expected %d to %d", h.name, version, key.tenantID, o.highestReports[key], latest)
 			return
 		}
+		o.verifyPorts(h, key.tenantID, version)
 		o.statistics["reports"]++
 		o.highestReports[key], o.reports[key] = version, append(o.reports[key], reportedVersion{o.now, version})
 	}

@@ -19,6 +19,8 @@ type tenantVersion struct {
 	ports       map[uint64]*referencePort
 	rules       map[string]referenceRule
 	routes      map[string]referenceRoute
+	// subnetGrowthBits is the number of bits by which the IPv4 subnet has grown. No packet uses the added addresses.
+	subnetGrowthBits int
 }
 
 type referencePort struct {
@@ -49,6 +51,7 @@ func newTenantVersion() *tenantVersion {
 // applyWrite returns the next version.
 func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*fathomv1.OperationResult) *tenantVersion {
 	next := &tenantVersion{ports: maps.Clone(v.ports), rules: maps.Clone(v.rules), routes: maps.Clone(v.routes)}
+	next.subnetGrowthBits = v.subnetGrowthBits
 	for index, operation := range operations {
 		port, rule, route := results[index].GetPort(), results[index].GetRule(), results[index].GetRoute()
 		switch {
@@ -56,6 +59,8 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 			return &tenantVersion{isDeleted: true}
 		case operation.GetCreateTenant() != nil:
 			next.rules[defaultRuleName] = referenceRule{FirewallRule: &fathomv1.FirewallRule{Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534))}}
+		case operation.GetUpdateSubnet() != nil:
+			next.subnetGrowthBits = subnets[0].Bits() - netip.MustParsePrefix(results[index].GetSubnet().Prefix).Bits()
 		case operation.GetDeletePort() != nil:
 			delete(next.ports, port.Id)
 		case operation.GetDeleteRule() != nil:
