@@ -83,6 +83,7 @@ type Info struct {
 	// The remaining fields are zero in a non-first fragment and in protocols that lack them.
 	SourcePort      uint16
 	DestinationPort uint16
+	TCPSequence     uint32
 	TCPFlags        uint8
 	ICMPType        uint8
 	ICMPCode        uint8
@@ -120,6 +121,7 @@ func (info *Info) Parse(data []byte) error {
 		return ErrTruncated
 	}
 	if info.Protocol == ProtocolTCP {
+		info.TCPSequence = binary.BigEndian.Uint32(segment[4:])
 		info.TCPFlags = segment[13]
 		headerLength = int(segment[12]>>4) * 4
 		if headerLength < TCPHeaderLength || headerLength > len(segment) {
@@ -133,7 +135,7 @@ func (info *Info) Parse(data []byte) error {
 
 // ParseEmbedded overwrites info with the headers that an ICMP error quotes. The argument quoted is
 // data[outer.PayloadOffset:outer.Length] of a packet for which outer.IsICMPError returns true.
-// Offsets are relative to quoted; TCPFlags is not set, and Length can exceed len(quoted).
+// Offsets are relative to quoted; TCPSequence and TCPFlags are not set, and Length can exceed len(quoted).
 func (info *Info) ParseEmbedded(quoted []byte) error {
 	quoted, err := info.parseNetwork(quoted)
 	if err != nil || !info.HasTransportHeader() {
@@ -145,6 +147,13 @@ func (info *Info) ParseEmbedded(quoted []byte) error {
 	}
 	info.parseFlowFields(segment)
 	return nil
+}
+
+// ParseQuote overwrites quoted with the headers that the packet in data quotes. It returns false unless the packet is
+// an ICMP error that quotes a transport header and is addressed to the source of the quoted packet.
+func (info *Info) ParseQuote(data []byte, quoted *Info) bool {
+	return info.IsICMPError() && quoted.ParseEmbedded(data[info.PayloadOffset:info.Length]) == nil &&
+		quoted.HasTransportHeader() && quoted.Source == info.Destination
 }
 
 // parseNetwork parses the IP headers and returns data without padding.
@@ -267,7 +276,8 @@ func (info *Info) parseFlowFields(segment []byte) {
 		info.SourcePort = binary.BigEndian.Uint16(segment)
 		info.DestinationPort = binary.BigEndian.Uint16(segment[2:])
 	case info.IsICMP():
-		info.ICMPType, info.ICMPCode = segment[0], segment[1]
+		info.ICMPType = segment[0]
+		info.ICMPCode = segment[1]
 		if info.IsEchoRequest() || info.IsEchoReply() {
 			info.EchoID = binary.BigEndian.Uint16(segment[4:])
 			info.EchoSequence = binary.BigEndian.Uint16(segment[6:])
