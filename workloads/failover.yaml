@@ -4,6 +4,7 @@ name: failover
 duration: 45s
 
 cluster: {frontends: 3, gateways: 3}
+policy: {allow_list_share: 0.5}
 
 bursts:
   - {tenant: burst, start: 5s, duration: 13s, ports: 10000, batch_size: 1000}
@@ -17,6 +18,9 @@ traffic:
      duration_seconds: {kind: lognormal, median: 30, sigma: 0.8, min: 2, max: 600}}
   # These stay on the gateways, and time an outage to 10 ms.
   - {name: continuity, pattern: random_pairs, flows: 500, packets_per_second: 100, packet_bytes: 64, measure_gaps: true}
+  # Half of the tenants have allow lists. The server of each connection streams, so lost connection state shows as loss.
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 2000, packets_per_second: 0.5, server_packets_per_second: 10,
+     packet_bytes: 200, duration_seconds: {kind: uniform, min: 10, max: 40}}
 
 faults:
   timed:
@@ -25,6 +29,6 @@ faults:
     - {at: 31005ms, kind: kill, role: gateway, count: 1, duration: 6s}
 
 windows:
-  - {name: controller-kill, start: 5s, end: 18s}
-  - {name: frontend-kill, start: 18s, end: 31s}
-  - {name: gateway-kill, start: 31s, end: 45s}
+  - {name: controller-kill, start: 5s, end: 18s, probes: 1300}
+  - {name: frontend-kill, start: 18s, end: 31s, probes: 1300}
+  - {name: gateway-kill, start: 31s, end: 45s, probes: 1300}

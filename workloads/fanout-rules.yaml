@@ -1,4 +1,4 @@
-# Rule changes alone, in the tenant of fanout-boots.yaml with a firewall near the limit of 1,000 rules.
+# Rule changes alone, in the tenant of fanout-boots.yaml with 900 firewall rules.
 # 200 heavy flows are offloaded during the warm-up, and 2% of the changes deny one of them.
 extends: fanout-boots.yaml
 name: fanout-rules

@@ -23,6 +23,6 @@ faults:
     - {roles: [gateway], count: {kind: uniform, min: 1, max: 2}, gap_seconds: {kind: uniform, min: 6, max: 16}, duration_seconds: *duration,
        probability: 0.2, delay: 80ms}
     - {roles: [simhost], gap_seconds: {kind: uniform, min: 10, max: 25}, duration_seconds: *duration, probability: 0.2, delay: 80ms}
-    - {roles: [host], kinds: [cut_control], count: 10, reuse_address: true, gap_seconds: 0.3, duration_seconds: {kind: uniform, min: 2, max: 35}}
-    - &any {roles: [host], count: 5, reuse_address: true, gap_seconds: 0.3, duration_seconds: *duration, probability: 0.2, delay: 80ms}
+    - {roles: [host], kinds: [cut_control], count: 1000, reuse_address: true, gap_seconds: 0.3, duration_seconds: {kind: uniform, min: 2, max: 35}}
+    - &any {roles: [host], count: 500, reuse_address: true, gap_seconds: 0.3, duration_seconds: *duration, probability: 0.2, delay: 80ms}
     - *any

@@ -27,18 +27,19 @@ policy:
   firewall_rules: {kind: uniform, min: 4, max: 60}
   tagged_share: 0.9
   tag_count: 3
+  allow_list_share: 0.5
   routes: {kind: uniform, min: 3, max: 30}
 
 changes:
   rate: 9000
   arrival: uniform
   zipf_exponent: 0.4
-  mix: {boot: 15, delete: 15, firewall: 25, route: 20, move: 25}
+  mix: {boot: 15, delete: 15, firewall: 25, route: 20, move: 25, tag: 10}
   active_flow_share: 0.06
   surges: [{start: 20s, end: 26s, factor: 3}]
 
 bursts:
-  - {tenant: batch, start: 10s, duration: 35s, ports: 10000, batch_size: 250, delete_duration: 5s}
+  - {tenant: batch, start: 10s, duration: 35s, ports: 10000, batch_size: 250, concurrent_calls: true, delete_duration: 5s}
 
 traffic:
   - {name: short, pattern: random_pairs, flows: 25000, packets_per_second: 3, packet_bytes: 120, replies: true,
@@ -51,6 +52,9 @@ traffic:
   - {name: same-host, pattern: same_host, flows: 1000, packets_per_second: 20, packet_bytes: 1000, replies: true, duration_seconds: 8}
   - {name: routed, pattern: routed, flows: 2000, packets_per_second: {kind: uniform, min: 2, max: 60}, packet_bytes: 1200, duration_seconds: 15}
   - {name: denied, pattern: denied, flows: 1000, packets_per_second: 25, packet_bytes: 1200, duration_seconds: 7}
+  # Half of the tenants have allow lists. The server of each connection streams, so lost connection state shows as loss.
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 3000, packets_per_second: 0.5, server_packets_per_second: 10,
+     packet_bytes: 200, duration_seconds: {kind: uniform, min: 10, max: 40}}
 
 probes: {boots: 1000, revocations: 1000, offloads: 500, minimum_samples: 400, offloaded_share: 0.7, wait_interval: 30ms}
 
@@ -60,7 +64,6 @@ faults:
        duration_seconds: &duration {kind: uniform, min: 0.3, max: 6}, probability: 0.3, delay: 150ms}
     - {roles: [frontend], count: {kind: uniform, min: 1, max: 3}, gap_seconds: {kind: uniform, min: 2, max: 8},
        duration_seconds: *duration, probability: 0.3, delay: 150ms}
-    # Gateway faults are rare, because each one exempts the losses of its period.
     - {roles: [gateway], gap_seconds: {kind: uniform, min: 15, max: 25}, duration_seconds: *duration, probability: 0.3, delay: 150ms}
     - &cut {roles: [host], kinds: [cut_control], reuse_address: true, gap_seconds: 0.2, duration_seconds: {kind: uniform, min: 5, max: 35}}
     - *cut
@@ -68,5 +71,3 @@ faults:
     - &disk {roles: [host], kinds: [kill, rollback, wipe], reuse_address: true, gap_seconds: 0.2, duration_seconds: *duration}
     - *disk
     - {roles: [host], reuse_address: true, gap_seconds: 0.2, duration_seconds: *duration, probability: 0.3, delay: 150ms}
-
-latency_promises: {disabled: true}

@@ -1,5 +1,4 @@
 # Random faults of every kind, on every role and on single hosts, during the reference load.
-# Writes may be refused and hosts may be unreachable, so only the checker's promises are judged.
 # Needs root, or access to /dev/net/tun.
 extends: reference.yaml
 name: faults
@@ -10,7 +9,8 @@ cluster: {controllers: 5, frontends: 3, gateways: 3, simhosts: 4}
 # Two ports of a tenant share each host, so that some flows stay on one host.
 placement: {ports_per_host: 2}
 
-changes: {active_flow_share: 0.02}
+policy: {allow_list_share: 0.5}
+changes: {active_flow_share: 0.02, mix: {tag: 2}}
 
 traffic:
   - {name: light, pattern: random_pairs, flows: 100000, packets_per_second: 0.6, packet_bytes: 200, replies: true,
@@ -21,6 +21,10 @@ traffic:
      duration_seconds: 10}
   - {name: routed, pattern: routed, flows: 600, packets_per_second: {kind: uniform, min: 5, max: 50}, packet_bytes: 1000, duration_seconds: 10}
   - {name: denied, pattern: denied, flows: 600, packets_per_second: 20, packet_bytes: 1200, duration_seconds: 10}
+  - {name: forged, pattern: forged, flows: 300, packets_per_second: 20, packet_bytes: 1200, duration_seconds: 10}
+  # Half of the tenants have allow lists. The server of each connection streams, so lost connection state shows as loss.
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 5000, packets_per_second: 0.5, server_packets_per_second: 10,
+     packet_bytes: 200, duration_seconds: {kind: uniform, min: 10, max: 40}}
 
 probes: {wait_interval: 50ms}
 
@@ -38,5 +42,3 @@ faults:
     - &any {roles: [host], reuse_address: true, gap_seconds: 0.3, duration_seconds: *duration, probability: 0.2, delay: 80ms}
     - *any
     - *any
-
-latency_promises: {disabled: true}

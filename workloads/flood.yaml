@@ -7,7 +7,7 @@ duration: 30s
 tenants:
   named:
     - {name: largest, ports: 40000, hosts: 30000, change_share: 0.1, firewall_rules: 200, routes: 50, subnet: 10.0.0.0/16}
-    - {name: flooder, ports: 67000, extra_change_rate: 1000000, subnet: 10.0.0.0/12}
+    - {name: flooder, heavy: true, ports: 67000, extra_change_rate: 1000000, subnet: 10.0.0.0/12}
 
 # With immediate reuse each boot waits for a deletion, and those chains would throttle the load in the harness.
 addresses: {reuse: last}

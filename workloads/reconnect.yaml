@@ -11,4 +11,3 @@ faults:
 
 windows:
   - {name: recovered, start: 30s, end: 45s}
-latency_promises: {window: recovered}

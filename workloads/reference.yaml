@@ -54,7 +54,7 @@ traffic:
     duration_seconds: {kind: lognormal, median: 30, sigma: 0.8, min: 2, max: 600}
     heavy: true
 
-probes: {boots: 1200, revocations: 1200, offloads: 1200, minimum_samples: 1000}
+probes: {boots: 1200, revocations: 1200, offloads: 1200, wait_share: 0.028, minimum_samples: 1000}
 
 windows:
   - {name: burst, start: 5s, end: 65s}

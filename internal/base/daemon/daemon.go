@@ -35,6 +35,7 @@ type Monitor struct {
 func NewMonitor() *Monitor {
 	monitor := &Monitor{Registry: prometheus.NewRegistry()}
 	monitor.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	monitor.Registry.MustRegister(kernelDropCollector{})
 	monitor.SetReadinessCheck(func() error { return errors.New("starting") })
 	return monitor
 }

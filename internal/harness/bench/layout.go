@@ -51,6 +51,8 @@ type machineList struct {
 	TenantShards int `yaml:"tenant_shards"`
 	Machines     []struct {
 		Address netip.Addr `yaml:"address"`
+		// Zone is the failure domain. Without it, the processes of each role take three zones in turn.
+		Zone string `yaml:"zone"`
 		// Roles has one element per process; a role may repeat.
 		Roles []workload.Keyword `yaml:"roles"`
 	} `yaml:"machines"`
@@ -92,7 +94,9 @@ func WriteLayout(path, directory string) (*inventory.Inventory, error) {
 
 func (l machineList) convert() (inventory.Layout, error) {
 	layout := inventory.Layout{
-		Addresses: map[inventory.Role][]netip.Addr{}, HostCount: l.Hosts, TenantShardCount: l.TenantShards, ExtraArguments: convertArguments(l.Arguments),
+		Zones:     map[netip.Addr]string{},
+		Addresses: map[inventory.Role][]netip.Addr{},
+		HostCount: l.Hosts, TenantShardCount: l.TenantShards, ExtraArguments: convertArguments(l.Arguments),
 	}
 	for role := range layout.ExtraArguments {
 		if !slices.Contains(inventory.Roles, role) {
@@ -104,6 +108,10 @@ func (l machineList) convert() (inventory.Layout, error) {
 		if !machine.Address.Is4() || machine.Address.IsUnspecified() {
 			return layout, fmt.Errorf("machines[%d].address: %q must be an IPv4 address of the machine", index, machine.Address)
 		}
+		if (machine.Zone == "") != (l.Machines[0].Zone == "") {
+			return layout, fmt.Errorf("machines[%d].zone: %q must be set for all machines or for none", index, machine.Zone)
+		}
+		layout.Zones[machine.Address] = strings.TrimSpace(machine.Zone)
 		for _, role := range machine.Roles {
 			if !slices.Contains(inventory.Roles, inventory.Role(role)) {
 				return layout, fmt.Errorf("machines[%d].roles: %q must be one of %v", index, role, inventory.Roles)

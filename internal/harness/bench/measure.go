@@ -65,10 +65,10 @@ func (r *runner) measure(ctx context.Context) error {
 	monitors.Go(func() {
 		r.record.Fleet = monitor.SampleFleet(monitorContext, r.target, statusInterval, r.newProgressLogger(origin))
 	})
-	monitors.Go(func() { r.record.Resources = monitor.SampleResources(monitorContext, r.target) })
+	monitors.Go(func() { r.record.Resources, r.record.Drops = monitor.SampleResources(monitorContext, r.target) })
 	monitors.Go(func() { r.driver.RunReads(monitorContext) })
-	if interval := r.Workload.Probes.WaitInterval; interval > 0 {
-		monitors.Go(func() { r.driver.RunWaits(monitorContext, interval) })
+	if interval := r.Workload.Probes.WaitInterval; interval > 0 && (len(r.plan.Faults) > 0 || r.ExternalFaults) {
+		monitors.Go(func() { r.driver.RunEarlyWaits(monitorContext, interval) })
 	}
 	if r.cluster == nil {
 		monitors.Go(func() { monitor.SampleClocks(monitorContext, r.target, r.history) })
@@ -158,17 +158,18 @@ func (r *runner) runLoad(ctx context.Context, origin time.Time) []error {
 		defer runtime.KeepAlive(make([]byte, surgeBallastSize))
 	}
 	injector := &faults.Injector{Target: r.target, Cluster: r.cluster, Network: r.network, History: r.history, Logf: r.logf}
-	var flowErr, faultErr error
+	var flowErr, callErr, faultErr error
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.driver.RunChanges(ctx, r.record.StartTime) })
 	tasks.Go(func() { flowErr = r.driver.RunFlows(ctx, r.record.StartTime) })
+	tasks.Go(func() { callErr = r.driver.RunCalls(ctx, r.record.StartTime, r.Workload.Duration) })
 	tasks.Go(func() { r.record.Faults, faultErr = injector.Run(ctx, origin, r.plan.Faults) })
 	if r.Profile {
 		tasks.Go(func() { r.saveProfiles(ctx, origin) })
 	}
 	_ = notify.Sleep(ctx, time.Until(origin.Add(r.Workload.Duration+r.Workload.Probes.Timeout)))
 	tasks.Wait()
-	return []error{flowErr, faultErr}
+	return []error{flowErr, callErr, faultErr}
 }
 
 func (r *runner) saveProfiles(ctx context.Context, origin time.Time) {

@@ -58,9 +58,18 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := faults.ResolveZones(r.plan.Faults, r.target.Inventory); err != nil {
+		return err
+	}
 	if r.history, err = history.Create(r.getHistoryDirectory(), &simv1.Header{Source: "driver"}); err != nil {
 		return err
 	}
+	counts := r.target.CountTargets()
+	r.history.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: &simv1.Topology{
+		ControllerCount: uint32(counts[workload.RoleController]),
+		FrontendCount:   uint32(counts[workload.RoleFrontend]),
+		GatewayCount:    uint32(counts[workload.RoleGateway]),
+	}}})
 	r.driver, r.record = load.NewDriver(r.plan, r.target, r.history, r.Workload.Changes.Timeout), r.newRecord()
 	if err = r.loadInitialState(ctx); err == nil {
 		err = r.measure(ctx)
@@ -215,6 +224,10 @@ func (r *runner) newRecord() *record.Run {
 		if !process.IP.IsLoopback() {
 			machines[process.IP] = true
 		}
+		run.Processes = append(run.Processes, record.Process{
+			Name: process.Name, Role: workload.Keyword(process.Role), Zone: process.Zone,
+			FirstHost: process.FirstHost, HostCount: process.HostCount,
+		})
 	}
 	run.MachineCount = max(1, len(machines))
 	for _, class := range w.Traffic {

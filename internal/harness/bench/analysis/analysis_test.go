@@ -58,12 +58,12 @@ func TestProbeLatencies(t *testing.T) {
 		{plan.ProbeBoot, "oooggg", probeResult{latency: stats.Infinite}},
 		{plan.ProbeOffload, "gg.dgd", probeResult{latency: 151 * time.Millisecond}},
 		{plan.ProbeOffload, "gggggg", probeResult{latency: stats.Infinite}},
-		{plan.ProbeRevocation, "gg..g....", probeResult{latency: 126 * time.Millisecond}},
-		{plan.ProbeRevocation, "gg....", probeResult{}},
+		{plan.ProbeRevocation, "gg..g....", probeResult{latency: 175 * time.Millisecond}},
+		{plan.ProbeRevocation, "gg....", probeResult{latency: 25 * time.Millisecond}},
 		{plan.ProbeRevocation, "gggggg.", probeResult{latency: stats.Infinite}},
 		{plan.ProbeRevocation, ".......", probeResult{latency: stats.Infinite}},
-		{plan.ProbeOffloadedRevocation, "gddg....", probeResult{latency: 76 * time.Millisecond, wasDirect: true}},
-		{plan.ProbeOffloadedRevocation, "ggd.....", probeResult{latency: 26 * time.Millisecond}},
+		{plan.ProbeOffloadedRevocation, "gddg....", probeResult{latency: 125 * time.Millisecond, wasDirect: true}},
+		{plan.ProbeOffloadedRevocation, "ggd.....", probeResult{latency: 75 * time.Millisecond}},
 	} {
 		probe := record.Probe{Kind: test.kind, DueTime: startTime + int64(75*time.Millisecond), PortID: bootedPortID}
 		require.Equal(t, test.expected, measureProbe(probe, buildTrace(1, test.outcomes)), "%s %s", test.kind, test.outcomes)
@@ -104,15 +104,17 @@ func TestRefusedAndUnobservedChangesAreInfinite(t *testing.T) {
 	require.EqualValues(t, 1, result.Refusal.Max)
 	require.EqualValues(t, 2, result.Groups[workload.SmallGroup].Version.Max)
 	require.EqualValues(t, 2, result.Windows["late"].Version.Max)
-	require.Len(t, result.MissedPromises, 3)
+	require.Len(t, result.MissedPromises, 6, "three promises, for all tenants and for the largest")
 	require.False(t, result.Passed)
 
+	groups := splitByGroup(result.Timeline.Latencies, run.TenantGroups)
+	groups[allTenants] = result.Timeline.Latencies
 	for _, scope := range []workload.LatencyPromises{{Disabled: true}, {Group: workload.SmallGroup}, {Window: "late"}} {
 		run.LatencyPromises = scope
-		require.Empty(t, result.findMissedPromises(run, result.Timeline.Latencies), scope)
+		require.Empty(t, result.findMissedPromises(run, groups), scope)
 	}
 	result.ClockErrorMilliseconds = 1999
-	require.Contains(t, result.findMissedPromises(run, result.Timeline.Latencies), "version_ms has a p99 of 2.0; the promise is 2000.0")
+	require.Contains(t, result.findMissedPromises(run, groups), "version_ms has a p99 of 2.0; the promise is 2000.0")
 }
 
 func TestInvalidRuns(t *testing.T) {

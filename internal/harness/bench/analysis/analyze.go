@@ -24,12 +24,17 @@ type collector struct {
 	probePackets []packetCounts
 	traffic      *trafficCollector
 	clockErrors  []time.Duration
+	exclusions   *exclusions
+	// unjudgedTenants holds the IDs of the tenants with a write whose outcome is unknown.
+	unjudgedTenants map[uint64]bool
 
 	mutex   sync.Mutex
 	samples map[string][]stats.Sample
 	// savedVersions holds the version samples of saved writes.
-	savedVersions []stats.Sample
-	catchUps      []stats.Sample
+	savedVersions  []stats.Sample
+	catchUps       []stats.Sample
+	excludedCounts map[string]map[string]int
+	groups         map[string]*GroupFigures
 }
 
 // Analyze judges the history in directory and computes the figures of run.
@@ -47,6 +52,13 @@ func newCollector(run *record.Run) *collector {
 	c := &collector{
 		run: run, probeIndexes: map[uint64]int{}, probeResults: make([]probeResult, len(run.Probes)),
 		probePackets: make([]packetCounts, len(run.Probes)), traffic: newTrafficCollector(run), samples: map[string][]stats.Sample{},
+		exclusions: newExclusions(run), unjudgedTenants: map[uint64]bool{},
+		excludedCounts: map[string]map[string]int{}, groups: map[string]*GroupFigures{},
+	}
+	for _, group := range run.TenantGroups {
+		if c.groups[group] == nil {
+			c.groups[group] = &GroupFigures{}
+		}
 	}
 	for index, probe := range run.Probes {
 		c.probeIndexes[probe.FlowID] = index
@@ -55,15 +67,38 @@ func newCollector(run *record.Run) *collector {
 	return c
 }
 
+func (c *collector) newSample(tenantID uint64, dueTime int64, latency time.Duration) stats.Sample {
+	return stats.Sample{Due: time.Duration(dueTime - c.run.StartTime), Latency: latency, TenantID: tenantID}
+}
+
+// addSample adds a sample of a figure that has no exclusions.
 func (c *collector) addSample(figure string, tenantID uint64, dueTime int64, latency time.Duration) {
-	c.samples[figure] = append(c.samples[figure], stats.Sample{Due: time.Duration(dueTime - c.run.StartTime), Latency: latency, TenantID: tenantID})
+	c.samples[figure] = append(c.samples[figure], c.newSample(tenantID, dueTime, latency))
+}
+
+// addUnlessExcluded adds sample, or counts its exclusion and returns false. hosts are those that it depends on.
+func (c *collector) addUnlessExcluded(figure string, sample stats.Sample, hosts ...uint32) bool {
+	reason := c.exclusions.findReason(sample, hosts...)
+	if reason == "" {
+		c.samples[figure] = append(c.samples[figure], sample)
+		return true
+	}
+	if c.excludedCounts[figure] == nil {
+		c.excludedCounts[figure] = map[string]int{}
+	}
+	c.excludedCounts[figure][reason]++
+	return false
 }
 
 func (c *collector) visitEvent(event *simv1.Event) {
 	if sample := event.GetClockSample(); sample != nil {
 		c.clockErrors = append(c.clockErrors, time.Duration(sample.Error))
 	}
-	switch write := event.GetWrite(); {
+	write := event.GetWrite()
+	if write.GetOutcome() == simv1.Outcome_OUTCOME_UNKNOWN {
+		c.unjudgedTenants[write.TenantId] = true
+	}
+	switch {
 	case write.GetDueTime() == 0:
 	case write.Outcome == simv1.Outcome_OUTCOME_SAVED:
 		c.addSample(FigureWrite, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.DueTime))
@@ -73,19 +108,19 @@ func (c *collector) visitEvent(event *simv1.Event) {
 		}
 		c.addSample(FigureRefusal, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.DueTime))
 		c.addSample(FigureWrite, write.TenantId, write.DueTime, stats.Infinite)
-		c.addSample(FigureVersion, write.TenantId, write.DueTime, stats.Infinite)
+		c.addUnlessExcluded(FigureVersion, c.newSample(write.TenantId, write.DueTime, stats.Infinite))
 	}
 }
 
 // visitVersion draws one host per change, so that each change weighs 1. The draw depends only on the change.
 func (c *collector) visitVersion(version *checker.VersionLatencies) {
-	latencies := slices.Sorted(slices.Values(version.Latencies))
+	latencies := version.Latencies
 	draw := rand.NewPCG(version.TenantID, version.Version).Uint64() % uint64(len(latencies))
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.savedVersions = append(c.savedVersions, stats.Sample{
 		Due: time.Duration(version.DueTime - c.run.StartTime), TenantID: version.TenantID,
-		Latency: latencies[draw], Worst: latencies[len(latencies)-1],
+		Latency: latencies[draw], Worst: slices.Max(latencies),
 	})
 }
 
@@ -96,59 +131,105 @@ func (c *collector) visitCatchUp(faultEndTime, reportTime int64) {
 }
 
 func (c *collector) visitFlow(trace *checker.FlowTrace) {
+	var roundTrips []stats.Sample
 	if index, ok := c.probeIndexes[trace.Flow.Id]; ok {
 		c.probeResults[index] = measureProbe(c.run.Probes[index], trace)
 		c.probePackets[index] = packetCounts{len(trace.Sends), len(trace.Deliveries)}
 	} else if class := plan.GetFlowClass(trace.Flow.Id); class >= 0 && class < len(c.run.Classes) {
 		c.traffic.addFlow(class, trace)
+		roundTrips = measureRoundTrips(trace, c.run.StartTime)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.samples[FigureRoundTrip] = append(c.samples[FigureRoundTrip], roundTrips...)
+	if group := c.groups[c.run.TenantGroups[trace.TenantID]]; group != nil {
+		group.SentPacketCount += int64(len(trace.Sends))
+		group.LostPacketCount += int64(trace.LostCount)
+		group.ExcusedLossCount += int64(trace.ExcusedLossCount)
 	}
 }
 
-// buildSeries returns the samples by figure name.
-func (c *collector) buildSeries() map[string]stats.Series {
+// addProbeSamples returns the number of infinite samples by cause.
+func (c *collector) addProbeSamples() map[string]int {
+	infiniteCounts := map[string]int{}
 	for index, probe := range c.run.Probes {
 		result := c.probeResults[index]
 		if probe.Refused {
 			result.latency = stats.Infinite
 		}
-		c.addSample(probeFigures[probe.Kind], probe.TenantID, probe.DueTime, result.latency)
+		sample := c.newSample(probe.TenantID, probe.DueTime, result.latency)
+		if !c.addUnlessExcluded(probeFigures[probe.Kind], sample, probe.Hosts[:]...) {
+			continue
+		}
 		if result.wasDirect {
 			c.addSample(FigureOffloadedRevocation, probe.TenantID, probe.DueTime, result.latency)
 		}
+		if result.latency == stats.Infinite {
+			infiniteCounts[explainInfiniteLatency(probe, c.probePackets[index])]++
+		}
 	}
-	c.samples[FigureVersion] = append(c.samples[FigureVersion], c.savedVersions...)
-	series := map[string]stats.Series{}
+	return infiniteCounts
+}
+
+// addWaitSamples excludes a wait for a host's fault only if every pending host had one.
+func (c *collector) addWaitSamples() {
+	for _, wait := range c.run.Waits {
+		sample := c.newSample(wait.TenantID, wait.DueTime, stats.Infinite)
+		if wait.InForceTime != 0 {
+			sample.Latency = time.Duration(wait.InForceTime - wait.DueTime)
+		}
+		hosts := wait.PendingHosts
+		if slices.ContainsFunc(hosts, func(host uint32) bool { return !c.exclusions.hasHostFault(sample, host) }) {
+			hosts = nil
+		}
+		c.addUnlessExcluded(FigureInForce, sample, hosts...)
+	}
+}
+
+// buildSeries returns the samples by figure name.
+func (c *collector) buildSeries() figureSeries {
+	c.samples[FigureVersion] = slices.Grow(c.samples[FigureVersion], len(c.savedVersions))
+	for _, sample := range stats.NewSeries(c.savedVersions) {
+		c.addUnlessExcluded(FigureVersion, sample)
+	}
+	series := figureSeries{}
+	var sorters sync.WaitGroup
 	for figure, samples := range c.samples {
-		series[figure] = stats.NewSeries(samples)
+		series[figure] = samples
+		sorters.Go(func() { stats.NewSeries(samples) })
 	}
+	sorters.Wait()
 	return series
 }
 
 func (c *collector) buildResult(verdict *checker.Result) *Result {
-	run, series := c.run, c.buildSeries()
+	run := c.run
+	infiniteProbes := c.addProbeSamples()
+	c.addWaitSamples()
+	series := c.buildSeries()
 	slices.Sort(c.clockErrors)
 	result := &Result{
 		Description: run.Description, DurationSeconds: run.Duration.Seconds(), Result: verdict, Generator: run.Generator,
-		Figures: *summarizeFigures(series, 0, run.Duration), Groups: map[string]*Figures{}, Windows: map[string]*Figures{},
+		Figures: *summarizeFigures(series, 0, run.Duration), Groups: c.groups, Windows: map[string]*Figures{},
 		ClockErrorMilliseconds: stats.GetPercentile(c.clockErrors, 99),
-		InfiniteProbes:         map[string]int{},
+		InfiniteProbes:         infiniteProbes,
+		ExcludedSamples:        c.excludedCounts,
+		UnjudgedTenantCount:    len(c.unjudgedTenants),
+		Calls:                  run.Calls,
+		Drops:                  run.Drops,
+		ControllerChanges:      run.ControllerChanges,
 		FanOut:                 measureFanOut(run, series[FigureWrite]),
 		Resources:              summarizeResources(run),
 		Timeline:               Timeline{Run: run, Latencies: series, Traffic: c.traffic.bins},
-	}
-	for index, probe := range run.Probes {
-		if probe.Refused || c.probeResults[index].latency == stats.Infinite {
-			result.InfiniteProbes[explainInfiniteLatency(probe, c.probePackets[index])]++
-		}
 	}
 	result.RefusedChangeCount = result.Write.InfiniteCount
 	result.Refusal = series[FigureRefusal].Summarize(0, run.Duration)
 	result.RefusedCall = series[FigureRefusedCall].Summarize(0, run.Duration)
 	result.ChangesPerSecond = float64(result.Write.Count-result.RefusedChangeCount) / run.Duration.Seconds()
-	for _, group := range run.TenantGroups {
-		if result.Groups[group] == nil {
-			result.Groups[group] = summarizeFigures(selectGroup(series, run, group), 0, run.Duration)
-		}
+	groupSeries := splitByGroup(series, run.TenantGroups)
+	for name, group := range c.groups {
+		group.Figures = *summarizeFigures(groupSeries[name], 0, run.Duration)
+		group.RefusedChangeCount = group.Write.InfiniteCount
 	}
 	for _, window := range run.Windows {
 		if window.Start < run.Duration {
@@ -157,11 +238,15 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 	}
 	result.Traffic, result.Classes = c.traffic.summarize()
 	result.Faults = measureRecoveries(run, series[FigureWrite], stats.NewSeries(c.savedVersions), stats.NewSeries(c.catchUps), stats.NewSeries(c.traffic.gaps))
-	result.judge(run, series)
+	groupSeries[allTenants] = series
+	result.judge(run, groupSeries)
 	return result
 }
 
-func summarizeFigures(series map[string]stats.Series, start, end time.Duration) *Figures {
+// figureSeries holds samples by figure name.
+type figureSeries = map[string]stats.Series
+
+func summarizeFigures(series figureSeries, start, end time.Duration) *Figures {
 	figures := &Figures{}
 	var summarizers sync.WaitGroup
 	for _, name := range FigureNames {
@@ -171,13 +256,24 @@ func summarizeFigures(series map[string]stats.Series, start, end time.Duration) 
 	return figures
 }
 
-// selectGroup returns the samples of the tenants in group.
-func selectGroup(series map[string]stats.Series, run *record.Run, group string) map[string]stats.Series {
-	selected := map[string]stats.Series{}
-	for name, samples := range series {
-		selected[name] = slices.DeleteFunc(slices.Clone(samples), func(sample stats.Sample) bool { return run.TenantGroups[sample.TenantID] != group })
+// splitByGroup returns the samples of each group. tenantGroups holds the group by tenant ID.
+func splitByGroup(series figureSeries, tenantGroups map[uint64]string) map[string]figureSeries {
+	groups := map[string]figureSeries{}
+	for figure, samples := range series {
+		parts := map[string]stats.Series{}
+		for _, sample := range samples {
+			if group, ok := tenantGroups[sample.TenantID]; ok {
+				parts[group] = append(parts[group], sample)
+			}
+		}
+		for group, part := range parts {
+			if groups[group] == nil {
+				groups[group] = figureSeries{}
+			}
+			groups[group][figure] = part
+		}
 	}
-	return selected
+	return groups
 }
 
 // divide returns 0 if denominator is 0.

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"slices"
 	"time"
 
 	"fathom.example/fathom/internal/harness/bench/plan"
@@ -10,7 +11,7 @@ import (
 	"fathom.example/fathom/internal/harness/history"
 )
 
-// minimumDeniedPeriod is how long a probe must have sent in vain for its revocation to count as observed.
+// minimumDeniedPeriod is how long the packets of a probe must stay undelivered for its revocation to count as observed.
 const minimumDeniedPeriod = 100 * time.Millisecond
 
 var probeFigures = map[plan.ProbeKind]string{
@@ -75,20 +76,25 @@ func measureOffload(trace *checker.FlowTrace) time.Duration {
 	return latency
 }
 
-// measureRevocation returns the time until the last delivery. It is infinite if the flow was
-// never delivered, or was still being delivered at its end.
-func measureRevocation(probe record.Probe, trace *checker.FlowTrace) (result probeResult) {
-	var lastDeliveryTime int64
+// measureRevocation returns the time until the first packet from which the flow stays denied was sent, or
+// until the last delivery if that is later. It is infinite if the flow was never delivered, or was still
+// being delivered at its end.
+func measureRevocation(probe record.Probe, trace *checker.FlowTrace) probeResult {
+	result := probeResult{latency: stats.Infinite}
+	if len(trace.Deliveries) == 0 {
+		return result
+	}
+	endTime := probe.DueTime
 	for _, delivery := range trace.Deliveries {
-		lastDeliveryTime = max(lastDeliveryTime, delivery.Time)
+		endTime = max(endTime, delivery.Time)
 		if delivery.Time <= probe.DueTime {
 			result.wasDirect = delivery.Path == history.PathDirect
 		}
 	}
-	result.latency = max(0, time.Duration(lastDeliveryTime-probe.DueTime))
-	if lastDeliveryTime == 0 || len(trace.Sends) == 0 ||
-		trace.Sends[len(trace.Sends)-1].Time < max(lastDeliveryTime, probe.DueTime)+int64(minimumDeniedPeriod) {
-		result.latency = stats.Infinite
+	lastSequence := trace.Deliveries[len(trace.Deliveries)-1].Send.Sequence
+	firstDenied := slices.IndexFunc(trace.Sends, func(send history.Send) bool { return send.Sequence > lastSequence })
+	if firstDenied >= 0 && trace.Sends[len(trace.Sends)-1].Time >= endTime+int64(minimumDeniedPeriod) {
+		result.latency = time.Duration(max(endTime, trace.Sends[firstDenied].Time) - probe.DueTime)
 	}
 	return result
 }

@@ -1,7 +1,6 @@
 package analysis
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -17,8 +16,7 @@ const recoveryLead = 300 * time.Millisecond
 const simultaneityTolerance = 2 * time.Second
 
 func measureRecoveries(run *record.Run, writes, versions, catchUps, gaps stats.Series) []Recovery {
-	faults := slices.Concat(run.Faults, run.ExternalFaults)
-	slices.SortStableFunc(faults, func(a, b record.Fault) int { return cmp.Compare(a.StartTime, b.StartTime) })
+	faults := run.ListFaults()
 	getOffset := func(unixTime int64) time.Duration { return time.Duration(unixTime - run.StartTime) }
 	recoveries := make([]Recovery, len(faults))
 	for index, fault := range faults {
@@ -28,6 +26,7 @@ func measureRecoveries(run *record.Run, writes, versions, catchUps, gaps stats.S
 		}); next >= 0 {
 			end = getOffset(faults[next].StartTime) - recoveryLead
 		}
+		fault.TargetNumbers = nil // The result names the targets in their abbreviated form.
 		recoveries[index] = Recovery{
 			Fault: fault, AtSeconds: getOffset(fault.StartTime).Seconds(),
 			WritesUnavailable: stats.ToMilliseconds(writes.SelectPeriod(start, end).GetMax()),
@@ -37,7 +36,8 @@ func measureRecoveries(run *record.Run, writes, versions, catchUps, gaps stats.S
 			Ready:             stats.ToMilliseconds(stats.Infinite),
 		}
 		if !slices.ContainsFunc(faults, func(other record.Fault) bool {
-			return other != fault && (other.Role == workload.RoleHost || other.Role == workload.RoleSimhost) &&
+			return other.StartTime != fault.StartTime &&
+				(other.Role == workload.RoleHost || other.Role == workload.RoleSimhost) &&
 				getOffset(other.StartTime) < end && (other.EndTime == 0 || other.EndTime > fault.StartTime)
 		}) {
 			recoveries[index].HostsConnected = new(stats.ToMilliseconds(measureReconnection(run, getOffset(fault.StartTime), end)))

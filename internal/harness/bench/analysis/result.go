@@ -13,6 +13,8 @@ const (
 	FigureRevocation          = "revocation_ms"
 	FigureOffloadedRevocation = "offloaded_revocation_ms"
 	FigureVersion             = "version_ms"
+	FigureInForce             = "in_force_ms"
+	FigureRoundTrip           = "round_trip_ms"
 	FigureOffload             = "offload_ms"
 	FigureWrite               = "write_ms"
 	FigureRefusal             = "refusal_ms"
@@ -20,7 +22,10 @@ const (
 )
 
 // FigureNames lists the members of Figures in the order of a report.
-var FigureNames = []string{FigureBoot, FigureRevocation, FigureOffloadedRevocation, FigureVersion, FigureOffload, FigureWrite}
+var FigureNames = []string{
+	FigureBoot, FigureRevocation, FigureOffloadedRevocation, FigureVersion, FigureInForce, FigureOffload, FigureWrite,
+	FigureRoundTrip,
+}
 
 // Figures holds the latency figures of one set of samples.
 type Figures struct {
@@ -29,9 +34,28 @@ type Figures struct {
 	// OffloadedRevocation is the part of Revocation whose flows were direct when the change was due.
 	OffloadedRevocation stats.Summary `json:"offloaded_revocation_ms"`
 	Version             stats.Summary `json:"version_ms"`
-	Offload             stats.Summary `json:"offload_ms"`
+	// InForce is the time from the due time until WaitForVersion answered that all hosts have the version.
+	InForce stats.Summary `json:"in_force_ms"`
+	Offload stats.Summary `json:"offload_ms"`
 	// Write is the time from the due time until the API returned the version.
 	Write stats.Summary `json:"write_ms"`
+	// RoundTrip is the time from a request of a traffic class until its reply arrived.
+	RoundTrip stats.Summary `json:"round_trip_ms"`
+}
+
+// Losses counts the packets that every version in play permitted and that were not delivered.
+type Losses struct {
+	LostPacketCount int64 `json:"lost_packet_count"`
+	// ExcusedLossCount is the part of LostPacketCount that the checker exempted.
+	ExcusedLossCount int64 `json:"excused_loss_count"`
+}
+
+// GroupFigures holds the figures of one tenant group.
+type GroupFigures struct {
+	Figures
+	RefusedChangeCount int   `json:"refused_change_count"`
+	SentPacketCount    int64 `json:"sent_packet_count"`
+	Losses
 }
 
 // Get returns the figure with the given element of FigureNames.
@@ -39,6 +63,7 @@ func (f *Figures) Get(name string) *stats.Summary {
 	return map[string]*stats.Summary{
 		FigureBoot: &f.Boot, FigureRevocation: &f.Revocation, FigureOffloadedRevocation: &f.OffloadedRevocation,
 		FigureVersion: &f.Version, FigureOffload: &f.Offload, FigureWrite: &f.Write,
+		FigureInForce: &f.InForce, FigureRoundTrip: &f.RoundTrip,
 	}[name]
 }
 
@@ -60,17 +85,24 @@ type Result struct {
 	RefusedCall stats.Summary `json:"refused_call_ms"`
 	Figures
 	// InfiniteProbes counts the probes with an infinite latency, by figure and cause.
-	InfiniteProbes map[string]int      `json:"infinite_probes"`
-	Groups         map[string]*Figures `json:"groups"`
-	Windows        map[string]*Figures `json:"windows"`
+	InfiniteProbes map[string]int `json:"infinite_probes"`
+	// ExcludedSamples counts, by figure and reason, the samples that the figures and the verdict leave out.
+	ExcludedSamples map[string]map[string]int `json:"excluded_samples"`
+	// UnjudgedTenantCount counts the tenants with a write whose outcome stayed unknown.
+	UnjudgedTenantCount int                      `json:"unjudged_tenant_count"`
+	Groups              map[string]*GroupFigures `json:"groups"`
+	Windows             map[string]*Figures      `json:"windows"`
 	Traffic
 	Classes map[string]*TrafficFigures `json:"traffic_classes"`
 	*checker.Result
 
-	FanOut    FanOut           `json:"fan_out"`
-	Faults    []Recovery       `json:"faults"`
-	Resources []RoleResources  `json:"resources"`
-	Generator record.Generator `json:"generator"`
+	FanOut            FanOut                    `json:"fan_out"`
+	Faults            []Recovery                `json:"faults"`
+	Resources         []RoleResources           `json:"resources"`
+	Generator         record.Generator          `json:"generator"`
+	Calls             []record.CallCounts       `json:"calls"`
+	Drops             []record.DropCount        `json:"drops"`
+	ControllerChanges []record.ControllerChange `json:"controller_changes"`
 	// LatePacketShare is the fraction of packets that the simulators sent more than 10 ms late.
 	LatePacketShare float64 `json:"late_packet_share"`
 	// ClockErrorMilliseconds is the p99 of the error bounds of the clock offsets; 0 on one machine.
@@ -92,6 +124,8 @@ type TrafficFigures struct {
 	PathChangesPerMinute float64 `json:"path_changes_per_minute"`
 	// MaxPathChanges is the largest number of path changes of one flow.
 	MaxPathChanges int `json:"max_path_changes_per_flow"`
+	// MaxPathChangesPerMinute is the largest number of path changes of one flow in any 60 s.
+	MaxPathChangesPerMinute int `json:"max_path_changes_per_flow_and_minute"`
 	// FirstDirect is the time from a flow's first packet to its first direct delivery, for offloaded flows.
 	FirstDirect stats.Summary `json:"first_direct_ms"`
 }

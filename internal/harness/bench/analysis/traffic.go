@@ -25,9 +25,10 @@ type TrafficBin struct {
 
 // trafficTotals sums flows. Packets and bytes are those of the measured period.
 type trafficTotals struct {
-	flowCount, pathChangeCount, maxPathChanges int
-	sentPackets, deliveredPackets              int64
-	gatewayBytes, directBytes                  int64
+	flowCount, pathChangeCount              int
+	maxPathChanges, maxPathChangesPerMinute int
+	sentPackets, deliveredPackets           int64
+	gatewayBytes, directBytes               int64
 	// firstDirect has one element per offloaded flow.
 	firstDirect []stats.Sample
 }
@@ -36,6 +37,7 @@ func (t *trafficTotals) add(other *trafficTotals) {
 	t.flowCount += other.flowCount
 	t.pathChangeCount += other.pathChangeCount
 	t.maxPathChanges = max(t.maxPathChanges, other.maxPathChanges)
+	t.maxPathChangesPerMinute = max(t.maxPathChangesPerMinute, other.maxPathChangesPerMinute)
 	t.sentPackets += other.sentPackets
 	t.deliveredPackets += other.deliveredPackets
 	t.gatewayBytes += other.gatewayBytes
@@ -45,13 +47,14 @@ func (t *trafficTotals) add(other *trafficTotals) {
 
 func (t *trafficTotals) summarize(duration time.Duration) *TrafficFigures {
 	return &TrafficFigures{
-		PacketsPerSecond:     float64(t.sentPackets) / duration.Seconds(),
-		DeliveredShare:       divide(t.deliveredPackets, t.sentPackets),
-		GatewayByteShare:     divide(t.gatewayBytes, t.gatewayBytes+t.directBytes),
-		OffloadedFlowShare:   divide(len(t.firstDirect), t.flowCount),
-		PathChangesPerMinute: float64(t.pathChangeCount) / duration.Minutes(),
-		MaxPathChanges:       t.maxPathChanges,
-		FirstDirect:          stats.NewSeries(t.firstDirect).Summarize(0, duration),
+		PacketsPerSecond:        float64(t.sentPackets) / duration.Seconds(),
+		DeliveredShare:          divide(t.deliveredPackets, t.sentPackets),
+		GatewayByteShare:        divide(t.gatewayBytes, t.gatewayBytes+t.directBytes),
+		OffloadedFlowShare:      divide(len(t.firstDirect), t.flowCount),
+		PathChangesPerMinute:    float64(t.pathChangeCount) / duration.Minutes(),
+		MaxPathChanges:          t.maxPathChanges,
+		MaxPathChangesPerMinute: t.maxPathChangesPerMinute,
+		FirstDirect:             stats.NewSeries(t.firstDirect).Summarize(0, duration),
 	}
 }
 
@@ -85,6 +88,7 @@ func (c *trafficCollector) addFlow(classIndex int, trace *checker.FlowTrace) {
 		return
 	}
 	flow, size := trafficTotals{flowCount: 1, pathChangeCount: trace.PathChangeCount, maxPathChanges: trace.PathChangeCount}, int64(trace.Flow.Size)
+	flow.maxPathChangesPerMinute = countPathChangesPerMinute(trace)
 	for _, send := range trace.Sends {
 		if bin := c.findBin(send.Time); bin != nil {
 			flow.sentPackets++
@@ -122,6 +126,53 @@ func (c *trafficCollector) addFlow(classIndex int, trace *checker.FlowTrace) {
 	if class.Heavy && time.Duration(lastSendTime-firstSendTime) >= longFlowDuration {
 		c.longHeavy.add(&flow)
 	}
+}
+
+// countPathChangesPerMinute returns the largest number of path changes of the flow's requests in any 60 s.
+func countPathChangesPerMinute(trace *checker.FlowTrace) (highestCount int) {
+	if trace.PathChangeCount <= 1 {
+		return trace.PathChangeCount
+	}
+	var previous *history.Delivery
+	var changeTimes []int64
+	for index := range trace.Deliveries {
+		delivery := &trace.Deliveries[index]
+		isDuplicate := previous != nil && previous.Send.Sequence == delivery.Send.Sequence
+		if delivery.Send.Reply || delivery.Send.Hop > 0 || isDuplicate {
+			continue
+		}
+		if previous != nil && previous.Path != delivery.Path {
+			changeTimes = append(changeTimes, delivery.Send.Time)
+			for changeTimes[0] <= delivery.Send.Time-int64(time.Minute) {
+				changeTimes = changeTimes[1:]
+			}
+			highestCount = max(highestCount, len(changeTimes))
+		}
+		previous = delivery
+	}
+	return highestCount
+}
+
+// measureRoundTrips returns the time from each answered request until its reply arrived.
+func measureRoundTrips(trace *checker.FlowTrace, startTime int64) (samples []stats.Sample) {
+	sends := trace.Sends
+	for _, delivery := range trace.Deliveries {
+		if !delivery.Send.Reply {
+			continue
+		}
+		for len(sends) > 0 && sends[0].Sequence < delivery.Send.Sequence {
+			sends = sends[1:]
+		}
+		if len(sends) > 0 && sends[0].Sequence == delivery.Send.Sequence && !sends[0].Reply {
+			samples = append(samples, stats.Sample{
+				Due:      time.Duration(sends[0].Time - startTime),
+				Latency:  time.Duration(delivery.Time - sends[0].Time),
+				TenantID: trace.TenantID,
+			})
+			sends = sends[1:]
+		}
+	}
+	return samples
 }
 
 // findGaps returns, for each run of lost requests, the time from the first until the next one that

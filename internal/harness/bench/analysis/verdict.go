@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -21,16 +22,25 @@ const (
 	minOffloadedFraction = 0.8
 )
 
+// minWindowSamples is the number of samples from which a 10 s window is judged.
+const minWindowSamples = 100
+
+// allTenants is the group of all samples.
+const allTenants = ""
+
+// exemptUnknownState is the checker's exemption for the packets and calls of a tenant that it cannot judge.
+const exemptUnknownState = "unknown_tenant_state"
+
 // judge sets the verdict fields of the result.
-func (r *Result) judge(run *record.Run, series map[string]stats.Series) {
+func (r *Result) judge(run *record.Run, groups map[string]figureSeries) {
 	r.LatePacketShare = measureLatePackets(run)
-	r.InvalidReasons, r.MissedPromises = r.findInvalidReasons(run), r.findMissedPromises(run, series)
+	r.InvalidReasons, r.MissedPromises = r.findInvalidReasons(run), r.findMissedPromises(run, groups)
 	r.Passed = r.ViolationCount == 0 && len(r.InvalidReasons) == 0 && len(r.MissedPromises) == 0
 }
 
 // measureLatePackets leaves out the periods in which a fault, not the generator, delays a simulator.
 func measureLatePackets(run *record.Run) float64 {
-	faults := slices.Concat(run.Faults, run.ExternalFaults)
+	faults := run.ListFaults()
 	var lateCount, sentCount int64
 	for _, sample := range run.Fleet {
 		isExcused := slices.ContainsFunc(faults, func(fault record.Fault) bool {
@@ -41,7 +51,7 @@ func measureLatePackets(run *record.Run) float64 {
 			lateCount, sentCount = lateCount+sample.LatePacketCount, sentCount+sample.SentPacketCount
 		}
 	}
-	return divide(lateCount, sentCount)
+	return divide(lateCount, max(lateCount, sentCount))
 }
 
 func (r *Result) findInvalidReasons(run *record.Run) []string {
@@ -52,8 +62,16 @@ func (r *Result) findInvalidReasons(run *record.Run) []string {
 		}
 	}
 	require(r.Write.Count > 0 || r.DeliveryCount > 0, "the run has no samples")
+	require(r.UnjudgedTenantCount == 0 && r.Exemptions[exemptUnknownState] == 0,
+		"%d tenants have writes with an unknown outcome, and %d packets and calls were not judged",
+		r.UnjudgedTenantCount, r.Exemptions[exemptUnknownState])
 	for _, name := range FigureNames {
 		count := r.Get(name).Count
+		require(count > 0 || run.MinimumSamples[name] == 0 || len(r.ExcludedSamples[name]) == 0,
+			"all samples of %s are excluded", name)
+		for _, excludedCount := range r.ExcludedSamples[name] {
+			count += excludedCount
+		}
 		require(count >= run.MinimumSamples[name], "%s has %d samples; expected at least %d", name, count, run.MinimumSamples[name])
 	}
 	require(run.Generator.LatenessP99Milliseconds <= maxLatenessMilliseconds,
@@ -67,25 +85,38 @@ func (r *Result) findInvalidReasons(run *record.Run) []string {
 	return reasons
 }
 
-// findMissedPromises adds the clock error to each p99 before it compares.
-func (r *Result) findMissedPromises(run *record.Run, series map[string]stats.Series) []string {
-	missed, scope := []string{}, run.LatencyPromises
+// findMissedPromises applies each promise to each group, pooled and in its worst window. It adds the
+// clock error to each p99 before it compares.
+func (r *Result) findMissedPromises(run *record.Run, groups map[string]figureSeries) []string {
+	missed := []string{}
+	scope := run.LatencyPromises
 	if scope.Disabled {
 		return missed
 	}
-	if scope.Group != "" {
-		series = selectGroup(series, run, scope.Group)
-	}
-	start, end := time.Duration(0), run.Duration
+	judged := period{0, run.Duration}
 	for _, window := range run.Windows {
 		if window.Name == scope.Window {
-			start, end = window.Start, window.End
+			judged = period{window.Start, min(window.End, run.Duration)}
 		}
 	}
 	for _, name := range FigureNames {
-		if limit, ok := Promises[name]; ok {
-			if p99 := stats.GetPercentile(series[name].SelectPeriod(start, end).SortLatencies(), 99); p99+r.ClockErrorMilliseconds > limit {
-				missed = append(missed, fmt.Sprintf("%s has a p99 of %s; the promise is %s", name, p99, limit))
+		limit, hasPromise := Promises[name]
+		for _, group := range slices.Sorted(maps.Keys(groups)) {
+			if !hasPromise || scope.Group != "" && scope.Group != group {
+				continue
+			}
+			subject := name
+			if group != allTenants {
+				subject += " of group " + group
+			}
+			series := groups[group][name].SelectPeriod(judged.start, judged.end)
+			p99 := stats.GetPercentile(series.SortLatencies(), 99)
+			worst := series.FindWorstWindow(judged.start, judged.end, minWindowSamples)
+			if p99+r.ClockErrorMilliseconds > limit {
+				missed = append(missed, fmt.Sprintf("%s has a p99 of %s; the promise is %s", subject, p99, limit))
+			} else if worst.P99+r.ClockErrorMilliseconds > limit {
+				missed = append(missed, fmt.Sprintf("%s has a p99 of %s in the 10 s from %s (%d samples); the promise is %s",
+					subject, worst.P99, worst.Start, worst.Count, limit))
 			}
 		}
 	}

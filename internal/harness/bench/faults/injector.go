@@ -41,6 +41,9 @@ var historyKinds = map[workload.Keyword]simv1.FaultKind{
 	workload.FaultDelay:             simv1.FaultKind_FAULT_KIND_DELAY,
 	workload.FaultRollback:          simv1.FaultKind_FAULT_KIND_DISK_ROLLBACK,
 	workload.FaultWipe:              simv1.FaultKind_FAULT_KIND_DISK_WIPE,
+	workload.FaultSlowCPU:           simv1.FaultKind_FAULT_KIND_SLOW_CPU,
+	workload.FaultSlowDisk:          simv1.FaultKind_FAULT_KIND_SLOW_DISK,
+	workload.FaultFullDisk:          simv1.FaultKind_FAULT_KIND_FULL_DISK,
 }
 
 var historyRoles = map[workload.Keyword]simv1.Role{
@@ -48,6 +51,18 @@ var historyRoles = map[workload.Keyword]simv1.Role{
 	workload.RoleFrontend:   simv1.Role_ROLE_FRONTEND,
 	workload.RoleGateway:    simv1.Role_ROLE_GATEWAY,
 	workload.RoleSimhost:    simv1.Role_ROLE_SIMHOST,
+}
+
+// convertPeers returns the value of simv1.Fault.PeerRoles.
+func convertPeers(peers []workload.Keyword) (roles []simv1.Role) {
+	for _, peer := range peers {
+		if peer == workload.RoleHost || peer == workload.RoleSimhost {
+			roles = append(roles, simv1.Role_ROLE_HOST)
+		} else {
+			roles = append(roles, historyRoles[peer])
+		}
+	}
+	return roles
 }
 
 // Injector applies faults. A process or host has one fault at a time: a fault leaves out
@@ -74,7 +89,28 @@ func NeedsCluster(fault plan.Fault) bool {
 
 // NeedsNetwork reports whether fault affects the packets of a process.
 func NeedsNetwork(fault plan.Fault) bool {
-	return NeedsCluster(fault) && getImpairment(fault) != impairment{}
+	return NeedsCluster(fault) && slices.Contains(workload.PacketFaultKinds, fault.Kind)
+}
+
+// ResolveZones sets the targets of the faults that name a zone.
+func ResolveZones(faults []plan.Fault, cluster *inventory.Inventory) error {
+	for index := range faults {
+		fault := &faults[index]
+		if fault.Zone == "" {
+			continue
+		}
+		isInZone := func(process inventory.Process) bool { return process.Zone == fault.Zone }
+		if !slices.ContainsFunc(cluster.Processes, isInZone) {
+			return fmt.Errorf("faults: zone %q has no process; %s is in %q",
+				fault.Zone, cluster.Processes[0].Name, cluster.Processes[0].Zone)
+		}
+		for processIndex, process := range cluster.ListByRole(inventory.Role(fault.Role)) {
+			if isInZone(process) {
+				fault.Targets = append(fault.Targets, uint32(processIndex+1))
+			}
+		}
+	}
+	return nil
 }
 
 // Run applies each fault at origin plus its time, and returns when all are undone and their targets are ready.
@@ -102,7 +138,14 @@ func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, e
 	if len(names) == 0 {
 		return record.Fault{}, nil
 	}
-	entry := record.Fault{Kind: fault.Kind, Role: fault.Role, Targets: describeTargets(names), StartTime: history.Now()}
+	entry := record.Fault{
+		Kind:          fault.Kind,
+		Role:          fault.Role,
+		Targets:       describeTargets(names),
+		TargetNumbers: fault.Targets,
+		Peers:         fault.Peers,
+		StartTime:     history.Now(),
+	}
 	if fault.Role != workload.RoleHost || !fault.IsRandom {
 		i.Logf("fault: %s of %s for %s", fault.Kind, entry.Targets, fault.Duration.Round(time.Millisecond))
 	}

@@ -37,6 +37,8 @@ type impairment struct {
 	dropsInbound, dropsOutbound bool
 	loss, duplication           float64
 	delay                       time.Duration
+	// peers, unless it is nil, restricts the impairment to the packets from and to these addresses.
+	peers map[netip.Addr]bool
 }
 
 func getImpairment(fault plan.Fault) impairment {
@@ -162,10 +164,20 @@ func (n *Network) forwardPackets() {
 	}
 }
 
+// findImpairment returns what the fault of address does to its traffic with peer. The caller holds the mutex.
+func (n *Network) findImpairment(address, peer netip.Addr) impairment {
+	found := n.impairments[address]
+	if found.peers != nil && !found.peers[peer] {
+		return impairment{}
+	}
+	return found
+}
+
 // decideDelivery returns how many copies of a packet arrive, and after what delay.
 func (n *Network) decideDelivery(source, destination netip.Addr) (copyCount int, delay time.Duration) {
 	n.mutex.Lock()
-	sender, receiver := n.impairments[source], n.impairments[destination]
+	sender := n.findImpairment(source, destination)
+	receiver := n.findImpairment(destination, source)
 	n.mutex.Unlock()
 	switch {
 	case source == destination:

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -11,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/history"
 )
@@ -20,7 +22,13 @@ const snapshotSuffix = ".snapshot"
 
 // applyToProcesses applies and undoes fault, records its interval, and sets entry.UndoTime.
 func (i *Injector) applyToProcesses(ctx context.Context, fault plan.Fault, names []string, entry *record.Fault) error {
-	interval := &simv1.Fault{Kind: historyKinds[fault.Kind], Role: historyRoles[fault.Role], Targets: names, Delay: int64(getImpairment(fault).delay)}
+	interval := &simv1.Fault{
+		Kind:      historyKinds[fault.Kind],
+		Role:      historyRoles[fault.Role],
+		Targets:   names,
+		PeerRoles: convertPeers(fault.Peers),
+		Delay:     int64(getImpairment(fault).delay),
+	}
 	if fault.Kind == workload.FaultRollback {
 		fault.Duration /= 2
 		interval.SnapshotTime = history.Now()
@@ -30,7 +38,7 @@ func (i *Injector) applyToProcesses(ctx context.Context, fault plan.Fault, names
 	}
 	interval.StartTime = history.Now()
 	defer i.History.AddFault(interval)
-	if err := errors.Join(i.injectFault(fault, names), notify.Sleep(ctx, fault.Duration)); err != nil {
+	if err := i.sustainFault(ctx, fault, names); err != nil {
 		return err
 	}
 	entry.UndoTime = history.Now()
@@ -39,6 +47,35 @@ func (i *Injector) applyToProcesses(ctx context.Context, fault plan.Fault, names
 	}
 	interval.EndTime = history.Now()
 	return nil
+}
+
+// sustainFault injects fault, and returns when its duration has passed.
+func (i *Injector) sustainFault(ctx context.Context, fault plan.Fault, names []string) error {
+	if fault.Kind == workload.FaultSlowCPU {
+		var processIDs []int
+		for _, name := range names {
+			if state, id := i.Cluster.GetState(name); state != devcluster.Stopped {
+				processIDs = append(processIDs, id)
+			}
+		}
+		return throttleProcesses(ctx, processIDs, fault.CPUShare, fault.Duration)
+	}
+	if err := i.injectFault(fault, names); err != nil {
+		return err
+	}
+	return notify.Sleep(ctx, fault.Duration)
+}
+
+// listPeerAddresses returns the value of impairment.peers.
+func (i *Injector) listPeerAddresses(peers []workload.Keyword) map[netip.Addr]bool {
+	if len(peers) == 0 {
+		return nil
+	}
+	addresses := map[netip.Addr]bool{}
+	for _, process := range i.Cluster.Processes {
+		addresses[process.IP] = workload.IncludesPeer(peers, workload.Keyword(process.Role))
+	}
+	return addresses
 }
 
 func (i *Injector) injectFault(fault plan.Fault, names []string) error {
@@ -60,7 +97,11 @@ func (i *Injector) injectFault(fault plan.Fault, names []string) error {
 			return os.Rename(directory+snapshotSuffix, directory)
 		})
 	default:
-		return i.forEachProcess(names, func(process inventory.Process) error { return i.Network.impair(process.IP, getImpairment(fault)) })
+		settings := getImpairment(fault)
+		settings.peers = i.listPeerAddresses(fault.Peers)
+		return i.forEachProcess(names, func(process inventory.Process) error {
+			return i.Network.impair(process.IP, settings)
+		})
 	}
 }
 
@@ -68,7 +109,7 @@ func (i *Injector) undoFault(ctx context.Context, fault plan.Fault, names []stri
 	switch {
 	case NeedsNetwork(fault):
 		return i.forEachProcess(names, func(process inventory.Process) error { return i.Network.restore(process.IP) })
-	case fault.Kind == workload.FaultPause:
+	case fault.Kind == workload.FaultPause || fault.Kind == workload.FaultSlowCPU:
 		return i.Cluster.Resume(names...)
 	default:
 		if err := i.Cluster.Start(names...); err != nil {

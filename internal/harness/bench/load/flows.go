@@ -62,6 +62,13 @@ func (d *Driver) buildFlow(flow *plan.Flow, origin int64) *simv1.Flow {
 		PacketsPerSecond: flow.PacketsPerSecond, Size: uint32(flow.PacketBytes), Echo: flow.Replies, BestEffort: flow.BestEffort,
 		StartTime: origin + int64(flow.Start), Duration: int64(flow.Duration), OnPeriod: int64(flow.On), OffPeriod: int64(flow.Off),
 	}
+	result.SourcePort = uint32(flow.SourcePort)
+	if flow.TCP {
+		result.Protocol = simv1.Protocol_PROTOCOL_TCP
+	}
+	if flow.ForgedSource.IsValid() {
+		result.SourceAddress = flow.ForgedSource.String()
+	}
 	if flow.AwaitedPort != plan.None {
 		// Port IDs increase, so the awaited port's is above that of each earlier holder of its address.
 		// If the last holder has no ID yet, the probe runs until its timeout.

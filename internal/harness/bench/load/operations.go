@@ -1,7 +1,6 @@
 package load
 
 import (
-	"fmt"
 	"strconv"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -14,11 +13,34 @@ func formatRuleName(rule int32) string   { return "f" + strconv.Itoa(int(rule)) 
 func formatRouteName(route int32) string { return "r" + strconv.Itoa(int(route)) }
 func formatHostName(host uint32) string  { return "host-" + strconv.Itoa(int(host)) }
 
-func formatTags(tag uint8) []string {
-	if tag == 0 {
-		return nil
+func formatTags(tags ...plan.Tag) (names []string) {
+	for _, tag := range tags {
+		names = append(names, "t"+strconv.Itoa(int(tag)))
 	}
-	return []string{"t" + strconv.Itoa(int(tag))}
+	return names
+}
+
+func buildCreateTenant(tenant *plan.Tenant) []*fathomv1.Operation {
+	creation := &fathomv1.CreateTenant{
+		Subnets: []string{tenant.Subnet.String()},
+		Quota: &fathomv1.Quota{
+			MaxPorts:           uint32(tenant.Quota.MaxPorts),
+			MaxRules:           uint32(tenant.Quota.MaxRules),
+			MaxRoutes:          uint32(tenant.Quota.MaxRoutes),
+			MaxWritesPerSecond: uint32(tenant.Quota.MaxWritesPerSecond),
+		},
+	}
+	operations := []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: creation}}}
+	if tenant.HasAllowList {
+		deletion := &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: "allow-internal"}}
+		operations = append(operations, &fathomv1.Operation{Kind: deletion})
+	}
+	return operations
+}
+
+// BuildDeleteTenant returns the operation that deletes a tenant with all its resources.
+func BuildDeleteTenant() *fathomv1.Operation {
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
 }
 
 func (d *Driver) buildCreatePort(index int32) *fathomv1.Operation {
@@ -33,12 +55,26 @@ func buildDeletePort(index int32) *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: formatPortName(index)}}}
 }
 
+func buildMovePort(index int32, host uint32) *fathomv1.Operation {
+	move := &fathomv1.MovePort{Name: formatPortName(index), Host: formatHostName(host)}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: move}}
+}
+
+func buildUpdatePortTag(index int32, tag plan.Tag) *fathomv1.Operation {
+	update := &fathomv1.UpdatePort{Name: formatPortName(index), Tags: formatTags(tag)}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}
+}
+
 func (d *Driver) buildCreateRule(index int32) *fathomv1.Operation {
-	rule := d.plan.Rules[index]
+	rule := &d.plan.Rules[index]
 	result := &fathomv1.FirewallRule{
-		Name: formatRuleName(index), Direction: "ingress", Action: "allow", Protocol: "udp", Priority: new(uint32(rule.Priority)),
-		Ports:      []string{strconv.Itoa(int(rule.FirstPort))},
-		RemoteTags: formatTags(rule.RemoteTag), TargetTags: formatTags(rule.TargetTag),
+		Name:       formatRuleName(index),
+		Direction:  "ingress",
+		Action:     "allow",
+		Protocol:   string(rule.Protocol),
+		Priority:   new(uint32(rule.Priority)),
+		RemoteTags: formatTags(rule.RemoteTags...),
+		TargetTags: formatTags(rule.TargetTags...),
 	}
 	if rule.Egress {
 		result.Direction = "egress"
@@ -46,16 +82,22 @@ func (d *Driver) buildCreateRule(index int32) *fathomv1.Operation {
 	if rule.Deny {
 		result.Action = "deny"
 	}
-	if rule.TCP {
-		result.Protocol = "tcp"
+	for _, ports := range rule.Ports {
+		text := strconv.Itoa(int(ports.First))
+		if ports.Last != ports.First {
+			text += "-" + strconv.Itoa(int(ports.Last))
+		}
+		result.Ports = append(result.Ports, text)
 	}
-	if rule.LastPort != rule.FirstPort {
-		result.Ports[0] = fmt.Sprintf("%d-%d", rule.FirstPort, rule.LastPort)
-	}
-	if rule.RemotePrefix.IsValid() {
-		result.RemotePrefixes = []string{rule.RemotePrefix.String()}
+	for _, prefix := range rule.RemotePrefixes {
+		result.RemotePrefixes = append(result.RemotePrefixes, prefix.String())
 	}
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: result}}
+}
+
+func buildDeleteRule(index int32) *fathomv1.Operation {
+	deletion := &fathomv1.DeleteResource{Name: formatRuleName(index)}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: deletion}}
 }
 
 func (d *Driver) buildCreateRoute(index int32) *fathomv1.Operation {
@@ -67,61 +109,7 @@ func (d *Driver) buildCreateRoute(index int32) *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: result}}
 }
 
-// buildOperations returns the operations of change, adapted to the refusals of earlier changes:
-// it omits resources that do not exist, and a boot first deletes a port that still holds its address.
-func (d *Driver) buildOperations(change *plan.Change) (operations []*fathomv1.Operation) {
-	add := func(operation *fathomv1.Operation) { operations = append(operations, operation) }
-	for index := change.Resources.First; index < change.Resources.End(); index++ {
-		switch change.Kind {
-		case plan.CreatePort:
-			if predecessor := d.plan.Ports[index].Predecessor; predecessor != plan.None && d.addressHolders[predecessor] != plan.None {
-				d.addressHolders[index] = d.addressHolders[predecessor]
-				add(buildDeletePort(d.addressHolders[index]))
-			}
-			add(d.buildCreatePort(index))
-		case plan.DeletePort:
-			if holder := d.addressHolders[index]; holder != plan.None {
-				add(buildDeletePort(holder))
-			}
-		case plan.MovePort:
-			if d.addressHolders[index] == index {
-				add(&fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: formatPortName(index), Host: formatHostName(change.Host)}}})
-			}
-		case plan.CreateRule:
-			add(d.buildCreateRule(index))
-		case plan.DeleteRule:
-			if d.existsRule[index] {
-				add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: formatRuleName(index)}}})
-			}
-		case plan.CreateRoute:
-			add(d.buildCreateRoute(index))
-		case plan.DeleteRoute:
-			if d.existsRoute[index] {
-				add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: formatRouteName(index)}}})
-			}
-		}
-	}
-	return operations
-}
-
-// noteSaved updates the driver's knowledge of resources after the operations of kind were saved.
-// results holds the results of those operations, in order.
-func (d *Driver) noteSaved(kind plan.ChangeKind, resources plan.Range, results []*fathomv1.OperationResult) {
-	for index := resources.First; index < resources.End(); index++ {
-		switch kind {
-		case plan.CreatePort:
-			if d.addressHolders[index] != plan.None {
-				results = results[1:] // The deletion of the previous holder.
-			}
-			d.addressHolders[index] = index
-			d.portIDs[index].Store(results[0].GetPort().GetId())
-			results = results[1:]
-		case plan.DeletePort:
-			d.addressHolders[index] = plan.None
-		case plan.CreateRule:
-			d.existsRule[index] = true
-		case plan.CreateRoute:
-			d.existsRoute[index] = true
-		}
-	}
+func buildDeleteRoute(index int32) *fathomv1.Operation {
+	deletion := &fathomv1.DeleteResource{Name: formatRouteName(index)}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: deletion}}
 }

@@ -11,6 +11,8 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/history"
 )
 
@@ -18,8 +20,6 @@ const (
 	readInterval = 25 * time.Millisecond
 	// finalReadCount is the number of tenants whose resources are listed after the run.
 	finalReadCount = 100
-	// listPageSize is the API's limit.
-	listPageSize = 5000
 )
 
 // RunReads reads the version of the last changed tenant at a fixed rate until ctx ends, so that
@@ -28,8 +28,12 @@ func (d *Driver) RunReads(ctx context.Context) {
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for notify.Sleep(ctx, readInterval) == nil {
+		index := d.lastChangedTenant.Load()
+		if index == plan.None {
+			continue
+		}
 		readers.Go(func() {
-			name, invokeTime := d.plan.Tenants[d.lastChangedTenant.Load()].Name, history.Now()
+			name, invokeTime := d.plan.Tenants[index].Name, history.Now()
 			if tenant, err := d.target.Client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: name}); err == nil {
 				d.history.AddRead(&simv1.Read{InvokeTime: invokeTime, ReturnTime: history.Now(), TenantId: tenant.Id, Version: tenant.Version})
 			}
@@ -46,6 +50,9 @@ func (d *Driver) ReadFinalState(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(8)
 	for tenant := range tenants {
+		if d.plan.Tenants[tenant].IsTransient || d.tenantIDs[tenant].Load() == 0 {
+			continue
+		}
 		group.Go(func() error {
 			if err := d.readResources(ctx, tenant); err != nil {
 				return fmt.Errorf("list the resources of tenant %s: %w", d.plan.Tenants[tenant].Name, err)
@@ -57,8 +64,8 @@ func (d *Driver) ReadFinalState(ctx context.Context) error {
 }
 
 func (d *Driver) readResources(ctx context.Context, tenant int32) error {
-	request := &fathomv1.ListRequest{Tenant: d.plan.Tenants[tenant].Name, PageSize: listPageSize}
-	read := &simv1.Read{InvokeTime: history.Now(), TenantId: d.tenantIDs[tenant]}
+	request := &fathomv1.ListRequest{Tenant: d.plan.Tenants[tenant].Name, PageSize: catalog.MaxPageSize}
+	read := &simv1.Read{InvokeTime: history.Now(), TenantId: d.tenantIDs[tenant].Load()}
 	rules, err := d.target.Client.ListRules(ctx, request)
 	if err != nil {
 		return err

@@ -2,41 +2,75 @@ package load
 
 import (
 	"context"
-	"fmt"
+	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/harness/bench/plan"
+	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/history"
 )
 
-// waitTimeouts are used in turn: a short one catches hosts that are behind, and a long one those that are unreachable.
-var waitTimeouts = []time.Duration{0, 300 * time.Millisecond, 3 * time.Second}
+const (
+	// inForceTimeout is the time after which a sample of in_force_ms is infinite.
+	inForceTimeout = 5 * time.Second
+	// maxRecordedPendingHosts bounds record.Wait.PendingHosts.
+	maxRecordedPendingHosts = 16
+)
 
-// RunWaits calls WaitForVersion for the last saved write every interval until ctx ends. A failed call
-// promises nothing, and is not recorded.
-func (d *Driver) RunWaits(ctx context.Context, interval time.Duration) {
+// earlyWaitTimeouts are used in turn. They end while hosts are still behind, so the answers list pending hosts.
+var earlyWaitTimeouts = []time.Duration{0, 300 * time.Millisecond}
+
+// RunEarlyWaits calls WaitForVersion for the last saved write every interval until ctx ends. The
+// checker judges the answers; their latency is not measured.
+func (d *Driver) RunEarlyWaits(ctx context.Context, interval time.Duration) {
 	var waiters sync.WaitGroup
 	defer waiters.Wait()
 	for index := 0; notify.Sleep(ctx, interval) == nil; index++ {
-		waiters.Go(func() { d.waitForVersion(ctx, d.lastSavedWrite.Load(), waitTimeouts[index%len(waitTimeouts)]) })
+		write := d.lastSavedWrite.Load()
+		timeout := earlyWaitTimeouts[index%len(earlyWaitTimeouts)]
+		waiters.Go(func() { d.waitForVersion(ctx, write.GetTenantId(), write.GetVersion(), timeout) })
 	}
 }
 
-func (d *Driver) waitForVersion(ctx context.Context, write *simv1.Write, timeout time.Duration) {
-	wait := &simv1.Wait{InvokeTime: history.Now(), TenantId: write.TenantId, Version: write.Version}
-	response, err := d.target.Client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{TenantId: wait.TenantId, Version: wait.Version, TimeoutMs: uint32(timeout.Milliseconds())})
-	if err != nil {
-		return
+// measureInForce records one sample of in_force_ms. response is nil if change was not saved.
+func (d *Driver) measureInForce(ctx context.Context, change *plan.Change, origin int64, response *fathomv1.WriteResponse) {
+	sample := record.Wait{DueTime: origin + int64(change.Due), TenantID: d.tenantIDs[change.Tenant].Load()}
+	if response != nil {
+		wait := d.waitForVersion(ctx, response.TenantId, response.Version, inForceTimeout)
+		if wait.GetInForce() {
+			sample.InForceTime = wait.ReturnTime
+		}
+		pendingHosts := wait.GetPendingHosts()
+		sample.PendingHosts = slices.Clone(pendingHosts[:min(len(pendingHosts), maxRecordedPendingHosts)])
 	}
-	wait.ReturnTime, wait.InForce, wait.PendingHostCount = history.Now(), response.InForce, response.PendingHostCount
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.waits = append(d.waits, sample)
+}
+
+// waitForVersion records one call in the history. A failed call promises nothing, so it returns nil instead.
+func (d *Driver) waitForVersion(ctx context.Context, tenantID, version uint64, timeout time.Duration) *simv1.Wait {
+	wait := &simv1.Wait{InvokeTime: history.Now(), TenantId: tenantID, Version: version}
+	response, err := d.target.Client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{
+		TenantId: tenantID, Version: version, TimeoutMs: uint32(timeout.Milliseconds()),
+	})
+	if err != nil {
+		return nil
+	}
+	wait.ReturnTime = history.Now()
+	wait.InForce = response.InForce
+	wait.PendingHostCount = response.PendingHostCount
 	for _, name := range response.PendingHosts {
-		var host uint32
-		if _, err := fmt.Sscanf(name, "host-%d", &host); err == nil {
-			wait.PendingHosts = append(wait.PendingHosts, host)
+		if host, err := strconv.ParseUint(strings.TrimPrefix(name, "host-"), 10, 32); err == nil {
+			wait.PendingHosts = append(wait.PendingHosts, uint32(host))
 		}
 	}
 	d.history.AddEvent(&simv1.Event{Event: &simv1.Event_Wait{Wait: wait}})
+	return wait
 }

@@ -29,9 +29,7 @@ func SampleFleet(ctx context.Context, cluster *target.Target, interval time.Dura
 			sample.FlowCount += int(status.FlowCount)
 			sample.DirectRuleCount += int(status.DirectRuleCount)
 			sample.MaxDirectRulesPerHost = max(sample.MaxDirectRulesPerHost, int(status.MaxDirectRulesPerHost))
-			// The totals of a restarted simulator start again at 0.
-			sample.SentPacketCount += max(0, int64(status.SentPacketCount-previous[index].GetSentPacketCount()))
-			sample.LatePacketCount += max(0, countLatePackets(status)-countLatePackets(previous[index]))
+			addPacketCounts(&sample, status, previous[index])
 			previous[index] = status
 		}
 		if ctx.Err() == nil {
@@ -42,8 +40,15 @@ func SampleFleet(ctx context.Context, cluster *target.Target, interval time.Dura
 	return samples
 }
 
-func countLatePackets(status *simv1.GetStatusResponse) int64 {
-	return int64(status.GetLatePacketCount() + status.GetSkippedPacketCount())
+// addPacketCounts adds the packets of one simulator between two of its statuses to sample.
+func addPacketCounts(sample *record.FleetSample, status, previous *simv1.GetStatusResponse) {
+	// The totals of a restarted simulator start again at 0.
+	sentCount := max(0, int64(status.SentPacketCount-previous.GetSentPacketCount()))
+	lateCount := max(0, int64(status.LatePacketCount-previous.GetLatePacketCount()))
+	skippedCount := max(0, int64(status.SkippedPacketCount-previous.GetSkippedPacketCount()))
+	// A late packet of a VM that no longer exists is counted as late, but not as sent.
+	sample.SentPacketCount += max(sentCount, lateCount) + skippedCount
+	sample.LatePacketCount += lateCount + skippedCount
 }
 
 // MeasureClock records the offset of the simulator's clock in writer, and in the simulator.

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -41,36 +43,37 @@ const (
 // usage is the resource use of one process.
 type usage struct {
 	time time.Time
-	// metrics holds the process's unlabelled Prometheus metrics by name.
+	// metrics holds the process's unlabeled Prometheus metrics and its drop counters, by name and labels.
 	metrics   map[string]float64
 	diskBytes float64
 }
 
-// SampleResources measures each role, and the harness, until ctx ends.
-func SampleResources(ctx context.Context, cluster *target.Target) (samples []record.ResourceSample) {
-	roles := make([]string, 0, len(cluster.Processes)+1)
-	for _, process := range cluster.Processes {
-		roles = append(roles, string(process.Role))
-	}
-	roles = append(roles, record.HarnessRole)
-	previous := measureAll(ctx, cluster)
-	for {
-		now, current, first := history.Now()+int64(resourceInterval/2), measureAll(ctx, cluster), len(samples)
-		if ctx.Err() != nil {
-			break
-		}
-		for index, use := range current {
+// SampleResources measures each role, and the harness, until ctx ends. It also returns the increase of each drop counter.
+func SampleResources(ctx context.Context, cluster *target.Target) ([]record.ResourceSample, []record.DropCount) {
+	processes := append(slices.Clone(cluster.Processes), inventory.Process{Role: record.HarnessRole})
+	var samples []record.ResourceSample
+	drops := dropTotals{}
+	previous := measureAll(ctx, cluster, 0)
+	for ctx.Err() == nil {
+		now := history.Now() + int64(resourceInterval/2)
+		first := len(samples)
+		for index, use := range measureAll(ctx, cluster, resourceInterval) {
 			// An inventory lists the processes of a role consecutively.
-			if len(samples) == first || samples[len(samples)-1].Role != roles[index] {
-				samples = append(samples, record.ResourceSample{Time: now, Role: roles[index]})
+			role := string(processes[index].Role)
+			if len(samples) == first || samples[len(samples)-1].Role != role {
+				samples = append(samples, record.ResourceSample{Time: now, Role: role})
 			}
 			if use != nil {
 				addUsage(&samples[len(samples)-1], use, previous[index])
+				drops.addIncrease(processes[index].Name, use, cmp.Or(previous[index], use))
 				previous[index] = use
 			}
 		}
+		if ctx.Err() != nil {
+			samples = samples[:first]
+		}
 	}
-	return samples
+	return samples, drops.listCounts(cluster.Processes)
 }
 
 // addUsage adds use to sample. previous is nil if the process has not answered before.
@@ -98,15 +101,15 @@ func addUsage(sample *record.ResourceSample, use, previous *usage) {
 }
 
 // measureAll returns the use of each process and then of the harness; nil for a process that did not answer. It spreads
-// the requests over resourceInterval, because simultaneous answers can overflow the network queue that API responses share.
-func measureAll(ctx context.Context, cluster *target.Target) []*usage {
+// the requests over period, because simultaneous answers can overflow the network queue that API responses share.
+func measureAll(ctx context.Context, cluster *target.Target, period time.Duration) []*usage {
 	ctx, cancel := context.WithTimeout(ctx, 2*resourceInterval)
 	defer cancel()
 	uses := make([]*usage, len(cluster.Processes))
 	var scrapers sync.WaitGroup
 	for index, process := range cluster.Processes {
 		scrapers.Go(func() {
-			_ = notify.Sleep(ctx, resourceInterval*time.Duration(index+1)/time.Duration(len(uses))) // fetch fails if ctx has ended.
+			_ = notify.Sleep(ctx, period*time.Duration(index+1)/time.Duration(len(uses))) // fetch fails if ctx has ended.
 			if metrics, err := fetch(ctx, process, "/metrics"); err == nil {
 				uses[index] = parseUsage(string(metrics))
 				if process.DataDirectory != "" {
@@ -122,7 +125,8 @@ func measureAll(ctx context.Context, cluster *target.Target) []*usage {
 func parseUsage(metrics string) *usage {
 	use := &usage{time: time.Now(), metrics: map[string]float64{}}
 	for line := range strings.Lines(metrics) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); !strings.ContainsAny(name, "#{") {
+		name, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if !strings.ContainsAny(name, "#{") || dropMetricPattern.MatchString(name) {
 			use.metrics[name], _ = strconv.ParseFloat(value, 64)
 		}
 	}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -13,7 +14,7 @@ import (
 const maxScheduledCount = 30_000_000
 
 // mixKind indexes the weights of changes.mix.
-type mixKind int
+type mixKind uint8
 
 const (
 	mixBoot mixKind = iota
@@ -21,6 +22,7 @@ const (
 	mixFirewall
 	mixRoute
 	mixMove
+	mixTag
 )
 
 // arrival is a change whose time, tenant and kind are fixed, and whose resources are chosen when it is due.
@@ -39,44 +41,52 @@ type arrival struct {
 // burstBatch is shared by the arrivals that boot and delete one batch. ports.First is set by the boot.
 type burstBatch struct{ ports Range }
 
+func newMixChoice(mix workload.Mix) weightedChoice {
+	return newWeightedChoice(mix.Boot, mix.Delete, mix.Firewall, mix.Route, mix.Move, mix.Tag)
+}
+
+// changeStream is a source of arrivals.
+type changeStream struct {
+	rate       float64
+	start, end time.Duration
+	drawTenant func() int32
+}
+
 func (g *generator) scheduleChanges() error {
 	w := g.workload
-	mix := w.Changes.Mix
-	kindChoice := newWeightedChoice(mix.Boot, mix.Delete, mix.Firewall, mix.Route, mix.Move)
 	tenantChoice := g.newTenantChoice()
 	drawTenant := func() int32 { return int32(tenantChoice.draw(g.random)) }
-	type stream struct {
-		rate       float64
-		start, end time.Duration
-		drawTenant func() int32
-	}
-	streams := []stream{{w.Changes.Rate, -w.Warmup, w.Duration, drawTenant}}
+	streams := []changeStream{{w.Changes.Rate, -w.Warmup, w.Duration, drawTenant}}
 	for _, surge := range w.Changes.Surges {
-		streams = append(streams, stream{w.Changes.Rate * (surge.Factor - 1), surge.Start, min(surge.End, w.Duration), drawTenant})
+		rate := w.Changes.Rate * (surge.Factor - 1)
+		streams = append(streams, changeStream{rate, surge.Start, min(surge.End, w.Duration), drawTenant})
 	}
+	// mixChoices has one element per named tenant, and a last one for the others.
+	var mixChoices []weightedChoice
 	for index, tenant := range w.Tenants.Named {
-		streams = append(streams, stream{tenant.ExtraChangeRate, -w.Warmup, w.Duration, func() int32 { return int32(index) }})
+		getTenant := func() int32 { return int32(index) }
+		streams = append(streams, changeStream{tenant.ExtraChangeRate, -w.Warmup, w.Duration, getTenant})
+		mixChoices = append(mixChoices, newMixChoice(cmp.Or(tenant.Mix, w.Changes.Mix)))
 	}
-	var arrivals []arrival
+	mixChoices = append(mixChoices, newMixChoice(w.Changes.Mix))
 	for index, stream := range streams {
-		if count := float64(len(arrivals)) + stream.rate*(stream.end-stream.start).Seconds(); count > maxScheduledCount {
-			return fmt.Errorf("changes.rate: %v for %v makes %.0f changes; the limit is %d", stream.rate, w.Duration, count, maxScheduledCount)
+		count := max(0, int(stream.rate*(stream.end-stream.start).Seconds()))
+		if len(g.arrivals)+count > maxScheduledCount {
+			return fmt.Errorf("changes.rate: %v for %v makes %d changes; the limit is %d",
+				stream.rate, w.Duration, len(g.arrivals)+count, maxScheduledCount)
 		}
-		for seconds := stream.start.Seconds() + g.drawGap(stream.rate); seconds < stream.end.Seconds(); seconds += g.drawGap(stream.rate) {
-			arrivals = append(arrivals, arrival{due: convertSeconds(seconds), tenant: stream.drawTenant(), kind: mixKind(kindChoice.draw(g.random)), isExtra: index > 0})
+		g.arrivals = slices.Grow(g.arrivals, count+count/100)
+		seconds := stream.start.Seconds() + g.drawGap(stream.rate)
+		for ; seconds < stream.end.Seconds(); seconds += g.drawGap(stream.rate) {
+			next := arrival{due: convertSeconds(seconds), tenant: stream.drawTenant(), isExtra: index > 0}
+			next.kind = mixKind(mixChoices[min(int(next.tenant), len(mixChoices)-1)].draw(g.random))
+			g.arrivals = append(g.arrivals, next)
 		}
 	}
 	for _, burst := range w.Bursts {
-		arrivals = g.appendBurst(arrivals, burst)
+		g.scheduleBurst(burst)
 	}
-	arrivals = g.selectProbes(arrivals, mixBoot, w.Probes.Boots, drawTenant)
-	arrivals = g.selectProbes(arrivals, mixFirewall, w.Probes.Revocations, drawTenant)
-	for index := range arrivals {
-		g.schedule(arrivals[index].due, func() { g.runArrival(&arrivals[index]) })
-	}
-	for range g.countProbes(w.Probes.Offloads) {
-		g.schedule(drawDuration(g.random, w.Duration), g.probeOffload)
-	}
+	g.scheduleProbes(drawTenant)
 	return nil
 }
 
@@ -108,29 +118,54 @@ func (g *generator) drawGap(rate float64) float64 {
 	return 1 / rate
 }
 
-func (g *generator) appendBurst(arrivals []arrival, burst workload.Burst) []arrival {
+func (g *generator) scheduleBurst(burst workload.Burst) {
 	tenant := g.findNamedTenant(burst.Tenant)
 	batchCount := (burst.Ports + burst.BatchSize - 1) / burst.BatchSize
 	for index := range batchCount {
-		batch := &burstBatch{Range{Count: int32(min(burst.BatchSize, burst.Ports-index*burst.BatchSize))}}
 		spread := func(duration time.Duration) time.Duration {
 			return duration / time.Duration(batchCount) * time.Duration(index)
 		}
-		if due := burst.Start + spread(burst.Duration); due < g.workload.Duration {
-			arrivals = append(arrivals, arrival{due: due, tenant: tenant, kind: mixBoot, batch: batch})
+		bootTime := burst.Start + spread(burst.Duration)
+		deletionTime := burst.Start + burst.Duration + spread(burst.DeleteDuration)
+		portCount := min(burst.BatchSize, burst.Ports-index*burst.BatchSize)
+		callCount := 1
+		if burst.ConcurrentCalls {
+			callCount = portCount
 		}
-		if due := burst.Start + burst.Duration + spread(burst.DeleteDuration); due < g.workload.Duration && burst.DeleteDuration > 0 {
-			arrivals = append(arrivals, arrival{due: due, tenant: tenant, kind: mixDelete, batch: batch})
+		for range callCount {
+			batch := &burstBatch{Range{Count: int32(portCount / callCount)}}
+			if bootTime < g.workload.Duration {
+				g.arrivals = append(g.arrivals, arrival{due: bootTime, tenant: tenant, kind: mixBoot, batch: batch})
+			}
+			if deletionTime < g.workload.Duration && burst.DeleteDuration > 0 {
+				g.arrivals = append(g.arrivals, arrival{due: deletionTime, tenant: tenant, kind: mixDelete, batch: batch})
+			}
 		}
 	}
-	return arrivals
 }
 
 func (g *generator) runArrival(arrival *arrival) {
 	for len(g.probedPorts) > 0 && g.now-g.ports[g.probedPorts[0]].changedAt > g.workload.Probes.Timeout {
-		g.markMutable(g.probedPorts[0])
-		g.probedPorts = g.probedPorts[1:]
+		g.markMutable(removeFirst(&g.probedPorts))
 	}
+	g.addArrivalChange(arrival)
+	if g.err == nil && g.now >= 0 && !arrival.isExtra {
+		g.Changes[len(g.Changes)-1].Waits = g.drawWait()
+	}
+}
+
+// drawWait decides whether the change that is due now waits until it is in force.
+func (g *generator) drawWait() bool {
+	probes := &g.workload.Probes
+	if probes.WaitInterval > 0 && g.now >= g.nextWaitTime {
+		g.nextWaitTime = g.now.Truncate(probes.WaitInterval) + probes.WaitInterval
+		return true
+	}
+	return g.random.Float64() < probes.WaitShare
+}
+
+// addArrivalChange adds exactly one change, unless it fails.
+func (g *generator) addArrivalChange(arrival *arrival) {
 	tenant, kind := arrival.tenant, arrival.kind
 	mutablePorts := g.tenants[tenant].mutablePorts
 	switch {
@@ -141,11 +176,11 @@ func (g *generator) runArrival(arrival *arrival) {
 		g.deletePorts(arrival.batch.ports)
 	case arrival.probeCount > 0 && kind == mixFirewall:
 		g.probeRevocation(tenant)
-	case kind != mixBoot && kind != mixRoute && g.random.Float64() < g.workload.Changes.ActiveFlowShare && g.changeActiveFlow(kind):
+	case kind != mixBoot && g.random.Float64() < g.workload.Changes.ActiveFlowShare && g.changeActiveFlow(kind):
 	case kind == mixFirewall:
-		g.changeFirewall(tenant)
+		g.changePool(tenant, &g.tenants[tenant].rules, g.createRandomRule)
 	case kind == mixRoute:
-		g.changeRoutes(tenant)
+		g.changePool(tenant, &g.tenants[tenant].routes, g.createRandomRoute)
 	case kind == mixBoot && len(mutablePorts) > 0 && (g.countFreeAddresses(tenant) == 0 || g.deletionDeficit > 0 && arrival.probeCount == 0):
 		g.deletionDeficit--
 		g.changePort(mixDelete, mutablePorts[g.random.IntN(len(mutablePorts))])
@@ -156,7 +191,8 @@ func (g *generator) runArrival(arrival *arrival) {
 			g.deletionDeficit++
 		}
 		port := int32(len(g.Ports))
-		if g.bootPorts(tenant, 1, arrival.probeCount); arrival.probeCount > 0 {
+		g.bootPorts(tenant, 1, arrival.probeCount)
+		if arrival.probeCount > 0 {
 			g.probedPorts = append(g.probedPorts, port)
 		} else if g.err == nil {
 			g.markMutable(port)
@@ -170,23 +206,40 @@ func (g *generator) changeActiveFlow(kind mixKind) bool {
 	if g.random.IntN(2) == 0 {
 		candidates = &g.lightFlows
 	}
-	flow := g.drawActiveFlow(candidates, func(flow *Flow) bool { return kind == mixFirewall || g.isMutable(flow.DestinationOwner) })
+	isSuitable := func(flow *Flow) bool { return kind == mixFirewall || g.isMutable(flow.DestinationOwner) }
+	if kind == mixRoute {
+		candidates = &g.routedFlows
+		isSuitable = g.canReroute
+	}
+	flow := g.drawActiveFlow(candidates, isSuitable)
 	switch {
 	case flow == nil:
 		return false
 	case kind == mixFirewall:
-		g.denyFlow(flow.Source, flow.DestinationPort)
+		g.denyFlow(flow)
+	case kind == mixRoute:
+		g.rerouteFlow(flow)
+	case kind == mixTag:
+		port := flow.DestinationOwner
+		if g.isMutable(flow.Source) && g.random.IntN(2) == 0 {
+			port = flow.Source
+		}
+		g.addPortChange(Change{Kind: UpdatePortTag, Resources: Range{port, 1}, Tag: quarantineTag})
 	default:
 		g.changePort(kind, flow.DestinationOwner)
 	}
 	return true
 }
 
-// changePort deletes or moves a mutable port.
+// changePort deletes, moves or retags a mutable port.
 func (g *generator) changePort(kind mixKind, port int32) {
 	if kind == mixDelete {
 		g.unmarkMutable(port)
 		g.deletePorts(Range{port, 1})
+		return
+	}
+	if kind == mixTag {
+		g.addPortChange(Change{Kind: UpdatePortTag, Resources: Range{port, 1}, Tag: g.drawTag()})
 		return
 	}
 	state := &g.ports[port]
@@ -197,7 +250,8 @@ func (g *generator) changePort(kind mixKind, port int32) {
 // bootPorts adds one change that creates count ports, and probes the first probeCount of them.
 func (g *generator) bootPorts(tenant int32, count, probeCount int) {
 	if g.countFreeAddresses(tenant) < count {
-		g.err = fmt.Errorf("addresses: subnet %s of tenant %q has no room for %d more ports at %v", g.Tenants[tenant].Subnet, g.Tenants[tenant].Name, count, g.now)
+		g.err = fmt.Errorf("addresses: subnet %s of tenant %q lacks addresses or quota for %d more ports at %v",
+			g.Tenants[tenant].Subnet, g.Tenants[tenant].Name, count, g.now)
 		return
 	}
 	ports := Range{int32(len(g.Ports)), int32(count)}
@@ -221,26 +275,28 @@ func (g *generator) deletePorts(ports Range) {
 // addPortChange adds change after the last change of each of its ports, or of their predecessors.
 func (g *generator) addPortChange(change Change) int32 {
 	change.Tenant = g.Ports[change.Resources.First].Tenant
+	prerequisites := make([]int32, 0, 1)
 	for port := change.Resources.First; port < change.Resources.End(); port++ {
 		previous := port
 		if change.Kind == CreatePort && g.Ports[port].Predecessor != None {
 			previous = g.Ports[port].Predecessor
 		}
-		change.Prerequisites = addPrerequisite(change.Prerequisites, g.ports[previous].lastChange)
+		prerequisites = append(prerequisites, g.ports[previous].lastChange)
 		g.ports[port].lastChange = int32(len(g.Changes))
 	}
-	return g.addChange(change)
+	return g.addChange(change, prerequisites...)
 }
 
-func addPrerequisite(prerequisites []int32, change int32) []int32 {
-	if change == None || slices.Contains(prerequisites, change) {
-		return prerequisites
-	}
-	return append(prerequisites, change)
-}
-
-func (g *generator) addChange(change Change) int32 {
+// addChange adds change at the current time, and returns its index. An element of prerequisites may be None.
+func (g *generator) addChange(change Change, prerequisites ...int32) int32 {
 	change.Due = g.now
+	change.prerequisites.First = int32(len(g.prerequisites))
+	for _, prerequisite := range slices.Compact(prerequisites) {
+		if prerequisite != None {
+			g.prerequisites = append(g.prerequisites, prerequisite)
+			change.prerequisites.Count++
+		}
+	}
 	g.Changes = append(g.Changes, change)
 	return int32(len(g.Changes) - 1)
 }

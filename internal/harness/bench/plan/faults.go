@@ -21,6 +21,10 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 		}
 		fault := Fault{At: timed.At, Duration: timed.Duration, Kind: timed.Kind, Role: timed.Role, FaultParameters: timed.FaultParameters}
 		switch {
+		case timed.Zone != "":
+			fault.Zone = timed.Zone
+			g.addZoneFault(fault)
+			continue
 		case timed.All:
 			fault.Targets = g.drawTargets(targetCount, targetCount)
 		case timed.Count > 0:
@@ -44,6 +48,18 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 		}
 	}
 	return nil
+}
+
+// addZoneFault adds fault once for each role that it affects.
+func (g *generator) addZoneFault(fault Fault) {
+	roles := []workload.Keyword{fault.Role}
+	if fault.Role == "" {
+		roles = []workload.Keyword{workload.RoleController, workload.RoleFrontend, workload.RoleGateway}
+	}
+	for _, role := range roles {
+		fault.Role = role
+		g.addFault(fault)
+	}
 }
 
 func (g *generator) drawRandomTargets(random workload.RandomFaults, targetCount int) []uint32 {

@@ -29,6 +29,8 @@ type Plan struct {
 	Flows   []Flow
 	Probes  []Probe
 	Faults  []Fault
+	// prerequisites holds the lists that Change.prerequisites selects.
+	prerequisites []int32
 }
 
 // Range is a run of consecutive indexes.
@@ -40,14 +42,24 @@ func (r Range) End() int32 { return r.First + r.Count }
 // Tenant is a tenant and its initial resources.
 type Tenant struct {
 	Name string
-	// Group is the report group, or empty.
+	// Group is the report group.
 	Group                string
 	Subnet               netip.Prefix
-	MaxWritesPerSecond   uint32
+	Quota                workload.Quota
 	Ports, Rules, Routes Range
+	Calls                []workload.Calls
+	// UpdatedRule is the rule that Calls update, or None.
+	UpdatedRule int32
 	// HasExtraChanges is set for a tenant with an extra_change_rate.
 	HasExtraChanges bool
+	// HasAllowList is set if the tenant deletes the rule allow-internal.
+	HasAllowList bool
+	// IsTransient is set if a change creates the tenant.
+	IsTransient bool
 }
+
+// Tag is the number in a tag's name.
+type Tag uint16
 
 // Port is a port as it is created.
 type Port struct {
@@ -58,24 +70,31 @@ type Port struct {
 	AddressOffset uint32
 	// Predecessor is the port that had the address before, or None.
 	Predecessor  int32
-	Tag          uint8
+	Tag          Tag
 	IPForwarding bool
 }
 
-// Rule is a firewall rule for one range of destination ports.
+// Rule is a firewall rule. An empty list or protocol matches everything.
 type Rule struct {
-	RemotePrefix        netip.Prefix
-	Priority            uint16
-	FirstPort, LastPort uint16
-	// RemoteTag and TargetTag are 0 if the rule has none.
-	RemoteTag, TargetTag uint8
-	Egress, Deny, TCP    bool
+	RemotePrefixes         []netip.Prefix
+	Ports                  []PortRange
+	RemoteTags, TargetTags []Tag
+	Protocol               workload.Keyword
+	// Predecessor is the rule that had the same slot of the tenant's quota before, or None.
+	Predecessor  int32
+	Priority     uint16
+	Egress, Deny bool
 }
+
+// PortRange is an inclusive range of destination ports.
+type PortRange struct{ First, Last uint16 }
 
 // Route sends Prefix to the port NextHop, or drops it if that is None.
 type Route struct {
 	Prefix  netip.Prefix
 	NextHop int32
+	// Predecessor is the route that had the same slot of the tenant's quota before, or None.
+	Predecessor int32
 }
 
 // ChangeKind is the operation that a Change applies to each of its resources.
@@ -86,33 +105,46 @@ const (
 	CreatePort ChangeKind = iota
 	DeletePort
 	MovePort
+	UpdatePortTag
 	CreateRule
 	DeleteRule
 	CreateRoute
 	DeleteRoute
+	// CreateTenant loads a transient tenant with its initial resources, in as many writes as that takes.
+	CreateTenant
+	DeleteTenant
 )
 
-// Change is one write.
+// Change is one write. It holds no pointer, so the garbage collector does not scan the millions in a plan.
 type Change struct {
-	Due time.Duration
-	// Prerequisites are the earlier changes that must have returned before this one is sent,
-	// such as the deletion that frees its address. The wait counts as latency.
-	Prerequisites []int32
+	Due           time.Duration
+	prerequisites Range
 	// Resources indexes Ports, Rules or Routes, according to Kind.
 	Resources Range
 	Tenant    int32
-	// Host is the destination of a move.
+	// Host is the destination of MovePort, and Tag the new tag of UpdatePortTag.
 	Host uint32
+	Tag  Tag
 	Kind ChangeKind
+	// Waits is set if the caller waits until the change is in force.
+	Waits bool
 }
 
-// Flow is a sequence of UDP packets from one port.
+// GetPrerequisites returns the earlier changes that must have returned before change is sent,
+// such as the deletion that frees its address. The wait counts as latency.
+func (p *Plan) GetPrerequisites(change *Change) []int32 {
+	return p.prerequisites[change.prerequisites.First:change.prerequisites.End()]
+}
+
+// Flow is a sequence of UDP or TCP packets from one port.
 type Flow struct {
 	// ID holds the traffic class; see GetFlowClass.
-	ID               uint64
-	Start, Duration  time.Duration
-	On, Off          time.Duration
-	Destination      netip.Addr
+	ID              uint64
+	Start, Duration time.Duration
+	On, Off         time.Duration
+	Destination     netip.Addr
+	// ForgedSource, if it is valid, replaces the address of Source.
+	ForgedSource     netip.Addr
 	PacketsPerSecond float64
 	Source           int32
 	// DestinationOwner is the port that receives the flow at its start, or None.
@@ -120,9 +152,11 @@ type Flow struct {
 	Host             uint32
 	// DestinationCount is the number of consecutive addresses of a scan.
 	DestinationCount uint32
+	SourcePort       uint16
 	DestinationPort  uint16
 	PacketBytes      uint16
 	Replies          bool
+	TCP              bool
 	BestEffort       bool
 	// AwaitedPort, unless None, is the new port whose first reply ends the flow.
 	AwaitedPort int32
@@ -155,6 +189,8 @@ type Probe struct {
 	Change int32
 	// Port is the booted port; None for the other kinds.
 	Port int32
+	// Hosts holds the hosts of the source and of the destination.
+	Hosts [2]uint32
 }
 
 // Fault is a fault with its targets resolved.
@@ -163,6 +199,8 @@ type Fault struct {
 	Kind, Role   workload.Keyword
 	// Targets holds the numbers in the names of the processes or hosts.
 	Targets []uint32
+	// Zone, unless it is empty, selects the targets instead.
+	Zone string
 	// IsRandom is false for a timed fault.
 	IsRandom bool
 	workload.FaultParameters
@@ -187,6 +225,8 @@ type generator struct {
 	tenants  []tenantState
 	ports    []portState
 	events   []event
+	// arrivals are the events that change a tenant. They are kept apart, because a plan can have millions.
+	arrivals []arrival
 	// now is the time of the running event.
 	now time.Duration
 	// nextHost is the cursor of round-robin placement.
@@ -195,8 +235,10 @@ type generator struct {
 	deletionDeficit int
 	// probedPorts holds, oldest first, the new ports that become mutable when their boot probe has ended.
 	probedPorts []int32
-	// heavyFlows and lightFlows index Flows. They include ended flows until a draw removes them.
-	heavyFlows, lightFlows []int32
+	// heavyFlows, lightFlows and routedFlows index Flows. They include ended flows until a draw removes them.
+	heavyFlows, lightFlows, routedFlows []int32
+	// nextWaitTime is the start of the next probes.wait_interval.
+	nextWaitTime time.Duration
 	// offloadedPairs holds the pairs of ports, lower index first, that have carried a heavy flow.
 	offloadedPairs map[[2]int32]bool
 	// err is the first failure of an event.
@@ -212,19 +254,15 @@ func Generate(w *workload.Workload, targetCounts map[workload.Keyword]int) (*Pla
 		offloadedPairs: map[[2]int32]bool{},
 	}
 	for _, step := range []func() error{
-		g.generatePopulation, g.scheduleChanges, g.scheduleTraffic,
+		g.generatePopulation, g.scheduleChanges, g.scheduleTraffic, g.scheduleTransientTenants,
 		func() error { return g.scheduleFaults(targetCounts) },
 	} {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
-	slices.SortFunc(g.events, func(a, b event) int { return cmp.Compare(a.time, b.time) })
-	for _, event := range g.events {
-		g.now = event.time
-		if event.run(); g.err != nil {
-			return nil, g.err
-		}
+	if err := g.runEvents(); err != nil {
+		return nil, err
 	}
 	slices.SortFunc(g.Flows, func(a, b Flow) int { return cmp.Compare(a.Start, b.Start) })
 	slices.SortStableFunc(g.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
@@ -233,4 +271,23 @@ func Generate(w *workload.Workload, targetCounts map[workload.Keyword]int) (*Pla
 
 func (g *generator) schedule(time time.Duration, run func()) {
 	g.events = append(g.events, event{time, run})
+}
+
+// runEvents merges the events and the arrivals, and runs them in order of time.
+func (g *generator) runEvents() error {
+	slices.SortFunc(g.events, func(a, b event) int { return cmp.Compare(a.time, b.time) })
+	slices.SortFunc(g.arrivals, func(a, b arrival) int { return cmp.Compare(a.due, b.due) })
+	g.Changes = make([]Change, 0, len(g.arrivals)+len(g.arrivals)/100)
+	for g.err == nil && len(g.events)+len(g.arrivals) > 0 {
+		if len(g.arrivals) == 0 || len(g.events) > 0 && g.events[0].time < g.arrivals[0].due {
+			g.now = g.events[0].time
+			g.events[0].run()
+			g.events = g.events[1:]
+		} else {
+			g.now = g.arrivals[0].due
+			g.runArrival(&g.arrivals[0])
+			g.arrivals = g.arrivals[1:]
+		}
+	}
+	return g.err
 }

@@ -41,13 +41,13 @@ func replayChanges(t *testing.T, p *plan.Plan) {
 		if index > 0 && change.Due < p.Changes[index-1].Due {
 			t.Fatalf("change %d is due before its predecessor", index)
 		}
-		for port := change.Resources.First; port < change.Resources.End() && change.Kind <= plan.MovePort; port++ {
+		for port := change.Resources.First; port < change.Resources.End() && change.Kind <= plan.UpdatePortTag; port++ {
 			key := address{change.Tenant, p.GetAddress(port)}
 			holder, isHeld := holders[key]
 			if change.Kind == plan.CreatePort == isHeld || isHeld && holder != port || !p.Tenants[change.Tenant].Subnet.Contains(key.address) {
 				t.Fatalf("change %d of kind %d names port %d; address %s is held: %v", index, change.Kind, port, key.address, isHeld)
 			}
-			if last, ok := lastChanges[key]; ok && !slices.Contains(change.Prerequisites, last) {
+			if last, ok := lastChanges[key]; ok && !slices.Contains(p.GetPrerequisites(&change), last) {
 				t.Fatalf("change %d does not wait for change %d of address %s", index, last, key.address)
 			}
 			holders[key], lastChanges[key] = port, int32(index)

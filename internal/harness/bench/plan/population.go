@@ -3,7 +3,7 @@ package plan
 import (
 	"cmp"
 	"fmt"
-	"math"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -13,14 +13,13 @@ import (
 // firstAddressOffset skips a subnet's network and router addresses.
 const firstAddressOffset = 2
 
-// stablePortDivisor sets the fraction of a tenant's initial ports that are never deleted or moved.
-// Probes use only those ports, so that a sample depends on no change but its own.
-const stablePortDivisor = 4
-
 // longAgo is the time at which the initial state counts as created.
 const longAgo = -24 * time.Hour
 
 type tenantState struct {
+	specification workload.NamedTenant
+	// endAddressOffset limits the addresses to the subnet and to the port quota.
+	endAddressOffset int
 	// stablePorts are the first initial ports. mutablePorts are the other existing ports, except a burst's.
 	stablePorts  Range
 	mutablePorts []int32
@@ -31,8 +30,8 @@ type tenantState struct {
 	lastHost           uint32
 	remainingHostSlots int
 	rules, routes      resourcePool
-	// denyRules are the rules that deny a specific flow, in order of creation.
-	denyRules []createdResource
+	// reroutedAddresses holds the destinations of flows that a route change was aimed at.
+	reroutedAddresses []netip.Addr
 	// routeCount and probeCount number the tenant's routes and revocation probes.
 	routeCount, probeCount int
 }
@@ -57,25 +56,56 @@ func (g *generator) generatePopulation() error {
 	for index, size := range g.drawTenantSizes() {
 		specifications = append(specifications, workload.NamedTenant{Name: fmt.Sprintf("tenant.%d", index+1), Ports: size})
 	}
-	g.Ports, g.ports = make([]Port, 0, w.Fleet.Ports), make([]portState, 0, w.Fleet.Ports)
-	g.Tenants, g.tenants = make([]Tenant, len(specifications)), make([]tenantState, len(specifications))
+	g.Ports = make([]Port, 0, w.Fleet.Ports)
+	g.ports = make([]portState, 0, w.Fleet.Ports)
 	for index, specification := range specifications {
-		tenant := &g.Tenants[index]
-		// The seed in the name lets several runs use one cluster.
-		tenant.Name = fmt.Sprintf("%s.%d", specification.Name, w.Seed)
-		tenant.Subnet = cmp.Or(specification.Subnet, w.Addresses.Ranges[rangeChoice.draw(g.random)].Prefix)
-		tenant.MaxWritesPerSecond, tenant.HasExtraChanges = specification.MaxWritesPerSecond, specification.ExtraChangeRate > 0
-		if index < len(w.Tenants.Named) {
-			tenant.Group = specification.Name
-		} else if specification.Ports <= w.Tenants.SmallPorts {
-			tenant.Group = workload.SmallGroup
+		specification.Subnet = cmp.Or(specification.Subnet, w.Addresses.Ranges[rangeChoice.draw(g.random)].Prefix)
+		group := specification.Name
+		if index >= len(w.Tenants.Named) {
+			group = g.getSizeGroup(specification.Ports)
+			specification.AllowList = g.random.Float64() < w.Policy.AllowListShare
 		}
-		if err := g.generateInitialPorts(int32(index), specification); err != nil {
+		if err := g.addTenant(specification, group); err != nil {
 			return err
 		}
-		g.generateInitialPolicy(int32(index), specification)
 	}
 	return nil
+}
+
+// getSizeGroup returns the report group of an unnamed tenant.
+func (g *generator) getSizeGroup(portCount int) string {
+	if portCount <= g.workload.Tenants.SmallPorts {
+		return workload.SmallGroup
+	}
+	return workload.MidSizeGroup
+}
+
+// addTenant appends a tenant and its initial resources.
+func (g *generator) addTenant(specification workload.NamedTenant, group string) error {
+	index := int32(len(g.Tenants))
+	g.Tenants = append(g.Tenants, Tenant{
+		// The seed in the name lets several runs use one cluster.
+		Name:            fmt.Sprintf("%s.%d", specification.Name, g.workload.Seed),
+		Group:           group,
+		Subnet:          specification.Subnet,
+		Quota:           specification.Quota,
+		Calls:           specification.Calls,
+		UpdatedRule:     None,
+		HasExtraChanges: specification.ExtraChangeRate > 0,
+		HasAllowList:    specification.AllowList,
+	})
+	hostBits := min(specification.Subnet.Addr().BitLen()-specification.Subnet.Bits(), 30)
+	g.tenants = append(g.tenants, tenantState{
+		specification: specification,
+		// The last address of a subnet is the IPv4 broadcast address.
+		endAddressOffset: min(1<<hostBits-1, firstAddressOffset+specification.ApplyDefaults().MaxPorts),
+	})
+	if err := g.generateInitialPorts(index, specification); err != nil {
+		return err
+	}
+	g.generateInitialRules(index)
+	g.generateInitialRoutes(index)
+	return g.err
 }
 
 // drawTenantSizes returns the port counts of the unnamed tenants, largest first. They add up to the
@@ -120,9 +150,10 @@ func (g *generator) generateInitialPorts(tenant int32, specification workload.Na
 	state.nextAddressOffset = firstAddressOffset
 	first := int32(len(g.Ports))
 	g.Tenants[tenant].Ports = Range{first, int32(specification.Ports)}
-	state.stablePorts = Range{first, int32(max(workload.MinimumTenantPorts, specification.Ports/stablePortDivisor))}
+	state.stablePorts = Range{first, int32(max(workload.MinimumTenantPorts, specification.Ports/workload.StablePortDivisor))}
 	if g.countFreeAddresses(tenant) < specification.Ports {
-		return fmt.Errorf("addresses: subnet %s is too small for the %d ports of tenant %q", g.Tenants[tenant].Subnet, specification.Ports, specification.Name)
+		return fmt.Errorf("addresses: subnet %s, or the port quota, is too small for the %d ports of tenant %q",
+			g.Tenants[tenant].Subnet, specification.Ports, specification.Name)
 	}
 	hosts := drawDistinct(g.random, specification.Hosts, g.workload.Fleet.Hosts)
 	g.now = longAgo
@@ -163,10 +194,7 @@ func (g *generator) drawOtherHost(host uint32) uint32 {
 }
 
 func (g *generator) countUnusedAddresses(tenant int32) int {
-	subnet := g.Tenants[tenant].Subnet
-	// The last address is the IPv4 broadcast address.
-	lastOffset := min(math.MaxInt32, 1<<min(subnet.Addr().BitLen()-subnet.Bits(), 32)-1)
-	return lastOffset - int(g.tenants[tenant].nextAddressOffset)
+	return g.tenants[tenant].endAddressOffset - int(g.tenants[tenant].nextAddressOffset)
 }
 
 func (g *generator) countFreeAddresses(tenant int32) int {
@@ -221,16 +249,22 @@ func (g *generator) unmarkMutable(port int32) {
 
 func (g *generator) isMutable(port int32) bool { return port != None && g.ports[port].position != None }
 
-func (g *generator) drawTag() uint8 { return uint8(1 + g.random.IntN(g.workload.Policy.TagCount)) }
+func (g *generator) drawTag() Tag { return Tag(1 + g.random.IntN(g.workload.Policy.TagCount)) }
 
 func (g *generator) drawStablePort(tenant int32) int32 {
 	stablePorts := g.tenants[tenant].stablePorts
 	return stablePorts.First + g.random.Int32N(stablePorts.Count)
 }
 
-// drawTenantBySize returns the tenant of a random initial port.
+// drawTenantBySize returns the tenant of a random initial port. It avoids heavy tenants, so that the
+// others have the same load with and without them.
 func (g *generator) drawTenantBySize() int32 {
-	return g.Ports[g.random.IntN(g.workload.Fleet.Ports)].Tenant
+	for {
+		tenant := g.Ports[g.random.IntN(g.workload.Fleet.Ports)].Tenant
+		if !g.tenants[tenant].specification.Heavy {
+			return tenant
+		}
+	}
 }
 
 // findNamedTenant returns the index of the element of tenants.named with the given name, or None.

@@ -9,10 +9,9 @@ import (
 
 const (
 	// A probe starts this long before its change is due. A flow that is to be revoked needs
-	// time to be delivered, or to go direct.
+	// time to go direct, or to leave a gateway that has failed.
 	bootProbeLead       = 50 * time.Millisecond
-	revocationProbeLead = 250 * time.Millisecond
-	offloadedProbeLead  = 700 * time.Millisecond
+	revocationProbeLead = 700 * time.Millisecond
 	// offloadProbeFactor is the rate of an offload probe, as a multiple of the threshold.
 	offloadProbeFactor = 10
 	// Light probes have the smallest size, so that they stay below the threshold.
@@ -25,31 +24,68 @@ func (g *generator) countProbes(count int) int {
 	return int(float64(count) * max(1, g.workload.Duration.Minutes()))
 }
 
-// selectProbes marks a uniform random sample of the operations of the given kind in the measured period.
-// If there are too few, it appends the missing ones on top of the load.
-func (g *generator) selectProbes(arrivals []arrival, kind mixKind, count int, drawTenant func() int32) []arrival {
-	count = g.countProbes(count)
+// probeScope is a set of changes that needs a number of samples.
+type probeScope struct {
+	start, end time.Duration
+	// tenant is None for all tenants.
+	tenant int32
+	count  int
+}
+
+// scheduleProbes selects the samples of the whole run, and then those that windows and tenants still lack.
+func (g *generator) scheduleProbes(drawTenant func() int32) {
+	w := g.workload
+	g.selectProbes(mixBoot, probeScope{0, w.Duration, None, g.countProbes(w.Probes.Boots)}, drawTenant)
+	g.selectProbes(mixFirewall, probeScope{0, w.Duration, None, g.countProbes(w.Probes.Revocations)}, drawTenant)
+	var scopes []probeScope
+	for _, window := range w.Windows {
+		scopes = append(scopes, probeScope{window.Start, min(window.End, w.Duration), None, window.Probes})
+	}
+	for index, tenant := range w.Tenants.Named {
+		scopes = append(scopes, probeScope{0, w.Duration, int32(index), tenant.Probes})
+	}
+	for _, scope := range scopes {
+		g.selectProbes(mixBoot, scope, drawTenant)
+		g.selectProbes(mixFirewall, scope, drawTenant)
+	}
+	for range g.countProbes(w.Probes.Offloads) {
+		g.schedule(drawDuration(g.random, w.Duration), g.probeOffload)
+	}
+}
+
+// selectProbes marks a uniform random sample of the operations of the given kind in scope.
+// If there are too few, it adds the missing ones on top of the load.
+func (g *generator) selectProbes(kind mixKind, scope probeScope, drawTenant func() int32) {
+	if scope.count == 0 || scope.start >= scope.end {
+		return
+	}
+	missingCount := scope.count
 	var candidates []int32
-	for index, arrival := range arrivals {
-		if arrival.kind != kind || arrival.due < 0 || arrival.isExtra {
+	for index, arrival := range g.arrivals {
+		isOfTenant := arrival.tenant == scope.tenant || scope.tenant == None && !arrival.isExtra
+		if arrival.kind != kind || arrival.due < scope.start || arrival.due >= scope.end || !isOfTenant {
 			continue
 		}
-		operationCount := int32(1)
+		operationCount := 1
 		if arrival.batch != nil {
-			operationCount = arrival.batch.ports.Count
+			operationCount = int(arrival.batch.ports.Count)
 		}
-		for range operationCount {
+		missingCount -= arrival.probeCount
+		for range operationCount - arrival.probeCount {
 			candidates = append(candidates, int32(index))
 		}
 	}
-	for len(candidates) < count {
-		candidates = append(candidates, int32(len(arrivals)))
-		arrivals = append(arrivals, arrival{due: drawDuration(g.random, g.workload.Duration), tenant: drawTenant(), kind: kind})
+	for len(candidates) < missingCount {
+		added := arrival{due: scope.start + drawDuration(g.random, scope.end-scope.start), tenant: scope.tenant, kind: kind}
+		if scope.tenant == None {
+			added.tenant = drawTenant()
+		}
+		candidates = append(candidates, int32(len(g.arrivals)))
+		g.arrivals = append(g.arrivals, added)
 	}
-	for _, index := range drawDistinct(g.random, count, len(candidates)) {
-		arrivals[candidates[index]].probeCount++
+	for _, index := range drawDistinct(g.random, max(0, missingCount), len(candidates)) {
+		g.arrivals[candidates[index]].probeCount++
 	}
-	return arrivals
 }
 
 // probeBoot adds a flow to the new port from another host, unless the tenant's stable ports all share its host.
@@ -69,15 +105,15 @@ func (g *generator) probeRevocation(tenant int32) {
 	source, destination := g.drawStablePair(tenant)
 	kind, flow := ProbeRevocation, g.newProbeFlow(source, destination, revocationProbeLead)
 	if g.random.Float64() < g.workload.Probes.OffloadedShare {
-		kind, flow = ProbeOffloadedRevocation, g.newProbeFlow(source, destination, offloadedProbeLead)
+		kind = ProbeOffloadedRevocation
 		flow.PacketBytes = heavyProbeBytes
 		flow.PacketsPerSecond = max(flow.PacketsPerSecond, g.getOffloadProbeRate())
 		g.markOffloaded(source, destination)
 	}
 	state := &g.tenants[tenant]
-	flow.DestinationPort = uint16(firstProbePort + state.probeCount%(endProbePort-firstProbePort))
+	flow.DestinationPort = uint16(firstProbePort + state.probeCount%(firstSourcePort-firstProbePort))
 	state.probeCount++
-	g.addProbe(kind, flow, g.denyFlow(source, flow.DestinationPort))
+	g.addProbe(kind, flow, g.denyFlow(&flow))
 }
 
 // probeOffload adds a heavy flow between two ports that cannot have a direct rule yet.
@@ -128,6 +164,8 @@ func (g *generator) newProbeFlow(source, destination int32, lead time.Duration) 
 func (g *generator) addProbe(kind ProbeKind, flow Flow, change int32) {
 	index := g.addFlow(None, flow)
 	g.Probes = append(g.Probes, Probe{
-		Kind: kind, Due: g.now, FlowID: g.Flows[index].ID, Tenant: g.Ports[flow.Source].Tenant, Change: change, Port: flow.AwaitedPort,
+		Kind: kind, Due: g.now, FlowID: g.Flows[index].ID, Tenant: g.Ports[flow.Source].Tenant,
+		Change: change, Port: flow.AwaitedPort,
+		Hosts: [2]uint32{g.ports[flow.Source].host, g.ports[flow.DestinationOwner].host},
 	})
 }

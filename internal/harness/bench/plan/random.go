@@ -37,6 +37,13 @@ func removeAt[T any](elements *[]T, index int) T {
 	return removed
 }
 
+// removeFirst removes the first element of *elements, and returns it.
+func removeFirst[T any](elements *[]T) T {
+	first := (*elements)[0]
+	*elements = (*elements)[1:]
+	return first
+}
+
 // drawDistinct returns count distinct integers below limit, in time proportional to count.
 func drawDistinct(random *rand.Rand, count, limit int) []int {
 	values := make([]int, count)

@@ -14,6 +14,8 @@ const (
 	// minimumSourceAge is how long a port has been on its host before a flow uses it. The driver
 	// needs the port's ID, which the creation returns, to schedule the flow.
 	minimumSourceAge = 2 * time.Second
+	// serverStreamDelay is the time from a connection's SYN until its server starts to send.
+	serverStreamDelay = 500 * time.Millisecond
 )
 
 // portPair is the source and destination of a flow.
@@ -73,7 +75,7 @@ func (g *generator) generateGroupPairs(classIndex int) ([]portPair, error) {
 		ports := g.tenants[g.drawClassTenant(class)].stablePorts
 		if int(ports.Count) < memberCount {
 			if failureCount++; failureCount > maxDrawCount*class.Flows {
-				return nil, fmt.Errorf("traffic[%d].group_size: %d needs a tenant with %d ports", classIndex, class.GroupSize, memberCount*stablePortDivisor)
+				return nil, fmt.Errorf("traffic[%d].group_size: %d needs a tenant with %d ports", classIndex, class.GroupSize, memberCount*workload.StablePortDivisor)
 			}
 			continue
 		}
@@ -115,18 +117,27 @@ func (g *generator) startFlow(classIndex int, groupPairs []portPair, slot int, d
 		Source: pair.source, DestinationOwner: pair.destination, Destination: g.GetAddress(pair.destination),
 		DestinationPort:  uint16(firstTrafficPort + g.random.IntN(firstProbePort-firstTrafficPort)),
 		PacketsPerSecond: class.PacketsPerSecond.Sample(g.random), PacketBytes: uint16(class.PacketBytes),
-		Replies: class.Replies, BestEffort: class.BestEffort, AwaitedPort: None,
+		TCP: class.Protocol == workload.ProtocolTCP, BestEffort: class.BestEffort, AwaitedPort: None,
 	}
+	flow.Replies = class.Replies || flow.TCP
 	switch tenant := g.Ports[pair.source].Tenant; class.Pattern {
 	case workload.PatternDenied:
 		flow.DestinationPort = deniedPort
 	case workload.PatternRouted:
 		flow.Destination = addOffset(g.getAppliancePrefix(tenant).Addr(), g.random.Uint64N(1<<16))
+	case workload.PatternForged:
+		flow.ForgedSource = g.GetAddress(g.drawPort(tenant, pair.source))
 	case workload.PatternScan:
 		flow.Destination = addOffset(g.Tenants[tenant].Subnet.Addr(), firstAddressOffset)
 		flow.DestinationCount, flow.DestinationOwner = uint32(class.GroupSize), None
 	}
 	index := g.addFlow(classIndex, flow)
+	if class.ServerPacketsPerSecond > 0 {
+		g.addServerStream(classIndex, g.Flows[index])
+	}
+	if class.Pattern == workload.PatternRouted {
+		g.routedFlows = append(g.routedFlows, index)
+	}
 	if class.BackgroundPacketsPerSecond > 0 {
 		flow.PacketsPerSecond, flow.PacketBytes, flow.On, flow.Off = class.BackgroundPacketsPerSecond, lightProbeBytes, 0, 0
 		g.addFlow(classIndex, flow)
@@ -141,6 +152,29 @@ func (g *generator) startFlow(classIndex int, groupPairs []portPair, slot int, d
 	default:
 		g.lightFlows = append(g.lightFlows, index)
 	}
+}
+
+// addServerStream adds the packets that the destination of the TCP flow opener sends on its own.
+// They end before the opener's last packet, which closes the connection.
+func (g *generator) addServerStream(classIndex int, opener Flow) {
+	duration := opener.Duration - serverStreamDelay - convertSeconds(1/opener.PacketsPerSecond)
+	if duration <= 0 {
+		return
+	}
+	g.addFlow(classIndex, Flow{
+		Start:            opener.Start + serverStreamDelay,
+		Duration:         duration,
+		Source:           opener.DestinationOwner,
+		SourcePort:       opener.DestinationPort,
+		Destination:      g.GetAddress(opener.Source),
+		DestinationOwner: opener.Source,
+		DestinationPort:  opener.SourcePort,
+		PacketsPerSecond: g.workload.Traffic[classIndex].ServerPacketsPerSecond,
+		PacketBytes:      opener.PacketBytes,
+		TCP:              true,
+		BestEffort:       opener.BestEffort,
+		AwaitedPort:      None,
+	})
 }
 
 // drawPort returns a port of tenant, other than excluded, that is stable or older than minimumSourceAge.
@@ -168,10 +202,11 @@ func (g *generator) drawSameHostPair(classIndex int) (portPair, error) {
 	return portPair{}, fmt.Errorf("traffic[%d].pattern: %q needs placement.ports_per_host of 2 or more", classIndex, class.Pattern)
 }
 
-// addFlow assigns the ID and the host of flow, and returns its index.
+// addFlow assigns the ID, the host and a missing source port of flow, and returns its index.
 func (g *generator) addFlow(classIndex int, flow Flow) int32 {
 	flow.ID = uint64(classIndex+1)<<flowClassShift | uint64(len(g.Flows)+1)
 	flow.Host = g.ports[flow.Source].host
+	flow.SourcePort = cmp.Or(flow.SourcePort, uint16(firstSourcePort+len(g.Flows)%(1<<16-firstSourcePort)))
 	g.Flows = append(g.Flows, flow)
 	return int32(len(g.Flows) - 1)
 }

@@ -4,10 +4,12 @@
 package record
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -54,11 +56,17 @@ type Run struct {
 	GatewayCapacity float64         `json:"gateway_capacity"`
 	Classes         []Class         `json:"classes"`
 	FullFanOut      plan.FullFanOut `json:"full_fan_out"`
-	// TenantGroups holds the report group by tenant ID, for the tenants that have one.
+	// TenantGroups holds the report group by tenant ID.
 	TenantGroups map[uint64]string `json:"tenant_groups"`
 	Probes       []Probe           `json:"probes"`
-	Generator    Generator         `json:"generator"`
-	Faults       []Fault           `json:"faults"`
+	Waits        []Wait            `json:"waits"`
+	Calls        []CallCounts      `json:"calls"`
+	// Processes lists the cluster at the start of the run. Records of earlier releases lack it.
+	Processes         []Process          `json:"processes"`
+	Drops             []DropCount        `json:"drops"`
+	ControllerChanges []ControllerChange `json:"controller_changes"`
+	Generator         Generator          `json:"generator"`
+	Faults            []Fault            `json:"faults"`
 	// ExternalFaults were applied by someone else, and declared afterwards.
 	ExternalFaults []Fault `json:"external_faults"`
 	// Outages is recorded only in a run that expects external faults.
@@ -86,6 +94,55 @@ type Probe struct {
 	Refused bool `json:"refused,omitempty"`
 	// PortID is the booted port.
 	PortID uint64 `json:"port_id,omitempty"`
+	// Hosts holds the hosts of the source and of the destination.
+	Hosts [2]uint32 `json:"hosts"`
+}
+
+// Wait is a change whose caller waited until it was in force.
+type Wait struct {
+	DueTime  int64  `json:"due_time"`
+	TenantID uint64 `json:"tenant_id"`
+	// InForceTime is 0 if the change was refused, or the answer was not in_force.
+	InForceTime int64 `json:"in_force_time"`
+	// PendingHosts holds the first few hosts that the answer named.
+	PendingHosts []uint32 `json:"pending_hosts,omitempty"`
+}
+
+// CallCounts holds the outcomes of one element of a tenant's calls.
+type CallCounts struct {
+	Tenant       string           `json:"tenant"`
+	Kind         workload.Keyword `json:"kind"`
+	SuccessCount int64            `json:"success_count"`
+	Refusal      Refusal          `json:"refusal"`
+}
+
+// Process is one daemon of the cluster.
+type Process struct {
+	Name string           `json:"name"`
+	Role workload.Keyword `json:"role"`
+	Zone string           `json:"zone,omitempty"`
+	// FirstHost and HostCount give the hosts of a simhost.
+	FirstHost int `json:"first_host,omitempty"`
+	HostCount int `json:"host_count,omitempty"`
+}
+
+// DropCount is the increase of one drop counter during the run.
+type DropCount struct {
+	// Location is "agent", "gateway", "socket" or "device".
+	Location    string `json:"location"`
+	Reason      string `json:"reason"`
+	PacketCount int64  `json:"packet_count"`
+	// BySource divides PacketCount by process, or by machine for the kernel's counters.
+	BySource map[string]int64 `json:"by_source"`
+}
+
+// ControllerChange is the addition or removal of one controller.
+type ControllerChange struct {
+	// Action is "add" or "remove".
+	Action    string `json:"action"`
+	Name      string `json:"name"`
+	StartTime int64  `json:"start_time"`
+	EndTime   int64  `json:"end_time"`
 }
 
 // Generator says how closely the load followed the plan.
@@ -113,8 +170,12 @@ type Fault struct {
 	Kind workload.Keyword `json:"kind"`
 	Role workload.Keyword `json:"role"`
 	// Targets names the processes or hosts, abbreviated if there are many.
-	Targets   string `json:"targets"`
-	StartTime int64  `json:"start_time"`
+	Targets string `json:"targets"`
+	// TargetNumbers holds the numbers in the names of all targets.
+	TargetNumbers []uint32 `json:"target_numbers,omitempty"`
+	// Peers holds the roles to which a fault of packets is restricted.
+	Peers     []workload.Keyword `json:"peers,omitempty"`
+	StartTime int64              `json:"start_time"`
 	// UndoTime is when the fault was undone, and EndTime when the restarted processes were ready; 0 if never.
 	UndoTime int64 `json:"undo_time"`
 	EndTime  int64 `json:"end_time"`
@@ -134,7 +195,8 @@ type FleetSample struct {
 	FlowCount             int   `json:"flow_count"`
 	DirectRuleCount       int   `json:"direct_rule_count"`
 	MaxDirectRulesPerHost int   `json:"max_direct_rules_per_host"`
-	// The packet counts are the increase since the previous sample.
+	// The packet counts are the increase since the previous sample. Both include the packets that were
+	// skipped for being too late.
 	SentPacketCount int64 `json:"sent_packet_count"`
 	LatePacketCount int64 `json:"late_packet_count"`
 }
@@ -178,6 +240,18 @@ func (c *FrontendCounts) Add(other FrontendCounts) {
 	c.ReprogrammingBytes += other.ReprogrammingBytes
 	c.VersionMessages += other.VersionMessages
 	c.SentBytes += other.SentBytes
+}
+
+// ListFaults returns the faults of the harness and the declared ones, in order of their start.
+func (r *Run) ListFaults() []Fault {
+	faults := slices.Concat(r.Faults, r.ExternalFaults)
+	slices.SortStableFunc(faults, func(a, b Fault) int { return cmp.Compare(a.StartTime, b.StartTime) })
+	return faults
+}
+
+// ListProcesses returns the processes with role, in the order of their numbers.
+func (r *Run) ListProcesses(role workload.Keyword) []Process {
+	return slices.DeleteFunc(slices.Clone(r.Processes), func(process Process) bool { return process.Role != role })
 }
 
 // Save writes run.json in directory.

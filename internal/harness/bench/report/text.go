@@ -2,6 +2,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -71,6 +72,17 @@ func describeRun(r *analysis.Result) []string {
 	for _, cause := range slices.Sorted(maps.Keys(r.InfiniteProbes)) {
 		lines = append(lines, fmt.Sprintf("Infinite %s: %d probes", cause, r.InfiniteProbes[cause]))
 	}
+	for _, figure := range slices.Sorted(maps.Keys(r.ExcludedSamples)) {
+		counts := r.ExcludedSamples[figure]
+		for _, reason := range slices.Sorted(maps.Keys(counts)) {
+			lines = append(lines, fmt.Sprintf("Excluded from %s: %d samples, for %s", figure, counts[reason], reason))
+		}
+	}
+	for _, change := range r.ControllerChanges {
+		lines = append(lines, fmt.Sprintf("Controllers: %s %s at %.1f s took %.1f s", change.Action, change.Name,
+			time.Duration(change.StartTime-r.Timeline.Run.StartTime).Seconds(),
+			time.Duration(change.EndTime-change.StartTime).Seconds()))
+	}
 	for _, code := range slices.Sorted(maps.Keys(r.Generator.Refusals)) {
 		lines = append(lines, fmt.Sprintf("Refused (%s): %d, such as %s", code, r.Generator.Refusals[code].Count, r.Generator.Refusals[code].Example))
 	}
@@ -88,8 +100,13 @@ func describeVerdict(r *analysis.Result) (lines []string) {
 	for _, promise := range r.MissedPromises {
 		lines = append(lines, "Missed: "+promise)
 	}
-	return append(lines, fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, offload %s ms",
-		summarizeVerdict(r.Passed, r.Result), r.Boot.P99, r.Revocation.P99, r.Version.P99, r.Offload.P99))
+	if scope := r.Timeline.Run.LatencyPromises; scope.Disabled {
+		lines = append(lines, "Not judged: latency, because the workload sets latency_promises.disabled")
+	} else if scope.Group != "" || scope.Window != "" {
+		lines = append(lines, "Not judged: latency outside "+strings.TrimSpace(scope.Group+" "+scope.Window))
+	}
+	return append(lines, fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, in force %s ms, offload %s ms",
+		summarizeVerdict(r.Passed, r.Result), r.Boot.P99, r.Revocation.P99, r.Version.P99, r.InForce.P99, r.Offload.P99))
 }
 
 func summarizeVerdict(passed bool, verdict *checker.Result) string {
@@ -128,7 +145,10 @@ func buildTables(r *analysis.Result) []*table {
 	for _, reason := range slices.Sorted(maps.Keys(r.Exemptions)) {
 		exemptions.addRow("%s|%d", reason, r.Exemptions[reason])
 	}
-	tables := []*table{buildLatencyTable(r), buildTrafficTable(r), buildFanOutTable(r), buildFaultTable(r), buildResourceTable(r), buildLevelTable(r), exemptions}
+	tables := []*table{
+		buildLatencyTable(r), buildGroupTable(r), buildCallTable(r), buildTrafficTable(r), buildDropTable(r),
+		buildFanOutTable(r), buildFaultTable(r), buildResourceTable(r), buildLevelTable(r), exemptions,
+	}
 	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
 }
 
@@ -142,11 +162,11 @@ func buildLatencyTable(r *analysis.Result) *table {
 	for _, name := range analysis.FigureNames {
 		addRow := func(label string, figures *analysis.Figures) { addSummary(name, label, figures.Get(name)) }
 		addRow("all", &r.Figures)
-		if _, hasPromise := analysis.Promises[name]; !hasPromise {
+		if name == analysis.FigureOffloadedRevocation {
 			continue
 		}
 		for _, group := range slices.Sorted(maps.Keys(r.Groups)) {
-			addRow("group "+group, r.Groups[group])
+			addRow("group "+group, &r.Groups[group].Figures)
 		}
 		for _, window := range slices.Sorted(maps.Keys(r.Windows)) {
 			addRow("window "+window, r.Windows[window])
@@ -157,11 +177,40 @@ func buildLatencyTable(r *analysis.Result) *table {
 	return t
 }
 
+func buildGroupTable(r *analysis.Result) *table {
+	t := newTable("Tenant groups", "group", "changes", "refused", "packets", "lost", "of those excused")
+	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
+		group := r.Groups[name]
+		t.addRow("%s|%d|%d|%d|%d|%d", name, group.Write.Count, group.RefusedChangeCount,
+			group.SentPacketCount, group.LostPacketCount, group.ExcusedLossCount)
+	}
+	return t
+}
+
+func buildCallTable(r *analysis.Result) *table {
+	t := newTable("Calls", "tenant", "call", "answered", "refused", "first refusal")
+	for _, calls := range r.Calls {
+		t.addRow("%s|%s|%d|%d|%s", calls.Tenant, calls.Kind, calls.SuccessCount, calls.Refusal.Count, calls.Refusal.Example)
+	}
+	return t
+}
+
+func buildDropTable(r *analysis.Result) *table {
+	t := newTable("Drop counters", "dropped by", "reason", "packets", "most at", "packets there")
+	for _, drops := range r.Drops {
+		source := slices.MaxFunc(slices.Sorted(maps.Keys(drops.BySource)), func(a, b string) int {
+			return cmp.Compare(drops.BySource[a], drops.BySource[b])
+		})
+		t.addRow("%s|%s|%d|%s|%d", drops.Location, drops.Reason, drops.PacketCount, source, drops.BySource[source])
+	}
+	return t
+}
+
 func buildTrafficTable(r *analysis.Result) *table {
-	t := newTable("Traffic", "class", "packets/s", "delivered", "gateway bytes", "offloaded flows", "path changes/min", "most per flow", "first direct p99 ms")
+	t := newTable("Traffic", "class", "packets/s", "delivered", "gateway bytes", "offloaded flows", "path changes/min", "most per flow and min", "first direct p99 ms")
 	addRow := func(name string, f *analysis.TrafficFigures) {
 		t.addRow("%s|%.0f|%.2f%%|%.2f%%|%.2f%%|%.0f|%d|%s", name, f.PacketsPerSecond, 100*f.DeliveredShare,
-			100*f.GatewayByteShare, 100*f.OffloadedFlowShare, f.PathChangesPerMinute, f.MaxPathChanges, f.FirstDirect.P99)
+			100*f.GatewayByteShare, 100*f.OffloadedFlowShare, f.PathChangesPerMinute, f.MaxPathChangesPerMinute, f.FirstDirect.P99)
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
 		addRow(name, r.Classes[name])
@@ -194,6 +243,9 @@ func selectFaults(r *analysis.Result) []analysis.Recovery {
 func buildFaultTable(r *analysis.Result) *table {
 	t := newTable("Faults", "at s", "fault", "targets", "for s", "writes unavailable ms", "hosts current ms", "hosts connected ms", "catch-up ms", "forwarding gap ms", "ready ms")
 	for _, f := range selectFaults(r) {
+		if len(f.Peers) > 0 {
+			f.Targets += fmt.Sprint(" from ", f.Peers)
+		}
 		hostsConnected := "-"
 		if f.HostsConnected != nil {
 			hostsConnected = f.HostsConnected.String()

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"strconv"
 	"time"
 )
@@ -98,7 +99,7 @@ func GetPercentile(sorted []time.Duration, percent int) Milliseconds {
 	if len(sorted) == 0 {
 		return 0
 	}
-	return ToMilliseconds(sorted[(len(sorted)*percent+99)/100-1])
+	return ToMilliseconds(sorted[getRank(len(sorted), percent)-1])
 }
 
 // Summarize describes the samples with start <= Due < end. A period shorter than WindowLength is one window.
@@ -110,11 +111,60 @@ func (s Series) Summarize(start, end time.Duration) Summary {
 		Count: len(s), InfiniteCount: len(s) - finiteCount,
 		P50: GetPercentile(latencies, 50), P99: GetPercentile(latencies, 99), Max: ToMilliseconds(s.GetMax()),
 	}
-	for windowStart := start; ; windowStart += time.Second {
-		window := s.SelectPeriod(min(windowStart, end-WindowLength), windowStart+WindowLength)
-		summary.WorstWindowP99 = max(summary.WorstWindowP99, GetPercentile(window.SortLatencies(), 99))
-		if windowStart+WindowLength >= end {
-			return summary
+	summary.WorstWindowP99 = s.FindWorstWindow(start, end, 1).P99
+	return summary
+}
+
+// Window is a period of WindowLength, or a shorter run as a whole.
+type Window struct {
+	Start time.Duration
+	Count int
+	P99   Milliseconds
+}
+
+// FindWorstWindow returns the window between start and end that has the highest p99 among those with at
+// least minCount samples. The result is zero if there is none.
+func (s Series) FindWorstWindow(start, end time.Duration, minCount int) (worst Window) {
+	s = s.SelectPeriod(start, end)
+	consider := func(windowStart time.Duration, parts ...[]time.Duration) {
+		window := Window{Start: windowStart}
+		for _, part := range parts {
+			window.Count += len(part)
+		}
+		if window.Count < minCount {
+			return
+		}
+		window.P99 = ToMilliseconds(selectByRank(parts, getRank(window.Count, 99)))
+		if window.P99 > worst.P99 {
+			worst = window
 		}
 	}
+	// Each second is sorted once, although ten windows contain it.
+	var seconds [][]time.Duration
+	const secondsPerWindow = int(WindowLength / time.Second)
+	for next := start + time.Second; next <= end; next += time.Second {
+		seconds = append(seconds, s.SelectPeriod(next-time.Second, next).SortLatencies())
+		if len(seconds) == secondsPerWindow {
+			consider(next-WindowLength, seconds...)
+			seconds = seconds[1:]
+		}
+	}
+	lastStart := max(start, end-WindowLength)
+	consider(lastStart, s.SelectPeriod(lastStart, end).SortLatencies())
+	return worst
+}
+
+// getRank returns the position, from 1, of a percentile among count sorted values.
+func getRank(count, percent int) int { return (count*percent + 99) / 100 }
+
+// selectByRank returns the value at position rank, from 1, in the union of the sorted parts.
+func selectByRank(parts [][]time.Duration, rank int) time.Duration {
+	return time.Duration(sort.Search(int(Infinite), func(limit int) bool {
+		count := 0
+		for _, part := range parts {
+			index, _ := slices.BinarySearch(part, time.Duration(limit+1))
+			count += index
+		}
+		return count >= rank
+	}))
 }

@@ -4,6 +4,7 @@ package target
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/harness/bench/workload"
@@ -68,6 +70,18 @@ func Open(directory string, writeTimeout time.Duration) (*Target, error) {
 		target.Simulators = append(target.Simulators, &Simulator{Process: process, Client: simclient.New(process.Address.String(), trust, config.Token)})
 	}
 	return target, nil
+}
+
+// OpenTenantClient creates a token for the named tenant, and returns a client that uses it.
+func (t *Target) OpenTenantClient(ctx context.Context, tenant string) (*client.Client, error) {
+	request := &fathomv1.CreateTokenRequest{Name: "bench-" + rand.Text(), Tenant: tenant}
+	token, err := t.Client.CreateToken(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("create a token for tenant %s: %w", tenant, err)
+	}
+	config := t.Client.Config()
+	config.Token = token.Secret
+	return client.New(config)
 }
 
 // Close ends all connections.

@@ -37,14 +37,28 @@ const (
 	FaultRollback Keyword = "rollback"
 	// FaultWipe kills the target and restarts it with an empty disk.
 	FaultWipe Keyword = "wipe"
+	// FaultSlowCPU lets the target run for only cpu_share of the time.
+	FaultSlowCPU Keyword = "slow_cpu"
+	// FaultSlowDisk adds delay to each fsync of the target.
+	FaultSlowDisk Keyword = "slow_disk"
+	// FaultFullDisk fails the target's writes with ENOSPC. A target that has exited is started afterwards.
+	FaultFullDisk Keyword = "full_disk"
 )
 
 var (
 	processRoles = []Keyword{RoleController, RoleFrontend, RoleGateway, RoleSimhost}
 	// FaultRoles lists every target of a fault.
 	FaultRoles = append(slices.Clone(processRoles), RoleHost)
+	// PacketFaultKinds lists the kinds that impair the packets of a process.
+	PacketFaultKinds = []Keyword{
+		FaultPartition, FaultPartitionInbound, FaultPartitionOutbound, FaultLoss, FaultDuplicate, FaultDelay,
+	}
+	// RestartFaultKinds lists the kinds that end with a start of the target.
+	RestartFaultKinds = []Keyword{FaultKill, FaultStop, FaultRollback, FaultWipe, FaultFullDisk}
 	// FaultKinds lists every kind of fault.
-	FaultKinds = []Keyword{
+	FaultKinds = append(slices.Clone(defaultFaultKinds), FaultSlowCPU, FaultSlowDisk, FaultFullDisk)
+	// defaultFaultKinds are those of a generator that lists none.
+	defaultFaultKinds = []Keyword{
 		FaultKill, FaultStop, FaultPause, FaultPartition, FaultPartitionInbound, FaultPartitionOutbound,
 		FaultCutControl, FaultCutDirect, FaultLoss, FaultDuplicate, FaultDelay, FaultRollback, FaultWipe,
 	}
@@ -60,15 +74,19 @@ type Faults struct {
 type FaultParameters struct {
 	// Probability is the fraction of packets that a loss or duplicate fault affects.
 	Probability float64 `yaml:"probability"`
-	// Delay is added to each packet by a delay fault.
+	// Delay is added to each packet by a delay fault, and to each fsync by a slow_disk fault.
 	Delay time.Duration `yaml:"delay"`
+	// CPUShare is the fraction of the time in which the target of a slow_cpu fault runs.
+	CPUShare float64 `yaml:"cpu_share"`
+	// Peers restricts a fault of a process's packets to its traffic with these roles.
+	Peers []Keyword `yaml:"peers"`
 	// ReuseAddress, for role host, targets the source host of an active heavy flow. During the fault
 	// the flow's destination is deleted, and its address goes to a new port of the same tenant on another
 	// host and to a port of another tenant on the same host.
 	ReuseAddress bool `yaml:"reuse_address"`
 }
 
-// TimedFault is a fault at a fixed time. Exactly one of Index, Count and All selects the targets.
+// TimedFault is a fault at a fixed time. Exactly one of Index, Count, All and Zone selects the targets.
 type TimedFault struct {
 	At       time.Duration `yaml:"at"`
 	Duration time.Duration `yaml:"duration"`
@@ -77,8 +95,10 @@ type TimedFault struct {
 	// Index is the number in the target's name, as in controller-2.
 	Index int `yaml:"index"`
 	// Count is a number of targets drawn from the seed.
-	Count           int  `yaml:"count"`
-	All             bool `yaml:"all"`
+	Count int  `yaml:"count"`
+	All   bool `yaml:"all"`
+	// Zone selects the processes of Role in a zone; without Role, its controllers, frontends and gateways.
+	Zone            string `yaml:"zone"`
 	FaultParameters `yaml:",inline"`
 }
 
@@ -86,7 +106,7 @@ type TimedFault struct {
 // Faults of one generator do not overlap; those of different generators do.
 type RandomFaults struct {
 	Roles []Keyword `yaml:"roles"`
-	// Kinds defaults to every kind that applies to the role.
+	// Kinds defaults to every kind that applies to the role, except the slow and full ones.
 	Kinds []Keyword `yaml:"kinds"`
 	// Count is the number of targets of each fault, at most all of the role; unset means 1.
 	Count Distribution `yaml:"count"`
@@ -106,7 +126,9 @@ func IsApplicable(kind, role Keyword) bool {
 		return role == RoleHost || role == RoleSimhost
 	case FaultCutDirect:
 		return role == RoleHost
-	case FaultStop:
+	case FaultSlowDisk, FaultFullDisk:
+		return role == RoleController || role == RoleSimhost
+	case FaultStop, FaultSlowCPU:
 		return role != RoleHost
 	default:
 		return true
@@ -117,7 +139,7 @@ func IsApplicable(kind, role Keyword) bool {
 func (r RandomFaults) ListKinds(role Keyword) []Keyword {
 	kinds := r.Kinds
 	if len(kinds) == 0 {
-		kinds = FaultKinds
+		kinds = defaultFaultKinds
 	}
 	return slices.DeleteFunc(slices.Clone(kinds), func(kind Keyword) bool { return !IsApplicable(kind, role) })
 }
@@ -128,15 +150,19 @@ func (v *validator) checkFaults(faults Faults) {
 		checkRange(v, field+".at", fault.At, 0, maxDuration)
 		checkRange(v, field+".duration", fault.Duration, time.Millisecond, maxDuration)
 		v.checkKeyword(field+".kind", fault.Kind, FaultKinds...)
-		v.checkKeyword(field+".role", fault.Role, FaultRoles...)
+		if fault.Zone == "" {
+			v.checkKeyword(field+".role", fault.Role, FaultRoles...)
+		} else if fault.Role != "" {
+			v.checkKeyword(field+".role", fault.Role, processRoles...)
+		}
 		v.require(IsApplicable(fault.Kind, fault.Role), field+".kind", fault.Kind, "does not apply to role %s", fault.Role)
 		checkRange(v, field+".index", fault.Index, 0, maxHosts)
 		checkRange(v, field+".count", fault.Count, 0, maxHosts)
-		selectorCount := min(fault.Index, 1) + min(fault.Count, 1)
+		selectorCount := min(fault.Index, 1) + min(fault.Count, 1) + min(len(fault.Zone), 1)
 		if fault.All {
 			selectorCount++
 		}
-		v.require(selectorCount == 1, field, fault.Kind, "needs exactly one of index, count and all")
+		v.require(selectorCount == 1, field, fault.Kind, "needs exactly one of index, count, all and zone")
 		v.require(!fault.ReuseAddress || fault.Count > 0, field+".reuse_address", true, "needs count")
 		v.checkFaultParameters(field, fault.FaultParameters, fault.Role, []Keyword{fault.Kind})
 	}
@@ -163,8 +189,28 @@ func (v *validator) checkFaultParameters(field string, parameters FaultParameter
 	if slices.Contains(kinds, FaultLoss) || slices.Contains(kinds, FaultDuplicate) {
 		checkRange(v, field+".probability", parameters.Probability, 0.0001, 1)
 	}
-	if slices.Contains(kinds, FaultDelay) {
+	if slices.Contains(kinds, FaultSlowCPU) {
+		checkRange(v, field+".cpu_share", parameters.CPUShare, 0.01, 0.99)
+	}
+	for _, peer := range parameters.Peers {
+		v.checkKeyword(field+".peers", peer, FaultRoles...)
+	}
+	for _, kind := range kinds {
+		hasPeers := role != RoleHost && slices.Contains(PacketFaultKinds, kind)
+		v.require(hasPeers || len(parameters.Peers) == 0, field+".peers", parameters.Peers,
+			"does not apply to kind %s of role %s", kind, role)
+	}
+	if slices.Contains(kinds, FaultDelay) || slices.Contains(kinds, FaultSlowDisk) {
 		checkRange(v, field+".delay", parameters.Delay, time.Millisecond, 10*time.Second)
 	}
 	v.require(!parameters.ReuseAddress || role == RoleHost, field+".reuse_address", true, "needs role host, not %s", role)
+}
+
+// IncludesPeer reports whether a fault with the given peers affects the traffic with role.
+// As peers, "host" and "simhost" are synonyms.
+func IncludesPeer(peers []Keyword, role Keyword) bool {
+	if role == RoleHost || role == RoleSimhost {
+		return len(peers) == 0 || slices.Contains(peers, RoleHost) || slices.Contains(peers, RoleSimhost)
+	}
+	return len(peers) == 0 || slices.Contains(peers, role)
 }

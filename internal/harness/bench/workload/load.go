@@ -1,28 +1,21 @@
 package workload
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
-	"math"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
+	"fathom.example/fathom/internal/base/yamlfile"
 )
 
 // maxFileBytes bounds a YAML file that DecodeFile reads.
 const maxFileBytes = 1 << 20
 
 const maxExtensionDepth = 4
-
-// fullSamplingScale is the smallest scale at which the probe counts are not reduced.
-const fullSamplingScale = 0.1
 
 // Overrides are the command-line settings that modify a workload. Zero values change nothing.
 type Overrides struct {
@@ -45,6 +38,7 @@ func Load(path string, overrides Overrides) (*Workload, error) {
 	if err := workload.decode(path, 0); err != nil {
 		return nil, err
 	}
+	workload.collectTenantTraffic()
 	if err := workload.Validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -74,31 +68,21 @@ func (w *Workload) decode(path string, depth int) error {
 	return DecodeFile(path, w)
 }
 
+// collectTenantTraffic moves the traffic classes of the named tenants to the end of w.Traffic.
+func (w *Workload) collectTenantTraffic() {
+	for index := range w.Tenants.Named {
+		tenant := &w.Tenants.Named[index]
+		for _, class := range tenant.Traffic {
+			class.Tenant = cmp.Or(class.Tenant, tenant.Name)
+			w.Traffic = append(w.Traffic, class)
+		}
+		tenant.Traffic = nil
+	}
+}
+
 // DecodeFile decodes the single YAML document at path into value, and refuses unknown fields.
 func DecodeFile(path string, value any) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
-	if err != nil {
-		return err
-	}
-	if len(content) > maxFileBytes {
-		return fmt.Errorf("%s: file is larger than the limit of %d bytes", path, maxFileBytes)
-	}
-	decoder := yaml.NewDecoder(bytes.NewReader(content))
-	decoder.KnownFields(true)
-	if err := decoder.Decode(value); errors.Is(err, io.EOF) {
-		return fmt.Errorf("%s: file is empty", path)
-	} else if err != nil {
-		return fmt.Errorf("%s: %w", path, addFieldNames(err, content))
-	}
-	if err := decoder.Decode(new(yaml.Node)); !errors.Is(err, io.EOF) {
-		return fmt.Errorf("%s: expected one YAML document, found more", path)
-	}
-	return nil
+	return yamlfile.Format{Version: FormatVersion, MaxSize: maxFileBytes}.DecodeFile(path, value)
 }
 
 func (w *Workload) applyOverrides(overrides Overrides) error {
@@ -137,35 +121,6 @@ func (w *Workload) applyOverrides(overrides Overrides) error {
 		w.Cluster.Arguments[Keyword(role)] = append(w.Cluster.Arguments[Keyword(role)], argument)
 	}
 	return nil
-}
-
-func (w *Workload) applyScale(scale float64) {
-	// A count of 0 stays 0, and scaling never takes a count below lowest.
-	multiply := func(count *int, factor float64, lowest int) {
-		*count = max(int(math.Round(float64(*count)*factor)), min(*count, lowest))
-	}
-	multiply(&w.Fleet.Hosts, scale, 2)
-	multiply(&w.Fleet.Ports, scale, MinimumTenantPorts)
-	multiply(&w.Fleet.Tenants, scale, len(w.Tenants.Named)+1)
-	w.Tenants.Sizes.Max = max(w.Tenants.Sizes.Max*scale, w.Tenants.Sizes.Min)
-	w.Changes.Rate *= scale
-	for index := range w.Tenants.Named {
-		tenant := &w.Tenants.Named[index]
-		multiply(&tenant.Ports, scale, MinimumTenantPorts)
-		multiply(&tenant.Hosts, scale, 2)
-		tenant.ExtraChangeRate *= scale
-	}
-	for index := range w.Bursts {
-		multiply(&w.Bursts[index].Ports, scale, 1)
-	}
-	for index := range w.Traffic {
-		multiply(&w.Traffic[index].Flows, scale, 1)
-	}
-	probeScale := min(1, scale/fullSamplingScale)
-	for _, count := range []*int{&w.Probes.Boots, &w.Probes.Revocations, &w.Probes.Offloads} {
-		multiply(count, probeScale, 20)
-	}
-	multiply(&w.Probes.MinimumSamples, probeScale, 1)
 }
 
 // HasTenant reports whether tenants.named contains name.

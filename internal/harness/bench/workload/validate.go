@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/network/geneve"
 )
 
@@ -23,8 +24,7 @@ const (
 	maxFlows       = 10_000_000
 	maxSamples     = 1_000_000
 	maxChangeRate  = 1_000_000
-	maxPolicySize  = 1000
-	maxBatchSize   = 1000
+	maxControllers = 30
 	minPacketBytes = 64
 	maxPacketBytes = geneve.TenantMTU
 )
@@ -77,6 +77,8 @@ func (w *Workload) Validate() error {
 	v.checkTraffic(w)
 	v.checkProbes(w.Probes)
 	v.checkFaults(w.Faults)
+	v.checkTransientTenants(w.TransientTenants)
+	v.checkControllerChanges(w)
 	names := map[string]bool{}
 	for index, window := range w.Windows {
 		field := fmt.Sprintf("windows[%d]", index)
@@ -95,7 +97,7 @@ func (v *validator) checkPeriod(field string, start, end time.Duration) {
 }
 
 func (v *validator) checkCluster(cluster Cluster) {
-	checkRange(v, "cluster.controllers", cluster.Controllers, 1, 7)
+	checkRange(v, "cluster.controllers", cluster.Controllers, 1, maxControllers)
 	checkRange(v, "cluster.controller_cores", cluster.ControllerCores, 0, 1024)
 	checkRange(v, "cluster.frontends", cluster.Frontends, 1, 50)
 	checkRange(v, "cluster.simhosts", cluster.Simhosts, 1, 100)
@@ -116,20 +118,11 @@ func (v *validator) checkPopulation(w *Workload) {
 	for index, tenant := range w.Tenants.Named {
 		field := fmt.Sprintf("tenants.named[%d]", index)
 		v.checkName(field+".name", tenant.Name, names)
-		checkRange(v, field+".ports", tenant.Ports, MinimumTenantPorts, maxPorts)
 		checkRange(v, field+".hosts", tenant.Hosts, 0, min(tenant.Ports, w.Fleet.Hosts))
 		checkRange(v, field+".change_share", tenant.ChangeShare, 0, 1.000001-namedShare)
-		checkRange(v, field+".extra_change_rate", tenant.ExtraChangeRate, 0, maxChangeRate)
-		checkRange(v, field+".max_writes_per_second", tenant.MaxWritesPerSecond, 0, maxChangeRate)
-		if tenant.FirewallRules != nil {
-			checkRange(v, field+".firewall_rules", *tenant.FirewallRules, 0, maxPolicySize)
-		}
-		if tenant.Routes != nil {
-			checkRange(v, field+".routes", *tenant.Routes, 0, maxPolicySize)
-		}
-		if tenant.Subnet.IsValid() {
-			v.checkSubnet(field+".subnet", tenant.Subnet)
-		}
+		v.checkNamedTenant(field, tenant)
+		v.require(!tenant.Heavy || w.Fleet.Tenants > len(w.Tenants.Named), field+".heavy", tenant.Heavy,
+			"needs unnamed tenants to compare")
 		namedPorts += tenant.Ports
 		namedShare += tenant.ChangeShare
 	}
@@ -150,10 +143,36 @@ func (v *validator) checkPopulation(w *Workload) {
 		checkRange(v, field+".weight", addressRange.Weight, 1e-6, 1e6)
 	}
 	v.checkKeyword("addresses.reuse", w.Addresses.Reuse, "immediate", "last")
-	v.checkDistribution("policy.firewall_rules", w.Policy.FirewallRules, 0, maxPolicySize)
-	v.checkDistribution("policy.routes", w.Policy.Routes, 0, maxPolicySize)
+	v.checkDistribution("policy.firewall_rules", w.Policy.FirewallRules, 0, catalog.DefaultRuleQuota)
+	v.checkDistribution("policy.routes", w.Policy.Routes, 0, catalog.DefaultRouteQuota)
+	v.checkRuleWidth("policy.rule_width", w.Policy.RuleWidth)
+	checkRange(v, "policy.allow_list_share", w.Policy.AllowListShare, 0, 1)
 	checkRange(v, "policy.tagged_share", w.Policy.TaggedShare, 0, 1)
 	checkRange(v, "policy.tag_count", w.Policy.TagCount, 1, 255)
+}
+
+func (v *validator) checkMix(field string, mix Mix) {
+	checkRange(v, field+".boot", mix.Boot, 0, 1e6)
+	checkRange(v, field+".delete", mix.Delete, 0, 1e6)
+	checkRange(v, field+".firewall", mix.Firewall, 0, 1e6)
+	checkRange(v, field+".route", mix.Route, 0, 1e6)
+	checkRange(v, field+".move", mix.Move, 0, 1e6)
+	checkRange(v, field+".tag", mix.Tag, 0, 1e6)
+}
+
+func (v *validator) checkControllerChanges(w *Workload) {
+	highestNumber := w.Cluster.Controllers
+	var previousTime time.Duration
+	for index, change := range w.ControllerChanges {
+		field := fmt.Sprintf("controller_changes[%d]", index)
+		checkRange(v, field+".at", change.At, previousTime, maxDuration)
+		checkRange(v, field+".add", change.Add, 0, maxControllers-highestNumber)
+		previousTime = change.At
+		highestNumber += change.Add
+		for _, number := range change.Remove {
+			checkRange(v, field+".remove", number, 1, highestNumber)
+		}
+	}
 }
 
 func (v *validator) checkChanges(w *Workload) {
@@ -163,12 +182,10 @@ func (v *validator) checkChanges(w *Workload) {
 	checkRange(v, "changes.timeout", changes.Timeout, 100*time.Millisecond, 45*time.Second)
 	checkRange(v, "changes.zipf_exponent", changes.ZipfExponent, 0, 10)
 	checkRange(v, "changes.active_flow_share", changes.ActiveFlowShare, 0, 1)
-	checkRange(v, "changes.mix.boot", changes.Mix.Boot, 0, 1e6)
-	checkRange(v, "changes.mix.delete", changes.Mix.Delete, 0, 1e6)
-	checkRange(v, "changes.mix.firewall", changes.Mix.Firewall, 0, 1e6)
-	checkRange(v, "changes.mix.route", changes.Mix.Route, 0, 1e6)
-	checkRange(v, "changes.mix.move", changes.Mix.Move, 0, 1e6)
-	hasChanges := changes.Rate > 0 || slices.ContainsFunc(w.Tenants.Named, func(tenant NamedTenant) bool { return tenant.ExtraChangeRate > 0 })
+	v.checkMix("changes.mix", changes.Mix)
+	hasChanges := changes.Rate > 0 || slices.ContainsFunc(w.Tenants.Named, func(tenant NamedTenant) bool {
+		return tenant.ExtraChangeRate > 0 && tenant.Mix == Mix{}
+	})
 	v.require(!hasChanges || changes.Mix != Mix{}, "changes.mix", changes.Mix, "needs a positive weight")
 	for index, surge := range changes.Surges {
 		field := fmt.Sprintf("changes.surges[%d]", index)
@@ -182,7 +199,7 @@ func (v *validator) checkChanges(w *Workload) {
 		checkRange(v, field+".duration", burst.Duration, time.Millisecond, maxDuration)
 		checkRange(v, field+".delete_duration", burst.DeleteDuration, 0, maxDuration)
 		checkRange(v, field+".ports", burst.Ports, 1, maxPorts)
-		checkRange(v, field+".batch_size", burst.BatchSize, 1, maxBatchSize)
+		checkRange(v, field+".batch_size", burst.BatchSize, 1, catalog.MaxOperationsPerWrite)
 	}
 }
 
@@ -192,7 +209,15 @@ func (v *validator) checkTraffic(w *Workload) {
 		field := fmt.Sprintf("traffic[%d]", index)
 		v.checkName(field+".name", class.Name, names)
 		v.checkKeyword(field+".pattern", class.Pattern,
-			PatternRandomPairs, PatternSameHost, PatternIncast, PatternAllToAll, PatternScan, PatternRouted, PatternDenied)
+			PatternRandomPairs, PatternSameHost, PatternIncast, PatternAllToAll, PatternScan,
+			PatternRouted, PatternDenied, PatternForged)
+		v.checkKeyword(field+".protocol", cmp.Or(class.Protocol, ProtocolUDP), ProtocolUDP, ProtocolTCP)
+		if rate := class.ServerPacketsPerSecond; rate != 0 {
+			checkRange(v, field+".server_packets_per_second", rate, 0.1, 100_000)
+			hasServer := class.Pattern == PatternRandomPairs || class.Pattern == PatternSameHost
+			v.require(class.Protocol == ProtocolTCP && hasServer, field+".server_packets_per_second", rate,
+				"needs protocol tcp, and pattern random_pairs or same_host")
+		}
 		v.require(class.Tenant == "" || w.HasTenant(class.Tenant), field+".tenant", class.Tenant, "is not in tenants.named")
 		checkRange(v, field+".flows", class.Flows, 1, maxFlows)
 		switch class.Pattern {
@@ -225,6 +250,7 @@ func (v *validator) checkProbes(probes Probes) {
 	checkRange(v, "probes.timeout", probes.Timeout, 2200*time.Millisecond, 2*time.Minute)
 	checkRange(v, "probes.offloaded_share", probes.OffloadedShare, 0, 1)
 	checkRange(v, "probes.offload_threshold", probes.OffloadThreshold, 0, 1e7)
+	checkRange(v, "probes.wait_share", probes.WaitShare, 0, 1)
 	if probes.WaitInterval != 0 {
 		checkRange(v, "probes.wait_interval", probes.WaitInterval, time.Millisecond, time.Minute)
 	}

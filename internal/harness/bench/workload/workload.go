@@ -14,6 +14,9 @@ const FormatVersion = 1
 // SmallGroup is the report group of the unnamed tenants with at most tenants.small_ports ports.
 const SmallGroup = "small"
 
+// MidSizeGroup is the report group of the other unnamed tenants. No tenant can have this name.
+const MidSizeGroup = "mid_size"
+
 // Keyword is an enumerated value. Decoding ignores case and surrounding spaces.
 type Keyword string
 
@@ -46,6 +49,10 @@ type Workload struct {
 	Probes    Probes         `yaml:"probes"`
 	Faults    Faults         `yaml:"faults"`
 	Windows   []Window       `yaml:"windows"`
+	// TransientTenants are created and deleted during the run.
+	TransientTenants []TransientTenants `yaml:"transient_tenants"`
+	// ControllerChanges add controllers to a local cluster, and remove them.
+	ControllerChanges []ControllerChange `yaml:"controller_changes"`
 	// LatencyPromises selects the samples whose p99 decides whether the run passes.
 	LatencyPromises LatencyPromises `yaml:"latency_promises"`
 }
@@ -95,24 +102,6 @@ type Tenants struct {
 	SmallPorts int `yaml:"small_ports"`
 }
 
-// NamedTenant is a tenant that bursts and traffic classes can refer to. It is reported separately.
-type NamedTenant struct {
-	Name  string `yaml:"name"`
-	Ports int    `yaml:"ports"`
-	// Hosts is the exact number of hosts that hold the initial ports. 0 follows placement.
-	Hosts int `yaml:"hosts"`
-	// ChangeShare is the tenant's fraction of changes.rate.
-	ChangeShare float64 `yaml:"change_share"`
-	// ExtraChangeRate is a number of changes per second on top of changes.rate.
-	ExtraChangeRate float64 `yaml:"extra_change_rate"`
-	// MaxWritesPerSecond is the tenant's quota. 0 is the cluster's default.
-	MaxWritesPerSecond uint32 `yaml:"max_writes_per_second"`
-	// FirewallRules, Routes and Subnet replace the values drawn from policy and addresses when set.
-	FirewallRules *int         `yaml:"firewall_rules"`
-	Routes        *int         `yaml:"routes"`
-	Subnet        netip.Prefix `yaml:"subnet"`
-}
-
 // Placement assigns ports to hosts.
 type Placement struct {
 	// PortsPerHost is how many consecutive ports of one tenant share a host.
@@ -137,10 +126,21 @@ type AddressRange struct {
 // Policy sizes each tenant's firewall and route table.
 type Policy struct {
 	FirewallRules Distribution `yaml:"firewall_rules"`
+	RuleWidth     RuleWidth    `yaml:"rule_width"`
 	// TaggedShare is the fraction of rules that match on tags.
-	TaggedShare float64      `yaml:"tagged_share"`
-	TagCount    int          `yaml:"tag_count"`
-	Routes      Distribution `yaml:"routes"`
+	TaggedShare float64 `yaml:"tagged_share"`
+	TagCount    int     `yaml:"tag_count"`
+	// AllowListShare is the fraction of unnamed tenants that replace allow-internal with rules for the
+	// opening direction of their flows, so that replies depend on connection tracking.
+	AllowListShare float64      `yaml:"allow_list_share"`
+	Routes         Distribution `yaml:"routes"`
+}
+
+// RuleWidth is the length of each match list of a random firewall rule. 0 stands for 1.
+type RuleWidth struct {
+	Prefixes   int `yaml:"prefixes,omitempty"`
+	PortRanges int `yaml:"port_ranges,omitempty"`
+	Tags       int `yaml:"tags,omitempty"`
 }
 
 // Changes describes the open-loop stream of single-operation writes.
@@ -151,7 +151,7 @@ type Changes struct {
 	// ZipfExponent skews changes over the unnamed tenants, ranked by size. 0 is uniform.
 	ZipfExponent float64 `yaml:"zipf_exponent"`
 	Mix          Mix     `yaml:"mix"`
-	// ActiveFlowShare is the fraction of deletions, moves and firewall changes aimed at an active flow.
+	// ActiveFlowShare is the fraction of the changes other than boots that are aimed at an active flow.
 	ActiveFlowShare float64 `yaml:"active_flow_share"`
 	// Timeout bounds the client's retries of one change. A change that is not saved by then is refused.
 	Timeout time.Duration `yaml:"timeout"`
@@ -161,11 +161,12 @@ type Changes struct {
 
 // Mix holds the relative weights of the kinds of change.
 type Mix struct {
-	Boot     float64 `yaml:"boot"`
-	Delete   float64 `yaml:"delete"`
-	Firewall float64 `yaml:"firewall"`
-	Route    float64 `yaml:"route"`
-	Move     float64 `yaml:"move"`
+	Boot     float64 `yaml:"boot,omitempty"`
+	Delete   float64 `yaml:"delete,omitempty"`
+	Firewall float64 `yaml:"firewall,omitempty"`
+	Route    float64 `yaml:"route,omitempty"`
+	Move     float64 `yaml:"move,omitempty"`
+	Tag      float64 `yaml:"tag,omitempty"`
 }
 
 // Surge is a period in which changes arrive at Factor times changes.rate.
@@ -177,13 +178,15 @@ type Surge struct {
 
 // Burst boots Ports VMs of one tenant in evenly spaced batches, and then deletes them.
 type Burst struct {
-	Tenant    string        `yaml:"tenant"`
-	Start     time.Duration `yaml:"start"`
-	Duration  time.Duration `yaml:"duration"`
-	Ports     int           `yaml:"ports"`
-	BatchSize int           `yaml:"batch_size"`
+	Tenant    string        `yaml:"tenant,omitempty"`
+	Start     time.Duration `yaml:"start,omitempty"`
+	Duration  time.Duration `yaml:"duration,omitempty"`
+	Ports     int           `yaml:"ports,omitempty"`
+	BatchSize int           `yaml:"batch_size,omitempty"`
+	// ConcurrentCalls makes each batch as simultaneous writes of one port each.
+	ConcurrentCalls bool `yaml:"concurrent_calls,omitempty"`
 	// DeleteDuration spreads the deletions, which begin at Start+Duration. 0 keeps the ports.
-	DeleteDuration time.Duration `yaml:"delete_duration"`
+	DeleteDuration time.Duration `yaml:"delete_duration,omitempty"`
 }
 
 // Traffic patterns.
@@ -195,37 +198,50 @@ const (
 	PatternScan        Keyword = "scan"
 	PatternRouted      Keyword = "routed"
 	PatternDenied      Keyword = "denied"
+	// PatternForged sends from the address of another port.
+	PatternForged Keyword = "forged"
+)
+
+// Protocols of a traffic class.
+const (
+	ProtocolUDP Keyword = "udp"
+	ProtocolTCP Keyword = "tcp"
 )
 
 // TrafficClass is a constant number of concurrent flows: a flow that ends is replaced.
 type TrafficClass struct {
-	Name    string  `yaml:"name"`
-	Pattern Keyword `yaml:"pattern"`
+	Name    string  `yaml:"name,omitempty"`
+	Pattern Keyword `yaml:"pattern,omitempty"`
+	// Protocol is UDP if it is empty. A TCP flow opens with a handshake, and always has replies.
+	Protocol Keyword `yaml:"protocol,omitempty"`
 	// Tenant restricts the class to a named tenant. Otherwise tenants are chosen in proportion to size.
-	Tenant string `yaml:"tenant"`
-	Flows  int    `yaml:"flows"`
+	Tenant string `yaml:"tenant,omitempty"`
+	Flows  int    `yaml:"flows,omitempty"`
 	// GroupSize is the sources per destination (incast), the members (all_to_all) or the addresses per flow (scan).
-	GroupSize        int          `yaml:"group_size"`
-	PacketsPerSecond Distribution `yaml:"packets_per_second"`
-	PacketBytes      int          `yaml:"packet_bytes"`
+	GroupSize        int          `yaml:"group_size,omitempty"`
+	PacketsPerSecond Distribution `yaml:"packets_per_second,omitempty"`
+	PacketBytes      int          `yaml:"packet_bytes,omitempty"`
 	// Replies makes the destination echo each packet.
-	Replies bool `yaml:"replies"`
+	Replies bool `yaml:"replies,omitempty"`
+	// ServerPacketsPerSecond is the rate at which the destination of a TCP flow sends on its own. Unlike
+	// a reply, such a packet follows no request that would restore lost connection state.
+	ServerPacketsPerSecond float64 `yaml:"server_packets_per_second,omitempty"`
 	// DurationSeconds is the length of a flow. If unset, each flow lasts as long as the class.
-	DurationSeconds Distribution  `yaml:"duration_seconds"`
-	On              time.Duration `yaml:"on"`
-	Off             time.Duration `yaml:"off"`
+	DurationSeconds Distribution  `yaml:"duration_seconds,omitempty"`
+	On              time.Duration `yaml:"on,omitempty"`
+	Off             time.Duration `yaml:"off,omitempty"`
 	// Start and End bound the class. With Start 0 it begins, staggered, in the warm-up; End 0 is the end of the run.
-	Start time.Duration `yaml:"start"`
-	End   time.Duration `yaml:"end"`
+	Start time.Duration `yaml:"start,omitempty"`
+	End   time.Duration `yaml:"end,omitempty"`
 	// Heavy marks flows that are expected to be offloaded; changes and faults are aimed at them.
-	Heavy bool `yaml:"heavy"`
+	Heavy bool `yaml:"heavy,omitempty"`
 	// BackgroundPacketsPerSecond adds to each flow a second one of smallest packets, between the same ports
 	// and without off periods. Its numbered packets are in flight when the pair changes its path.
-	BackgroundPacketsPerSecond float64 `yaml:"background_packets_per_second"`
+	BackgroundPacketsPerSecond float64 `yaml:"background_packets_per_second,omitempty"`
 	// BestEffort exempts losses, for traffic that exceeds a limit of the product on purpose.
-	BestEffort bool `yaml:"best_effort"`
+	BestEffort bool `yaml:"best_effort,omitempty"`
 	// MeasureGaps keeps all changes away from the flows, so that a gap in their deliveries is an outage.
-	MeasureGaps bool `yaml:"measure_gaps"`
+	MeasureGaps bool `yaml:"measure_gaps,omitempty"`
 }
 
 // Probes sets how the packet latency figures are sampled. A count of 0 disables its figure.
@@ -243,7 +259,9 @@ type Probes struct {
 	OffloadedShare float64 `yaml:"offloaded_share"`
 	// OffloadThreshold is the cluster's threshold in bytes per second. 0 is the frontend's default.
 	OffloadThreshold float64 `yaml:"offload_threshold"`
-	// WaitInterval is the time between calls of WaitForVersion, whose answers the checker judges. 0 makes none.
+	// WaitShare is the fraction of changes that wait until their version is in force.
+	WaitShare float64 `yaml:"wait_share"`
+	// WaitInterval, unless it is 0, also makes the first change of each such interval wait.
 	WaitInterval time.Duration `yaml:"wait_interval"`
 }
 
@@ -252,6 +270,16 @@ type Window struct {
 	Name  string        `yaml:"name" json:"name"`
 	Start time.Duration `yaml:"start" json:"start"`
 	End   time.Duration `yaml:"end" json:"end"`
+	// Probes is the least number of boot samples, and of revocation samples, in the window.
+	Probes int `yaml:"probes" json:"probes,omitempty"`
+}
+
+// ControllerChange adds controllers and then removes others, one at a time.
+type ControllerChange struct {
+	At  time.Duration `yaml:"at"`
+	Add int           `yaml:"add"`
+	// Remove holds the numbers in the controllers' names.
+	Remove []int `yaml:"remove"`
 }
 
 // getDefaults returns the values of the fields that a file omits.

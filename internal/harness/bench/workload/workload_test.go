@@ -31,13 +31,13 @@ func writeWorkload(t *testing.T, content string) string {
 
 func TestInvalidFilesNameFieldAndValue(t *testing.T) {
 	for addition, expected := range map[string]string{
-		"colour: red":                "field colour not found",
-		"duration: 10":               "time.Duration",
+		"color: red":                 "color: unknown field",
+		"duration: 10":               "duration",
 		"duration: -3s":              `duration: "-3s" must be between`,
 		"changes: {rate: .nan}":      `changes.rate: "NaN"`,
 		"changes: {rate: 5}":         "changes.mix",
 		"changes: {arrival: bursty}": `changes.arrival: "bursty" must be one of`,
-		"policy: {routes: {kind: uniform, min: 1, max: 2, width: 3}}":       "field width not found",
+		"policy: {routes: {kind: uniform, min: 1, max: 2, width: 3}}":       "policy.routes.width: unknown field",
 		"policy: {routes: {kind: uniform, min: 1, max: 2, median: 3}}":      `policy.routes.median: "3" applies only to kind lognormal`,
 		"policy: {routes: {kind: uniform, min: 5, max: 2}}":                 `policy.routes.max: "2"`,
 		"addresses: {ranges: [{prefix: 10.0.0.5/24, weight: 1}]}":           "canonical form is 10.0.0.0/24",
@@ -45,7 +45,7 @@ func TestInvalidFilesNameFieldAndValue(t *testing.T) {
 		"bursts: [{tenant: absent, duration: 1s, ports: 1, batch_size: 1}]": `bursts[0].tenant: "absent"`,
 		"traffic: [{name: a, pattern: incast, flows: 1}]":                   `traffic[0].group_size: "0"`,
 		"faults: {timed: [{kind: wipe, role: gateway, index: 1}]}":          "does not apply to role gateway",
-		"faults: {timed: [{kind: kill, role: host, index: 1, all: true}]}":  "exactly one of index, count and all",
+		"faults: {timed: [{kind: kill, role: host, index: 1, all: true}]}":  "exactly one of index, count, all and zone",
 		"faults: {random: [{roles: [host], duration_seconds: 1}]}":          `faults.random[0].probability: "0"`,
 		"windows: [{name: a, start: 2s, end: 1s}]":                          `windows[0].end: "1s"`,
 		"latency_promises: {window: absent}":                                `latency_promises.window: "absent"`,

@@ -26,6 +26,8 @@ const ZoneCount = 3
 type Layout struct {
 	// Addresses holds one IP address per process. An address may repeat.
 	Addresses map[Role][]netip.Addr
+	// Zones holds the zone of each address. Without an entry, a process takes the next of the ZoneCount zones.
+	Zones map[netip.Addr]string
 	// HostCount is divided evenly between the simhosts.
 	HostCount int
 	// TenantShardCount is zero for the default.
@@ -76,7 +78,7 @@ func assignAddresses(layout Layout) (*Inventory, error) {
 				return netip.AddrPortFrom(ip, uint16(port))
 			}
 			process := Process{Name: fmt.Sprintf("%s-%d", role, index+1), Role: role, IP: ip, Address: allocatePorts(1), MetricsAddress: allocatePorts(1)}
-			process.Zone = fmt.Sprintf("zone-%d", 1+index%ZoneCount)
+			process.Zone = cmp.Or(layout.Zones[ip], fmt.Sprintf("zone-%d", 1+index%ZoneCount))
 			switch role {
 			case Controller:
 				process.DataDirectory = filepath.Join("data", process.Name)

@@ -1,0 +1,153 @@
+package load
+
+import (
+	"context"
+	"errors"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/sync/errgroup"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/harness/bench/plan"
+)
+
+const (
+	// loadConcurrency is the number of tenants that are loaded, or deleted, at a time.
+	loadConcurrency = 256
+	// loadTimeout bounds the attempts of one write that the cluster is too busy to save.
+	loadTimeout = 5 * time.Minute
+	// maxLoadBytes keeps a write of wide rules well below the API's limits on requests and results.
+	maxLoadBytes = 200 << 10
+)
+
+// LoadInitialState creates the driver's tenants with their initial resources, except the transient ones.
+func (d *Driver) LoadInitialState(ctx context.Context) error {
+	return d.forEachTenant(ctx, func(ctx context.Context, tenant int32) error {
+		if d.plan.Tenants[tenant].IsTransient {
+			return nil
+		}
+		return d.loadTenant(ctx, tenant)
+	})
+}
+
+// DeleteTenants removes the tenants that the driver created. The deletions are not recorded.
+func (d *Driver) DeleteTenants(ctx context.Context) error {
+	return d.forEachTenant(ctx, func(ctx context.Context, tenant int32) error {
+		if d.tenantIDs[tenant].Load() == 0 {
+			return nil
+		}
+		err := WriteUnrecorded(ctx, d.target.Client, d.plan.Tenants[tenant].Name, BuildDeleteTenant())
+		if d.plan.Tenants[tenant].IsTransient && connect.CodeOf(err) == connect.CodeNotFound {
+			return nil
+		}
+		return err
+	})
+}
+
+// WriteUnrecorded makes a write that is not part of the history, and repeats it while the cluster is busy.
+func WriteUnrecorded(ctx context.Context, api *client.Client, tenant string, operation *fathomv1.Operation) error {
+	_, err := writePersistently(ctx, func(int) (*fathomv1.WriteResponse, error) {
+		return api.Write(ctx, &fathomv1.WriteRequest{Tenant: tenant, Operations: []*fathomv1.Operation{operation}})
+	})
+	return err
+}
+
+// changeTransientTenant creates or deletes a tenant during the run. The first failure makes the run invalid.
+func (d *Driver) changeTransientTenant(ctx context.Context, change *plan.Change) {
+	var err error
+	if change.Kind == plan.CreateTenant {
+		err = d.loadTenant(ctx, change.Tenant)
+	} else {
+		_, err = d.writeUnmeasured(ctx, change.Tenant, "delete", []*fathomv1.Operation{BuildDeleteTenant()})
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if err != nil && len(d.failures) == 0 {
+		d.failures = append(d.failures, "transient_tenants: "+err.Error())
+	}
+}
+
+// writeUnmeasured makes and records a write without a due time, and repeats it while the cluster is busy.
+func (d *Driver) writeUnmeasured(
+	ctx context.Context, tenant int32, requestPrefix string, operations []*fathomv1.Operation,
+) (*fathomv1.WriteResponse, error) {
+	return writePersistently(ctx, func(attempt int) (*fathomv1.WriteResponse, error) {
+		requestID := requestPrefix + "-" + strconv.Itoa(attempt)
+		return d.write(ctx, writeCall{tenant: tenant, requestID: requestID, operations: operations})
+	})
+}
+
+func (d *Driver) forEachTenant(ctx context.Context, action func(context.Context, int32) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(loadConcurrency)
+	for tenant := range int32(len(d.plan.Tenants)) {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			return action(ctx, tenant)
+		})
+	}
+	return group.Wait()
+}
+
+func (d *Driver) loadTenant(ctx context.Context, index int32) error {
+	tenant := &d.plan.Tenants[index]
+	operations := buildCreateTenant(tenant)
+	firstPortResult := len(operations)
+	steps := []plan.Change{
+		{Kind: plan.CreatePort, Resources: tenant.Ports},
+		{Kind: plan.CreateRule, Resources: tenant.Rules},
+		{Kind: plan.CreateRoute, Resources: tenant.Routes},
+	}
+	for _, step := range steps {
+		operations = append(operations, d.buildOperations(&step)...)
+	}
+	var results []*fathomv1.OperationResult
+	for len(results) < len(operations) {
+		batch := selectBatch(operations[len(results):])
+		response, err := d.writeUnmeasured(ctx, index, "load-"+strconv.Itoa(len(results)), batch)
+		if err != nil {
+			return err
+		}
+		d.tenantIDs[index].Store(response.TenantId)
+		results = append(results, response.Results...)
+	}
+	for _, step := range steps {
+		d.noteSaved(&step, results[firstPortResult:])
+	}
+	d.LoadedPortCount.Add(int64(tenant.Ports.Count))
+	return nil
+}
+
+// selectBatch returns as many of the first operations as fit in one write.
+func selectBatch(operations []*fathomv1.Operation) []*fathomv1.Operation {
+	operations = operations[:min(len(operations), catalog.MaxOperationsPerWrite)]
+	byteCount := 0
+	for index, operation := range operations {
+		byteCount += operation.SizeVT()
+		if byteCount > maxLoadBytes {
+			return operations[:index+1]
+		}
+	}
+	return operations
+}
+
+// writePersistently repeats write while it is not saved for a temporary reason. Each attempt needs a new request ID.
+func writePersistently(ctx context.Context, write func(attempt int) (*fathomv1.WriteResponse, error)) (*fathomv1.WriteResponse, error) {
+	attempt := 0
+	delays := &backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 500 * time.Millisecond}
+	return backoff.Retry(ctx, func() (*fathomv1.WriteResponse, error) {
+		attempt++
+		response, err := write(attempt)
+		if !errors.Is(err, client.ErrNotSaved) || errors.Is(err, client.ErrRefused) {
+			return response, backoff.Permanent(err)
+		}
+		return nil, err
+	}, backoff.WithBackOff(delays), backoff.WithMaxElapsedTime(loadTimeout))
+}
