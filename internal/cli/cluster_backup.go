@@ -38,7 +38,14 @@ func newClusterRestoreCommand() *cobra.Command {
 	s := &session{}
 	var credentialsDirectory, dataDirectory string
 	var specifications []string
+	var acceptsLostRevocations bool
+	revocations := &revocationImport{}
 	command := s.newOfflineCommand("restore FILE", "Prepare one stopped controller to start a new epoch from a backup", func(_ context.Context, arguments []string) error {
+		if len(revocations.directories) == 0 && !acceptsLostRevocations {
+			return newUsageError("hosts that were fenced, credentials that were revoked and keys that were retired after the backup " +
+				"would work again; name a surviving data directory with --revocations-from, or confirm with --accept-lost-revocations")
+		}
+		revocations.requiresLaterState = !acceptsLostRevocations
 		credentials, err := auth.LoadCredentials(credentialsDirectory, auth.RoleController)
 		if err != nil {
 			return err
@@ -57,34 +64,43 @@ func newClusterRestoreCommand() *cobra.Command {
 			return err
 		}
 		defer backup.Close()
-		return s.printEpoch(raftnode.Restore(raftnode.RestoreConfig{Name: credentials.Identity().Name, DataDirectory: dataDirectory, Bootstrap: file.Bootstrap}, backup))
+		epoch, err := raftnode.Restore(raftnode.RestoreConfig{
+			Name: credentials.Identity().Name, DataDirectory: dataDirectory, Bootstrap: file.Bootstrap,
+			BuildEpochPayload: revocations.buildPayload,
+		}, backup)
+		if err != nil {
+			return err
+		}
+		return revocations.printEpoch(s, epoch)
 	})
 	command.Long = command.Short + ".\n\nStop every controller, run this on one of them, then start them all. Writes made after\n" +
 		"the backup are discarded. Versions and IDs continue above any that were issued."
 	s.flags.StringVar(&credentialsDirectory, "credentials", "", "the controller's credentials `directory`")
 	s.flags.StringVar(&dataDirectory, "data-dir", "", "the controller's data `directory`, which must be empty")
 	s.flags.StringSliceVar(&specifications, "controller", nil, "a member after the restore, repeatable (default: the backup's members): "+controllerSyntax)
+	revocations.addFlag(s.flags)
+	s.flags.BoolVar(&acceptsLostRevocations, "accept-lost-revocations", false,
+		"restore although no data directory survives; repeat the revocations made since the backup yourself")
 	requireFlags(command, "credentials", "data-dir")
 	return command
 }
 
 func newClusterRecoverCommand() *cobra.Command {
 	s := &session{}
-	var config raftnode.RecoverConfig
+	revocations := &revocationImport{}
+	config := raftnode.RecoverConfig{BuildEpochPayload: revocations.buildPayload}
 	command := s.newOfflineCommand("recover", "Prepare one stopped controller to start a new epoch with the surviving controllers", func(context.Context, []string) error {
-		return s.printEpoch(raftnode.Recover(config))
+		epoch, err := raftnode.Recover(config)
+		if err != nil {
+			return err
+		}
+		return revocations.printEpoch(s, epoch)
 	})
 	command.Long = command.Short + ".\n\nUse it only when 'fathom status' says that the cluster cannot prove safety and the missing\n" +
 		"controllers will not return. Writes that only they hold are lost. Then start all survivors."
 	s.flags.StringVar(&config.DataDirectory, "data-dir", "", "the controller's data `directory`")
 	s.flags.StringSliceVar(&config.MemberNames, "survivors", nil, "`names` of the controllers that remain, including this one")
+	revocations.addFlag(s.flags)
 	requireFlags(command, "data-dir", "survivors")
 	return command
-}
-
-func (s *session) printEpoch(epoch uint64, err error) error {
-	if err != nil {
-		return err
-	}
-	return s.printObject(output.Object{"epoch": epoch}, output.Table{Columns: "epoch"})
 }

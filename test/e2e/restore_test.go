@@ -23,8 +23,13 @@ func (c *cluster) restoreBackupOn(controllers ...string) {
 	c.t.Helper()
 	c.recording.hasNewEpoch = true
 	restart, directory := c.kill(controllers...), c.getDataDirectory("controller-1")
-	require.NoError(c.t, os.RemoveAll(directory))
-	c.runCommand(0, "cluster", "restore", backupFileName, "--credentials", "controller-1", "--data-dir", directory)
+	arguments := []string{"cluster", "restore", backupFileName, "--credentials", "controller-1", "--data-dir", directory}
+	c.runCommand(2, arguments...)
+	if os.Rename(directory, directory+".old") == nil {
+		c.runCommand(0, append(arguments, "--revocations-from", directory+".old")...)
+	} else {
+		c.runCommand(0, append(arguments, "--accept-lost-revocations")...)
+	}
 	restart()
 }
 

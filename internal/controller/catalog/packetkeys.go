@@ -69,3 +69,8 @@ func (r *Registry) changeKeys(required KeyPhase, modify func(*statev1.PacketKeyS
 	modify(set)
 	return r.commit(&statev1.RegistryChange{PacketKeys: set}), nil
 }
+
+// ReplacePacketKeys adopts the key set of a history that a restore discards.
+func (r *Registry) ReplacePacketKeys(set *statev1.PacketKeySet) {
+	r.commit(&statev1.RegistryChange{PacketKeys: set.CloneVT()})
+}

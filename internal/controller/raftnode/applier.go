@@ -37,7 +37,8 @@ type committedEntry struct {
 	// proposal is set if this node waits for the entry.
 	proposal *proposal
 	// startedEpoch is not 0 if the entry starts that epoch.
-	startedEpoch uint64
+	startedEpoch  uint64
+	epochPayloads []byte
 }
 
 // applyTask holds either entries or an action.
@@ -111,7 +112,7 @@ func (a *applier) applyEntries(entries []committedEntry) {
 			a.applyBatch(entries[start:i])
 			start = i + 1
 			r.position = Position{Epoch: entry.startedEpoch, Index: entry.Index}
-			r.stateMachine.StartEpoch(r.position)
+			startEpoch(r.stateMachine, r.position, entry.epochPayloads)
 		}
 	}
 	a.applyBatch(entries[start:])

@@ -115,6 +115,8 @@ type RestoreConfig struct {
 	DataDirectory string
 	// Bootstrap lists the members of the new epoch. If it lists none, they are the backup's.
 	Bootstrap Bootstrap
+	// BuildEpochPayload is optional.
+	BuildEpochPayload EpochPayloadFunc
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 }
@@ -154,6 +156,9 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 	}
 	cluster, err := newCluster(config.Bootstrap, chooseEpoch(backupEpoch))
 	if err != nil {
+		return 0, err
+	}
+	if err := config.BuildEpochPayload.addPayload(cluster, directory); err != nil {
 		return 0, err
 	}
 	// The manifest comes last: without it, no node uses the imported data.

@@ -32,6 +32,9 @@ const (
 	DefaultSnapshotThreshold = 16 << 20
 )
 
+// systemShard holds the membership.
+const systemShard = 0
+
 const minElectionTimeout = 20 * time.Millisecond
 
 // Member is one node of the cluster.

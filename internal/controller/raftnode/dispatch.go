@@ -1,9 +1,12 @@
 package raftnode
 
 import (
+	"fmt"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/controller/raftnode/storage"
 )
 
 // entryOverhead approximates the memory of an entry beyond its data, in bytes.
@@ -18,6 +21,10 @@ func (g *group) dispatchCommitted(entries []*raftpb.Entry, responses []*raftpb.M
 	previousTerm := g.dispatched.term
 	committed := make([]committedEntry, len(entries))
 	for i, entry := range entries {
+		if kind := entryData(entry.Data).getKind(); entry.GetType() == raftpb.EntryNormal && kind > kindMarker {
+			g.engine.stop(fmt.Errorf("%w: entry %d of shard %d has the unknown kind %d", storage.ErrUnsupportedFormat, entry.GetIndex(), g.index, kind))
+			return
+		}
 		committed[i] = g.dispatchEntry(entry)
 		g.dispatched = getEntryID(entry)
 		g.snapshots.logSize += uint64(len(entry.Data)) + entryOverhead
@@ -45,7 +52,9 @@ func (g *group) dispatchEntry(entry *raftpb.Entry) committedEntry {
 	case kindEpoch:
 		if epoch := data.getSequence(); epoch > g.state.Epoch {
 			g.state = g.state.CloneVT()
-			g.state.Epoch, committed.startedEpoch = epoch, epoch
+			g.state.Epoch = epoch
+			committed.startedEpoch = epoch
+			committed.epochPayloads = data.getPayload()
 		}
 	case kindMarker:
 		g.grantRejoin(data, getEntryID(entry))

@@ -1,7 +1,6 @@
 package raftnode
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -89,6 +88,8 @@ type RecoverConfig struct {
 	// MemberNames are the surviving members, including this one. All others
 	// are removed.
 	MemberNames []string
+	// BuildEpochPayload is optional.
+	BuildEpochPayload EpochPayloadFunc
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 }
@@ -98,22 +99,11 @@ type RecoverConfig struct {
 // among the survivors, and returns the epoch. Writes that only the removed
 // members hold are lost. The cluster serves once all survivors are running.
 func Recover(config RecoverConfig) (uint64, error) {
-	fileSystem := cmp.Or(config.FS, vfs.Default)
-	if _, err := fileSystem.Stat(config.DataDirectory); err != nil {
-		return 0, newInvalidArgumentError("data directory %q: %v", config.DataDirectory, err)
-	}
-	directory, err := storage.OpenDirectory(fileSystem, config.DataDirectory)
+	directory, manifest, err := openStoppedDirectory(config.FS, config.DataDirectory)
 	if err != nil {
 		return 0, err
 	}
 	defer directory.Close()
-	manifest, err := directory.ReadManifest()
-	if err != nil {
-		return 0, err
-	}
-	if manifest == nil {
-		return 0, newInvalidArgumentError("data directory %q holds no node", config.DataDirectory)
-	}
 	cluster := manifest.Cluster
 	for _, name := range config.MemberNames {
 		if findMemberByName(cluster.Roster, name) == nil {
@@ -129,6 +119,9 @@ func Recover(config RecoverConfig) (uint64, error) {
 			member.IsLeaving = false
 			roster.Members = append(roster.Members, member)
 		}
+	}
+	if err := config.BuildEpochPayload.addPayload(cluster, directory); err != nil {
+		return 0, err
 	}
 	cluster.AncestorEpochs = append(cluster.AncestorEpochs, cluster.Roster.Epoch)
 	cluster.InitialRoster, cluster.Roster, manifest.HasDiscardedData = roster, roster, false

@@ -43,7 +43,11 @@ func (g *group) setLeader(leaderID uint64) {
 		g.engine.node.metrics.electionsWon.Inc()
 		g.logger.Info("became leader", "term", g.hardState.GetTerm())
 		if g.state.Epoch < g.engine.epoch {
-			g.appendEntries(newEntryData(kindEpoch, 0, g.engine.epoch, nil))
+			var payloads []byte
+			if g.index == systemShard {
+				payloads = mustEncode(g.engine.manifest.Cluster.EpochPayloads.MarshalVT())
+			}
+			g.appendEntries(newEntryData(kindEpoch, 0, g.engine.epoch, payloads))
 		}
 	}
 }

@@ -59,3 +59,9 @@ type StateMachine interface {
 // SnapshotFunc encodes a captured state. The writer is buffered and
 // checksummed.
 type SnapshotFunc func(output io.Writer) error
+
+// EpochPayloadApplier is required of shard 0's state machine if an EpochPayloadFunc returns a payload.
+type EpochPayloadApplier interface {
+	// ApplyEpochPayload directly follows StartEpoch, before the shard serves. A later epoch may repeat a payload.
+	ApplyEpochPayload(payload []byte)
+}

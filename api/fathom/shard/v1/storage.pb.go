@@ -262,7 +262,8 @@ type Cluster struct {
 	// The most recent committed roster that the node knows.
 	Roster *Roster `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Earlier epochs whose logs this epoch continues. Empty after a restore.
-	AncestorEpochs []uint64 `protobuf:"varint,5,rep,packed,name=ancestor_epochs,json=ancestorEpochs,proto3" json:"ancestor_epochs,omitempty"`
+	AncestorEpochs []uint64       `protobuf:"varint,5,rep,packed,name=ancestor_epochs,json=ancestorEpochs,proto3" json:"ancestor_epochs,omitempty"`
+	EpochPayloads  *EpochPayloads `protobuf:"bytes,6,opt,name=epoch_payloads,json=epochPayloads,proto3" json:"epoch_payloads,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -332,6 +333,58 @@ func (x *Cluster) GetAncestorEpochs() []uint64 {
 	return nil
 }
 
+func (x *Cluster) GetEpochPayloads() *EpochPayloads {
+	if x != nil {
+		return x.EpochPayloads
+	}
+	return nil
+}
+
+// EpochPayloads are opaque commands that shard 0 applies when the epoch starts.
+type EpochPayloads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Payloads      [][]byte               `protobuf:"bytes,1,rep,name=payloads,proto3" json:"payloads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochPayloads) Reset() {
+	*x = EpochPayloads{}
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochPayloads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochPayloads) ProtoMessage() {}
+
+func (x *EpochPayloads) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochPayloads.ProtoReflect.Descriptor instead.
+func (*EpochPayloads) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *EpochPayloads) GetPayloads() [][]byte {
+	if x != nil {
+		return x.Payloads
+	}
+	return nil
+}
+
 // Manifest describes a data directory.
 type Manifest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +399,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +411,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +424,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{4}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Manifest) GetMemberName() string {
@@ -409,7 +462,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +474,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +487,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{5}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardState) GetEpoch() uint64 {
@@ -472,7 +525,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +537,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +550,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -534,7 +587,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +599,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +612,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Snapshot) GetIndex() uint64 {
@@ -604,7 +657,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +669,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +682,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -676,7 +729,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12\x1f\n" +
 	"\vlearner_ids\x18\x05 \x03(\x04R\n" +
-	"learnerIds\"\xe3\x01\n" +
+	"learnerIds\"\xaa\x02\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -684,7 +737,10 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"shardCount\x12>\n" +
 	"\x0einitial_roster\x18\x03 \x01(\v2\x17.fathom.shard.v1.RosterR\rinitialRoster\x12/\n" +
 	"\x06roster\x18\x04 \x01(\v2\x17.fathom.shard.v1.RosterR\x06roster\x12'\n" +
-	"\x0fancestor_epochs\x18\x05 \x03(\x04R\x0eancestorEpochs\"\x8d\x01\n" +
+	"\x0fancestor_epochs\x18\x05 \x03(\x04R\x0eancestorEpochs\x12E\n" +
+	"\x0eepoch_payloads\x18\x06 \x01(\v2\x1e.fathom.shard.v1.EpochPayloadsR\repochPayloads\"+\n" +
+	"\rEpochPayloads\x12\x1a\n" +
+	"\bpayloads\x18\x01 \x03(\fR\bpayloads\"\x8d\x01\n" +
 	"\bManifest\x12\x1f\n" +
 	"\vmember_name\x18\x01 \x01(\tR\n" +
 	"memberName\x122\n" +
@@ -724,32 +780,34 @@ func file_fathom_shard_v1_storage_proto_rawDescGZIP() []byte {
 	return file_fathom_shard_v1_storage_proto_rawDescData
 }
 
-var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fathom_shard_v1_storage_proto_goTypes = []any{
 	(*Member)(nil),        // 0: fathom.shard.v1.Member
 	(*Roster)(nil),        // 1: fathom.shard.v1.Roster
 	(*Configuration)(nil), // 2: fathom.shard.v1.Configuration
 	(*Cluster)(nil),       // 3: fathom.shard.v1.Cluster
-	(*Manifest)(nil),      // 4: fathom.shard.v1.Manifest
-	(*ShardState)(nil),    // 5: fathom.shard.v1.ShardState
-	(*SnapshotFile)(nil),  // 6: fathom.shard.v1.SnapshotFile
-	(*Snapshot)(nil),      // 7: fathom.shard.v1.Snapshot
-	(*BackupHeader)(nil),  // 8: fathom.shard.v1.BackupHeader
+	(*EpochPayloads)(nil), // 4: fathom.shard.v1.EpochPayloads
+	(*Manifest)(nil),      // 5: fathom.shard.v1.Manifest
+	(*ShardState)(nil),    // 6: fathom.shard.v1.ShardState
+	(*SnapshotFile)(nil),  // 7: fathom.shard.v1.SnapshotFile
+	(*Snapshot)(nil),      // 8: fathom.shard.v1.Snapshot
+	(*BackupHeader)(nil),  // 9: fathom.shard.v1.BackupHeader
 }
 var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	0, // 0: fathom.shard.v1.Roster.members:type_name -> fathom.shard.v1.Member
 	1, // 1: fathom.shard.v1.Cluster.initial_roster:type_name -> fathom.shard.v1.Roster
 	1, // 2: fathom.shard.v1.Cluster.roster:type_name -> fathom.shard.v1.Roster
-	3, // 3: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
-	2, // 4: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1, // 5: fathom.shard.v1.ShardState.roster:type_name -> fathom.shard.v1.Roster
-	5, // 6: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	6, // 7: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4, // 3: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
+	3, // 4: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
+	2, // 5: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1, // 6: fathom.shard.v1.ShardState.roster:type_name -> fathom.shard.v1.Roster
+	6, // 7: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	7, // 8: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }
@@ -763,7 +821,7 @@ func file_fathom_shard_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_shard_v1_storage_proto_rawDesc), len(file_fathom_shard_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"math"
@@ -86,6 +87,22 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 		return nil, errors.Join(err, store.Close())
 	}
 	return store, nil
+}
+
+// ReadLog returns one shard's log without modifying the directory. It calls readSnapshot if the log has a snapshot.
+func (d *Directory) ReadLog(shardIndex int, readSnapshot func(*shardv1.Snapshot, io.Reader) error) (Log, error) {
+	options := &pebble.Options{FS: d.fs, ReadOnly: true, Logger: pebblefs.NewLogger(slog.Default())}
+	database, err := pebble.Open(d.joinPath(dataName, "log"), options)
+	if err != nil {
+		return Log{}, err
+	}
+	store := &Store{fs: d.fs, database: database, snapshotPath: d.joinPath(dataName, "snapshots")}
+	defer store.Close()
+	log, err := store.loadLog(shardIndex)
+	if err != nil || log.Snapshot.File == nil {
+		return log, err
+	}
+	return log, store.ReadSnapshot(log.Snapshot.File, func(input io.Reader) error { return readSnapshot(log.Snapshot, input) })
 }
 
 // classifyReadError marks err as ErrCorrupt unless the operating system caused

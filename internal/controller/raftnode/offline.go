@@ -1,0 +1,101 @@
+package raftnode
+
+import (
+	"cmp"
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/controller/raftnode/storage"
+)
+
+// EpochPayloadFunc returns the payload of a new epoch. loadSystemShard fills an empty state machine with the
+// state that the epoch starts from.
+type EpochPayloadFunc func(clusterID string, loadSystemShard func(StateMachine) error) ([]byte, error)
+
+// addPayload adds the function's result to cluster. Earlier payloads stay, because their epoch may never have started.
+func (build EpochPayloadFunc) addPayload(cluster *shardv1.Cluster, directory *storage.Directory) error {
+	if build == nil {
+		return nil
+	}
+	payload, err := build(cluster.ClusterId, func(stateMachine StateMachine) error {
+		return replaySystemShard(directory, stateMachine)
+	})
+	if len(payload) > 0 {
+		cluster.EpochPayloads = &shardv1.EpochPayloads{Payloads: append(cluster.EpochPayloads.GetPayloads(), payload)}
+	}
+	return err
+}
+
+// openStoppedDirectory opens the data directory of a node that is not running.
+func openStoppedDirectory(fileSystem vfs.FS, path string) (*storage.Directory, *shardv1.Manifest, error) {
+	fileSystem = cmp.Or(fileSystem, vfs.Default)
+	if _, err := fileSystem.Stat(path); err != nil {
+		return nil, nil, newInvalidArgumentError("data directory %q: %v", path, err)
+	}
+	directory, err := storage.OpenDirectory(fileSystem, path)
+	if err != nil {
+		return nil, nil, err
+	}
+	manifest, err := directory.ReadManifest()
+	if err == nil && manifest == nil {
+		err = newInvalidArgumentError("data directory %q holds no node", path)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, directory.Close())
+	}
+	return directory, manifest, nil
+}
+
+// LoadSystemShard fills an empty state machine from the data directory of a stopped node, and modifies no file.
+// It applies the whole log, because the node may not have learned that its last entries were committed.
+func LoadSystemShard(path, clusterID string, stateMachine StateMachine) error {
+	directory, manifest, err := openStoppedDirectory(nil, path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if manifest.Cluster.ClusterId != clusterID {
+		return newInvalidArgumentError("data directory %q is of cluster %q, expected %q", path, manifest.Cluster.ClusterId, clusterID)
+	}
+	return replaySystemShard(directory, stateMachine)
+}
+
+func replaySystemShard(directory *storage.Directory, stateMachine StateMachine) error {
+	log, err := directory.ReadLog(systemShard, func(snapshot *shardv1.Snapshot, input io.Reader) error {
+		return stateMachine.Restore(Position{Epoch: snapshot.State.Epoch, Index: snapshot.Index}, input)
+	})
+	if err != nil {
+		return err
+	}
+	epoch := log.Snapshot.GetState().GetEpoch()
+	for _, stored := range log.Entries {
+		entry := Entry{Index: stored.GetIndex()}
+		data := entryData(stored.Data)
+		switch {
+		case stored.GetType() != raftpb.EntryNormal:
+		case data.getKind() == kindEpoch && data.getSequence() > epoch:
+			epoch = data.getSequence()
+			startEpoch(stateMachine, Position{Epoch: epoch, Index: entry.Index}, data.getPayload())
+			continue
+		case data.getKind() == kindCommand:
+			entry.Time = data.getTime()
+			entry.Command = data.getPayload()
+		}
+		stateMachine.Apply([]Entry{entry})
+	}
+	return nil
+}
+
+// startEpoch applies an entry of kindEpoch, whose payload is a shardv1.EpochPayloads.
+func startEpoch(stateMachine StateMachine, position Position, encodedPayloads []byte) {
+	stateMachine.StartEpoch(position)
+	payloads := new(shardv1.EpochPayloads)
+	mustSucceed(payloads.UnmarshalVT(encodedPayloads))
+	for _, payload := range payloads.Payloads {
+		stateMachine.(EpochPayloadApplier).ApplyEpochPayload(payload)
+	}
+}
