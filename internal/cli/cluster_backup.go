@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -42,7 +43,7 @@ func newClusterRestoreCommand() *cobra.Command {
 	revocations := &revocationImport{}
 	command := s.newOfflineCommand("restore FILE", "Prepare one stopped controller to start a new epoch from a backup", func(_ context.Context, arguments []string) error {
 		if len(revocations.directories) == 0 && !acceptsLostRevocations {
-			return newUsageError("hosts that were fenced, credentials that were revoked and keys that were retired after the backup " +
+			return errors.New("hosts that were fenced, credentials that were revoked and keys that were retired after the backup " +
 				"would work again; name a surviving data directory with --revocations-from, or confirm with --accept-lost-revocations")
 		}
 		revocations.requiresLaterState = !acceptsLostRevocations

@@ -208,7 +208,8 @@ func TestRestoreStartsNewEpoch(t *testing.T) {
 	require.NoError(t, c.Kill(controllers...))
 	dataDirectory := c.getDataDirectory(t, "controller-1")
 	require.NoError(t, os.RemoveAll(dataDirectory))
-	c.mustRunCommand(t, "cluster", "restore", backupPath, "--credentials", filepath.Join(c.Directory, "controller-1"), "--data-dir", dataDirectory)
+	c.mustRunCommand(t, "cluster", "restore", backupPath, "--accept-lost-revocations",
+		"--credentials", filepath.Join(c.Directory, "controller-1"), "--data-dir", dataDirectory)
 	c.startAll(t)
 
 	require.Len(t, c.listPorts(t, "acme"), 99)

@@ -24,7 +24,7 @@ func (c *cluster) restoreBackupOn(controllers ...string) {
 	c.recording.hasNewEpoch = true
 	restart, directory := c.kill(controllers...), c.getDataDirectory("controller-1")
 	arguments := []string{"cluster", "restore", backupFileName, "--credentials", "controller-1", "--data-dir", directory}
-	c.runCommand(2, arguments...)
+	c.runCommand(1, arguments...)
 	if os.Rename(directory, directory+".old") == nil {
 		c.runCommand(0, append(arguments, "--revocations-from", directory+".old")...)
 	} else {

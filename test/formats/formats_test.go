@@ -1,0 +1,181 @@
+// Package formats opens the files that released builds wrote. testdata/generate.sh records them.
+package formats
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/agent"
+	"fathom.example/fathom/internal/cli/clitest"
+	"fathom.example/fathom/internal/harness/bench"
+	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+)
+
+const fixtureDirectory = "testdata/release-1"
+
+func TestMain(m *testing.M) {
+	clitest.RunSubcommandIfPresent()
+	os.Exit(m.Run())
+}
+
+func extractArchive(t *testing.T, name string) string {
+	directory := t.TempDir()
+	output, err := exec.Command("tar", "-xzf", filepath.Join(fixtureDirectory, name), "-C", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return directory
+}
+
+type storedCluster struct {
+	*devcluster.Cluster
+	t *testing.T
+}
+
+func openStoredCluster(t *testing.T) storedCluster {
+	// The stored addresses are fixed, so concurrent test processes take turns.
+	lock, err := os.OpenFile(filepath.Join(os.TempDir(), "fathom-formats.lock"), os.O_CREATE|os.O_RDONLY, 0o644)
+	require.NoError(t, err)
+	t.Cleanup(func() { lock.Close() })
+	require.NoError(t, syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+
+	directory := extractArchive(t, "cluster.tar.gz")
+	extendCertificates(t, directory)
+	cluster, err := devcluster.Open(directory)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, cluster.Kill(cluster.ListNames(inventory.Roles...)...)) })
+	return storedCluster{Cluster: cluster, t: t}
+}
+
+func (c storedCluster) start() {
+	ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(c.t, c.Up(ctx))
+}
+
+func (c storedCluster) runCommand(commandLine string) map[string]any {
+	c.t.Helper()
+	command := exec.Command(c.Command[0], strings.Fields(commandLine+" -o json")...)
+	command.Dir = c.Directory
+	command.Env = []string{client.ConfigVariable + "=" + c.GetClientConfigPath()}
+	command.Stderr = c.t.Output()
+	output, err := command.Output()
+	require.NoError(c.t, err, "fathom %s: %s", commandLine, output)
+	return decodeJSON(c.t, output)
+}
+
+func (c storedCluster) requireOutput(commandLine, expected string) {
+	c.t.Helper()
+	requireIncluded(c.t, decodeJSON(c.t, []byte(expected)), c.runCommand(commandLine), commandLine+": ")
+}
+
+// requireRecordedOutputs repeats the recorded commands whose file names match pattern.
+func (c storedCluster) requireRecordedOutputs(pattern string, ignoredFields ...string) {
+	paths, err := filepath.Glob(filepath.Join(fixtureDirectory, "expected", pattern))
+	require.NoError(c.t, err)
+	require.NotEmpty(c.t, paths)
+	for _, path := range paths {
+		commandLine, expected, _ := strings.Cut(string(readFile(c.t, path)), "\n")
+		object := decodeJSON(c.t, []byte(expected))
+		for _, field := range ignoredFields {
+			delete(object, field)
+		}
+		requireIncluded(c.t, object, c.runCommand(commandLine), commandLine+": ")
+	}
+}
+
+func (c storedCluster) requireEnforcement() {
+	c.requireOutput("port create added -t acme --host host-2 --wait --timeout 30s", `{"in_force": true}`)
+	c.requireOutput("rule update by-number -t acme --priority 9 --wait --timeout 30s", `{"in_force": true}`)
+	const ping = "dev ping --tenant acme --from web --to 10.0.0.11 --count 3 --rate 50 --protocol udp --port "
+	c.requireOutput(ping+"54", `{"received": 3}`)
+	c.requireOutput(ping+"53", `{"received": 0}`)
+}
+
+func readFile(t *testing.T, path string) []byte {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return content
+}
+
+func decodeJSON(t *testing.T, content []byte) (object map[string]any) {
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.UseNumber()
+	require.NoError(t, decoder.Decode(&object))
+	return object
+}
+
+// requireIncluded requires equal values, except that objects in actual may have additional fields.
+func requireIncluded(t *testing.T, expected, actual any, path string) {
+	t.Helper()
+	require.IsType(t, expected, actual, path)
+	switch expected := expected.(type) {
+	case map[string]any:
+		for key, value := range expected {
+			requireIncluded(t, value, actual.(map[string]any)[key], path+"."+key)
+		}
+	case []any:
+		require.Len(t, actual, len(expected), path)
+		for index, value := range expected {
+			requireIncluded(t, value, actual.([]any)[index], fmt.Sprintf("%s[%d]", path, index))
+		}
+	default:
+		require.Equal(t, expected, actual, path)
+	}
+}
+
+func TestClusterDirectoryReplaysToTheSameState(t *testing.T) {
+	c := openStoredCluster(t)
+	c.start()
+	c.requireRecordedOutputs("*")
+	c.requireOutput("apply -f acme.yaml", `{"changes": []}`)
+	c.requireEnforcement()
+}
+
+func TestBackupRestoresTheSameResources(t *testing.T) {
+	c := openStoredCluster(t)
+	require.NoError(t, os.RemoveAll(filepath.Join(c.Directory, "data/controller-1")))
+	c.runCommand("cluster restore backup --credentials controller-1 --data-dir data/controller-1 " +
+		"--revocations-from data/controller-2")
+	c.start()
+	for _, noun := range []string{"subnet", "port", "rule", "route", "host", "token"} {
+		c.requireRecordedOutputs(noun+"-list.txt", "version")
+	}
+	c.requireEnforcement()
+}
+
+func TestAgentAddressesLoad(t *testing.T) {
+	var addresses agent.Addresses
+	require.NoError(t, addresses.LoadDefaults(filepath.Join(extractArchive(t, "cluster.tar.gz"), "fenced")))
+	require.Equal(t, "127.0.0.2:6081", addresses.UnderlayAddress.String())
+	require.Len(t, addresses.Frontends, 1)
+}
+
+func TestRecordedRunGivesTheSameMeasurements(t *testing.T) {
+	directory := extractArchive(t, "run.tar.gz")
+	loaded, err := workload.Load(filepath.Join(directory, "original-workload.yaml"), workload.Overrides{})
+	require.NoError(t, err)
+	require.EqualValues(t, 50, loaded.Fleet.Ports)
+
+	expected := decodeJSON(t, readFile(t, filepath.Join(directory, "result.json")))
+	result, err := bench.Check(directory, "")
+	require.NoError(t, err)
+	encoded, err := json.Marshal(result)
+	require.NoError(t, err)
+	for _, field := range []string{"host_count", "port_count", "tenant_count", "violation_count", "changes_per_second"} {
+		require.Contains(t, expected, field)
+		requireIncluded(t, expected[field], decodeJSON(t, encoded)[field], field)
+	}
+}
