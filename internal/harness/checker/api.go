@@ -15,7 +15,7 @@ func (c *checker) verifyAPIHistory() error {
 	tenants := c.listTenants()
 	err := runParallel(c, tenants, func(t *tenant, findings *tally) error {
 		slices.SortStableFunc(t.savedWrites, func(a, b *simv1.Write) int { return cmp.Compare(a.Version, b.Version) })
-		if err := t.replayWrites(findings); err != nil {
+		if err := t.replayWrites(c.sources.featureVersion, findings); err != nil {
 			return err
 		}
 		t.verifyVersionOrder(findings)
@@ -45,8 +45,8 @@ func (c *checker) verifyAPIHistory() error {
 
 // replayWrites applies the saved writes up to the first version that is missing
 // or impossible, and sets commits and unknownTime.
-func (t *tenant) replayWrites(findings *tally) error {
-	model := newReplayer(t)
+func (t *tenant) replayWrites(featureVersion uint32, findings *tally) error {
+	model := newReplayer(t, featureVersion)
 	var earliestTime int64
 	for _, write := range t.savedWrites {
 		if len(write.Results) != len(write.Operations) {

@@ -21,10 +21,12 @@ const (
 
 	defaultPriority       = 1000
 	allowInternalPriority = 65534
+	internalKeyword       = "internal"
 )
 
 var protocolNumbers = map[string]int{
 	"": anyProtocol, "any": anyProtocol, "icmp": protocolICMP, "tcp": protocolTCP, "udp": protocolUDP, "icmpv6": protocolICMPv6,
+	"all": anyProtocol, "gre": 47, "esp": 50, "ah": 51, "sctp": 132,
 }
 
 type portRange struct{ first, last uint16 }
@@ -37,14 +39,18 @@ type ruleState struct {
 	protocol       int
 	ports          []portRange
 	remotePrefixes []netip.Prefix
-	remoteTags     []string
-	targetTags     []string
+	// matchesInternal is set by the remote prefix "internal", which stands for the tenant's subnets.
+	matchesInternal bool
+	remoteTags      []string
+	targetTags      []string
 }
 
 // party is one end of a packet: the port, and the address in the packet.
 type party struct {
 	port    *portState
 	address netip.Addr
+	// isInternal is set if address is in one of the tenant's subnets.
+	isInternal bool
 }
 
 // applyFirewall reports whether the rules at version allow from to open a
@@ -98,7 +104,8 @@ func (r *ruleState) matches(local *portState, remote party, opened service) bool
 	if len(r.targetTags) > 0 && !haveCommonTag(r.targetTags, local.tags) {
 		return false
 	}
-	return len(r.remotePrefixes)+len(r.remoteTags) == 0 || haveCommonTag(r.remoteTags, remote.port.tags) ||
+	matchesAll := len(r.remotePrefixes)+len(r.remoteTags) == 0 && !r.matchesInternal
+	return matchesAll || r.matchesInternal && remote.isInternal || haveCommonTag(r.remoteTags, remote.port.tags) ||
 		slices.ContainsFunc(r.remotePrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(remote.address) })
 }
 
@@ -126,7 +133,9 @@ func parseRule(rule *fathomv1.FirewallRule) (*ruleState, error) {
 	if state.ports, err = parseEach(rule.GetPorts(), parsePortRange); err != nil {
 		return nil, err
 	}
-	state.remotePrefixes, err = parseEach(rule.GetRemotePrefixes(), parsePrefix)
+	isInternal := func(text string) bool { return normalizeKeyword(text) == internalKeyword }
+	state.matchesInternal = slices.ContainsFunc(rule.GetRemotePrefixes(), isInternal)
+	state.remotePrefixes, err = parseEach(slices.DeleteFunc(slices.Clone(rule.GetRemotePrefixes()), isInternal), parsePrefix)
 	return state, err
 }
 

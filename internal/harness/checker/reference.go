@@ -159,10 +159,12 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 		result.reason = "the destination address resolves to no bound port"
 		return result
 	}
-	permitted, rule := t.applyFirewall(party{sender, q.source}, party{receiver, q.destination}, q.service, version, until)
+	from := party{sender, q.source, t.isInternal(q.source, version, until)}
+	to := party{receiver, q.destination, t.isInternal(q.destination, version, until)}
+	permitted, rule := t.applyFirewall(from, to, q.service, version, until)
 	isFinal := permitted || q.isGuess && rule != nil
 	if !isFinal && q.isReply && (q.openerPortID == 0 || q.openerPortID == receiver.id) {
-		permitted, rule = t.applyFirewall(party{receiver, q.destination}, party{sender, q.source}, q.opening, version, until)
+		permitted, rule = t.applyFirewall(to, from, q.opening, version, until)
 	}
 	if permitted {
 		result.receiver = receiver
@@ -172,12 +174,17 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 	return result
 }
 
+// isInternal reports whether a subnet contains address at version.
+func (t *tenant) isInternal(address netip.Addr, version uint64, until *uint64) bool {
+	return slices.ContainsFunc(t.subnets, func(subnet *subnetState) bool {
+		return subnet.prefix.Contains(address) && subnet.observe(version, until)
+	})
+}
+
 // resolve returns the port that receives packets for address at version, or nil.
 func (t *tenant) resolve(address netip.Addr, version uint64, until *uint64) *portState {
-	for _, subnet := range t.subnets {
-		if subnet.prefix.Contains(address) && subnet.observe(version, until) {
-			return findPort(t.owners[address], version, until)
-		}
+	if t.isInternal(address, version, until) {
+		return findPort(t.owners[address], version, until)
 	}
 	var longest *routeState
 	for _, route := range t.routes {

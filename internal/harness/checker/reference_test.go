@@ -50,7 +50,7 @@ func TestVerdictHoldsThroughoutItsLifetime(t *testing.T) {
 	const versionCount = 40
 	rapid.Check(t, func(t *rapid.T) {
 		state := &tenant{}
-		model := newReplayer(state)
+		model := newReplayer(state, 2)
 		model.version = 1
 		require.NoError(t, model.createTenant(&fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}))
 		require.NoError(t, model.applyWrite(buildWrite(acme, 1, 0, createPort("web", web, "10.0.0.10"))))
@@ -99,12 +99,12 @@ func TestFirewallSemantics(t *testing.T) {
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
 			state := &tenant{}
-			model := newReplayer(state)
+			model := newReplayer(state, 2)
 			for _, rule := range test.rules {
 				require.NoError(t, model.addRule(rule))
 			}
-			from := party{&portState{tags: []string{"web"}}, netip.MustParseAddr("10.0.0.10")}
-			to := party{&portState{tags: []string{"db"}}, netip.MustParseAddr("10.0.0.11")}
+			from := party{port: &portState{tags: []string{"web"}}, address: netip.MustParseAddr("10.0.0.10")}
+			to := party{port: &portState{tags: []string{"db"}}, address: netip.MustParseAddr("10.0.0.11")}
 			permitted, _ := state.applyFirewall(from, to, service{protocolUDP, 53}, 0, new(uint64(noEnd)))
 			require.Equal(t, test.expected, permitted)
 		})

@@ -18,6 +18,8 @@ import (
 type replayer struct {
 	tenant  *tenant
 	version uint64
+	// featureVersion is that of the cluster that made the history.
+	featureVersion uint32
 	// The current resources by name.
 	ports   map[string]*portState
 	subnets map[string]*subnetState
@@ -25,10 +27,11 @@ type replayer struct {
 	routes  map[string]*routeState
 }
 
-func newReplayer(t *tenant) *replayer {
+func newReplayer(t *tenant, featureVersion uint32) *replayer {
 	t.ports, t.owners = map[uint64][]*portState{}, map[netip.Addr][]*portState{}
 	return &replayer{
-		tenant: t, ports: map[string]*portState{}, subnets: map[string]*subnetState{},
+		featureVersion: featureVersion,
+		tenant:         t, ports: map[string]*portState{}, subnets: map[string]*subnetState{},
 		rules: map[string]*ruleState{}, routes: map[string]*routeState{},
 	}
 }
@@ -124,7 +127,11 @@ func removeResource[State resource](current map[string]State, name string, versi
 
 func (r *replayer) createTenant(request *fathomv1.CreateTenant) error {
 	priority := uint32(allowInternalPriority)
-	err := r.addRule(&fathomv1.FirewallRule{Name: "allow-internal", Direction: "ingress", Action: "allow", Priority: &priority})
+	rule := &fathomv1.FirewallRule{Name: "allow-internal", Direction: "ingress", Action: "allow", Priority: &priority}
+	if r.featureVersion >= 2 {
+		rule.RemotePrefixes = []string{internalKeyword}
+	}
+	err := r.addRule(rule)
 	for index, prefix := range request.Subnets {
 		err = errors.Join(err, r.addSubnet("subnet-"+strconv.Itoa(index+1), prefix))
 	}

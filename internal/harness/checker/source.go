@@ -34,6 +34,8 @@ type sourceSet struct {
 	simulators []*source
 	// unrecorded stands for every host that no source has.
 	unrecorded source
+	// featureVersion is the highest in any file.
+	featureVersion uint32
 }
 
 // newSourceSet groups files, which are ordered by source and start time.
@@ -41,6 +43,7 @@ func newSourceSet(files []history.File) sourceSet {
 	set := sourceSet{byName: map[string]*source{}}
 	for _, file := range files {
 		header := file.Header
+		set.featureVersion = max(set.featureVersion, header.FeatureVersion)
 		origin := set.byName[header.Source]
 		if origin == nil {
 			origin = &source{name: header.Source, firstHost: header.FirstHost, hostCount: header.HostCount}

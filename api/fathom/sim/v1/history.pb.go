@@ -283,10 +283,12 @@ type Header struct {
 	Source    string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
 	StartTime int64  `protobuf:"varint,2,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	// The hosts of a simulator; host_count is 0 for a driver.
-	FirstHost     uint32 `protobuf:"varint,3,opt,name=first_host,json=firstHost,proto3" json:"first_host,omitempty"`
-	HostCount     uint32 `protobuf:"varint,4,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstHost uint32 `protobuf:"varint,3,opt,name=first_host,json=firstHost,proto3" json:"first_host,omitempty"`
+	HostCount uint32 `protobuf:"varint,4,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	// The feature version of the writer's build; 0 stands for 1. It determines a new tenant's default rule.
+	FeatureVersion uint32 `protobuf:"varint,5,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -343,6 +345,13 @@ func (x *Header) GetFirstHost() uint32 {
 func (x *Header) GetHostCount() uint32 {
 	if x != nil {
 		return x.HostCount
+	}
+	return 0
+}
+
+func (x *Header) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
 	}
 	return 0
 }
@@ -1152,7 +1161,7 @@ var File_fathom_sim_v1_history_proto protoreflect.FileDescriptor
 
 const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/sim/v1/history.proto\x12\rfathom.sim.v1\x1a\x1dfathom/sim/v1/simulator.proto\x1a\x19fathom/v1/resources.proto\"}\n" +
+	"\x1bfathom/sim/v1/history.proto\x12\rfathom.sim.v1\x1a\x1dfathom/sim/v1/simulator.proto\x1a\x19fathom/v1/resources.proto\"\xa6\x01\n" +
 	"\x06Header\x12\x16\n" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1d\n" +
 	"\n" +
@@ -1160,7 +1169,8 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"first_host\x18\x03 \x01(\rR\tfirstHost\x12\x1d\n" +
 	"\n" +
-	"host_count\x18\x04 \x01(\rR\thostCount\":\n" +
+	"host_count\x18\x04 \x01(\rR\thostCount\x12'\n" +
+	"\x0ffeature_version\x18\x05 \x01(\rR\x0efeatureVersion\":\n" +
 	"\n" +
 	"EventBatch\x12,\n" +
 	"\x06events\x18\x01 \x03(\v2\x14.fathom.sim.v1.EventR\x06events\"\xe5\x02\n" +
