@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,30 +15,19 @@ import (
 	"connectrpc.com/connect"
 
 	"fathom.example/fathom/api/fathom/agent/v1/agentv1connect"
+	"fathom.example/fathom/internal/agent/agentclient"
 	"fathom.example/fathom/internal/network/apicodec"
 )
 
 const (
-	// SocketVariable is the environment variable that replaces DefaultSocketPath.
-	SocketVariable = "FATHOM_AGENT_SOCKET"
-	// DefaultSocketPath is where an agent serves its local API.
-	DefaultSocketPath = "/run/fathom/agent.sock"
-	// SocketUsage describes the flag that sets the socket's path.
-	SocketUsage = "`path` of the agent's local API (default $" + SocketVariable + " or " + DefaultSocketPath + ")"
-
 	maxRequestBytes   = 16 << 10
 	readHeaderTimeout = 10 * time.Second
 	shutdownTimeout   = 5 * time.Second
 )
 
-// resolveSocketPath applies the defaults. The result is absolute, and so never names an abstract socket, which has no permissions.
-func resolveSocketPath(path string) (string, error) {
-	return filepath.Abs(cmp.Or(path, os.Getenv(SocketVariable), DefaultSocketPath))
-}
-
 // listenOnUnixSocket returns a listener that only the process's user can reach. It replaces a socket without a listener.
 func listenOnUnixSocket(path string) (net.Listener, error) {
-	path, err := resolveSocketPath(path)
+	path, err := agentclient.ResolveSocketPath(path)
 	if err == nil {
 		err = os.MkdirAll(filepath.Dir(path), 0o755)
 	}
@@ -85,16 +73,4 @@ func serveAPI(ctx context.Context, listener net.Listener, service agentv1connect
 		return server.Close()
 	}
 	return nil
-}
-
-// NewClient returns a client of the local API at socketPath, or at the default path if that is empty.
-func NewClient(socketPath string) agentv1connect.AgentServiceClient {
-	transport := &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		path, err := resolveSocketPath(socketPath)
-		if err != nil {
-			return nil, err
-		}
-		return new(net.Dialer).DialContext(ctx, "unix", path)
-	}}
-	return agentv1connect.NewAgentServiceClient(&http.Client{Transport: transport}, "http://agent")
 }

@@ -10,7 +10,7 @@ import (
 	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
 	"fathom.example/fathom/api/fathom/agent/v1/agentv1connect"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/agent"
+	"fathom.example/fathom/internal/agent/agentclient"
 	"fathom.example/fathom/internal/cli/daemons"
 	"fathom.example/fathom/internal/cli/output"
 )
@@ -40,9 +40,9 @@ func (s *session) newLocalCommand(use, short string, run func(ctx context.Contex
 		}
 		ctx, cancel := context.WithTimeout(ctx, s.timeout)
 		defer cancel()
-		return run(ctx, agent.NewClient(socketPath), portID)
+		return run(ctx, agentclient.New(socketPath), portID)
 	})
-	s.flags.StringVar(&socketPath, "socket", "", agent.SocketUsage)
+	s.flags.StringVar(&socketPath, "socket", "", agentclient.SocketUsage)
 	s.flags.DurationVar(&s.timeout, "timeout", client.DefaultTimeout, "limit on the call")
 	return command
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/agent"
+	"fathom.example/fathom/internal/agent/agentclient"
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -27,7 +28,7 @@ func NewAgentCommand() *cobra.Command {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the host's saved state")
 	flags.StringSliceVar(&config.Frontends, "frontends", nil, "session addresses of frontends"+enrolledDefault)
 	flags.TextVar(&config.UnderlayAddress, "underlay-address", netip.AddrPort{}, "UDP `IP:PORT` of the Geneve socket"+enrolledDefault)
-	flags.StringVar(&config.SocketPath, "socket", "", agent.SocketUsage)
+	flags.StringVar(&config.SocketPath, "socket", "", agentclient.SocketUsage)
 	cliflag.MarkRequired(command, "data-dir")
 	return command
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
-	"fathom.example/fathom/internal/agent"
+	"fathom.example/fathom/internal/agent/agentclient"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
@@ -149,7 +149,7 @@ func (h *host) runFathom(format string, arguments ...any) map[string]any {
 }
 
 func (h *host) getStatus() *agentv1.Status {
-	status, err := agent.NewClient(h.socketPath).GetStatus(h.cluster.t.Context(), &agentv1.GetStatusRequest{})
+	status, err := agentclient.New(h.socketPath).GetStatus(h.cluster.t.Context(), &agentv1.GetStatusRequest{})
 	require.NoError(h.cluster.t, err)
 	return status
 }
