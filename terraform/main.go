@@ -1,0 +1,20 @@
+// Command terraform-provider-fathom is the Terraform and OpenTofu provider for Fathom's tenant networks.
+package main
+
+import (
+	"context"
+	"log"
+
+	"github.com/hashicorp/terraform-plugin-framework/provider"
+	"github.com/hashicorp/terraform-plugin-framework/providerserver"
+)
+
+const providerAddress = "fathom.example/fathom/fathom"
+
+func main() {
+	newProvider := func() provider.Provider { return &fathomProvider{} }
+	err := providerserver.Serve(context.Background(), newProvider, providerserver.ServeOpts{Address: providerAddress})
+	if err != nil {
+		log.Fatal(err)
+	}
+}

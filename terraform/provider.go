@@ -1,0 +1,97 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/hashicorp/terraform-plugin-framework/datasource"
+	"github.com/hashicorp/terraform-plugin-framework/path"
+	"github.com/hashicorp/terraform-plugin-framework/provider"
+	"github.com/hashicorp/terraform-plugin-framework/provider/schema"
+	"github.com/hashicorp/terraform-plugin-framework/resource"
+	"github.com/hashicorp/terraform-plugin-framework/types"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
+)
+
+const (
+	defaultWaitTimeout = "30s"
+	maxWaitTimeout     = 10 * time.Minute
+)
+
+// fathomProvider holds the connection that all resources share.
+type fathomProvider struct {
+	client      *client.Client
+	waitTimeout time.Duration
+}
+
+func (p *fathomProvider) Metadata(_ context.Context, _ provider.MetadataRequest, response *provider.MetadataResponse) {
+	response.TypeName = "fathom"
+}
+
+func (p *fathomProvider) Schema(_ context.Context, _ provider.SchemaRequest, response *provider.SchemaResponse) {
+	response.Schema.Attributes = map[string]schema.Attribute{
+		"config": schema.StringAttribute{Optional: true, Description: "Path of client.yaml. Default: $FATHOM_CONFIG."},
+		"token":  schema.StringAttribute{Optional: true, Sensitive: true, Description: "Replaces the token in config."},
+		"wait_timeout": schema.StringAttribute{
+			Optional:    true,
+			Description: "How long each change may take to be in force. Default: " + defaultWaitTimeout + ".",
+		},
+	}
+}
+
+func (p *fathomProvider) Configure(ctx context.Context, request provider.ConfigureRequest, response *provider.ConfigureResponse) {
+	var settings struct {
+		Config      types.String `tfsdk:"config"`
+		Token       types.String `tfsdk:"token"`
+		WaitTimeout types.String `tfsdk:"wait_timeout"`
+	}
+	response.Diagnostics.Append(request.Config.Get(ctx, &settings)...)
+	timeout, err := time.ParseDuration(cmp.Or(settings.WaitTimeout.ValueString(), defaultWaitTimeout))
+	if err != nil || timeout <= 0 || timeout > maxWaitTimeout {
+		response.Diagnostics.AddAttributeError(path.Root("wait_timeout"), "Invalid duration",
+			fmt.Sprintf("wait_timeout %s: expected a duration such as 30s, at most %s", settings.WaitTimeout, maxWaitTimeout))
+	}
+	p.waitTimeout = timeout
+	config, err := client.LoadConfig(settings.Config.ValueString())
+	if err == nil {
+		config.Token = cmp.Or(settings.Token.ValueString(), config.Token)
+		p.client, err = client.New(config)
+	}
+	if err != nil {
+		response.Diagnostics.AddAttributeError(path.Root("config"), "Invalid client configuration", err.Error())
+	}
+}
+
+func (p *fathomProvider) DataSources(context.Context) []func() datasource.DataSource { return nil }
+
+func (p *fathomProvider) Resources(context.Context) []func() resource.Resource {
+	var constructors []func() resource.Resource
+	for _, kind := range resourceKinds {
+		constructors = append(constructors, func() resource.Resource { return &managedResource{provider: p, kind: kind} })
+	}
+	return constructors
+}
+
+// waitUntilInForce returns once the gateways and the hosts of ports have the version of write.
+// With no ports it waits for all hosts of the tenant.
+func (p *fathomProvider) waitUntilInForce(ctx context.Context, write *fathomv1.WriteResponse, ports []string) error {
+	response, err := p.client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{
+		TenantId:                write.TenantId,
+		Version:                 write.Version,
+		Ports:                   ports,
+		TimeoutMs:               uint32(p.waitTimeout.Milliseconds()),
+		WaitForUnreachableHosts: true,
+	})
+	if err != nil {
+		return fmt.Errorf("saved as version %d, but the wait failed: %w", write.Version, err)
+	}
+	if !response.InForce {
+		return fmt.Errorf("saved as version %d, but %d hosts %v and %d gateways %v are pending after %s", write.Version,
+			response.PendingHostCount, response.PendingHosts, response.PendingGatewayCount, response.PendingGateways, p.waitTimeout)
+	}
+	return nil
+}
