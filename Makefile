@@ -1,4 +1,4 @@
-.PHONY: build test lint demo generate
+.PHONY: build test test-race lint demo package provider generate
 
 GO_TEST ?= go test
 
@@ -8,12 +8,24 @@ build:
 # Each end-to-end package starts as many clusters as the machine has cores for, so it runs alone.
 # The test cache is off, because it does not track the binaries that tests build.
 test:
+	go mod download
 	$(GO_TEST) -count 1 -p 4 -timeout 30m $$(go list ./... | grep -v /test/e2e)
 	$(GO_TEST) -count 1 -p 1 -timeout 60m ./test/e2e/...
+	cd terraform && $(GO_TEST) -count 1 ./...
+
+test-race:
+	$(GO_TEST) -race -count 1 -p 4 -timeout 30m $$(go list ./... | grep -v /test/e2e)
 
 lint:
 	go vet ./...
 	golangci-lint run ./...
+	cd terraform && go vet ./... && golangci-lint run ./...
+
+package:
+	deploy/package.sh
+
+provider:
+	CGO_ENABLED=0 go build -C terraform -o ../bin/terraform-provider-fathom
 
 demo: build
 	bin/fathom dev demo

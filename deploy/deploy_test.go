@@ -52,7 +52,7 @@ func (d deployment) runCommand(line string) { require.NoError(d.t, d.newCommand(
 func (d deployment) startUnit(role string) string {
 	unit, err := os.ReadFile("systemd/fathom-" + role + ".service")
 	require.NoError(d.t, err)
-	match := regexp.MustCompile(`(?m)^ExecStart=/usr/local/bin/fathom (.*)`).FindStringSubmatch(strings.ReplaceAll(string(unit), "\\\n", ""))
+	match := regexp.MustCompile(`(?m)^ExecStart=/usr/bin/fathom (.*)`).FindStringSubmatch(strings.ReplaceAll(string(unit), "\\\n", ""))
 	require.NotNil(d.t, match, "ExecStart of %s", role)
 	variables := map[string]string{"IP": d.ip, "METRICS_IP": d.ip, "CONTROLLERS": d.ip + ":7442"}
 	line := os.Expand(match[1], func(name string) string { return variables[name] })
