@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -24,7 +25,11 @@ func (c *cluster) restoreBackupOn(controllers ...string) {
 	c.recording.hasNewEpoch = true
 	restart, directory := c.kill(controllers...), c.getDataDirectory("controller-1")
 	arguments := []string{"cluster", "restore", backupFileName, "--credentials", "controller-1", "--data-dir", directory}
-	c.runCommand(1, arguments...)
+	unconfirmed := exec.Command(c.Command[0], arguments...)
+	unconfirmed.Dir = c.Directory
+	output, err := unconfirmed.CombinedOutput()
+	require.Error(c.t, err)
+	require.Contains(c.t, string(output), "--accept-lost-revocations")
 	if os.Rename(directory, directory+".old") == nil {
 		c.runCommand(0, append(arguments, "--revocations-from", directory+".old")...)
 	} else {

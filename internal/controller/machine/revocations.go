@@ -86,5 +86,4 @@ func (s *System) ApplyEpochPayload(payload []byte) {
 	if revocations.GetPacketKeys().GetVersion() > s.registry.Replica().PacketKeys().GetVersion() {
 		s.registry.ReplacePacketKeys(revocations.PacketKeys)
 	}
-	s.resetPosition(s.position)
 }

@@ -92,10 +92,10 @@ func replaySystemShard(directory *storage.Directory, stateMachine StateMachine) 
 
 // startEpoch applies an entry of kindEpoch, whose payload is a shardv1.EpochPayloads.
 func startEpoch(stateMachine StateMachine, position Position, encodedPayloads []byte) {
-	stateMachine.StartEpoch(position)
 	payloads := new(shardv1.EpochPayloads)
 	mustSucceed(payloads.UnmarshalVT(encodedPayloads))
 	for _, payload := range payloads.Payloads {
 		stateMachine.(EpochPayloadApplier).ApplyEpochPayload(payload)
 	}
+	stateMachine.StartEpoch(position)
 }

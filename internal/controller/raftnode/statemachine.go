@@ -62,6 +62,6 @@ type SnapshotFunc func(output io.Writer) error
 
 // EpochPayloadApplier is required of shard 0's state machine if an EpochPayloadFunc returns a payload.
 type EpochPayloadApplier interface {
-	// ApplyEpochPayload directly follows StartEpoch, before the shard serves. A later epoch may repeat a payload.
+	// ApplyEpochPayload directly precedes StartEpoch. A later epoch may repeat a payload.
 	ApplyEpochPayload(payload []byte)
 }
