@@ -13,6 +13,7 @@ plugins:
     opt:
       - paths=source_relative
       - features=marshal+unmarshal+size+clone+equal
+    exclude_types: [fathom.agent.v1]
   - local: protoc-gen-connect-go
     out: api
     opt:

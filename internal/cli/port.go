@@ -39,6 +39,13 @@ func (s *session) addPortFlags(addresses, tags *[]string, mac *string, ipForward
 	s.flags.BoolVar(ipForwarding, "ip-forwarding", false, "let the port send from addresses that it does not own")
 }
 
+func (s *session) addRateLimitFlags(bitsPerSecond, packetsPerSecond *uint64) {
+	addDecimalFlag(s.flags, bitsPerSecond, "max-bits-per-second",
+		"limit on the bits that the port sends; 0 is none (operators only)")
+	addDecimalFlag(s.flags, packetsPerSecond, "max-packets-per-second",
+		"limit on the packets that the port sends; 0 is none (operators only)")
+}
+
 func newPortCreateCommand() *cobra.Command {
 	w, create := &writer{waitsForPort: true}, &fathomv1.CreatePort{}
 	command := portKind.newWriteCommand(w, "create", "Create a port", func(name string) (*fathomv1.Operation, error) {
@@ -49,13 +56,21 @@ func newPortCreateCommand() *cobra.Command {
 		"that has a subnet. --wait waits only for the gateways and the port's host."
 	w.addHostFlag(command, &create.Host, "`name` of the host to bind the port to (operators only)")
 	w.addPortFlags(&create.Addresses, &create.Tags, &create.Mac, &create.IpForwarding)
+	w.addRateLimitFlags(&create.MaxBitsPerSecond, &create.MaxPacketsPerSecond)
 	w.flags.StringSliceVar(&create.Subnets, "subnet", nil, "`names` of subnets to allocate one address from each")
 	w.completeFlag(command, "subnet", "subnets", w.fetchSubnets)
 	return command
 }
 
 func newPortUpdateCommand() *cobra.Command {
-	fields := []flagField{{"address", "addresses", false}, {"mac", "mac", true}, {"tag", "tags", true}, {"ip-forwarding", "ip_forwarding", true}}
+	fields := []flagField{
+		{flag: "address", field: "addresses"},
+		{flag: "mac", field: "mac", isClearable: true},
+		{flag: "tag", field: "tags", isClearable: true},
+		{flag: "ip-forwarding", field: "ip_forwarding", isClearable: true},
+		{flag: "max-bits-per-second", field: "max_bits_per_second", isClearable: true},
+		{flag: "max-packets-per-second", field: "max_packets_per_second", isClearable: true},
+	}
 	w, update := &writer{}, &fathomv1.UpdatePort{}
 	command := portKind.newWriteCommand(w, "update", "Replace the given fields of a port", func(name string) (_ *fathomv1.Operation, err error) {
 		update.Name = name
@@ -63,6 +78,7 @@ func newPortUpdateCommand() *cobra.Command {
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}, err
 	})
 	w.addPortFlags(&update.Addresses, &update.Tags, &update.Mac, &update.IpForwarding)
+	w.addRateLimitFlags(&update.MaxBitsPerSecond, &update.MaxPacketsPerSecond)
 	w.addClearFlag(command, fields)
 	return command
 }

@@ -20,7 +20,7 @@ const inlineTagCount = 4
 type TagID uint16
 
 // portRecord is 80 bytes without pointers. It holds one address of each family
-// and inlineTagCount tags; a port with more also has a portOverflow.
+// and inlineTagCount tags; a port with more, or with a rate limit, also has a portOverflow.
 type portRecord struct {
 	id, tenantID, hostID uint64
 	generation           uint32
@@ -35,10 +35,16 @@ type portRecord struct {
 	boundVersion         uint64
 }
 
-// portOverflow holds all addresses, in 16-byte form, and all tags of a port.
+// portOverflow holds all addresses, in 16-byte form, all tags and the rate limits of a port.
 type portOverflow struct {
 	addresses [MaxAddressesPerPort][16]byte
 	tags      [MaxTagsPerPort]TagID
+	limits    RateLimits
+}
+
+// RateLimits bound what a port sends. A value of 0 is no limit.
+type RateLimits struct {
+	BitsPerSecond, PacketsPerSecond uint64
 }
 
 // Port is a read-only view of a port. A Port from a Shard or Tenant is valid
@@ -71,6 +77,14 @@ func (p Port) MAC() [6]byte { return p.record.mac }
 
 // IPForwarding reports whether the port may send from addresses that it does not own.
 func (p Port) IPForwarding() bool { return p.record.ipForwarding }
+
+// RateLimits returns the limits that the port's host enforces.
+func (p Port) RateLimits() RateLimits {
+	if p.overflow == nil {
+		return RateLimits{}
+	}
+	return p.overflow.limits
+}
 
 // Tags returns the port's tags. The caller must not modify the slice.
 func (p Port) Tags() []TagID {
@@ -133,8 +147,13 @@ func (p Port) Encode() *statev1.Port {
 // encodeInto overwrites message, except TenantId, and reuses its slices.
 func (p Port) encodeInto(message *statev1.Port) {
 	record := p.record
-	message.Id, message.HostId, message.Generation = record.id, record.hostID, record.generation
-	message.BoundVersion, message.IpForwarding = record.boundVersion, record.ipForwarding
+	message.Id = record.id
+	message.HostId = record.hostID
+	message.Generation = record.generation
+	message.BoundVersion = record.boundVersion
+	message.IpForwarding = record.ipForwarding
+	message.MaxBitsPerSecond = p.RateLimits().BitsPerSecond
+	message.MaxPacketsPerSecond = p.RateLimits().PacketsPerSecond
 	message.Mac = append(message.Mac[:0], record.mac[:]...)
 	var buffer [MaxAddressesPerPort]netip.Addr
 	SetPortAddresses(message, p.AppendAddresses(buffer[:0]))
@@ -177,7 +196,8 @@ func decodePort(tenantID uint64, message *statev1.Port, record *portRecord, over
 		overflow.tags[i] = TagID(tag)
 	}
 	copy(record.tags[:], overflow.tags[:])
-	if ipv4Count <= 1 && ipv6Count <= 1 && len(message.TagIds) <= inlineTagCount {
+	overflow.limits = RateLimits{BitsPerSecond: message.MaxBitsPerSecond, PacketsPerSecond: message.MaxPacketsPerSecond}
+	if ipv4Count <= 1 && ipv6Count <= 1 && len(message.TagIds) <= inlineTagCount && overflow.limits == (RateLimits{}) {
 		return false, nil
 	}
 	for i := range ipv4Count {

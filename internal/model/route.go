@@ -14,11 +14,15 @@ type Route struct {
 	// NextHopPortID is 0 for a subnet and for a route that drops. The port may have been deleted.
 	NextHopPortID uint64
 	Subnet        bool
+	// DNS is immutable. It is nil for a route, and for a subnet without DNS settings.
+	DNS *statev1.DnsSettings
 }
 
 // Encode returns the message that recreates the entry.
 func (r Route) Encode() *statev1.Route {
-	return &statev1.Route{Id: r.ID, Prefix: EncodePrefix(r.Prefix), NextHopPortId: r.NextHopPortID, Subnet: r.Subnet}
+	return &statev1.Route{
+		Id: r.ID, Prefix: EncodePrefix(r.Prefix), NextHopPortId: r.NextHopPortID, Subnet: r.Subnet, Dns: r.DNS,
+	}
 }
 
 type routeKey struct {
@@ -51,12 +55,14 @@ const subnetMarker = ^uint64(0)
 type routeRecord struct {
 	key               routeKey
 	id, nextHopPortID uint64
+	dns               *statev1.DnsSettings
 }
 
 func (r *routeRecord) toRoute() Route {
 	route := Route{ID: r.id, Prefix: netip.PrefixFrom(r.key.address.toAddress(r.key.isIPv6), int(r.key.length))}
 	if r.nextHopPortID == subnetMarker {
 		route.Subnet = true
+		route.DNS = r.dns
 	} else {
 		route.NextHopPortID = r.nextHopPortID
 	}
@@ -110,7 +116,12 @@ func (t routeTable) findLongestMatch(address netip.Addr) *routeRecord {
 }
 
 func (t *routeTable) put(prefix netip.Prefix, message *statev1.Route) {
-	record := routeRecord{makeRouteKey(prefix.Addr(), prefix.Bits()), message.Id, message.NextHopPortId}
+	record := routeRecord{
+		key:           makeRouteKey(prefix.Addr(), prefix.Bits()),
+		id:            message.Id,
+		nextHopPortID: message.NextHopPortId,
+		dns:           message.Dns.CloneVT(),
+	}
 	if message.Subnet {
 		record.nextHopPortID = subnetMarker
 	}

@@ -43,7 +43,7 @@ func decodeAll[Message, Value any](field string, messages []Message, decode func
 func (m *Machine) decodeUpdate(update *sessionv1.Update) (decoded decodedUpdate, err error) {
 	var errs [7]error
 	errs[0] = m.validateVersions(update)
-	decoded.ports, errs[1] = decodeAll("ports", update.Ports, decodePort)
+	decoded.ports, errs[1] = decodeAll("ports", update.Ports, DecodePort)
 	decoded.newHosts, errs[2] = decodeAll("departures", update.Departures, decodeNewHost)
 	decoded.rules, errs[3] = decodeAll("rules", update.Rules, decodeRule)
 	decoded.removedRules, errs[4] = decodeAll("removed_rules", update.RemovedRules, decodeFlowKey)
@@ -81,39 +81,6 @@ func isTenantListed(update *sessionv1.Update, tenantID uint64) bool {
 		}
 	}
 	return false
-}
-
-func decodePort(message *sessionv1.Port) (*Port, error) {
-	// A port with one address is one allocation, which a packet reads without further cache misses.
-	storage := new(struct {
-		port            Port
-		address, router [1]netip.Addr
-		subnet          [1]netip.Prefix
-	})
-	decoded := &storage.port
-	*decoded = Port{
-		ID: message.GetPortId(), TenantID: message.GetTenantId(), Generation: message.GetGeneration(),
-		BoundVersion: message.GetBoundVersion(), IPForwarding: message.GetIpForwarding(),
-		Addresses: storage.address[:0], Subnets: storage.subnet[:0], Routers: storage.router[:0],
-	}
-	if len(message.GetMac()) != len(decoded.MAC) {
-		return nil, fmt.Errorf("mac %x: expected %d bytes", message.GetMac(), len(decoded.MAC))
-	}
-	decoded.MAC = [6]byte(message.Mac)
-	for _, address := range message.Addresses {
-		prefix, err := netipcodec.DecodePrefix(address.GetPrefix())
-		if err != nil {
-			return nil, err
-		}
-		router, isValid := netip.AddrFromSlice(address.Router)
-		if !isValid || router.Is4() != prefix.Addr().Is4() {
-			return nil, fmt.Errorf("router %x: expected an address of the family of %s", address.Router, prefix)
-		}
-		decoded.Addresses = append(decoded.Addresses, prefix.Addr())
-		decoded.Subnets = append(decoded.Subnets, prefix.Masked())
-		decoded.Routers = append(decoded.Routers, router)
-	}
-	return decoded, nil
 }
 
 func decodeNewHost(message *sessionv1.Departure) (netip.AddrPort, error) {

@@ -28,10 +28,8 @@ type SavedState struct {
 
 // Saver encodes saved state into buffers that it reuses. One Saver can serve any number of Machines in turn.
 type Saver struct {
-	update    sessionv1.Update
-	port      sessionv1.Port
-	addresses []*sessionv1.PortAddress
-	state     SavedState
+	update sessionv1.Update
+	state  SavedState
 }
 
 // NeedsSave returns true if the state has changed since the last BeginSave.
@@ -52,7 +50,7 @@ func (m *Machine) BeginSave(saver *Saver) SavedState {
 	saver.state.Versions = appendUpdate(append(saver.state.Versions[:0], savedFormatVersion), &saver.update)
 	changed := SavedState{Versions: saver.state.Versions}
 	if m.hasUnsavedSlice {
-		saver.state.Slice = m.appendSlice(saver.state.Slice[:0], saver)
+		saver.state.Slice = m.appendSlice(saver.state.Slice[:0])
 		changed.Slice = saver.state.Slice
 	}
 	m.hasUnsavedVersions, m.hasUnsavedSlice = false, false
@@ -69,33 +67,16 @@ func (m *Machine) FinishSave() {
 }
 
 // appendSlice appends the Slice record. It is encoded in parts, because concatenated messages decode as one.
-func (m *Machine) appendSlice(record []byte, saver *Saver) []byte {
+func (m *Machine) appendSlice(record []byte) []byte {
 	record = appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{PacketKeys: m.packetKeys, Frontends: m.frontends, Gateways: m.gatewayPool})
 	for _, entry := range m.ports.Entries() {
-		record = appendUpdate(record, &sessionv1.Update{Ports: []*sessionv1.Port{saver.encodePort(entry.Value.Port)}})
+		record = appendUpdate(record, &sessionv1.Update{Ports: []*sessionv1.Port{entry.Value.Message}})
 	}
 	for binding, ended := range m.tombstones.All() {
 		departure := sessionv1.Departure{PortId: binding.PortID, Generation: uint32(binding.Generation), Version: ended.version}
 		record = appendUpdate(record, &sessionv1.Update{Departures: []*sessionv1.Departure{&departure}})
 	}
 	return record
-}
-
-// encodePort is the inverse of decodePort. The result is valid until the next call.
-func (s *Saver) encodePort(p *Port) *sessionv1.Port {
-	for index, address := range p.Addresses {
-		if index == len(s.addresses) {
-			s.addresses = append(s.addresses, new(sessionv1.PortAddress))
-		}
-		encoded := s.addresses[index] // AppendBinary never fails for netip values.
-		encoded.Prefix, _ = netip.PrefixFrom(address, p.Subnets[index].Bits()).AppendBinary(encoded.Prefix[:0])
-		encoded.Router, _ = p.Routers[index].AppendBinary(encoded.Router[:0])
-	}
-	s.port = sessionv1.Port{
-		TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation, BoundVersion: p.BoundVersion,
-		Mac: p.MAC[:], Addresses: s.addresses[:len(p.Addresses)], IpForwarding: p.IPForwarding,
-	}
-	return &s.port
 }
 
 func appendUpdate(record []byte, update *sessionv1.Update) []byte {

@@ -35,11 +35,11 @@ func (m *Machine) sendPacket(now Time, p *port, data []byte, output Output) pack
 		return packet.DropMalformed
 	case info.Destination.IsMulticast() || info.Destination == limitedBroadcast:
 		return packet.DropUnsupported
-	case !p.IPForwarding && !slices.Contains(p.Addresses, info.Source):
+	case !slices.Contains(p.Addresses, info.Source) && !p.Message.IpForwarding:
 		return packet.DropSpoofedSource
 	case m.keyRing == nil:
 		return packet.DropNotReady
-	case info.Length > geneve.TenantMTU && info.DontFragment:
+	case info.Length > p.MTU && info.DontFragment:
 		sendPacketTooBig(p, data, &info, output)
 		return packet.DropTooBig
 	}
@@ -77,18 +77,18 @@ func sendPacketTooBig(p *port, data []byte, info *packet.Info, output Output) {
 	if index := slices.Index(p.Addresses, info.Source); index >= 0 {
 		source = p.Routers[index]
 	}
-	output.DeliverPacket(p.ID, Delivery{packet.AppendPacketTooBig(nil, source, data, info, geneve.TenantMTU), PathLocal})
+	output.DeliverPacket(p.ID, Delivery{packet.AppendPacketTooBig(nil, source, data, info, p.MTU), PathLocal})
 }
 
 // fragmentAndTransmit transmits data, as IPv4 fragments if it exceeds the MTU.
 func (m *Machine) fragmentAndTransmit(now Time, p *port, data []byte, info *packet.Info, traffic policy.Traffic, output Output) packet.DropReason {
-	if len(data) <= geneve.TenantMTU {
+	if len(data) <= p.MTU {
 		return m.transmit(now, p, data, info, traffic, output)
 	}
-	var buffer [geneve.TenantMTU]byte
+	var buffer [geneve.MaxTenantMTU]byte
 	for offset := 0; ; {
 		var fragment []byte
-		fragment, offset = packet.AppendIPv4Fragment(buffer[:0], data, info, offset, geneve.TenantMTU)
+		fragment, offset = packet.AppendIPv4Fragment(buffer[:0], data, info, offset, p.MTU)
 		if reason := m.transmit(now, p, fragment, info, traffic, output); reason != packet.DropNone || offset == 0 {
 			return reason
 		}

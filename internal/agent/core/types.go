@@ -20,21 +20,6 @@ const (
 // String returns "gateway", "direct" or "local".
 func (p Path) String() string { return [...]string{"gateway", "direct", "local"}[p] }
 
-// Port is a port that is bound to the host. Its slices are immutable.
-type Port struct {
-	ID           uint64       `json:"id"`
-	TenantID     uint64       `json:"tenant_id"`
-	Generation   uint32       `json:"generation"`
-	BoundVersion uint64       `json:"bound_version"` // tenant version that created this binding
-	Addresses    []netip.Addr `json:"addresses"`
-	// Subnets holds the subnet prefix of each element of Addresses.
-	Subnets []netip.Prefix `json:"subnets"`
-	// Routers holds the router address of each element of Subnets.
-	Routers      []netip.Addr `json:"routers"`
-	MAC          [6]byte      `json:"mac"`
-	IPForwarding bool         `json:"ip_forwarding"`
-}
-
 // TenantVersion is a host's applied version of one tenant.
 type TenantVersion struct {
 	TenantID uint64 `json:"tenant_id"`

@@ -197,13 +197,6 @@ func (m *Machine) applyPort(now Time, description *Port, output Output) {
 	}
 }
 
-// Equal returns true if p and other describe the same binding with the same settings.
-func (p *Port) Equal(other *Port) bool {
-	return p == other || p.ID == other.ID && p.Generation == other.Generation &&
-		p.BoundVersion == other.BoundVersion && p.MAC == other.MAC && p.IPForwarding == other.IPForwarding &&
-		slices.Equal(p.Addresses, other.Addresses) && slices.Equal(p.Subnets, other.Subnets)
-}
-
 func (m *Machine) removePort(now Time, p *port, output Output) {
 	for _, rule := range slices.Collect(p.rules.all()) {
 		m.removeRule(now, p, rule, output)

@@ -4,12 +4,50 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
 )
+
+// The ranges of a port's rate limits, apart from 0.
+const (
+	minBitRateLimit    = 8_000
+	maxBitRateLimit    = 1_000_000_000_000
+	maxPacketRateLimit = 1_000_000_000
+)
+
+// setsRateLimit reports whether operation sets or removes a rate limit of a port.
+func setsRateLimit(operation *fathomv1.Operation) bool {
+	if create := operation.GetCreatePort(); create != nil {
+		return create.MaxBitsPerSecond != 0 || create.MaxPacketsPerSecond != 0
+	}
+	update := operation.GetUpdatePort()
+	return update.GetMaxBitsPerSecond() != 0 || update.GetMaxPacketsPerSecond() != 0 ||
+		slices.ContainsFunc(update.GetUpdateFields(), func(field string) bool {
+			name := normalizeKeyword(field)
+			return name == "max_bits_per_second" || name == "max_packets_per_second"
+		})
+}
+
+func setBitRateLimit(port *statev1.Port, value uint64) error {
+	if value != 0 && (value < minBitRateLimit || value > maxBitRateLimit) {
+		return newInvalidError("max_bits_per_second", value, "must be %d to %d, or 0 for no limit",
+			minBitRateLimit, maxBitRateLimit)
+	}
+	port.MaxBitsPerSecond = value
+	return nil
+}
+
+func setPacketRateLimit(port *statev1.Port, value uint64) error {
+	if value > maxPacketRateLimit {
+		return newInvalidError("max_packets_per_second", value, "must be 1 to %d, or 0 for no limit", maxPacketRateLimit)
+	}
+	port.MaxPacketsPerSecond = value
+	return nil
+}
 
 func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, error) {
 	entry, err := w.registerResource(kindPort, operation.GetName(), w.tenant.PortCount(), w.Quota(w.tenant.ID()).MaxPorts)
@@ -21,6 +59,12 @@ func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, erro
 	}
 	port := &statev1.Port{Id: entry.id, IpForwarding: operation.IpForwarding}
 	if err := setMAC(port, operation.Mac); err != nil {
+		return nil, err
+	}
+	if err := setBitRateLimit(port, operation.MaxBitsPerSecond); err != nil {
+		return nil, err
+	}
+	if err := setPacketRateLimit(port, operation.MaxPacketsPerSecond); err != nil {
 		return nil, err
 	}
 	if operation.Host != "" {
@@ -133,6 +177,12 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 		{"mac", operation.Mac != "", func() error { return setMAC(port, operation.Mac) }},
 		{"tags", len(operation.Tags) > 0, func() error { return w.replacePortTags(port, operation.Tags) }},
 		{"ip_forwarding", operation.IpForwarding, assignField(&port.IpForwarding, operation.IpForwarding)},
+		{"max_bits_per_second", operation.MaxBitsPerSecond != 0, func() error {
+			return setBitRateLimit(port, operation.MaxBitsPerSecond)
+		}},
+		{"max_packets_per_second", operation.MaxPacketsPerSecond != 0, func() error {
+			return setPacketRateLimit(port, operation.MaxPacketsPerSecond)
+		}},
 	})
 	if err != nil {
 		return nil, err
@@ -200,5 +250,6 @@ func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port 
 		Addresses: formatList(port.AppendAddresses(addresses[:0]), netip.Addr.String), Mac: net.HardwareAddr(mac[:]).String(),
 		Tags: s.formatTags(port.TenantID(), listPortTags(port)), IpForwarding: port.IPForwarding(),
 		HostId: port.HostID(), Generation: port.Generation(), BoundVersion: port.BoundVersion(),
+		MaxBitsPerSecond: port.RateLimits().BitsPerSecond, MaxPacketsPerSecond: port.RateLimits().PacketsPerSecond,
 	}
 }

@@ -65,7 +65,11 @@ func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.S
 	if err != nil {
 		return nil, err
 	}
-	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true})
+	dns, err := parseDNSSettings(prefix, subnet.DnsServers, subnet.SearchDomain)
+	if err != nil {
+		return nil, err
+	}
+	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: dns})
 	w.countSubnets(1)
 	return w.describeSubnet(entry), nil
 }
@@ -75,8 +79,13 @@ func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet
 	if err != nil {
 		return nil, err
 	}
-	err = replaceFields(nil, []updatableField{
+	subnet, _ := w.tenant.Route(entry.id)
+	servers := formatDNSServers(subnet.DNS)
+	searchDomain := subnet.DNS.GetSearchDomain()
+	err = replaceFields(operation.UpdateFields, []updatableField{
 		{"prefix", operation.Prefix != "", func() error { return w.replaceSubnetPrefix(entry, operation.Prefix) }},
+		{"dns_servers", len(operation.DnsServers) > 0, assignField(&servers, operation.DnsServers)},
+		{"search_domain", operation.SearchDomain != "", assignField(&searchDomain, operation.SearchDomain)},
 		{"new_name", operation.NewName != "", func() (err error) {
 			w.removeName(entry)
 			if entry.name, err = w.names.checkUnused(entry.scope, "new_name", operation.NewName); err == nil {
@@ -88,7 +97,21 @@ func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet
 	if err != nil {
 		return nil, err
 	}
+	if err := w.replaceDNSSettings(entry, servers, searchDomain); err != nil {
+		return nil, err
+	}
 	return w.describeSubnet(entry), nil
+}
+
+// replaceDNSSettings also validates unchanged settings, because the subnet's address family may have changed.
+func (w *write) replaceDNSSettings(entry nameEntry, servers []string, searchDomain string) error {
+	subnet, _ := w.tenant.Route(entry.id)
+	dns, err := parseDNSSettings(subnet.Prefix, servers, searchDomain)
+	if err == nil && !dns.EqualVT(subnet.DNS) {
+		subnet.DNS = dns
+		w.transaction.PutRoute(subnet)
+	}
+	return err
 }
 
 func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
@@ -103,7 +126,7 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 		return newError(FailedPrecondition, "prefix", prefix,
 			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name, previous.Prefix)
 	}
-	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true})
+	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS})
 	return nil
 }
 
@@ -128,5 +151,6 @@ func (s *Shard) describeSubnet(entry nameEntry) *fathomv1.Subnet {
 	return &fathomv1.Subnet{
 		Id: entry.id, Name: entry.name, Prefix: subnet.Prefix.String(),
 		RouterAddress: model.RouterAddress(subnet.Prefix).String(), UsedAddressCount: uint32(s.addressCounts[entry.id]),
+		DnsServers: formatDNSServers(subnet.DNS), SearchDomain: subnet.DNS.GetSearchDomain(),
 	}
 }

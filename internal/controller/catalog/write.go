@@ -103,7 +103,7 @@ func CheckOperationList(operations []*fathomv1.Operation) error {
 // it creates or deletes a tenant, sets a quota, or binds a port.
 func RequiresOperator(operation *fathomv1.Operation) bool {
 	return operation.GetCreateTenant() != nil || operation.GetUpdateTenant() != nil || operation.GetDeleteTenant() != nil ||
-		operation.GetMovePort() != nil || operation.GetCreatePort().GetHost() != ""
+		operation.GetMovePort() != nil || operation.GetCreatePort().GetHost() != "" || setsRateLimit(operation)
 }
 
 func (s *Shard) beginWrite(request Request) (*write, error) {

@@ -48,7 +48,7 @@ func (f *Frontend) markWholeSlice(session *Session) {
 func (f *Frontend) markPortChange(delta *model.Delta, change model.PortDelta) {
 	before, after := change.Before, change.After
 	if !change.BindingChanged() {
-		if change.AddressesChanged() || before.IPForwarding() != after.IPForwarding() || before.MAC() != after.MAC() {
+		if f.sessions[after.HostID()] != nil && !f.encodePort(before).EqualVT(f.encodePort(after)) {
 			f.markPortOnItsHost(after, 0)
 		}
 		return
@@ -110,14 +110,17 @@ func (f *Frontend) encodePort(port model.Port) *sessionv1.Port {
 	mac := port.MAC()
 	message := &sessionv1.Port{
 		TenantId: port.TenantID(), PortId: port.ID(), Generation: port.Generation(), BoundVersion: port.BoundVersion(),
-		Mac: mac[:], IpForwarding: port.IPForwarding(),
+		Mac: mac[:], IpForwarding: port.IPForwarding(), UnderlayMtu: f.state.Registry.PacketKeys().UnderlayMtu,
+		MaxBitsPerSecond: port.RateLimits().BitsPerSecond, MaxPacketsPerSecond: port.RateLimits().PacketsPerSecond,
 	}
 	tenant := f.state.GetTenant(port.TenantID())
 	for _, address := range port.AppendAddresses(make([]netip.Addr, 0, model.MaxAddressesPerPort)) {
-		subnet, _ := tenant.SubnetOf(address)
+		subnet, _ := tenant.MatchRoute(address) // No route lies inside a subnet.
 		message.Addresses = append(message.Addresses, &sessionv1.PortAddress{
-			Prefix: netipcodec.Encode(netip.PrefixFrom(address, subnet.Bits())),
-			Router: netipcodec.Encode(model.RouterAddress(subnet)),
+			Prefix:       netipcodec.Encode(netip.PrefixFrom(address, subnet.Prefix.Bits())),
+			Router:       netipcodec.Encode(model.RouterAddress(subnet.Prefix)),
+			DnsServers:   subnet.DNS.GetServers(),
+			SearchDomain: subnet.DNS.GetSearchDomain(),
 		})
 	}
 	return message

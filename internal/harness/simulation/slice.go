@@ -26,5 +26,5 @@ func (v *tenantVersion) describesPort(hostID uint64, held *core.Port) bool {
 			return false
 		}
 	}
-	return port.IpForwarding == held.IPForwarding && slices.Equal(port.addresses, held.Addresses)
+	return port.IpForwarding == held.Message.IpForwarding && slices.Equal(port.addresses, held.Addresses)
 }

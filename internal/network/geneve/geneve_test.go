@@ -62,8 +62,8 @@ func TestOpenRefusesEveryChangedBitAndLength(t *testing.T) {
 		requireTamperingFails(t, ring, sealPayload(ring, sampleHeader, make([]byte, length-HeaderLength)))
 	}
 	var codec Codec
-	require.Equal(t, packet.DropNone, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, TenantMTU))))
-	require.Equal(t, packet.DropMalformed, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, TenantMTU+1))))
+	require.Equal(t, packet.DropNone, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, MaxTenantMTU))))
+	require.Equal(t, packet.DropMalformed, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, MaxTenantMTU+1))))
 }
 
 func requireTamperingFails(t *testing.T, ring *KeyRing, datagram []byte) {

@@ -11,11 +11,6 @@ import (
 const (
 	// HeaderLength is the length of the Geneve header with its option. The payload follows.
 	HeaderLength = 112
-	// TenantMTU is the length of the longest tenant IP packet, on every path. With the outer IPv6,
-	// UDP and Geneve headers it fills an underlay MTU of 1500.
-	TenantMTU = 1500 - 40 - 8 - HeaderLength
-	// MaxDatagramLength is the length of the longest UDP payload, of data and of control messages.
-	MaxDatagramLength = HeaderLength + TenantMTU
 	// MaxHopCount is how many times a packet may be sent again after its source host sent it.
 	MaxHopCount = 16
 )

@@ -1,0 +1,75 @@
+package core
+
+import (
+	"fmt"
+	"net/netip"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/netipcodec"
+)
+
+// Port is a port that is bound to the host. It is immutable.
+type Port struct {
+	// Message is the port as the frontend sent it. It alone is compared and saved; the other fields are derived from it.
+	Message *sessionv1.Port
+
+	ID         uint64
+	TenantID   uint64
+	Generation uint32
+	// BoundVersion is the tenant version that created this binding.
+	BoundVersion uint64
+	Addresses    []netip.Addr
+	// Subnets holds the subnet prefix of each element of Addresses.
+	Subnets []netip.Prefix
+	// Routers holds the router address of each element of Subnets.
+	Routers []netip.Addr
+	MAC     [6]byte
+	// MTU is the length of the longest IP packet that the port sends unfragmented.
+	MTU int
+}
+
+// Equal returns true if p and other describe the same binding with the same settings.
+func (p *Port) Equal(other *Port) bool { return p.Message.EqualVT(other.Message) }
+
+// DecodePort validates message and retains it.
+func DecodePort(message *sessionv1.Port) (*Port, error) {
+	// A port with one address is one allocation, which a packet reads without further cache misses.
+	storage := new(struct {
+		port            Port
+		address, router [1]netip.Addr
+		subnet          [1]netip.Prefix
+	})
+	decoded := &storage.port
+	if len(message.GetMac()) != len(decoded.MAC) {
+		return nil, fmt.Errorf("mac %x: expected %d bytes", message.GetMac(), len(decoded.MAC))
+	}
+	mtu, err := geneve.ComputeTenantMTU(int(message.UnderlayMtu))
+	if err != nil {
+		return nil, err
+	}
+	*decoded = Port{
+		Message: message, ID: message.PortId, TenantID: message.TenantId, Generation: message.Generation,
+		BoundVersion: message.BoundVersion, MAC: [6]byte(message.Mac), MTU: mtu,
+		Addresses: storage.address[:0], Subnets: storage.subnet[:0], Routers: storage.router[:0],
+	}
+	for _, address := range message.Addresses {
+		prefix, err := netipcodec.DecodePrefix(address.GetPrefix())
+		if err != nil {
+			return nil, err
+		}
+		router, isValid := netip.AddrFromSlice(address.Router)
+		if !isValid || router.Is4() != prefix.Addr().Is4() {
+			return nil, fmt.Errorf("router %x: expected an address of the family of %s", address.Router, prefix)
+		}
+		for _, server := range address.DnsServers {
+			if len(server) != len(address.Router) {
+				return nil, fmt.Errorf("dns_servers %x: expected an address of the family of %s", server, prefix)
+			}
+		}
+		decoded.Addresses = append(decoded.Addresses, prefix.Addr())
+		decoded.Subnets = append(decoded.Subnets, prefix.Masked())
+		decoded.Routers = append(decoded.Routers, router)
+	}
+	return decoded, nil
+}
