@@ -16,7 +16,7 @@ func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) (byteCoun
 	retryContext, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	var stream *connect.ServerStreamForClient[fathomv1.BackupResponse]
-	failure := c.runAttempts(retryContext, "", func() *WriteError {
+	failure := c.runAttempts(retryContext, "", "", func() *WriteError {
 		if stream, err = c.Backup(ctx, &fathomv1.BackupRequest{}); err != nil {
 			return classifyError(err)
 		}

@@ -37,7 +37,7 @@ type Client struct {
 	timeout   time.Duration
 	transport *transport
 	router    *writeRouter
-	throttle  retryThrottle
+	throttle  *retryThrottle
 }
 
 // Open returns a client for the configuration file at path, or at $FATHOM_CONFIG if path is empty.
@@ -60,6 +60,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{
 		config:    config,
+		throttle:  newRetryThrottle(),
 		timeout:   cmp.Or(config.Timeout, DefaultTimeout),
 		transport: newTransport(config.Endpoints, config.Token, trust.NewAPIClientConfig(), cmp.Or(config.FailoverTimeout, DefaultFailoverTimeout)),
 	}
@@ -95,15 +96,15 @@ func (c *Client) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fa
 		request.RequestId = NewRequestID()
 	}
 	size := request.SizeVT()
-	if cause := checkRequestSize(request, size); cause != nil {
-		return nil, &WriteError{RequestID: request.GetRequestId(), Outcome: fathomv1.Outcome_OUTCOME_REFUSED, Cause: connect.NewError(connect.CodeInvalidArgument, cause)}
+	if size > maxStreamedSize || len(request.GetOperations()) > maxStreamedOperationCount {
+		return c.writeUnary(ctx, request)
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
 
 	var response *fathomv1.WriteResponse
 	var failedStream *writeStream
-	failure := c.runAttempts(ctx, request.GetRequestId(), func() *WriteError {
+	failure := c.runAttempts(ctx, request.GetTenant(), request.GetRequestId(), func() *WriteError {
 		stream, failure := c.router.selectStream(ctx, request.GetTenant(), failedStream)
 		if failure != nil {
 			return failure
@@ -120,18 +121,15 @@ func (c *Client) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fa
 	return response, nil
 }
 
-// checkRequestSize refuses a request of size encoded bytes for which a controller would end the shared stream.
-func checkRequestSize(request *fathomv1.WriteRequest, size int) error {
-	if size <= maxBatchSize {
-		return nil
+// writeUnary gives a large write its own call, so that the writes of other tenants do not wait behind it on a stream.
+func (c *Client) writeUnary(ctx context.Context, request *fathomv1.WriteRequest) (*fathomv1.WriteResponse, error) {
+	if size := request.SizeVT(); size > apicodec.MaxMessageSize {
+		cause := fmt.Errorf("request of %d bytes: the limit is %d", size, apicodec.MaxMessageSize)
+		return nil, &WriteError{
+			RequestID: request.GetRequestId(),
+			Outcome:   fathomv1.Outcome_OUTCOME_REFUSED,
+			Cause:     connect.NewError(connect.CodeInvalidArgument, cause),
+		}
 	}
-	if size > maxRequestSize {
-		return fmt.Errorf("request of %d bytes: the limit is %d", size, maxRequestSize)
-	}
-	message := &fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Sequence: 1, Request: request}}}
-	data, err := message.MarshalVT()
-	if err != nil {
-		return err
-	}
-	return apicodec.Limited{Codec: apicodec.Binary{}}.CheckDecodedSize(data, message.ProtoReflect().Descriptor())
+	return c.NetworkServiceClient.Write(ctx, request)
 }

@@ -91,14 +91,10 @@ func TestOverloadIsReturnedAfterFewAttempts(t *testing.T) {
 func TestRefusalIsNotRetriedWhileManyCallsAreRefused(t *testing.T) {
 	runForBothCalls(t, func(t *testing.T, write writeFunc) {
 		c := startFakeCluster(t, overloadedAnswer)
-		// A future time keeps the bucket from leaking during the test.
-		futureTime := time.Now().Add(time.Hour)
-		for range toleratedRefusalBurst {
-			require.True(t, c.client.throttle.recordRefusal(futureTime))
-		}
+		c.client.throttle.getLimiter("").SetBurst(0)
 		requireSentinels(t, write(t.Context(), c.client), ErrNotSaved)
 		require.Len(t, c.listRequestIDs(), 1)
-		require.True(t, c.client.throttle.recordRefusal(futureTime.Add(time.Second)))
+		require.True(t, c.client.throttle.getLimiter("other").Allow())
 	})
 }
 
@@ -106,7 +102,7 @@ func TestRefusalIsNotRetriedNearTheDeadline(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), minAttemptDuration)
 	defer cancel()
 	attemptCount := 0
-	failure := new(Client).runAttempts(ctx, "request", func() *WriteError {
+	failure := new(Client).runAttempts(ctx, "acme", "request", func() *WriteError {
 		attemptCount++
 		return &WriteError{Outcome: overloadedAnswer.outcome, Cause: connect.NewError(overloadedAnswer.code, nil)}
 	})
@@ -194,13 +190,21 @@ func TestCallsShareTheTimeoutOfASilentController(t *testing.T) {
 	callers.Wait()
 }
 
-func TestBlockedStreamRefusesNewWrites(t *testing.T) {
+func TestBlockedStreamRefusesOnlyTheTenantWithABacklog(t *testing.T) {
 	stream := newWriteStream()
-	stream.queue = []*pendingWrite{{queueTime: time.Now().Add(-2 * maxSendDelay)}}
+	stream.queue.Push("", 1, &pendingWrite{queueTime: time.Now().Add(-2 * maxSendDelay)})
 	_, failure := stream.write(t.Context(), &fathomv1.WriteRequest{}, 0)
 	requireSentinels(t, failure, ErrNotSaved)
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(failure))
-	require.Len(t, stream.queue, 1)
+	require.Equal(t, 1, stream.queue.Len())
+
+	go func() {
+		<-stream.hasQueuedWrites
+		sequence := stream.takeBatch()[0].GetSequence()
+		stream.completeWrites([]*fathomv1.StreamedResult{{Sequence: sequence, Response: &fathomv1.WriteResponse{}}})
+	}()
+	_, failure = stream.write(t.Context(), &fathomv1.WriteRequest{Tenant: "other"}, 1)
+	require.Nil(t, failure)
 }
 
 func TestRouterPrefersTheLeader(t *testing.T) {
@@ -213,8 +217,48 @@ func TestRouterPrefersTheLeader(t *testing.T) {
 	router.mergeLeaderAddresses(addresses)
 	router.mergeLeaderAddresses(make([]string, 9))
 
-	require.Same(t, leader, router.findStream(" acme ", nil))
-	require.Same(t, follower, router.findStream("acme", leader))
+	require.Same(t, leader, router.findStream(router.getLeaderAddress(" acme "), nil))
+	require.Same(t, follower, router.findStream("leader", leader))
 	delete(router.streams, "follower")
-	require.Same(t, leader, router.findStream("acme", leader))
+	require.Same(t, leader, router.findStream("leader", leader))
+}
+
+func TestGoroutinesMayShareAUnaryRequest(t *testing.T) {
+	const callCount = 50
+	c := startFakeCluster(t, savedAnswer)
+	request := &fathomv1.WriteRequest{}
+	var callers sync.WaitGroup
+	for range callCount {
+		callers.Go(func() {
+			_, err := c.client.NetworkServiceClient.Write(t.Context(), request)
+			assert.NoError(t, err)
+		})
+	}
+	callers.Wait()
+	require.Len(t, slices.Compact(slices.Sorted(slices.Values(c.listRequestIDs()))), callCount)
+}
+
+func TestClosingStreamsAreReplacedWithoutARepeatedAttempt(t *testing.T) {
+	c := startFakeCluster(t, savedAnswer)
+	c.closesStreams.Store(true)
+	writeCount := 0
+	for ; c.finishedStreamCount.Load() < 20; writeCount++ {
+		_, err := c.client.Write(t.Context(), &fathomv1.WriteRequest{})
+		require.NoError(t, err)
+	}
+	require.Len(t, c.listRequestIDs(), writeCount)
+}
+
+func TestLeaderOutsideTheConfigurationIsUsed(t *testing.T) {
+	config := startFakeCluster(t, savedAnswer).client.Config()
+	leaderAddress := config.Endpoints[1]
+	config.Endpoints = config.Endpoints[:1]
+	c, err := New(config)
+	require.NoError(t, err)
+	defer c.Close()
+	c.router.mergeLeaderAddresses([]string{"", leaderAddress})
+	_, err = c.Write(t.Context(), &fathomv1.WriteRequest{Tenant: "acme"})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return c.router.findLeader("acme") != nil }, MaxTimeout, time.Millisecond)
+	require.Equal(t, leaderAddress, c.router.findLeader("acme").address)
 }

@@ -27,7 +27,7 @@ const (
 	// MaxTimeout keeps every automatic retry within the retention of request IDs.
 	MaxTimeout = 45 * time.Second
 	// DefaultFailoverTimeout is the default Config.FailoverTimeout.
-	DefaultFailoverTimeout = 700 * time.Millisecond
+	DefaultFailoverTimeout = 500 * time.Millisecond
 )
 
 // Config is the content of client.yaml.

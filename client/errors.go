@@ -89,6 +89,10 @@ func classifyError(err error) *WriteError {
 			return convertErrorDetail(detail)
 		}
 	}
+	if cause.Code() == connect.CodeInvalidArgument {
+		// The controller could not decode the request.
+		return &WriteError{Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED, Cause: cause}
+	}
 	return &WriteError{Outcome: fathomv1.Outcome_OUTCOME_UNKNOWN, Cause: cause}
 }
 

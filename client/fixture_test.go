@@ -44,6 +44,9 @@ type fakeCluster struct {
 	servers         []*httptest.Server
 	answers         []answer
 	connectionCount atomic.Int64
+	// closesStreams announces the end of each stream with its first result.
+	closesStreams       atomic.Bool
+	finishedStreamCount atomic.Int64
 
 	mutex      sync.Mutex
 	requestIDs []string
@@ -109,6 +112,7 @@ func (c *fakeCluster) Write(_ context.Context, request *fathomv1.WriteRequest) (
 }
 
 func (c *fakeCluster) StreamWrites(_ context.Context, stream *connect.BidiStream[fathomv1.StreamWritesRequest, fathomv1.StreamWritesResponse]) error {
+	defer c.finishedStreamCount.Add(1)
 	for response := (&fathomv1.StreamWritesResponse{LeaderAddresses: make([]string, 2)}); ; {
 		if err := stream.Send(response); err != nil {
 			return err
@@ -117,7 +121,7 @@ func (c *fakeCluster) StreamWrites(_ context.Context, stream *connect.BidiStream
 		if err != nil {
 			return err
 		}
-		response = &fathomv1.StreamWritesResponse{}
+		response = &fathomv1.StreamWritesResponse{Closing: c.closesStreams.Load()}
 		for _, write := range request.Writes {
 			result := &fathomv1.StreamedResult{Sequence: write.Sequence}
 			result.Response, result.Error = c.answerAttempt(write.Request)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"reflect"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,7 +16,7 @@ import (
 
 // MaxOverloadDelay is the total time that a call waits between attempts that are
 // refused with connect.CodeResourceExhausted. Then it returns the refusal. It does so at
-// once if many of the client's calls are being refused, or if its deadline is near.
+// once if many of the tenant's calls are being refused, or if its deadline is near.
 const MaxOverloadDelay = time.Second
 
 // minAttemptDuration must remain for a retry after a refusal, because a
@@ -37,11 +38,15 @@ func NewRequestID() string { return rand.Text() }
 // runAttempts calls attempt until it succeeds, fails permanently, or ctx ends.
 // After one attempt with an unknown outcome, only a refusal that covers all
 // attempts changes the outcome of the returned error.
-func (c *Client) runAttempts(ctx context.Context, requestID string, attempt func() *WriteError) *WriteError {
+func (c *Client) runAttempts(ctx context.Context, tenant, requestID string, attempt func() *WriteError) *WriteError {
 	isUnknown := ctx.Value(retryKey{}) != nil
 	// An election ends soon, so those retries stay frequent. An overload needs the load to fall.
-	failoverDelays := backoff.ExponentialBackOff{InitialInterval: 5 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 80 * time.Millisecond}
-	overloadDelays := backoff.ExponentialBackOff{InitialInterval: 100 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 4, MaxInterval: 2 * MaxOverloadDelay}
+	failoverDelays := backoff.ExponentialBackOff{
+		InitialInterval: 5 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 80 * time.Millisecond,
+	}
+	overloadDelays := backoff.ExponentialBackOff{
+		InitialInterval: 100 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 4, MaxInterval: 2 * MaxOverloadDelay,
+	}
 	remainingOverloadDelay := MaxOverloadDelay
 	for {
 		failure := attempt()
@@ -60,7 +65,8 @@ func (c *Client) runAttempts(ctx context.Context, requestID string, attempt func
 		if failure.Cause.Code() == connect.CodeResourceExhausted {
 			delay = min(overloadDelays.NextBackOff(), remainingOverloadDelay)
 			deadline, hasDeadline := ctx.Deadline()
-			if !c.throttle.recordRefusal(time.Now()) || delay == 0 || hasDeadline && time.Until(deadline) < delay+minAttemptDuration {
+			isDeadlineNear := hasDeadline && time.Until(deadline) < delay+minAttemptDuration
+			if delay == 0 || isDeadlineNear || !c.throttle.getLimiter(tenant).Allow() {
 				return failure
 			}
 			remainingOverloadDelay -= delay
@@ -81,7 +87,7 @@ func sleep(ctx context.Context, delay time.Duration) bool {
 	}
 }
 
-// interceptUnary sends each unary call to the controllers in turn until one answers it.
+// interceptUnary sends a unary call to its tenant's leader, and then to the controllers in turn until one answers it.
 func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
 		timeout := c.timeout
@@ -92,10 +98,19 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		defer cancel()
 
 		var response connect.AnyResponse
-		requestID, restoreRequest := fillRequestID(request.Any().(proto.Message))
-		defer restoreRequest()
-		failure := c.runAttempts(ctx, requestID, func() *WriteError {
-			target := c.transport.selectEndpoint()
+		request = addRequestID(request)
+		var tenant, requestID string
+		if message, ok := request.Any().(interface{ GetTenant() string }); ok {
+			tenant = message.GetTenant()
+		}
+		if message, ok := request.Any().(interface{ GetRequestId() string }); ok {
+			requestID = message.GetRequestId()
+		}
+		target := c.router.findLeader(tenant)
+		failure := c.runAttempts(ctx, tenant, requestID, func() *WriteError {
+			if target == nil {
+				target = c.transport.selectEndpoint()
+			}
 			var err error
 			if response, err = next(withEndpoint(ctx, target), request); err == nil {
 				return nil
@@ -103,6 +118,7 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			if !connect.IsWireError(err) && ctx.Err() == nil {
 				target.markFailed()
 			}
+			target = nil
 			return classifyError(err)
 		})
 		switch {
@@ -115,17 +131,19 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-// fillRequestID returns the request_id field of request, or "" if it has none. An empty
-// field is set until restore is called, so that a reused request is not taken for a retry.
-func fillRequestID(request proto.Message) (requestID string, restore func()) {
-	message, restore := request.ProtoReflect(), func() {}
-	field := message.Descriptor().Fields().ByName("request_id")
-	if field == nil {
-		return "", restore
+// addRequestID returns request, or a copy with a random request_id if that field is
+// empty. The caller's message stays unchanged, so it may be shared and reused.
+func addRequestID(request connect.AnyRequest) connect.AnyRequest {
+	message := request.Any().(proto.Message)
+	field := message.ProtoReflect().Descriptor().Fields().ByName("request_id")
+	if field == nil || message.ProtoReflect().Has(field) {
+		return request
 	}
-	if !message.Has(field) {
-		message.Set(field, protoreflect.ValueOfString(NewRequestID()))
-		restore = func() { message.Clear(field) }
-	}
-	return message.Get(field).String(), restore
+	message = proto.Clone(message)
+	message.ProtoReflect().Set(field, protoreflect.ValueOfString(NewRequestID()))
+	// request is a *connect.Request of a type that an interceptor cannot name.
+	copied := reflect.New(reflect.TypeOf(request).Elem())
+	copied.Elem().Set(reflect.ValueOf(request).Elem())
+	copied.Elem().FieldByName("Msg").Set(reflect.ValueOf(message))
+	return copied.Interface().(connect.AnyRequest)
 }

@@ -1,33 +1,29 @@
 package client
 
 import (
-	"sync"
-	"time"
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
 )
 
-// A client retries after connect.CodeResourceExhausted only while it gets at most
-// toleratedRefusalRate of those per second, with a burst of toleratedRefusalBurst.
+// A client retries one tenant's calls after connect.CodeResourceExhausted at most
+// maxRetryRate times per second, with a burst of maxRetryBurst.
 const (
-	toleratedRefusalRate  = 1000
-	toleratedRefusalBurst = 250
+	maxRetryRate  = 50
+	maxRetryBurst = 250
 )
 
-// retryThrottle is a leaky bucket of refusals. In an overload, retries would multiply
-// the load and delay the refusal. The zero value is ready for concurrent use.
-type retryThrottle struct {
-	mutex        sync.Mutex
-	refusalCount float64
-	updateTime   time.Time
+// retryThrottle bounds the retries that would multiply an overload. Tenants
+// share a limiter only if their hashes collide, and its memory is constant.
+type retryThrottle [64]*rate.Limiter
+
+func newRetryThrottle() *retryThrottle {
+	throttle := &retryThrottle{}
+	for index := range throttle {
+		throttle[index] = rate.NewLimiter(maxRetryRate, maxRetryBurst)
+	}
+	return throttle
 }
 
-// recordRefusal counts a refusal at now, and reports whether the call may retry.
-func (t *retryThrottle) recordRefusal(now time.Time) (mayRetry bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if now.After(t.updateTime) {
-		t.refusalCount, t.updateTime = max(0, t.refusalCount-now.Sub(t.updateTime).Seconds()*toleratedRefusalRate), now
-	}
-	// The upper bound lets retries resume within a second after an overload.
-	t.refusalCount = min(t.refusalCount+1, toleratedRefusalRate)
-	return t.refusalCount <= toleratedRefusalBurst
+func (t *retryThrottle) getLimiter(tenant string) *rate.Limiter {
+	return t[xxhash.Sum64String(tenant)%uint64(len(t))]
 }

@@ -86,12 +86,13 @@ func newTransport(addresses []string, token string, tlsConfig *tls.Config, failo
 			MaxConnsPerHost:    1,
 			ForceAttemptHTTP2:  true,
 			DisableCompression: true,
-			IdleConnTimeout:    30 * time.Second,
+			// Controllers close a connection that is idle for 15 s.
+			IdleConnTimeout: 10 * time.Second,
 			HTTP2: &http.HTTP2Config{
 				SendPingTimeout:  failoverTimeout / 4,
 				PingTimeout:      failoverTimeout * 3 / 4,
 				WriteByteTimeout: failoverTimeout,
-				MaxReadFrameSize: 1 << 20,
+				MaxReadFrameSize: 64 << 10,
 			},
 		},
 	}

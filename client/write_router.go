@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -33,6 +34,9 @@ type writeRouter struct {
 	mutex sync.RWMutex
 	// streams has the working streams, by endpoint address.
 	streams map[string]*writeStream
+	// endpointByAddress has each controller to which a stream is maintained:
+	// the configured ones, and leaders that they named.
+	endpointByAddress map[string]*endpoint
 	// leaderAddresses is the latest list from any controller, by shard index.
 	leaderAddresses []string
 	// lastFailure is why the latest attempt to open a stream failed.
@@ -45,15 +49,15 @@ func newWriteRouter(service fathomv1connect.NetworkServiceClient, endpoints []*e
 	ctx, cancel := context.WithCancel(context.Background())
 	return &writeRouter{
 		service: service, endpoints: endpoints, ctx: ctx, cancel: cancel,
-		streams:     map[string]*writeStream{},
-		lastFailure: errors.New("no controller has answered"),
-		changed:     make(chan struct{}),
+		streams:           map[string]*writeStream{},
+		endpointByAddress: map[string]*endpoint{},
+		lastFailure:       errors.New("no controller has answered"),
+		changed:           make(chan struct{}),
 	}
 }
 
 func (r *writeRouter) close() {
-	r.startOnce.Do(func() {})
-	r.cancel()
+	r.update(r.cancel)
 	r.loops.Wait()
 }
 
@@ -62,13 +66,20 @@ func (r *writeRouter) close() {
 func (r *writeRouter) selectStream(ctx context.Context, tenant string, excluded *writeStream) (*writeStream, *WriteError) {
 	r.startOnce.Do(func() {
 		for _, target := range r.endpoints {
-			r.loops.Go(func() { r.maintainStream(target) })
+			r.addEndpoint(target)
 		}
 	})
 	for {
 		r.mutex.RLock()
-		stream, lastFailure, changed := r.findStream(tenant, excluded), r.lastFailure, r.changed
+		leaderAddress := r.getLeaderAddress(tenant)
+		isLeaderUnlisted := leaderAddress != "" && r.endpointByAddress[leaderAddress] == nil
+		stream := r.findStream(leaderAddress, excluded)
+		lastFailure := r.lastFailure
+		changed := r.changed
 		r.mutex.RUnlock()
+		if isLeaderUnlisted {
+			r.addEndpoint(&endpoint{address: leaderAddress})
+		}
 		if stream != nil {
 			return stream, nil
 		}
@@ -85,12 +96,37 @@ func (r *writeRouter) selectStream(ctx context.Context, tenant string, excluded 
 	}
 }
 
-func (r *writeRouter) findStream(tenant string, excluded *writeStream) *writeStream {
-	if shardCount := len(r.leaderAddresses); shardCount > 1 {
-		leader := r.streams[r.leaderAddresses[model.ShardOfName(strings.TrimSpace(tenant), shardCount-1)]]
-		if leader != nil && leader != excluded {
-			return leader
-		}
+// addEndpoint starts to maintain a stream to target, unless there is one or the router is closed.
+func (r *writeRouter) addEndpoint(target *endpoint) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.endpointByAddress[target.address] == nil && r.ctx.Err() == nil {
+		r.endpointByAddress[target.address] = target
+		r.loops.Go(func() { r.maintainStream(target, nil) })
+	}
+}
+
+// findLeader returns the leader of tenant's shard if a stream to it works, and otherwise nil.
+func (r *writeRouter) findLeader(tenant string) *endpoint {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if address := r.getLeaderAddress(tenant); tenant != "" && r.streams[address] != nil {
+		return r.endpointByAddress[address]
+	}
+	return nil
+}
+
+// getLeaderAddress returns "" if the leader is unknown. The caller holds the mutex.
+func (r *writeRouter) getLeaderAddress(tenant string) string {
+	if len(r.leaderAddresses) < 2 {
+		return ""
+	}
+	return r.leaderAddresses[model.ShardOfName(strings.TrimSpace(tenant), len(r.leaderAddresses)-1)]
+}
+
+func (r *writeRouter) findStream(leaderAddress string, excluded *writeStream) *writeStream {
+	if leader := r.streams[leaderAddress]; leader != nil && leader != excluded {
+		return leader
 	}
 	var fallback *writeStream
 	first := rand.IntN(len(r.endpoints))
@@ -106,29 +142,61 @@ func (r *writeRouter) findStream(tenant string, excluded *writeStream) *writeStr
 	return fallback
 }
 
-// maintainStream reopens the stream to target until the router is closed.
-func (r *writeRouter) maintainStream(target *endpoint) {
-	delays := backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 400 * time.Millisecond}
+// maintainStream reopens the stream to target until the router is closed. When the controller
+// announces the end of the stream, another call takes over. predecessor, unless nil, is the
+// stream of the previous call, which carries the writes until the new one works.
+func (r *writeRouter) maintainStream(target *endpoint, predecessor *writeStream) {
+	delays := backoff.ExponentialBackOff{
+		InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 400 * time.Millisecond,
+	}
+	stopPredecessor := func() {
+		if predecessor != nil {
+			predecessor.stopAccepting()
+			predecessor = nil
+		}
+	}
 	for {
 		stream := newWriteStream()
-		err := stream.run(withEndpoint(r.ctx, target), r.service, func(leaderAddresses []string) {
-			delays.Reset()
-			target.failureTime.Store(nil)
+		hasSuccessor := false
+		err := stream.run(withEndpoint(r.ctx, target), r.service, func(response *fathomv1.StreamWritesResponse) {
+			if len(response.GetLeaderAddresses()) > 0 && !hasSuccessor {
+				delays.Reset()
+				target.failureTime.Store(nil)
+				r.update(func() {
+					r.streams[target.address] = stream
+					r.mergeLeaderAddresses(response.GetLeaderAddresses())
+				})
+				stopPredecessor()
+			}
+			if response.GetClosing() && !hasSuccessor {
+				hasSuccessor = true
+				r.loops.Go(func() { r.maintainStream(target, stream) })
+			}
+		})
+		if !hasSuccessor {
+			target.markFailed()
 			r.update(func() {
-				r.streams[target.address] = stream
-				r.mergeLeaderAddresses(leaderAddresses)
+				delete(r.streams, target.address)
+				r.lastFailure = err
 			})
-		})
-		target.markFailed()
-		r.update(func() {
-			delete(r.streams, target.address)
-			r.lastFailure = err
-		})
+		}
+		stopPredecessor()
 		stream.failWrites(err)
-		if !sleep(r.ctx, delays.NextBackOff()) {
+		if hasSuccessor || !sleep(r.ctx, delays.NextBackOff()) || r.removeEndpointIfUnused(target) {
 			return
 		}
 	}
+}
+
+// removeEndpointIfUnused forgets a controller that is neither configured nor a leader, and reports whether it did.
+func (r *writeRouter) removeEndpointIfUnused(target *endpoint) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if slices.Contains(r.endpoints, target) || slices.Contains(r.leaderAddresses, target.address) {
+		return false
+	}
+	delete(r.endpointByAddress, target.address)
+	return true
 }
 
 // mergeLeaderAddresses keeps the known leader of a shard for which the sender knows none.

@@ -11,18 +11,23 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/network/apicodec"
+	"fathom.example/fathom/internal/base/fairqueue"
 )
 
 const (
-	// maxRequestSize leaves the rest of the message limit for framing.
-	maxRequestSize = apicodec.MaxMessageSize - 64<<10
-	// maxBatchSize and maxBatchLength bound a stream message of several requests: their size in bytes, and their number.
-	maxBatchSize   = apicodec.MaxUncheckedSize - 64<<10
+	// maxStreamedSize, in bytes, and maxStreamedOperationCount bound a write that shares a stream.
+	maxStreamedSize           = 16 << 10
+	maxStreamedOperationCount = 32
+	// A stream message is full at maxBatchSize bytes of requests, or at maxBatchLength requests.
+	maxBatchSize   = 64 << 10
 	maxBatchLength = 1024
-	// maxSendDelay is the age of the oldest unsent write at which a stream refuses new ones.
+	// sendQuantum is the number of bytes that one tenant adds to a message before the others have their turn.
+	sendQuantum = 256
+	// maxSendDelay is the age of a tenant's oldest unsent write at which a stream refuses its new ones.
 	maxSendDelay = 250 * time.Millisecond
 )
+
+var errStreamReplaced = errors.New("the stream was replaced")
 
 var errSendBacklog = errors.New("the controller accepts writes more slowly than they are made; retry later")
 
@@ -42,18 +47,24 @@ type pendingWrite struct {
 // being sent share the next message, so batching adds no delay.
 type writeStream struct {
 	hasQueuedWrites chan struct{}
+	// replaced is closed when another stream carries the new writes.
+	replaced chan struct{}
 
 	mutex        sync.Mutex
 	lastSequence uint64
-	queue        []*pendingWrite
+	queue        fairqueue.Queue[*pendingWrite]
 	// pending has the queued and sent writes that a caller still waits for, by sequence.
 	pending map[uint64]*pendingWrite
-	// failure is set when the stream has ended.
+	// failure is set when the stream accepts no more writes.
 	failure error
 }
 
 func newWriteStream() *writeStream {
-	return &writeStream{hasQueuedWrites: make(chan struct{}, 1), pending: map[uint64]*pendingWrite{}}
+	return &writeStream{
+		hasQueuedWrites: make(chan struct{}, 1),
+		replaced:        make(chan struct{}),
+		pending:         map[uint64]*pendingWrite{},
+	}
 }
 
 // write makes one attempt. size is the encoded size of request.
@@ -64,14 +75,14 @@ func (s *writeStream) write(ctx context.Context, request *fathomv1.WriteRequest,
 		s.mutex.Unlock()
 		return nil, write.newFailure(s.failure)
 	}
-	if len(s.queue) > 0 && write.queueTime.Sub(s.queue[0].queueTime) > maxSendDelay {
+	if oldest, ok := s.queue.PeekOldest(request.GetTenant()); ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
 		s.mutex.Unlock()
 		return nil, &WriteError{Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED, Cause: connect.NewError(connect.CodeResourceExhausted, errSendBacklog)}
 	}
 	s.lastSequence++
 	write.message.Sequence = s.lastSequence
 	s.pending[s.lastSequence] = write
-	s.queue = append(s.queue, write)
+	s.queue.Push(request.GetTenant(), size, write)
 	s.mutex.Unlock()
 	select {
 	case s.hasQueuedWrites <- struct{}{}:
@@ -97,8 +108,10 @@ func (w *pendingWrite) newFailure(cause error) *WriteError {
 	return newUnavailableError(fathomv1.Outcome_OUTCOME_NOT_SAVED, cause)
 }
 
-// run carries writes until the call fails. It passes each list of leaders to setLeaders.
-func (s *writeStream) run(ctx context.Context, service fathomv1connect.NetworkServiceClient, setLeaders func([]string)) error {
+// run carries writes until the call fails. It passes each response to observe.
+func (s *writeStream) run(
+	ctx context.Context, service fathomv1connect.NetworkServiceClient, observe func(*fathomv1.StreamWritesResponse),
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	call, err := service.StreamWrites(ctx)
@@ -109,10 +122,12 @@ func (s *writeStream) run(ctx context.Context, service fathomv1connect.NetworkSe
 	sender.Go(func() {
 		// A failed send also fails Receive, which returns the cause.
 		defer func() { _ = call.CloseRequest() }()
-		for {
+		for isReplaced := false; !isReplaced; {
 			select {
 			case <-ctx.Done():
 				return
+			case <-s.replaced:
+				isReplaced = true
 			case <-s.hasQueuedWrites:
 			}
 			for batch := s.takeBatch(); len(batch) > 0; batch = s.takeBatch() {
@@ -132,9 +147,7 @@ func (s *writeStream) run(ctx context.Context, service fathomv1connect.NetworkSe
 		if err != nil {
 			return err
 		}
-		if len(response.GetLeaderAddresses()) > 0 {
-			setLeaders(response.GetLeaderAddresses())
-		}
+		observe(response)
 		s.completeWrites(response.GetResults())
 	}
 }
@@ -144,16 +157,28 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var batch []*fathomv1.StreamedWrite
-	for size := 0; len(s.queue) > 0 && len(batch) < maxBatchLength && (len(batch) == 0 || size+s.queue[0].size <= maxBatchSize); {
-		write := s.queue[0]
-		s.queue[0], s.queue = nil, s.queue[1:]
-		if s.pending[write.message.GetSequence()] != nil {
+	for size := 0; s.queue.Len() > 0; {
+		for write := range s.queue.PopRound(sendQuantum) {
+			if s.pending[write.message.GetSequence()] == nil {
+				continue
+			}
 			write.isSent = true
 			size += write.size
 			batch = append(batch, &write.message)
+			if size >= maxBatchSize || len(batch) == maxBatchLength {
+				return batch
+			}
 		}
 	}
 	return batch
+}
+
+// stopAccepting ends the call once the queued writes have their results. It may be called once.
+func (s *writeStream) stopAccepting() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.failure = errStreamReplaced
+	close(s.replaced)
 }
 
 func (s *writeStream) completeWrites(results []*fathomv1.StreamedResult) {
@@ -186,5 +211,5 @@ func (s *writeStream) failWrites(cause error) {
 		write.failure = write.newFailure(cause)
 		close(write.done)
 	}
-	s.pending, s.queue = nil, nil
+	s.pending = nil
 }

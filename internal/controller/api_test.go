@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/emptypb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
@@ -195,7 +197,7 @@ func testProtocols(t *testing.T, c *testCluster) {
 		{"", creation, http.StatusUnauthorized, "OUTCOME_NOT_SAVED"},
 		{config.Token + "x", creation, http.StatusUnauthorized, "OUTCOME_NOT_SAVED"},
 		{config.Token, `{"tenant": "json", "colour": 1}`, http.StatusBadRequest, "colour"},
-		{config.Token, `{"tenant": "json", "operations": [{"create_tenant": {}}]}`, http.StatusBadRequest, "OUTCOME_REFUSED"},
+		{config.Token, `{"tenant": "json", "operations": [{"create_tenant": {}}]}`, http.StatusBadRequest, `bytes","outcome":"OUTCOME_REFUSED"}` + "\n"},
 		{config.Token, "\uFEFF" + creation + "\r\n", http.StatusOK, `"tenant_id"`},
 	} {
 		status, text := postJSON(test.token, test.body)
@@ -213,8 +215,17 @@ func testProtocols(t *testing.T, c *testCluster) {
 	services, err := reflection.ListServices()
 	require.NoError(t, err)
 	require.Contains(t, services, protoreflect.FullName(fathomv1connect.NetworkServiceName))
+	_, err = reflection.FileContainingSymbol("grpc.health.v1.Health")
+	require.NoError(t, err)
 	_, err = reflection.Close()
 	require.NoError(t, err)
+
+	// The status SERVING has the value 1 in field 1.
+	health := connect.NewClient[emptypb.Empty, wrapperspb.Int32Value](
+		newHTTPClient(true), baseURL+"/grpc.health.v1.Health/Check", connect.WithGRPC())
+	status, err := health.CallUnary(t.Context(), connect.NewRequest(&emptypb.Empty{}))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, status.Msg.GetValue())
 }
 
 func testTrace(t *testing.T, c *testCluster) {

@@ -97,9 +97,14 @@ func Run(ctx context.Context, config Config) error {
 	config.Monitor.SetReadinessCheck(shards.CheckReadiness)
 
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return node.Run(ctx) })
+	// The node stops after the API, so that the writes in progress get their results.
+	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
+	group.Go(func() error { return node.Run(nodeContext) })
 	group.Go(func() error { return source.Serve(ctx, feedListener) })
-	group.Go(func() error { return api.Run(ctx, apiListener) })
+	group.Go(func() error {
+		defer stopNode()
+		return api.Run(ctx, apiListener)
+	})
 	group.Go(func() error {
 		return hub.Run(ctx, link.HubConfig{
 			GetHead:         source.GetHead,

@@ -167,9 +167,11 @@ type WriteResponse struct {
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	Version  uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// One for each operation.
-	Results       []*OperationResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Results []*OperationResult `protobuf:"bytes,3,rep,name=results,proto3" json:"results,omitempty"`
+	// Set instead of results for a retry, if the tenant's later writes have displaced them. The write is saved.
+	ResultsOmitted bool `protobuf:"varint,4,opt,name=results_omitted,json=resultsOmitted,proto3" json:"results_omitted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -221,6 +223,13 @@ func (x *WriteResponse) GetResults() []*OperationResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetResultsOmitted() bool {
+	if x != nil {
+		return x.ResultsOmitted
+	}
+	return false
 }
 
 // WriteError is the error detail of every call that changes state. Treat an
@@ -390,8 +399,10 @@ type StreamWritesResponse struct {
 	// The API address of each shard's leader, empty if unknown. Present in the
 	// first response and after a change. A write sent to its leader saves a round trip.
 	LeaderAddresses []string `protobuf:"bytes,2,rep,name=leader_addresses,json=leaderAddresses,proto3" json:"leader_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The controller will end the stream soon. Open another, and close the sending side of this one.
+	Closing       bool `protobuf:"varint,3,opt,name=closing,proto3" json:"closing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamWritesResponse) Reset() {
@@ -436,6 +447,13 @@ func (x *StreamWritesResponse) GetLeaderAddresses() []string {
 		return x.LeaderAddresses
 	}
 	return nil
+}
+
+func (x *StreamWritesResponse) GetClosing() bool {
+	if x != nil {
+		return x.Closing
+	}
+	return false
 }
 
 type StreamedResult struct {
@@ -1326,11 +1344,12 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"operations\x12.\n" +
 	"\x10expected_version\x18\x04 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRunB\x13\n" +
-	"\x11_expected_version\"|\n" +
+	"\x11_expected_version\"\xa5\x01\n" +
 	"\rWriteResponse\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x124\n" +
-	"\aresults\x18\x03 \x03(\v2\x1a.fathom.v1.OperationResultR\aresults\"h\n" +
+	"\aresults\x18\x03 \x03(\v2\x1a.fathom.v1.OperationResultR\aresults\x12'\n" +
+	"\x0fresults_omitted\x18\x04 \x01(\bR\x0eresultsOmitted\"h\n" +
 	"\n" +
 	"WriteError\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.fathom.v1.OutcomeR\aoutcome\x12\x12\n" +
@@ -1340,10 +1359,11 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x06writes\x18\x01 \x03(\v2\x18.fathom.v1.StreamedWriteR\x06writes\"^\n" +
 	"\rStreamedWrite\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x121\n" +
-	"\arequest\x18\x02 \x01(\v2\x17.fathom.v1.WriteRequestR\arequest\"v\n" +
+	"\arequest\x18\x02 \x01(\v2\x17.fathom.v1.WriteRequestR\arequest\"\x90\x01\n" +
 	"\x14StreamWritesResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.fathom.v1.StreamedResultR\aresults\x12)\n" +
-	"\x10leader_addresses\x18\x02 \x03(\tR\x0fleaderAddresses\"\x8f\x01\n" +
+	"\x10leader_addresses\x18\x02 \x03(\tR\x0fleaderAddresses\x12\x18\n" +
+	"\aclosing\x18\x03 \x01(\bR\aclosing\"\x8f\x01\n" +
 	"\x0eStreamedResult\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x124\n" +
 	"\bresponse\x18\x02 \x01(\v2\x18.fathom.v1.WriteResponseR\bresponse\x12+\n" +

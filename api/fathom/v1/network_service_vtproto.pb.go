@@ -56,6 +56,7 @@ func (m *WriteResponse) CloneVT() *WriteResponse {
 	r := new(WriteResponse)
 	r.TenantId = m.TenantId
 	r.Version = m.Version
+	r.ResultsOmitted = m.ResultsOmitted
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*OperationResult, len(rhs))
 		for k, v := range rhs {
@@ -139,6 +140,7 @@ func (m *StreamWritesResponse) CloneVT() *StreamWritesResponse {
 		return (*StreamWritesResponse)(nil)
 	}
 	r := new(StreamWritesResponse)
+	r.Closing = m.Closing
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*StreamedResult, len(rhs))
 		for k, v := range rhs {
@@ -552,6 +554,9 @@ func (this *WriteResponse) EqualVT(that *WriteResponse) bool {
 			}
 		}
 	}
+	if this.ResultsOmitted != that.ResultsOmitted {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -673,6 +678,9 @@ func (this *StreamWritesResponse) EqualVT(that *StreamWritesResponse) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Closing != that.Closing {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1246,6 +1254,16 @@ func (m *WriteResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResultsOmitted {
+		i--
+		if m.ResultsOmitted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Results) > 0 {
 		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Results[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1443,6 +1461,16 @@ func (m *StreamWritesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Closing {
+		i--
+		if m.Closing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.LeaderAddresses) > 0 {
 		for iNdEx := len(m.LeaderAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -2304,6 +2332,9 @@ func (m *WriteResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ResultsOmitted {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2378,6 +2409,9 @@ func (m *StreamWritesResponse) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Closing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3006,6 +3040,26 @@ func (m *WriteResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResultsOmitted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ResultsOmitted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3467,6 +3521,26 @@ func (m *StreamWritesResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.LeaderAddresses = append(m.LeaderAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Closing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Closing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,9 @@
 package machine
 
 import (
+	"context"
 	"errors"
+	"slices"
 
 	"connectrpc.com/connect"
 
@@ -19,18 +21,24 @@ var catalogCodes = map[catalog.Code]connect.Code{
 	catalog.QuotaExceeded:      connect.CodeResourceExhausted,
 }
 
-// ConvertError gives err the API's status code.
+var temporaryErrors = []error{
+	raftnode.ErrUnavailable, raftnode.ErrNotSaved, raftnode.ErrOutcomeUnknown, context.Canceled, context.DeadlineExceeded,
+}
+
+// ConvertError gives err the API's status code. An unclassified error is a defect, which clients must not retry.
 func ConvertError(err error) *connect.Error {
 	if coded, ok := errors.AsType[*connect.Error](err); ok {
 		return coded
 	}
-	code := connect.CodeUnavailable
+	code := connect.CodeInternal
 	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
 		code = catalogCodes[refusal.Code]
 	} else if errors.Is(err, raftnode.ErrOverloaded) {
 		code = connect.CodeResourceExhausted
 	} else if errors.Is(err, raftnode.ErrInvalidArgument) {
 		code = connect.CodeInvalidArgument
+	} else if slices.ContainsFunc(temporaryErrors, func(target error) bool { return errors.Is(err, target) }) {
+		code = connect.CodeUnavailable
 	}
 	return connect.NewError(code, err)
 }

@@ -6,7 +6,6 @@ package machine
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/replication/feed"
 )
@@ -33,30 +33,64 @@ type base struct {
 	publisher              Publisher
 	// featureVersion is the highest feature version of an applied entry.
 	featureVersion atomic.Uint32
+	// clockMs is a copy of the request log's clock.
+	clockMs atomic.Int64
 
 	// mutex guards the following fields and the state of the embedding machine.
 	mutex    sync.RWMutex
 	position raftnode.Position
 	requests *requestlog.Log
+	hash     stateHash
 }
 
 // GetFeatureVersion returns the highest feature version of an applied entry, or 0 before the first command.
 // That of the system shard is the cluster's feature version.
 func (b *base) GetFeatureVersion() feature.Version { return feature.Version(b.featureVersion.Load()) }
 
-// raiseFeatureVersion adopts the version of a command. The caller holds the mutex.
-func (b *base) raiseFeatureVersion(version uint32) {
-	b.featureVersion.Store(max(b.featureVersion.Load(), version))
+// GetClockMs returns the clock of commandv1.Header.EarliestSendClockMs. It never waits for Apply.
+func (b *base) GetClockMs() int64 { return b.clockMs.Load() }
+
+// beginCommand applies the fields that all commands have. The caller holds the mutex.
+func (b *base) beginCommand(entry *raftnode.Entry, decoded command) {
+	b.featureVersion.Store(max(b.featureVersion.Load(), decoded.GetFeatureVersion()))
+	if report := decoded.GetStateReport(); report != nil {
+		// The clock stands still, so that a shard without writes expires no results.
+		b.hash.compareReport(report)
+		return
+	}
+	b.requests.AdvanceClock(entry.Time, b.GetFeatureVersion())
+	b.clockMs.Store(b.requests.GetClockMs())
+}
+
+// hashChange ignores feature version 1, whose snapshots have no hash.
+func (b *base) hashChange(change []byte) {
+	if b.GetFeatureVersion() >= feature.Version2 {
+		b.hash.addChange(change)
+	}
+}
+
+// restoreBase installs what every snapshot has. The caller holds the mutex.
+func (b *base) restoreBase(position raftnode.Position, header *commandv1.SnapshotHeader, requests *requestlog.Log) {
+	b.requests = requests
+	b.clockMs.Store(requests.GetClockMs())
+	b.featureVersion.Store(header.GetFeatureVersion())
+	b.resetPosition(position)
+	b.hash.reset(header.GetStateHash())
 }
 
 // resetPosition declares a position that does not continue the published changes.
 func (b *base) resetPosition(position raftnode.Position) {
 	b.position = position
+	b.hash.reset(0)
 	b.publisher.Reset(b.shardIndex, b.shardCount, position.Epoch, position.Index)
 }
 
 // advancePosition publishes the records of the entry at index.
 func (b *base) advancePosition(index uint64, records []*feed.Record) {
+	for _, record := range records {
+		b.hashChange(record.Data)
+	}
+	b.hash.finishEntry(index)
 	b.position.Index = index
 	b.publisher.Publish(b.shardIndex, index, records)
 }
@@ -72,28 +106,40 @@ func (b *base) GetRequestLogSize() int {
 // and retains its result. Refusals are retained too: a delayed copy of a
 // refused request must not take effect when the state has changed.
 // A new refusal records tenantID, which is 0 for a request without an existing tenant.
-func (b *base) executeOnce(header *commandv1.Header, tenantID uint64, execute func() (*commandv1.Result, error)) *commandv1.Result {
+func (b *base) executeOnce(
+	header *commandv1.Header, tenantID uint64, execute func() (*commandv1.Result, error),
+) *commandv1.Result {
+	newFailure := func(outcome fathomv1.Outcome, err error) *commandv1.Result {
+		return &commandv1.Result{Error: NewWriteError(outcome, err), RefusedTenantId: tenantID}
+	}
 	key := requestlog.Key(header.GetKey())
-	if contentHash, encoded, ok := b.requests.Find(key); ok {
-		if contentHash != header.GetContentHash() {
-			return &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, errRequestIDReused), RefusedTenantId: tenantID}
-		}
-		result := &commandv1.Result{}
-		mustSucceed(result.UnmarshalVT(encoded))
+	result, err := b.requests.Find(key, header.GetContentHash())
+	switch {
+	case err != nil:
+		return newFailure(fathomv1.Outcome_OUTCOME_REFUSED, connect.NewError(connect.CodeInvalidArgument, err))
+	case result != nil:
 		return result
-	}
-	result := &commandv1.Result{Error: header.GetRefusal(), RefusedTenantId: tenantID}
-	if result.GetError() == nil {
-		var err error
+	case header.EarliestSendClockMs != nil && b.requests.IsAttemptExpired(header.GetEarliestSendClockMs()):
+		return newFailure(fathomv1.Outcome_OUTCOME_NOT_SAVED, errAttemptExpired)
+	case header.GetRefusal() != nil:
+		result = &commandv1.Result{Error: header.GetRefusal(), RefusedTenantId: tenantID}
+	default:
 		if result, err = execute(); err != nil {
-			result = &commandv1.Result{Error: NewWriteError(fathomv1.Outcome_OUTCOME_REFUSED, err), RefusedTenantId: tenantID}
+			result = newFailure(fathomv1.Outcome_OUTCOME_REFUSED, err)
 		}
 	}
-	b.requests.Add(key, header.GetContentHash(), result)
+	if b.shardIndex != model.SystemShard && b.GetFeatureVersion() >= feature.Version2 {
+		b.requests.AddWithinBudget(key, header.GetContentHash(), result)
+	} else {
+		b.requests.Add(key, header.GetContentHash(), result)
+	}
 	return result
 }
 
-var errRequestIDReused = connect.NewError(connect.CodeInvalidArgument, errors.New("request_id: already used by a request with different content"))
+// errAttemptExpired has a code that clients do not retry by themselves, because the retry window may be over.
+var errAttemptExpired = connect.NewError(connect.CodeAborted, fmt.Errorf(
+	"request_id: the connection is over %s old, so this may be a delayed copy of a request whose record has expired",
+	requestlog.MaxAttemptDelay))
 
 // NewHeader returns the header of a request whose ID is unique within scope, and whose encoding is content.
 func NewHeader(scope, requestID string, content []byte, tokenID uint64) *commandv1.Header {
@@ -105,6 +151,7 @@ func NewHeader(scope, requestID string, content []byte, tokenID uint64) *command
 type command interface {
 	UnmarshalVT([]byte) error
 	GetFeatureVersion() uint32
+	GetStateReport() *commandv1.StateReport
 }
 
 var (
@@ -130,9 +177,12 @@ func checkFeatureVersion(version uint32) error {
 // stopOnUnknownContent panics if err is set, because a replica that skipped a part of entry would differ from the others.
 func (b *base) stopOnUnknownContent(entry *raftnode.Entry, err error) {
 	if err != nil {
-		panic(fmt.Sprintf("shard %d, log entry %d: %v; this build supports feature versions up to %d, so upgrade it",
-			b.shardIndex, entry.Index, err, feature.Latest))
+		panic(fmt.Errorf("shard %d, log entry %d: %w", b.shardIndex, entry.Index, newUnknownContentError(err)))
 	}
+}
+
+func newUnknownContentError(cause error) error {
+	return fmt.Errorf("%w; this build supports feature versions up to %d, so upgrade it", cause, feature.Latest)
 }
 
 // mustSucceed panics on an error that only a defect in this process can cause.

@@ -2,12 +2,12 @@ package machine
 
 import (
 	"bufio"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-	"slices"
+
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -27,20 +27,14 @@ func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks i
 	clock, segments := b.requests.Capture()
 	header.FeatureVersion = uint32(max(b.GetFeatureVersion(), feature.Version1))
 	header.RequestClock = clock
+	header.StateHash = b.hash.value
 	chunks := []*commandv1.SnapshotChunk{{Header: header}}
 	for _, segment := range segments {
 		chunks = append(chunks, &commandv1.SnapshotChunk{RequestSegment: segment})
 	}
 	return func(output io.Writer) error {
-		var buffer []byte
 		writeChunk := func(chunk *commandv1.SnapshotChunk) error {
-			size := chunk.SizeVT()
-			buffer = slices.Grow(binary.AppendUvarint(buffer[:0], uint64(size)), size)
-			buffer = buffer[:len(buffer)+size]
-			if _, err := chunk.MarshalToSizedBufferVT(buffer); err != nil {
-				return err
-			}
-			_, err := output.Write(buffer)
+			_, err := protodelim.MarshalTo(output, chunk)
 			return err
 		}
 		for _, chunk := range append(chunks, listChunks()...) {
@@ -64,17 +58,16 @@ func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks i
 // log, and one chunk that has the header and the concatenated repeated fields.
 func readSnapshot(input io.Reader, loadCatalog func([]byte) error) (*requestlog.Log, *commandv1.SnapshotChunk, error) {
 	reader := bufio.NewReader(input)
-	var buffer []byte
-	merged, err := readChunk(reader, &buffer)
+	merged, err := readChunk(reader)
 	if err != nil {
 		return nil, nil, fmt.Errorf("snapshot header: %w", err)
 	}
-	if err := checkFeatureVersion(merged.GetHeader().GetFeatureVersion()); err != nil {
-		return nil, nil, fmt.Errorf("snapshot: %w; this build supports feature versions up to %d", err, feature.Latest)
+	if merged.GetHeader() == nil {
+		return nil, nil, errors.New("snapshot does not start with a header")
 	}
 	requests := requestlog.New(merged.GetHeader().GetRequestClock())
 	for {
-		chunk, err := readChunk(reader, &buffer)
+		chunk, err := readChunk(reader)
 		switch {
 		case errors.Is(err, io.EOF):
 			return requests, merged, nil
@@ -95,20 +88,18 @@ func readSnapshot(input io.Reader, loadCatalog func([]byte) error) (*requestlog.
 }
 
 // readChunk returns io.EOF only at a chunk boundary.
-func readChunk(reader *bufio.Reader, buffer *[]byte) (*commandv1.SnapshotChunk, error) {
-	size, err := binary.ReadUvarint(reader)
-	if err != nil {
-		return nil, err
-	}
-	if size > maxChunkSize {
-		return nil, fmt.Errorf("size %d exceeds %d", size, maxChunkSize)
-	}
-	*buffer = slices.Grow((*buffer)[:0], int(size))[:size]
-	if _, err := io.ReadFull(reader, *buffer); errors.Is(err, io.EOF) {
-		return nil, io.ErrUnexpectedEOF
-	} else if err != nil {
-		return nil, err
-	}
+func readChunk(reader *bufio.Reader) (*commandv1.SnapshotChunk, error) {
 	chunk := &commandv1.SnapshotChunk{}
-	return chunk, chunk.UnmarshalVT(*buffer)
+	if err := (protodelim.UnmarshalOptions{MaxSize: maxChunkSize}).UnmarshalFrom(reader, chunk); err != nil {
+		return nil, err
+	}
+	if header := chunk.GetHeader(); header != nil {
+		if err := checkFeatureVersion(header.GetFeatureVersion()); err != nil {
+			return nil, newUnknownContentError(err)
+		}
+	}
+	if len(chunk.ProtoReflect().GetUnknown())+len(chunk.GetHeader().ProtoReflect().GetUnknown()) > 0 {
+		return nil, newUnknownContentError(errors.New("unknown field"))
+	}
+	return chunk, nil
 }

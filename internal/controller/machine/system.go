@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -85,12 +86,16 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.raiseFeatureVersion(command.GetFeatureVersion())
+	if entry.Command != nil {
+		s.beginCommand(entry, &command)
+	}
 	var change *statev1.RegistryChange
 	if command.GetHeader() != nil {
-		s.requests.AdvanceClock(entry.Time)
 		entry.Result = s.executeOnce(command.GetHeader(), 0, func() (result *commandv1.Result, err error) {
 			result, change, err = s.execute(entry, &command)
+			if written := result.GetToken(); written != nil {
+				s.hashChange(binary.AppendUvarint(nil, written.GetVersion()))
+			}
 			return result, err
 		})
 	} else if secret := command.GetInitialPacketKey(); secret != nil && len(s.registry.Replica().PacketKeys().GetKeys()) == 0 {
@@ -227,11 +232,10 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.registry, s.requests = registry, requests
+	s.registry = registry
 	s.tokens = token.LoadTable(loaded.GetHeader().GetTokenVersion(), loaded.GetTokens())
-	s.featureVersion.Store(loaded.GetHeader().GetFeatureVersion())
 	s.lastUncordonIndex = loaded.GetHeader().GetLastUncordonIndex()
-	s.resetPosition(position)
+	s.restoreBase(position, loaded.GetHeader(), requests)
 	return nil
 }
 

@@ -22,7 +22,7 @@ import (
 )
 
 var (
-	errHostsChanged     = errors.New("a host was cordoned while the write was in progress")
+	errHostsChanged     = connect.NewError(connect.CodeUnavailable, errors.New("a host was cordoned during the write"))
 	errForeignRequestID = connect.NewError(connect.CodeInvalidArgument, errors.New("request_id: already used by a deleted tenant of the same name"))
 )
 
@@ -148,8 +148,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if entry.Command != nil {
-		t.raiseFeatureVersion(command.GetFeatureVersion())
-		t.requests.AdvanceClock(entry.Time)
+		t.beginCommand(entry, &command)
 	}
 	result := &TenantCommandResult{Writes: make([]*commandv1.Result, len(requests))}
 	records := make([]*feed.Record, 0, len(requests))
@@ -304,14 +303,14 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.catalog, t.requests, t.audit = restored, requests, audit.New()
+	t.catalog = restored
+	t.audit = audit.New()
 	t.audit.Load(loaded.GetAuditLogs())
 	t.Departures.replace(decodeDepartures(loaded.GetDepartures()), position.Index)
-	t.featureVersion.Store(loaded.GetHeader().GetFeatureVersion())
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barrierRegistryIndex = loaded.GetHeader().GetBarrierRegistryIndex()
 	t.summaries.Store(summarizeTenants(restored))
-	t.resetPosition(position)
+	t.restoreBase(position, loaded.GetHeader(), requests)
 	return nil
 }
 

@@ -1,136 +1,189 @@
 // Package requestlog retains the results of recent writes by request ID, so
 // that a retry returns the first result. It is deterministic: replicas that
-// make the same calls retain the same results.
-//
-// Results are kept in append-only segments without pointers, so the garbage
-// collector does not scan them and a snapshot does not copy them.
+// make the same calls know the same requests.
 package requestlog
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/feature"
 )
 
-// A result is discarded only when it is older than MinRetention and newer results fill RetainedBytes.
+// See journal/request-retention.md.
 const (
-	MinRetention  = 60 * time.Second
+	// RetryWindow is how long after its first attempt a client may send a request again.
+	RetryWindow = 60 * time.Second
+	// MaxAttemptDelay is the time from the earliest possible sending of an attempt
+	// to its execution, below which IsAttemptExpired is never true.
+	MaxAttemptDelay = 50 * time.Second
+	// RetainedBytes is the size up to which the log discards nothing.
 	RetainedBytes = 16 << 20
-)
+	// MaxTenantBytes is the size of a tenant's records above which its new records hold only summaries.
+	MaxTenantBytes = 24 << 20
 
-const (
-	// KeySize is the length of a Key in bytes.
-	KeySize = 16
-
-	recordHeaderSize = KeySize + 8
-	segmentSize      = 128 << 10
+	// maxOverflowBytes bounds the full results that are kept beside summaries.
+	maxOverflowBytes = 8 << 20
 	// maxClockStep bounds the retention that a jump of the leader's clock can remove.
 	maxClockStep = 2 * time.Second
 )
 
-// Key identifies a request.
-type Key [KeySize]byte
-
-type segment struct {
-	data []byte
-	// elapsedMs is the log's clock at the last record.
-	elapsedMs int64
-}
-
-// location addresses a record. Segment numbers wrap around.
-type location struct{ segmentNumber, offset uint32 }
+// ErrKeyReused means that the key belongs to a request with other content.
+var ErrKeyReused = errors.New("request_id: already used by a request with different content")
 
 // Log is not safe for concurrent use.
 type Log struct {
-	segments           []segment
-	firstSegmentNumber uint32
-	locations          map[Key]location
-	byteCount          int
-	// elapsedMs advances with lastUnixMs, but never backwards and by at most maxClockStep at a time.
+	records recordList
+	// overflow has the latest full results of which records has a summary. It is not
+	// part of a snapshot, and so never decides whether a request is executed.
+	overflow recordList
+	// byteCountByTenant is derived from records. Tenant 0 stands for names without a tenant.
+	byteCountByTenant map[uint64]int
+	// elapsedMs advances with lastUnixMs, but never backward and by at most maxClockStep at a time.
 	elapsedMs, lastUnixMs int64
 }
 
 // New returns an empty log whose clock continues from clock, which may be nil.
 func New(clock *commandv1.RequestClock) *Log {
-	return &Log{locations: map[Key]location{}, elapsedMs: clock.GetElapsedMs(), lastUnixMs: clock.GetLastUnixMs()}
+	return &Log{
+		records: newRecordList(), overflow: newRecordList(), byteCountByTenant: map[uint64]int{},
+		elapsedMs: clock.GetElapsedMs(), lastUnixMs: clock.GetLastUnixMs(),
+	}
 }
 
 // Size returns the size of the retained results in bytes.
-func (l *Log) Size() int { return l.byteCount }
+func (l *Log) Size() int { return l.records.byteCount + l.overflow.byteCount }
 
-// Find returns the content hash and the encoded result of a request. The caller must not modify result.
-func (l *Log) Find(key Key) (contentHash uint64, result []byte, ok bool) {
-	at, ok := l.locations[key]
-	if !ok {
-		return 0, nil, false
+// GetClockMs returns the log's clock, which advances no faster than real time.
+func (l *Log) GetClockMs() int64 { return l.elapsedMs }
+
+// Find returns the result of a request, nil if there is none, or ErrKeyReused.
+func (l *Log) Find(key Key, contentHash uint64) (*commandv1.Result, error) {
+	found, isCollision := l.records.findRecord(key)
+	switch {
+	case isCollision, found != nil && found.getContentHash() != contentHash:
+		return nil, ErrKeyReused
+	case found == nil:
+		return nil, nil
 	}
-	record := l.segments[at.segmentNumber-l.firstSegmentNumber].data[at.offset:]
-	result, _ = splitRecord(record)
-	return binary.LittleEndian.Uint64(record[KeySize:]), result, true
+	if full, _ := l.overflow.findRecord(key); full != nil && full.getContentHash() == contentHash {
+		found = full
+	}
+	result := &commandv1.Result{}
+	if err := result.UnmarshalVT(found.getResult()); err != nil {
+		panic(err)
+	}
+	return result, nil
+}
+
+// IsAttemptExpired reports whether the log may have discarded the record of another
+// attempt of a request, given that this attempt was not sent before earliestSendClockMs.
+func (l *Log) IsAttemptExpired(earliestSendClockMs int64) bool {
+	if l.records.byteCount < RetainedBytes || l.elapsedMs-earliestSendClockMs <= MaxAttemptDelay.Milliseconds() {
+		return false
+	}
+	return earliestSendClockMs-(RetryWindow+maxClockStep).Milliseconds() <= l.records.segments[0].elapsedMs
 }
 
 // Add retains the result of a request that Find does not know.
 func (l *Log) Add(key Key, contentHash uint64, result *commandv1.Result) {
-	resultSize := result.SizeVT()
-	recordSize := recordHeaderSize + binary.MaxVarintLen32 + resultSize
-	if len(l.segments) == 0 || len(l.segments[len(l.segments)-1].data)+recordSize > segmentSize {
-		l.segments = append(l.segments, segment{data: make([]byte, 0, max(segmentSize, recordSize))})
-	}
-	last := &l.segments[len(l.segments)-1]
-	offset := len(last.data)
-	data := binary.LittleEndian.AppendUint64(append(last.data, key[:]...), contentHash)
-	data = slices.Grow(binary.AppendUvarint(data, uint64(resultSize)), resultSize)
-	data = data[:len(data)+resultSize]
-	if _, err := result.MarshalToSizedBufferVT(data); err != nil {
-		panic(err)
-	}
-	last.data, last.elapsedMs = data, l.elapsedMs
-	l.byteCount += len(data) - offset
-	l.locations[key] = location{l.firstSegmentNumber + uint32(len(l.segments)-1), uint32(offset)}
+	l.countRecord(l.records.appendRecord(key, contentHash, result, l.elapsedMs))
 }
 
-// AdvanceClock takes the time of the next log entry, and discards expired results.
-// It discards at most two segments, so that no entry is delayed for long.
-func (l *Log) AdvanceClock(now time.Time) {
+// AddWithinBudget is like Add, but beyond MaxTenantBytes it retains the full result only briefly, and then a summary.
+func (l *Log) AddWithinBudget(key Key, contentHash uint64, result *commandv1.Result) {
+	tenantID := max(result.GetWrite().GetTenantId(), result.GetRefusedTenantId())
+	if l.byteCountByTenant[tenantID] > MaxTenantBytes {
+		l.overflow.appendRecord(key, contentHash, result, l.elapsedMs)
+		for l.overflow.byteCount > maxOverflowBytes {
+			l.overflow.discardOldestSegment(func(record) {})
+		}
+		result = summarizeResult(result)
+	}
+	l.Add(key, contentHash, result)
+}
+
+// summarizeResult keeps the outcome of a write and its version.
+func summarizeResult(result *commandv1.Result) *commandv1.Result {
+	if failure := result.GetError(); failure != nil {
+		return &commandv1.Result{
+			Error:           &fathomv1.WriteError{Outcome: failure.GetOutcome(), Code: failure.GetCode(), Message: "refused earlier"},
+			RefusedTenantId: result.GetRefusedTenantId(),
+		}
+	}
+	return &commandv1.Result{Write: &fathomv1.WriteResponse{
+		TenantId: result.GetWrite().GetTenantId(), Version: result.GetWrite().GetVersion(), ResultsOmitted: true,
+	}}
+}
+
+// Field numbers of commandv1.Result.
+const (
+	writeField           = 2
+	refusedTenantIDField = 7
+)
+
+// getTenantID returns the tenant of the record's result, or 0, without decoding the result.
+func (r record) getTenantID() uint64 {
+	for encoded := r.getResult(); len(encoded) > 0; {
+		number, _, size := protowire.ConsumeField(encoded)
+		if size < 0 {
+			break
+		}
+		value := encoded[protowire.SizeTag(number):size]
+		if number == writeField {
+			// The first field of a fathomv1.WriteResponse is tenant_id, whose tag is one byte.
+			response, _ := protowire.ConsumeBytes(value)
+			value = response[min(1, len(response)):]
+		}
+		if number == writeField || number == refusedTenantIDField {
+			tenantID, _ := protowire.ConsumeVarint(value)
+			return tenantID
+		}
+		encoded = encoded[size:]
+	}
+	return 0
+}
+
+func (l *Log) countRecord(added record) { l.byteCountByTenant[added.getTenantID()] += len(added) }
+
+func (l *Log) uncountRecord(discarded record) {
+	tenantID := discarded.getTenantID()
+	l.byteCountByTenant[tenantID] -= len(discarded)
+	if l.byteCountByTenant[tenantID] == 0 {
+		delete(l.byteCountByTenant, tenantID)
+	}
+}
+
+// AdvanceClock takes the time and feature version of the next log entry, and discards
+// expired results. It discards at most two segments, so that no entry is delayed for long.
+func (l *Log) AdvanceClock(now time.Time, version feature.Version) {
 	l.elapsedMs += min(max(now.UnixMilli()-l.lastUnixMs, 0), maxClockStep.Milliseconds())
 	l.lastUnixMs = now.UnixMilli()
+	retention := RetryWindow + maxClockStep
+	if version >= feature.Version2 {
+		retention += MaxAttemptDelay
+	}
+	hasExpiredSegment := func(list *recordList) bool {
+		return len(list.segments) > 0 && l.elapsedMs-list.segments[0].elapsedMs > retention.Milliseconds()
+	}
 	for range 2 {
-		if len(l.segments) == 0 {
-			return
+		if hasExpiredSegment(&l.overflow) {
+			l.overflow.discardOldestSegment(func(record) {})
+		} else if hasExpiredSegment(&l.records) && l.records.byteCount-len(l.records.segments[0].data) >= RetainedBytes {
+			l.records.discardOldestSegment(l.uncountRecord)
 		}
-		oldest := l.segments[0]
-		if l.byteCount-len(oldest.data) < RetainedBytes || l.elapsedMs-oldest.elapsedMs <= (MinRetention+maxClockStep).Milliseconds() {
-			return
-		}
-		for records := oldest.data; len(records) > 0; _, records = splitRecord(records) {
-			delete(l.locations, Key(records))
-		}
-		l.byteCount -= len(oldest.data)
-		l.segments[0], l.segments = segment{}, l.segments[1:]
-		l.firstSegmentNumber++
 	}
-}
-
-// splitRecord returns the result in the first record and the records after it; result is nil if records is truncated.
-func splitRecord(records []byte) (result, rest []byte) {
-	if len(records) <= recordHeaderSize {
-		return nil, nil
-	}
-	size, width := binary.Uvarint(records[recordHeaderSize:])
-	if width <= 0 || size > uint64(len(records)-recordHeaderSize-width) {
-		return nil, nil
-	}
-	body := records[recordHeaderSize+width:]
-	return body[:size], body[size:]
 }
 
 // Capture returns the state for New and LoadSegment. It stays valid while the log changes.
 func (l *Log) Capture() (*commandv1.RequestClock, []*commandv1.RequestSegment) {
-	segments := make([]*commandv1.RequestSegment, len(l.segments))
-	for index, captured := range l.segments {
+	segments := make([]*commandv1.RequestSegment, len(l.records.segments))
+	for index, captured := range l.records.segments {
 		segments[index] = &commandv1.RequestSegment{Data: slices.Clip(captured.data), ElapsedMs: captured.elapsedMs}
 	}
 	return &commandv1.RequestClock{ElapsedMs: l.elapsedMs, LastUnixMs: l.lastUnixMs}, segments
@@ -138,16 +191,5 @@ func (l *Log) Capture() (*commandv1.RequestClock, []*commandv1.RequestSegment) {
 
 // LoadSegment appends the next captured segment, and retains its data.
 func (l *Log) LoadSegment(captured *commandv1.RequestSegment) error {
-	data := captured.GetData()
-	for records := data; len(records) > 0; {
-		result, rest := splitRecord(records)
-		if result == nil {
-			return errors.New("request segment has a truncated record")
-		}
-		l.locations[Key(records)] = location{l.firstSegmentNumber + uint32(len(l.segments)), uint32(len(data) - len(records))}
-		records = rest
-	}
-	l.segments = append(l.segments, segment{data: data, elapsedMs: captured.GetElapsedMs()})
-	l.byteCount += len(data)
-	return nil
+	return l.records.appendSegment(segment{data: captured.GetData(), elapsedMs: captured.GetElapsedMs()}, l.countRecord)
 }

@@ -10,6 +10,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 const resultSize = 50 << 10
@@ -25,13 +26,13 @@ func makeKey(number int) (key Key) {
 }
 
 func addResult(log *Log, number int, now time.Time) {
-	log.AdvanceClock(now)
+	log.AdvanceClock(now, feature.Latest)
 	log.Add(makeKey(number), uint64(number), largeResult)
 }
 
 func hasResult(log *Log, number int) bool {
-	_, _, ok := log.Find(makeKey(number))
-	return ok
+	result, _ := log.Find(makeKey(number), uint64(number))
+	return result != nil
 }
 
 func TestFindReturnsTheAddedResult(t *testing.T) {
@@ -41,26 +42,29 @@ func TestFindReturnsTheAddedResult(t *testing.T) {
 		log.Add(makeKey(number), uint64(100+number), result)
 	}
 	for number, expected := range results {
-		contentHash, encoded, ok := log.Find(makeKey(number))
-		require.True(t, ok)
-		require.EqualValues(t, 100+number, contentHash)
-		var decoded commandv1.Result
-		require.NoError(t, decoded.UnmarshalVT(encoded))
-		require.True(t, expected.EqualVT(&decoded))
+		found, err := log.Find(makeKey(number), uint64(100+number))
+		require.NoError(t, err)
+		require.True(t, expected.EqualVT(found))
+		_, err = log.Find(makeKey(number), 0)
+		require.ErrorIs(t, err, ErrKeyReused)
+		collidingKey := makeKey(number)
+		collidingKey[KeySize-1]++
+		_, err = log.Find(collidingKey, uint64(100+number))
+		require.ErrorIs(t, err, ErrKeyReused)
 	}
 	require.False(t, hasResult(log, len(results)))
 }
 
 func TestSizeIsBoundedAndRetentionHolds(t *testing.T) {
 	const interval = 100 * time.Millisecond
-	const retainedCount = int(MinRetention / interval)
+	const retainedCount = int((RetryWindow + MaxAttemptDelay) / interval)
 	log := New(nil)
 	for number := range 5 * retainedCount {
 		addResult(log, number, startTime.Add(time.Duration(number)*interval))
 		require.True(t, hasResult(log, max(0, number-retainedCount)))
 	}
 	require.Less(t, log.Size(), retainedCount*resultSize*11/10)
-	require.Less(t, len(log.locations), retainedCount*11/10)
+	require.Less(t, len(log.records.locations), retainedCount*11/10)
 }
 
 func TestResultsBelowRetainedBytesDoNotExpire(t *testing.T) {
@@ -77,7 +81,7 @@ func TestClockJumpsDoNotExpireResults(t *testing.T) {
 		addResult(log, number, startTime)
 	}
 	for _, offset := range []time.Duration{time.Hour, -time.Hour, 24 * time.Hour} {
-		log.AdvanceClock(startTime.Add(offset))
+		log.AdvanceClock(startTime.Add(offset), feature.Latest)
 	}
 	require.True(t, hasResult(log, 0))
 }
@@ -85,7 +89,7 @@ func TestClockJumpsDoNotExpireResults(t *testing.T) {
 func TestLoadedLogExpiresTheSameResults(t *testing.T) {
 	const capturedCount = 501
 	original := New(nil)
-	getTime := func(number int) time.Time { return startTime.Add(time.Duration(number) * 150 * time.Millisecond) }
+	getTime := func(number int) time.Time { return startTime.Add(time.Duration(number) * 300 * time.Millisecond) }
 	for number := range capturedCount {
 		addResult(original, number, getTime(number))
 	}
@@ -98,7 +102,46 @@ func TestLoadedLogExpiresTheSameResults(t *testing.T) {
 		addResult(original, number, getTime(number))
 		addResult(loaded, number, getTime(number))
 		require.Equal(t, original.Size(), loaded.Size())
+		require.Equal(t, original.byteCountByTenant, loaded.byteCountByTenant)
 	}
 	require.False(t, hasResult(loaded, capturedCount))
 	require.Error(t, New(nil).LoadSegment(&commandv1.RequestSegment{Data: segments[0].Data[:100]}))
+}
+
+func TestAttemptIsExpiredWheneverItsRecordCanBeGone(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	log := New(nil)
+	addResult(log, 0, startTime)
+	lastRetryClockMs := log.GetClockMs() + RetryWindow.Milliseconds()
+	for number := 1; number < 3000; number++ {
+		addResult(log, number, startTime.Add(time.Duration(number)*interval))
+		require.True(t, hasResult(log, 0) || log.IsAttemptExpired(lastRetryClockMs))
+		require.False(t, log.IsAttemptExpired(log.GetClockMs()-MaxAttemptDelay.Milliseconds()))
+	}
+	require.False(t, hasResult(log, 0))
+}
+
+func TestLargeResultsOfOneTenantBecomeSummaries(t *testing.T) {
+	const heavyTenantID, lightTenantID, writeCount = 257, 513, 4000
+	log := New(nil)
+	addWrite := func(number int, tenantID uint64) {
+		rule := &fathomv1.OperationResult_Rule{Rule: &fathomv1.FirewallRule{Name: strings.Repeat("x", resultSize)}}
+		log.AddWithinBudget(makeKey(number), 0, &commandv1.Result{Write: &fathomv1.WriteResponse{
+			TenantId: tenantID, Version: uint64(number), Results: []*fathomv1.OperationResult{{Resource: rule}},
+		}})
+	}
+	for number := range writeCount {
+		addWrite(number, heavyTenantID)
+		if number == writeCount/2 {
+			addWrite(writeCount, lightTenantID)
+		}
+	}
+	require.Less(t, log.Size(), MaxTenantBytes+maxOverflowBytes+1<<20)
+	for number, isOmitted := range map[int]bool{0: false, writeCount / 2: true, writeCount - 1: false, writeCount: false} {
+		found, err := log.Find(makeKey(number), 0)
+		require.NoError(t, err)
+		require.EqualValues(t, number, found.GetWrite().GetVersion())
+		require.Equal(t, isOmitted, found.GetWrite().GetResultsOmitted(), "write %d", number)
+		require.Equal(t, isOmitted, len(found.GetWrite().GetResults()) == 0, "write %d", number)
+	}
 }

@@ -36,6 +36,7 @@ func newProposalError(err error) *fathomv1.WriteError {
 // convertWriteError returns the error of a unary call, with failure as its detail.
 func convertWriteError(failure *fathomv1.WriteError) error {
 	err := connect.NewError(connect.Code(failure.GetCode()), errors.New(failure.GetMessage()))
+	err.Meta().Set(outcomeHeader, failure.GetOutcome().String())
 	if detail, detailErr := connect.NewErrorDetail(failure); detailErr == nil {
 		err.AddDetail(detail)
 	}

@@ -2,13 +2,13 @@ package server
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
 	"connectrpc.com/grpcreflect"
 
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
@@ -16,7 +16,14 @@ import (
 	"fathom.example/fathom/internal/network/apicodec"
 )
 
-// serveAPI serves Connect, gRPC and reflection on one TLS listener until ctx ends.
+const (
+	// maxPublicRequestSize bounds a request that needs no token.
+	maxPublicRequestSize = 4096
+	// shutdownTimeout is how long the calls in progress may continue after GOAWAY.
+	shutdownTimeout = 500 * time.Millisecond
+)
+
+// serveAPI serves Connect, gRPC, health checks and reflection on one TLS listener until ctx ends.
 func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(apicodec.Limited{Codec: apicodec.Binary{}}),
@@ -34,19 +41,25 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 	addService(fathomv1connect.NewHostServiceHandler(s.hosts, options))
 	addService(fathomv1connect.NewClusterServiceHandler(s.cluster, options))
 	addService(fathomv1connect.NewDiagnosticServiceHandler(s.diagnostics, options))
-	reflector := grpcreflect.NewStaticReflector(fathomv1connect.NetworkServiceName, fathomv1connect.HostServiceName,
-		fathomv1connect.ClusterServiceName, fathomv1connect.DiagnosticServiceName)
-	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithReadMaxBytes(4096)))
-	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithReadMaxBytes(4096)))
+	mux.Handle(grpchealth.NewHandler(healthChecker{s.config.Shards}, connect.WithReadMaxBytes(maxPublicRequestSize)))
+	reflector, err := newReflector()
+	if err != nil {
+		return err
+	}
+	mux.Handle(grpcreflect.NewHandlerV1(reflector, connect.WithReadMaxBytes(maxPublicRequestSize)))
+	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, connect.WithReadMaxBytes(maxPublicRequestSize)))
 
 	httpServer := &http.Server{
-		Handler:           mux,
-		TLSConfig:         s.config.Credentials.NewAPIServerConfig(),
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		Handler:        renewConnections(addOutcomeToJSONErrors(mux)),
+		ConnContext:    newConnectionContextFunc(ctx.Done()),
+		TLSConfig:      s.config.Credentials.NewAPIServerConfig(),
+		ReadTimeout:    requestTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		HTTP2: &http.HTTP2Config{
+			// A large request delays the other calls of its connection by one frame.
+			MaxReadFrameSize:              64 << 10,
 			MaxConcurrentStreams:          1024,
 			MaxReceiveBufferPerConnection: 4<<20 - 1,
 			// Writes in this buffer wait where no queue limit can refuse them.
@@ -55,11 +68,19 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 			WriteByteTimeout:          30 * time.Second,
 		},
 	}
-	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
-	if err := httpServer.ServeTLS(listener, "", ""); !errors.Is(err, http.ErrServerClosed) {
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- httpServer.ServeTLS(listener, "", "") }()
+	defer httpServer.Close()
+	select {
+	case err := <-serveErrors:
 		return err
+	case <-ctx.Done():
 	}
-	return nil
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	// Calls that outlast the timeout, such as long waits, are ended by Close.
+	_ = httpServer.Shutdown(shutdownContext)
+	return ctx.Err()
 }
 
 // interceptUnary refuses unknown fields, gives errors their status code and records metrics.

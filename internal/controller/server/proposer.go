@@ -42,7 +42,7 @@ var queueLimits = admission.QueueLimits{TenantCost: 8192, SharedCost: 16384, Act
 
 var (
 	errQueueFull = connect.NewError(connect.CodeResourceExhausted, errors.New("too many writes are queued; retry later"))
-	errStopping  = errors.New("the controller is stopping")
+	errStopping  = newError(connect.CodeUnavailable, "the controller is stopping")
 )
 
 // queuedWrite is a validated write. done receives its result exactly once, and does not block.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/network/auth"
@@ -103,12 +104,16 @@ func New(config Config) *Server {
 
 // Run serves the API on listener until ctx ends.
 func (s *Server) Run(ctx context.Context, listener net.Listener) error {
+	// The tasks outlive ctx, because the calls in progress need them to finish.
+	taskContext, stopTasks := context.WithCancel(context.WithoutCancel(ctx))
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	defer stopTasks()
 	for _, task := range s.tasks {
-		tasks.Go(func() { task(ctx) })
+		tasks.Go(func() { task(taskContext) })
 	}
-	return s.serveAPI(ctx, listener)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.config.Shards.compareStates(ctx) })
+	group.Go(func() error { return s.serveAPI(ctx, listener) })
+	return group.Wait()
 }

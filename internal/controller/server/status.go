@@ -60,6 +60,9 @@ func (s *diagnosticService) GetStatus(context.Context, *fathomv1.GetStatusReques
 			described.Serving, described.WaitReason = false, cmp.Or(described.GetWaitReason(), "no contact with a quorum; only diagnostics are answered")
 			staleShards = append(staleShards, shardIndex)
 		}
+		if differing := s.shards.listDifferingControllers(shardIndex); len(differing) > 0 {
+			addProblem("the state of shard %d differs between %s and %v", shardIndex, response.GetController(), differing)
+		}
 		response.Shards = append(response.Shards, described)
 	}
 	if len(staleShards) > 0 {

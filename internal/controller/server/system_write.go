@@ -50,6 +50,7 @@ func (p *writePipeline) proposeToSystem(ctx context.Context, command *commandv1.
 		return raftnode.Result{}, convertWriteError(newNotSavedError(err))
 	}
 	command.FeatureVersion = uint32(version)
+	getConnection(ctx).setEarliestSendTime(command.Header, p.shards.system.GetClockMs(), version)
 	encoded := mustMarshal(command)
 	if err := checkFields(command, encoded, version); err != nil {
 		return raftnode.Result{}, convertWriteError(newNotSavedError(err))

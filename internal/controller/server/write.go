@@ -124,6 +124,7 @@ func (p *writePipeline) startWrite(ctx context.Context, caller caller, request *
 		Request: encoded, TokenTenantId: caller.GetTenantId(),
 	}
 	submit := func() {
+		getConnection(ctx).setEarliestSendTime(write.Header, tenants.GetClockMs(), version)
 		queued := queuedWrite{request.GetTenant(), startTime, write, max(operationCount, len(encoded)/bytesPerCost), finish, version}
 		if err := p.proposers[tenants.index].submit(queued); err != nil {
 			fail(newNotSavedError(err))

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -23,6 +25,8 @@ const (
 	maxStreamOperations = 64 << 10
 	// maxResponseOperations closes one response message.
 	maxResponseOperations = 2048
+	// streamRenewalAge is the age of the connection at which the client is told to replace the stream.
+	streamRenewalAge = maxConnectionAge - 5*time.Second
 )
 
 type writeStream = connect.BidiStream[fathomv1.StreamWritesRequest, fathomv1.StreamWritesResponse]
@@ -103,6 +107,10 @@ func (b *resultBuffer) take() (results []*fathomv1.StreamedResult, weight int64)
 // StreamWrites implements NetworkService. Results that finish while a message
 // is being sent share the next message.
 func (s *networkService) StreamWrites(ctx context.Context, stream *writeStream) error {
+	readDeadline := getConnection(ctx).acceptTime.Add(maxConnectionAge)
+	if err := getResponseController(ctx).SetReadDeadline(readDeadline); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	buffer := &resultBuffer{capacity: semaphore.NewWeighted(maxStreamOperations), hasResults: make(chan struct{}, 1)}
@@ -112,8 +120,12 @@ func (s *networkService) StreamWrites(ctx context.Context, stream *writeStream) 
 		s.sendResults(ctx, stream, buffer)
 	})
 	err := s.receiveWrites(ctx, stream, buffer)
+	// Every write that was received gets its result.
+	drainErr := buffer.capacity.Acquire(ctx, maxStreamOperations)
 	if errors.Is(err, io.EOF) {
-		err = buffer.capacity.Acquire(ctx, maxStreamOperations)
+		err = drainErr
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = newError(connect.CodeUnavailable, "the connection is %s old; open a new stream", maxConnectionAge)
 	}
 	cancel()
 	sender.Wait()
@@ -167,14 +179,17 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 // sendResults returns when ctx ends or the stream fails.
 func (s *networkService) sendResults(ctx context.Context, stream *writeStream, buffer *resultBuffer) {
 	var sentLeaders *[]string
+	shutdownStarted := getConnection(ctx).shutdownStarted
+	renewalDue := time.After(streamRenewalAge - time.Since(getConnection(ctx).acceptTime))
+	isClosing := false
 	for {
 		leadersChanged := s.leaders.changed.Next()
 		results, weight := buffer.take()
-		response := &fathomv1.StreamWritesResponse{Results: results}
+		response := &fathomv1.StreamWritesResponse{Results: results, Closing: isClosing}
 		if leaders := s.leaders.addresses.Load(); leaders != sentLeaders {
 			response.LeaderAddresses, sentLeaders = *leaders, leaders
 		}
-		if len(results) > 0 || len(response.GetLeaderAddresses()) > 0 {
+		if len(results) > 0 || len(response.GetLeaderAddresses()) > 0 || isClosing {
 			for _, result := range results {
 				s.shards.describeResultHosts(getCaller(ctx), result.GetResponse())
 			}
@@ -186,6 +201,11 @@ func (s *networkService) sendResults(ctx context.Context, stream *writeStream, b
 		select {
 		case <-buffer.hasResults:
 		case <-leadersChanged:
+		case <-renewalDue:
+			isClosing = true
+		case <-shutdownStarted:
+			isClosing = true
+			shutdownStarted = nil
 		case <-ctx.Done():
 			return
 		}

@@ -34,9 +34,11 @@ type Header struct {
 	ContentHash uint64 `protobuf:"fixed64,2,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
 	TokenId     uint64 `protobuf:"varint,3,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
 	// The result of a failed check outside this shard. It applies unless the request is a retry.
-	Refusal       *v1.WriteError `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Refusal *v1.WriteError `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The client sent this attempt after the shard's RequestClock.elapsed_ms had this value.
+	EarliestSendClockMs *int64 `protobuf:"varint,5,opt,name=earliest_send_clock_ms,json=earliestSendClockMs,proto3,oneof" json:"earliest_send_clock_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -97,6 +99,13 @@ func (x *Header) GetRefusal() *v1.WriteError {
 	return nil
 }
 
+func (x *Header) GetEarliestSendClockMs() int64 {
+	if x != nil && x.EarliestSendClockMs != nil {
+		return *x.EarliestSendClockMs
+	}
+	return 0
+}
+
 // TenantCommand is one log entry of a tenant shard.
 type TenantCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -105,6 +114,7 @@ type TenantCommand struct {
 	// Independent writes, applied in order.
 	Writes        []*Write     `protobuf:"bytes,2,rep,name=writes,proto3" json:"writes,omitempty"`
 	HostBarrier   *HostBarrier `protobuf:"bytes,3,opt,name=host_barrier,json=hostBarrier,proto3" json:"host_barrier,omitempty"`
+	StateReport   *StateReport `protobuf:"bytes,4,opt,name=state_report,json=stateReport,proto3" json:"state_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +170,74 @@ func (x *TenantCommand) GetHostBarrier() *HostBarrier {
 	return nil
 }
 
+func (x *TenantCommand) GetStateReport() *StateReport {
+	if x != nil {
+		return x.StateReport
+	}
+	return nil
+}
+
+// StateReport is the hash of all changes that one replica of the shard had made at a log index.
+type StateReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Controller    string                 `protobuf:"bytes,1,opt,name=controller,proto3" json:"controller,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateReport) Reset() {
+	*x = StateReport{}
+	mi := &file_fathom_command_v1_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateReport) ProtoMessage() {}
+
+func (x *StateReport) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateReport.ProtoReflect.Descriptor instead.
+func (*StateReport) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StateReport) GetController() string {
+	if x != nil {
+		return x.Controller
+	}
+	return ""
+}
+
+func (x *StateReport) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *StateReport) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
 type Write struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Header *Header                `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
@@ -176,7 +254,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[2]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +266,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[2]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +279,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{2}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Write) GetHeader() *Header {
@@ -251,7 +329,7 @@ type HostBarrier struct {
 
 func (x *HostBarrier) Reset() {
 	*x = HostBarrier{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[3]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +341,7 @@ func (x *HostBarrier) String() string {
 func (*HostBarrier) ProtoMessage() {}
 
 func (x *HostBarrier) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[3]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +354,7 @@ func (x *HostBarrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostBarrier.ProtoReflect.Descriptor instead.
 func (*HostBarrier) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{3}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HostBarrier) GetRegistryIndex() uint64 {
@@ -299,7 +377,8 @@ type SystemCommand struct {
 	// Raises the cluster's feature version. A command may have no other field.
 	FeatureVersion uint32 `protobuf:"varint,1,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// Absent for initial_packet_key.
-	Header *Header `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	Header      *Header      `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
+	StateReport *StateReport `protobuf:"bytes,31,opt,name=state_report,json=stateReport,proto3" json:"state_report,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*SystemCommand_EnrollHosts
@@ -316,7 +395,7 @@ type SystemCommand struct {
 
 func (x *SystemCommand) Reset() {
 	*x = SystemCommand{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[4]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +407,7 @@ func (x *SystemCommand) String() string {
 func (*SystemCommand) ProtoMessage() {}
 
 func (x *SystemCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[4]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +420,7 @@ func (x *SystemCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemCommand.ProtoReflect.Descriptor instead.
 func (*SystemCommand) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{4}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SystemCommand) GetFeatureVersion() uint32 {
@@ -354,6 +433,13 @@ func (x *SystemCommand) GetFeatureVersion() uint32 {
 func (x *SystemCommand) GetHeader() *Header {
 	if x != nil {
 		return x.Header
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetStateReport() *StateReport {
+	if x != nil {
+		return x.StateReport
 	}
 	return nil
 }
@@ -487,7 +573,7 @@ type DeleteHost struct {
 
 func (x *DeleteHost) Reset() {
 	*x = DeleteHost{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[5]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +585,7 @@ func (x *DeleteHost) String() string {
 func (*DeleteHost) ProtoMessage() {}
 
 func (x *DeleteHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[5]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +598,7 @@ func (x *DeleteHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHost.ProtoReflect.Descriptor instead.
 func (*DeleteHost) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{5}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteHost) GetName() string {
@@ -547,7 +633,7 @@ type CreateToken struct {
 
 func (x *CreateToken) Reset() {
 	*x = CreateToken{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +645,7 @@ func (x *CreateToken) String() string {
 func (*CreateToken) ProtoMessage() {}
 
 func (x *CreateToken) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +658,7 @@ func (x *CreateToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateToken.ProtoReflect.Descriptor instead.
 func (*CreateToken) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CreateToken) GetName() string {
@@ -610,7 +696,7 @@ type PacketKeyStep struct {
 
 func (x *PacketKeyStep) Reset() {
 	*x = PacketKeyStep{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +708,7 @@ func (x *PacketKeyStep) String() string {
 func (*PacketKeyStep) ProtoMessage() {}
 
 func (x *PacketKeyStep) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +721,7 @@ func (x *PacketKeyStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyStep.ProtoReflect.Descriptor instead.
 func (*PacketKeyStep) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PacketKeyStep) GetStep() string {
@@ -676,7 +762,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +774,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +787,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Result) GetError() *v1.WriteError {
@@ -770,7 +856,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +868,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +881,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -851,13 +937,15 @@ type SnapshotHeader struct {
 	// System shard.
 	LastUncordonIndex uint64 `protobuf:"varint,5,opt,name=last_uncordon_index,json=lastUncordonIndex,proto3" json:"last_uncordon_index,omitempty"`
 	TokenVersion      uint64 `protobuf:"varint,6,opt,name=token_version,json=tokenVersion,proto3" json:"token_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// See StateReport.
+	StateHash     uint64 `protobuf:"fixed64,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +957,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +970,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetFeatureVersion() uint32 {
@@ -927,6 +1015,13 @@ func (x *SnapshotHeader) GetTokenVersion() uint64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetStateHash() uint64 {
+	if x != nil {
+		return x.StateHash
+	}
+	return 0
+}
+
 type RequestClock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ElapsedMs     int64                  `protobuf:"varint,1,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
@@ -937,7 +1032,7 @@ type RequestClock struct {
 
 func (x *RequestClock) Reset() {
 	*x = RequestClock{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1044,7 @@ func (x *RequestClock) String() string {
 func (*RequestClock) ProtoMessage() {}
 
 func (x *RequestClock) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1057,7 @@ func (x *RequestClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestClock.ProtoReflect.Descriptor instead.
 func (*RequestClock) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RequestClock) GetElapsedMs() int64 {
@@ -991,7 +1086,7 @@ type RequestSegment struct {
 
 func (x *RequestSegment) Reset() {
 	*x = RequestSegment{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1098,7 @@ func (x *RequestSegment) String() string {
 func (*RequestSegment) ProtoMessage() {}
 
 func (x *RequestSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1111,7 @@ func (x *RequestSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestSegment.ProtoReflect.Descriptor instead.
 func (*RequestSegment) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestSegment) GetData() []byte {
@@ -1047,7 +1142,7 @@ type AuditLog struct {
 
 func (x *AuditLog) Reset() {
 	*x = AuditLog{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1154,7 @@ func (x *AuditLog) String() string {
 func (*AuditLog) ProtoMessage() {}
 
 func (x *AuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1167,7 @@ func (x *AuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
 func (*AuditLog) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditLog) GetTenantId() uint64 {
@@ -1115,7 +1210,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1222,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1235,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Departure) GetTenantId() uint64 {
@@ -1168,16 +1263,25 @@ var File_fathom_command_v1_command_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\x89\x01\n" +
+	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xde\x01\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\x06R\vcontentHash\x12\x19\n" +
 	"\btoken_id\x18\x03 \x01(\x04R\atokenId\x12/\n" +
-	"\arefusal\x18\x04 \x01(\v2\x15.fathom.v1.WriteErrorR\arefusal\"\xad\x01\n" +
+	"\arefusal\x18\x04 \x01(\v2\x15.fathom.v1.WriteErrorR\arefusal\x128\n" +
+	"\x16earliest_send_clock_ms\x18\x05 \x01(\x03H\x00R\x13earliestSendClockMs\x88\x01\x01B\x19\n" +
+	"\x17_earliest_send_clock_ms\"\xf0\x01\n" +
 	"\rTenantCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x120\n" +
 	"\x06writes\x18\x02 \x03(\v2\x18.fathom.command.v1.WriteR\x06writes\x12A\n" +
-	"\fhost_barrier\x18\x03 \x01(\v2\x1e.fathom.command.v1.HostBarrierR\vhostBarrier\"\xa1\x02\n" +
+	"\fhost_barrier\x18\x03 \x01(\v2\x1e.fathom.command.v1.HostBarrierR\vhostBarrier\x12A\n" +
+	"\fstate_report\x18\x04 \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\"W\n" +
+	"\vStateReport\x12\x1e\n" +
+	"\n" +
+	"controller\x18\x01 \x01(\tR\n" +
+	"controller\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\xa1\x02\n" +
 	"\x05Write\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12&\n" +
@@ -1189,10 +1293,11 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
-	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xa9\x04\n" +
+	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xec\x04\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
-	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12B\n" +
+	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
+	"\fstate_report\x18\x1f \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\x12B\n" +
 	"\fenroll_hosts\x18\x03 \x01(\v2\x1d.fathom.v1.EnrollHostsRequestH\x00R\venrollHosts\x12?\n" +
 	"\vupdate_host\x18\x04 \x01(\v2\x1c.fathom.v1.UpdateHostRequestH\x00R\n" +
 	"updateHost\x12@\n" +
@@ -1236,14 +1341,16 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x05 \x03(\v2\x1c.fathom.command.v1.DepartureR\n" +
 	"departures\x12(\n" +
-	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xc2\x02\n" +
+	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xe1\x02\n" +
 	"\x0eSnapshotHeader\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12D\n" +
 	"\rrequest_clock\x18\x02 \x01(\v2\x1f.fathom.command.v1.RequestClockR\frequestClock\x126\n" +
 	"\x17required_registry_index\x18\x03 \x01(\x04R\x15requiredRegistryIndex\x124\n" +
 	"\x16barrier_registry_index\x18\x04 \x01(\x04R\x14barrierRegistryIndex\x12.\n" +
 	"\x13last_uncordon_index\x18\x05 \x01(\x04R\x11lastUncordonIndex\x12#\n" +
-	"\rtoken_version\x18\x06 \x01(\x04R\ftokenVersion\"O\n" +
+	"\rtoken_version\x18\x06 \x01(\x04R\ftokenVersion\x12\x1d\n" +
+	"\n" +
+	"state_hash\x18\x0f \x01(\x06R\tstateHash\"O\n" +
 	"\fRequestClock\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12 \n" +
@@ -1277,63 +1384,66 @@ func file_fathom_command_v1_command_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_command_proto_rawDescData
 }
 
-var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*Header)(nil),                              // 0: fathom.command.v1.Header
 	(*TenantCommand)(nil),                       // 1: fathom.command.v1.TenantCommand
-	(*Write)(nil),                               // 2: fathom.command.v1.Write
-	(*HostBarrier)(nil),                         // 3: fathom.command.v1.HostBarrier
-	(*SystemCommand)(nil),                       // 4: fathom.command.v1.SystemCommand
-	(*DeleteHost)(nil),                          // 5: fathom.command.v1.DeleteHost
-	(*CreateToken)(nil),                         // 6: fathom.command.v1.CreateToken
-	(*PacketKeyStep)(nil),                       // 7: fathom.command.v1.PacketKeyStep
-	(*Result)(nil),                              // 8: fathom.command.v1.Result
-	(*SnapshotChunk)(nil),                       // 9: fathom.command.v1.SnapshotChunk
-	(*SnapshotHeader)(nil),                      // 10: fathom.command.v1.SnapshotHeader
-	(*RequestClock)(nil),                        // 11: fathom.command.v1.RequestClock
-	(*RequestSegment)(nil),                      // 12: fathom.command.v1.RequestSegment
-	(*AuditLog)(nil),                            // 13: fathom.command.v1.AuditLog
-	(*Departure)(nil),                           // 14: fathom.command.v1.Departure
-	nil,                                         // 15: fathom.command.v1.Write.HostIdsEntry
-	(*v1.WriteError)(nil),                       // 16: fathom.v1.WriteError
-	(*v1.EnrollHostsRequest)(nil),               // 17: fathom.v1.EnrollHostsRequest
-	(*v1.UpdateHostRequest)(nil),                // 18: fathom.v1.UpdateHostRequest
-	(*v1.WriteResponse)(nil),                    // 19: fathom.v1.WriteResponse
-	(*v1.EnrollHostsResponse)(nil),              // 20: fathom.v1.EnrollHostsResponse
-	(*v1.HostWriteResponse)(nil),                // 21: fathom.v1.HostWriteResponse
-	(*v1.TokenWriteResponse)(nil),               // 22: fathom.v1.TokenWriteResponse
-	(*v1.AdvancePacketKeyRotationResponse)(nil), // 23: fathom.v1.AdvancePacketKeyRotationResponse
-	(*v1.Token)(nil),                            // 24: fathom.v1.Token
+	(*StateReport)(nil),                         // 2: fathom.command.v1.StateReport
+	(*Write)(nil),                               // 3: fathom.command.v1.Write
+	(*HostBarrier)(nil),                         // 4: fathom.command.v1.HostBarrier
+	(*SystemCommand)(nil),                       // 5: fathom.command.v1.SystemCommand
+	(*DeleteHost)(nil),                          // 6: fathom.command.v1.DeleteHost
+	(*CreateToken)(nil),                         // 7: fathom.command.v1.CreateToken
+	(*PacketKeyStep)(nil),                       // 8: fathom.command.v1.PacketKeyStep
+	(*Result)(nil),                              // 9: fathom.command.v1.Result
+	(*SnapshotChunk)(nil),                       // 10: fathom.command.v1.SnapshotChunk
+	(*SnapshotHeader)(nil),                      // 11: fathom.command.v1.SnapshotHeader
+	(*RequestClock)(nil),                        // 12: fathom.command.v1.RequestClock
+	(*RequestSegment)(nil),                      // 13: fathom.command.v1.RequestSegment
+	(*AuditLog)(nil),                            // 14: fathom.command.v1.AuditLog
+	(*Departure)(nil),                           // 15: fathom.command.v1.Departure
+	nil,                                         // 16: fathom.command.v1.Write.HostIdsEntry
+	(*v1.WriteError)(nil),                       // 17: fathom.v1.WriteError
+	(*v1.EnrollHostsRequest)(nil),               // 18: fathom.v1.EnrollHostsRequest
+	(*v1.UpdateHostRequest)(nil),                // 19: fathom.v1.UpdateHostRequest
+	(*v1.WriteResponse)(nil),                    // 20: fathom.v1.WriteResponse
+	(*v1.EnrollHostsResponse)(nil),              // 21: fathom.v1.EnrollHostsResponse
+	(*v1.HostWriteResponse)(nil),                // 22: fathom.v1.HostWriteResponse
+	(*v1.TokenWriteResponse)(nil),               // 23: fathom.v1.TokenWriteResponse
+	(*v1.AdvancePacketKeyRotationResponse)(nil), // 24: fathom.v1.AdvancePacketKeyRotationResponse
+	(*v1.Token)(nil),                            // 25: fathom.v1.Token
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
-	16, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
-	2,  // 1: fathom.command.v1.TenantCommand.writes:type_name -> fathom.command.v1.Write
-	3,  // 2: fathom.command.v1.TenantCommand.host_barrier:type_name -> fathom.command.v1.HostBarrier
-	0,  // 3: fathom.command.v1.Write.header:type_name -> fathom.command.v1.Header
-	15, // 4: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
-	0,  // 5: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
-	17, // 6: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
-	18, // 7: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
-	5,  // 8: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
-	6,  // 9: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
-	7,  // 10: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
-	16, // 11: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	19, // 12: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	20, // 13: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	21, // 14: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	22, // 15: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	23, // 16: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	10, // 17: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	12, // 18: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	13, // 19: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	14, // 20: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	24, // 21: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	11, // 22: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
+	3,  // 1: fathom.command.v1.TenantCommand.writes:type_name -> fathom.command.v1.Write
+	4,  // 2: fathom.command.v1.TenantCommand.host_barrier:type_name -> fathom.command.v1.HostBarrier
+	2,  // 3: fathom.command.v1.TenantCommand.state_report:type_name -> fathom.command.v1.StateReport
+	0,  // 4: fathom.command.v1.Write.header:type_name -> fathom.command.v1.Header
+	16, // 5: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
+	0,  // 6: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
+	2,  // 7: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
+	18, // 8: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
+	19, // 9: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
+	6,  // 10: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
+	7,  // 11: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
+	8,  // 12: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
+	17, // 13: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	20, // 14: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	21, // 15: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	22, // 16: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	23, // 17: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	24, // 18: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	11, // 19: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	13, // 20: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	14, // 21: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	15, // 22: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	25, // 23: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	12, // 24: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
@@ -1341,7 +1451,8 @@ func file_fathom_command_v1_command_proto_init() {
 	if File_fathom_command_v1_command_proto != nil {
 		return
 	}
-	file_fathom_command_v1_command_proto_msgTypes[4].OneofWrappers = []any{
+	file_fathom_command_v1_command_proto_msgTypes[0].OneofWrappers = []any{}
+	file_fathom_command_v1_command_proto_msgTypes[5].OneofWrappers = []any{
 		(*SystemCommand_EnrollHosts)(nil),
 		(*SystemCommand_UpdateHost)(nil),
 		(*SystemCommand_DeleteHost)(nil),
@@ -1356,7 +1467,7 @@ func file_fathom_command_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_command_proto_rawDesc), len(file_fathom_command_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,7 +82,7 @@ type NetworkServiceClient interface {
 	// An error carries a WriteError detail.
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 	// Carries many independent writes at a fraction of the cost of one call
-	// each. Writes may commit and be answered in any order.
+	// each. Writes may commit and be answered in any order. A stream lasts at most 45 s.
 	StreamWrites(context.Context) (*connect.BidiStreamForClientSimple[v1.StreamWritesRequest, v1.StreamWritesResponse], error)
 	// Blocks until a version is in force, or until the timeout.
 	WaitForVersion(context.Context, *v1.WaitForVersionRequest) (*v1.WaitForVersionResponse, error)
@@ -357,7 +357,7 @@ type NetworkServiceHandler interface {
 	// An error carries a WriteError detail.
 	Write(context.Context, *v1.WriteRequest) (*v1.WriteResponse, error)
 	// Carries many independent writes at a fraction of the cost of one call
-	// each. Writes may commit and be answered in any order.
+	// each. Writes may commit and be answered in any order. A stream lasts at most 45 s.
 	StreamWrites(context.Context, *connect.BidiStream[v1.StreamWritesRequest, v1.StreamWritesResponse]) error
 	// Blocks until a version is in force, or until the timeout.
 	WaitForVersion(context.Context, *v1.WaitForVersionRequest) (*v1.WaitForVersionResponse, error)

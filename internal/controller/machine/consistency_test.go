@@ -1,0 +1,91 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/raftnode"
+)
+
+func addUnknownField[M proto.Message](message M) M {
+	message.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
+	return message
+}
+
+func TestUnknownContentStopsTheReplica(t *testing.T) {
+	m := newTestTenants(t)
+	creation := newPortCreation("web", "")
+	addUnknownField(creation.GetCreatePort())
+	for messageName, write := range map[string]*commandv1.Write{
+		"fathom.v1.CreatePort":    m.newWrite("field", creation),
+		"fathom.v1.Operation":     m.newWrite("operation", addUnknownField(&fathomv1.Operation{})),
+		"fathom.command.v1.Write": addUnknownField(m.newWrite("command", newPortCreation("web", ""))),
+	} {
+		expected := "shard 1, log entry 2: " + messageName +
+			": unknown field number 99; this build supports feature versions up to 2, so upgrade it"
+		require.PanicsWithError(t, expected, func() { m.applyWrite(write) })
+	}
+	require.Equal(t, 1, m.published.recordCount)
+}
+
+func TestDelayedAttemptHasNoEffectAfterItsRecordIsGone(t *testing.T) {
+	m := newTestTenants(t)
+	saved := m.newWrite("saved", newPortCreation("web", ""))
+	refused := m.newWrite("refused", newPortCreation("web", ""))
+	for _, write := range []*commandv1.Write{saved, refused} {
+		write.Header.EarliestSendClockMs = new(m.GetClockMs())
+		require.Equal(t, write == saved, m.applyWrite(write).GetError() == nil)
+	}
+	require.Nil(t, m.applyWrite(m.newWrite("delete", newPortDeletion("web"))).GetError())
+	recordCount := m.published.recordCount
+
+	var lastFailure *fathomv1.WriteError
+	for second := range 200 {
+		filler := m.newWrite(fmt.Sprint(second))
+		filler.Header.Refusal = &fathomv1.WriteError{Message: strings.Repeat("x", 200<<10)}
+		entries := m.newEntries(&commandv1.TenantCommand{Writes: []*commandv1.Write{filler, refused, saved}})
+		entries[0].Time = entries[0].Time.Add(time.Duration(second) * time.Second)
+		m.Apply(entries)
+		require.Equal(t, recordCount, m.published.recordCount, "after %d s", second)
+		lastFailure = entries[0].Result.(*TenantCommandResult).Writes[2].GetError()
+	}
+	require.EqualValues(t, connect.CodeAborted, lastFailure.GetCode())
+}
+
+func TestStateReportsRevealADifferentReplica(t *testing.T) {
+	first := newTestTenants(t)
+	second := newTestTenants(t)
+	applyCreations := func(firstHostID, secondHostID uint64) {
+		name := fmt.Sprint("port-", first.position.Index)
+		for replica, hostID := range map[*testTenants]uint64{first: firstHostID, second: secondHostID} {
+			write := replica.newWrite(name, newPortCreation(name, "host"))
+			write.HostIds = map[string]uint64{"host": hostID}
+			require.Nil(t, replica.applyWrite(write).GetError())
+		}
+		report := first.NewStateReport("first")
+		first.applyCommand(&commandv1.TenantCommand{StateReport: report})
+		second.applyCommand(&commandv1.TenantCommand{StateReport: report})
+	}
+	second.reload()
+	applyCreations(256, 256)
+	require.Empty(t, second.ListDifferingControllers())
+	applyCreations(256, 512)
+	applyCreations(256, 256)
+	require.Empty(t, first.ListDifferingControllers())
+	require.Equal(t, []string{"first"}, second.ListDifferingControllers())
+}
+
+func TestOnlyKnownErrorsAreTemporary(t *testing.T) {
+	require.Equal(t, connect.CodeInternal, ConvertError(errors.New("defect")).Code())
+	require.Equal(t, connect.CodeUnavailable, ConvertError(raftnode.ErrUnavailable).Code())
+}

@@ -1,0 +1,133 @@
+package requestlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+)
+
+const (
+	// KeySize is the length of a Key in bytes.
+	KeySize = 16
+
+	recordHeaderSize = KeySize + 8
+	segmentSize      = 128 << 10
+)
+
+// Key identifies a request. It is part of a cryptographic hash.
+type Key [KeySize]byte
+
+// record is a key, an 8-byte content hash, a varint length and an encoded commandv1.Result.
+type record []byte
+
+func (r record) getContentHash() uint64 { return binary.LittleEndian.Uint64(r[KeySize:]) }
+
+func (r record) getResult() []byte {
+	_, width := binary.Uvarint(r[recordHeaderSize:])
+	return r[recordHeaderSize+width:]
+}
+
+// getFirstRecord returns nil if data is truncated.
+func getFirstRecord(data []byte) record {
+	if len(data) <= recordHeaderSize {
+		return nil
+	}
+	size, width := binary.Uvarint(data[recordHeaderSize:])
+	if width <= 0 || size > uint64(len(data)-recordHeaderSize-width) {
+		return nil
+	}
+	return data[:recordHeaderSize+width+int(size)]
+}
+
+type segment struct {
+	data []byte
+	// elapsedMs is the log's clock at the last record.
+	elapsedMs int64
+}
+
+// location addresses a record. Segment numbers wrap around.
+type location struct{ segmentNumber, offset uint32 }
+
+// recordList holds records in append-only segments without pointers, so the
+// garbage collector does not scan them and a snapshot does not copy them.
+type recordList struct {
+	segments           []segment
+	firstSegmentNumber uint32
+	// locations is keyed by the first half of a Key, which saves a third of its memory.
+	locations map[uint64]location
+	byteCount int
+}
+
+func newRecordList() recordList { return recordList{locations: map[uint64]location{}} }
+
+// findRecord returns the record of key, or nil. isCollision reports that another key has the same first half.
+func (l *recordList) findRecord(key Key) (found record, isCollision bool) {
+	at, ok := l.locations[binary.LittleEndian.Uint64(key[:])]
+	if !ok {
+		return nil, false
+	}
+	found = getFirstRecord(l.segments[at.segmentNumber-l.firstSegmentNumber].data[at.offset:])
+	if !bytes.HasPrefix(found, key[:]) {
+		return nil, true
+	}
+	return found, false
+}
+
+func (l *recordList) appendRecord(key Key, contentHash uint64, result *commandv1.Result, elapsedMs int64) record {
+	resultSize := result.SizeVT()
+	recordSize := recordHeaderSize + binary.MaxVarintLen32 + resultSize
+	if len(l.segments) == 0 || len(l.segments[len(l.segments)-1].data)+recordSize > segmentSize {
+		l.segments = append(l.segments, segment{data: make([]byte, 0, max(segmentSize, recordSize))})
+	}
+	last := &l.segments[len(l.segments)-1]
+	offset := len(last.data)
+	data := binary.LittleEndian.AppendUint64(append(last.data, key[:]...), contentHash)
+	data = slices.Grow(binary.AppendUvarint(data, uint64(resultSize)), resultSize)
+	data = data[:len(data)+resultSize]
+	if _, err := result.MarshalToSizedBufferVT(data); err != nil {
+		panic(err)
+	}
+	last.data = data
+	last.elapsedMs = elapsedMs
+	l.indexRecord(data[offset:], offset)
+	return data[offset:]
+}
+
+// indexRecord registers the record at offset in the last segment.
+func (l *recordList) indexRecord(added record, offset int) {
+	segmentNumber := l.firstSegmentNumber + uint32(len(l.segments)-1)
+	l.locations[binary.LittleEndian.Uint64(added)] = location{segmentNumber, uint32(offset)}
+	l.byteCount += len(added)
+}
+
+// appendSegment retains the data of loaded, and passes each of its records to visit.
+func (l *recordList) appendSegment(loaded segment, visit func(record)) error {
+	l.segments = append(l.segments, loaded)
+	for offset := 0; offset < len(loaded.data); {
+		next := getFirstRecord(loaded.data[offset:])
+		if next == nil {
+			return errors.New("request segment has a truncated record")
+		}
+		l.indexRecord(next, offset)
+		visit(next)
+		offset += len(next)
+	}
+	return nil
+}
+
+// discardOldestSegment passes each discarded record to visit.
+func (l *recordList) discardOldestSegment(visit func(record)) {
+	for data := l.segments[0].data; len(data) > 0; {
+		discarded := getFirstRecord(data)
+		delete(l.locations, binary.LittleEndian.Uint64(discarded))
+		l.byteCount -= len(discarded)
+		visit(discarded)
+		data = data[len(discarded):]
+	}
+	l.segments[0] = segment{}
+	l.segments = l.segments[1:]
+	l.firstSegmentNumber++
+}

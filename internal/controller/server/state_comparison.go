@@ -1,0 +1,76 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
+)
+
+const (
+	stateReportInterval = 10 * time.Second
+	// maxReplicaCount is the number of voters that a shard has in a large cluster.
+	maxReplicaCount = 5
+)
+
+// comparedReplica is a state machine that compares its state hash with those of other controllers.
+type comparedReplica interface {
+	NewStateReport(controller string) *commandv1.StateReport
+	ListDifferingControllers() []string
+}
+
+func (s *Shards) getComparedReplica(shardIndex int) comparedReplica {
+	if shardIndex == model.SystemShard {
+		return s.system
+	}
+	return s.tenantShards[shardIndex]
+}
+
+// listDifferingControllers returns the current members whose replica of a shard differs from this controller's.
+func (s *Shards) listDifferingControllers(shardIndex int) []string {
+	return slices.DeleteFunc(s.getComparedReplica(shardIndex).ListDifferingControllers(), func(name string) bool {
+		return !slices.ContainsFunc(s.node.Members(), func(member raftnode.Member) bool { return member.Name == name })
+	})
+}
+
+// compareStates publishes the state hash of each replica until ctx ends. It returns an
+// error if a majority of a shard's replicas differ from this one, which must then not serve.
+func (s *Shards) compareStates(ctx context.Context) error {
+	for {
+		if err := notify.Sleep(ctx, stateReportInterval); err != nil {
+			return err
+		}
+		for shardIndex := range s.tenantShards {
+			differing := s.listDifferingControllers(shardIndex)
+			if 2*len(differing) > min(len(s.node.Members()), maxReplicaCount) {
+				return fmt.Errorf("the state of shard %d differs from that of %v; "+
+					"move the data directory aside and restart, so that the state is copied from them", shardIndex, differing)
+			}
+			if len(differing) > 0 {
+				slog.Error("replicas have different states", "shard", shardIndex, "controllers", differing)
+			}
+			s.proposeStateReport(shardIndex)
+		}
+	}
+}
+
+func (s *Shards) proposeStateReport(shardIndex int) {
+	version := s.system.GetFeatureVersion()
+	if version < feature.Version2 || s.checkQuorumContact(shardIndex) != nil {
+		return
+	}
+	report := s.getComparedReplica(shardIndex).NewStateReport(s.controllerName)
+	var command generatedMessage = &commandv1.TenantCommand{FeatureVersion: uint32(version), StateReport: report}
+	if shardIndex == model.SystemShard {
+		command = &commandv1.SystemCommand{FeatureVersion: uint32(version), StateReport: report}
+	}
+	// The next report replaces one that is lost.
+	s.node.ProposeAsync(shardIndex, mustMarshal(command), func(raftnode.Result, error) {})
+}
