@@ -7,7 +7,9 @@ duration: 15s
 fleet: {hosts: 400, ports: 4000, tenants: 200}
 tenants: {sizes: 20}
 policy: {firewall_rules: 8, routes: 2, tag_count: 64}
-changes: {rate: 200, zipf_exponent: 0, mix: {boot: 40, delete: 40, firewall: 20}}
+# With immediate reuse each boot waits for a deletion, and those chains would throttle a heavy tenant in the harness.
+addresses: {reuse: last}
+changes: {rate: 200, timeout: 2s, zipf_exponent: 0, mix: {boot: 40, delete: 40, firewall: 20}}
 
 traffic:
   - {name: light, pattern: random_pairs, flows: 1000, packets_per_second: 2, packet_bytes: 200, replies: true}

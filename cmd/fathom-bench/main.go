@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -57,7 +58,8 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newLayoutCommand(), newDatapathCommand())
+	root.AddCommand(newRunCommand(), newCheckCommand(), newCompareCommand(), newSearchCommand(),
+		newLayoutCommand(), newDatapathCommand())
 	return root
 }
 
@@ -65,6 +67,16 @@ func addOutputFlag(command *cobra.Command) *cliflag.OutputFormat {
 	format := cliflag.OutputFormat("table")
 	command.Flags().VarP(&format, "output", "o", "table or json")
 	return &format
+}
+
+// printResult writes result to the command's output, as JSON or with writeText.
+func printResult[Result any](
+	command *cobra.Command, format cliflag.OutputFormat, result Result, writeText func(io.Writer, Result) error,
+) error {
+	if format == "json" {
+		return report.WriteJSON(command.OutOrStdout(), result)
+	}
+	return writeText(command.OutOrStdout(), result)
 }
 
 // checkRun judges the run in directory and prints the result. It returns errFailedRun unless the run passed.
@@ -75,11 +87,7 @@ func checkRun(command *cobra.Command, directory, faultsPath string, format clifl
 		return err
 	}
 	command.PrintErrf("checked the history in %.1f s and wrote %s\n", time.Since(start).Seconds(), filepath.Join(directory, report.HTMLFileName))
-	write := report.WriteText
-	if format == "json" {
-		write = report.WriteJSON
-	}
-	if err := write(command.OutOrStdout(), result); err != nil || result.Passed {
+	if err := printResult(command, format, result, report.WriteText); err != nil || result.Passed {
 		return err
 	}
 	return errFailedRun
@@ -91,12 +99,7 @@ func checkHistory(command *cobra.Command, directory string, format cliflag.Outpu
 	if err != nil {
 		return err
 	}
-	if format == "json" {
-		err = report.WriteJSON(command.OutOrStdout(), verdict)
-	} else {
-		err = report.WriteVerdict(command.OutOrStdout(), verdict)
-	}
-	if err != nil || verdict.ViolationCount == 0 {
+	if err := printResult(command, format, verdict, report.WriteVerdict); err != nil || verdict.ViolationCount == 0 {
 		return err
 	}
 	return errFailedRun
@@ -126,8 +129,8 @@ func newLayoutCommand() *cobra.Command {
 		Short: "Write the credentials, inventory and start scripts of a cluster on many machines",
 		Long: "Write the credentials, inventory and start scripts of a cluster on many machines.\n\n" +
 			"Copy DIR and the fathom binary to each machine, run DIR/start/ADDRESS.sh there, and pass DIR to run --cluster.",
-		Example: "  # machines.yaml\n  hosts: 4000\n  machines:\n    - {address: 192.0.2.1, roles: [controller, frontend, gateway]}\n" +
-			"    - {address: 192.0.2.2, roles: [simhost, simhost]}\n  arguments: {gateway: [--workers, \"2\"]}",
+		Example: "  # machines.yaml\n  hosts: 4000\n  machines:\n    - {address: 192.0.2.1, zone: a, roles: [controller, frontend, gateway]}\n" +
+			"    - {address: 192.0.2.2, zone: b, roles: [simhost, simhost]}\n  arguments: {gateway: [--workers, \"2\"]}",
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			cluster, err := bench.WriteLayout(arguments[0], arguments[1])

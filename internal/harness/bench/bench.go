@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/harness/bench/analysis"
 	"fathom.example/fathom/internal/harness/bench/faults"
 	"fathom.example/fathom/internal/harness/bench/monitor"
+	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/report"
 	"fathom.example/fathom/internal/harness/bench/workload"
@@ -42,6 +43,8 @@ type Options struct {
 	ExternalFaults bool
 	// MeasurementStart, unless it is zero, is when the measured period starts.
 	MeasurementStart time.Time
+	// Share is the part of the load that this process makes. With several, ClusterDirectory must be set.
+	Share plan.Share
 	// Progress receives a line for each stage and every few seconds.
 	Progress io.Writer
 }
@@ -49,7 +52,8 @@ type Options struct {
 // Run executes the workload and records it in the output directory, for Check. The error wraps
 // faults.ErrNeedsNamespace if the workload cannot run in this process's network namespace; nothing has been written then.
 func Run(ctx context.Context, options Options) error {
-	if err := requireEmptyDirectory("output-dir", options.OutputDirectory); err != nil {
+	// The other generators may use the directory of the first.
+	if err := requireEmptyDirectory("output-dir", options.OutputDirectory); err != nil && options.Share.Index == 0 {
 		return err
 	}
 	r := &runner{Options: options, startTime: time.Now()}
@@ -70,6 +74,9 @@ func Check(directory, faultsPath string) (*analysis.Result, error) {
 		if err := faults.Declare(faultsPath, directory, run); err != nil {
 			return nil, err
 		}
+	}
+	if err := run.MergeGenerators(directory); err != nil {
+		return nil, err
 	}
 	result, err := analysis.Analyze(directory, run)
 	if err != nil {

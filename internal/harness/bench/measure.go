@@ -50,8 +50,10 @@ func (r *runner) measure(ctx context.Context) error {
 	if err := r.startRecording(ctx); err != nil {
 		return err
 	}
-	origin := r.selectOrigin()
-	r.record.StartTime = history.Now() + int64(time.Until(origin))
+	if err := r.setStartTime(ctx); err != nil {
+		return err
+	}
+	origin := r.getOrigin()
 	r.logf("warming up; the measured period is from %.3f to %.3f in Unix time",
 		float64(origin.UnixMilli())/1e3, float64(origin.Add(r.Workload.Duration).UnixMilli())/1e3)
 
@@ -71,12 +73,20 @@ func (r *runner) measure(ctx context.Context) error {
 		monitors.Go(func() { r.driver.RunEarlyWaits(monitorContext, interval) })
 	}
 	if r.cluster == nil {
-		monitors.Go(func() { monitor.SampleClocks(monitorContext, r.target, r.history) })
+		monitors.Go(func() { monitor.SampleClocks(monitorContext, r.target.Simulators, r.recordClockSample) })
 	}
 	if r.ExternalFaults {
 		monitors.Go(func() { r.record.Outages = monitor.WatchReadiness(monitorContext, r.target.Processes) })
 	}
-	errs := r.runLoad(ctx, origin)
+	var faultErr error
+	var tasks sync.WaitGroup
+	tasks.Go(func() { faultErr = r.runFaults(ctx, origin) })
+	if r.Profile {
+		tasks.Go(func() { r.saveProfiles(ctx, origin) })
+	}
+	errs := r.runLoad(ctx)
+	tasks.Wait()
+	errs = append(errs, faultErr)
 	errs = append(errs, r.findExitedProcesses()...)
 	errs = append(errs, r.waitForFleet(ctx, recoveryTimeout, 0), callWithTimeout(ctx, r.driver.StopFlows))
 	drained := time.Now().Add(drainPeriod)
@@ -85,27 +95,41 @@ func (r *runner) measure(ctx context.Context) error {
 	_ = notify.Sleep(ctx, time.Until(drained))
 	stopMonitors()
 	monitors.Wait()
-	if errs = append(errs, r.fetchRecordings(ctx)); ctx.Err() != nil {
-		return ctx.Err()
-	}
+	r.completeRecord(append(errs, r.fetchRecordings(ctx)))
+	return ctx.Err()
+}
 
+// completeRecord adds what the driver knows to the record, and those of errs that are not nil.
+func (r *runner) completeRecord(errs []error) {
 	for _, err := range errs {
 		if err != nil {
 			r.record.Failures = append(r.record.Failures, err.Error())
 		}
 	}
 	r.driver.FillRecord(r.record)
-	return nil
 }
 
-// selectOrigin returns the start of the measured period.
-func (r *runner) selectOrigin() time.Time {
-	earliest := time.Now().Add(load.FlowLead + r.Workload.Warmup)
-	delay := r.MeasurementStart.Sub(earliest)
-	if !r.MeasurementStart.IsZero() && delay < 0 {
-		r.logf("the state was loaded too late: the measured period starts %.1f s after --start-time", -delay.Seconds())
+// setStartTime selects the start of the measured period, and publishes it to the other generators.
+func (r *runner) setStartTime(ctx context.Context) error {
+	delay := load.FlowLead + r.Workload.Warmup
+	if !r.MeasurementStart.IsZero() {
+		requestedDelay := time.Until(r.MeasurementStart)
+		if requestedDelay < delay {
+			r.logf("the state was loaded too late: the measured period starts %.1f s after --start-time",
+				(delay - requestedDelay).Seconds())
+		}
+		delay = max(delay, requestedDelay)
 	}
-	return earliest.Add(max(0, delay))
+	r.record.StartTime = history.Now() + int64(delay)
+	if r.rendezvous == nil {
+		return nil
+	}
+	return r.rendezvous.PublishStartTime(ctx, r.record.StartTime+r.target.Simulators[0].ClockOffset.Load())
+}
+
+// getOrigin returns the start of the measured period.
+func (r *runner) getOrigin() time.Time {
+	return time.Now().Add(time.Duration(r.record.StartTime - history.Now()))
 }
 
 // callWithTimeout bounds a call to processes that a fault may have destroyed.
@@ -120,15 +144,35 @@ func (r *runner) saveMetrics(ctx context.Context) error {
 }
 
 func (r *runner) startRecording(ctx context.Context) error {
-	return r.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
-		if r.cluster == nil {
-			if err := monitor.MeasureClock(ctx, simulator, r.history); err != nil {
-				return err
-			}
+	if r.cluster == nil {
+		if err := r.measureClocks(ctx); err != nil {
+			return err
 		}
+	}
+	return r.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
 		_, err := simulator.StartRecording(ctx, &simv1.StartRecordingRequest{Source: simulator.Name})
 		return err
 	})
+}
+
+func (r *runner) measureClocks(ctx context.Context) error {
+	return r.target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
+		sample, err := monitor.MeasureClock(ctx, simulator)
+		if err == nil {
+			r.recordClockSample(sample)
+		}
+		return err
+	})
+}
+
+// recordClockSample is safe for concurrent calls with samples of different simulators.
+func (r *runner) recordClockSample(sample *simv1.ClockSample) {
+	if r.Share.Index == 0 {
+		r.history.AddClockSample(sample)
+	}
+	if r.rendezvous != nil && sample.Source == r.target.Simulators[0].Name {
+		r.record.ReferenceClock = append(r.record.ReferenceClock, sample)
+	}
 }
 
 // fetchRecordings stops all recordings before it copies any, so that they end together.
@@ -152,24 +196,28 @@ func (r *runner) fetchRecordings(ctx context.Context) error {
 // surgeBallastSize unused bytes raise the heap goal, so that a surge starts fewer garbage collections, which delay the generator.
 const surgeBallastSize = 300 << 20
 
-// runLoad returns when all changes have returned, all faults are undone and the last probe has ended.
-func (r *runner) runLoad(ctx context.Context, origin time.Time) []error {
+// runLoad returns when all changes have returned and the last probe has ended.
+func (r *runner) runLoad(ctx context.Context) []error {
 	if len(r.Workload.Changes.Surges) > 0 {
 		defer runtime.KeepAlive(make([]byte, surgeBallastSize))
 	}
-	injector := &faults.Injector{Target: r.target, Cluster: r.cluster, Network: r.network, History: r.history, Logf: r.logf}
-	var flowErr, callErr, faultErr error
+	var flowErr, callErr error
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.driver.RunChanges(ctx, r.record.StartTime) })
 	tasks.Go(func() { flowErr = r.driver.RunFlows(ctx, r.record.StartTime) })
 	tasks.Go(func() { callErr = r.driver.RunCalls(ctx, r.record.StartTime, r.Workload.Duration) })
-	tasks.Go(func() { r.record.Faults, faultErr = injector.Run(ctx, origin, r.plan.Faults) })
-	if r.Profile {
-		tasks.Go(func() { r.saveProfiles(ctx, origin) })
-	}
-	_ = notify.Sleep(ctx, time.Until(origin.Add(r.Workload.Duration+r.Workload.Probes.Timeout)))
+	_ = notify.Sleep(ctx, time.Until(r.getOrigin().Add(r.Workload.Duration+r.Workload.Probes.Timeout)))
 	tasks.Wait()
-	return []error{flowErr, callErr, faultErr}
+	return []error{flowErr, callErr}
+}
+
+// runFaults returns when all faults are undone.
+func (r *runner) runFaults(ctx context.Context, origin time.Time) (err error) {
+	injector := &faults.Injector{
+		Target: r.target, Cluster: r.cluster, Network: r.network, Disks: r.disks, History: r.history, Logf: r.logf,
+	}
+	r.record.Faults, err = injector.Run(ctx, origin, r.plan.Faults)
+	return err
 }
 
 func (r *runner) saveProfiles(ctx context.Context, origin time.Time) {

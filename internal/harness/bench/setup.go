@@ -29,6 +29,8 @@ const (
 	readinessTimeout = 5 * time.Minute
 	pollInterval     = 100 * time.Millisecond
 	progressInterval = 5 * time.Second
+	// maxRendezvousDelay bounds each wait for the first generator.
+	maxRendezvousDelay = 15 * time.Minute
 )
 
 // runner holds the state of one run. A field is nil until its stage has run.
@@ -36,13 +38,16 @@ type runner struct {
 	Options
 	startTime time.Time
 	plan      *plan.Plan
-	// cluster and network are set only for a local cluster.
+	// cluster, network and disks are set only for a local cluster.
 	cluster *devcluster.Cluster
 	network *faults.Network
-	target  *target.Target
-	history *history.Writer
-	driver  *load.Driver
-	record  *record.Run
+	disks   map[string]*faults.Disk
+	// rendezvous is set only in a run with several generators.
+	rendezvous *load.Rendezvous
+	target     *target.Target
+	history    *history.Writer
+	driver     *load.Driver
+	record     *record.Run
 }
 
 func (r *runner) logf(format string, arguments ...any) {
@@ -58,26 +63,44 @@ func (r *runner) execute(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := faults.ResolveZones(r.plan.Faults, r.target.Inventory); err != nil {
+	r.record = r.newRecord()
+	if r.Share.Count > 1 {
+		r.rendezvous = load.NewRendezvous(r.target.Client, r.plan, r.Workload.Seed, r.Share.Count)
+		r.plan.SelectShare(r.Share)
+	}
+	run := r.runPrimary
+	if r.Share.Index > 0 {
+		run = r.runSecondary
+		description := "waiting for a first generator with the same workload and flags"
+		if err := r.waitUntil(ctx, maxRendezvousDelay, description, r.rendezvous.CheckOpen); err != nil {
+			return err
+		}
+	}
+	header := &simv1.Header{Source: record.FormatGeneratorName(r.Share.Index)}
+	r.history, err = history.Create(r.getHistoryDirectory(), header)
+	if err != nil {
 		return err
 	}
-	if r.history, err = history.Create(r.getHistoryDirectory(), &simv1.Header{Source: "driver"}); err != nil {
+	r.driver = load.NewDriver(r.plan, r.target, r.history, r.Workload.Changes.Timeout)
+	err = run(ctx)
+	if err := errors.Join(err, r.history.Close()); err != nil {
 		return err
 	}
+	return r.record.SaveGenerator(r.OutputDirectory, r.Share.Index)
+}
+
+// runPrimary is the run of the only generator, or of the first.
+func (r *runner) runPrimary(ctx context.Context) error {
 	counts := r.target.CountTargets()
 	r.history.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: &simv1.Topology{
 		ControllerCount: uint32(counts[workload.RoleController]),
 		FrontendCount:   uint32(counts[workload.RoleFrontend]),
 		GatewayCount:    uint32(counts[workload.RoleGateway]),
 	}}})
-	r.driver, r.record = load.NewDriver(r.plan, r.target, r.history, r.Workload.Changes.Timeout), r.newRecord()
-	if err = r.loadInitialState(ctx); err == nil {
-		err = r.measure(ctx)
-	}
-	if err = errors.Join(err, r.history.Close()); err != nil {
+	if err := r.loadInitialState(ctx); err != nil {
 		return err
 	}
-	return r.record.Save(r.OutputDirectory)
+	return r.measure(ctx)
 }
 
 func (r *runner) getHistoryDirectory() string {
@@ -96,7 +119,7 @@ func (r *runner) startLocalCluster(ctx context.Context) (err error) {
 	if err = r.generatePlan(counts); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(r.plan.Faults, faults.NeedsNetwork) {
+	if slices.ContainsFunc(r.plan.Faults, faults.NeedsNetwork) || slices.ContainsFunc(r.plan.Faults, faults.NeedsDisk) {
 		if r.network, err = faults.NewNetwork(); err != nil {
 			return err
 		}
@@ -111,6 +134,13 @@ func (r *runner) startLocalCluster(ctx context.Context) (err error) {
 		Controllers: counts[workload.RoleController], Frontends: counts[workload.RoleFrontend], Gateways: counts[workload.RoleGateway],
 		Hosts: r.Workload.Fleet.Hosts, HostsPerSimhost: r.Workload.GetHostsPerSimhost(), ExtraArguments: arguments,
 	})
+	if err != nil {
+		return err
+	}
+	if err := faults.ResolveZones(r.plan.Faults, r.cluster.Inventory); err != nil {
+		return err
+	}
+	r.disks, err = faults.AttachDisks(r.cluster, r.plan.Faults)
 	if err != nil {
 		return err
 	}
@@ -148,6 +178,9 @@ func (r *runner) openExistingCluster(ctx context.Context) (err error) {
 	if index := slices.IndexFunc(r.plan.Faults, faults.NeedsCluster); index >= 0 {
 		return fmt.Errorf("faults: %s of a %s needs a local cluster; pass --external-faults, apply it yourself, and declare it with check --faults",
 			r.plan.Faults[index].Kind, r.plan.Faults[index].Role)
+	}
+	if err := faults.ResolveZones(r.plan.Faults, r.target.Inventory); err != nil {
+		return err
 	}
 	r.logf("seed %d: waiting for %d processes", r.Workload.Seed, len(r.target.Processes))
 	for _, process := range r.target.Processes {
@@ -192,21 +225,34 @@ func (r *runner) loadInitialState(ctx context.Context) error {
 		return err
 	}
 	_, earlierVMCount := r.target.CountAttachments(ctx)
-	r.logf("loading %d tenants and %d ports", len(r.plan.Tenants), r.Workload.Fleet.Ports)
 	start := time.Now()
+	if r.rendezvous != nil {
+		if err := r.rendezvous.Open(ctx); err != nil {
+			return err
+		}
+	}
+	if err := r.loadTenants(ctx); err != nil {
+		return err
+	}
+	err := r.waitForFleet(ctx, readinessTimeout, earlierVMCount+r.Workload.Fleet.Ports)
+	r.record.LoadSeconds = time.Since(start).Seconds()
+	return err
+}
+
+// loadTenants loads the tenants of this generator.
+func (r *runner) loadTenants(ctx context.Context) error {
+	r.logf("loading %d tenants and %d ports", r.Workload.Fleet.Tenants, r.Workload.Fleet.Ports)
 	progressContext, stopProgress := context.WithCancel(ctx)
+	defer stopProgress()
 	go func() {
 		for notify.Sleep(progressContext, progressInterval) == nil {
 			r.logf("loaded %d ports", r.driver.LoadedPortCount.Load())
 		}
 	}()
-	err := r.driver.LoadInitialState(ctx)
-	if stopProgress(); err != nil {
+	if err := r.driver.LoadInitialState(ctx); err != nil {
 		return fmt.Errorf("load the initial state: %w", err)
 	}
-	err = r.waitForFleet(ctx, readinessTimeout, earlierVMCount+r.Workload.Fleet.Ports)
-	r.record.LoadSeconds = time.Since(start).Seconds()
-	return err
+	return nil
 }
 
 func (r *runner) newRecord() *record.Run {
@@ -218,6 +264,7 @@ func (r *runner) newRecord() *record.Run {
 		},
 		Duration: w.Duration, Windows: w.Windows, LatencyPromises: w.LatencyPromises, FullFanOut: r.plan.ComputeFullFanOut(w.Fleet.Hosts),
 		OffloadedShare: w.Probes.OffloadedShare, GatewayCapacity: w.Cluster.GatewayCapacity, MinimumSamples: getMinimumSamples(w),
+		GeneratorCount: max(1, r.Share.Count),
 	}
 	machines := map[netip.Addr]bool{}
 	for _, process := range r.target.Processes {
@@ -236,12 +283,22 @@ func (r *runner) newRecord() *record.Run {
 	return run
 }
 
+// deleteTenants deletes this generator's tenants, once no recording could hold the effects.
+func (r *runner) deleteTenants(ctx context.Context) (err error) {
+	if r.Share.Index > 0 {
+		err = r.waitUntil(ctx, maxRendezvousDelay, "waiting for the first generator to end", r.rendezvous.CheckClosed)
+	} else if r.rendezvous != nil {
+		err = r.rendezvous.Close(ctx)
+	}
+	r.logf("deleting the tenants")
+	return errors.Join(err, r.driver.DeleteTenants(ctx))
+}
+
 // close stops a local cluster and removes the run's state.
 func (r *runner) close(ctx context.Context) error {
 	var errs []error
 	if r.driver != nil && r.cluster == nil && !r.KeepState && ctx.Err() == nil {
-		r.logf("deleting the tenants")
-		if err := r.driver.DeleteTenants(ctx); err != nil {
+		if err := r.deleteTenants(ctx); err != nil {
 			r.logf("some tenants remain: %v", err)
 		}
 	}
@@ -253,6 +310,9 @@ func (r *runner) close(ctx context.Context) error {
 		if !r.KeepState {
 			errs = append(errs, os.RemoveAll(filepath.Join(r.cluster.Directory, "data")))
 		}
+	}
+	for _, disk := range r.disks {
+		errs = append(errs, disk.Close())
 	}
 	if r.network != nil {
 		errs = append(errs, r.network.Close())

@@ -163,6 +163,7 @@ func TestTrafficAndRecoveryFigures(t *testing.T) {
 	require.EqualValues(t, 200, result.GatewayOverloadMilliseconds)
 	require.Equal(t, []Recovery{{
 		Fault: run.Faults[0], AtSeconds: 0.4, WritesUnavailable: 300, HostsCurrent: 600, HostsConnected: new(stats.Milliseconds(400)), ForwardingGap: 150, Ready: 120,
+		WorstWindowP99: map[string]stats.Milliseconds{FigureBoot: 0, FigureRevocation: 0, FigureVersion: 600},
 	}}, result.Faults)
 }
 

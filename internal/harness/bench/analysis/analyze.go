@@ -237,7 +237,8 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		}
 	}
 	result.Traffic, result.Classes = c.traffic.summarize()
-	result.Faults = measureRecoveries(run, series[FigureWrite], stats.NewSeries(c.savedVersions), stats.NewSeries(c.catchUps), stats.NewSeries(c.traffic.gaps))
+	result.Faults = measureRecoveries(run, series,
+		stats.NewSeries(c.savedVersions), stats.NewSeries(c.catchUps), stats.NewSeries(c.traffic.gaps))
 	groupSeries[allTenants] = series
 	result.judge(run, groupSeries)
 	return result

@@ -15,7 +15,7 @@ const recoveryLead = 300 * time.Millisecond
 // simultaneityTolerance is the time within which faults share one period of observation.
 const simultaneityTolerance = 2 * time.Second
 
-func measureRecoveries(run *record.Run, writes, versions, catchUps, gaps stats.Series) []Recovery {
+func measureRecoveries(run *record.Run, series figureSeries, versions, catchUps, gaps stats.Series) []Recovery {
 	faults := run.ListFaults()
 	getOffset := func(unixTime int64) time.Duration { return time.Duration(unixTime - run.StartTime) }
 	recoveries := make([]Recovery, len(faults))
@@ -29,7 +29,7 @@ func measureRecoveries(run *record.Run, writes, versions, catchUps, gaps stats.S
 		fault.TargetNumbers = nil // The result names the targets in their abbreviated form.
 		recoveries[index] = Recovery{
 			Fault: fault, AtSeconds: getOffset(fault.StartTime).Seconds(),
-			WritesUnavailable: stats.ToMilliseconds(writes.SelectPeriod(start, end).GetMax()),
+			WritesUnavailable: stats.ToMilliseconds(series[FigureWrite].SelectPeriod(start, end).GetMax()),
 			HostsCurrent:      stats.ToMilliseconds(versions.SelectPeriod(start, end).GetMax()),
 			CatchUp:           stats.ToMilliseconds(catchUps.SelectPeriod(start, end).GetMax()),
 			ForwardingGap:     stats.ToMilliseconds(gaps.SelectPeriod(start, end).GetMax()),
@@ -41,6 +41,10 @@ func measureRecoveries(run *record.Run, writes, versions, catchUps, gaps stats.S
 				getOffset(other.StartTime) < end && (other.EndTime == 0 || other.EndTime > fault.StartTime)
 		}) {
 			recoveries[index].HostsConnected = new(stats.ToMilliseconds(measureReconnection(run, getOffset(fault.StartTime), end)))
+		}
+		recoveries[index].WorstWindowP99 = map[string]stats.Milliseconds{}
+		for figure := range Promises {
+			recoveries[index].WorstWindowP99[figure] = series[figure].FindWorstWindow(start, min(end, run.Duration), 1).P99
 		}
 		if fault.EndTime != 0 {
 			recoveries[index].Ready = stats.ToMilliseconds(time.Duration(fault.EndTime - fault.UndoTime))

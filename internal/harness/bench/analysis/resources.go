@@ -47,6 +47,7 @@ func summarizeResources(run *record.Run) (summaries []RoleResources) {
 			summary.MeanCores += sample.Cores / float64(len(samples))
 			summary.PeakResidentMegabytes = max(summary.PeakResidentMegabytes, sample.ResidentBytes/bytesPerMegabyte)
 			summary.PeakProcessMegabytes = max(summary.PeakProcessMegabytes, sample.MaxResidentBytes/bytesPerMegabyte)
+			summary.FinalProcessMegabytes = sample.MaxResidentBytes / bytesPerMegabyte
 		}
 		if role == string(inventory.Simhost) {
 			summary.KilobytesPerHost = summary.PeakResidentMegabytes * 1000 / float64(run.HostCount)

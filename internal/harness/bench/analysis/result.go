@@ -150,6 +150,8 @@ type Traffic struct {
 type Recovery struct {
 	record.Fault
 	AtSeconds float64 `json:"at_seconds"`
+	// WorstWindowP99 holds the highest p99 of any 10 s, for each figure that has a promise.
+	WorstWindowP99 map[string]stats.Milliseconds `json:"worst_window_p99"`
 	// WritesUnavailable is the longest time from a write's due time until it was saved.
 	WritesUnavailable stats.Milliseconds `json:"writes_unavailable_ms"`
 	// HostsCurrent is the longest time from a saved write's due time until a reachable host reported it.
@@ -173,6 +175,8 @@ type RoleResources struct {
 	// PeakResidentMegabytes is for the role, and PeakProcessMegabytes for its largest process.
 	PeakResidentMegabytes float64 `json:"peak_resident_mb"`
 	PeakProcessMegabytes  float64 `json:"peak_process_resident_mb"`
+	// FinalProcessMegabytes is the size of the largest process at the end of the measured period.
+	FinalProcessMegabytes float64 `json:"final_process_resident_mb"`
 	// KilobytesPerHost is set for simhosts.
 	KilobytesPerHost float64 `json:"resident_kb_per_host,omitempty"`
 	// Levels is set for a run of at least ten minutes.

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
@@ -13,7 +11,6 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/workload"
-	"fathom.example/fathom/internal/harness/history"
 )
 
 // externalSource names the history file that holds the declared faults.
@@ -164,13 +161,7 @@ func Declare(path, directory string, run *record.Run) error {
 		intervals = append(intervals, faultIntervals...)
 		entries = append(entries, faultEntries...)
 	}
-	// A fixed start time gives the file a fixed name.
-	historyDirectory := filepath.Join(directory, record.HistoryDirectoryName)
-	previous := filepath.Join(historyDirectory, fmt.Sprintf("%s.%d%s", externalSource, run.StartTime, history.FileExtension))
-	if err := os.RemoveAll(previous); err != nil {
-		return err
-	}
-	writer, err := history.Create(historyDirectory, &simv1.Header{Source: externalSource, StartTime: run.StartTime})
+	writer, err := run.ReplaceHistoryFile(directory, externalSource)
 	if err != nil {
 		return err
 	}

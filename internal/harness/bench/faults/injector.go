@@ -73,6 +73,8 @@ type Injector struct {
 	// Cluster is needed for faults of processes, and Network for those of their packets.
 	Cluster *devcluster.Cluster
 	Network *Network
+	// Disks holds the result of AttachDisks.
+	Disks   map[string]*Disk
 	History *history.Writer
 	// Logf announces each fault, except the random ones of hosts.
 	Logf func(format string, arguments ...any)
@@ -173,7 +175,7 @@ func (i *Injector) acquireTargets(fault *plan.Fault) (names []string) {
 		if losesDisk && fault.IsRandom && len(i.lostDisks) >= len(i.Target.ListByRole(inventory.Controller))/2 {
 			break
 		}
-		if name := fmt.Sprintf("%s-%d", fault.Role, number); !i.affected[name] {
+		if name := formatTargetName(fault.Role, number); !i.affected[name] {
 			i.affected[name] = true
 			if losesDisk {
 				i.lostDisks[name] = true
@@ -199,4 +201,8 @@ func describeTargets(names []string) string {
 		return fmt.Sprintf("%s and %d others", names[0], len(names)-1)
 	}
 	return strings.Join(names, ", ")
+}
+
+func formatTargetName(role workload.Keyword, number uint32) string {
+	return fmt.Sprintf("%s-%d", role, number)
 }

@@ -11,13 +11,13 @@ import (
 )
 
 // ErrNeedsNamespace means that the process must be repeated by NewNamespaceCommand.
-var ErrNeedsNamespace = errors.New("faults of a process's packets need a private network namespace")
+var ErrNeedsNamespace = errors.New("faults of a process's packets or disk need private network and mount namespaces")
 
 // namespaceVariable is set for a process that NewNamespaceCommand started.
 const namespaceVariable = "FATHOM_BENCH_NAMESPACE"
 
-// NewNamespaceCommand returns a command that runs this binary with arguments in a new network
-// namespace, and in a new user namespace unless the user is root.
+// NewNamespaceCommand returns a command that runs this binary with arguments in new network and
+// mount namespaces, and in a new user namespace unless the user is root.
 func NewNamespaceCommand(arguments ...string) (*exec.Cmd, error) {
 	executable, err := os.Executable()
 	if err != nil {
@@ -25,7 +25,11 @@ func NewNamespaceCommand(arguments ...string) (*exec.Cmd, error) {
 	}
 	command := exec.Command(executable, arguments...)
 	command.Env = append(os.Environ(), namespaceVariable+"=1")
-	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGTERM}
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:   syscall.CLONE_NEWNET,
+		Unshareflags: syscall.CLONE_NEWNS,
+		Pdeathsig:    syscall.SIGTERM,
+	}
 	if os.Geteuid() != 0 {
 		command.SysProcAttr.Cloneflags |= syscall.CLONE_NEWUSER
 		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}

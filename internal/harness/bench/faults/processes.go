@@ -86,6 +86,11 @@ func (i *Injector) injectFault(fault plan.Fault, names []string) error {
 		return i.Cluster.Stop(names...)
 	case workload.FaultPause:
 		return i.Cluster.Pause(names...)
+	case workload.FaultSlowDisk, workload.FaultFullDisk:
+		for _, name := range names {
+			i.Disks[name].setFault(fault)
+		}
+		return nil
 	case workload.FaultRollback, workload.FaultWipe:
 		if err := i.Cluster.Kill(names...); err != nil {
 			return err
@@ -106,10 +111,17 @@ func (i *Injector) injectFault(fault plan.Fault, names []string) error {
 }
 
 func (i *Injector) undoFault(ctx context.Context, fault plan.Fault, names []string) error {
+	if NeedsDisk(fault) {
+		for _, name := range names {
+			i.Disks[name].setFault(plan.Fault{})
+		}
+	}
 	switch {
+	case fault.Kind == workload.FaultSlowCPU || fault.Kind == workload.FaultSlowDisk:
+		return nil
 	case NeedsNetwork(fault):
 		return i.forEachProcess(names, func(process inventory.Process) error { return i.Network.restore(process.IP) })
-	case fault.Kind == workload.FaultPause || fault.Kind == workload.FaultSlowCPU:
+	case fault.Kind == workload.FaultPause:
 		return i.Cluster.Resume(names...)
 	default:
 		if err := i.Cluster.Start(names...); err != nil {

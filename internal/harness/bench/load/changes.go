@@ -39,6 +39,9 @@ func (d *Driver) RunChanges(ctx context.Context, origin int64) {
 	defer workers.Wait()
 	defer close(queue)
 	for index := range d.plan.Changes {
+		if d.plan.Tenants[d.plan.Changes[index].Tenant].IsInOtherShare {
+			continue
+		}
 		if !sleepUntil(ctx, origin+int64(d.plan.Changes[index].Due)) {
 			return
 		}
@@ -128,7 +131,8 @@ func (d *Driver) sendChange(
 func (d *Driver) measureLateness() (p99, maximum float64) {
 	var lateness []time.Duration
 	for index := range d.changes {
-		if d.plan.Changes[index].Due >= 0 {
+		change := &d.plan.Changes[index]
+		if change.Due >= 0 && !d.plan.Tenants[change.Tenant].IsInOtherShare {
 			lateness = append(lateness, d.changes[index].lateness)
 		}
 	}

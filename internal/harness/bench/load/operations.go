@@ -38,8 +38,8 @@ func buildCreateTenant(tenant *plan.Tenant) []*fathomv1.Operation {
 	return operations
 }
 
-// BuildDeleteTenant returns the operation that deletes a tenant with all its resources.
-func BuildDeleteTenant() *fathomv1.Operation {
+// buildDeleteTenant returns the operation that deletes a tenant with all its resources.
+func buildDeleteTenant() *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
 }
 

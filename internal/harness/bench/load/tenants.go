@@ -41,7 +41,7 @@ func (d *Driver) DeleteTenants(ctx context.Context) error {
 		if d.tenantIDs[tenant].Load() == 0 {
 			return nil
 		}
-		err := WriteUnrecorded(ctx, d.target.Client, d.plan.Tenants[tenant].Name, BuildDeleteTenant())
+		err := writeUnrecorded(ctx, d.target.Client, d.plan.Tenants[tenant].Name, buildDeleteTenant())
 		if d.plan.Tenants[tenant].IsTransient && connect.CodeOf(err) == connect.CodeNotFound {
 			return nil
 		}
@@ -49,8 +49,8 @@ func (d *Driver) DeleteTenants(ctx context.Context) error {
 	})
 }
 
-// WriteUnrecorded makes a write that is not part of the history, and repeats it while the cluster is busy.
-func WriteUnrecorded(ctx context.Context, api *client.Client, tenant string, operation *fathomv1.Operation) error {
+// writeUnrecorded makes a write that is not part of the history, and repeats it while the cluster is busy.
+func writeUnrecorded(ctx context.Context, api *client.Client, tenant string, operation *fathomv1.Operation) error {
 	_, err := writePersistently(ctx, func(int) (*fathomv1.WriteResponse, error) {
 		return api.Write(ctx, &fathomv1.WriteRequest{Tenant: tenant, Operations: []*fathomv1.Operation{operation}})
 	})
@@ -63,7 +63,7 @@ func (d *Driver) changeTransientTenant(ctx context.Context, change *plan.Change)
 	if change.Kind == plan.CreateTenant {
 		err = d.loadTenant(ctx, change.Tenant)
 	} else {
-		_, err = d.writeUnmeasured(ctx, change.Tenant, "delete", []*fathomv1.Operation{BuildDeleteTenant()})
+		_, err = d.writeUnmeasured(ctx, change.Tenant, "delete", []*fathomv1.Operation{buildDeleteTenant()})
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -86,6 +86,9 @@ func (d *Driver) forEachTenant(ctx context.Context, action func(context.Context,
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(loadConcurrency)
 	for tenant := range int32(len(d.plan.Tenants)) {
+		if d.plan.Tenants[tenant].IsInOtherShare {
+			continue
+		}
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return ctx.Err()

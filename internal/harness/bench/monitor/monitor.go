@@ -4,7 +4,6 @@ package monitor
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
@@ -13,8 +12,6 @@ import (
 	"fathom.example/fathom/internal/harness/bench/target"
 	"fathom.example/fathom/internal/harness/history"
 )
-
-const clockInterval = time.Second
 
 // SampleFleet sums the simulators' status every interval until ctx ends. It passes each sample to observe, and returns all.
 func SampleFleet(ctx context.Context, cluster *target.Target, interval time.Duration, observe func(record.FleetSample)) (samples []record.FleetSample) {
@@ -49,30 +46,4 @@ func addPacketCounts(sample *record.FleetSample, status, previous *simv1.GetStat
 	// A late packet of a VM that no longer exists is counted as late, but not as sent.
 	sample.SentPacketCount += max(sentCount, lateCount) + skippedCount
 	sample.LatePacketCount += lateCount + skippedCount
-}
-
-// MeasureClock records the offset of the simulator's clock in writer, and in the simulator.
-func MeasureClock(ctx context.Context, simulator *target.Simulator, writer *history.Writer) error {
-	sample, err := simulator.SampleClock(ctx, simulator.Name)
-	if err != nil {
-		return err
-	}
-	simulator.ClockOffset.Store(sample.Offset)
-	writer.AddClockSample(sample)
-	return nil
-}
-
-// SampleClocks repeats MeasureClock for all simulators until ctx ends. It skips those that do not answer.
-func SampleClocks(ctx context.Context, cluster *target.Target, writer *history.Writer) {
-	var samplers sync.WaitGroup
-	for _, simulator := range cluster.Simulators {
-		samplers.Go(func() {
-			for notify.Sleep(ctx, clockInterval) == nil {
-				attemptContext, cancel := context.WithTimeout(ctx, 2*clockInterval)
-				_ = MeasureClock(attemptContext, simulator, writer)
-				cancel()
-			}
-		})
-	}
-	samplers.Wait()
 }

@@ -56,6 +56,8 @@ type Tenant struct {
 	HasAllowList bool
 	// IsTransient is set if a change creates the tenant.
 	IsTransient bool
+	// IsInOtherShare is set if another generator drives the tenant.
+	IsInOtherShare bool
 }
 
 // Tag is the number in a tag's name.

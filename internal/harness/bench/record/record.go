@@ -5,26 +5,14 @@ package record
 
 import (
 	"cmp"
-	"encoding/json"
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/workload"
 )
-
-// The contents of a run's output directory.
-const (
-	FileName             = "run.json"
-	HistoryDirectoryName = "history"
-)
-
-const formatVersion = 1
 
 // Description identifies a run and its size.
 type Description struct {
@@ -73,6 +61,10 @@ type Run struct {
 	Outages   []Outage         `json:"outages"`
 	Fleet     []FleetSample    `json:"fleet"`
 	Resources []ResourceSample `json:"resources"`
+	// GeneratorCount is the number of processes that made the load. It is 0 in the records of earlier releases.
+	GeneratorCount int `json:"generator_count"`
+	// ReferenceClock holds the offsets of the first simulator's clock, which relate the generators' clocks.
+	ReferenceClock []*simv1.ClockSample `json:"reference_clock,omitempty"`
 	// Failures lists what went wrong in the harness or made a process exit. Each makes the run invalid.
 	Failures []string `json:"failures"`
 }
@@ -252,31 +244,4 @@ func (r *Run) ListFaults() []Fault {
 // ListProcesses returns the processes with role, in the order of their numbers.
 func (r *Run) ListProcesses(role workload.Keyword) []Process {
 	return slices.DeleteFunc(slices.Clone(r.Processes), func(process Process) bool { return process.Role != role })
-}
-
-// Save writes run.json in directory.
-func (r *Run) Save(directory string) error {
-	r.FormatVersion = formatVersion
-	content, err := json.Marshal(r)
-	if err != nil {
-		return err
-	}
-	return renameio.WriteFile(filepath.Join(directory, FileName), content, 0o644)
-}
-
-// Load reads run.json in directory.
-func Load(directory string) (*Run, error) {
-	path := filepath.Join(directory, FileName)
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	var run Run
-	if err := json.Unmarshal(content, &run); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	if run.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%s: format_version %d: expected %d", path, run.FormatVersion, formatVersion)
-	}
-	return &run, nil
 }

@@ -35,8 +35,16 @@ func (t *table) addRow(format string, arguments ...any) {
 	t.Rows = append(t.Rows, strings.Split(fmt.Sprintf(strings.ReplaceAll(format, "|", "\x00"), arguments...), "\x00"))
 }
 
-// WriteJSON writes result as one JSON object.
-func WriteJSON[Result *analysis.Result | *checker.Result](output io.Writer, result Result) error {
+// write separates the cells with tabs.
+func (t *table) write(writer *tabwriter.Writer) {
+	fmt.Fprintf(writer, "\n%s\n", strings.ToUpper(strings.Join(t.Header, "\t")))
+	for _, row := range t.Rows {
+		fmt.Fprintln(writer, strings.Join(row, "\t"))
+	}
+}
+
+// WriteJSON writes result as indented JSON.
+func WriteJSON(output io.Writer, result any) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(result)
@@ -47,10 +55,7 @@ func WriteText(output io.Writer, result *analysis.Result) error {
 	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(writer, strings.Join(describeRun(result), "\n"))
 	for _, table := range buildTables(result) {
-		fmt.Fprintf(writer, "\n%s\n", strings.ToUpper(strings.Join(table.Header, "\t")))
-		for _, row := range table.Rows {
-			fmt.Fprintln(writer, strings.Join(row, "\t"))
-		}
+		table.write(writer)
 	}
 	fmt.Fprintf(writer, "\n%s\n", strings.Join(describeVerdict(result), "\n"))
 	return writer.Flush()
@@ -109,12 +114,15 @@ func describeVerdict(r *analysis.Result) (lines []string) {
 		summarizeVerdict(r.Passed, r.Result), r.Boot.P99, r.Revocation.P99, r.Version.P99, r.InForce.P99, r.Offload.P99))
 }
 
-func summarizeVerdict(passed bool, verdict *checker.Result) string {
-	summary := "FAILED"
+func formatVerdict(passed bool) string {
 	if passed {
-		summary = "PASSED"
+		return "PASSED"
 	}
-	summary += fmt.Sprintf(": %d violations", verdict.ViolationCount)
+	return "FAILED"
+}
+
+func summarizeVerdict(passed bool, verdict *checker.Result) string {
+	summary := fmt.Sprintf("%s: %d violations", formatVerdict(passed), verdict.ViolationCount)
 	for _, promise := range slices.Sorted(maps.Keys(verdict.ViolationsByPromise)) {
 		summary += fmt.Sprintf(", %d of %s", verdict.ViolationsByPromise[promise], promise)
 	}
@@ -241,25 +249,28 @@ func selectFaults(r *analysis.Result) []analysis.Recovery {
 }
 
 func buildFaultTable(r *analysis.Result) *table {
-	t := newTable("Faults", "at s", "fault", "targets", "for s", "writes unavailable ms", "hosts current ms", "hosts connected ms", "catch-up ms", "forwarding gap ms", "ready ms")
+	t := newTable("Faults", "at s", "fault", "targets", "for s", "worst 10 s p99 of boot, revocation, version",
+		"writes unavailable ms", "hosts current ms", "hosts connected ms", "catch-up ms", "forwarding gap ms", "ready ms")
 	for _, f := range selectFaults(r) {
 		if len(f.Peers) > 0 {
 			f.Targets += fmt.Sprint(" from ", f.Peers)
 		}
+		worst := f.WorstWindowP99
 		hostsConnected := "-"
 		if f.HostsConnected != nil {
 			hostsConnected = f.HostsConnected.String()
 		}
-		t.addRow("%.2f|%s|%s|%.2f|%s|%s|%s|%s|%s|%s", f.AtSeconds, f.Kind, f.Targets, max(0, time.Duration(f.UndoTime-f.StartTime).Seconds()),
+		t.addRow("%.2f|%s|%s|%.2f|%s, %s, %s|%s|%s|%s|%s|%s|%s", f.AtSeconds, f.Kind, f.Targets, max(0, time.Duration(f.UndoTime-f.StartTime).Seconds()),
+			worst[analysis.FigureBoot], worst[analysis.FigureRevocation], worst[analysis.FigureVersion],
 			f.WritesUnavailable, f.HostsCurrent, hostsConnected, f.CatchUp, f.ForwardingGap, f.Ready)
 	}
 	return t
 }
 
 func buildResourceTable(r *analysis.Result) *table {
-	t := newTable("Resources", "role", "processes", "cores", "peak MB", "largest MB", "kB/host")
+	t := newTable("Resources", "role", "processes", "cores", "peak MB", "largest MB", "at the end", "kB/host")
 	for _, role := range r.Resources {
-		t.addRow("%s|%d|%.2f|%.0f|%.0f|%.0f", role.Role, role.ProcessCount, role.MeanCores, role.PeakResidentMegabytes, role.PeakProcessMegabytes, role.KilobytesPerHost)
+		t.addRow("%s|%d|%.2f|%.0f|%.0f|%.0f|%.0f", role.Role, role.ProcessCount, role.MeanCores, role.PeakResidentMegabytes, role.PeakProcessMegabytes, role.FinalProcessMegabytes, role.KilobytesPerHost)
 	}
 	return t
 }

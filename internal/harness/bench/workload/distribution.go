@@ -19,11 +19,25 @@ type Distribution struct {
 	Alpha  float64 `yaml:"alpha"`
 }
 
+// NewConstant returns the distribution whose samples all equal value.
+func NewConstant(value float64) Distribution {
+	return Distribution{Kind: "uniform", Min: value, Max: value}
+}
+
+// MarshalYAML writes a constant as a number.
+func (d Distribution) MarshalYAML() (any, error) {
+	if d == NewConstant(d.Min) {
+		return d.Min, nil
+	}
+	type distribution Distribution
+	return distribution(d), nil
+}
+
 // UnmarshalYAML accepts a number or a mapping. The callback form keeps the decoder's refusal of unknown fields.
 func (d *Distribution) UnmarshalYAML(unmarshal func(any) error) error {
 	var constant float64
 	if unmarshal(&constant) == nil {
-		*d = Distribution{Kind: "uniform", Min: constant, Max: constant}
+		*d = NewConstant(constant)
 		return nil
 	}
 	type distribution Distribution

@@ -161,6 +161,21 @@ func (v *validator) checkTransientTenants(list []TransientTenants) {
 	}
 }
 
+// CountHeavyTenants returns the number of named and transient tenants that are marked as heavy.
+func (w *Workload) CountHeavyTenants() (count int) {
+	for _, tenant := range w.Tenants.Named {
+		if tenant.Heavy {
+			count++
+		}
+	}
+	for _, tenants := range w.TransientTenants {
+		if tenants.Heavy {
+			count += tenants.Count
+		}
+	}
+	return count
+}
+
 // RemoveHeavyTenants returns a copy of w without the heavy tenants and their load. The other tenants keep theirs.
 func (w *Workload) RemoveHeavyTenants() *Workload {
 	baseline := *w
