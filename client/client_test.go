@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 type writeFunc func(context.Context, *Client) error
@@ -213,7 +213,7 @@ func TestRouterPrefersTheLeader(t *testing.T) {
 	leader, follower := newWriteStream(), newWriteStream()
 	router.streams = map[string]*writeStream{"leader": leader, "follower": follower}
 	addresses := slices.Repeat([]string{"follower"}, 9)
-	addresses[model.ShardOfName("acme", 8)] = "leader"
+	addresses[input.ShardOfName("acme", 8)] = "leader"
 	router.mergeLeaderAddresses(addresses)
 	router.mergeLeaderAddresses(make([]string, 9))
 

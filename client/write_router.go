@@ -14,7 +14,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
-	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 var errClosed = errors.New("the client is closed")
@@ -121,7 +121,7 @@ func (r *writeRouter) getLeaderAddress(tenant string) string {
 	if len(r.leaderAddresses) < 2 {
 		return ""
 	}
-	return r.leaderAddresses[model.ShardOfName(strings.TrimSpace(tenant), len(r.leaderAddresses)-1)]
+	return r.leaderAddresses[input.ShardOfName(strings.TrimSpace(tenant), len(r.leaderAddresses)-1)]
 }
 
 func (r *writeRouter) findStream(leaderAddress string, excluded *writeStream) *writeStream {

@@ -14,7 +14,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/bootstrap"
-	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -54,7 +54,7 @@ func parseControllers(specifications []string) ([]bootstrap.Controller, error) {
 	controllers := make([]bootstrap.Controller, len(specifications))
 	for index, specification := range specifications {
 		name, address, _ := strings.Cut(specification, "=")
-		name, nameErr := catalog.NormalizeName("name", name)
+		name, nameErr := input.NormalizeName("name", name)
 		address = strings.TrimSpace(address)
 		apiAddress, err := netip.ParseAddrPort(address)
 		if ip, ipErr := netip.ParseAddr(address); ipErr == nil {

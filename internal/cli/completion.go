@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/cli/output"
-	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // completionTimeout keeps the shell responsive when the cluster is unreachable.
@@ -31,7 +31,7 @@ func (s *session) completeNames(listField string, fetch pageFunc) cobra.Completi
 		ctx, cancel := context.WithTimeout(command.Context(), completionTimeout)
 		defer cancel()
 		var names []cobra.Completion
-		if page, err := fetch(ctx, catalog.MaxPageSize, ""); err == nil {
+		if page, err := fetch(ctx, input.MaxPageSize, ""); err == nil {
 			for _, item := range output.FromMessage(page)[listField].([]any) {
 				names = append(names, item.(output.Object)["name"].(string))
 			}

@@ -17,9 +17,9 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/output"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/simhost/simclient"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -147,7 +147,7 @@ func (p *pinger) resolveEnds() error {
 		return fmt.Errorf("--from %q: the port's host %q is not a simulated host", p.from, source.Host)
 	}
 	p.flow.Host, p.flow.PortId = uint32(hostNumber), source.ID
-	address, addressErr := catalog.ParseAddress("--to", p.to)
+	address, addressErr := input.ParseAddress("--to", p.to)
 	if addressErr == nil {
 		p.flow.DestinationAddress = address.String()
 		return nil

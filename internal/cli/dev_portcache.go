@@ -10,8 +10,8 @@ import (
 	"github.com/google/renameio/v2"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // portCache is the path of a file with a tenant's ports, one JSON object per
@@ -28,7 +28,7 @@ type cachedPort struct {
 }
 
 func openPortCache(clusterDirectory, tenant string) portCache {
-	name, nameErr := catalog.NormalizeName("tenant", tenant)
+	name, nameErr := input.NormalizeName("tenant", tenant)
 	if _, err := os.Stat(filepath.Join(clusterDirectory, inventory.FileName)); err != nil || nameErr != nil {
 		return ""
 	}

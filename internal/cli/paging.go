@@ -8,7 +8,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/output"
-	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // pageResponse is the response of a list call.
@@ -22,10 +22,10 @@ type pageFunc func(ctx context.Context, size uint32, token string) (pageResponse
 
 // fetchAllPages returns the last page, with the items of all pages.
 func fetchAllPages(ctx context.Context, fetch pageFunc) (pageResponse, error) {
-	all, err := fetch(ctx, catalog.MaxPageSize, "")
+	all, err := fetch(ctx, input.MaxPageSize, "")
 	for err == nil && all.GetNextPageToken() != "" {
 		var page pageResponse
-		if page, err = fetch(ctx, catalog.MaxPageSize, all.GetNextPageToken()); err == nil {
+		if page, err = fetch(ctx, input.MaxPageSize, all.GetNextPageToken()); err == nil {
 			all.ProtoReflect().Clear(all.ProtoReflect().Descriptor().Fields().ByName("next_page_token"))
 			proto.Merge(all, page)
 		}

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 )
 
 func init() { register(newRouteCommand) }
@@ -41,7 +41,7 @@ func newRouteWriteCommand(verb, short string, makeOperation func(*fathomv1.Route
 	var isDrop bool
 	command := routeKind.newWriteCommand(w, verb, short, func(name string) (*fathomv1.Operation, error) {
 		if route.Name = name; isDrop {
-			route.NextHop = catalog.DropNextHop
+			route.NextHop = input.DropNextHop
 		}
 		return makeOperation(route), nil
 	})

@@ -7,7 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 )
 
 func init() { register(newRuleCommand) }
@@ -43,7 +43,7 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *fathomv1.FirewallRu
 }
 
 func newRuleCreateCommand() *cobra.Command {
-	w, rule := &writer{}, &fathomv1.FirewallRule{Priority: new(uint32(catalog.DefaultRulePriority))}
+	w, rule := &writer{}, &fathomv1.FirewallRule{Priority: new(uint32(input.DefaultRulePriority))}
 	command := ruleKind.newWriteCommand(w, "create", "Create a firewall rule", func(name string) (*fathomv1.Operation, error) {
 		rule.Name = name
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, nil

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/apicodec"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -36,7 +36,7 @@ func BenchmarkReads(b *testing.B) {
 	c := startSizedCluster(b, devcluster.Size{Controllers: *benchmarkControllers, Frontends: 1 + hostCount/6000, Gateways: 2, Hosts: hostCount})
 	c.createLargeTenant(b, hostCount)
 	api := c.client
-	for _, pageSize := range []uint32{catalog.DefaultPageSize, catalog.MaxPageSize} {
+	for _, pageSize := range []uint32{input.DefaultPageSize, input.MaxPageSize} {
 		b.Run(fmt.Sprint("PageSize", pageSize), func(b *testing.B) {
 			page := &fathomv1.ListRequest{Tenant: largeTenant, PageSize: pageSize}
 			list := fmt.Sprint(" list --page-size ", pageSize)
@@ -69,7 +69,7 @@ func BenchmarkReads(b *testing.B) {
 func (c *testCluster) createLargeTenant(b *testing.B, hostCount int) {
 	var group errgroup.Group
 	group.SetLimit(256)
-	for index := range catalog.MaxPageSize {
+	for index := range input.MaxPageSize {
 		group.Go(func() error {
 			return c.writeUntilAdmitted(b, formatTenantName(index), newTenantCreation("10.0.0.0/16"))
 		})
@@ -81,7 +81,7 @@ func (c *testCluster) createLargeTenant(b *testing.B, hostCount int) {
 		creation.GetCreatePort().Tags = []string{"web"}
 		operations = append(operations, creation)
 	}
-	for batch := range slices.Chunk(operations, catalog.MaxOperationsPerWrite) {
+	for batch := range slices.Chunk(operations, input.MaxOperationsPerWrite) {
 		require.NoError(b, c.writeUntilAdmitted(b, largeTenant, batch...))
 	}
 	for index := range 1000 {

@@ -6,7 +6,7 @@
 // capture a Shard or Registry, but not concurrently with a change to it.
 package model
 
-import "github.com/cespare/xxhash/v2"
+import "fathom.example/fathom/internal/model/input"
 
 // SystemShard is the index of the shard that holds the registry.
 const SystemShard = 0
@@ -27,8 +27,5 @@ func CounterOfID(id uint64) uint64 { return id >> shardIndexBits }
 // ShardOfID returns the index of the shard that issued id.
 func ShardOfID(id uint64) int { return int(id & MaxTenantShardCount) }
 
-// ShardOfName returns the index, from 1 to tenantShardCount, of the shard that
-// holds the tenant with this normalized name.
-func ShardOfName(name string, tenantShardCount int) int {
-	return 1 + int(xxhash.Sum64String(name)%uint64(tenantShardCount))
-}
+// ShardOfName is input.ShardOfName.
+var ShardOfName = input.ShardOfName

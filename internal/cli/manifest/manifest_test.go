@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 )
 
 func readSample(t *testing.T) string {
@@ -178,7 +179,7 @@ func TestAmbiguousInputIsRefused(t *testing.T) {
 		`ports[1].addresses "010.0.0.2"`:       replace("[10.0.0.2]", "[010.0.0.2]"),
 		`ports[2].name "db": is listed`:        replace("name: web", "name: db"),
 		`routes[0].next_hop "old": is not`:     replace("next_hop: nat", "next_hop: old"),
-		"one atomic write has at most 1000":    "tenant: acme\nports:\n" + listPorts(catalog.MaxOperationsPerWrite),
+		"one atomic write has at most 1000":    "tenant: acme\nports:\n" + listPorts(input.MaxOperationsPerWrite),
 	} {
 		manifest, err := Parse(strings.NewReader(text))
 		if err == nil {

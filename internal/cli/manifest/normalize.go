@@ -7,8 +7,7 @@ import (
 	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
-	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // resource is an element of a section.
@@ -24,7 +23,7 @@ func (r Rule) getName() string   { return r.Name }
 func (r Route) getName() string  { return r.Name }
 
 func (m *Manifest) normalize() (err error) {
-	m.Tenant, err = catalog.NormalizeName("tenant", m.Tenant)
+	m.Tenant, err = input.NormalizeName("tenant", m.Tenant)
 	return cmp.Or(err, normalizeSection("subnets", m.Subnets), normalizeSection("ports", m.Ports),
 		normalizeSection("rules", m.Rules), normalizeSection("routes", m.Routes))
 }
@@ -48,14 +47,14 @@ func normalizeSection[T resource[T]](field string, section *[]T) error {
 }
 
 func (s Subnet) normalize() (Subnet, error) {
-	name, nameErr := catalog.NormalizeName("name", s.Name)
-	prefix, prefixErr := catalog.ParsePrefix("prefix", s.Prefix)
+	name, nameErr := input.NormalizeName("name", s.Name)
+	prefix, prefixErr := input.ParsePrefix("prefix", s.Prefix)
 	return Subnet{name, prefix.String()}, cmp.Or(nameErr, prefixErr)
 }
 
 func (r Route) normalize() (Route, error) {
 	base, err := Subnet{r.Name, r.Prefix}.normalize()
-	nextHop, nextHopErr := catalog.NormalizeNextHop(r.NextHop)
+	nextHop, nextHopErr := input.NormalizeNextHop(r.NextHop)
 	return Route{base.Name, base.Prefix, nextHop}, cmp.Or(err, nextHopErr)
 }
 
@@ -63,7 +62,7 @@ func (r Rule) normalize() (Rule, error) {
 	if err := r.checkEmptyMatches(); err != nil {
 		return r, err
 	}
-	message, err := catalog.NormalizeRule(r.toMessage())
+	message, err := input.NormalizeRule(r.toMessage())
 	if err != nil {
 		return r, err
 	}
@@ -83,16 +82,16 @@ func (r Rule) checkEmptyMatches() error {
 }
 
 func (p Port) normalize() (_ Port, err error) {
-	if p.Name, err = catalog.NormalizeName("name", p.Name); err != nil {
+	if p.Name, err = input.NormalizeName("name", p.Name); err != nil {
 		return p, err
 	}
 	if p.Host != "" {
-		if p.Host, err = catalog.NormalizeName("host", p.Host); err != nil {
+		if p.Host, err = input.NormalizeName("host", p.Host); err != nil {
 			return p, err
 		}
 	}
 	if p.MAC != "" {
-		mac, err := catalog.ParseMAC("mac", p.MAC)
+		mac, err := input.ParseMAC("mac", p.MAC)
 		if err != nil {
 			return p, err
 		}
@@ -100,13 +99,13 @@ func (p Port) normalize() (_ Port, err error) {
 	}
 	addresses := make([]netip.Addr, len(p.Addresses))
 	for i, value := range p.Addresses {
-		if addresses[i], err = catalog.ParseAddress("addresses", value); err != nil {
+		if addresses[i], err = input.ParseAddress("addresses", value); err != nil {
 			return p, err
 		}
 	}
 	slices.SortStableFunc(addresses, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
 	p.Addresses = convertEach(addresses, netip.Addr.String)
-	p.Tags, err = catalog.NormalizeTags("tags", p.Tags, model.MaxTagsPerPort)
+	p.Tags, err = input.NormalizeTags("tags", p.Tags, input.MaxTagsPerPort)
 	return p, err
 }
 

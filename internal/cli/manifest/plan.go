@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // Difference describes the change to one resource.
@@ -38,7 +38,7 @@ type revision[T any] struct{ current, desired T }
 func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	plan := &Plan{}
 	if current == nil {
-		current = FromResources(desired.Tenant, nil, nil, []*fathomv1.FirewallRule{catalog.NewDefaultRule()}, nil)
+		current = FromResources(desired.Tenant, nil, nil, []*fathomv1.FirewallRule{input.NewDefaultRule()}, nil)
 		plan.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}})
 		plan.Differences = []Difference{{Action: "create", Kind: "tenant", Name: desired.Tenant}}
 	}
@@ -58,9 +58,9 @@ func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	plan.claimPorts(ports)
 	plan.claimRoutes(routes)
 	plan.changeRules(rules)
-	if count := len(plan.Operations); count > catalog.MaxOperationsPerWrite {
+	if count := len(plan.Operations); count > input.MaxOperationsPerWrite {
 		return nil, fmt.Errorf("the difference needs %d operations, but one atomic write has at most %d; apply it in smaller steps",
-			count, catalog.MaxOperationsPerWrite)
+			count, input.MaxOperationsPerWrite)
 	}
 	return plan, nil
 }
@@ -72,7 +72,7 @@ func checkNextHops(desired *Manifest) error {
 	}
 	ports := indexByName(*desired.Ports)
 	for i, route := range *desired.Routes {
-		if _, found := ports[route.NextHop]; !found && route.NextHop != catalog.DropNextHop {
+		if _, found := ports[route.NextHop]; !found && route.NextHop != input.DropNextHop {
 			return fmt.Errorf("routes[%d].next_hop %q: is not listed in ports", i, route.NextHop)
 		}
 	}

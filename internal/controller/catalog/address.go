@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // reservedAddressCount counts the network and router addresses at the start of a subnet.
@@ -55,7 +56,7 @@ func (w *write) releaseAddresses(port model.Port) {
 // claimAddresses validates the addresses requested for a port, and marks them as used.
 func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, error) {
 	const field = "addresses"
-	addresses, err := parseList(field, values, model.MaxAddressesPerPort, ParseAddress)
+	addresses, err := input.ParseList(field, values, model.MaxAddressesPerPort, input.ParseAddress)
 	if err != nil {
 		return nil, err
 	}
@@ -63,13 +64,13 @@ func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, er
 		subnet, isInSubnet := w.tenant.SubnetOf(address)
 		switch owner, isOwned := w.tenant.PortByAddress(address); {
 		case slices.Contains(addresses[:i], address):
-			return nil, newInvalidError(field, address, "is listed twice")
+			return nil, input.NewInvalidError(field, address, "is listed twice")
 		case !isInSubnet:
-			return nil, newError(FailedPrecondition, field, address, "is not in any subnet of the tenant")
+			return nil, input.NewError(input.FailedPrecondition, field, address, "is not in any subnet of the tenant")
 		case !isAssignable(subnet, address):
-			return nil, newError(FailedPrecondition, field, address, "is reserved as the network, router or broadcast address of %s", subnet)
+			return nil, input.NewError(input.FailedPrecondition, field, address, "is reserved as the network, router or broadcast address of %s", subnet)
 		case isOwned && owner.ID() != portID:
-			return nil, newError(AlreadyExists, field, address, "is in use by port %s", w.PortName(owner.ID()))
+			return nil, input.NewError(input.AlreadyExists, field, address, "is in use by port %s", w.PortName(owner.ID()))
 		}
 		w.changeAddressUse(address, 1)
 	}
@@ -88,7 +89,7 @@ func (w *write) allocateAddress(subnet model.Route) (netip.Addr, bool) {
 
 // allocateInSubnets allocates one address from each named subnet.
 func (w *write) allocateInSubnets(names []string) ([]netip.Addr, error) {
-	return parseList("subnets", names, model.MaxAddressesPerPort, func(field, name string) (netip.Addr, error) {
+	return input.ParseList("subnets", names, model.MaxAddressesPerPort, func(field, name string) (netip.Addr, error) {
 		entry, err := w.names.find(w.getScope(kindSubnet), field, name)
 		if err != nil {
 			return netip.Addr{}, err
@@ -96,7 +97,7 @@ func (w *write) allocateInSubnets(names []string) ([]netip.Addr, error) {
 		subnet, _ := w.tenant.Route(entry.id)
 		address, ok := w.allocateAddress(subnet)
 		if !ok {
-			return address, newError(QuotaExceeded, field, entry.name, "subnet %s has no free address", subnet.Prefix)
+			return address, input.NewError(input.QuotaExceeded, field, entry.name, "subnet %s has no free address", subnet.Prefix)
 		}
 		return address, nil
 	})
@@ -108,7 +109,7 @@ func (w *write) allocatePerFamily() ([]netip.Addr, error) {
 	var addresses []netip.Addr
 	var fullSubnet netip.Prefix
 	if w.subnetCounts[w.tenant.ID()] == 0 {
-		return nil, newError(FailedPrecondition, "addresses", "", "the tenant has no subnet to allocate from")
+		return nil, input.NewError(input.FailedPrecondition, "addresses", "", "the tenant has no subnet to allocate from")
 	}
 	for route := range w.tenant.Subnets() {
 		isIPv4 := route.Prefix.Addr().Is4()
@@ -123,7 +124,7 @@ func (w *write) allocatePerFamily() ([]netip.Addr, error) {
 		}
 	}
 	if fullSubnet.IsValid() {
-		return nil, newError(QuotaExceeded, "subnets", fullSubnet, "no subnet of this address family has a free address")
+		return nil, input.NewError(input.QuotaExceeded, "subnets", fullSubnet, "no subnet of this address family has a free address")
 	}
 	return addresses, nil
 }

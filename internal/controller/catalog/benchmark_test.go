@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/input"
 )
 
 func writeOperation(b *testing.B, shard *Shard, operation *fathomv1.Operation) {
@@ -69,7 +70,7 @@ func BenchmarkWrite(b *testing.B) {
 func BenchmarkBootBatch(b *testing.B) {
 	shard := newLargeShard(b, 20_000, 0)
 	boots, deletions := Request{Tenant: "acme", HostIDs: testHostIDs}, Request{Tenant: "acme"}
-	for i := range MaxOperationsPerWrite {
+	for i := range input.MaxOperationsPerWrite {
 		name := fmt.Sprint("burst-", i)
 		boots.Operations, deletions.Operations = append(boots.Operations, makeBoot(name)), append(deletions.Operations, makeDeletion(name))
 	}
@@ -85,7 +86,7 @@ func BenchmarkBootBatch(b *testing.B) {
 func BenchmarkListPortsPage(b *testing.B) {
 	shard := newLargeShard(b, 40_000, 0)
 	for b.Loop() {
-		_, _, err := shard.ListPorts("acme", Page{After: "port-3", Limit: MaxPageSize})
+		_, _, err := shard.ListPorts("acme", Page{After: "port-3", Limit: input.MaxPageSize})
 		require.NoError(b, err)
 	}
 }

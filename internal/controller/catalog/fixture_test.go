@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/input"
 )
 
 var testHostIDs = map[string]uint64{"host-1": 1 << 8, "host-2": 2 << 8, "host-3": 3 << 8}
@@ -46,8 +47,8 @@ func createPort(t require.TestingT, shard *Shard, name string) *fathomv1.Port {
 	return mustWrite(t, shard, fmt.Sprintf(`{"create_port": {"name": %q}}`, name)).Results[0].GetPort()
 }
 
-func requireRefusal(t require.TestingT, err error, code Code, message string) {
-	var refusal *Error
+func requireRefusal(t require.TestingT, err error, code input.Code, message string) {
+	var refusal *input.Error
 	require.ErrorAs(t, err, &refusal)
 	require.ErrorContains(t, err, message)
 	require.Equal(t, code, refusal.Code, err)

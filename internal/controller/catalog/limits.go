@@ -5,23 +5,16 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // Fixed limits. They affect the result of a write, so all controllers must agree on them.
 const (
-	MaxOperationsPerWrite = 1000
-	MaxNameLength         = 63
-	MaxPortRangesPerRule  = 64
-	MaxPrefixesPerRule    = 64
-	// MaxTagsPerRule applies to remote and target tags separately.
-	MaxTagsPerRule = 16
 	// MaxTagsPerTenant counts distinct tags in use.
 	MaxTagsPerTenant   = 1 << 16
 	MaxTenantsPerShard = 1_000_000
 	MaxHostCount       = 4_000_000
 	MaxHostsPerEnroll  = 1000
-	MaxPageSize        = 5000
-	DefaultPageSize    = 500
 )
 
 // Default quotas, and the highest that an operator can set.
@@ -76,7 +69,7 @@ func (w *write) setQuota(quota *fathomv1.Quota) error {
 		{"quota.max_writes_per_second", quota.MaxWritesPerSecond, MaxWriteRate, &settings.MaxWritesPerSecond},
 	} {
 		if limit.value > limit.maximum {
-			return newInvalidError(limit.field, limit.value, "must be at most %d", limit.maximum)
+			return input.NewInvalidError(limit.field, limit.value, "must be at most %d", limit.maximum)
 		}
 		*limit.stored = cmp.Or(limit.value, *limit.stored)
 	}
@@ -94,14 +87,7 @@ func (w *write) setQuota(quota *fathomv1.Quota) error {
 // checkQuota refuses the new resource name if count resources of its kind reach quota.
 func checkQuota(resource kind, name string, count int, quota uint32) error {
 	if count >= int(quota) {
-		return newError(QuotaExceeded, "name", name, "the tenant has reached its quota of %d %ss", quota, resource)
-	}
-	return nil
-}
-
-func checkListLength(field string, length, maximum int) error {
-	if length > maximum {
-		return newInvalidError(field, length, "too many elements; the limit is %d", maximum)
+		return input.NewError(input.QuotaExceeded, "name", name, "the tenant has reached its quota of %d %ss", quota, resource)
 	}
 	return nil
 }

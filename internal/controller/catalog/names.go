@@ -7,6 +7,7 @@ import (
 	"math/bits"
 
 	"fathom.example/fathom/internal/controller/catalog/packedmap"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // kind is the kind of a named object. The values are stored in snapshots.
@@ -50,7 +51,7 @@ type nameEntry struct {
 }
 
 // keyBuffer holds the longest key or value of a nameTable.
-type keyBuffer [1 + 8 + MaxNameLength]byte
+type keyBuffer [1 + 8 + input.MaxNameLength]byte
 
 // appendNumber appends a length and that many big-endian bytes, which sort as the numbers do.
 func appendNumber(buffer []byte, number uint64) []byte {
@@ -131,25 +132,25 @@ func (t *nameTable) capture() iter.Seq[nameEntry] {
 
 // find returns the entry for the user input value of field.
 func (t *nameTable) find(namespace scope, field, value string) (nameEntry, error) {
-	name, err := NormalizeName(field, value)
+	name, err := input.NormalizeName(field, value)
 	if err != nil {
 		return nameEntry{}, err
 	}
 	entry, found := t.getEntry(namespace, name)
 	if !found {
-		return nameEntry{}, newError(NotFound, field, name, "no such %s", namespace.kind())
+		return nameEntry{}, input.NewError(input.NotFound, field, name, "no such %s", namespace.kind())
 	}
 	return entry, nil
 }
 
 // checkUnused returns the normalized user input value, unless the scope has that name.
 func (t *nameTable) checkUnused(namespace scope, field, value string) (string, error) {
-	name, err := NormalizeName(field, value)
+	name, err := input.NormalizeName(field, value)
 	if err != nil {
 		return "", err
 	}
 	if _, found := t.getEntry(namespace, name); found {
-		return "", newError(AlreadyExists, field, name, "a %s with this name already exists", namespace.kind())
+		return "", input.NewError(input.AlreadyExists, field, name, "a %s with this name already exists", namespace.kind())
 	}
 	return name, nil
 }
@@ -173,15 +174,15 @@ func (t *nameTable) iterate(namespace scope, after string) iter.Seq[nameEntry] {
 type Page struct {
 	// After is the cursor returned with the previous page, or "" for the first page.
 	After string
-	// Limit is at most MaxPageSize; 0 means DefaultPageSize.
+	// Limit is at most input.MaxPageSize; 0 means input.DefaultPageSize.
 	Limit int
 }
 
 func checkPageLimit(limit int) (int, error) {
-	if limit < 0 || limit > MaxPageSize {
-		return 0, newInvalidError("page_size", limit, "must be from 1 to %d", MaxPageSize)
+	if limit < 0 || limit > input.MaxPageSize {
+		return 0, input.NewInvalidError("page_size", limit, "must be from 1 to %d", input.MaxPageSize)
 	}
-	return cmp.Or(limit, DefaultPageSize), nil
+	return cmp.Or(limit, input.DefaultPageSize), nil
 }
 
 // listPage returns one page and the cursor of the next, which is "" after the last.
@@ -190,8 +191,8 @@ func listPage[T any](names *nameTable, namespace scope, page Page, describe func
 	if err != nil {
 		return nil, "", err
 	}
-	if _, err := NormalizeName("page_token", page.After); err != nil && page.After != "" {
-		return nil, "", newInvalidError("page_token", page.After, "not the next_page_token of this list")
+	if _, err := input.NormalizeName("page_token", page.After); err != nil && page.After != "" {
+		return nil, "", input.NewInvalidError("page_token", page.After, "not the next_page_token of this list")
 	}
 	var items []T
 	var lastName string

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // PacketKeyLength is the length of a packet key's secret in bytes.
@@ -41,7 +42,7 @@ func (r *Registry) KeyPhase() KeyPhase {
 // AddPacketKey starts a rotation. A cluster's first key is used for sending at once.
 func (r *Registry) AddPacketKey(secret []byte) (*statev1.RegistryChange, error) {
 	if len(secret) != PacketKeyLength {
-		return nil, newInvalidError("secret_length", len(secret), "must be %d bytes", PacketKeyLength)
+		return nil, input.NewInvalidError("secret_length", len(secret), "must be %d bytes", PacketKeyLength)
 	}
 	return r.changeKeys(KeyPhaseStable, func(set *statev1.PacketKeySet) {
 		const maxKeyID = 255
@@ -63,7 +64,7 @@ func (r *Registry) RetirePacketKey() (*statev1.RegistryChange, error) {
 
 func (r *Registry) changeKeys(required KeyPhase, modify func(*statev1.PacketKeySet)) (*statev1.RegistryChange, error) {
 	if phase := r.KeyPhase(); phase != required {
-		return nil, newError(FailedPrecondition, "key_phase", phase, "this step of the rotation requires phase %s", required)
+		return nil, input.NewError(input.FailedPrecondition, "key_phase", phase, "this step of the rotation requires phase %s", required)
 	}
 	set := r.replica.PacketKeys().CloneVT()
 	modify(set)

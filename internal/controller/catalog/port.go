@@ -10,6 +10,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // The ranges of a port's rate limits, apart from 0.
@@ -27,14 +28,14 @@ func setsRateLimit(operation *fathomv1.Operation) bool {
 	update := operation.GetUpdatePort()
 	return update.GetMaxBitsPerSecond() != 0 || update.GetMaxPacketsPerSecond() != 0 ||
 		slices.ContainsFunc(update.GetUpdateFields(), func(field string) bool {
-			name := normalizeKeyword(field)
+			name := input.NormalizeKeyword(field)
 			return name == "max_bits_per_second" || name == "max_packets_per_second"
 		})
 }
 
 func setBitRateLimit(port *statev1.Port, value uint64) error {
 	if value != 0 && (value < minBitRateLimit || value > maxBitRateLimit) {
-		return newInvalidError("max_bits_per_second", value, "must be %d to %d, or 0 for no limit",
+		return input.NewInvalidError("max_bits_per_second", value, "must be %d to %d, or 0 for no limit",
 			minBitRateLimit, maxBitRateLimit)
 	}
 	port.MaxBitsPerSecond = value
@@ -43,7 +44,7 @@ func setBitRateLimit(port *statev1.Port, value uint64) error {
 
 func setPacketRateLimit(port *statev1.Port, value uint64) error {
 	if value > maxPacketRateLimit {
-		return newInvalidError("max_packets_per_second", value, "must be 1 to %d, or 0 for no limit", maxPacketRateLimit)
+		return input.NewInvalidError("max_packets_per_second", value, "must be 1 to %d, or 0 for no limit", maxPacketRateLimit)
 	}
 	port.MaxPacketsPerSecond = value
 	return nil
@@ -54,8 +55,8 @@ func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, erro
 	if err != nil {
 		return nil, err
 	}
-	if normalizeKeyword(entry.name) == DropNextHop {
-		return nil, newInvalidError("name", entry.name, "is reserved for the next hop of routes that drop")
+	if input.NormalizeKeyword(entry.name) == input.DropNextHop {
+		return nil, input.NewInvalidError("name", entry.name, "is reserved for the next hop of routes that drop")
 	}
 	port := &statev1.Port{Id: entry.id, IpForwarding: operation.IpForwarding}
 	if err := setMAC(port, operation.Mac); err != nil {
@@ -90,7 +91,7 @@ func (w *write) assignAddresses(portID uint64, operation *fathomv1.CreatePort) (
 	if count == 0 {
 		return w.allocatePerFamily()
 	}
-	if err := checkListLength("addresses", count, model.MaxAddressesPerPort); err != nil {
+	if err := input.CheckListLength("addresses", count, model.MaxAddressesPerPort); err != nil {
 		return nil, err
 	}
 	requested, err := w.claimAddresses(portID, operation.Addresses)
@@ -104,7 +105,7 @@ func (w *write) assignAddresses(portID uint64, operation *fathomv1.CreatePort) (
 // setMAC sets the requested MAC or, if value is empty, a locally administered one from the port's ID.
 func setMAC(port *statev1.Port, value string) (err error) {
 	if value != "" {
-		port.Mac, err = ParseMAC("mac", value)
+		port.Mac, err = input.ParseMAC("mac", value)
 		return err
 	}
 	port.Mac = binary.BigEndian.AppendUint64(nil, model.CounterOfID(port.Id))[2:]
@@ -113,7 +114,7 @@ func setMAC(port *statev1.Port, value string) (err error) {
 }
 
 func (w *write) replacePortTags(port *statev1.Port, values []string) error {
-	tags, err := NormalizeTags("tags", values, model.MaxTagsPerPort)
+	tags, err := input.NormalizeTags("tags", values, model.MaxTagsPerPort)
 	if err != nil {
 		return err
 	}
@@ -128,9 +129,9 @@ func (w *write) replacePortTags(port *statev1.Port, values []string) error {
 }
 
 func (w *write) findHostID(value string) (uint64, error) {
-	name, err := NormalizeName("host", value)
+	name, err := input.NormalizeName("host", value)
 	if err == nil && w.hostIDs[name] == 0 {
-		return 0, newError(NotFound, "host", name, "no such host")
+		return 0, input.NewError(input.NotFound, "host", name, "no such host")
 	}
 	return w.hostIDs[name], err
 }
@@ -161,7 +162,7 @@ func (w *write) findPort(name string, expectedGeneration *uint32) (nameEntry, mo
 	}
 	port, _ := w.tenant.Port(entry.id)
 	if expectedGeneration != nil && *expectedGeneration != port.Generation() {
-		err = newError(Conflict, "expected_generation", *expectedGeneration, "port %s is at generation %d", entry.name, port.Generation())
+		err = input.NewError(input.Conflict, "expected_generation", *expectedGeneration, "port %s is at generation %d", entry.name, port.Generation())
 	}
 	return entry, port, err
 }
@@ -204,7 +205,7 @@ func (w *write) replaceAddresses(previous model.Port, port *statev1.Port, values
 func (w *write) checkClearedPorts() error {
 	for _, id := range w.clearedPortIDs {
 		if port, found := w.tenant.Port(id); found && len(port.AppendAddresses(nil)) == 0 {
-			return newInvalidError("addresses", "", "port %s needs at least one address", w.PortName(id))
+			return input.NewInvalidError("addresses", "", "port %s needs at least one address", w.PortName(id))
 		}
 	}
 	return nil
@@ -221,7 +222,7 @@ func (w *write) movePort(operation *fathomv1.MovePort) (*fathomv1.Port, error) {
 			return nil, err
 		}
 	} else if operation.Host != "" {
-		return nil, newInvalidError("host", operation.Host, "must be empty if unbind is set")
+		return nil, input.NewInvalidError("host", operation.Host, "must be empty if unbind is set")
 	}
 	port := previous.Encode()
 	w.bindPort(port, hostID)
@@ -247,7 +248,7 @@ func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port 
 	var addresses [model.MaxAddressesPerPort]netip.Addr
 	return &fathomv1.Port{
 		Id: entry.id, Name: entry.name, TenantId: port.TenantID(), Tenant: tenantName,
-		Addresses: formatList(port.AppendAddresses(addresses[:0]), netip.Addr.String), Mac: net.HardwareAddr(mac[:]).String(),
+		Addresses: input.FormatList(port.AppendAddresses(addresses[:0]), netip.Addr.String), Mac: net.HardwareAddr(mac[:]).String(),
 		Tags: s.formatTags(port.TenantID(), listPortTags(port)), IpForwarding: port.IPForwarding(),
 		HostId: port.HostID(), Generation: port.Generation(), BoundVersion: port.BoundVersion(),
 		MaxBitsPerSecond: port.RateLimits().BitsPerSecond, MaxPacketsPerSecond: port.RateLimits().PacketsPerSecond,

@@ -5,6 +5,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // FindTenant returns the state of the tenant with this name.
@@ -91,7 +92,7 @@ func (s *Shard) ListSubnets(tenant string, page Page) ([]*fathomv1.Subnet, strin
 }
 
 func (s *Shard) makePortDescriber(tenant string) func(nameEntry) *fathomv1.Port {
-	return func(entry nameEntry) *fathomv1.Port { return s.describePort(trimInput(tenant), entry) }
+	return func(entry nameEntry) *fathomv1.Port { return s.describePort(input.Trim(tenant), entry) }
 }
 
 // GetPort returns a tenant's port, with HostId but not Host.

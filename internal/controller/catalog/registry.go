@@ -7,10 +7,11 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // Registry is a controller's state of hosts and packet keys. Each method that
-// returns a change has applied it; one that returns an *Error has changed nothing.
+// returns a change has applied it; one that returns an *input.Error has changed nothing.
 type Registry struct {
 	replica *model.Registry
 	names   nameTable
@@ -121,10 +122,10 @@ func (r *Registry) ResolveHosts(operations []*fathomv1.Operation) (map[string]ui
 		}
 		host, err := r.FindHost(name)
 		if err == nil && host.Cordoned {
-			err = newError(FailedPrecondition, "host", host.Name, "is cordoned or fenced, so no port can be bound to it")
+			err = input.NewError(input.FailedPrecondition, "host", host.Name, "is cordoned or fenced, so no port can be bound to it")
 		}
 		if err != nil {
-			return nil, prefixField(err, "operations", i, len(operations))
+			return nil, input.PrefixField(err, "operations", i, len(operations))
 		}
 		if ids == nil {
 			ids = map[string]uint64{}
@@ -144,15 +145,15 @@ func GetBoundHostName(operation *fathomv1.Operation) string {
 
 func (r *Registry) parseUnderlayAddress(hostID uint64, value string) (netip.AddrPort, error) {
 	const field = "underlay_address"
-	address, err := netip.ParseAddrPort(trimInput(value))
+	address, err := netip.ParseAddrPort(input.Trim(value))
 	if err != nil || address.Port() == 0 || address.Addr().IsUnspecified() || address.Addr().IsMulticast() {
-		return address, newInvalidError(field, value, "must be a unicast IP:PORT such as 192.0.2.7:6081")
+		return address, input.NewInvalidError(field, value, "must be a unicast IP:PORT such as 192.0.2.7:6081")
 	}
-	if _, err := ParseAddress(field, address.Addr().String()); err != nil {
+	if _, err := input.ParseAddress(field, address.Addr().String()); err != nil {
 		return address, err
 	}
 	if otherID, found := r.hostIDsByAddress[address]; found && otherID != hostID {
-		return address, newError(AlreadyExists, field, address, "is in use by host %s", r.names.getName(hostScope, otherID))
+		return address, input.NewError(input.AlreadyExists, field, address, "is in use by host %s", r.names.getName(hostScope, otherID))
 	}
 	return address, nil
 }
@@ -162,10 +163,10 @@ func (r *Registry) parseUnderlayAddress(hostID uint64, value string) (netip.Addr
 func (r *Registry) EnrollHosts(requested []*fathomv1.Host) (*statev1.RegistryChange, error) {
 	count := len(requested)
 	if count == 0 || count > MaxHostsPerEnroll {
-		return nil, newInvalidError("hosts", count, "a request must have 1 to %d hosts", MaxHostsPerEnroll)
+		return nil, input.NewInvalidError("hosts", count, "a request must have 1 to %d hosts", MaxHostsPerEnroll)
 	}
 	if r.replica.HostCount()+count > MaxHostCount {
-		return nil, newError(QuotaExceeded, "hosts", count, "the cluster would exceed the limit of %d hosts", MaxHostCount)
+		return nil, input.NewError(input.QuotaExceeded, "hosts", count, "the cluster would exceed the limit of %d hosts", MaxHostCount)
 	}
 	change := &statev1.RegistryChange{}
 	var hosts []model.Host
@@ -175,7 +176,7 @@ func (r *Registry) EnrollHosts(requested []*fathomv1.Host) (*statev1.RegistryCha
 			for _, indexed := range hosts {
 				r.unindexHost(indexed)
 			}
-			return nil, prefixField(err, "hosts", i, count)
+			return nil, input.PrefixField(err, "hosts", i, count)
 		}
 		r.indexHost(host)
 		hosts, change.PutHosts = append(hosts, host), append(change.PutHosts, host.Encode())
@@ -219,7 +220,7 @@ func (r *Registry) UpdateHost(name string, update HostUpdate) (*statev1.Registry
 		host.Cordoned = *update.Cordoned
 	}
 	if host.Fenced && !host.Cordoned {
-		return nil, newError(FailedPrecondition, "host", host.Name, "is fenced, which is permanent; delete it and enroll it again")
+		return nil, input.NewError(input.FailedPrecondition, "host", host.Name, "is fenced, which is permanent; delete it and enroll it again")
 	}
 	r.unindexHost(previous)
 	r.indexHost(host)
@@ -233,7 +234,7 @@ func (r *Registry) DeleteHost(name string) (*statev1.RegistryChange, error) {
 		return nil, err
 	}
 	if !host.Cordoned {
-		return nil, newError(FailedPrecondition, "host", host.Name, "must be cordoned before it is deleted")
+		return nil, input.NewError(input.FailedPrecondition, "host", host.Name, "must be cordoned before it is deleted")
 	}
 	r.unindexHost(host)
 	return r.commit(&statev1.RegistryChange{DeleteHostIds: []uint64{host.ID}}), nil

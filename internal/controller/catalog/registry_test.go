@@ -10,6 +10,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 func TestHostLifecycle(t *testing.T) {
@@ -24,9 +25,9 @@ func TestHostLifecycle(t *testing.T) {
 	first := &fathomv1.Host{Name: "host-1", UnderlayAddress: "192.0.2.1:6081"}
 	replacement := &fathomv1.Host{Name: "host-2", UnderlayAddress: first.UnderlayAddress}
 	_, err := registry.EnrollHosts([]*fathomv1.Host{first, replacement})
-	requireRefusal(t, err, AlreadyExists, `hosts[1].underlay_address "192.0.2.1:6081": is in use by host host-1`)
+	requireRefusal(t, err, input.AlreadyExists, `hosts[1].underlay_address "192.0.2.1:6081": is in use by host host-1`)
 	_, err = registry.EnrollHosts([]*fathomv1.Host{{Name: "host-1", UnderlayAddress: "0.0.0.0:6081"}})
-	requireRefusal(t, err, InvalidArgument, "unicast")
+	requireRefusal(t, err, input.InvalidArgument, "unicast")
 	replicate(registry.EnrollHosts([]*fathomv1.Host{first}))
 
 	bind := parseOperations(t, `{"create_port": {"name": "web", "host": " host-1"}}`)
@@ -34,13 +35,13 @@ func TestHostLifecycle(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, map[string]uint64{"host-1": model.MakeID(1, model.SystemShard)}, ids)
 	_, err = registry.DeleteHost("host-1")
-	requireRefusal(t, err, FailedPrecondition, "must be cordoned")
+	requireRefusal(t, err, input.FailedPrecondition, "must be cordoned")
 
 	replicate(registry.UpdateHost("host-1", HostUpdate{Fence: true}))
 	_, err = registry.ResolveHosts(bind)
-	requireRefusal(t, err, FailedPrecondition, "is cordoned")
+	requireRefusal(t, err, input.FailedPrecondition, "is cordoned")
 	_, err = registry.UpdateHost("host-1", HostUpdate{Cordoned: new(false)})
-	requireRefusal(t, err, FailedPrecondition, "permanent")
+	requireRefusal(t, err, input.FailedPrecondition, "permanent")
 
 	replicate(registry.EnrollHosts([]*fathomv1.Host{replacement}))
 	replicate(registry.DeleteHost("host-1"))
@@ -69,11 +70,11 @@ func TestPacketKeyRotation(t *testing.T) {
 	change, _ = registry.AddPacketKey(secret)
 	requireKeys(change, 1, 1, 2)
 	_, err := registry.RetirePacketKey()
-	requireRefusal(t, err, FailedPrecondition, `key_phase "distributing"`)
+	requireRefusal(t, err, input.FailedPrecondition, `key_phase "distributing"`)
 	change, _ = registry.ActivatePacketKey()
 	requireKeys(change, 2, 1, 2)
 	_, err = registry.AddPacketKey(secret)
-	requireRefusal(t, err, FailedPrecondition, `key_phase "retiring"`)
+	requireRefusal(t, err, input.FailedPrecondition, `key_phase "retiring"`)
 	change, _ = registry.RetirePacketKey()
 	requireKeys(change, 2, 2)
 }

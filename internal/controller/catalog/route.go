@@ -5,38 +5,28 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
-// DropNextHop is the next hop of a route that drops. No port can have this name.
-const DropNextHop = "drop"
-
-// NormalizeNextHop validates a port name or DropNextHop.
-func NormalizeNextHop(value string) (string, error) {
-	if normalizeKeyword(value) == DropNextHop {
-		return DropNextHop, nil
-	}
-	return NormalizeName("next_hop", value)
-}
-
 func (w *write) parseRoutePrefix(value string) (netip.Prefix, error) {
-	prefix, err := ParsePrefix("prefix", value)
+	prefix, err := input.ParsePrefix("prefix", value)
 	if err != nil {
 		return prefix, err
 	}
 	if subnet, _ := w.tenant.MatchRoute(prefix.Addr()); subnet.Subnet && subnet.Prefix.Bits() <= prefix.Bits() {
-		return prefix, newError(FailedPrecondition, "prefix", prefix,
+		return prefix, input.NewError(input.FailedPrecondition, "prefix", prefix,
 			"is inside subnet %s (%s), whose addresses always resolve to their ports", w.RouteName(w.tenant.ID(), subnet), subnet.Prefix)
 	}
 	if other, found := w.tenant.RouteByPrefix(prefix); found {
-		return prefix, newError(AlreadyExists, "prefix", prefix, "route %s already has this prefix", w.RouteName(w.tenant.ID(), other))
+		return prefix, input.NewError(input.AlreadyExists, "prefix", prefix, "route %s already has this prefix", w.RouteName(w.tenant.ID(), other))
 	}
 	return prefix, nil
 }
 
-// findNextHopID returns a port's ID, or 0 for DropNextHop.
+// findNextHopID returns a port's ID, or 0 for input.DropNextHop.
 func (w *write) findNextHopID(value string) (uint64, error) {
-	name, err := NormalizeNextHop(value)
-	if err != nil || name == DropNextHop {
+	name, err := input.NormalizeNextHop(value)
+	if err != nil || name == input.DropNextHop {
 		return 0, err
 	}
 	entry, err := w.names.find(w.getScope(kindPort), "next_hop", name)
@@ -106,7 +96,7 @@ func (s *Shard) describeRoute(entry nameEntry) *fathomv1.Route {
 func (s *Shard) formatRoute(name string, route model.Route) *fathomv1.Route {
 	description := &fathomv1.Route{Id: route.ID, Name: name, Prefix: route.Prefix.String(), NextHop: s.PortName(route.NextHopPortID)}
 	if description.NextHop == "" {
-		description.NextHop, description.NextHopDeleted = DropNextHop, route.NextHopPortID != 0
+		description.NextHop, description.NextHopDeleted = input.DropNextHop, route.NextHopPortID != 0
 	}
 	return description
 }

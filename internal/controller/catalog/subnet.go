@@ -5,6 +5,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // minSubnetHostBits leaves at least one address after the reserved ones.
@@ -22,25 +23,25 @@ var nonUnicastPrefixes = []netip.Prefix{
 }
 
 func (w *write) parseSubnetPrefix(field, value string) (netip.Prefix, error) {
-	prefix, err := ParsePrefix(field, value)
+	prefix, err := input.ParsePrefix(field, value)
 	if err != nil {
 		return prefix, err
 	}
 	if longest := prefix.Addr().BitLen() - minSubnetHostBits; prefix.Bits() > longest {
-		return prefix, newInvalidError(field, value, "is too small for a subnet; the prefix length must be at most %d", longest)
+		return prefix, input.NewInvalidError(field, value, "is too small for a subnet; the prefix length must be at most %d", longest)
 	}
 	for _, reserved := range nonUnicastPrefixes {
 		if prefix.Overlaps(reserved) {
-			return prefix, newInvalidError(field, value, "overlaps the reserved range %s", reserved)
+			return prefix, input.NewInvalidError(field, value, "overlaps the reserved range %s", reserved)
 		}
 	}
 	for other := range w.tenant.Routes() {
 		switch {
 		case !other.Prefix.Overlaps(prefix):
 		case other.Subnet:
-			return prefix, newError(AlreadyExists, field, value, "overlaps subnet %s (%s)", w.RouteName(w.tenant.ID(), other), other.Prefix)
+			return prefix, input.NewError(input.AlreadyExists, field, value, "overlaps subnet %s (%s)", w.RouteName(w.tenant.ID(), other), other.Prefix)
 		case other.Prefix.Bits() >= prefix.Bits():
-			return prefix, newError(FailedPrecondition, field, value,
+			return prefix, input.NewError(input.FailedPrecondition, field, value,
 				"contains route %s (%s), which would have no effect inside a subnet", w.RouteName(w.tenant.ID(), other), other.Prefix)
 		}
 	}
@@ -55,7 +56,7 @@ func (w *write) countSubnets(delta int32) {
 // createSubnet reports an invalid prefix under the name field.
 func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.Subnet, error) {
 	if subnet.GetRouterAddress() != "" {
-		return nil, newInvalidError("router_address", subnet.RouterAddress, "is output only; the router has the address after the network address")
+		return nil, input.NewInvalidError("router_address", subnet.RouterAddress, "is output only; the router has the address after the network address")
 	}
 	entry, err := w.registerResource(kindSubnet, subnet.GetName(), int(w.subnetCounts[w.tenant.ID()]), w.Quota(w.tenant.ID()).MaxSubnets)
 	if err != nil {
@@ -123,7 +124,7 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 	}
 	// Guests keep their router address, and allocated offsets keep their meaning.
 	if w.addressCounts[entry.id] > 0 && (prefix.Addr() != previous.Prefix.Addr() || prefix.Bits() > previous.Prefix.Bits()) {
-		return newError(FailedPrecondition, "prefix", prefix,
+		return input.NewError(input.FailedPrecondition, "prefix", prefix,
 			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name, previous.Prefix)
 	}
 	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS})
@@ -136,7 +137,7 @@ func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
 		return nil, err
 	}
 	if count := w.addressCounts[entry.id]; count > 0 {
-		return nil, newError(FailedPrecondition, "name", entry.name, "ports still use %d of the subnet's addresses", count)
+		return nil, input.NewError(input.FailedPrecondition, "name", entry.name, "ports still use %d of the subnet's addresses", count)
 	}
 	description := w.describeSubnet(entry)
 	subnet, _ := w.tenant.Route(entry.id)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 type tagKey struct{ tenantID, tagID uint64 }
@@ -42,7 +43,7 @@ func (w *write) acquireTags(field string, tags []string) ([]uint32, error) {
 		if !found {
 			entry = nameEntry{w.getScope(kindTag), uint64(w.allocator.findLowestFree(w.tenant.ID())), tag}
 			if entry.id >= MaxTagsPerTenant {
-				return nil, newError(QuotaExceeded, field, tag, "the tenant has reached the limit of %d distinct tags", MaxTagsPerTenant)
+				return nil, input.NewError(input.QuotaExceeded, field, tag, "the tenant has reached the limit of %d distinct tags", MaxTagsPerTenant)
 			}
 			w.addName(entry)
 		}
@@ -75,5 +76,5 @@ func listPortTags(port model.Port) []uint32 {
 }
 
 func (s *Shard) formatTags(tenantID uint64, ids []uint32) []string {
-	return formatList(ids, func(id uint32) string { return s.names.getName(makeScope(tenantID, kindTag), uint64(id)) })
+	return input.FormatList(ids, func(id uint32) string { return s.names.getName(makeScope(tenantID, kindTag), uint64(id)) })
 }

@@ -9,6 +9,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // Request is one atomic write to one tenant.
@@ -51,7 +52,7 @@ type write struct {
 }
 
 // Write applies all operations as the tenant's next version, or returns an
-// *Error and changes nothing. It does not modify request.
+// *input.Error and changes nothing. It does not modify request.
 func (s *Shard) Write(request Request) (Result, error) {
 	w, err := s.beginWrite(request)
 	if err != nil {
@@ -62,7 +63,7 @@ func (s *Shard) Write(request Request) (Result, error) {
 		resource, err := w.execute(operation)
 		if err != nil {
 			w.rollBack()
-			return Result{}, prefixField(err, "operations", i, len(request.Operations))
+			return Result{}, input.PrefixField(err, "operations", i, len(request.Operations))
 		}
 		result.Results = append(result.Results, resource)
 	}
@@ -85,15 +86,15 @@ func (s *Shard) Write(request Request) (Result, error) {
 // CheckOperationList refuses a list with the wrong length or order of operations.
 func CheckOperationList(operations []*fathomv1.Operation) error {
 	count := len(operations)
-	if count == 0 || count > MaxOperationsPerWrite {
-		return newInvalidError("operations", count, "a write must have 1 to %d operations", MaxOperationsPerWrite)
+	if count == 0 || count > input.MaxOperationsPerWrite {
+		return input.NewInvalidError("operations", count, "a write must have 1 to %d operations", input.MaxOperationsPerWrite)
 	}
 	for i, operation := range operations {
 		if operation.GetCreateTenant() != nil && i > 0 {
-			return newInvalidError(fmt.Sprintf("operations[%d]", i), "create_tenant", "must be the first operation")
+			return input.NewInvalidError(fmt.Sprintf("operations[%d]", i), "create_tenant", "must be the first operation")
 		}
 		if operation.GetDeleteTenant() != nil && count > 1 {
-			return newInvalidError(fmt.Sprintf("operations[%d]", i), "delete_tenant", "must be the only operation")
+			return input.NewInvalidError(fmt.Sprintf("operations[%d]", i), "delete_tenant", "must be the only operation")
 		}
 	}
 	return nil
@@ -120,7 +121,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 			return nil, err
 		}
 		if s.replica.TenantCount() >= MaxTenantsPerShard {
-			return nil, newError(QuotaExceeded, "tenant", request.Tenant, "its shard has reached the limit of %d tenants", MaxTenantsPerShard)
+			return nil, input.NewError(input.QuotaExceeded, "tenant", request.Tenant, "its shard has reached the limit of %d tenants", MaxTenantsPerShard)
 		}
 	} else {
 		if w.tenantEntry, err = s.names.find(tenantScope, "tenant", request.Tenant); err != nil {
@@ -130,7 +131,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		version = w.tenant.Version()
 	}
 	if expected := request.ExpectedVersion; expected != nil && *expected != version {
-		return nil, newError(Conflict, "expected_version", *expected, "the tenant is at version %d", version)
+		return nil, input.NewError(input.Conflict, "expected_version", *expected, "the tenant is at version %d", version)
 	}
 	w.transaction = s.replica.Begin(w.tenant)
 	w.transaction.Reserve(len(request.Operations))
@@ -177,7 +178,7 @@ func (w *write) execute(operation *fathomv1.Operation) (*fathomv1.OperationResul
 	case *fathomv1.Operation_DeleteRoute:
 		return makeRouteResult(w.deleteRoute(kind.DeleteRoute.GetName()))
 	default:
-		return nil, newInvalidError("kind", "", "the operation is empty or unknown")
+		return nil, input.NewInvalidError("kind", "", "the operation is empty or unknown")
 	}
 }
 
@@ -201,14 +202,6 @@ func makeRouteResult(route *fathomv1.Route, err error) (*fathomv1.OperationResul
 	return &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Route{Route: route}}, err
 }
 
-// DefaultRuleName is the name of the rule that a new tenant gets.
-const DefaultRuleName = "allow-internal"
-
-// NewDefaultRule returns the rule that a new tenant gets: allow ingress from any of its ports.
-func NewDefaultRule() *fathomv1.FirewallRule {
-	return &fathomv1.FirewallRule{Name: DefaultRuleName, Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534))}
-}
-
 func (w *write) createTenant(operation *fathomv1.CreateTenant) error {
 	if err := w.setQuota(operation.GetQuota()); err != nil {
 		return err
@@ -218,7 +211,7 @@ func (w *write) createTenant(operation *fathomv1.CreateTenant) error {
 			return err
 		}
 	}
-	_, err := w.createRule(NewDefaultRule())
+	_, err := w.createRule(input.NewDefaultRule())
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 func TestRefusalNamesFieldAndValueAndChangesNothing(t *testing.T) {
@@ -24,65 +25,65 @@ func TestRefusalNamesFieldAndValueAndChangesNothing(t *testing.T) {
 	}
 	for _, test := range []struct {
 		operation string
-		code      Code
+		code      input.Code
 		message   string
 	}{
-		{`{}`, InvalidArgument, `kind "": the operation is empty`},
-		{`{"create_tenant": {}}`, AlreadyExists, `tenant "acme"`},
-		{`{"update_tenant": {"quota": {"max_rules": 10001}}}`, InvalidArgument, `quota.max_rules "10001"`},
-		{`{"create_port": {}}`, InvalidArgument, `name "": is required`},
-		{`{"create_port": {"name": "web"}}`, AlreadyExists, `name "web"`},
-		{`{"create_port": {"name": "a\u001b[2J"}}`, InvalidArgument, `name "a\x1b[2J"`},
-		{`{"create_port": {"name": "Drop"}}`, InvalidArgument, `name "Drop": is reserved`},
-		{`{"create_port": {"name": "` + strings.Repeat("a", 1000) + `"}}`, InvalidArgument, `aaa...": must be 1 to 63`},
-		{makePort(`"host": "host-9"`), NotFound, `host "host-9"`},
-		{makePort(`"mac": "01:00:5e:00:00:01"`), InvalidArgument, `mac "01:00:5e:00:00:01"`},
-		{makePort(`"tags": ["a b"]`), InvalidArgument, `tags "a b"`},
-		{makePort(`"tags": ["x"], "addresses": ["10.0.0.10"]`), AlreadyExists, `addresses "10.0.0.10": is in use by port web`},
-		{makePort(`"addresses": ["010.0.0.5"]`), InvalidArgument, `addresses "010.0.0.5"`},
-		{makePort(`"addresses": ["::ffff:10.0.0.5"]`), InvalidArgument, `use 10.0.0.5`},
-		{makePort(`"addresses": ["fd00::5%eth0"]`), InvalidArgument, `use fd00::5`},
-		{makePort(`"addresses": ["10.0.0.5", " 10.0.0.5"]`), InvalidArgument, `listed twice`},
-		{makePort(`"addresses": ["10.0.1.5"]`), FailedPrecondition, `not in any subnet`},
-		{makePort(`"addresses": ["192.168.1.5"]`), FailedPrecondition, `not in any subnet`},
-		{makePort(`"addresses": ["10.0.0.0"]`), FailedPrecondition, `is reserved`},
-		{makePort(`"addresses": ["10.0.0.1"]`), FailedPrecondition, `is reserved`},
-		{makePort(`"addresses": ["10.0.0.255"]`), FailedPrecondition, `is reserved`},
-		{makePort(`"subnets": ["missing"]`), NotFound, `subnets "missing"`},
-		{makePort(`"subnets": ["a","b","c","d","e","f","g","h","i"]`), InvalidArgument, `the limit is 8`},
-		{`{"update_port": {"name": "web"}}`, InvalidArgument, `changes nothing`},
-		{`{"update_port": {"name": "web", "update_fields": ["host"]}}`, InvalidArgument, `update_fields "host"`},
-		{`{"update_port": {"name": "web", "update_fields": ["mac"], "tags": ["a"]}}`, InvalidArgument, `does not list tags`},
-		{`{"update_port": {"name": "web", "update_fields": ["addresses"]}}`, InvalidArgument, `at least one address`},
-		{`{"move_port": {"name": "web"}}`, InvalidArgument, `host "": is required`},
-		{`{"move_port": {"name": "web", "host": "host-2", "unbind": true}}`, InvalidArgument, `host "host-2"`},
-		{`{"move_port": {"name": "web", "host": "host-2", "expected_generation": 0}}`, Conflict, `is at generation 1`},
-		{`{"delete_port": {"name": "db"}}`, NotFound, `name "db": no such port`},
-		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.5/24"}}`, InvalidArgument, `use 10.1.0.0/24`},
-		{`{"create_subnet": {"name": "new", "prefix": "::ffff:10.1.0.0/120"}}`, InvalidArgument, `use 10.1.0.0/24`},
-		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.0/24", "router_address": "10.1.0.254"}}`, InvalidArgument, `is output only`},
-		{`{"update_subnet": {"name": "subnet-1", "new_name": "subnet-2"}}`, AlreadyExists, `new_name "subnet-2"`},
-		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.0/31"}}`, InvalidArgument, `too small`},
-		{`{"create_subnet": {"name": "new", "prefix": "127.1.0.0/16"}}`, InvalidArgument, `reserved range 127.0.0.0/8`},
-		{`{"create_subnet": {"name": "new", "prefix": "10.0.0.0/8"}}`, AlreadyExists, `overlaps subnet subnet-1`},
-		{`{"create_subnet": {"name": "new", "prefix": "192.168.0.0/16"}}`, FailedPrecondition, `contains route lan`},
-		{`{"update_subnet": {"name": "subnet-1", "prefix": "10.0.0.0/25"}}`, FailedPrecondition, `can only grow`},
-		{`{"delete_subnet": {"name": "subnet-1"}}`, FailedPrecondition, `ports still use 1`},
-		{`{"create_rule": {"name": "new", "action": "allow"}}`, InvalidArgument, `direction ""`},
-		{makeRule(`"priority": 65536`), InvalidArgument, `priority "65536"`},
-		{makeRule(`"protocol": "256"`), InvalidArgument, `protocol "256"`},
-		{makeRule(`"protocol": "0"`), InvalidArgument, `protocol "0"`},
-		{makeRule(`"ports": ["22"]`), InvalidArgument, `requires protocol tcp or udp`},
-		{makeRule(`"protocol": "tcp", "ports": ["65536"]`), InvalidArgument, `ports "65536"`},
-		{makeRule(`"protocol": "tcp", "ports": ["022"]`), InvalidArgument, `ports "022"`},
-		{makeRule(`"protocol": "tcp", "ports": ["90-80"]`), InvalidArgument, `use 80-90`},
-		{makeRule(`"remote_prefixes": ["10.0.0.5"]`), InvalidArgument, `use 10.0.0.5/32`},
-		{makeRule(`"remote_prefixes": [""]`), InvalidArgument, `remote_prefixes ""`},
-		{`{"update_rule": {"rule": {"name": "ssh", "protocol": "icmp"}}}`, InvalidArgument, `ports "22"`},
-		{`{"update_rule": {}}`, InvalidArgument, `name ""`},
-		{`{"create_route": {"name": "new", "prefix": "10.0.0.8/29", "next_hop": "web"}}`, FailedPrecondition, `inside subnet subnet-1`},
-		{`{"create_route": {"name": "new", "prefix": "192.168.1.0/24", "next_hop": "drop"}}`, AlreadyExists, `route lan`},
-		{`{"update_route": {"name": "lan", "prefix": "0.0.0.0/0", "next_hop": "db"}}`, NotFound, `next_hop "db"`},
+		{`{}`, input.InvalidArgument, `kind "": the operation is empty`},
+		{`{"create_tenant": {}}`, input.AlreadyExists, `tenant "acme"`},
+		{`{"update_tenant": {"quota": {"max_rules": 10001}}}`, input.InvalidArgument, `quota.max_rules "10001"`},
+		{`{"create_port": {}}`, input.InvalidArgument, `name "": is required`},
+		{`{"create_port": {"name": "web"}}`, input.AlreadyExists, `name "web"`},
+		{`{"create_port": {"name": "a\u001b[2J"}}`, input.InvalidArgument, `name "a\x1b[2J"`},
+		{`{"create_port": {"name": "Drop"}}`, input.InvalidArgument, `name "Drop": is reserved`},
+		{`{"create_port": {"name": "` + strings.Repeat("a", 1000) + `"}}`, input.InvalidArgument, `aaa...": must be 1 to 63`},
+		{makePort(`"host": "host-9"`), input.NotFound, `host "host-9"`},
+		{makePort(`"mac": "01:00:5e:00:00:01"`), input.InvalidArgument, `mac "01:00:5e:00:00:01"`},
+		{makePort(`"tags": ["a b"]`), input.InvalidArgument, `tags "a b"`},
+		{makePort(`"tags": ["x"], "addresses": ["10.0.0.10"]`), input.AlreadyExists, `addresses "10.0.0.10": is in use by port web`},
+		{makePort(`"addresses": ["010.0.0.5"]`), input.InvalidArgument, `addresses "010.0.0.5"`},
+		{makePort(`"addresses": ["::ffff:10.0.0.5"]`), input.InvalidArgument, `use 10.0.0.5`},
+		{makePort(`"addresses": ["fd00::5%eth0"]`), input.InvalidArgument, `use fd00::5`},
+		{makePort(`"addresses": ["10.0.0.5", " 10.0.0.5"]`), input.InvalidArgument, `listed twice`},
+		{makePort(`"addresses": ["10.0.1.5"]`), input.FailedPrecondition, `not in any subnet`},
+		{makePort(`"addresses": ["192.168.1.5"]`), input.FailedPrecondition, `not in any subnet`},
+		{makePort(`"addresses": ["10.0.0.0"]`), input.FailedPrecondition, `is reserved`},
+		{makePort(`"addresses": ["10.0.0.1"]`), input.FailedPrecondition, `is reserved`},
+		{makePort(`"addresses": ["10.0.0.255"]`), input.FailedPrecondition, `is reserved`},
+		{makePort(`"subnets": ["missing"]`), input.NotFound, `subnets "missing"`},
+		{makePort(`"subnets": ["a","b","c","d","e","f","g","h","i"]`), input.InvalidArgument, `the limit is 8`},
+		{`{"update_port": {"name": "web"}}`, input.InvalidArgument, `changes nothing`},
+		{`{"update_port": {"name": "web", "update_fields": ["host"]}}`, input.InvalidArgument, `update_fields "host"`},
+		{`{"update_port": {"name": "web", "update_fields": ["mac"], "tags": ["a"]}}`, input.InvalidArgument, `does not list tags`},
+		{`{"update_port": {"name": "web", "update_fields": ["addresses"]}}`, input.InvalidArgument, `at least one address`},
+		{`{"move_port": {"name": "web"}}`, input.InvalidArgument, `host "": is required`},
+		{`{"move_port": {"name": "web", "host": "host-2", "unbind": true}}`, input.InvalidArgument, `host "host-2"`},
+		{`{"move_port": {"name": "web", "host": "host-2", "expected_generation": 0}}`, input.Conflict, `is at generation 1`},
+		{`{"delete_port": {"name": "db"}}`, input.NotFound, `name "db": no such port`},
+		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.5/24"}}`, input.InvalidArgument, `use 10.1.0.0/24`},
+		{`{"create_subnet": {"name": "new", "prefix": "::ffff:10.1.0.0/120"}}`, input.InvalidArgument, `use 10.1.0.0/24`},
+		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.0/24", "router_address": "10.1.0.254"}}`, input.InvalidArgument, `is output only`},
+		{`{"update_subnet": {"name": "subnet-1", "new_name": "subnet-2"}}`, input.AlreadyExists, `new_name "subnet-2"`},
+		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.0/31"}}`, input.InvalidArgument, `too small`},
+		{`{"create_subnet": {"name": "new", "prefix": "127.1.0.0/16"}}`, input.InvalidArgument, `reserved range 127.0.0.0/8`},
+		{`{"create_subnet": {"name": "new", "prefix": "10.0.0.0/8"}}`, input.AlreadyExists, `overlaps subnet subnet-1`},
+		{`{"create_subnet": {"name": "new", "prefix": "192.168.0.0/16"}}`, input.FailedPrecondition, `contains route lan`},
+		{`{"update_subnet": {"name": "subnet-1", "prefix": "10.0.0.0/25"}}`, input.FailedPrecondition, `can only grow`},
+		{`{"delete_subnet": {"name": "subnet-1"}}`, input.FailedPrecondition, `ports still use 1`},
+		{`{"create_rule": {"name": "new", "action": "allow"}}`, input.InvalidArgument, `direction ""`},
+		{makeRule(`"priority": 65536`), input.InvalidArgument, `priority "65536"`},
+		{makeRule(`"protocol": "256"`), input.InvalidArgument, `protocol "256"`},
+		{makeRule(`"protocol": "0"`), input.InvalidArgument, `protocol "0"`},
+		{makeRule(`"ports": ["22"]`), input.InvalidArgument, `requires protocol tcp or udp`},
+		{makeRule(`"protocol": "tcp", "ports": ["65536"]`), input.InvalidArgument, `ports "65536"`},
+		{makeRule(`"protocol": "tcp", "ports": ["022"]`), input.InvalidArgument, `ports "022"`},
+		{makeRule(`"protocol": "tcp", "ports": ["90-80"]`), input.InvalidArgument, `use 80-90`},
+		{makeRule(`"remote_prefixes": ["10.0.0.5"]`), input.InvalidArgument, `use 10.0.0.5/32`},
+		{makeRule(`"remote_prefixes": [""]`), input.InvalidArgument, `remote_prefixes ""`},
+		{`{"update_rule": {"rule": {"name": "ssh", "protocol": "icmp"}}}`, input.InvalidArgument, `ports "22"`},
+		{`{"update_rule": {}}`, input.InvalidArgument, `name ""`},
+		{`{"create_route": {"name": "new", "prefix": "10.0.0.8/29", "next_hop": "web"}}`, input.FailedPrecondition, `inside subnet subnet-1`},
+		{`{"create_route": {"name": "new", "prefix": "192.168.1.0/24", "next_hop": "drop"}}`, input.AlreadyExists, `route lan`},
+		{`{"update_route": {"name": "lan", "prefix": "0.0.0.0/0", "next_hop": "db"}}`, input.NotFound, `next_hop "db"`},
 	} {
 		_, err := tryWrite(t, shard, test.operation)
 		requireRefusal(t, err, test.code, test.message)
@@ -94,15 +95,15 @@ func TestOperationList(t *testing.T) {
 	shard := newTestShard(t, "10.0.0.0/24")
 	const create = `{"create_port": {"name": "web"}}`
 	_, err := tryWrite(t, shard, create, create)
-	requireRefusal(t, err, AlreadyExists, `operations[1].name "web"`)
+	requireRefusal(t, err, input.AlreadyExists, `operations[1].name "web"`)
 	_, err = tryWrite(t, shard, create, `{"delete_tenant": {}}`)
-	requireRefusal(t, err, InvalidArgument, "only operation")
+	requireRefusal(t, err, input.InvalidArgument, "only operation")
 	_, err = tryWrite(t, shard, create, `{"create_tenant": {}}`)
-	requireRefusal(t, err, InvalidArgument, "first operation")
-	_, err = shard.Write(Request{Tenant: "acme", Operations: make([]*fathomv1.Operation, MaxOperationsPerWrite+1)})
-	requireRefusal(t, err, InvalidArgument, `operations "1001"`)
+	requireRefusal(t, err, input.InvalidArgument, "first operation")
+	_, err = shard.Write(Request{Tenant: "acme", Operations: make([]*fathomv1.Operation, input.MaxOperationsPerWrite+1)})
+	requireRefusal(t, err, input.InvalidArgument, `operations "1001"`)
 	_, err = shard.Write(Request{Tenant: "acme", Operations: parseOperations(t, create), ExpectedVersion: new(uint64(2))})
-	requireRefusal(t, err, Conflict, "at version 1")
+	requireRefusal(t, err, input.Conflict, "at version 1")
 	result, err := shard.Write(Request{Tenant: " acme\n", Operations: parseOperations(t, create), ExpectedVersion: new(uint64(1))})
 	require.NoError(t, err)
 	require.EqualValues(t, 2, result.Version)
@@ -114,7 +115,7 @@ func TestOrdinarySpellingsAreNormalized(t *testing.T) {
 		"protocol": "TCP", "ports": ["443", " 80 - 81", "443-443"], "remote_prefixes": ["FD00:0::/64", " 10.0.0.0/8"],
 		"target_tags": ["b", "a ", "b"]}}`).Results[0].GetRule()
 	expected := &fathomv1.FirewallRule{
-		Id: created.Id, Name: "web", Direction: "ingress", Action: "deny", Priority: new(uint32(DefaultRulePriority)), Protocol: "tcp",
+		Id: created.Id, Name: "web", Direction: "ingress", Action: "deny", Priority: new(uint32(input.DefaultRulePriority)), Protocol: "tcp",
 		Ports: []string{"80-81", "443"}, RemotePrefixes: []string{"10.0.0.0/8", "fd00::/64"}, TargetTags: []string{"a", "b"},
 	}
 	stored, err := shard.GetRule("acme", "web")
@@ -130,7 +131,7 @@ func TestAllocationTakesLowestFreeAddressOfEachFamily(t *testing.T) {
 		require.Equal(t, []string{ipv4, fmt.Sprintf("fd00::%d", i+2)}, createPort(t, shard, fmt.Sprint("port-", i)).Addresses)
 	}
 	_, err := tryWrite(t, shard, `{"create_port": {"name": "extra"}}`)
-	requireRefusal(t, err, QuotaExceeded, "no subnet of this address family has a free address")
+	requireRefusal(t, err, input.QuotaExceeded, "no subnet of this address family has a free address")
 	mustWrite(t, shard, `{"delete_port": {"name": "port-1"}}`)
 	require.Equal(t, []string{"10.0.0.4", "fd00::3"}, createPort(t, shard, "extra").Addresses)
 }
@@ -156,7 +157,7 @@ func TestQuota(t *testing.T) {
 		`{"create_port": {"name": "web"}}`, `{"create_route": {"name": "all", "prefix": "0.0.0.0/0", "next_hop": "DROP"}}`)
 	for _, resource := range []string{"subnet", "port", "rule", "route"} {
 		_, err := tryWrite(t, shard, `{"create_`+resource+`": {"name": "new"}}`)
-		requireRefusal(t, err, QuotaExceeded, "quota of 1 "+resource)
+		requireRefusal(t, err, input.QuotaExceeded, "quota of 1 "+resource)
 	}
 }
 
@@ -185,7 +186,7 @@ func TestRouteDropsAfterItsNextHopIsRecreated(t *testing.T) {
 		`{"delete_port": {"name": "nat"}}`, `{"create_port": {"name": "nat"}}`)
 	route, err := shard.GetRoute("acme", "out")
 	require.NoError(t, err)
-	require.Equal(t, DropNextHop, route.NextHop)
+	require.Equal(t, input.DropNextHop, route.NextHop)
 	require.True(t, route.NextHopDeleted)
 }
 

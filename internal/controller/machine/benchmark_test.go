@@ -9,16 +9,16 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // newBatch returns writes that create and delete 1,000 ports, each on its own host.
 func (m *testTenants) newBatch(batchIndex int) (creation, deletion *commandv1.Write) {
 	var creations, deletions []*fathomv1.Operation
 	hostIDs := map[string]uint64{}
-	for offset := range catalog.MaxOperationsPerWrite {
-		number := batchIndex*catalog.MaxOperationsPerWrite + offset + 1
+	for offset := range input.MaxOperationsPerWrite {
+		number := batchIndex*input.MaxOperationsPerWrite + offset + 1
 		name, host := fmt.Sprint("port-", number), fmt.Sprint("host-", number)
 		creations, deletions = append(creations, newPortCreation(name, host)), append(deletions, newPortDeletion(name))
 		hostIDs[host] = model.MakeID(uint64(number), model.SystemShard)

@@ -8,17 +8,17 @@ import (
 	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model/input"
 )
 
-var catalogCodes = map[catalog.Code]connect.Code{
-	catalog.InvalidArgument:    connect.CodeInvalidArgument,
-	catalog.NotFound:           connect.CodeNotFound,
-	catalog.AlreadyExists:      connect.CodeAlreadyExists,
-	catalog.FailedPrecondition: connect.CodeFailedPrecondition,
-	catalog.Conflict:           connect.CodeAborted,
-	catalog.QuotaExceeded:      connect.CodeResourceExhausted,
+var catalogCodes = map[input.Code]connect.Code{
+	input.InvalidArgument:    connect.CodeInvalidArgument,
+	input.NotFound:           connect.CodeNotFound,
+	input.AlreadyExists:      connect.CodeAlreadyExists,
+	input.FailedPrecondition: connect.CodeFailedPrecondition,
+	input.Conflict:           connect.CodeAborted,
+	input.QuotaExceeded:      connect.CodeResourceExhausted,
 }
 
 var temporaryErrors = []error{
@@ -31,7 +31,7 @@ func ConvertError(err error) *connect.Error {
 		return coded
 	}
 	code := connect.CodeInternal
-	if refusal, ok := errors.AsType[*catalog.Error](err); ok {
+	if refusal, ok := errors.AsType[*input.Error](err); ok {
 		code = catalogCodes[refusal.Code]
 	} else if errors.Is(err, raftnode.ErrOverloaded) {
 		code = connect.CodeResourceExhausted

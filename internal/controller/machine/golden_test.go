@@ -25,6 +25,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -140,7 +141,7 @@ func (n *goldenNode) describeState() []byte {
 	}
 	n.system.Read(func(state SystemState) {
 		described["hosts"] = describePage(state.Registry.ListHosts(catalog.Page{}))
-		described["tokens"] = state.Tokens.List(0, catalog.MaxPageSize)
+		described["tokens"] = state.Tokens.List(0, input.MaxPageSize)
 		described["packet_keys"] = state.Registry.Replica().PacketKeys().GetKeys()
 	})
 	for _, round := range goldenRounds {

@@ -12,9 +12,9 @@ import (
 	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -36,7 +36,7 @@ func (s *clusterService) IssueCertificate(ctx context.Context, request *fathomv1
 	case request.GetHostId() != 0:
 		err = newError(connect.CodeInvalidArgument, "host_id %d: valid only for role host", request.GetHostId())
 	default:
-		name, err = catalog.NormalizeName("name", request.GetName())
+		name, err = input.NormalizeName("name", request.GetName())
 	}
 	if err != nil {
 		return nil, err
@@ -46,7 +46,7 @@ func (s *clusterService) IssueCertificate(ctx context.Context, request *fathomv1
 	}
 	addresses := make([]netip.Addr, len(request.GetAddresses()))
 	for index, address := range request.GetAddresses() {
-		if addresses[index], err = catalog.ParseAddress("addresses", address); err != nil {
+		if addresses[index], err = input.ParseAddress("addresses", address); err != nil {
 			return nil, err
 		}
 	}

@@ -11,9 +11,9 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -172,7 +172,7 @@ func (s *Shards) describeDropCounters(sums dropSums) (counters []*fathomv1.DropC
 	keys := slices.SortedFunc(maps.Keys(sums), func(a, b dropKey) int {
 		return cmp.Or(cmp.Compare(sums[b], sums[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason), cmp.Compare(a.location, b.location))
 	})
-	for _, key := range keys[:min(len(keys), catalog.MaxPageSize)] {
+	for _, key := range keys[:min(len(keys), input.MaxPageSize)] {
 		counters = append(counters, &fathomv1.DropCounter{Tenant: s.getTenantName(key.tenantID), Reason: key.reason, Location: key.location, PacketCount: sums[key]})
 	}
 	return counters

@@ -10,16 +10,16 @@ import (
 	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model/input"
 )
 
 const backupChunkSize = 1 << 20
 
 // AddController implements ClusterService.
 func (s *clusterService) AddController(ctx context.Context, request *fathomv1.AddControllerRequest) (*fathomv1.AddControllerResponse, error) {
-	name, err := catalog.NormalizeName("name", request.GetName())
+	name, err := input.NormalizeName("name", request.GetName())
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func (s *clusterService) AddController(ctx context.Context, request *fathomv1.Ad
 
 // RemoveController implements ClusterService.
 func (s *clusterService) RemoveController(ctx context.Context, request *fathomv1.RemoveControllerRequest) (*fathomv1.RemoveControllerResponse, error) {
-	name, err := catalog.NormalizeName("name", request.GetName())
+	name, err := input.NormalizeName("name", request.GetName())
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // getResource reads one named resource linearizably.
@@ -53,10 +54,10 @@ func newPage(request pageRequest) catalog.Page {
 
 // parseLimit returns the number of items that a request's field asks for.
 func parseLimit(field string, value uint32) (int, error) {
-	if value > catalog.MaxPageSize {
-		return 0, newError(connect.CodeInvalidArgument, "%s %d: the limit is %d", field, value, catalog.MaxPageSize)
+	if value > input.MaxPageSize {
+		return 0, newError(connect.CodeInvalidArgument, "%s %d: the limit is %d", field, value, input.MaxPageSize)
 	}
-	return cmp.Or(int(value), catalog.DefaultPageSize), nil
+	return cmp.Or(int(value), input.DefaultPageSize), nil
 }
 
 // parseNumericPage parses a request whose page token is a number, or 0 if empty.

@@ -5,10 +5,10 @@ import (
 	"errors"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
@@ -72,7 +72,7 @@ func (s *Shards) hasPacketKey() (hasKey bool) {
 
 // getTenantShard returns the shard of the tenant with this normalized name.
 func (s *Shards) getTenantShard(tenant string) *tenantShard {
-	return s.tenantShards[model.ShardOfName(tenant, len(s.tenantShards)-1)]
+	return s.tenantShards[input.ShardOfName(tenant, len(s.tenantShards)-1)]
 }
 
 // consistency is a function that makes a shard's local state fit to be read.
@@ -85,7 +85,7 @@ func (s *Shards) acceptStale(_ context.Context, shardIndex int) error {
 
 // readTenant calls read with the state of the tenant with this name, if the caller may see it.
 func (s *Shards) readTenant(ctx context.Context, prepare consistency, name string, read func(machine.TenantState, *model.Tenant) error) error {
-	name, err := catalog.NormalizeName("tenant", name)
+	name, err := input.NormalizeName("tenant", name)
 	if err != nil {
 		return err
 	}

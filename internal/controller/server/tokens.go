@@ -9,14 +9,14 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // CreateToken implements ClusterService.
 func (s *clusterService) CreateToken(ctx context.Context, request *fathomv1.CreateTokenRequest) (*fathomv1.TokenWriteResponse, error) {
-	name, err := catalog.NormalizeName("name", request.GetName())
+	name, err := input.NormalizeName("name", request.GetName())
 	if err == nil && request.GetOperator() == (request.GetTenant() != "") {
 		err = newError(connect.CodeInvalidArgument, "tenant %.100q, operator %t: exactly one must be set", request.GetTenant(), request.GetOperator())
 	}
@@ -43,7 +43,7 @@ func (s *clusterService) CreateToken(ctx context.Context, request *fathomv1.Crea
 
 // RevokeToken implements ClusterService.
 func (s *clusterService) RevokeToken(ctx context.Context, request *fathomv1.RevokeTokenRequest) (*fathomv1.TokenWriteResponse, error) {
-	name, err := catalog.NormalizeName("name", request.GetName())
+	name, err := input.NormalizeName("name", request.GetName())
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
 	}

@@ -15,6 +15,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/policy"
 )
 
@@ -56,7 +57,7 @@ func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRe
 
 func (p *tracedPacket) resolveAddresses(state *catalog.Shard, tenant *model.Tenant, request *fathomv1.TraceRequest) error {
 	findPort := func(field, name string) (port model.Port, err error) {
-		if _, err := catalog.NormalizeName(field, name); err != nil {
+		if _, err := input.NormalizeName(field, name); err != nil {
 			return port, err
 		}
 		described, err := state.GetPort(request.GetTenant(), name)
@@ -74,11 +75,11 @@ func (p *tracedPacket) resolveAddresses(state *catalog.Shard, tenant *model.Tena
 	sources, destinations := source.AppendAddresses(nil), make([]netip.Addr, 1)
 	if request.GetSourceAddress() != "" {
 		sources = make([]netip.Addr, 1)
-		if sources[0], err = catalog.ParseAddress("source_address", request.GetSourceAddress()); err != nil {
+		if sources[0], err = input.ParseAddress("source_address", request.GetSourceAddress()); err != nil {
 			return err
 		}
 	}
-	if destinations[0], err = catalog.ParseAddress("to", request.GetTo()); err != nil {
+	if destinations[0], err = input.ParseAddress("to", request.GetTo()); err != nil {
 		destination, portErr := findPort("to", request.GetTo())
 		looksLikeAddress := strings.Trim(request.GetTo(), "0123456789. ") == "" || strings.ContainsAny(request.GetTo(), ":/")
 		if portErr != nil && looksLikeAddress {
@@ -98,7 +99,7 @@ func (p *tracedPacket) resolveAddresses(state *catalog.Shard, tenant *model.Tena
 }
 
 func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
-	protocol, err := catalog.ParseProtocol("protocol", request.GetProtocol())
+	protocol, err := input.ParseProtocol("protocol", request.GetProtocol())
 	if err != nil {
 		return err
 	}
@@ -126,7 +127,7 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 		Verdict: "drop", Path: "gateway", Version: tenant.Version(),
 		Source:      &fathomv1.TraceEndpoint{Port: state.PortName(p.sourcePortID), Address: p.sourceAddress.String()},
 		Destination: &fathomv1.TraceEndpoint{Address: p.destinationAddress.String()},
-		Protocol:    catalog.FormatProtocol(p.service.Protocol), Port: uint32(p.service.Port),
+		Protocol:    input.FormatProtocol(p.service.Protocol), Port: uint32(p.service.Port),
 	}
 	p.sourceHostID = path.Source.HostID()
 	if route := path.Route; route.ID != 0 {

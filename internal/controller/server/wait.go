@@ -11,10 +11,10 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -52,8 +52,8 @@ func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.Wa
 	if timeout > maxWaitTimeout {
 		return nil, newError(connect.CodeInvalidArgument, "timeout_ms %d: the limit is %d", request.GetTimeoutMs(), maxWaitTimeout.Milliseconds())
 	}
-	if count := len(request.GetPorts()); count > catalog.MaxOperationsPerWrite {
-		return nil, newError(connect.CodeInvalidArgument, "ports: has %d elements, the limit is %d", count, catalog.MaxOperationsPerWrite)
+	if count := len(request.GetPorts()); count > input.MaxOperationsPerWrite {
+		return nil, newError(connect.CodeInvalidArgument, "ports: has %d elements, the limit is %d", count, input.MaxOperationsPerWrite)
 	}
 	deadline := time.Now().Add(timeout)
 	wait, err := v.prepareWait(ctx, request)

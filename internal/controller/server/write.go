@@ -18,6 +18,7 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/model/input"
 )
 
 const maxRequestIDLength = 128
@@ -158,7 +159,7 @@ func encodeWrite(request *fathomv1.WriteRequest) (encoded []byte, err error) {
 	if request == nil {
 		return nil, newError(connect.CodeInvalidArgument, "request: required")
 	}
-	if request.Tenant, err = catalog.NormalizeName("tenant", request.GetTenant()); err != nil {
+	if request.Tenant, err = input.NormalizeName("tenant", request.GetTenant()); err != nil {
 		return nil, err
 	}
 	if !request.GetDryRun() {

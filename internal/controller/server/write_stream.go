@@ -16,7 +16,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 )
 
 const (
@@ -145,7 +145,7 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 		var hasDryRun bool
 		for _, write := range message.GetWrites() {
 			sequence, isDryRun := write.GetSequence(), write.GetRequest().GetDryRun()
-			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), catalog.MaxOperationsPerWrite))
+			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), input.MaxOperationsPerWrite))
 			if err := buffer.capacity.Acquire(ctx, weight); err != nil {
 				return err
 			}

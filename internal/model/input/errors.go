@@ -1,4 +1,4 @@
-package catalog
+package input
 
 import (
 	"errors"
@@ -39,7 +39,8 @@ type Error struct {
 // Error returns the field, the quoted value and the reason.
 func (e *Error) Error() string { return fmt.Sprintf("%s %q: %s", e.Field, e.Value, e.Reason) }
 
-func newError(code Code, field string, value any, format string, arguments ...any) error {
+// NewError returns the refusal of a value of field, with a formatted reason.
+func NewError(code Code, field string, value any, format string, arguments ...any) error {
 	text := fmt.Sprint(value)
 	if truncated := fmt.Sprintf("%.*s", maxErrorValueLength, text); len(truncated) < len(text) {
 		text = truncated + "..."
@@ -47,12 +48,13 @@ func newError(code Code, field string, value any, format string, arguments ...an
 	return &Error{Code: code, Field: field, Value: text, Reason: fmt.Sprintf(format, arguments...)}
 }
 
-func newInvalidError(field string, value any, format string, arguments ...any) error {
-	return newError(InvalidArgument, field, value, format, arguments...)
+// NewInvalidError returns an Error with the code InvalidArgument.
+func NewInvalidError(field string, value any, format string, arguments ...any) error {
+	return NewError(InvalidArgument, field, value, format, arguments...)
 }
 
-// prefixField adds the position in a list of count elements to the field of an Error.
-func prefixField(err error, list string, index, count int) error {
+// PrefixField adds the position in a list of count elements to the field of an Error.
+func PrefixField(err error, list string, index, count int) error {
 	if refusal, ok := errors.AsType[*Error](err); ok && count > 1 {
 		refusal.Field = fmt.Sprintf("%s[%d].%s", list, index, refusal.Field)
 	}

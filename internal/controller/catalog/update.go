@@ -1,0 +1,54 @@
+package catalog
+
+import (
+	"slices"
+	"strings"
+
+	"fathom.example/fathom/internal/model/input"
+)
+
+// updatableField is a field that an update operation can replace.
+type updatableField struct {
+	name     string
+	hasValue bool
+	// replace is called if the operation selects the field.
+	replace func() error
+}
+
+func assignField[T any](field *T, value T) func() error {
+	return func() error {
+		*field = value
+		return nil
+	}
+}
+
+// replaceFields replaces the fields in updateFields or, if it is empty, those
+// that have a value. A value that would be ignored is an error.
+func replaceFields(updateFields []string, fields []updatableField) error {
+	names := input.FormatList(fields, func(field updatableField) string { return field.name })
+	selected, err := input.ParseList("update_fields", updateFields, len(fields), func(field, value string) (string, error) {
+		name := input.NormalizeKeyword(value)
+		if !slices.Contains(names, name) {
+			return "", input.NewInvalidError(field, value, "must be one of %s", strings.Join(names, ", "))
+		}
+		return name, nil
+	})
+	if err != nil {
+		return err
+	}
+	replacedCount := 0
+	for _, field := range fields {
+		if slices.Contains(selected, field.name) || len(selected) == 0 && field.hasValue {
+			if err := field.replace(); err != nil {
+				return err
+			}
+			replacedCount++
+		} else if field.hasValue {
+			return input.NewInvalidError("update_fields", strings.Join(selected, ","), "does not list %s, which has a value", field.name)
+		}
+	}
+	if replacedCount == 0 {
+		return input.NewInvalidError("update_fields", "", "the update changes nothing; set one of %s", strings.Join(names, ", "))
+	}
+	return nil
+}

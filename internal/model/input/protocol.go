@@ -1,0 +1,116 @@
+package input
+
+import (
+	"cmp"
+	"net/netip"
+	"strconv"
+
+	"fathom.example/fathom/internal/model/feature"
+)
+
+// IP protocol numbers.
+const (
+	protocolAny          = 0
+	protocolICMP         = 1
+	protocolIGMP         = 2
+	protocolTCP          = 6
+	protocolUDP          = 17
+	protocolIPv6Routing  = 43
+	protocolIPv6Fragment = 44
+	protocolGRE          = 47
+	protocolESP          = 50
+	protocolAH           = 51
+	protocolICMPv6       = 58
+	protocolIPv6Options  = 60
+	protocolSCTP         = 132
+)
+
+// protocolNames has the canonical name of a number before its aliases.
+var protocolNames = []struct {
+	name         string
+	number       uint8
+	firstVersion feature.Version
+}{
+	{"any", protocolAny, feature.Version1},
+	{"tcp", protocolTCP, feature.Version1},
+	{"udp", protocolUDP, feature.Version1},
+	{"icmp", protocolICMP, feature.Version1},
+	{"icmpv6", protocolICMPv6, feature.Version1},
+	{"gre", protocolGRE, feature.Version2},
+	{"esp", protocolESP, feature.Version2},
+	{"ah", protocolAH, feature.Version2},
+	{"sctp", protocolSCTP, feature.Version2},
+	{"all", protocolAny, feature.Version2},
+	{"icmp6", protocolICMPv6, feature.Version2},
+	{"ipv6-icmp", protocolICMPv6, feature.Version2},
+}
+
+// ParseProtocol parses a protocol name or number. It returns 0 for "any" and for the empty string.
+func ParseProtocol(field, value string) (uint8, error) {
+	return parseProtocolOfVersion(field, value, feature.Latest)
+}
+
+func parseProtocolOfVersion(field, value string, version feature.Version) (uint8, error) {
+	keyword := cmp.Or(NormalizeKeyword(value), "any")
+	for _, protocol := range protocolNames {
+		if protocol.name == keyword && protocol.firstVersion <= version {
+			return protocol.number, nil
+		}
+	}
+	if number, ok := parseDecimal(keyword, 8); ok && number != 0 {
+		return uint8(number), nil
+	}
+	return 0, NewInvalidError(field, value,
+		"must be any, tcp, udp, icmp, icmpv6, gre, esp, ah, sctp or a number from 1 to 255")
+}
+
+// FormatProtocol is the inverse of ParseProtocol.
+func FormatProtocol(number uint8) string {
+	for _, protocol := range protocolNames {
+		if protocol.number == number {
+			return protocol.name
+		}
+	}
+	return strconv.Itoa(int(number))
+}
+
+// checkTransportProtocol refuses the IPv6 extension headers, which the firewall skips to find a packet's protocol.
+func checkTransportProtocol(protocol uint8) error {
+	if protocol == protocolIPv6Routing || protocol == protocolIPv6Fragment || protocol == protocolIPv6Options {
+		return NewInvalidError("protocol", protocol,
+			"is an IPv6 extension header and can never match; the firewall sees the protocol after it")
+	}
+	return nil
+}
+
+// nonPeerRanges lists the addresses that are never the peer of a packet between ports.
+var nonPeerRanges = []struct {
+	prefix netip.Prefix
+	reason string
+}{
+	{netip.MustParsePrefix("0.0.0.0/32"), "it is the unspecified address; for all addresses use 0.0.0.0/0"},
+	{netip.MustParsePrefix("::/128"), "it is the unspecified address; for all addresses use ::/0"},
+	{netip.MustParsePrefix("224.0.0.0/4"), "multicast is not forwarded"},
+	{netip.MustParsePrefix("ff00::/8"), "multicast is not forwarded"},
+	{netip.MustParsePrefix("255.255.255.255/32"), "broadcast is not forwarded"},
+}
+
+// CheckMatchable refuses a peer prefix, the value of field, that no packet of protocol can have.
+func CheckMatchable(field string, prefix netip.Prefix, protocol uint8) error {
+	address := prefix.Addr()
+	switch {
+	case protocol == protocolICMP && address.Is6():
+		return NewInvalidError(field, prefix, "can never match: protocol icmp is IPv4 only; for IPv6 use icmpv6")
+	case protocol == protocolIGMP && address.Is6():
+		return NewInvalidError(field, prefix, "can never match: protocol 2 (IGMP) is IPv4 only")
+	case protocol == protocolICMPv6 && address.Is4():
+		return NewInvalidError(field, prefix, "can never match: protocol icmpv6 is IPv6 only; for IPv4 use icmp")
+	case !address.IsGlobalUnicast():
+		for _, excluded := range nonPeerRanges {
+			if excluded.prefix.Contains(address) && excluded.prefix.Bits() <= prefix.Bits() {
+				return NewInvalidError(field, prefix, "can never match: %s", excluded.reason)
+			}
+		}
+	}
+	return checkTransportProtocol(protocol)
+}
