@@ -10,10 +10,14 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// WriteFile is ReplaceFile with fixed content.
+// WriteFile is ReplaceFile for the credentials and settings of a daemon. When root calls it, the file gets the owner
+// of the file that it replaces, or else of its directory.
 func WriteFile(path string, content []byte, mode os.FileMode) error {
-	return ReplaceFile(path, mode, func(output io.Writer) error {
-		_, err := output.Write(content)
+	return replaceFile(path, mode, func(file *os.File) error {
+		_, err := file.Write(content)
+		if inherited, found := findInheritedAccess(path, mode); found {
+			return errors.Join(err, file.Chown(inherited.userID, inherited.groupID), file.Chmod(inherited.mode))
+		}
 		return err
 	})
 }
@@ -21,12 +25,16 @@ func WriteFile(path string, content []byte, mode os.FileMode) error {
 // ReplaceFile creates or replaces path with the output of write, unless write fails. Unlike
 // renameio.WriteFile, it syncs the directory and does not keep the mode of an existing file.
 func ReplaceFile(path string, mode os.FileMode, write func(io.Writer) error) error {
+	return replaceFile(path, mode, func(file *os.File) error { return write(file) })
+}
+
+func replaceFile(path string, mode os.FileMode, write func(*os.File) error) error {
 	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(mode), renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	if err := write(file); err != nil {
+	if err := write(file.File); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
@@ -46,8 +54,14 @@ func createDirectory(path string, syncParent func(string) error) error {
 	if err := createDirectory(parent, syncParent); err != nil {
 		return err
 	}
+	inherited, isInherited := findInheritedAccess(path, 0o700)
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return err
+	}
+	if isInherited {
+		if err := os.Lchown(path, inherited.userID, inherited.groupID); err != nil {
+			return err
+		}
 	}
 	return syncParent(parent)
 }
