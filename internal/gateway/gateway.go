@@ -54,7 +54,7 @@ func Run(ctx context.Context, config Config) error {
 	s := &server{config: config, load: loadMeter{workerCount: config.WorkerCount, capacity: config.Capacity}}
 	s.follower = follower.NewFollower(follower.Config{
 		Credentials: config.Credentials, LocalAddress: config.UnderlayAddress.Addr(), Monitor: config.Monitor,
-		Controllers: config.Controllers, Peers: config.Peers, DeferPortRemoval: true,
+		Controllers: config.Controllers, Peers: config.Peers,
 		Observer: s, GetInfo: s.getInfo, HandleQuery: s.handleQuery,
 	})
 	var err error

@@ -11,76 +11,64 @@ import (
 
 // Delta describes the effect of one change. The next Apply with this Delta reuses its slices.
 type Delta struct {
-	TenantID, Version                           uint64
-	TenantCreated, TenantDeleted                bool
-	RulesChanged, RoutesChanged, SubnetsChanged bool
-	// Ports has an element per port mutation, in order, so a port may appear more
-	// than once. A tenant's deletion lists all its ports.
+	TenantID       uint64
+	Version        uint64
+	TenantDeleted  bool
+	SubnetsChanged bool
+	// Ports has an element per port mutation, in order, so a port may appear more than once.
 	Ports []PortDelta
 	// Rules has the old and the new form of each changed rule.
-	Rules []*statev1.Rule
+	Rules []Rule
 	// RoutePrefixes has the prefix of each route or subnet that was put or deleted.
 	RoutePrefixes []netip.Prefix
 }
 
-// Apply applies the tenant's next version and, unless delta is nil, overwrites
-// delta with its effect. It retains nothing of change. An error means that change
-// does not follow this state, which may be partly modified and must be reloaded.
+func (d *Delta) reset(change *statev1.Change) {
+	if d == nil {
+		return
+	}
+	clear(d.Ports)
+	clear(d.Rules)
+	*d = Delta{
+		TenantID: change.TenantId, Version: change.Version, TenantDeleted: change.DeleteTenant,
+		Ports: d.Ports[:0], Rules: d.Rules[:0], RoutePrefixes: d.RoutePrefixes[:0],
+	}
+}
+
+// Apply applies the tenant's next version and, unless delta is nil, overwrites delta with its effect. It retains
+// nothing of change. An error means that change does not follow this state, and that none of it was applied.
 func (s *Shard) Apply(change *statev1.Change, delta *Delta) error {
 	tenant := s.Tenant(change.TenantId)
+	var version uint64
 	switch {
 	case change.CreateTenant && tenant != nil:
 		return fmt.Errorf("change creates tenant %d, which exists", change.TenantId)
-	case change.CreateTenant:
-		tenant = s.addTenant(change.TenantId, 0)
-	case tenant == nil:
+	case !change.CreateTenant && tenant == nil:
 		return fmt.Errorf("change names tenant %d, which does not exist", change.TenantId)
+	case tenant != nil:
+		version = tenant.version
 	}
-	if change.Version != tenant.version+1 {
-		return fmt.Errorf("change has version %d, but tenant %d is at version %d", change.Version, tenant.id, tenant.version)
+	if change.Version != version+1 {
+		return fmt.Errorf("change has version %d, but tenant %d is at version %d", change.Version, change.TenantId, version)
 	}
-	tenant.version = change.Version
-	if delta != nil {
-		*delta = Delta{
-			TenantID: tenant.id, Version: tenant.version,
-			Ports: delta.Ports[:0], Rules: delta.Rules[:0], RoutePrefixes: delta.RoutePrefixes[:0],
-			TenantCreated: change.CreateTenant, TenantDeleted: change.DeleteTenant,
-		}
-	}
+	transaction := Transaction{change: change, inverses: s.inverseBuffer}
+	transaction.begin(s, tenant)
+	delta.reset(change)
 	for _, mutation := range change.Mutations {
-		if err := tenant.applyMutation(mutation, delta); err != nil {
-			return fmt.Errorf("tenant %d version %d: %w", tenant.id, tenant.version, err)
+		if err := transaction.apply(mutation, delta); err != nil {
+			transaction.Rollback()
+			return fmt.Errorf("tenant %d version %d: %w", change.TenantId, change.Version, err)
 		}
 	}
-	if change.DeleteTenant && s.deferPortRemoval {
-		s.tenants.remove(tenant.id)
-		s.deletedTenants = append(s.deletedTenants, tenant)
-	} else if change.DeleteTenant {
-		s.removeTenant(tenant, delta)
+	if change.DeleteTenant && s.options.ListDeletedPorts {
+		for transaction.tenant.firstPortSlot != 0 {
+			transaction.tenant.removePort(transaction.tenant.firstPortSlot, delta)
+		}
 	}
-	s.removeDeferredPorts(deferredRemovalsPerMutation * (len(change.Mutations) + 1))
+	transaction.Commit()
+	clear(transaction.inverses)
+	s.inverseBuffer = transaction.inverses[:0]
 	return nil
-}
-
-// deferredRemovalsPerMutation exceeds 1, so that the port table shrinks while it has ports of deleted tenants.
-const deferredRemovalsPerMutation = 4
-
-// removeDeferredPorts removes up to maxCount ports of deleted tenants.
-func (s *Shard) removeDeferredPorts(maxCount int) {
-	for ; maxCount > 0 && len(s.deletedTenants) > 0; maxCount-- {
-		if tenant := s.deletedTenants[0]; tenant.firstPortSlot != 0 {
-			tenant.removePort(tenant.firstPortSlot, nil)
-		} else {
-			s.deletedTenants[0], s.deletedTenants = nil, s.deletedTenants[1:]
-		}
-	}
-}
-
-func (s *Shard) removeTenant(tenant *Tenant, delta *Delta) {
-	for tenant.firstPortSlot != 0 {
-		tenant.removePort(tenant.firstPortSlot, delta)
-	}
-	s.tenants.remove(tenant.id)
 }
 
 func (t *Tenant) applyMutation(mutation *statev1.Mutation, delta *Delta) error {
@@ -96,7 +84,8 @@ func (t *Tenant) applyMutation(mutation *statev1.Mutation, delta *Delta) error {
 	case *statev1.Mutation_PutRule:
 		return t.putRule(kind.PutRule, delta)
 	case *statev1.Mutation_DeleteRuleId:
-		if !t.removeRule(kind.DeleteRuleId, delta) {
+		wasFound := t.removeRule(kind.DeleteRuleId, delta)
+		if !wasFound {
 			return fmt.Errorf("rule %d does not exist", kind.DeleteRuleId)
 		}
 		return nil
@@ -105,7 +94,7 @@ func (t *Tenant) applyMutation(mutation *statev1.Mutation, delta *Delta) error {
 	case *statev1.Mutation_DeleteRoutePrefix:
 		return t.removeRoute(kind.DeleteRoutePrefix, delta)
 	default:
-		return fmt.Errorf("mutation has unknown kind %T", kind)
+		return fmt.Errorf("mutation has an unknown kind: %w", ErrUnknownContent)
 	}
 }
 
@@ -113,7 +102,8 @@ func (t *Tenant) putPort(message *statev1.Port, delta *Delta) error {
 	ports := &t.shard.ports
 	var before Port
 	if slot := ports.findByID(message.Id); slot != 0 {
-		if before = ports.get(slot).Clone(); before.TenantID() != t.id {
+		before = ports.get(slot).Clone()
+		if before.TenantID() != t.id {
 			return fmt.Errorf("port %d belongs to tenant %d", message.Id, before.TenantID())
 		}
 		ports.remove(t, slot)
@@ -139,23 +129,23 @@ func (t *Tenant) removePort(slot uint32, delta *Delta) {
 
 func (t *Tenant) putRule(message *statev1.Rule, delta *Delta) error {
 	t.removeRule(message.Id, delta)
-	if err := t.rules.insert(message); err != nil {
+	rule, err := t.rules.Insert(message)
+	if err != nil {
 		return err
 	}
 	t.shard.recordID(message.Id)
-	delta.recordRuleChange(t.rules.get(t.RuleCount() - 1))
+	delta.recordRuleChange(rule)
 	return nil
 }
 
 // removeRule prepares the rules for a change, and removes the rule with this ID if it exists.
 func (t *Tenant) removeRule(id uint64, delta *Delta) bool {
 	t.unshareTables()
-	position := t.rules.find(id)
-	if position >= 0 {
-		delta.recordRuleChange(t.rules.get(position))
-		t.rules.remove(position)
+	rule, found := t.rules.Remove(id)
+	if found {
+		delta.recordRuleChange(rule)
 	}
-	return position >= 0
+	return found
 }
 
 func (t *Tenant) putRoute(message *statev1.Route, delta *Delta) error {
@@ -187,7 +177,7 @@ func (t *Tenant) removeRoute(encodedPrefix []byte, delta *Delta) error {
 
 func (d *Delta) recordRuleChange(rule Rule) {
 	if d != nil {
-		d.RulesChanged, d.Rules = true, append(d.Rules, rule.Encode())
+		d.Rules = append(d.Rules, rule)
 	}
 }
 
@@ -195,6 +185,5 @@ func (d *Delta) recordRouteChange(prefix netip.Prefix, isSubnet bool) {
 	if d != nil {
 		d.RoutePrefixes = append(d.RoutePrefixes, prefix)
 		d.SubnetsChanged = d.SubnetsChanged || isSubnet
-		d.RoutesChanged = d.RoutesChanged || !isSubnet
 	}
 }

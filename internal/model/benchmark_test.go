@@ -165,28 +165,3 @@ func BenchmarkApply(b *testing.B) {
 		}
 	}
 }
-
-// BenchmarkDeleteTenant measures how long a deletion holds a replica's write lock.
-func BenchmarkDeleteTenant(b *testing.B) {
-	for _, portCount := range []int{40_000, 100_000} {
-		for _, isDeferred := range []bool{false, true} {
-			b.Run(fmt.Sprintf("ports=%d/deferred=%t", portCount, isDeferred), func(b *testing.B) {
-				shard := buildFleetShard()
-				shard.deferPortRemoval = isDeferred
-				var pause time.Duration
-				for b.Loop() {
-					shard.removeDeferredPorts(portCount)
-					transaction := shard.Begin(nil)
-					tenant := transaction.Tenant()
-					for index := range portCount {
-						transaction.PutPort(makeTestPort(transaction.NextID(), MakeID(uint64(1+index), 0), makeTestAddress(index)))
-					}
-					startTime := time.Now()
-					require.NoError(b, shard.Apply(&statev1.Change{TenantId: tenant.ID(), Version: tenant.Version() + 1, DeleteTenant: true}, &Delta{}))
-					pause += time.Since(startTime)
-				}
-				b.ReportMetric(pause.Seconds()*1e3/float64(b.N), "pause-ms")
-			})
-		}
-	}
-}

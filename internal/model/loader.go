@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -69,6 +70,9 @@ func visitFields(encoded []byte, visit func(field protowire.Number, number uint6
 
 // Load adds the next chunk, and does not retain it.
 func (l *Loader) Load(encoded []byte) error {
+	if err := checkContent(shardChunkSchema, encoded); err != nil {
+		return fmt.Errorf("snapshot of shard %d: %w", l.shard.index, err)
+	}
 	err := visitFields(encoded, func(field protowire.Number, _ uint64, content []byte) error {
 		switch {
 		case field == chunkHeaderField:
@@ -102,10 +106,7 @@ func (l *Loader) loadHeader(encoded []byte) error {
 
 func (l *Loader) loadTenant(encoded []byte) error {
 	buffer := &l.tenant
-	*buffer = Tenant{
-		shard: l.shard, routes: buffer.routes[:0],
-		rules: ruleTable{records: buffer.rules.records[:0], terms: buffer.rules.terms[:0]},
-	}
+	*buffer = Tenant{shard: l.shard, routes: buffer.routes[:0], rules: buffer.rules}
 	err := visitFields(encoded, func(field protowire.Number, number uint64, content []byte) error {
 		switch field {
 		case tenantIDField:
@@ -130,7 +131,10 @@ func (l *Loader) loadTenant(encoded []byte) error {
 		return fmt.Errorf("tenant %d appears twice", buffer.id)
 	}
 	tenant := l.shard.addTenant(buffer.id, buffer.version)
-	tenant.rules = ruleTable{records: slices.Clone(buffer.rules.records), terms: slices.Clone(buffer.rules.terms), index: buffer.rules.index}
+	tenant.rules = buffer.rules.Extract()
+	if l.shard.options.IndexRules {
+		tenant.rules.UpdateIndex(math.MaxInt)
+	}
 	tenant.routes = slices.Clone(buffer.routes)
 	return nil
 }
@@ -144,7 +148,8 @@ func (l *Loader) loadRule(encoded []byte) error {
 	if err := rule.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	return l.tenant.rules.insert(rule)
+	_, err := l.tenant.rules.Insert(rule)
+	return err
 }
 
 func (l *Loader) loadPort(encoded []byte) error {
@@ -179,7 +184,8 @@ func checkHeader(header *statev1.SnapshotHeader, shardIndex int) error {
 	case header == nil:
 		return errMissingHeader
 	case header.FormatVersion != SnapshotFormatVersion:
-		return fmt.Errorf("snapshot has format version %d, expected %d", header.FormatVersion, SnapshotFormatVersion)
+		return fmt.Errorf("snapshot has format version %d, expected %d: %w",
+			header.FormatVersion, SnapshotFormatVersion, ErrUnknownContent)
 	case int(header.ShardIndex) != shardIndex:
 		return fmt.Errorf("snapshot is of shard %d, expected %d", header.ShardIndex, shardIndex)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/ruleset"
 )
 
 // Limits of one port.
@@ -17,7 +18,7 @@ const (
 const inlineTagCount = 4
 
 // TagID identifies a tag within a tenant while a port or rule uses the tag.
-type TagID uint16
+type TagID = ruleset.TagID
 
 // portRecord is 80 bytes without pointers. It holds one address of each family
 // and inlineTagCount tags; a port with more, or with a rate limit, also has a portOverflow.

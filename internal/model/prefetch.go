@@ -100,12 +100,9 @@ func (p *Prefetcher) addRulesAndRoutes(_ *Registry, lookup *prefetchLookup) {
 	if lookup.destinationSlot == 0 {
 		addRecords(p, unsafe.SliceData(tenant.routes), len(tenant.routes))
 	}
-	if tenant.rules.index == nil {
-		addRecords(p, unsafe.SliceData(tenant.rules.records), len(tenant.rules.records))
-		addRecords(p, unsafe.SliceData(tenant.rules.terms), len(tenant.rules.terms))
-	} else {
-		addRecords(p, tenant.rules.index, 1)
-	}
+	first, second := tenant.rules.GetLookupMemory()
+	addRecords(p, unsafe.SliceData(first), len(first))
+	addRecords(p, unsafe.SliceData(second), len(second))
 }
 
 func (p *Prefetcher) addNextHopIndexEntry(_ *Registry, lookup *prefetchLookup) {

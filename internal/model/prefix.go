@@ -52,8 +52,3 @@ func (a addressBits) countCommonBits(b addressBits) int {
 	}
 	return 64 + bits.LeadingZeros64(a.low^b.low)
 }
-
-// CommonPrefixLength returns the number of leading bits shared by two addresses of one family.
-func CommonPrefixLength(a, b netip.Addr) int {
-	return min(toAddressBits(a).countCommonBits(toAddressBits(b)), a.BitLen())
-}

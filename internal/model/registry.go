@@ -80,22 +80,25 @@ func (r *Registry) findHost(id uint64) uint32 {
 }
 
 // Apply applies the registry's next version. An error means that change does not
-// follow this state, which may be partly modified and must be reloaded.
+// follow this state, and that none of it was applied.
 func (r *Registry) Apply(change *statev1.RegistryChange) error {
 	if change.Version != r.version+1 {
 		return fmt.Errorf("change has version %d, but the registry is at version %d", change.Version, r.version)
 	}
-	r.version = change.Version
+	for _, id := range change.DeleteHostIds {
+		if r.findHost(id) == 0 {
+			return fmt.Errorf("change deletes host %d, which does not exist", id)
+		}
+	}
 	if err := r.putHosts(change.PutHosts); err != nil {
 		return err
 	}
+	r.version = change.Version
 	for _, id := range change.DeleteHostIds {
-		slot := r.findHost(id)
-		if slot == 0 {
-			return fmt.Errorf("change deletes host %d, which does not exist", id)
+		if slot := r.findHost(id); slot != 0 {
+			r.hostsByID.remove(hashID(id), slot)
+			r.hosts.release(slot)
 		}
-		r.hostsByID.remove(hashID(id), slot)
-		r.hosts.release(slot)
 	}
 	if change.PacketKeys != nil {
 		r.packetKeys = change.PacketKeys.CloneVT()
@@ -103,12 +106,17 @@ func (r *Registry) Apply(change *statev1.RegistryChange) error {
 	return nil
 }
 
+// putHosts puts all hosts or none.
 func (r *Registry) putHosts(messages []*statev1.Host) error {
+	hosts := make([]Host, 0, len(messages))
 	for _, message := range messages {
 		host := Host{ID: message.Id, Name: message.Name, Cordoned: message.Cordoned, Fenced: message.Fenced}
 		if err := host.UnderlayAddress.UnmarshalBinary(message.UnderlayAddress); err != nil || host.ID == 0 {
 			return fmt.Errorf("host %d with underlay address %x is malformed", host.ID, message.UnderlayAddress)
 		}
+		hosts = append(hosts, host)
+	}
+	for _, host := range hosts {
 		slot := r.findHost(host.ID)
 		if slot == 0 {
 			slot = r.hosts.allocate()
@@ -172,6 +180,9 @@ func NewRegistryLoader() *RegistryLoader { return &RegistryLoader{registry: NewR
 
 // Load adds the next chunk, and does not retain it.
 func (l *RegistryLoader) Load(encoded []byte) error {
+	if err := checkContent(registryChunkSchema, encoded); err != nil {
+		return fmt.Errorf("snapshot of the registry: %w", err)
+	}
 	var chunk statev1.RegistryChunk
 	if err := chunk.UnmarshalVT(encoded); err != nil {
 		return fmt.Errorf("decode registry snapshot chunk: %w", err)

@@ -9,31 +9,32 @@ import (
 type Options struct {
 	// IndexHosts enables PortsOnHost.
 	IndexHosts bool
-	// DeferPortRemoval makes Apply delete a tenant in constant time, and remove its ports during later changes.
-	// It is for readers that reach ports only through a Tenant: the other methods of Shard still see
-	// those ports, the deletion's Delta omits them, and Capture panics.
-	DeferPortRemoval bool
+	// IndexRules makes the lookups of a tenant with many rules fast, at some cost in memory and in time per change.
+	IndexRules bool
+	// ListDeletedPorts makes the Delta of a tenant's deletion list its ports, which takes time for each.
+	ListDeletedPorts bool
 }
 
 // Shard is the state of all tenants of one shard.
 type Shard struct {
 	index        int
+	options      Options
 	nextCounter  uint64
 	tenants      tenantTable
 	ports        portTable
 	captureCount atomic.Uint64
 
-	deferPortRemoval bool
-	// deletedTenants holds the deleted tenants whose ports are not all removed yet.
-	deletedTenants []*Tenant
+	// deletedTenants holds the deleted tenants that still have ports in the table, deletedPortCount in total.
+	deletedTenants   []*Tenant
+	deletedPortCount int
+	// unindexedTenants holds the tenants whose rule index is incomplete.
+	unindexedTenants []*Tenant
+	inverseBuffer    []inverse
 }
 
 // NewShard returns the empty state of the tenant shard with this index.
 func NewShard(index int, options Options) *Shard {
-	return &Shard{
-		index: index, nextCounter: 1, deferPortRemoval: options.DeferPortRemoval,
-		ports: portTable{indexHosts: options.IndexHosts},
-	}
+	return &Shard{index: index, options: options, nextCounter: 1, ports: portTable{indexHosts: options.IndexHosts}}
 }
 
 // Index returns the shard's index.
@@ -51,11 +52,14 @@ func (s *Shard) TenantCount() int { return s.tenants.byID.count }
 // Port returns the port with this ID.
 func (s *Shard) Port(id uint64) (Port, bool) {
 	port := s.ports.get(s.ports.findByID(id))
-	return port, port.Exists()
+	if !port.Exists() || s.isOfDeletedTenant(port) {
+		return Port{}, false
+	}
+	return port, true
 }
 
 // PortCount returns the number of ports of all tenants.
-func (s *Shard) PortCount() int { return s.ports.byID.count }
+func (s *Shard) PortCount() int { return s.ports.byID.count - s.deletedPortCount }
 
 // PortsOnHost iterates over the ports bound to a host, in no particular order.
 // It requires Options.IndexHosts.
@@ -63,13 +67,20 @@ func (s *Shard) PortsOnHost(hostID uint64) iter.Seq[Port] {
 	if !s.ports.indexHosts {
 		panic("model: PortsOnHost requires Options.IndexHosts")
 	}
-	return s.ports.iterateList(&s.ports.hostLists, s.ports.findHostHead(hostID))
+	return func(yield func(Port) bool) {
+		for port := range s.ports.iterateList(&s.ports.hostLists, s.ports.findHostHead(hostID)) {
+			if !s.isOfDeletedTenant(port) && !yield(port) {
+				return
+			}
+		}
+	}
 }
 
 // IsDeleted reports whether no tenant or port has this ID and none ever will.
 // An absent ID that is not deleted may appear in a later change.
 func (s *Shard) IsDeleted(id uint64) bool {
-	return CounterOfID(id) < s.nextCounter && s.Tenant(id) == nil && s.ports.findByID(id) == 0
+	_, isPort := s.Port(id)
+	return CounterOfID(id) < s.nextCounter && s.Tenant(id) == nil && !isPort
 }
 
 // JumpEpoch raises the ID counter and every tenant's version to at least epoch.

@@ -134,15 +134,17 @@ func TestDelta(t *testing.T) {
 	require.False(t, shard.IsDeleted(tenantID))
 	subnet := Route{ID: MakeID(3, 1), Prefix: netip.MustParsePrefix("10.0.0.0/8"), Subnet: true}
 	applyChange(&statev1.Change{CreateTenant: true}, makeRouteMutation(subnet.Prefix, subnet.Encode()))
-	require.Equal(t, Delta{TenantID: tenantID, Version: 1, TenantCreated: true, SubnetsChanged: true, RoutePrefixes: []netip.Prefix{subnet.Prefix}}, delta)
+	require.Equal(t, Delta{TenantID: tenantID, Version: 1, SubnetsChanged: true, RoutePrefixes: []netip.Prefix{subnet.Prefix}}, delta)
 
 	route := Route{ID: MakeID(4, 1), Prefix: netip.MustParsePrefix("::/0")}
 	allow, deny := &statev1.Rule{Id: MakeID(5, 1)}, &statev1.Rule{Id: MakeID(5, 1), Deny: true}
 	applyChange(&statev1.Change{}, makeRouteMutation(route.Prefix, route.Encode()), makeRuleMutation(0, allow), makeRuleMutation(0, deny))
-	require.Equal(t, Delta{
-		TenantID: tenantID, Version: 2, RulesChanged: true, RoutesChanged: true,
-		Rules: []*statev1.Rule{allow, allow, deny}, RoutePrefixes: []netip.Prefix{route.Prefix},
-	}, delta)
+	require.Equal(t, []netip.Prefix{route.Prefix}, delta.RoutePrefixes)
+	require.False(t, delta.SubnetsChanged)
+	require.Len(t, delta.Rules, 3)
+	for index, expected := range []*statev1.Rule{allow, allow, deny} {
+		require.Equal(t, expected, delta.Rules[index].Encode())
+	}
 
 	port := makeTestPort(portID, 7, makeTestAddress(2))
 	applyChange(&statev1.Change{}, makePortMutation(portID, port))
@@ -158,8 +160,7 @@ func TestDelta(t *testing.T) {
 
 	applyChange(&statev1.Change{DeleteTenant: true})
 	require.True(t, delta.TenantDeleted)
-	require.Equal(t, portID, delta.Ports[0].Before.ID())
-	require.False(t, delta.Ports[0].After.Exists())
+	require.Empty(t, delta.Ports)
 	require.Equal(t, []uint64{7, 8}, []uint64{move.Before.HostID(), move.After.HostID()})
 	shard = loadSnapshot(t, shard.Capture())
 	require.True(t, shard.IsDeleted(tenantID))
@@ -167,10 +168,23 @@ func TestDelta(t *testing.T) {
 	require.False(t, shard.IsDeleted(MakeID(6, 1)))
 }
 
+func encodeShard(t *testing.T, shard *Shard) (encoded []byte) {
+	for chunk, err := range shard.Capture().Chunks() {
+		require.NoError(t, err)
+		encoded = append(encoded, chunk...)
+	}
+	return encoded
+}
+
 func TestApplyRefusesChangeThatDoesNotFollow(t *testing.T) {
 	tenantID, foreignPortID := MakeID(1, 1), MakeID(3, 1)
 	wrapMutation := func(mutation *statev1.Mutation) *statev1.Change {
-		return &statev1.Change{TenantId: tenantID, Version: 2, Mutations: []*statev1.Mutation{mutation}}
+		return &statev1.Change{TenantId: tenantID, Version: 2, Mutations: []*statev1.Mutation{
+			makePortMutation(0, makeTestPort(MakeID(4, 1), 0)),
+			makeRuleMutation(0, &statev1.Rule{Id: MakeID(5, 1)}),
+			makeRouteMutation(netip.Prefix{}, Route{ID: MakeID(6, 1), Prefix: netip.MustParsePrefix("0.0.0.0/0")}.Encode()),
+			mutation,
+		}}
 	}
 	for message, change := range map[string]*statev1.Change{
 		"which exists":         {TenantId: tenantID, Version: 1, CreateTenant: true},
@@ -187,7 +201,9 @@ func TestApplyRefusesChangeThatDoesNotFollow(t *testing.T) {
 		shard := NewShard(1, Options{})
 		shard.Begin(nil)
 		shard.Begin(nil).PutPort(makeTestPort(foreignPortID, 0))
+		expected := encodeShard(t, shard)
 		require.ErrorContains(t, shard.Apply(change, nil), message)
+		require.Equal(t, expected, encodeShard(t, shard), "state after the error %q", message)
 	}
 }
 
@@ -203,20 +219,19 @@ func TestLoaderRefusesForeignSnapshot(t *testing.T) {
 	}
 }
 
-// The documented memory per port and per rule depends on these sizes.
+// The documented memory per port depends on this size.
 func TestRecordSizes(t *testing.T) {
 	require.EqualValues(t, 80, unsafe.Sizeof(portRecord{}))
-	require.EqualValues(t, 24, unsafe.Sizeof(ruleRecord{}))
 }
 
 func TestDeferredPortRemoval(t *testing.T) {
 	const portCount = 100
-	shard := NewShard(1, Options{DeferPortRemoval: true})
+	shard := NewShard(1, Options{IndexHosts: true})
 	var previousPortID uint64
 	for range 3 {
 		creation := &statev1.Change{TenantId: MakeID(shard.nextCounter, 1), Version: 2}
 		for index := range portCount {
-			port := makeTestPort(MakeID(shard.nextCounter+1+uint64(index), 1), 0, makeTestAddress(index))
+			port := makeTestPort(MakeID(shard.nextCounter+1+uint64(index), 1), 1, makeTestAddress(index))
 			creation.Mutations = append(creation.Mutations, &statev1.Mutation{Kind: &statev1.Mutation_PutPort{PutPort: port}})
 		}
 		require.NoError(t, shard.Apply(&statev1.Change{TenantId: creation.TenantId, Version: 1, CreateTenant: true}, nil))
@@ -229,7 +244,14 @@ func TestDeferredPortRemoval(t *testing.T) {
 
 		require.NoError(t, shard.Apply(&statev1.Change{TenantId: creation.TenantId, Version: 3, DeleteTenant: true}, nil))
 		require.True(t, shard.IsDeleted(creation.TenantId))
-		require.Equal(t, portCount-deferredRemovalsPerMutation, shard.PortCount())
+		require.Equal(t, portCount-portRemovalsPerMutation, shard.ports.byID.count)
 		previousPortID = creation.Mutations[0].GetPutPort().Id
+		require.True(t, shard.IsDeleted(previousPortID))
+		require.Empty(t, collectPortIDs(shard.PortsOnHost(1)))
+		require.Zero(t, loadSnapshot(t, shard.Capture()).PortCount())
 	}
+	require.True(t, shard.HasDeferredWork())
+	shard.RunDeferredWork()
+	require.False(t, shard.HasDeferredWork())
+	requirePorts(t, shard, nil)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/ruleset"
 )
 
 // SnapshotFormatVersion is the version of the shard and registry snapshot encodings.
@@ -22,32 +23,35 @@ type Snapshot struct {
 	tenants   []capturedTenant
 	ports     slabPages[portRecord]
 	overflows slabPages[portOverflow]
+	// deletedTenantIDs identifies the ports that the snapshot omits.
+	deletedTenantIDs map[uint64]bool
 }
 
 type capturedTenant struct {
 	id, version uint64
-	rules       ruleTable
+	rules       ruleset.Table
 	routes      routeTable
 }
 
 // Capture returns the current state. It copies a header per tenant and a pointer
 // per 256 ports; later changes copy what they modify.
 func (s *Shard) Capture() *Snapshot {
-	if s.deferPortRemoval {
-		panic("model: Capture is incompatible with Options.DeferPortRemoval")
-	}
 	s.captureCount.Add(1)
 	snapshot := &Snapshot{
 		header: &statev1.SnapshotHeader{
 			FormatVersion: SnapshotFormatVersion, ShardIndex: uint32(s.index), NextCounter: s.nextCounter,
 			TenantCount: uint64(s.TenantCount()), PortCount: uint64(s.PortCount()),
 		},
-		tenants:   make([]capturedTenant, 0, s.TenantCount()),
-		ports:     s.ports.records.capture(),
-		overflows: s.ports.overflows.capture(),
+		tenants:          make([]capturedTenant, 0, s.TenantCount()),
+		ports:            s.ports.records.capture(),
+		overflows:        s.ports.overflows.capture(),
+		deletedTenantIDs: map[uint64]bool{},
+	}
+	for _, tenant := range s.deletedTenants {
+		snapshot.deletedTenantIDs[tenant.id] = true
 	}
 	for tenant := range s.Tenants() {
-		rules := ruleTable{records: tenant.rules.records, terms: tenant.rules.terms}
+		rules := tenant.rules.Capture()
 		snapshot.tenants = append(snapshot.tenants, capturedTenant{tenant.id, tenant.version, rules, tenant.routes})
 	}
 	return snapshot
@@ -83,7 +87,7 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 
 func (t *capturedTenant) encode() *statev1.Tenant {
 	message := &statev1.Tenant{Id: t.id, Version: t.version}
-	for rule := range t.rules.iterate() {
+	for rule := range t.rules.All() {
 		message.Rules = append(message.Rules, rule.Encode())
 	}
 	for i := range t.routes {
@@ -97,7 +101,7 @@ func (s *Snapshot) encodePorts(pages slabPages[portRecord], messages []statev1.P
 	chunk := &statev1.ShardChunk{Ports: make([]*statev1.Port, 0, len(messages))}
 	for _, page := range pages {
 		for i := range page {
-			if record := &page[i]; record.id != 0 {
+			if record := &page[i]; record.id != 0 && !s.deletedTenantIDs[record.tenantID] {
 				message := &messages[len(chunk.Ports)]
 				viewPort(record, s.overflows).encodeInto(message)
 				message.TenantId = record.tenantID

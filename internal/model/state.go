@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"fmt"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
@@ -14,7 +15,8 @@ type State struct {
 	Shards    []*Shard
 	Positions Positions
 
-	delta Delta
+	delta             Delta
+	lastDeferredShard int
 }
 
 // Observer is told of each change right after State has applied it. Arguments
@@ -62,11 +64,50 @@ func (s *State) IsTenantDeleted(tenantID uint64) bool {
 	return shard != nil && shard.IsDeleted(tenantID)
 }
 
-// ApplyBatch applies records, which advance shard to index, and notifies observer.
+// DecodedRecord is a feed record that this build knows completely.
+type DecodedRecord struct {
+	index uint64
+	// One of the two is set.
+	change         *statev1.Change
+	registryChange *statev1.RegistryChange
+}
+
+// DecodeBatch decodes records of shard. It reads no state, so it needs no lock.
+func DecodeBatch(shard int, records []*feedv1.Record) ([]DecodedRecord, error) {
+	decoded := make([]DecodedRecord, len(records))
+	for offset, record := range records {
+		if err := decoded[offset].decode(shard, record); err != nil {
+			return nil, fmt.Errorf("record %d of shard %d: %w", record.Index, shard, err)
+		}
+	}
+	return decoded, nil
+}
+
+func (r *DecodedRecord) decode(shard int, record *feedv1.Record) error {
+	r.index = record.Index
+	if shard == SystemShard {
+		r.registryChange = &statev1.RegistryChange{}
+		return cmp.Or(checkContent(registryChangeSchema, record.Data), r.registryChange.UnmarshalVT(record.Data))
+	}
+	r.change = &statev1.Change{}
+	return cmp.Or(checkContent(changeSchema, record.Data), r.change.UnmarshalVT(record.Data))
+}
+
+// ApplyBatch is DecodeBatch followed by ApplyDecoded.
 func (s *State) ApplyBatch(shard int, index uint64, records []*feedv1.Record, observer Observer) error {
+	decoded, err := DecodeBatch(shard, records)
+	if err != nil {
+		return err
+	}
+	return s.ApplyDecoded(shard, index, decoded, observer)
+}
+
+// ApplyDecoded applies records, which advance shard to index, and notifies observer.
+// After an error, each record is either applied completely or not at all.
+func (s *State) ApplyDecoded(shard int, index uint64, records []DecodedRecord, observer Observer) error {
 	for _, record := range records {
 		if err := s.applyRecord(shard, record, observer); err != nil {
-			return fmt.Errorf("record %d: %w", record.Index, err)
+			return fmt.Errorf("record %d of shard %d: %w", record.index, shard, err)
 		}
 	}
 	s.Positions.Indexes[shard] = index
@@ -74,27 +115,19 @@ func (s *State) ApplyBatch(shard int, index uint64, records []*feedv1.Record, ob
 	return nil
 }
 
-func (s *State) applyRecord(shard int, record *feedv1.Record, observer Observer) error {
+func (s *State) applyRecord(shard int, record DecodedRecord, observer Observer) error {
 	if shard == SystemShard {
-		var change statev1.RegistryChange
-		if err := change.UnmarshalVT(record.Data); err != nil {
+		if err := s.Registry.Apply(record.registryChange); err != nil {
 			return err
 		}
-		if err := s.Registry.Apply(&change); err != nil {
-			return err
-		}
-		s.Positions.Indexes[shard] = record.Index
-		observer.HandleRegistryChange(&change)
+		s.Positions.Indexes[shard] = record.index
+		observer.HandleRegistryChange(record.registryChange)
 		return nil
 	}
-	var change statev1.Change
-	if err := change.UnmarshalVT(record.Data); err != nil {
+	if err := s.Shards[shard].Apply(record.change, &s.delta); err != nil {
 		return err
 	}
-	if err := s.Shards[shard].Apply(&change, &s.delta); err != nil {
-		return err
-	}
-	s.Positions.Indexes[shard] = record.Index
-	observer.HandleChange(shard, record.Index, &s.delta)
+	s.Positions.Indexes[shard] = record.index
+	observer.HandleChange(shard, record.index, &s.delta)
 	return nil
 }

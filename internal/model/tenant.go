@@ -4,19 +4,23 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
+
+	"fathom.example/fathom/internal/model/ruleset"
 )
 
 // Tenant is the state of one tenant network.
 type Tenant struct {
 	id, version uint64
 	shard       *Shard
-	rules       ruleTable
+	rules       ruleset.Table
 	routes      routeTable
 	// The rule records and routes may be shared with a capture if captureCount
 	// differs from the shard's.
 	captureCount  uint64
 	firstPortSlot uint32
 	portCount     uint32
+	// isIndexQueued is set while the tenant is in Shard.unindexedTenants.
+	isIndexQueued bool
 }
 
 // ID returns the tenant's ID.
@@ -30,7 +34,7 @@ func (t *Tenant) PortCount() int { return int(t.portCount) }
 
 // Port returns the tenant's port with this ID. Another tenant's port is not found.
 func (t *Tenant) Port(id uint64) (Port, bool) {
-	if port, found := t.shard.Port(id); found && port.TenantID() == t.id {
+	if port := t.shard.ports.get(t.shard.ports.findByID(id)); port.Exists() && port.TenantID() == t.id {
 		return port, true
 	}
 	return Port{}, false
@@ -48,28 +52,16 @@ func (t *Tenant) Ports() iter.Seq[Port] {
 }
 
 // RuleCount returns the number of firewall rules.
-func (t *Tenant) RuleCount() int { return len(t.rules.records) }
+func (t *Tenant) RuleCount() int { return t.rules.Len() }
 
 // Rules iterates over the firewall rules in no particular order.
-func (t *Tenant) Rules() iter.Seq[Rule] { return t.rules.iterate() }
+func (t *Tenant) Rules() iter.Seq[Rule] { return t.rules.All() }
 
 // Rule returns the firewall rule with this ID.
-func (t *Tenant) Rule(id uint64) (Rule, bool) {
-	if position := t.rules.find(id); position >= 0 {
-		return t.rules.get(position), true
-	}
-	return Rule{}, false
-}
+func (t *Tenant) Rule(id uint64) (Rule, bool) { return t.rules.Get(id) }
 
-// VisitCandidateRules calls visit, in no particular order, for a subset of the
-// rules of the query's direction that includes every rule matching the query.
-func (t *Tenant) VisitCandidateRules(query *RuleQuery, visit func(Rule)) {
-	if t.rules.index != nil {
-		t.rules.index.visitCandidates(&t.rules, query, visit)
-	} else {
-		t.rules.scanCandidates(query, visit)
-	}
-}
+// Firewall returns the rules for lookups. The caller must not modify the table.
+func (t *Tenant) Firewall() *ruleset.Table { return &t.rules }
 
 // RouteCount returns the number of routing table entries, subnets included.
 func (t *Tenant) RouteCount() int { return len(t.routes) }
@@ -122,6 +114,19 @@ func (t *Tenant) MatchRoute(address netip.Addr) (Route, bool) {
 	return Route{}, false
 }
 
+// ComputeUniformRouteLength returns the length of the widest prefix around address that is entirely inside or
+// entirely outside each routing table entry. The two neighbors of address in the table decide that.
+func (t *Tenant) ComputeUniformRouteLength(address netip.Addr) (length int) {
+	key := makeRouteKey(address, address.BitLen())
+	successor := t.routes.countThrough(&key)
+	for index := max(successor-1, 0); index < min(successor+1, len(t.routes)); index++ {
+		if neighbor := &t.routes[index].key; neighbor.isIPv6 == key.isIPv6 {
+			length = max(length, min(int(neighbor.length), neighbor.address.countCommonBits(key.address)+1))
+		}
+	}
+	return length
+}
+
 // SubnetOf returns the prefix of the subnet that contains address.
 func (t *Tenant) SubnetOf(address netip.Addr) (netip.Prefix, bool) {
 	// No route lies inside a subnet, so a subnet is always the longest match.
@@ -134,6 +139,8 @@ func (t *Tenant) SubnetOf(address netip.Addr) (netip.Prefix, bool) {
 // unshareTables must precede a change to the rules or routes.
 func (t *Tenant) unshareTables() {
 	if captureCount := t.shard.captureCount.Load(); t.captureCount != captureCount {
-		t.rules.records, t.routes, t.captureCount = slices.Clone(t.rules.records), slices.Clone(t.routes), captureCount
+		t.rules.Unshare()
+		t.routes = slices.Clone(t.routes)
+		t.captureCount = captureCount
 	}
 }

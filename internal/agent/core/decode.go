@@ -109,7 +109,7 @@ func decodePermissions(message *sessionv1.Permissions) *policy.Permissions {
 	if message == nil {
 		return nil
 	}
-	return &policy.Permissions{Forward: message.Forward, Reply: message.Reply}
+	return &policy.Permissions{Forward: message.Forward, Reply: message.Reply, Denied: message.Denied}
 }
 
 func decodeFlowKey(message *sessionv1.FlowKey) (portFlow, error) {

@@ -40,7 +40,7 @@ type testCluster struct {
 
 // newTestCluster returns a cluster with testTenant (10.0.0.0/16) and connected hosts named host-0, host-1, ...
 func newTestCluster(t testing.TB, hostCount int) *testCluster {
-	c := &testCluster{t: t, registry: catalog.NewRegistry(), state: model.NewState(testShardCount, model.Options{IndexHosts: true})}
+	c := &testCluster{t: t, registry: catalog.NewRegistry(), state: model.NewState(testShardCount, model.Options{IndexHosts: true, IndexRules: true, ListDeletedPorts: true})}
 	for shard := 1; shard < testShardCount; shard++ {
 		c.shards[shard] = catalog.NewShard(shard)
 	}

@@ -19,6 +19,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/policy"
 )
 
 // TickInterval is the period at which the caller calls Tick.
@@ -60,6 +61,8 @@ func (c Config) Validate() error {
 // Frontend holds the sessions of one frontend. Its Handle methods without a time
 // parameter make it a model.Observer.
 type Frontend struct {
+	compiler policy.Compiler
+
 	config Config
 	state  *model.State
 	// now is the latest time that the caller passed.

@@ -61,7 +61,7 @@ func (f *Frontend) resolveRule(hostID uint64, key offload.Key, peerPortID uint64
 		return nil
 	}
 	inboundPath := policy.Resolve(tenant, peerPortID, key.Remote.Addr(), key.Local.Addr())
-	outbound, inbound := encodePermissions(&outboundPath, peerPortID, key.Remote), encodePermissions(&inboundPath, key.PortID, key.Local)
+	outbound, inbound := f.encodePermissions(&outboundPath, peerPortID, key.Remote), f.encodePermissions(&inboundPath, key.PortID, key.Local)
 	// Only the direction towards a prefix shows that all its addresses have one result.
 	if outbound == nil && !key.Remote.IsSingleIP() || inbound == nil && !key.Local.IsSingleIP() {
 		return nil
@@ -78,13 +78,13 @@ func (f *Frontend) resolveRule(hostID uint64, key offload.Key, peerPortID uint64
 
 // encodePermissions returns the permissions of path, or nil unless all of destination
 // resolves to destinationPortID alike.
-func encodePermissions(path *policy.Path, destinationPortID uint64, destination netip.Prefix) *sessionv1.Permissions {
+func (f *Frontend) encodePermissions(path *policy.Path, destinationPortID uint64, destination netip.Prefix) *sessionv1.Permissions {
 	if path.Outcome != policy.Resolved || path.Destination.ID() != destinationPortID {
 		return nil
 	}
 	if !destination.IsSingleIP() && path.Scope().Bits() > destination.Bits() {
 		return nil
 	}
-	permissions := path.Permissions()
-	return &sessionv1.Permissions{Forward: permissions.Forward, Reply: permissions.Reply}
+	permissions := f.compiler.Compile(path)
+	return &sessionv1.Permissions{Forward: permissions.Forward, Reply: permissions.Reply, Denied: permissions.Denied}
 }

@@ -63,7 +63,7 @@ var mutations = []mutation{
 	{"return_without_tombstone", "agent/core/receive.go", "record != nil", makeFalse, "protocol"},
 
 	{"reply_ignores_opener", "model/policy/firewall.go", "t.OpenerPortID == portID", makeTrue, "enforcement"},
-	{"reply_ignores_opening_rules", "model/policy/firewall.go", "p.allowsDirection(true, traffic.Opening)", makeTrue, "enforcement"},
+	{"reply_ignores_opening_rules", "model/policy/firewall.go", "opening.Allowed", makeTrue, "enforcement"},
 	{"reply_unmarked", "agent/core/send.go", "traffic.Reply = true", skip, "delivery"},
 	{"route_rule_ignores_scope", "frontend/core/resolve.go", "path.Scope().Bits() > destination.Bits()", makeFalse, "enforcement"},
 	{"route_change_keeps_direct_rule", "frontend/core/rules.go", "rule.dependency.IncludesRoute(prefix)", makeFalse, "enforcement"},

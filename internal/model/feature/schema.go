@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -42,6 +43,9 @@ var version1FieldCounts = map[protoreflect.FullName]protowire.Number{
 	"fathom.v1.WriteError":                 3,
 	"fathom.v1.WriteRequest":               5,
 }
+
+// ErrUnknownField is wrapped by the error for a field that this build does not know.
+var ErrUnknownField = errors.New("unknown field number")
 
 // DisabledFieldError reports a field that this build knows, but that needs a higher feature version.
 type DisabledFieldError struct {
@@ -109,7 +113,7 @@ func (s *Schema) CheckFields(encoded []byte, version Version) error {
 			return fmt.Errorf("%s: %w", s.name, protowire.ParseError(tagSize))
 		}
 		if int(number) >= len(s.fields) || s.fields[number].version == 0 {
-			return fmt.Errorf("%s: unknown field number %d", s.name, number)
+			return fmt.Errorf("%s: %w %d", s.name, ErrUnknownField, number)
 		}
 		field := &s.fields[number]
 		if field.version > version {

@@ -2,8 +2,8 @@ package policy
 
 import (
 	"net/netip"
+	"sort"
 
-	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -28,7 +28,9 @@ type Dependency struct {
 }
 
 // NewDependency returns the dependency of the traffic between two ports, each with the addresses that it uses.
-func NewDependency(first model.Port, firstAddresses netip.Prefix, second model.Port, secondAddresses netip.Prefix) Dependency {
+func NewDependency(
+	first model.Port, firstAddresses netip.Prefix, second model.Port, secondAddresses netip.Prefix,
+) Dependency {
 	return Dependency{
 		tags:      [2]tagMask{makeTagMask(first.Tags()), makeTagMask(second.Tags())},
 		addresses: [2]netip.Prefix{firstAddresses, secondAddresses},
@@ -44,41 +46,43 @@ func (d *Dependency) IncludesRoute(prefix netip.Prefix) bool {
 type RuleSelector struct {
 	// A mask is allTags if the rule does not restrict that end.
 	targetTags, remoteTags tagMask
-	remotePrefixes         []netip.Prefix
+	// remotePrefixes are disjoint and in ascending order.
+	remotePrefixes []netip.Prefix
 }
 
 // NewRuleSelector returns the selector of rule.
-func NewRuleSelector(rule *statev1.Rule) RuleSelector {
-	selector := RuleSelector{targetTags: makeTagMask(rule.TargetTagIds), remoteTags: makeTagMask(rule.RemoteTagIds)}
-	if len(rule.TargetTagIds) == 0 {
+func NewRuleSelector(rule model.Rule) RuleSelector {
+	selector := RuleSelector{targetTags: makeTagMask(rule.TargetTags()), remoteTags: makeTagMask(rule.RemoteTags())}
+	if len(rule.TargetTags()) == 0 {
 		selector.targetTags = allTags
 	}
-	if len(rule.RemoteTagIds)+len(rule.RemotePrefixes) == 0 {
+	if !rule.RestrictsRemote() || rule.RemoteInternal() {
 		selector.remoteTags = allTags
 	}
-	for _, encoded := range rule.RemotePrefixes {
-		var prefix netip.Prefix
-		if prefix.UnmarshalBinary(encoded) != nil {
-			selector.remoteTags = allTags
+	var previous netip.Prefix
+	for index := range rule.RemotePrefixCount() {
+		if prefix := rule.RemotePrefix(index); !previous.Overlaps(prefix) {
+			selector.remotePrefixes = append(selector.remotePrefixes, prefix)
+			previous = prefix
 		}
-		selector.remotePrefixes = append(selector.remotePrefixes, prefix)
 	}
 	return selector
+}
+
+func (s *RuleSelector) overlapsRemotePrefix(addresses netip.Prefix) bool {
+	prefixes := s.remotePrefixes
+	successor := sort.Search(len(prefixes), func(index int) bool { return addresses.Addr().Less(prefixes[index].Addr()) })
+	return successor > 0 && prefixes[successor-1].Contains(addresses.Addr()) ||
+		successor < len(prefixes) && addresses.Contains(prefixes[successor].Addr())
 }
 
 // IncludesRule reports whether adding or removing a firewall rule with selector may change the results.
 func (d *Dependency) IncludesRule(selector *RuleSelector) bool {
 	for target := range d.tags {
-		if !selector.targetTags.selects(d.tags[target]) {
-			continue
-		}
-		if selector.remoteTags.selects(d.tags[1-target]) {
+		remote := 1 - target
+		if selector.targetTags.selects(d.tags[target]) &&
+			(selector.remoteTags.selects(d.tags[remote]) || selector.overlapsRemotePrefix(d.addresses[remote])) {
 			return true
-		}
-		for _, prefix := range selector.remotePrefixes {
-			if prefix.Overlaps(d.addresses[1-target]) {
-				return true
-			}
 		}
 	}
 	return false

@@ -1,6 +1,6 @@
 package policy
 
-import "fathom.example/fathom/internal/model"
+import "fathom.example/fathom/internal/model/ruleset"
 
 // Service is an IP protocol and, for TCP and UDP, a destination port.
 type Service struct {
@@ -13,115 +13,108 @@ type Traffic struct {
 	Service Service
 	// Reply marks a reply or related ICMP error of a connection that the port
 	// OpenerPortID opened to the service Opening.
-	Reply        bool
+	Reply bool
+	// Guessed marks a reply whose host did not see the connection's SYN, and so may be wrong about the opener.
+	Guessed      bool
 	OpenerPortID uint64
 	Opening      Service
 }
 
 func (t Traffic) isReplyTo(portID uint64) bool { return t.Reply && t.OpenerPortID == portID }
 
-// setQuery selects the sender's egress rules or the receiver's ingress rules, of
-// the packet's own direction or of the reversed one.
-func (p *Path) setQuery(query *model.RuleQuery, isReversed, isEgress bool) {
-	query.Egress = isEgress
-	if isTargetSource := isEgress != isReversed; isTargetSource {
-		query.TargetTags, query.RemoteTags, query.RemoteAddress = p.Source.Tags(), p.Destination.Tags(), p.destinationAddress
+// mayPassAsReply reports whether a packet that its own direction denies is judged by the opening direction.
+// A guess never overrides a deny rule, because a wrong one would keep a denied connection open.
+func (t Traffic) mayPassAsReply(destinationPortID uint64, isExplicitlyDenied bool) bool {
+	isOverruled := t.Guessed && isExplicitlyDenied
+	return t.isReplyTo(destinationPortID) && !isOverruled
+}
+
+// direction selects the packet's own direction or the reversed one.
+type direction uint8
+
+const (
+	ownDirection direction = iota
+	reversedDirection
+)
+
+// side selects the sender's egress rules or the receiver's ingress rules.
+type side uint8
+
+const (
+	egressSide side = iota
+	ingressSide
+)
+
+// isAllowedByDefault gives the implied rules: allow egress, deny ingress.
+func (s side) isAllowedByDefault() bool { return s == egressSide }
+
+// setQuery sets the fields of query that describe the two ports.
+func (p *Path) setQuery(query *ruleset.Query, direction direction, side side) {
+	query.Egress = side == egressSide
+	if isTargetSource := query.Egress == (direction == ownDirection); isTargetSource {
+		query.TargetTags = p.Source.Tags()
+		query.RemoteTags = p.Destination.Tags()
+		query.RemoteAddress = ruleset.MakeAddress(p.destinationAddress)
+		query.IsRemoteInternal = p.Route.ID == 0
 	} else {
-		query.TargetTags, query.RemoteTags, query.RemoteAddress = p.Destination.Tags(), p.Source.Tags(), p.sourceAddress
+		query.TargetTags = p.Destination.Tags()
+		query.RemoteTags = p.Source.Tags()
+		query.RemoteAddress = ruleset.MakeAddress(p.sourceAddress)
+		query.IsRemoteInternal = p.isSourceInternal
 	}
 }
 
-// Permits reports whether the packet is delivered: the path is Resolved, and the
-// rules allow the packet's own direction or, for a reply to the destination port,
-// the opening direction. It does not allocate.
-func (p *Path) Permits(traffic Traffic) bool {
-	return p.Outcome == Resolved &&
-		(traffic.isReplyTo(p.Destination.ID()) && p.allowsDirection(true, traffic.Opening) ||
-			p.allowsDirection(false, traffic.Service))
-}
-
-func (p *Path) allowsDirection(isReversed bool, service Service) bool {
-	return p.decide(isReversed, true, service).Allowed && p.decide(isReversed, false, service).Allowed
-}
-
-// Decision is the verdict of one port's rules for one direction.
+// Decision is a verdict of the firewall.
 type Decision struct {
 	Allowed bool
 	// RuleID identifies the deciding rule, or is 0 for the implied one.
 	RuleID uint64
 }
 
-// isAllowedByDefault gives the implied rules: allow egress, deny ingress.
-func isAllowedByDefault(isEgress bool) bool { return isEgress }
+func (d Decision) isExplicitDenial() bool { return !d.Allowed && d.RuleID != 0 }
 
-func (p *Path) decide(isReversed, isEgress bool, service Service) Decision {
-	query := model.RuleQuery{Protocol: service.Protocol, Port: service.Port}
-	p.setQuery(&query, isReversed, isEgress)
-	var best model.Rule
-	p.tenant.VisitCandidateRules(&query, func(rule model.Rule) {
-		if (!best.Exists() || precedes(rule, best)) && matchesService(rule, service) && matchesEndpoints(rule, &query) {
-			best = rule
-		}
-	})
-	if !best.Exists() {
-		return Decision{Allowed: isAllowedByDefault(isEgress)}
+// decideSide returns the verdict of one port's rules.
+func (p *Path) decideSide(direction direction, side side, service Service) Decision {
+	query := ruleset.Query{Protocol: service.Protocol, Port: service.Port}
+	p.setQuery(&query, direction, side)
+	ruleID, isDeny := p.tenant.Firewall().FindDeciding(&query)
+	if ruleID == 0 {
+		return Decision{Allowed: side.isAllowedByDefault()}
 	}
-	return Decision{Allowed: !best.Deny(), RuleID: best.ID()}
+	return Decision{Allowed: !isDeny, RuleID: ruleID}
 }
 
-// precedes orders rules by priority number, then deny before allow, then by age.
-func precedes(a, b model.Rule) bool {
-	switch {
-	case a.Priority() != b.Priority():
-		return a.Priority() < b.Priority()
-	case a.Deny() != b.Deny():
-		return a.Deny()
-	default:
-		return a.ID() < b.ID()
+// decideDirection returns the sender's denial, or else the receiver's verdict.
+func (p *Path) decideDirection(direction direction, service Service) Decision {
+	if egress := p.decideSide(direction, egressSide, service); !egress.Allowed {
+		return egress
 	}
+	return p.decideSide(direction, ingressSide, service)
 }
 
-func matchesService(rule model.Rule, service Service) bool {
-	if rule.Protocol() != 0 && rule.Protocol() != service.Protocol {
-		return false
+// Judge returns whether the packet is delivered: the path is Resolved, and the rules allow the packet's own
+// direction or, for a reply to the destination port, the opening direction. It does not allocate.
+func (p *Path) Judge(traffic Traffic) Decision {
+	if p.Outcome != Resolved {
+		return Decision{}
 	}
-	ranges := rule.PortRanges()
-	for _, packed := range ranges {
-		if first, last := model.UnpackPortRange(packed); first <= service.Port && service.Port <= last {
-			return true
-		}
+	// The opening comes first, because it alone decides nearly every reply.
+	var opening Decision
+	if traffic.isReplyTo(p.Destination.ID()) {
+		opening = p.decideDirection(reversedDirection, traffic.Opening)
 	}
-	return len(ranges) == 0
+	if opening.Allowed && !traffic.Guessed {
+		return opening
+	}
+	own := p.decideDirection(ownDirection, traffic.Service)
+	if !own.Allowed && opening.RuleID != 0 && traffic.mayPassAsReply(p.Destination.ID(), own.isExplicitDenial()) {
+		return opening
+	}
+	return own
 }
 
-func matchesEndpoints(rule model.Rule, query *model.RuleQuery) bool {
-	if !matchesTarget(rule, query.TargetTags) {
-		return false
-	}
-	tags, prefixCount := rule.RemoteTags(), rule.RemotePrefixCount()
-	for i := range prefixCount {
-		if rule.RemotePrefix(i).Contains(query.RemoteAddress) {
-			return true
-		}
-	}
-	return len(tags) == 0 && prefixCount == 0 || hasCommonTag(tags, query.RemoteTags)
-}
-
-func matchesTarget(rule model.Rule, portTags []model.TagID) bool {
-	tags := rule.TargetTags()
-	return len(tags) == 0 || hasCommonTag(tags, portTags)
-}
-
-func hasCommonTag(ruleTags []uint32, portTags []model.TagID) bool {
-	for _, ruleTag := range ruleTags {
-		for _, portTag := range portTags {
-			if ruleTag == uint32(portTag) {
-				return true
-			}
-		}
-	}
-	return false
-}
+// Permits reports whether Judge allows the packet.
+func (p *Path) Permits(traffic Traffic) bool { return p.Judge(traffic).Allowed }
 
 // Explanation gives the reasons for the result of Permits.
 type Explanation struct {
@@ -129,23 +122,14 @@ type Explanation struct {
 	// Egress and Ingress judge the packet's own direction, at its source and its
 	// destination. They are set if Path.Destination exists.
 	Egress, Ingress Decision
-	// IsReply is set for a reply whose opener is the destination port.
-	// OpeningEgress and OpeningIngress then judge the opening direction.
-	IsReply                       bool
-	OpeningEgress, OpeningIngress Decision
 }
 
 // Explain returns the result of Permits with the deciding rules.
 func (p *Path) Explain(traffic Traffic) Explanation {
 	explanation := Explanation{Permitted: p.Permits(traffic)}
-	if !p.Destination.Exists() {
-		return explanation
-	}
-	explanation.Egress = p.decide(false, true, traffic.Service)
-	explanation.Ingress = p.decide(false, false, traffic.Service)
-	if explanation.IsReply = traffic.isReplyTo(p.Destination.ID()); explanation.IsReply {
-		explanation.OpeningEgress = p.decide(true, true, traffic.Opening)
-		explanation.OpeningIngress = p.decide(true, false, traffic.Opening)
+	if p.Destination.Exists() {
+		explanation.Egress = p.decideSide(ownDirection, egressSide, traffic.Service)
+		explanation.Ingress = p.decideSide(ownDirection, ingressSide, traffic.Service)
 	}
 	return explanation
 }

@@ -19,6 +19,7 @@ type networkPair struct {
 	random      *rand.Rand
 	transaction *model.Transaction
 	reference   referenceNetwork
+	compiler    Compiler
 }
 
 var testSubnets = []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24"), netip.MustParsePrefix("fd00::/64")}
@@ -53,7 +54,7 @@ func (n *networkPair) drawPrefix() netip.Prefix {
 	if choose(n, true, false) {
 		return netip.PrefixFrom(n.drawAddress(true), choose(n, 0, 7, 8, 23, 24, 30, 31, 32)).Masked()
 	}
-	return netip.PrefixFrom(n.drawAddress(false), choose(n, 0, 8, 63, 64, 65, 126, 128)).Masked()
+	return netip.PrefixFrom(n.drawAddress(false), choose(n, 0, 8, 32, 33, 63, 64, 65, 126, 128)).Masked()
 }
 
 // drawTag includes IDs that share a bucket of the rule index.
@@ -93,10 +94,11 @@ func (n *networkPair) addRule() {
 		id: n.transaction.NextID(), priority: choose[uint32](n, 0, 1, 2, 3, 1000, 65535),
 		egress: choose(n, true, false), deny: choose(n, true, false), protocol: choose[uint8](n, 0, 1, 6, 6, 6, 17, 17, 255),
 		remotePrefixes: drawList(n, n.drawPrefix), remoteTags: drawList(n, n.drawTag), targetTags: drawList(n, n.drawTag),
+		remoteInternal: choose(n, true, false, false),
 	}
 	message := &statev1.Rule{
 		Id: rule.id, Priority: rule.priority, Egress: rule.egress, Deny: rule.deny, Protocol: uint32(rule.protocol),
-		RemoteTagIds: rule.remoteTags, TargetTagIds: rule.targetTags,
+		RemoteTagIds: rule.remoteTags, TargetTagIds: rule.targetTags, RemoteInternal: rule.remoteInternal,
 	}
 	if rule.protocol == 6 || rule.protocol == 17 {
 		rule.portRanges = drawList(n, func() [2]uint16 {
@@ -157,13 +159,19 @@ func (n *networkPair) checkRandomPacket(t *rapid.T) {
 	if path.Destination.Exists() {
 		destinationID = path.Destination.ID()
 	}
-	permissions, scope := path.Permissions(), path.Scope()
+	permissions, scope := n.compiler.Compile(&path), path.Scope()
 	require.True(t, scope.Contains(destinationAddress))
 	for range 8 {
-		traffic := Traffic{n.drawService(), choose(n, true, false), choose(n, destinationID, source.id), n.drawService()}
+		traffic := Traffic{
+			Service: n.drawService(), Reply: choose(n, true, false), Guessed: choose(n, true, false),
+			OpenerPortID: choose(n, destinationID, source.id), Opening: n.drawService(),
+		}
 		expectedID, expected := n.reference.evaluate(source.id, sourceAddress, destinationAddress, traffic)
 		require.Equal(t, expectedID, destinationID)
-		require.Equal(t, expected, path.Explain(traffic))
+		explanation := path.Explain(traffic)
+		require.Equal(t, expected.Permitted, explanation.Permitted)
+		n.requireEquivalent(t, expected.Egress, explanation.Egress)
+		n.requireEquivalent(t, expected.Ingress, explanation.Ingress)
 		require.Equal(t, expected.Permitted, permissions.Permits(traffic, destinationID))
 		if neighbor := n.drawAddress(isIPv4); scope.Contains(neighbor) {
 			neighborID, neighborResult := n.reference.evaluate(source.id, sourceAddress, neighbor, traffic)
@@ -173,15 +181,26 @@ func (n *networkPair) checkRandomPacket(t *rapid.T) {
 	}
 }
 
+// requireEquivalent accepts another rule of the same priority, which an index may select among many equal ones.
+func (n *networkPair) requireEquivalent(t *rapid.T, expected, actual Decision) {
+	expectedRule, _ := n.transaction.Tenant().Rule(expected.RuleID)
+	actualRule, _ := n.transaction.Tenant().Rule(actual.RuleID)
+	require.Equal(t, expected.Allowed, actual.Allowed)
+	require.Equal(t, expectedRule.Exists(), actualRule.Exists())
+	require.Equal(t, expectedRule.Priority(), actualRule.Priority())
+}
+
 func TestResolveMatchesReference(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pair := newNetworkPair(rapid.Uint64().Draw(t, "seed"))
-		// The counts cover the scan, the index, its growth and its second block.
+		// The counts cover the scan, the index, and its growth.
 		ruleCounts := rapid.SampledFrom([]int{0, 3, 9, 30, 70, 200, 1600})
 		for _, ruleCount := range rapid.SliceOfN(ruleCounts, 1, 5).Draw(t, "rule counts") {
 			pair.applyRandomChanges(ruleCount)
 			for range 50 {
 				pair.checkRandomPacket(t)
+				// Packets meet the index at every stage of its update.
+				pair.transaction.Tenant().Firewall().UpdateIndex(choose(pair, 0, 0, ruleCount, 10*ruleCount))
 			}
 		}
 	})

@@ -24,6 +24,7 @@ type referenceRule struct {
 	id                     uint64
 	priority               uint32
 	egress, deny           bool
+	remoteInternal         bool
 	protocol               uint8
 	portRanges             [][2]uint16
 	remotePrefixes         []netip.Prefix
@@ -60,6 +61,9 @@ func (n *referenceNetwork) decide(egress bool, target, remote *referencePort, re
 	hasTag := func(tags []uint32, port *referencePort) bool {
 		return slices.ContainsFunc(tags, func(tag uint32) bool { return slices.Contains(port.tags, tag) })
 	}
+	isInternal := slices.ContainsFunc(n.routes, func(route referenceRoute) bool {
+		return route.isSubnet && route.prefix.Contains(remoteAddress)
+	})
 	decision, bestRank := Decision{Allowed: egress}, []uint64{1 << 16}
 	for _, rule := range n.rules {
 		isMatch := rule.egress == egress &&
@@ -67,7 +71,8 @@ func (n *referenceNetwork) decide(egress bool, target, remote *referencePort, re
 			(len(rule.portRanges) == 0 ||
 				slices.ContainsFunc(rule.portRanges, func(r [2]uint16) bool { return r[0] <= service.Port && service.Port <= r[1] })) &&
 			(len(rule.targetTags) == 0 || hasTag(rule.targetTags, target)) &&
-			(len(rule.remoteTags)+len(rule.remotePrefixes) == 0 || hasTag(rule.remoteTags, remote) ||
+			(len(rule.remoteTags)+len(rule.remotePrefixes) == 0 && !rule.remoteInternal ||
+				rule.remoteInternal && isInternal || hasTag(rule.remoteTags, remote) ||
 				slices.ContainsFunc(rule.remotePrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(remoteAddress) }))
 		rank := []uint64{uint64(rule.priority), map[bool]uint64{true: 0, false: 1}[rule.deny], rule.id}
 		if isMatch && slices.Compare(rank, bestRank) < 0 {
@@ -87,13 +92,13 @@ func (n *referenceNetwork) evaluate(sourceID uint64, sourceAddress, destinationA
 	result := Explanation{
 		Egress:  n.decide(true, source, destination, destinationAddress, traffic.Service),
 		Ingress: n.decide(false, destination, source, sourceAddress, traffic.Service),
-		IsReply: traffic.Reply && traffic.OpenerPortID == destination.id,
 	}
-	if result.IsReply {
-		result.OpeningEgress = n.decide(true, destination, source, sourceAddress, traffic.Opening)
-		result.OpeningIngress = n.decide(false, source, destination, destinationAddress, traffic.Opening)
+	isPermittedReply := traffic.Reply && traffic.OpenerPortID == destination.id &&
+		n.decide(true, destination, source, sourceAddress, traffic.Opening).Allowed &&
+		n.decide(false, source, destination, destinationAddress, traffic.Opening).Allowed
+	if traffic.Guessed && (!result.Egress.Allowed || !result.Ingress.Allowed && result.Ingress.RuleID != 0) {
+		isPermittedReply = false
 	}
-	result.Permitted = destination.isBound &&
-		(result.Egress.Allowed && result.Ingress.Allowed || result.OpeningEgress.Allowed && result.OpeningIngress.Allowed)
+	result.Permitted = destination.isBound && (result.Egress.Allowed && result.Ingress.Allowed || isPermittedReply)
 	return destination.id, result
 }

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/ruleset"
 )
 
 // Outcome is the result of the source check and of routing.
@@ -50,33 +51,44 @@ type Path struct {
 
 	tenant                            *model.Tenant
 	sourceAddress, destinationAddress netip.Addr
+	// isSourceInternal is set if sourceAddress is in a subnet of the tenant.
+	isSourceInternal bool
 }
 
 // Resolve checks the source address and finds the destination port. It does not allocate.
 func Resolve(tenant *model.Tenant, sourcePortID uint64, sourceAddress, destinationAddress netip.Addr) (path Path) {
-	path.tenant, path.sourceAddress, path.destinationAddress = tenant, sourceAddress, destinationAddress
+	path.tenant = tenant
+	path.sourceAddress = sourceAddress
+	path.destinationAddress = destinationAddress
 	path.Source, _ = tenant.Port(sourcePortID)
 	switch {
 	case !path.Source.Exists():
 		path.Outcome = UnknownSource
-	case !path.Source.IPForwarding() && !path.Source.HasAddress(sourceAddress):
-		path.Outcome = SpoofedSource
-	default:
+	case path.Source.HasAddress(sourceAddress):
+		path.isSourceInternal = true
 		path.Outcome = path.findDestination()
+	case path.Source.IPForwarding():
+		_, path.isSourceInternal = tenant.SubnetOf(sourceAddress)
+		path.Outcome = path.findDestination()
+	default:
+		path.Outcome = SpoofedSource
 	}
 	return path
 }
 
 func (p *Path) findDestination() Outcome {
 	var found bool
-	if p.Destination, found = p.tenant.PortByAddress(p.destinationAddress); !found {
-		if p.Route, found = p.tenant.MatchRoute(p.destinationAddress); !found {
+	p.Destination, found = p.tenant.PortByAddress(p.destinationAddress)
+	if !found {
+		p.Route, found = p.tenant.MatchRoute(p.destinationAddress)
+		if !found {
 			return NoRoute
 		}
 		if p.Route.Subnet {
 			return NoPort
 		}
-		if p.Destination, found = p.tenant.Port(p.Route.NextHopPortID); !found {
+		p.Destination, found = p.tenant.Port(p.Route.NextHopPortID)
+		if !found {
 			return RouteDrop
 		}
 	}
@@ -89,32 +101,19 @@ func (p *Path) findDestination() Outcome {
 // Scope returns a prefix that contains the destination address, in which every
 // address has this destination and these permissions. For a routed address it is
 // the widest part of the route that no other route, subnet or rule divides;
-// otherwise it is the single address. A routed address costs O(routes + rules).
+// otherwise it is the single address. A routed address costs a binary search per rule.
 func (p *Path) Scope() netip.Prefix {
 	address := p.destinationAddress
 	if p.Outcome != Resolved || p.Route.ID == 0 {
 		return netip.PrefixFrom(address, address.BitLen())
 	}
-	length := 0
-	for route := range p.tenant.Routes() {
-		length = max(length, computeUniformLength(address, route.Prefix))
-	}
+	length := p.tenant.ComputeUniformRouteLength(address)
+	remoteAddress := ruleset.MakeAddress(address)
 	// The destination address is the remote address only for rules on the source port.
 	for rule := range p.tenant.Rules() {
-		if matchesTarget(rule, p.Source.Tags()) {
-			for i := range rule.RemotePrefixCount() {
-				length = max(length, computeUniformLength(address, rule.RemotePrefix(i)))
-			}
+		if ruleLength := rule.ComputeUniformLength(&remoteAddress); ruleLength > length && rule.MatchesTarget(p.Source.Tags()) {
+			length = ruleLength
 		}
 	}
 	return netip.PrefixFrom(address, length).Masked()
-}
-
-// computeUniformLength returns the length of the widest prefix around address
-// that is entirely inside or entirely outside other.
-func computeUniformLength(address netip.Addr, other netip.Prefix) int {
-	if other.Addr().Is4() != address.Is4() {
-		return 0
-	}
-	return min(other.Bits(), model.CommonPrefixLength(address, other.Addr())+1)
 }

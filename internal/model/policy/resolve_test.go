@@ -2,6 +2,7 @@ package policy
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -53,6 +54,7 @@ func buildTenant(shard *model.Shard, portCount, ruleCount, routeCount int) (*mod
 	for i := range routeCount {
 		transaction.PutRoute(model.Route{ID: transaction.NextID(), Prefix: netip.PrefixFrom(makeRoutedAddress(i), 24), NextHopPortID: portIDs[1]})
 	}
+	transaction.Tenant().Firewall().UpdateIndex(math.MaxInt)
 	return transaction, portIDs
 }
 
@@ -91,7 +93,7 @@ func TestPacketPathDoesNotAllocate(t *testing.T) {
 		transaction, portIDs := buildTenant(model.NewShard(1, model.Options{}), 10, ruleCount, 10)
 		traffic := Traffic{Service: Service{17, 53}, Reply: true, OpenerPortID: portIDs[1], Opening: Service{17, 53}}
 		path := Resolve(transaction.Tenant(), portIDs[0], makePortAddress(0), makeRoutedAddress(3))
-		permissions, isPermitted := path.Permissions(), false
+		permissions, isPermitted := new(Compiler).Compile(&path), false
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			path := Resolve(transaction.Tenant(), portIDs[0], makePortAddress(0), makeRoutedAddress(3))
 			isPermitted = path.Permits(traffic) && permissions.Permits(traffic, portIDs[1])
@@ -120,6 +122,7 @@ func BenchmarkResolve(b *testing.B) {
 		checkPacket := func(path Path) { path.Permits(Traffic{Service: Service{6, uint16(random.IntN(10000))}}) }
 		runFlows("packet", false, checkPacket)
 		runFlows("routed_packet", true, checkPacket)
-		runFlows("permissions", false, func(path Path) { path.Permissions() })
+		var compiler Compiler
+		runFlows("permissions", false, func(path Path) { compiler.Compile(&path) })
 	}
 }

@@ -2,6 +2,8 @@ package follower
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"net"
 	"net/netip"
@@ -14,6 +16,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/feed"
@@ -24,6 +27,9 @@ import (
 // outlasts a snapshot transfer of 3 s at 10,000 changes per second in one shard.
 const relayRetainedBytes = 4 << 20
 
+// deferredWorkInterval separates the steps of deferred work, each of which holds the write lock for about 0.3 ms.
+const deferredWorkInterval = time.Millisecond
+
 // Config configures a Follower.
 type Config struct {
 	Credentials *auth.Credentials
@@ -33,8 +39,6 @@ type Config struct {
 	Controllers, Peers []string
 	// IndexHosts enables model.Shard.PortsOnHost.
 	IndexHosts bool
-	// DeferPortRemoval is that of model.Options. It excludes FeedListener.
-	DeferPortRemoval bool
 	// Observer is called with the write lock held.
 	Observer model.Observer
 	// GetInfo and HandleQuery are those of link.Config.
@@ -57,11 +61,15 @@ type Follower struct {
 
 	config Config
 	relay  *feed.Source
+	// fatalErrors receives the first error that another feed source cannot cure.
+	fatalErrors  chan error
+	workDeferred notify.Signal
 }
 
 // NewFollower returns a follower that starts with Run.
 func NewFollower(config Config) *Follower {
 	f := &Follower{config: config, State: &model.State{Registry: model.NewRegistry()}}
+	f.fatalErrors = make(chan error, 1)
 	if config.FeedListener != nil {
 		f.relay = feed.NewSource(feed.SourceConfig{
 			Credentials:   config.Credentials,
@@ -89,15 +97,50 @@ func NewFollower(config Config) *Follower {
 	return f
 }
 
-// Run follows the feed until ctx ends.
+// Run follows the feed until ctx ends, or until the feed has content that this build does not know.
 func (f *Follower) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.Subscriber.Run(ctx) })
 	group.Go(func() error { return f.Link.Run(ctx) })
+	group.Go(func() error { return f.runDeferredWork(ctx) })
+	group.Go(func() error {
+		select {
+		case err := <-f.fatalErrors:
+			return err
+		case <-ctx.Done():
+			return nil
+		}
+	})
 	if f.relay != nil {
 		group.Go(func() error { return f.relay.Serve(ctx, f.config.FeedListener) })
 	}
 	return group.Wait()
+}
+
+// stopIfUnknown returns err, and makes Run return it too if it reports content from a newer release.
+func (f *Follower) stopIfUnknown(err error) error {
+	if errors.Is(err, model.ErrUnknownContent) {
+		select {
+		case f.fatalErrors <- fmt.Errorf("cannot follow the feed: %w", err):
+		default:
+		}
+	}
+	return err
+}
+
+// runDeferredWork completes what large changes have left, in steps between which others get the lock.
+func (f *Follower) runDeferredWork(ctx context.Context) error {
+	hasWork := func() bool {
+		f.RLock()
+		defer f.RUnlock()
+		return f.State.HasDeferredWork()
+	}
+	for f.workDeferred.WaitUntil(ctx, hasWork) == nil && notify.Sleep(ctx, deferredWorkInterval) == nil {
+		f.Lock()
+		f.State.RunDeferredWork()
+		f.Unlock()
+	}
+	return nil
 }
 
 func (f *Follower) captureShard(shard int) (feed.ShardSnapshot, error) {
@@ -120,7 +163,8 @@ func (f *Follower) captureShard(shard int) (feed.ShardSnapshot, error) {
 type sink struct{ *Follower }
 
 func (s sink) NewLoader(shardCount int) feed.Loader {
-	return newLoader(shardCount, model.Options{IndexHosts: s.config.IndexHosts, DeferPortRemoval: s.config.DeferPortRemoval}, func(state *model.State) {
+	options := model.Options{IndexHosts: s.config.IndexHosts, IndexRules: true, ListDeletedPorts: s.config.IndexHosts}
+	return newLoader(shardCount, options, s.stopIfUnknown, func(state *model.State) {
 		s.Lock()
 		defer s.Unlock()
 		*s.State = *state
@@ -131,7 +175,11 @@ func (s sink) NewLoader(shardCount int) feed.Loader {
 }
 
 func (s sink) ApplyBatch(shard int, index uint64, records []*feed.Record) error {
-	return s.State.ApplyBatch(shard, index, records, s.config.Observer)
+	err := s.State.ApplyBatch(shard, index, records, s.config.Observer)
+	if s.State.HasDeferredWork() {
+		s.workDeferred.Broadcast()
+	}
+	return s.stopIfUnknown(err)
 }
 
 func (s sink) ApplyStatus(status model.FeedStatus) {

@@ -9,16 +9,21 @@ import (
 
 // loader decodes the shards of a snapshot in parallel.
 type loader struct {
-	install  func(*model.State)
-	registry *model.RegistryLoader
-	shards   []*model.Loader
+	// inspectError sees the result of every step, also of a snapshot that is never installed.
+	inspectError func(error) error
+	install      func(*model.State)
+	registry     *model.RegistryLoader
+	shards       []*model.Loader
 	// lastResults holds, per shard, the result of its latest chunk. Each chunk's goroutine waits
 	// for its predecessor, so an abandoned loader leaves no goroutine behind.
 	lastResults []chan error
 }
 
-func newLoader(shardCount int, options model.Options, install func(*model.State)) *loader {
-	l := &loader{install: install, registry: model.NewRegistryLoader(), shards: make([]*model.Loader, shardCount)}
+func newLoader(shardCount int, options model.Options, inspectError func(error) error, install func(*model.State)) *loader {
+	l := &loader{
+		inspectError: inspectError, install: install,
+		registry: model.NewRegistryLoader(), shards: make([]*model.Loader, shardCount),
+	}
 	for shard := range shardCount {
 		if shard != model.SystemShard {
 			l.shards[shard] = model.NewLoader(shard, options)
@@ -35,7 +40,7 @@ func (l *loader) enqueueStep(shard int, step func() error) {
 	go func() {
 		err := <-previous
 		if err == nil {
-			err = step()
+			err = l.inspectError(step())
 		}
 		result <- err
 	}()

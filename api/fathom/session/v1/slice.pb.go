@@ -533,6 +533,7 @@ type Permissions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Forward       []uint32               `protobuf:"varint,1,rep,packed,name=forward,proto3" json:"forward,omitempty"`
 	Reply         []uint32               `protobuf:"varint,2,rep,packed,name=reply,proto3" json:"reply,omitempty"`
+	Denied        []uint32               `protobuf:"varint,3,rep,packed,name=denied,proto3" json:"denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +578,13 @@ func (x *Permissions) GetForward() []uint32 {
 func (x *Permissions) GetReply() []uint32 {
 	if x != nil {
 		return x.Reply
+	}
+	return nil
+}
+
+func (x *Permissions) GetDenied() []uint32 {
+	if x != nil {
+		return x.Denied
 	}
 	return nil
 }
@@ -848,10 +856,11 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\ainbound\x18\t \x01(\v2\x1e.fathom.session.v1.PermissionsR\ainbound\x12\x1c\n" +
 	"\tinitiator\x18\n" +
 	" \x01(\bR\tinitiator\x12'\n" +
-	"\x0foutbound_routed\x18\v \x01(\bR\x0eoutboundRouted\"=\n" +
+	"\x0foutbound_routed\x18\v \x01(\bR\x0eoutboundRouted\"U\n" +
 	"\vPermissions\x12\x18\n" +
 	"\aforward\x18\x01 \x03(\rR\aforward\x12\x14\n" +
-	"\x05reply\x18\x02 \x03(\rR\x05reply\"T\n" +
+	"\x05reply\x18\x02 \x03(\rR\x05reply\x12\x16\n" +
+	"\x06denied\x18\x03 \x03(\rR\x06denied\"T\n" +
 	"\vGatewayPool\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\fR\taddresses\x12'\n" +
 	"\x0fpreferred_count\x18\x02 \x01(\rR\x0epreferredCount\",\n" +

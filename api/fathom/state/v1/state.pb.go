@@ -405,6 +405,8 @@ type Rule struct {
 	RemotePrefixes [][]byte `protobuf:"bytes,7,rep,name=remote_prefixes,json=remotePrefixes,proto3" json:"remote_prefixes,omitempty"`
 	RemoteTagIds   []uint32 `protobuf:"varint,8,rep,packed,name=remote_tag_ids,json=remoteTagIds,proto3" json:"remote_tag_ids,omitempty"`
 	TargetTagIds   []uint32 `protobuf:"varint,9,rep,packed,name=target_tag_ids,json=targetTagIds,proto3" json:"target_tag_ids,omitempty"`
+	// The peer also matches if its address is in a subnet of the tenant.
+	RemoteInternal bool `protobuf:"varint,10,opt,name=remote_internal,json=remoteInternal,proto3" json:"remote_internal,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -500,6 +502,13 @@ func (x *Rule) GetTargetTagIds() []uint32 {
 		return x.TargetTagIds
 	}
 	return nil
+}
+
+func (x *Rule) GetRemoteInternal() bool {
+	if x != nil {
+		return x.RemoteInternal
+	}
+	return false
 }
 
 // An entry of a tenant's routing table: a route or a subnet.
@@ -1526,7 +1535,7 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\ttenant_id\x18\n" +
 	" \x01(\x04R\btenantId\x12-\n" +
 	"\x13max_bits_per_second\x18\v \x01(\x04R\x10maxBitsPerSecond\x123\n" +
-	"\x16max_packets_per_second\x18\f \x01(\x04R\x13maxPacketsPerSecond\"\x90\x02\n" +
+	"\x16max_packets_per_second\x18\f \x01(\x04R\x13maxPacketsPerSecond\"\xb9\x02\n" +
 	"\x04Rule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\rR\bpriority\x12\x16\n" +
@@ -1537,7 +1546,9 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"portRanges\x12'\n" +
 	"\x0fremote_prefixes\x18\a \x03(\fR\x0eremotePrefixes\x12$\n" +
 	"\x0eremote_tag_ids\x18\b \x03(\rR\fremoteTagIds\x12$\n" +
-	"\x0etarget_tag_ids\x18\t \x03(\rR\ftargetTagIds\"\xa0\x01\n" +
+	"\x0etarget_tag_ids\x18\t \x03(\rR\ftargetTagIds\x12'\n" +
+	"\x0fremote_internal\x18\n" +
+	" \x01(\bR\x0eremoteInternal\"\xa0\x01\n" +
 	"\x05Route\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12'\n" +

@@ -178,6 +178,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.Egress = m.Egress
 	r.Deny = m.Deny
 	r.Protocol = m.Protocol
+	r.RemoteInternal = m.RemoteInternal
 	if rhs := m.PortRanges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -893,6 +894,9 @@ func (this *Rule) EqualVT(that *Rule) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.RemoteInternal != that.RemoteInternal {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1823,6 +1827,16 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemoteInternal {
+		i--
+		if m.RemoteInternal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.TargetTagIds) > 0 {
 		var pksize2 int
@@ -3022,6 +3036,9 @@ func (m *Rule) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.RemoteInternal {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4573,6 +4590,26 @@ func (m *Rule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TargetTagIds", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteInternal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemoteInternal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
