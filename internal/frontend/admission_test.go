@@ -13,7 +13,7 @@ import (
 	"fathom.example/fathom/internal/network/wire"
 )
 
-// testListener accepts in the background, with one handshake slot.
+// testListener accepts in the background.
 type testListener struct {
 	admissionListener
 	t        *testing.T
@@ -25,8 +25,9 @@ func startListener(t *testing.T, maxConnectionCount int64) *testListener {
 	inner, err := wire.Listen(anyLoopbackPort)
 	require.NoError(t, err)
 	t.Cleanup(func() { inner.Close() })
-	l := &testListener{t: t, accepted: make(chan *admittedSocket, maxConnectionCount)}
-	l.Listener, l.maxConnectionCount, l.handshakeSlots = inner, maxConnectionCount, make(chan struct{}, 1)
+	l := &testListener{t: t, accepted: make(chan *admittedSocket)}
+	l.Listener = inner
+	l.maxConnectionCount = maxConnectionCount
 	l.isReady.Store(true)
 	l.checkReadiness = func() error {
 		if !l.isReady.Load() {
@@ -77,15 +78,12 @@ func TestConnectionsAreRejectedUntilReadyAndBeyondLimit(t *testing.T) {
 	l.requireRejected(l.dialPeer())
 }
 
-func TestHandshakeHoldsSlotOnlyWhileComputing(t *testing.T) {
+func TestConnectionAbandonedInListenQueueIsRejected(t *testing.T) {
 	l := startListener(t, 3)
-	first := l.requireAccepted(l.dialPeer())
-	secondPeer, abandonedPeer, thirdPeer := l.dialPeer(), l.dialPeer(), l.dialPeer()
-	require.NoError(t, abandonedPeer.Close())
-	require.Never(t, func() bool { return len(l.accepted) > 0 }, 50*time.Millisecond, time.Millisecond)
-
-	go func() { _, _ = first.Read(make([]byte, 1)) }()
-	l.requireAccepted(secondPeer).finishHandshake()
-	l.requireAccepted(thirdPeer)
+	firstPeer := l.dialPeer()
+	require.NoError(t, l.dialPeer().Close())
+	lastPeer := l.dialPeer()
+	l.requireAccepted(firstPeer)
+	l.requireAccepted(lastPeer)
 	require.EqualValues(t, 1, l.rejectedCount.Load())
 }

@@ -64,7 +64,6 @@ func (c *hostConnection) flushFrames() (byteCount int) {
 
 // serveHost runs the session of one connection.
 func (s *server) serveHost(_ context.Context, conn *wire.Conn) {
-	conn.NetConn().(*admittedSocket).finishHandshake()
 	session, err := s.openSession(conn)
 	if err == nil {
 		err = s.readReports(conn, session)

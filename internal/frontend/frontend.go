@@ -167,7 +167,6 @@ func newServer(config Config, datagramSocket *underlay.Socket, sessionListener, 
 	s.listener = &admissionListener{
 		Listener: sessionListener, checkReadiness: s.follower.CheckReadiness,
 		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
-		handshakeSlots:     make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 	config.Monitor.Registry.MustRegister(collector{s})
 	config.Monitor.SetReadinessCheck(s.newReadinessCheck())

@@ -123,7 +123,9 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 		// The handshake has its own goroutine so that handle does not inherit its large stack.
 		handlers.Go(func() {
 			handshakeContext, finishHandshake := limiter.startHandshake(ctx)
-			conn, err := e.StartServer(handshakeContext, socket)
+			limited := &limitedSocket{Conn: socket, processors: limiter.processors}
+			conn, err := e.StartServer(handshakeContext, limited)
+			limited.finishHandshake()
 			finishHandshake()
 			if err != nil {
 				slog.Debug("connection refused", "error", err)

@@ -3,6 +3,10 @@ package wire
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"net"
+	"runtime"
+	"syscall"
 	"time"
 )
 
@@ -13,19 +17,29 @@ const (
 	clientHelloGracePeriod = 500 * time.Millisecond
 )
 
-// handshakeLimiter bounds a listener's pending handshakes. At the limit it evicts the oldest connection that has sent
-// no ClientHello. It evicts no other, because in a reconnect storm that would discard finished TLS work.
+// handshakeLimiter keeps a fleet that reconnects from overloading a listener's process (journal/reconnect-storm.md).
+// It bounds the pending handshakes, and lets them compute on only half the processors. At the limit it evicts the
+// oldest connection that has sent no ClientHello. It evicts no other, because that would discard finished TLS work.
 type handshakeLimiter struct {
 	slots chan struct{}
+	// processors holds a token for each handshake that is not waiting for its peer.
+	processors chan struct{}
 	// evictions is unbuffered. Each evictable handshake waits to receive from it.
 	evictions chan struct{}
 }
 
 func newHandshakeLimiter() *handshakeLimiter {
-	return &handshakeLimiter{slots: make(chan struct{}, maxPendingHandshakes), evictions: make(chan struct{})}
+	return &handshakeLimiter{
+		slots:      make(chan struct{}, maxPendingHandshakes),
+		processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		evictions:  make(chan struct{}),
+	}
 }
 
+// acquireSlot also waits for its turn at a processor, so that surplus connections stay in the listen backlog.
 func (l *handshakeLimiter) acquireSlot() {
+	l.processors <- struct{}{}
+	<-l.processors
 	select {
 	case l.slots <- struct{}{}:
 		return
@@ -69,4 +83,47 @@ func recordClientHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		preventEviction()
 	}
 	return nil, nil
+}
+
+// limitedSocket holds a processor from each read of its handshake until the next read, write or finishHandshake.
+type limitedSocket struct {
+	net.Conn
+	// processors is nil after the handshake.
+	processors     chan struct{}
+	holdsProcessor bool
+}
+
+func (s *limitedSocket) releaseProcessor() {
+	if s.holdsProcessor {
+		s.holdsProcessor = false
+		<-s.processors
+	}
+}
+
+func (s *limitedSocket) finishHandshake() {
+	s.releaseProcessor()
+	s.processors = nil
+}
+
+func (s *limitedSocket) Read(buffer []byte) (int, error) {
+	s.releaseProcessor()
+	count, err := s.Conn.Read(buffer)
+	if s.processors != nil && err == nil {
+		s.processors <- struct{}{}
+		s.holdsProcessor = true
+	}
+	return count, err
+}
+
+func (s *limitedSocket) Write(data []byte) (int, error) {
+	s.releaseProcessor()
+	return s.Conn.Write(data)
+}
+
+// SyscallConn implements syscall.Conn.
+func (s *limitedSocket) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := s.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }

@@ -94,3 +94,26 @@ func TestSlowHandshakesBeyondTheLimitAllComplete(t *testing.T) {
 		require.EqualValues(t, maxPendingHandshakes+surplusCount, completedCount.Load())
 	})
 }
+
+func TestHandshakeHoldsProcessorOnlyWhileComputing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		peer, accepted := net.Pipe()
+		processors := make(chan struct{}, 1)
+		socket := &limitedSocket{Conn: accepted, processors: processors}
+		receiveByte := func() {
+			go func() { _, _ = socket.Read(make([]byte, 1)) }()
+			synctest.Wait()
+			require.Empty(t, processors)
+			_, err := peer.Write([]byte{1})
+			require.NoError(t, err)
+			synctest.Wait()
+		}
+		for range 2 {
+			receiveByte()
+			require.Len(t, processors, 1)
+		}
+		socket.finishHandshake()
+		receiveByte()
+		require.Empty(t, processors)
+	})
+}

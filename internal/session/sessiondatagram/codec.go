@@ -37,6 +37,8 @@ const (
 	Overhead = headerLength + 16
 	// MaxMessageSize keeps a datagram within any underlay's MTU.
 	MaxMessageSize = 1200
+	// HostCounterOffset is the offset of the low 32 bits of the host ID's counter.
+	HostCounterOffset = 4
 
 	headerLength = 17
 	// The nonce is the end of the host ID and the counter.
