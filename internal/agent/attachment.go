@@ -1,10 +1,8 @@
 package agent
 
 import (
-	"sync"
-	"time"
-
-	"golang.org/x/time/rate"
+	"cmp"
+	"sync/atomic"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
@@ -13,42 +11,61 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
-var encoderPool = sync.Pool{New: func() any { return new(guest.Encoder) }}
-
 // attachment moves packets between one guest's device and the host.
 type attachment struct {
 	device *device.Device
 	socket *device.Socket
 	link   guest.Link
+	writer guestWriter
 	host   *host.Host
-	// endpoint is not for Deliver, which can run before it is set.
+	// endpoint is nil until connect. It is not for Deliver, which can run before it is set.
 	endpoint *host.Endpoint
-	macQuery rate.Sometimes
+	// configuredPort is the port for which the device was last configured, or nil. portTable.changeMutex guards it.
+	configuredPort *core.Port
+	// firstPort is the first one that was set. After a restart it is the saved port, for which the device is configured.
+	firstPort atomic.Pointer[core.Port]
 
 	outbound, inbound *stage
 }
 
-// openAttachment delivers packets to the guest from now on. The guest's frames queue until forwardFrames runs.
-// port is nil if it is not bound to the host.
-func openAttachment(host *host.Host, guestDevice *device.Device, port *core.Port) (*attachment, error) {
+// openAttachment makes the guest's frames queue until forwardFrames runs.
+func openAttachment(host *host.Host, guestDevice *device.Device) (*attachment, error) {
 	socket, err := guestDevice.OpenSocket()
 	if err != nil {
 		return nil, err
 	}
-	a := &attachment{device: guestDevice, socket: socket, host: host, macQuery: rate.Sometimes{Interval: 200 * time.Millisecond}}
-	a.outbound, a.inbound = startStage(func(batch *guest.Batch) { a.endpoint.Send(batch.Packets) }), startStage(a.writePackets)
-	a.setPort(port)
-	if a.endpoint, err = host.Attach(guestDevice.PortID, a); err != nil {
-		a.closeSocket()
-		return nil, err
-	}
+	a := &attachment{device: guestDevice, socket: socket, host: host}
+	a.writer = guestWriter{neighbors: &a.link.Neighbors, socket: socket, countDrops: a.countDrops}
+	a.outbound = startStage(outboundQueueLength, func(batch *guest.Batch) { a.endpoint.Send(batch.Packets) })
+	a.inbound = startStage(inboundQueueLength, func(batch *guest.Batch) { a.writer.writePackets(batch.Packets) })
 	return a, nil
 }
 
+// connect delivers packets to the guest from now on, beginning with those that the host held for it.
+func (a *attachment) connect() (err error) {
+	a.endpoint, err = a.host.Attach(a.device.PortID, a)
+	return err
+}
+
+// setPort sets the guest's port, which is nil if it is not bound to the host.
 func (a *attachment) setPort(port *core.Port) {
+	a.firstPort.CompareAndSwap(nil, port)
 	a.link.SetPort(port)
 	a.sendAnnouncements()
+	a.writer.releasePackets()
 }
+
+// configureDevice applies port, unless that is nil or has been applied. It is not repeated after an error.
+func (a *attachment) configureDevice(port *core.Port) error {
+	if port == nil || port == a.configuredPort {
+		return nil
+	}
+	previous := cmp.Or(a.configuredPort, a.firstPort.Load())
+	a.configuredPort = port
+	return a.device.Configure(previous, port)
+}
+
+func (a *attachment) refreshNeighbors() { a.socket.WriteFrames(a.link.Neighbors.BuildRefreshQueries()) }
 
 // sendAnnouncements counts no drops, because the guest need not be running.
 func (a *attachment) sendAnnouncements() { a.socket.WriteFrames(a.link.BuildAnnouncements()) }
@@ -68,26 +85,19 @@ func (a *attachment) forwardFrames() {
 			}
 			a.outbound.submit(batch)
 		}
+		a.writer.releasePackets()
 	})
 }
 
-// Deliver implements host.Attachment. It can wait for the inbound stage, which never blocks.
+// Deliver implements host.Attachment. It never waits, so a slow guest does not delay the packets of others.
 func (a *attachment) Deliver(deliveries []core.Delivery) {
 	batch := batchPool.Get().(*guest.Batch)
 	for _, delivery := range deliveries {
 		batch.AddCopy(delivery.Packet)
 	}
-	a.inbound.submit(batch)
-}
-
-func (a *attachment) writePackets(batch *guest.Batch) {
-	mac, isLearned := a.link.GetGuestMAC()
-	if !isLearned {
-		a.macQuery.Do(a.sendAnnouncements)
+	if !a.inbound.trySubmit(batch) {
+		a.countDrops(packet.DropGuestQueue, len(deliveries))
 	}
-	encoder := encoderPool.Get().(*guest.Encoder)
-	defer encoderPool.Put(encoder)
-	a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(encoder.Encode(mac, batch.Packets)))
 }
 
 func (a *attachment) countDrops(reason packet.DropReason, count int) {
@@ -98,19 +108,20 @@ func (a *attachment) countDrops(reason packet.DropReason, count int) {
 
 // pollDevice counts the frames that the kernel dropped, and reports whether the device has been deleted.
 func (a *attachment) pollDevice() (isDeleted bool) {
-	overflowCount, isDeleted := a.socket.Poll()
-	a.countDrops(packet.DropSocketOverflow, overflowCount)
+	drops, isDeleted := a.socket.Poll()
+	a.countDrops(packet.DropSocketOverflow, drops.OverflowCount)
+	a.countDrops(packet.DropUnsupported, drops.UnsupportedCount)
+	a.countDrops(packet.DropGuestQueue, drops.UnreadCount)
 	return isDeleted
 }
 
 // close stops forwarding and leaves the device as it is.
 func (a *attachment) close() {
-	a.endpoint.Detach()
-	a.closeSocket()
-}
-
-func (a *attachment) closeSocket() {
+	a.pollDevice()
 	a.socket.Close()
 	a.outbound.stop()
+	if a.endpoint != nil {
+		a.endpoint.Detach()
+	}
 	a.inbound.stop()
 }

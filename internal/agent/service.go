@@ -20,10 +20,11 @@ const (
 )
 
 var errorCodes = map[error]connect.Code{
-	device.ErrInvalid: connect.CodeInvalidArgument,
-	device.ErrInUse:   connect.CodeAlreadyExists,
-	errNotAttached:    connect.CodeNotFound,
-	errNotBound:       connect.CodeFailedPrecondition,
+	device.ErrInvalid:  connect.CodeInvalidArgument,
+	device.ErrInUse:    connect.CodeAlreadyExists,
+	device.ErrUnusable: connect.CodeFailedPrecondition,
+	errNotAttached:     connect.CodeNotFound,
+	errNotBound:        connect.CodeFailedPrecondition,
 }
 
 func convertError(err error) error {
@@ -39,7 +40,7 @@ func convertError(err error) error {
 func (a *hostAgent) AttachPort(ctx context.Context, request *agentv1.AttachPortRequest) (*agentv1.Port, error) {
 	target, err := parseTarget(request)
 	if err == nil {
-		err = a.table.attachPort(ctx, request.GetPortId(), target, target.Namespace != "" && !request.GetNoConfigure())
+		err = a.table.attachPort(ctx, request.GetPortId(), target)
 	}
 	if err != nil {
 		return nil, convertError(err)
@@ -49,15 +50,19 @@ func (a *hostAgent) AttachPort(ctx context.Context, request *agentv1.AttachPortR
 
 func parseTarget(request *agentv1.AttachPortRequest) (device.Target, error) {
 	target := device.Target{
-		TAP: strings.TrimSpace(request.GetTap()), Namespace: strings.TrimSpace(request.GetNetns()), Interface: strings.TrimSpace(request.GetInterface()),
+		TAP:       strings.TrimSpace(request.GetTap()),
+		Namespace: strings.TrimSpace(request.GetNetns()),
+		Interface: strings.TrimSpace(request.GetInterface()),
 	}
 	switch {
 	case request.GetPortId() == 0:
 		return target, fmt.Errorf("port_id 0 is %w: expected the ID of a port", device.ErrInvalid)
 	case (target.TAP == "") == (target.Namespace == ""):
-		return target, fmt.Errorf("tap %.100q with netns %.100q is %w: expected exactly one of them", target.TAP, target.Namespace, device.ErrInvalid)
+		return target, fmt.Errorf("tap %.100q with netns %.100q is %w: expected exactly one of them",
+			target.TAP, target.Namespace, device.ErrInvalid)
 	case target.TAP != "" && (target.Interface != "" || request.GetNoConfigure()):
-		return target, fmt.Errorf("tap %.100q with interface or no_configure is %w: they apply only to netns", target.TAP, device.ErrInvalid)
+		return target, fmt.Errorf("tap %.100q with interface or no_configure is %w: they apply only to netns",
+			target.TAP, device.ErrInvalid)
 	case target.TAP != "":
 		return target, nil
 	case filepath.IsAbs(target.Namespace):
@@ -67,6 +72,7 @@ func parseTarget(request *agentv1.AttachPortRequest) (device.Target, error) {
 		target.Namespace = filepath.Join(namespaceDirectory, target.Namespace)
 	}
 	target.Interface = cmp.Or(target.Interface, defaultInterface)
+	target.IsConfigured = !request.GetNoConfigure()
 	return target, nil
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"maps"
 	"net"
+	"net/netip"
 	"slices"
 
 	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/guest"
 	"fathom.example/fathom/internal/network/geneve"
 )
 
@@ -75,16 +77,35 @@ func (t *portTable) describePort(portID uint64) *agentv1.Port {
 	defer t.mutex.Unlock()
 	description := &agentv1.Port{PortId: portID, State: stateInactive, Mtu: geneve.TenantMTU}
 	if port := t.ports[portID]; port != nil {
-		description.State, description.TenantId, description.Generation = stateAttached, port.TenantID, port.Generation
-		description.Mac = net.HardwareAddr(port.MAC[:]).String()
-		for _, address := range port.Addresses {
-			description.Addresses = append(description.Addresses, address.String())
-		}
+		description = describeBoundPort(port)
 	}
-	if attached := t.attachments[portID]; attached != nil {
-		description.Device, description.Netns, description.Interface = attached.device.Name(), attached.device.Namespace, attached.device.Interface
-	} else {
+	attached := t.attachments[portID]
+	if attached == nil {
 		description.State = stateDetached
+		return description
+	}
+	description.Device = attached.device.Name()
+	description.Netns = attached.device.Namespace
+	description.Interface = attached.device.Interface
+	return description
+}
+
+func describeBoundPort(port *core.Port) *agentv1.Port {
+	description := &agentv1.Port{
+		PortId: port.ID, State: stateAttached, TenantId: port.TenantID, Generation: port.Generation,
+		Mac: net.HardwareAddr(port.MAC[:]).String(), Mtu: uint32(port.MTU),
+	}
+	for index, address := range port.Addresses {
+		configuration := &agentv1.AddressConfiguration{
+			Prefix:       netip.PrefixFrom(address, port.Subnets[index].Bits()).String(),
+			Router:       guest.GetDefaultRouter(port, index).String(),
+			SearchDomain: port.Message.Addresses[index].SearchDomain,
+		}
+		for _, server := range port.Message.Addresses[index].DnsServers {
+			configuration.DnsServers = append(configuration.DnsServers, net.IP(server).String())
+		}
+		description.Addresses = append(description.Addresses, address.String())
+		description.AddressConfigurations = append(description.AddressConfigurations, configuration)
 	}
 	return description
 }

@@ -18,8 +18,7 @@ import (
 const (
 	devicePollInterval = time.Second
 	// bindingTimeout is how long an attachment that needs the port's addresses waits for its binding.
-	bindingTimeout      = 3 * time.Second
-	bindingPollInterval = 2 * time.Millisecond
+	bindingTimeout = 3 * time.Second
 )
 
 var (
@@ -39,6 +38,8 @@ type portTable struct {
 	ports       map[uint64]*core.Port
 	// attachments is written with both mutexes held, and read with either.
 	attachments map[uint64]*attachment
+	// portChanges is broadcast after each change of ports.
+	portChanges notify.Signal
 }
 
 // setPort records the binding of portID; port is nil when it ends.
@@ -53,6 +54,7 @@ func (t *portTable) setPort(portID uint64, port *core.Port) {
 	if attached := t.attachments[portID]; attached != nil {
 		attached.setPort(port)
 	}
+	t.portChanges.Broadcast()
 }
 
 func (t *portTable) getPort(portID uint64) *core.Port {
@@ -69,11 +71,15 @@ func (t *portTable) startHost() error {
 	}
 	var restored []*attachment
 	for _, guestDevice := range devices {
-		if attached, err := t.addAttachment(guestDevice); err != nil {
-			slog.Error("attachment was not restored", "port_id", guestDevice.PortID, "error", err)
-		} else {
-			restored = append(restored, attached)
+		attached, err := openAttachment(t.host, guestDevice)
+		if err == nil {
+			err = t.addAttachment(attached)
 		}
+		if err != nil {
+			slog.Error("attachment was not restored", "port_id", guestDevice.PortID, "error", err)
+			continue
+		}
+		restored = append(restored, attached)
 	}
 	if err := t.host.Start(); err != nil {
 		return err
@@ -84,15 +90,19 @@ func (t *portTable) startHost() error {
 	return nil
 }
 
-func (t *portTable) addAttachment(guestDevice *device.Device) (*attachment, error) {
+// addAttachment connects an open attachment to its port, or closes it.
+func (t *portTable) addAttachment(attached *attachment) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	attached, err := openAttachment(t.host, guestDevice, t.ports[guestDevice.PortID])
-	if err == nil {
-		t.attachments[guestDevice.PortID] = attached
-		slog.Info("port attached", "port_id", guestDevice.PortID, "device", guestDevice.Name(), "netns", guestDevice.Namespace)
+	portID := attached.device.PortID
+	attached.setPort(t.ports[portID])
+	if err := attached.connect(); err != nil {
+		attached.close()
+		return err
 	}
-	return attached, err
+	t.attachments[portID] = attached
+	slog.Info("port attached", "port_id", portID, "device", attached.device.Name(), "netns", attached.device.Namespace)
+	return nil
 }
 
 // removeAttachment requires changeMutex.
@@ -104,7 +114,8 @@ func (t *portTable) removeAttachment(attached *attachment, cause string) {
 	slog.Info("port detached", "port_id", attached.device.PortID, "device", attached.device.Name(), "cause", cause)
 }
 
-// findAttachment returns the attachment of portID, or nil. It removes one whose device was deleted, and requires changeMutex.
+// findAttachment returns the attachment of portID, or nil. It removes one whose device was deleted, and requires
+// changeMutex.
 func (t *portTable) findAttachment(portID uint64) *attachment {
 	if attached := t.attachments[portID]; attached != nil && attached.pollDevice() {
 		t.removeAttachment(attached, "device deleted")
@@ -112,47 +123,77 @@ func (t *portTable) findAttachment(portID uint64) *attachment {
 	return t.attachments[portID]
 }
 
-// attachPort attaches target to portID. If shouldConfigure, it also sets the addresses and routes of the namespace.
-func (t *portTable) attachPort(ctx context.Context, portID uint64, target device.Target, shouldConfigure bool) error {
+// attachPort attaches target to portID.
+func (t *portTable) attachPort(ctx context.Context, portID uint64, target device.Target) error {
 	ctx, cancel := context.WithTimeout(ctx, bindingTimeout)
 	defer cancel()
-	port := t.getPort(portID)
-	for ; port == nil && shouldConfigure; port = t.getPort(portID) {
-		if notify.Sleep(ctx, bindingPollInterval) != nil {
-			return fmt.Errorf("port_id %d is %w, so its addresses are unknown; bind it first or set no_configure", portID, errNotBound)
-		}
+	var port *core.Port
+	err := t.portChanges.WaitUntil(ctx, func() bool {
+		port = t.getPort(portID)
+		return port != nil || !target.IsConfigured
+	})
+	if err != nil {
+		return fmt.Errorf("port_id %d is %w, so its addresses are unknown; bind it first or set no_configure",
+			portID, errNotBound)
 	}
+	// The port can change before the attachment is added.
+	defer t.portChanges.Broadcast()
 	t.changeMutex.Lock()
 	defer t.changeMutex.Unlock()
 	if existing := t.findAttachment(portID); existing != nil {
-		if existing.device.Target != target {
-			return fmt.Errorf("port_id %d is %w: it is attached to device %q", portID, device.ErrInUse, existing.device.Name())
+		if err := existing.device.Reuse(target); err != nil || !target.IsConfigured {
+			return err
 		}
-		if shouldConfigure {
-			return existing.device.ConfigureNamespace(port)
-		}
-		return nil
+		return existing.device.Configure(nil, port)
 	}
-	var guestMAC []byte
-	if port != nil {
-		guestMAC = port.MAC[:]
-	}
-	guestDevice, err := device.Create(t.owner, portID, target, guestMAC)
+	guestDevice, err := device.Create(t.owner, portID, target, port)
 	if err != nil {
 		return err
 	}
-	attached, err := t.addAttachment(guestDevice)
-	if err != nil {
+	if err := t.startAttachment(guestDevice, port); err != nil {
 		return errors.Join(err, guestDevice.Remove())
 	}
+	return nil
+}
+
+// startAttachment configures the guest after the socket is open and before the host delivers to it. The first
+// packets of neither direction are therefore lost. port is nil if it is not bound to the host.
+func (t *portTable) startAttachment(guestDevice *device.Device, port *core.Port) error {
+	attached, err := openAttachment(t.host, guestDevice)
+	if err != nil {
+		return err
+	}
+	if err := attached.configureDevice(port); err != nil {
+		attached.close()
+		return err
+	}
+	if err := t.addAttachment(attached); err != nil {
+		return err
+	}
 	go attached.forwardFrames()
-	if shouldConfigure {
-		if err := guestDevice.ConfigureNamespace(port); err != nil {
-			t.removeAttachment(attached, "configuration failed")
-			return errors.Join(err, guestDevice.Remove())
+	return nil
+}
+
+// configureDevices applies the changes of ports to their devices.
+func (t *portTable) configureDevices() {
+	t.changeMutex.Lock()
+	defer t.changeMutex.Unlock()
+	for portID, attached := range t.attachments {
+		if err := attached.configureDevice(t.getPort(portID)); err != nil {
+			slog.Warn("device was not configured for its changed port", "port_id", portID, "error", err)
 		}
 	}
-	return nil
+}
+
+// pollDevices counts the kernel's drops, ends the attachments whose devices were deleted, and calls action for the others.
+func (t *portTable) pollDevices(action func(*attachment)) {
+	t.changeMutex.Lock()
+	defer t.changeMutex.Unlock()
+	for portID := range t.attachments {
+		if attached := t.findAttachment(portID); attached != nil {
+			action(attached)
+		}
+	}
 }
 
 func (t *portTable) detachPort(portID uint64) error {
@@ -162,6 +203,7 @@ func (t *portTable) detachPort(portID uint64) error {
 	if attached == nil {
 		return fmt.Errorf("port_id %d is %w", portID, errNotAttached)
 	}
+	attached.pollDevice() // The device's counters end with it.
 	if err := attached.device.Remove(); err != nil {
 		return err
 	}
@@ -169,16 +211,22 @@ func (t *portTable) detachPort(portID uint64) error {
 	return nil
 }
 
-// maintainAttachments polls the devices and repeats announcements until ctx ends.
+// maintainAttachments configures and polls the devices, and repeats announcements, until ctx ends.
 func (t *portTable) maintainAttachments(ctx context.Context) {
-	for round := 1; notify.Sleep(ctx, devicePollInterval) == nil; round++ {
-		t.changeMutex.Lock()
-		for portID := range t.attachments {
-			if attached := t.findAttachment(portID); attached != nil && round%int(guest.AnnouncementInterval/devicePollInterval) == 0 {
-				attached.sendAnnouncements()
-			}
+	polls := time.Tick(devicePollInterval)
+	announcements := time.Tick(guest.AnnouncementInterval)
+	for {
+		portChanged := t.portChanges.Next()
+		t.configureDevices()
+		select {
+		case <-portChanged:
+		case <-polls:
+			t.pollDevices((*attachment).refreshNeighbors)
+		case <-announcements:
+			t.pollDevices((*attachment).sendAnnouncements)
+		case <-ctx.Done():
+			return
 		}
-		t.changeMutex.Unlock()
 	}
 }
 

@@ -24,8 +24,9 @@ func (l *Link) answerARP(port *core.Port, source MAC, message []byte, batch *Bat
 	if len(message) < arpLength || !bytes.HasPrefix(message, arpPrefix) {
 		return packet.DropMalformed
 	}
-	sender, target := netip.AddrFrom4([4]byte(message[14:])), netip.AddrFrom4([4]byte(message[24:]))
-	l.learnMAC(source, slices.Contains(port.Addresses, sender))
+	sender := netip.AddrFrom4([4]byte(message[14:]))
+	target := netip.AddrFrom4([4]byte(message[24:]))
+	l.Neighbors.learnMAC(sender, source)
 	if message[len(arpPrefix)] == arpRequest && isNeighborQuery(port, sender, target) {
 		batch.Replies = append(batch.Replies, buildARP(arpReply, target, source, sender))
 	}
@@ -38,5 +39,6 @@ func isNeighborQuery(port *core.Port, sender, target netip.Addr) bool {
 }
 
 func buildARP(operation byte, sender netip.Addr, targetMAC MAC, target netip.Addr) Frame {
-	return buildFrame(targetMAC, etherTypeARP, arpPrefix, []byte{operation}, routerMAC[:], sender.AsSlice(), targetMAC[:], target.AsSlice())
+	return buildFrame(targetMAC, etherTypeARP, arpPrefix, []byte{operation},
+		routerMAC[:], sender.AsSlice(), targetMAC[:], target.AsSlice())
 }

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"bytes"
 	"net"
 	"net/netip"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"github.com/insomniacslk/dhcp/dhcpv4"
 
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -20,57 +20,108 @@ const (
 	leaseTime     = 24 * time.Hour
 )
 
-var limitedBroadcast = netip.MustParseAddr("255.255.255.255")
+var (
+	limitedBroadcast = netip.MustParseAddr("255.255.255.255")
+	// fallbackDHCPServer identifies the server of a port without an IPv4 subnet.
+	fallbackDHCPServer = netip.MustParseAddr("169.254.0.1")
+)
 
-// answerDHCPv4 leases the port's first IPv4 address (RFC 2131). It keeps no state.
-func answerDHCPv4(port *core.Port, _ *packet.Info, body []byte) []byte {
-	index := slices.IndexFunc(port.Addresses, netip.Addr.Is4)
-	request, err := dhcpv4.FromBytes(body)
-	if index < 0 || err != nil || request.OpCode != dhcpv4.OpcodeBootRequest {
-		return nil
+// isForDHCPv4Server reports whether the virtual router answers a datagram for the DHCP server port. A guest sends the
+// renewal of its lease to the router that granted it, which the port may no longer have. Only the messages of other
+// clients, which the guest relays or routes, are forwarded.
+func isForDHCPv4Server(port *core.Port, sourceMAC MAC, info *packet.Info, body []byte) bool {
+	if !info.Source.Is4() {
+		return false
 	}
-	address, router := net.IP(port.Addresses[index].AsSlice()), net.IP(port.Routers[index].AsSlice())
-	replyType := selectDHCPv4Reply(request, address, router)
+	if info.Destination == limitedBroadcast || isRouterAddress(port, info.Destination) {
+		return true
+	}
+	message, err := dhcpv4.FromBytes(body)
+	if err != nil || info.SourcePort != dhcpv4.ClientPort || !message.ClientIPAddr.Equal(info.Source.AsSlice()) {
+		return false
+	}
+	isSourcePermitted := port.Message.IpForwarding || slices.Contains(port.Addresses, info.Source)
+	return !isSourcePermitted || bytes.Equal(message.ClientHWAddr, sourceMAC[:])
+}
+
+// answerDHCPv4 leases the port's first IPv4 address, and refuses any other (RFC 2131). It keeps no state.
+func answerDHCPv4(r *request) ([]byte, packet.DropReason) {
+	message, err := dhcpv4.FromBytes(r.body)
+	if err != nil || message.OpCode != dhcpv4.OpcodeBootRequest {
+		return nil, packet.DropMalformed
+	}
+	var address netip.Addr
+	server := fallbackDHCPServer
+	index := slices.IndexFunc(r.port.Addresses, netip.Addr.Is4)
+	if index >= 0 {
+		address = r.port.Addresses[index]
+		server = r.port.Routers[index]
+	}
+	replyType := selectDHCPv4Reply(message, address, server)
 	if replyType == dhcpv4.MessageTypeNone {
-		return nil
+		return nil, packet.DropNone
 	}
-	reply, err := dhcpv4.NewReplyFromRequest(request, dhcpv4.WithMessageType(replyType), dhcpv4.WithOption(dhcpv4.OptServerIdentifier(router)))
+	reply, err := dhcpv4.NewReplyFromRequest(message, dhcpv4.WithMessageType(replyType))
 	if err != nil {
-		return nil
+		return nil, packet.DropMalformed
 	}
 	destination := limitedBroadcast
 	if replyType != dhcpv4.MessageTypeNak {
-		reply.ClientIPAddr = request.ClientIPAddr
-		reply.UpdateOption(dhcpv4.OptSubnetMask(net.CIDRMask(port.Subnets[index].Bits(), 32)))
-		reply.UpdateOption(dhcpv4.OptRouter(router))
-		reply.UpdateOption(dhcpv4.Option{Code: dhcpv4.OptionInterfaceMTU, Value: dhcpv4.Uint16(geneve.TenantMTU)})
-		if request.MessageType() != dhcpv4.MessageTypeInform {
-			reply.YourIPAddr = address
-			reply.UpdateOption(dhcpv4.OptIPAddressLeaseTime(leaseTime))
-			reply.UpdateOption(dhcpv4.OptRenewTimeValue(renewalTime))
-			reply.UpdateOption(dhcpv4.OptRebindingTimeValue(rebindingTime))
+		addDHCPv4Configuration(reply, message, r.port, index)
+		r.link.Neighbors.invalidateOtherMACs(r.sourceMAC)
+		if !message.IsBroadcast() {
+			destination = address
 		}
-		if !request.IsBroadcast() {
-			destination = port.Addresses[index]
-		}
+	} else if r.info.Destination != limitedBroadcast {
+		server = r.info.Destination // A client accepts a NAK only from the server of its lease.
 	}
-	return packet.AppendUDP(nil, netip.AddrPortFrom(port.Routers[index], dhcpv4.ServerPort), netip.AddrPortFrom(destination, dhcpv4.ClientPort), reply.ToBytes())
+	reply.UpdateOption(dhcpv4.OptServerIdentifier(server.AsSlice()))
+	return packet.AppendUDP(nil, netip.AddrPortFrom(server, dhcpv4.ServerPort),
+		netip.AddrPortFrom(destination, dhcpv4.ClientPort), reply.ToBytes()), packet.DropNone
 }
 
-func selectDHCPv4Reply(request *dhcpv4.DHCPv4, address, router net.IP) dhcpv4.MessageType {
-	switch request.MessageType() {
-	case dhcpv4.MessageTypeDiscover:
-		return dhcpv4.MessageTypeOffer
-	case dhcpv4.MessageTypeInform:
-		return dhcpv4.MessageTypeAck
-	case dhcpv4.MessageTypeRequest:
-		if server := request.ServerIdentifier(); server != nil && !server.Equal(router) {
-			return dhcpv4.MessageTypeNone
-		}
-		if requested := request.RequestedIPAddress(); address.Equal(requested) || requested == nil && address.Equal(request.ClientIPAddr) {
-			return dhcpv4.MessageTypeAck
-		}
-		return dhcpv4.MessageTypeNak
+// addDHCPv4Configuration adds the configuration of port.Addresses[index] to the reply to message.
+func addDHCPv4Configuration(reply, message *dhcpv4.DHCPv4, port *core.Port, index int) {
+	reply.ClientIPAddr = message.ClientIPAddr
+	reply.UpdateOption(dhcpv4.OptSubnetMask(net.CIDRMask(port.Subnets[index].Bits(), 32)))
+	reply.UpdateOption(dhcpv4.OptRouter(port.Routers[index].AsSlice()))
+	reply.UpdateOption(dhcpv4.Option{Code: dhcpv4.OptionInterfaceMTU, Value: dhcpv4.Uint16(port.MTU)})
+	dns := collectDNSSettings(port, netip.Addr.Is4)
+	if len(dns.servers) > 0 {
+		reply.UpdateOption(dhcpv4.OptDNS(dns.servers...))
 	}
-	return dhcpv4.MessageTypeNone
+	if len(dns.searchDomains) > 0 {
+		reply.UpdateOption(dhcpv4.OptDomainName(dns.searchDomains[0]))
+		reply.UpdateOption(dhcpv4.OptGeneric(dhcpv4.OptionDNSDomainSearchList, encodeDomains(dns.searchDomains...)))
+	}
+	if message.MessageType() != dhcpv4.MessageTypeInform {
+		reply.YourIPAddr = port.Addresses[index].AsSlice()
+		reply.UpdateOption(dhcpv4.OptIPAddressLeaseTime(leaseTime))
+		reply.UpdateOption(dhcpv4.OptRenewTimeValue(renewalTime))
+		reply.UpdateOption(dhcpv4.OptRebindingTimeValue(rebindingTime))
+	}
+}
+
+// selectDHCPv4Reply returns the type of the reply to message. address is invalid if the port has none to lease.
+func selectDHCPv4Reply(message *dhcpv4.DHCPv4, address, server netip.Addr) dhcpv4.MessageType {
+	switch messageType := message.MessageType(); {
+	case messageType == dhcpv4.MessageTypeDiscover && address.IsValid():
+		return dhcpv4.MessageTypeOffer
+	case messageType == dhcpv4.MessageTypeInform && address.IsValid():
+		return dhcpv4.MessageTypeAck
+	case messageType != dhcpv4.MessageTypeRequest:
+		return dhcpv4.MessageTypeNone
+	}
+	selected := message.ServerIdentifier()
+	if selected != nil && !selected.Equal(server.AsSlice()) && message.ClientIPAddr.IsUnspecified() {
+		return dhcpv4.MessageTypeNone // The client has no lease yet, and accepts the offer of another server.
+	}
+	requested := message.RequestedIPAddress()
+	if requested == nil {
+		requested = message.ClientIPAddr
+	}
+	if requested.Equal(address.AsSlice()) {
+		return dhcpv4.MessageTypeAck
+	}
+	return dhcpv4.MessageTypeNak
 }

@@ -16,63 +16,97 @@ var (
 	serverDUID       = &dhcpv6.DUIDLL{HWType: iana.HWTypeEthernet, LinkLayerAddr: routerMAC[:]}
 )
 
-// answerDHCPv6 leases all IPv6 addresses of the port in the client's first identity association (RFC 8415). It keeps
-// no state.
-func answerDHCPv6(port *core.Port, info *packet.Info, body []byte) []byte {
-	request, err := dhcpv6.MessageFromBytes(body)
-	if err != nil || !slices.ContainsFunc(port.Addresses, netip.Addr.Is6) {
-		return nil
+// answerDHCPv6 leases all IPv6 addresses of the port in the client's first identity association, and revokes any
+// other address (RFC 8415). It keeps no state.
+func answerDHCPv6(r *request) ([]byte, packet.DropReason) {
+	message, err := dhcpv6.MessageFromBytes(r.body)
+	if err != nil {
+		return nil, packet.DropMalformed
 	}
-	if server := request.Options.ServerID(); server != nil && !serverDUID.Equal(server) {
-		return nil
+	if server := message.Options.ServerID(); server != nil && !serverDUID.Equal(server) {
+		return nil, packet.DropNone
 	}
-	reply := &dhcpv6.Message{MessageType: dhcpv6.MessageTypeReply, TransactionID: request.TransactionID}
+	reply := buildDHCPv6Reply(r.port, message)
+	if reply == nil {
+		return nil, packet.DropNone
+	}
 	reply.AddOption(dhcpv6.OptServerID(serverDUID))
-	if client := request.Options.ClientID(); client != nil {
+	if client := message.Options.ClientID(); client != nil {
 		reply.AddOption(dhcpv6.OptClientID(client))
 	}
-	association := request.Options.OneIANA()
-	if association == nil && request.MessageType != dhcpv6.MessageTypeInformationRequest {
+	r.link.Neighbors.invalidateOtherMACs(r.sourceMAC)
+	return packet.AppendUDP(nil, netip.AddrPortFrom(LinkLocalRouter, dhcpv6.DefaultServerPort),
+		netip.AddrPortFrom(r.info.Source, dhcpv6.DefaultClientPort), reply.ToBytes()), packet.DropNone
+}
+
+// buildDHCPv6Reply returns the reply to message without its identifiers, or nil.
+func buildDHCPv6Reply(port *core.Port, message *dhcpv6.Message) *dhcpv6.Message {
+	reply := &dhcpv6.Message{MessageType: dhcpv6.MessageTypeReply, TransactionID: message.TransactionID}
+	associations := message.Options.IANA()
+	if len(associations) == 0 && message.MessageType != dhcpv6.MessageTypeInformationRequest {
 		return nil
 	}
-	switch request.MessageType {
+	switch message.MessageType {
 	case dhcpv6.MessageTypeSolicit:
-		if request.GetOneOption(dhcpv6.OptionRapidCommit) != nil {
+		if !slices.ContainsFunc(port.Addresses, netip.Addr.Is6) {
+			return nil
+		}
+		if message.GetOneOption(dhcpv6.OptionRapidCommit) != nil {
 			dhcpv6.WithRapidCommit(reply)
 		} else {
 			reply.MessageType = dhcpv6.MessageTypeAdvertise
 			// With the highest preference the client does not wait for other servers.
 			reply.AddOption(&dhcpv6.OptionGeneric{OptionCode: dhcpv6.OptionPreference, OptionData: []byte{255}})
 		}
-		reply.AddOption(buildAssociation(port, association))
+		addDHCPv6Configuration(reply, port, associations)
 	case dhcpv6.MessageTypeRequest, dhcpv6.MessageTypeRenew, dhcpv6.MessageTypeRebind:
-		reply.AddOption(buildAssociation(port, association))
+		addDHCPv6Configuration(reply, port, associations)
+	case dhcpv6.MessageTypeInformationRequest:
+		addDHCPv6Configuration(reply, port, nil)
+		reply.AddOption(dhcpv6.OptInformationRefreshTime(rebindingTime))
 	case dhcpv6.MessageTypeConfirm:
 		status := iana.StatusSuccess
-		if len(listForeignAddresses(port, association)) > 0 {
-			status = iana.StatusNotOnLink
+		for _, association := range associations {
+			if len(listForeignAddresses(port, association)) > 0 {
+				status = iana.StatusNotOnLink
+			}
 		}
 		reply.AddOption(&dhcpv6.OptStatusCode{StatusCode: status})
-	case dhcpv6.MessageTypeRelease, dhcpv6.MessageTypeDecline, dhcpv6.MessageTypeInformationRequest:
+	case dhcpv6.MessageTypeRelease, dhcpv6.MessageTypeDecline:
 		reply.AddOption(&dhcpv6.OptStatusCode{StatusCode: iana.StatusSuccess})
 	default:
 		return nil
 	}
-	return packet.AppendUDP(nil, netip.AddrPortFrom(LinkLocalRouter, dhcpv6.DefaultServerPort), netip.AddrPortFrom(info.Source, dhcpv6.DefaultClientPort), reply.ToBytes())
+	return reply
 }
 
-// buildAssociation grants the port's addresses, and revokes the others in requested with lifetimes of zero.
-func buildAssociation(port *core.Port, requested *dhcpv6.OptIANA) *dhcpv6.OptIANA {
-	granted := &dhcpv6.OptIANA{IaId: requested.IaId, T1: renewalTime, T2: rebindingTime}
-	for _, address := range port.Addresses {
-		if address.Is6() {
-			granted.Options.Add(&dhcpv6.OptIAAddress{IPv6Addr: address.AsSlice(), PreferredLifetime: leaseTime, ValidLifetime: leaseTime})
+// addDHCPv6Configuration adds the port's DNS settings and the answer to each requested association. An address with
+// lifetimes of zero is revoked.
+func addDHCPv6Configuration(reply *dhcpv6.Message, port *core.Port, associations []*dhcpv6.OptIANA) {
+	for index, requested := range associations {
+		granted := &dhcpv6.OptIANA{IaId: requested.IaId, T1: renewalTime, T2: rebindingTime}
+		for _, address := range port.Addresses {
+			if address.Is6() && index == 0 {
+				granted.Options.Add(&dhcpv6.OptIAAddress{
+					IPv6Addr: address.AsSlice(), PreferredLifetime: leaseTime, ValidLifetime: leaseTime,
+				})
+			}
 		}
+		for _, address := range listForeignAddresses(port, requested) {
+			granted.Options.Add(&dhcpv6.OptIAAddress{IPv6Addr: address.AsSlice()})
+		}
+		if len(granted.Options.Options) == 0 {
+			granted.Options.Add(&dhcpv6.OptStatusCode{StatusCode: iana.StatusNoAddrsAvail})
+		}
+		reply.AddOption(granted)
 	}
-	for _, address := range listForeignAddresses(port, requested) {
-		granted.Options.Add(&dhcpv6.OptIAAddress{IPv6Addr: address.AsSlice()})
+	dns := collectDNSSettings(port, netip.Addr.Is6)
+	if len(dns.servers) > 0 {
+		reply.AddOption(dhcpv6.OptDNS(dns.servers...))
 	}
-	return granted
+	if len(dns.searchDomains) > 0 {
+		dhcpv6.WithDomainSearchList(dns.searchDomains...)(reply)
+	}
 }
 
 // listForeignAddresses returns the addresses in association that the port does not own.

@@ -9,7 +9,9 @@ import (
 	"github.com/gopacket/gopacket/layers"
 	"github.com/stretchr/testify/require"
 
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -19,16 +21,29 @@ var (
 	guestIPv4    = parseAddress("10.0.0.10")
 	guestIPv6    = parseAddress("fd00::10")
 	guestLocal   = parseAddress("fe80::99")
-	testPort     = core.Port{
-		ID: 1, MAC: MAC{2, 0, 0, 0, 0, 1}, Addresses: []netip.Addr{guestIPv4, guestIPv6},
-		Subnets: []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24"), netip.MustParsePrefix("fd00::/64")},
-		Routers: []netip.Addr{parseAddress("10.0.0.1"), parseAddress("fd00::1")},
-	}
+	testPort     = buildPort("10.0.0.10/24", "fd00::10/64")
 )
+
+// buildPort returns a port with the given addresses. The router of each subnet is also its DNS server.
+func buildPort(addresses ...string) *core.Port {
+	message := &sessionv1.Port{PortId: 1, Mac: []byte{2, 0, 0, 0, 0, 1}}
+	for _, address := range addresses {
+		prefix := netip.MustParsePrefix(address)
+		router := prefix.Masked().Addr().Next().AsSlice()
+		message.Addresses = append(message.Addresses, &sessionv1.PortAddress{
+			Prefix: netipcodec.Encode(prefix), Router: router, DnsServers: [][]byte{router}, SearchDomain: "corp.example",
+		})
+	}
+	port, err := core.DecodePort(message)
+	if err != nil {
+		panic(err)
+	}
+	return port
+}
 
 func newActiveLink() *Link {
 	link := new(Link)
-	link.SetPort(&testPort)
+	link.SetPort(testPort)
 	return link
 }
 
@@ -51,8 +66,13 @@ func decodeIndependently(t *testing.T, frame Frame) gopacket.Packet {
 // getReply returns the virtual router's reply to frame, or nil. The frame must not be forwarded.
 func getReply(t *testing.T, frame []byte) gopacket.Packet {
 	t.Helper()
+	return getReplyOnLink(t, newActiveLink(), frame)
+}
+
+func getReplyOnLink(t *testing.T, link *Link, frame []byte) gopacket.Packet {
+	t.Helper()
 	var batch Batch
-	require.Equal(t, packet.DropNone, newActiveLink().Decode(frame, &batch))
+	require.Equal(t, packet.DropNone, link.Decode(frame, &batch))
 	require.Empty(t, batch.Packets)
 	if len(batch.Replies) == 0 {
 		return nil

@@ -23,6 +23,8 @@ func FuzzDecode(f *testing.F) {
 		buildGuestFrame(offloadHeader{}, packet.AppendEchoRequest(nil, guestIPv4, testPort.Routers[0], 1, 2, nil)),
 		buildTCPFrame(guestIPv4, packet.TCPAck, 50, 16),
 		buildTCPFrame(guestIPv6, packet.TCPAck, 50, 16),
+		buildTunnelFrame(buildVXLAN, buildTCPFrame(guestIPv4, packet.TCPAck, 50, 16)),
+		buildTunnelFrame(buildGRE, buildTCPFrame(guestIPv6, packet.TCPAck, 50, 16)),
 	} {
 		f.Add(frame)
 	}
@@ -47,7 +49,11 @@ func FuzzDHCP(f *testing.F) {
 	f.Add(buildDHCPv6Frame(dhcpv6.MessageTypeRenew, "fd00::77")[headerLength+packet.IPv6HeaderLength:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		for _, answer := range []service{answerDHCPv4, answerDHCPv6} {
-			if reply := answer(&testPort, &packet.Info{Source: guestLocal}, body[:min(len(body), maxRequestLength)]); reply != nil {
+			reply, _ := answer(&request{
+				link: newActiveLink(), port: testPort, info: packet.Info{Source: guestLocal, Destination: limitedBroadcast},
+				body: body[:min(len(body), maxRequestLength)],
+			})
+			if reply != nil {
 				require.NoError(t, new(packet.Info).Parse(reply))
 			}
 		}

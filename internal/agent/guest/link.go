@@ -4,9 +4,11 @@
 package guest
 
 import (
-	"slices"
+	"cmp"
+	"net/netip"
 	"sync/atomic"
 
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -14,53 +16,32 @@ import (
 // Link is the Ethernet link between one guest and its virtual router. The zero value is a link whose port is not
 // bound to the host. It is safe for concurrent use.
 type Link struct {
+	// Neighbors holds the MACs of the guest's addresses.
+	Neighbors NeighborTable
+
 	port       atomic.Pointer[core.Port]
-	learnedMAC atomic.Pointer[MAC]
+	advertiser advertiser
 }
+
+// unboundPort stands for the port of an inactive link. The router still resolves addresses on such a link, because
+// a guest repeats an unanswered query only after a second, and its port may arrive at any time.
+var unboundPort = &core.Port{Message: &sessionv1.Port{}}
 
 // SetPort sets the guest's port; nil makes the link inactive.
-func (l *Link) SetPort(port *core.Port) { l.port.Store(port) }
-
-// GetGuestMAC returns the address that the guest sends from, or the port's if it has sent nothing yet.
-func (l *Link) GetGuestMAC() (mac MAC, isLearned bool) {
-	if learned := l.learnedMAC.Load(); learned != nil {
-		return *learned, true
+func (l *Link) SetPort(port *core.Port) {
+	if port != nil {
+		l.advertiser.setPort(port)
 	}
-	if port := l.port.Load(); port != nil {
-		mac = port.MAC
-	}
-	return mac, false
+	l.port.Store(port)
+	l.Neighbors.setPort(port)
 }
 
-// learnMAC records source as the guest's address. Only a frame that isAuthoritative replaces an earlier address, so
-// that other interfaces bridged to the guest's do not divert its packets.
-func (l *Link) learnMAC(source MAC, isAuthoritative bool) {
-	if learned := l.learnedMAC.Load(); learned == nil || isAuthoritative && *learned != source {
-		l.learnedMAC.Store(new(source))
-	}
-}
-
-// BuildAnnouncements returns the unsolicited frames of an active link: a router advertisement if the port has an IPv6
-// address and, while the guest's MAC is unknown, an ARP request or neighbor solicitation for each address.
-func (l *Link) BuildAnnouncements() (frames []Frame) {
-	port := l.port.Load()
-	if port == nil {
+// BuildAnnouncements returns the unsolicited frames of an active link: its router advertisement.
+func (l *Link) BuildAnnouncements() []Frame {
+	if l.port.Load() == nil {
 		return nil
 	}
-	if advertisement := buildRouterAdvertisement(port); advertisement != nil {
-		frames = append(frames, buildFrame(allNodesMAC, etherTypeIPv6, advertisement))
-	}
-	if l.learnedMAC.Load() != nil {
-		return frames
-	}
-	for index, address := range port.Addresses {
-		if address.Is4() {
-			frames = append(frames, buildARP(arpRequest, port.Routers[index], broadcastMAC, address))
-		} else {
-			frames = append(frames, buildFrame(allNodesMAC, etherTypeIPv6, buildNeighborSolicitation(address)))
-		}
-	}
-	return frames
+	return []Frame{buildFrame(allNodesMAC, etherTypeIPv6, l.advertiser.buildAdvertisement())}
 }
 
 // Batch collects the results of Decode. The zero value is empty.
@@ -74,7 +55,7 @@ type Batch struct {
 }
 
 // Reset empties the batch and invalidates its packets.
-func (b *Batch) Reset() { b.Packets, b.Replies, b.memory = b.Packets[:0], nil, b.memory[:0] }
+func (b *Batch) Reset() { *b = Batch{Packets: b.Packets[:0], memory: b.memory[:0]} }
 
 // AddCopy adds a copy of an IP packet to Packets.
 func (b *Batch) AddCopy(data []byte) {
@@ -87,33 +68,36 @@ func (l *Link) Decode(frame []byte, batch *Batch) packet.DropReason {
 	if len(frame) < frameHeaderLength {
 		return packet.DropMalformed
 	}
-	header, payload, port := parseFrameHeader(frame), frame[frameHeaderLength:], l.port.Load()
+	header := parseFrameHeader(frame)
 	if isMulticast := header.source[0]&1 != 0; isMulticast {
 		return packet.DropMalformed
 	}
-	l.learnMAC(header.source, false)
-	var info packet.Info
-	switch {
-	case port == nil:
-		return packet.DropPortInactive
-	case header.etherType == etherTypeARP:
-		return l.answerARP(port, header.source, payload, batch)
-	case header.etherType != etherTypeIPv4 && header.etherType != etherTypeIPv6:
+	port := cmp.Or(l.port.Load(), unboundPort)
+	if header.etherType == etherTypeARP {
+		return l.answerARP(port, header.source, frame[frameHeaderLength:], batch)
+	}
+	if header.etherType != etherTypeIPv4 && header.etherType != etherTypeIPv6 {
+		// A hypervisor announces the MAC of a migrated VM in a RARP frame.
+		l.Neighbors.learnMAC(netip.Addr{}, header.source)
 		return packet.DropUnsupported
-	case info.Parse(payload) != nil || getEtherType(payload) != header.etherType:
+	}
+	var info packet.Info
+	data, err := parsePacket(header.offloadHeader, frame[frameHeaderLength:], &info)
+	if err != nil || getEtherType(data) != header.etherType {
 		return packet.DropMalformed
 	}
-	payload = payload[:info.Length]
-	l.learnMAC(header.source, slices.Contains(port.Addresses, info.Source))
-	answer := findService(port, &info)
-	if answer == nil {
-		return batch.addPacket(header.offloadHeader, payload, &info)
+	l.Neighbors.learnMAC(info.Source, header.source)
+	body := data[info.PayloadOffset:]
+	answer := findService(port, header.source, &info, body)
+	switch {
+	case answer == nil && port == unboundPort:
+		return packet.DropPortInactive
+	case answer == nil:
+		return batch.addPacket(header.offloadHeader, data, &info)
 	}
-	// The copy keeps info on the stack for forwarded packets.
-	if reply := answer(port, new(info), payload[info.PayloadOffset:]); reply != nil {
-		isDHCP := info.Protocol == packet.ProtocolUDP
-		l.learnMAC(header.source, isDHCP)
+	reply, reason := answer(&request{link: l, port: port, sourceMAC: header.source, info: info, body: body})
+	if reply != nil {
 		batch.Replies = append(batch.Replies, buildFrame(header.source, header.etherType, reply))
 	}
-	return packet.DropNone
+	return reason
 }

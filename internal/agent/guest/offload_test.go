@@ -19,6 +19,9 @@ func buildTCPFrame(source netip.Addr, flags uint8, payloadLength, segmentLength 
 	payload := make([]byte, payloadLength)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
 	offload := offloadHeader{segmentationType: getSegmentationType(&packet.Info{Source: source, Protocol: packet.ProtocolTCP}), segmentLength: uint16(segmentLength)}
+	if flags&tcpFlagCWR != 0 {
+		offload.segmentationType |= unix.VIRTIO_NET_HDR_GSO_ECN
+	}
 	return buildGuestFrame(offload, packet.AppendTCP(nil, netip.AddrPortFrom(source, 4000), netip.AddrPortFrom(source.Next(), 4001), flags, payload))
 }
 

@@ -12,36 +12,59 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// maxRequestLength is the longest IP packet that the virtual router answers: the MTU of an unconfigured guest.
+// maxRequestLength is the longest IP packet that the virtual router answers, unless the port's MTU is higher. It is
+// the MTU of an unconfigured guest.
 const maxRequestLength = 1500
 
 // LinkLocalRouter is the IPv6 default router of every guest.
 var LinkLocalRouter = netip.MustParseAddr("fe80::1")
 
-// service returns the IP packet that answers a request, or nil. body follows the request's UDP or ICMP header.
-type service func(port *core.Port, info *packet.Info, body []byte) []byte
+// GetDefaultRouter returns the next hop of the guest's default route for port.Addresses[index].
+func GetDefaultRouter(port *core.Port, index int) netip.Addr {
+	if port.Addresses[index].Is6() {
+		return LinkLocalRouter
+	}
+	return port.Routers[index]
+}
+
+// request is a guest's packet for the virtual router.
+type request struct {
+	link      *Link
+	port      *core.Port
+	sourceMAC MAC
+	info      packet.Info
+	// body follows the UDP or ICMP header.
+	body []byte
+}
+
+// service returns the IP packet that answers a request, or nil, and the reason if the request is invalid.
+type service func(*request) ([]byte, packet.DropReason)
 
 // findService returns the virtual router's service for a packet, or nil if the packet is to be forwarded.
-func findService(port *core.Port, info *packet.Info) service {
-	if info.Protocol == packet.ProtocolTCP || info.IsFragment() || info.Length > maxRequestLength {
+func findService(port *core.Port, sourceMAC MAC, info *packet.Info, body []byte) service {
+	if info.Protocol == packet.ProtocolTCP || info.IsFragment() || info.Length > max(maxRequestLength, port.MTU) {
 		return nil
 	}
-	isForRouter := isRouterAddress(port, info.Destination)
 	isUDP := info.Protocol == packet.ProtocolUDP
 	isDiscovery := info.Source.Is6() && info.IsICMP() && info.TTL == discoveryHopLimit
 	messageType := ipv6.ICMPType(info.ICMPType)
 	switch {
-	case isUDP && info.DestinationPort == dhcpv4.ServerPort && info.Source.Is4() && (isForRouter || info.Destination == limitedBroadcast):
+	case isDiscovery && messageType == ipv6.ICMPTypeNeighborSolicitation:
+		return answerNeighborSolicitation
+	case port == unboundPort:
+		return nil
+	case isUDP && info.DestinationPort == dhcpv4.ServerPort && isForDHCPv4Server(port, sourceMAC, info, body):
 		return answerDHCPv4
-	case isUDP && info.DestinationPort == dhcpv6.DefaultServerPort && info.Destination == allDHCPv6Servers:
+	case isUDP && info.DestinationPort == dhcpv6.DefaultServerPort &&
+		(info.Destination == allDHCPv6Servers || info.Destination == LinkLocalRouter):
 		return answerDHCPv6
 	case isDiscovery && messageType == ipv6.ICMPTypeRouterSolicitation:
 		return answerRouterSolicitation
-	case isDiscovery && messageType == ipv6.ICMPTypeNeighborSolicitation:
-		return answerNeighborSolicitation
-	case isDiscovery && messageType >= ipv6.ICMPTypeRouterAdvertisement && messageType <= ipv6.ICMPTypeRedirect:
-		return ignoreRequest // A guest's advertisements and redirects must not configure another guest.
-	case isForRouter && info.IsEchoRequest():
+	case isDiscovery && messageType == ipv6.ICMPTypeNeighborAdvertisement:
+		return receiveNeighborAdvertisement
+	case isDiscovery && (messageType == ipv6.ICMPTypeRouterAdvertisement || messageType == ipv6.ICMPTypeRedirect):
+		return refuseRequest // A guest must not configure another guest.
+	case info.IsEchoRequest() && isRouterAddress(port, info.Destination):
 		return answerEcho
 	}
 	return nil
@@ -51,8 +74,9 @@ func isRouterAddress(port *core.Port, address netip.Addr) bool {
 	return address == LinkLocalRouter || slices.Contains(port.Routers, address)
 }
 
-func ignoreRequest(*core.Port, *packet.Info, []byte) []byte { return nil }
+func refuseRequest(*request) ([]byte, packet.DropReason) { return nil, packet.DropUnsupported }
 
-func answerEcho(_ *core.Port, info *packet.Info, body []byte) []byte {
-	return packet.AppendEchoReply(nil, info.Destination, info.Source, info.EchoID, info.EchoSequence, body)
+func answerEcho(r *request) ([]byte, packet.DropReason) {
+	info := &r.info
+	return packet.AppendEchoReply(nil, info.Destination, info.Source, info.EchoID, info.EchoSequence, r.body), packet.DropNone
 }

@@ -3,6 +3,7 @@ package guest
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/gopacket/gopacket/layers"
@@ -51,26 +52,101 @@ func TestRouterAdvertisement(t *testing.T) {
 	require.Greater(t, float64(advertisement.RouterLifetime), 3*AnnouncementInterval.Seconds())
 	require.Contains(t, advertisement.Options[1].String(), "MTU:1340")
 	require.Contains(t, advertisement.Options[2].String(), "fd00::/64:true:false")
-	require.Nil(t, getReply(t, buildDiscoveryFrame(guestLocal, ipv6.ICMPTypeRouterAdvertisement, "::")), "a guest's own advertisement")
+	ownAdvertisement := buildDiscoveryFrame(guestLocal, ipv6.ICMPTypeRouterAdvertisement, "::")
+	require.Equal(t, packet.DropUnsupported, newActiveLink().Decode(ownAdvertisement, new(Batch)))
 }
 
-func TestMACLearning(t *testing.T) {
+func TestRouterAdvertisementWithdrawsPreviousConfiguration(t *testing.T) {
 	link := newActiveLink()
-	requireMAC := func(expected MAC) {
+	requireLifetimes := func(routerLifetime int, optionLifetime ...byte) {
+		reply := getReplyOnLink(t, link, buildDiscoveryFrame(guestLocal, ipv6.ICMPTypeRouterSolicitation, "::"))
+		advertisement := reply.Layer(layers.LayerTypeICMPv6RouterAdvertisement).(*layers.ICMPv6RouterAdvertisement)
+		require.EqualValues(t, routerLifetime, advertisement.RouterLifetime)
+		require.Equal(t, optionLifetime, advertisement.Options[2].Data[2:6], "valid lifetime of the prefix")
+		header := append([]byte{0, 0}, optionLifetime...)
+		require.Equal(t, layers.ICMPv6Options{
+			{Type: optionDNSServer, Data: slices.Concat(header, parseAddress("fd00::1").AsSlice())},
+			{Type: optionSearchList, Data: slices.Concat(header, []byte("\x04corp\x07example\x00\x00\x00"))},
+		}, advertisement.Options[3:])
+	}
+	requireLifetimes(routerLifetimeSeconds, 0, 1, 0x51, 0x80)
+	link.SetPort(buildPort("10.0.0.10/24"))
+	requireLifetimes(0, 0, 0, 0, 0)
+	link.SetPort(testPort)
+	requireLifetimes(routerLifetimeSeconds, 0, 1, 0x51, 0x80)
+}
+
+func TestInactiveLinkResolvesAddresses(t *testing.T) {
+	require.NotNil(t, getReplyOnLink(t, new(Link), buildARPRequest(guestMAC, "10.0.0.10", "10.0.0.1")))
+	solicitation := buildDiscoveryFrame(guestIPv6, ipv6.ICMPTypeNeighborSolicitation, "fe80::1")
+	require.NotNil(t, getReplyOnLink(t, new(Link), solicitation))
+}
+
+func buildRenewalFrame(clientMAC MAC, server string) []byte {
+	message, _ := dhcpv4.New(dhcpv4.WithMessageType(dhcpv4.MessageTypeRequest),
+		dhcpv4.WithClientIP(guestIPv4.AsSlice()), dhcpv4.WithHwAddr(clientMAC[:]))
+	return buildGuestFrame(offloadHeader{}, packet.AppendUDP(nil, netip.AddrPortFrom(guestIPv4, dhcpv4.ClientPort),
+		netip.AddrPortFrom(parseAddress(server), dhcpv4.ServerPort), message.ToBytes()))
+}
+
+func TestDHCPv4RefusesRenewalOfRemovedAddress(t *testing.T) {
+	for _, remainingAddress := range []string{"fd00::10/64", "10.0.0.11/24", "10.0.1.10/24"} {
+		for _, server := range []string{"10.0.0.1", "255.255.255.255"} {
+			port := buildPort(remainingAddress)
+			port.Message.IpForwarding = true
+			var link Link
+			link.SetPort(port)
+			frame := getReplyOnLink(t, &link, buildRenewalFrame(guestMAC, server))
+			reply, err := dhcpv4.FromBytes(frame.TransportLayer().LayerPayload())
+			require.NoError(t, err)
+			require.Equal(t, dhcpv4.MessageTypeNak, reply.MessageType(), "port with %s, server %s", remainingAddress, server)
+		}
+	}
+	require.Len(t, decodePackets(t, buildRenewalFrame(MAC{2, 7}, "10.0.0.67")), 1, "another client's message is forwarded")
+}
+
+func TestDHCPv6RevokesTheLastAddress(t *testing.T) {
+	var link Link
+	link.SetPort(buildPort("10.0.0.10/24"))
+	sendRequest := func(messageType dhcpv6.MessageType) dhcpv6.MessageOptions {
+		frame := getReplyOnLink(t, &link, buildDHCPv6Frame(messageType, "fd00::10"))
+		reply, err := dhcpv6.MessageFromBytes(frame.TransportLayer().LayerPayload())
+		require.NoError(t, err)
+		return reply.Options
+	}
+	for _, messageType := range []dhcpv6.MessageType{dhcpv6.MessageTypeRenew, dhcpv6.MessageTypeRebind} {
+		address := sendRequest(messageType).OneIANA().Options.OneAddress()
+		require.Equal(t, "fd00::10", address.IPv6Addr.String())
+		require.Zero(t, address.ValidLifetime)
+	}
+	require.Equal(t, iana.StatusNotOnLink, sendRequest(dhcpv6.MessageTypeConfirm).Status().StatusCode)
+}
+
+func TestMACsAreLearnedPerAddress(t *testing.T) {
+	var link Link
+	link.SetPort(buildPort("10.0.0.10/24", "10.0.0.11/24"))
+	requireMAC := func(address string, expected MAC) {
 		t.Helper()
-		actual, _ := link.GetGuestMAC()
+		actual, isResolved := link.Neighbors.ResolveMAC(parseAddress(address))
+		require.True(t, isResolved)
 		require.Equal(t, expected, actual)
 	}
-	requireMAC(testPort.MAC)
-	require.Len(t, link.BuildAnnouncements(), 3)
-	link.Decode(buildARPRequest(guestMAC, "0.0.0.0", "10.0.0.10"), new(Batch))
-	requireMAC(guestMAC)
-	require.Len(t, link.BuildAnnouncements(), 1)
-	otherMAC := MAC{2, 1}
-	link.Decode(buildARPRequest(otherMAC, "10.0.0.77", "10.0.0.1"), new(Batch))
-	requireMAC(guestMAC)
-	link.Decode(buildARPRequest(otherMAC, "10.0.0.10", "10.0.0.1"), new(Batch))
-	requireMAC(otherMAC)
+	containerMAC := MAC{2, 1}
+	link.Decode(buildARPRequest(guestMAC, "10.0.0.10", "10.0.0.1"), new(Batch))
+	_, isResolved := link.Neighbors.ResolveMAC(parseAddress("10.0.0.11"))
+	require.False(t, isResolved)
+	require.Len(t, link.Neighbors.BuildQueries(), 1)
+	link.Neighbors.ExpireQueries()
+	requireMAC("10.0.0.11", guestMAC)
+
+	link.Decode(buildARPRequest(containerMAC, "10.0.0.11", "10.0.0.1"), new(Batch))
+	link.Decode(buildARPRequest(MAC{2, 2}, "10.0.0.77", "10.0.0.1"), new(Batch))
+	requireMAC("10.0.0.10", guestMAC)
+	requireMAC("10.0.0.11", containerMAC)
+	requireMAC("192.0.2.1", guestMAC)
+	require.Empty(t, link.Neighbors.BuildRefreshQueries())
+	requireMAC("10.0.0.11", containerMAC)
+	require.Len(t, link.Neighbors.BuildRefreshQueries(), 1)
 }
 
 func buildDHCPv4Frame(messageType dhcpv4.MessageType, modifiers ...dhcpv4.Modifier) []byte {

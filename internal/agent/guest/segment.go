@@ -1,7 +1,9 @@
 package guest
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math"
 
 	"golang.org/x/sys/unix"
 
@@ -24,6 +26,33 @@ const (
 	tcpFlagECE = 0x40
 	tcpFlagCWR = 0x80
 )
+
+// jumboOptionPrefix follows the next header field in a hop-by-hop header with only a jumbo payload option (RFC 2675).
+var jumboOptionPrefix = []byte{0, 0xc2, 4}
+
+// parsePacket parses the IP packet of a frame into info, and returns it without padding. A packet for segmentation
+// can be too long for its length field, which is then zero (BIG TCP); info.Length is its true length.
+func parsePacket(offload offloadHeader, data []byte, info *packet.Info) ([]byte, error) {
+	const jumboHeaderLength = 8
+	isOversized := offload.segmentationType != unix.VIRTIO_NET_HDR_GSO_NONE && len(data) > math.MaxUint16
+	if isOversized {
+		extension := data[packet.IPv6HeaderLength:]
+		if getEtherType(data) == etherTypeIPv6 && data[6] == unix.IPPROTO_HOPOPTS &&
+			bytes.HasPrefix(extension[1:], jumboOptionPrefix) {
+			data[6] = extension[0]
+			copy(data[jumboHeaderLength:], data[:packet.IPv6HeaderLength])
+			data = data[jumboHeaderLength:]
+		}
+		setIPLength(data, min(len(data), math.MaxUint16))
+	}
+	if err := info.Parse(data); err != nil {
+		return nil, err
+	}
+	if isOversized {
+		info.Length = len(data)
+	}
+	return data[:info.Length], nil
+}
 
 // addPacket performs the offloads that the guest requested for the IP packet in data, and adds the result.
 func (b *Batch) addPacket(offload offloadHeader, data []byte, info *packet.Info) packet.DropReason {
@@ -61,42 +90,65 @@ func getSegmentationType(info *packet.Info) uint8 {
 	return unix.VIRTIO_NET_HDR_GSO_NONE
 }
 
-// addSegments divides the payload of a TCP or UDP packet among packets with offload.segmentLength bytes of it.
-func (b *Batch) addSegments(offload offloadHeader, data []byte, info *packet.Info) packet.DropReason {
-	headers, payload, segmentLength := data[:info.PayloadOffset], data[info.PayloadOffset:], int(offload.segmentLength)
-	if offload.segmentationType&^unix.VIRTIO_NET_HDR_GSO_ECN != getSegmentationType(info) || getSegmentationType(info) == unix.VIRTIO_NET_HDR_GSO_NONE {
+// matchesSegmentationType reports whether the segmentation that offload requests applies to the packet info.
+func matchesSegmentationType(offload offloadHeader, info *packet.Info) bool {
+	applicable := getSegmentationType(info)
+	requested := offload.segmentationType &^ unix.VIRTIO_NET_HDR_GSO_ECN
+	return applicable != unix.VIRTIO_NET_HDR_GSO_NONE && requested == applicable
+}
+
+// addSegments divides the payload of a TCP or UDP packet, which may be inside a tunnel, among packets with
+// offload.segmentLength bytes of it.
+func (b *Batch) addSegments(offload offloadHeader, data []byte, outer *packet.Info) packet.DropReason {
+	inner, innerOffset := findSegmentedPacket(offload, data, outer)
+	if !matchesSegmentationType(offload, &inner) {
 		return packet.DropUnsupported
 	}
+	headers := data[:innerOffset+inner.PayloadOffset]
+	payload := data[len(headers):]
+	segmentLength := int(offload.segmentLength)
 	if len(payload) == 0 || len(payload) > segmentLength*maxSegmentCount || len(headers) > maxSegmentHeaderLength {
 		return packet.DropMalformed
 	}
-	for index, offset := uint16(0), 0; offset < len(payload); index, offset = index+1, offset+segmentLength {
-		start, end := len(b.memory), min(offset+segmentLength, len(payload))
-		b.memory = append(append(b.memory, headers...), payload[offset:end]...)
+	for index := range (len(payload) + segmentLength - 1) / segmentLength {
+		offset := index * segmentLength
+		start := len(b.memory)
+		b.memory = append(append(b.memory, headers...), payload[offset:min(offset+segmentLength, len(payload))]...)
 		segment := b.memory[start:]
-		if info.Source.Is4() {
-			binary.BigEndian.PutUint16(segment[4:], uint16(info.FragmentID)+index)
-		}
-		setIPLength(segment, len(segment))
-		transport := segment[info.TransportOffset:]
-		if info.Protocol == packet.ProtocolUDP {
-			binary.BigEndian.PutUint16(transport[4:], uint16(len(transport)))
+		transport := finishIPHeader(segment[innerOffset:], &inner, index)
+		if inner.Protocol == packet.ProtocolUDP {
+			binary.BigEndian.PutUint16(transport[udpLengthOffset:], uint16(len(transport)))
 		} else {
-			advanceTCPHeader(transport, offset, end == len(payload))
+			advanceTCPHeader(transport, offload, offset, len(payload))
 		}
-		packet.SetTransportChecksum(transport, info.Source, info.Destination, info.Protocol)
+		packet.SetTransportChecksum(transport, inner.Source, inner.Destination, inner.Protocol)
+		if innerOffset > 0 {
+			finishTunnelHeader(finishIPHeader(segment, outer, index), outer)
+		}
 		b.Packets = append(b.Packets, segment)
 	}
 	return packet.DropNone
 }
 
+// finishIPHeader turns the copy of the IP header of the packet info into that of its segment with this index. It
+// returns the part of segment that follows the IP headers.
+func finishIPHeader(segment []byte, info *packet.Info, index int) []byte {
+	if info.Source.Is4() {
+		binary.BigEndian.PutUint16(segment[4:], uint16(info.FragmentID)+uint16(index))
+	}
+	setIPLength(segment, len(segment))
+	return segment[info.TransportOffset:]
+}
+
 // advanceTCPHeader turns a copy of an unsegmented packet's header into that of the segment at payloadOffset.
-func advanceTCPHeader(header []byte, payloadOffset int, isLast bool) {
-	binary.BigEndian.PutUint32(header[tcpSequenceOffset:], binary.BigEndian.Uint32(header[tcpSequenceOffset:])+uint32(payloadOffset))
-	if payloadOffset > 0 {
+func advanceTCPHeader(header []byte, offload offloadHeader, payloadOffset, payloadLength int) {
+	sequence := header[tcpSequenceOffset:]
+	binary.BigEndian.PutUint32(sequence, binary.BigEndian.Uint32(sequence)+uint32(payloadOffset))
+	// Without the ECN offload the flag is a bit of the counter of Accurate ECN, which every segment carries.
+	if payloadOffset > 0 && offload.segmentationType&unix.VIRTIO_NET_HDR_GSO_ECN != 0 {
 		header[tcpFlagsOffset] &^= tcpFlagCWR
 	}
-	if !isLast {
+	if payloadOffset+int(offload.segmentLength) < payloadLength {
 		header[tcpFlagsOffset] &^= packet.TCPFin | tcpFlagPSH
 	}
 }

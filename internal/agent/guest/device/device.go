@@ -14,6 +14,8 @@ import (
 
 	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/agent/core"
 )
 
 const (
@@ -21,10 +23,11 @@ const (
 	maxAliasLength = 255
 )
 
-// Classes of the errors of Create.
+// Classes of the errors of Create and Configure.
 var (
-	ErrInvalid = errors.New("invalid")
-	ErrInUse   = errors.New("in use")
+	ErrInvalid  = errors.New("invalid")
+	ErrInUse    = errors.New("in use")
+	ErrUnusable = errors.New("unusable")
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,14}$`)
@@ -34,6 +37,8 @@ type Target struct {
 	TAP       string `json:"tap,omitempty"`
 	Namespace string `json:"netns,omitempty"`
 	Interface string `json:"if,omitempty"`
+	// IsConfigured is true if the agent sets the addresses and routes of Interface.
+	IsConfigured bool `json:"ip,omitempty"`
 }
 
 // Record is the content of a device's alias.
@@ -53,18 +58,18 @@ type Device struct {
 	link netlink.Link
 }
 
-// Create sets up the device that attaches target to portID. guestMAC, if not nil, is the address of a new interface
-// in a namespace.
-func Create(owner, portID uint64, target Target, guestMAC []byte) (*Device, error) {
+// Create sets up the device that attaches target to portID. port is nil if it is not bound to the host.
+func Create(owner, portID uint64, target Target, port *core.Port) (*Device, error) {
 	d := &Device{Record: Record{FormatVersion: formatVersion, Owner: owner, PortID: portID, Target: target}}
 	var err error
 	switch excess := len(d.encodeAlias()) - maxAliasLength; {
 	case target.TAP != "":
 		err = d.createTAP()
 	case excess > 0:
-		err = fmt.Errorf("netns %.300q with interface %.20q is %w: %d bytes too long", target.Namespace, target.Interface, ErrInvalid, excess)
+		err = fmt.Errorf("netns %.300q with interface %.20q is %w: %d bytes too long",
+			target.Namespace, target.Interface, ErrInvalid, excess)
 	default:
-		err = d.createVeth(guestMAC)
+		err = d.createVeth(port)
 	}
 	if err != nil {
 		return nil, err
@@ -79,6 +84,18 @@ func Create(owner, portID uint64, target Target, guestMAC []byte) (*Device, erro
 		return nil, errors.Join(fmt.Errorf("set up device %q: %w", d.Name(), err), d.Remove())
 	}
 	return d, nil
+}
+
+// Reuse checks that a repeated request for an attachment names the same target. It records a new IsConfigured.
+func (d *Device) Reuse(target Target) error {
+	if target.TAP != d.TAP || target.Namespace != d.Namespace || target.Interface != d.Interface {
+		return fmt.Errorf("port_id %d is %w: it is attached to device %q", d.PortID, ErrInUse, d.Name())
+	}
+	if d.IsConfigured || !target.IsConfigured {
+		return nil
+	}
+	d.IsConfigured = true
+	return netlink.LinkSetAlias(d.link, d.encodeAlias())
 }
 
 func (d *Device) encodeAlias() string {
@@ -105,7 +122,8 @@ func List(owner uint64) (devices []*Device, err error) {
 		switch record := parseAlias(link); {
 		case record.FormatVersion == 0 || record.Owner != owner:
 		case record.FormatVersion != formatVersion:
-			return nil, fmt.Errorf("alias of device %q has format version %d: expected %d", link.Attrs().Name, record.FormatVersion, formatVersion)
+			return nil, fmt.Errorf("alias of device %q has format version %d: expected %d",
+				link.Attrs().Name, record.FormatVersion, formatVersion)
 		default:
 			devices = append(devices, &Device{record, link})
 		}
@@ -131,7 +149,8 @@ func (d *Device) Remove() (err error) {
 
 func checkName(field, name string) error {
 	if !namePattern.MatchString(name) {
-		return fmt.Errorf("%s %.100q is %w: expected 1 to 15 letters, digits, dots, hyphens or underscores", field, name, ErrInvalid)
+		return fmt.Errorf("%s %.100q is %w: expected 1 to 15 letters, digits, dots, hyphens or underscores",
+			field, name, ErrInvalid)
 	}
 	return nil
 }

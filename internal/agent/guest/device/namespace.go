@@ -4,9 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
-	"net/netip"
 	"runtime"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/safchain/ethtool"
@@ -15,18 +14,28 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/agent/guest"
 	"fathom.example/fathom/internal/network/geneve"
 )
 
-// unsupportedOffloads are on by default in a veth device, but a virtio_net_hdr cannot describe them.
-var unsupportedOffloads = map[string]bool{
-	"tx-checksum-sctp": false, "tx-sctp-segmentation": false, "tx-gre-segmentation": false, "tx-gre-csum-segmentation": false,
-	"tx-ipxip4-segmentation": false, "tx-ipxip6-segmentation": false, "tx-udp_tnl-segmentation": false, "tx-udp_tnl-csum-segmentation": false,
+// listDisabledOffloads returns the offloads that are on by default in a veth device, and that the virtio_net_hdr of
+// a packet socket describes incompletely or not at all in kernelRelease. The guest's kernel then performs them.
+func listDisabledOffloads(kernelRelease string) map[string]bool {
+	features := map[string]bool{
+		"tx-checksum-sctp": false, "tx-sctp-segmentation": false,
+		"tx-gre-segmentation": false, "tx-gre-csum-segmentation": false,
+		"tx-ipxip4-segmentation": false, "tx-ipxip6-segmentation": false,
+		"tx-udp_tnl-segmentation": false, "tx-udp_tnl-csum-segmentation": false,
+	}
+	var major, minor int
+	_, _ = fmt.Sscanf(kernelRelease, "%d.%d", &major, &minor) // An unknown release counts as an old one.
+	if slices.Compare([]int{major, minor}, []int{6, 2}) < 0 {
+		features["tx-udp-segmentation"] = false
+	}
+	return features
 }
 
-// createVeth creates a veth pair whose guest end is up and whose host end is down.
-func (d *Device) createVeth(guestMAC []byte) error {
+// createVeth creates a veth pair whose guest end is up and whose host end is down. port may be nil.
+func (d *Device) createVeth(port *core.Port) error {
 	if err := checkName("interface", d.Interface); err != nil {
 		return err
 	}
@@ -38,8 +47,14 @@ func (d *Device) createVeth(guestMAC []byte) error {
 	veth := netlink.NewVeth(netlink.NewLinkAttrs())
 	veth.Name = fmt.Sprintf("fth%012x", xxhash.Sum64String(fmt.Sprint(d.Owner, d.PortID))>>16)
 	// The host end accepts any length, so that a guest that raises its MTU gets ICMP errors.
-	veth.MTU, veth.PeerMTU = math.MaxUint16, geneve.TenantMTU
-	veth.PeerName, veth.PeerHardwareAddr, veth.PeerNamespace = d.Interface, guestMAC, netlink.NsFd(namespace)
+	veth.MTU = math.MaxUint16
+	veth.PeerName = d.Interface
+	veth.PeerNamespace = netlink.NsFd(namespace)
+	veth.PeerMTU = geneve.TenantMTU
+	if port != nil {
+		veth.PeerMTU = uint32(port.MTU)
+		veth.PeerHardwareAddr = port.MAC[:]
+	}
 	if unfinished, err := netlink.LinkByName(veth.Name); err == nil && parseAlias(unfinished).FormatVersion == 0 {
 		_ = netlink.LinkDel(unfinished) // An agent crashed in Create. LinkAdd reports a failure.
 	}
@@ -61,39 +76,12 @@ func enableGuestInterface(link netlink.Link) error {
 		return err
 	}
 	defer tool.Close()
-	return errors.Join(tool.Change(link.Attrs().Name, unsupportedOffloads), netlink.LinkSetUp(link))
-}
-
-// ConfigureNamespace gives the guest's interface the addresses of port, and the namespace a default route for each of
-// their families unless it has one.
-func (d *Device) ConfigureNamespace(port *core.Port) error {
-	namespace, err := openNamespace(d.Namespace)
-	if err != nil {
+	var system unix.Utsname
+	if err := unix.Uname(&system); err != nil {
 		return err
 	}
-	defer namespace.Close()
-	return d.runOnGuestInterface(namespace, func(link netlink.Link) error {
-		for index, address := range port.Addresses {
-			if err := addAddress(link, address, port.Subnets[index].Bits(), port.Routers[index]); err != nil {
-				return fmt.Errorf("address %s: %w", address, err)
-			}
-		}
-		return nil
-	})
-}
-
-func addAddress(link netlink.Link, address netip.Addr, prefixLength int, router netip.Addr) error {
-	entry := &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(prefixLength, address.BitLen())}}
-	if address.Is6() {
-		entry.Flags, router = unix.IFA_F_NODAD, guest.LinkLocalRouter
-	}
-	if err := netlink.AddrReplace(link, entry); err != nil {
-		return err
-	}
-	if err := netlink.RouteAdd(&netlink.Route{LinkIndex: link.Attrs().Index, Gw: router.AsSlice()}); !errors.Is(err, unix.EEXIST) {
-		return err
-	}
-	return nil
+	features := listDisabledOffloads(unix.ByteSliceToString(system.Release[:]))
+	return errors.Join(tool.Change(link.Attrs().Name, features), netlink.LinkSetUp(link))
 }
 
 // openNamespace opens a network namespace other than the agent's own.
@@ -114,9 +102,11 @@ func openNamespace(path string) (netns.NsHandle, error) {
 	if err != nil {
 		return netns.None(), fmt.Errorf("open netns %q: %w", path, err)
 	}
-	if kind, _ := unix.IoctlRetInt(int(namespace), unix.NS_GET_NSTYPE); kind != unix.CLONE_NEWNET || namespace.Equal(own) {
+	kind, _ := unix.IoctlRetInt(int(namespace), unix.NS_GET_NSTYPE) // After an error kind is no namespace type.
+	if kind != unix.CLONE_NEWNET || namespace.Equal(own) {
 		namespace.Close()
-		return netns.None(), fmt.Errorf("netns %q is %w: expected a network namespace other than the agent's", path, ErrInvalid)
+		return netns.None(), fmt.Errorf("netns %q is %w: expected a network namespace other than the agent's",
+			path, ErrInvalid)
 	}
 	return namespace, nil
 }

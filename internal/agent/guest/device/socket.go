@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
+	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
@@ -19,9 +21,9 @@ const (
 	// nothing else pushes back on it.
 	queueBytes    = 8 << 20
 	readBatchSize = 16
-	// frameStride holds a frame with the largest IP packet. It is not a power of two, so that the headers of a batch
-	// are in different cache sets.
-	frameStride = 1<<16 + 5*64
+	// frameStride holds a frame of the highest gso_max_size that a guest can set. It is not a power of two, so that
+	// the headers of a batch are in different cache sets.
+	frameStride = 1<<19 + 5*64
 )
 
 // message is struct mmsghdr.
@@ -51,8 +53,9 @@ func transferMessages(call, descriptor uintptr, messages []message) (int, syscal
 
 type readBuffer struct {
 	transfer
-	memory [readBatchSize][frameStride]byte
 	frames [readBatchSize][]byte
+	// memory is last, so that the garbage collector does not scan it.
+	memory [readBatchSize][frameStride]byte
 }
 
 // Sockets share buffers, so that an idle guest holds none.
@@ -71,6 +74,14 @@ var (
 type Socket struct {
 	file       *os.File
 	connection syscall.RawConn
+	linkIndex  int
+
+	// unsupportedCount counts the frames that the kernel could not pass to the socket since the last Poll.
+	unsupportedCount atomic.Uint64
+	// refusedCount counts the frames for which WriteFrames got an error since the last Poll.
+	refusedCount atomic.Uint64
+	// statistics is the device's at the last Poll.
+	statistics atomic.Pointer[netlink.LinkStatistics]
 }
 
 // OpenSocket returns a socket on which the guest's frames queue from now on.
@@ -79,7 +90,7 @@ func (d *Device) OpenSocket() (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create packet socket for device %q: %w", d.Name(), err)
 	}
-	socket := &Socket{file: os.NewFile(uintptr(descriptor), d.Name())}
+	socket := &Socket{file: os.NewFile(uintptr(descriptor), d.Name()), linkIndex: d.link.Attrs().Index}
 	socket.connection, err = socket.file.SyscallConn()
 	err = errors.Join(err,
 		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
@@ -90,6 +101,7 @@ func (d *Device) OpenSocket() (*Socket, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("bind packet socket to device %q: %w", d.Name(), err), socket.Close())
 	}
+	socket.Poll() // The device's earlier drops are not those of this socket.
 	return socket, nil
 }
 
@@ -99,8 +111,11 @@ func (s *Socket) ReadFrames(handle func(frames [][]byte)) {
 		buffer := readBufferPool.Get().(*readBuffer)
 		defer readBufferPool.Put(buffer)
 		count, errno := transferMessages(unix.SYS_RECVMMSG, descriptor, buffer.messages)
+		if errno == unix.EINVAL {
+			s.unsupportedCount.Add(1) // A virtio_net_hdr cannot describe the frame's offload.
+		}
 		if errno != 0 {
-			// Any other error is reported once: the device went down, or a frame had an unsupported offload.
+			// Any error but EAGAIN is reported once, so the next call can succeed.
 			return errno != unix.EAGAIN
 		}
 		for index := range count {
@@ -118,35 +133,25 @@ func (s *Socket) ReadFrames(handle func(frames [][]byte)) {
 func (s *Socket) WriteFrames(frames []guest.Frame) (droppedCount int) {
 	t := transferPool.Get().(*transfer)
 	defer transferPool.Put(t)
-	t.messages, t.vectors = t.messages[:0], t.vectors[:0]
+	*t = transfer{messages: t.messages[:0], vectors: t.vectors[:0]}
 	for _, frame := range frames {
 		t.addMessage(frame...)
 	}
-	// Control fails only for a closed socket, whose guest is detached.
-	_ = s.connection.Control(func(descriptor uintptr) {
+	err := s.connection.Control(func(descriptor uintptr) {
 		for index := 0; index < len(frames); {
 			count, errno := transferMessages(unix.SYS_SENDMMSG, descriptor, t.messages[index:])
 			if errno != 0 {
-				count, droppedCount = 1, droppedCount+len(frames[index])-1
+				count = 1
+				droppedCount += len(frames[index]) - 1
+				s.refusedCount.Add(1)
 			}
 			index += count
 		}
 	})
+	if err != nil { // The socket is closed.
+		return len(t.vectors) - len(frames)
+	}
 	return droppedCount
-}
-
-// Poll returns the number of the guest's frames that overflowed the queue since the last call, and whether the device
-// has been deleted.
-func (s *Socket) Poll() (overflowCount int, isDeleted bool) {
-	_ = s.connection.Control(func(descriptor uintptr) { // A closed socket has nothing to report.
-		if statistics, err := unix.GetsockoptTpacketStats(int(descriptor), unix.SOL_PACKET, unix.PACKET_STATISTICS); err == nil {
-			overflowCount = int(statistics.Drops)
-		}
-		address, _ := unix.Getsockname(int(descriptor))
-		bound, isKnown := address.(*unix.SockaddrLinklayer)
-		isDeleted = isKnown && bound.Ifindex < 0
-	})
-	return overflowCount, isDeleted
 }
 
 // Close waits for a running call of the handler of ReadFrames.

@@ -1,0 +1,177 @@
+package guest
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"fathom.example/fathom/internal/agent/core"
+)
+
+type neighborState uint8
+
+const (
+	// neighborUnresolved is an address whose packets wait for the answer to a query.
+	neighborUnresolved neighborState = iota
+	// neighborSilent is an address whose query was not answered. Its packets go to the default MAC.
+	neighborSilent
+	// neighborLearned is an address from which the guest has sent a frame.
+	neighborLearned
+)
+
+type neighbor struct {
+	address netip.Addr
+	mac     MAC
+	state   neighborState
+	// wasDestination and wasSource say whether a frame had this address since the last BuildRefreshQueries.
+	wasDestination, wasSource bool
+}
+
+// NeighborTable maps each address of a port to the MAC that uses it. The MACs differ if, for example, a VM gives one
+// of its addresses to a container on a macvlan interface. It is safe for concurrent use.
+type NeighborTable struct {
+	mutex sync.Mutex
+	port  *core.Port
+	// neighbors has one element for each address of port.
+	neighbors []neighbor
+	// firstMAC is the source of the guest's first frame, or zero.
+	firstMAC MAC
+}
+
+func (t *NeighborTable) setPort(port *core.Port) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var neighbors []neighbor
+	for _, address := range cmp.Or(port, unboundPort).Addresses {
+		neighbors = append(neighbors, *cmp.Or(t.findNeighbor(address), &neighbor{address: address}))
+	}
+	t.port = port
+	t.neighbors = neighbors
+}
+
+func (t *NeighborTable) findNeighbor(address netip.Addr) *neighbor {
+	for index := range t.neighbors {
+		if t.neighbors[index].address == address {
+			return &t.neighbors[index]
+		}
+	}
+	return nil
+}
+
+// learnMAC records that the guest has sent a frame from address and mac.
+func (t *NeighborTable) learnMAC(address netip.Addr, mac MAC) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.firstMAC = cmp.Or(t.firstMAC, mac)
+	if sender := t.findNeighbor(address); sender != nil {
+		sender.mac = mac
+		sender.state = neighborLearned
+		sender.wasSource = true
+	}
+}
+
+// invalidateOtherMACs makes the table resolve again the addresses that the DHCP client at mac may be taking over.
+func (t *NeighborTable) invalidateOtherMACs(mac MAC) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.firstMAC = mac
+	for index := range t.neighbors {
+		if t.neighbors[index].mac != mac {
+			t.neighbors[index].state = neighborUnresolved
+		}
+	}
+}
+
+// ResolveMAC returns the destination MAC of a packet for destination. If isResolved is false, the caller should send
+// BuildQueries and wait for the answer; mac is then the one to use if none arrives.
+func (t *NeighborTable) ResolveMAC(destination netip.Addr) (mac MAC, isResolved bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	receiver := t.findNeighbor(destination)
+	if receiver == nil {
+		receiver = t.findNextHop(destination)
+	}
+	if receiver == nil {
+		return t.firstMAC, false
+	}
+	receiver.wasDestination = true
+	if receiver.state == neighborLearned {
+		return receiver.mac, true
+	}
+	return t.getDefaultMAC(), receiver.state == neighborSilent
+}
+
+// findNextHop returns the neighbor that receives routed packets: the port's first address, if possible of the family
+// of destination. It returns nil for an inactive link.
+func (t *NeighborTable) findNextHop(destination netip.Addr) *neighbor {
+	if len(t.neighbors) == 0 {
+		return nil
+	}
+	index := slices.IndexFunc(t.neighbors, func(entry neighbor) bool { return entry.address.Is4() == destination.Is4() })
+	return &t.neighbors[max(index, 0)]
+}
+
+func (t *NeighborTable) getDefaultMAC() MAC {
+	for _, entry := range t.neighbors {
+		if entry.state == neighborLearned {
+			return entry.mac
+		}
+	}
+	return cmp.Or(t.firstMAC, t.port.MAC)
+}
+
+// ExpireQueries stops the wait for the answers to BuildQueries.
+func (t *NeighborTable) ExpireQueries() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range t.neighbors {
+		if t.neighbors[index].state == neighborUnresolved && t.neighbors[index].wasDestination {
+			t.neighbors[index].state = neighborSilent
+		}
+	}
+}
+
+// BuildQueries returns an ARP request or a neighbor solicitation for each destination whose MAC is unknown.
+func (t *NeighborTable) BuildQueries() (frames []Frame) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index, entry := range t.neighbors {
+		if entry.wasDestination && entry.state == neighborUnresolved {
+			frames = append(frames, t.buildQuery(index))
+		}
+	}
+	return frames
+}
+
+// BuildRefreshQueries returns a query for each address that has received packets and sent none since the previous
+// call. The answer corrects the entry of an address that has moved to another MAC unannounced.
+func (t *NeighborTable) BuildRefreshQueries() (frames []Frame) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for index := range t.neighbors {
+		entry := &t.neighbors[index]
+		if entry.wasDestination && !entry.wasSource {
+			frames = append(frames, t.buildQuery(index))
+		}
+		entry.wasDestination = false
+		entry.wasSource = false
+	}
+	return frames
+}
+
+func (t *NeighborTable) buildQuery(index int) Frame {
+	address := t.neighbors[index].address
+	if address.Is4() {
+		return buildARP(arpRequest, t.port.Routers[index], broadcastMAC, address)
+	}
+	return buildFrame(allNodesMAC, etherTypeIPv6, buildNeighborSolicitation(address))
+}
+
+// GetDestination returns the destination address of a valid IP packet.
+func GetDestination(ipPacket []byte) netip.Addr {
+	if getEtherType(ipPacket) == etherTypeIPv4 {
+		return netip.AddrFrom4([4]byte(ipPacket[16:]))
+	}
+	return netip.AddrFrom16([16]byte(ipPacket[24:]))
+}

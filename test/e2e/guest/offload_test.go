@@ -1,0 +1,100 @@
+package guest
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// requireNoInvalidFrames allows for the multicast listener reports of an interface that has just come up.
+func (g *guest) requireNoInvalidFrames() {
+	g.t.Helper()
+	require.Zero(g.t, g.getCounter("dropped_malformed"))
+	require.Less(g.t, g.getCounter("dropped_unsupported"), uint64(20))
+}
+
+func TestSegmentationOffloadAbove64Kilobytes(t *testing.T) {
+	c := startCluster(t, "")
+	client := c.hosts[0].startGuest(10)
+	server := c.hosts[1].startGuest(11)
+	client.run("ip link set eth0 gso_max_size 196608")
+	require.Greater(t, runIperf(client, server, server.ipv6, "--bytes 128M --length 1M").Received.Bytes, 64e6)
+	client.requireNoInvalidFrames()
+	require.Zero(t, server.readKernelCounters()["TcpInCsumErrors"])
+}
+
+func TestUDPSegmentationOffload(t *testing.T) {
+	const segmentCount, segmentLength = 50, 1000
+	c := startCluster(t, "")
+	client := c.hosts[0].startGuest(10)
+	server := c.hosts[1].startGuest(11)
+	for _, address := range server.listAddresses() {
+		endpoint := net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, transferPort))
+		receiver := openIn(server.namespace, func() (*net.UDPConn, error) { return net.ListenUDP("udp", endpoint) })
+		sender := openIn(client.namespace, func() (*net.UDPConn, error) { return net.DialUDP("udp", nil, endpoint) })
+		setSocketOption(t, sender, unix.SOL_UDP, unix.UDP_SEGMENT, segmentLength)
+		_, err := sender.Write(make([]byte, segmentCount*segmentLength))
+		require.NoError(t, err)
+		require.NoError(t, receiver.SetReadDeadline(time.Now().Add(waitTimeout)))
+		for range segmentCount {
+			length, err := receiver.Read(make([]byte, 2*segmentLength))
+			require.NoError(t, err)
+			require.Equal(t, segmentLength, length)
+		}
+	}
+}
+
+func setSocketOption(t *testing.T, connection *net.UDPConn, level, option, value int) {
+	socket, err := connection.SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, socket.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), level, option, value))
+	}))
+}
+
+// TestTunnelSegmentationOffload gives the agent the frames of a VM whose hypervisor offers tunnel offloads.
+func TestTunnelSegmentationOffload(t *testing.T) {
+	c := startCluster(t, "")
+	guests := []*guest{c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)}
+	for family, checksum := range []string{"noudpcsum", "udpcsum"} {
+		for index, g := range guests {
+			g.run("ethtool -K eth0 tx-udp_tnl-segmentation on tx-udp_tnl-csum-segmentation on")
+			g.run("ip link add tunnel%[1]d up type vxlan id 1 dstport 478%[1]d remote %s %s dev eth0",
+				family, guests[1-index].listAddresses()[family], checksum)
+			g.run("ip address add 192.168.%[1]d.%[2]d/24 dev tunnel%[1]d", family, index+1)
+		}
+		address := netip.MustParseAddr(fmt.Sprintf("192.168.%d.2", family))
+		startTransfer(guests[0], guests[1], address).requireProgress("the start")
+	}
+	guests[1].requireNoInvalidFrames()
+	counters := guests[0].readKernelCounters()
+	require.Zero(t, counters["TcpInCsumErrors"]+counters["UdpInCsumErrors"]+counters["Udp6InCsumErrors"])
+}
+
+func TestPacketsThatAVMDoesNotReadAreCounted(t *testing.T) {
+	const packetCount, queueLength = 50, 10
+	c := startCluster(t, "")
+	client := c.hosts[0].startGuest(10)
+	vm := c.hosts[1].createGuest("acme", 0, 11)
+	name := generateName("tap")
+	vm.host.runFathom("port attach %s --tap %s", vm.portID, name)
+	requireCountedDrops := func(expectedCount uint64) {
+		initialCount := vm.getCounter("dropped_guest_queue")
+		_, _ = client.try("ping -q -l %[1]d -c %[1]d -W 0.1 %s", packetCount, vm.ipv4) // It gets no reply.
+		waitUntil(t, "the drops are counted", func() bool {
+			return vm.getCounter("dropped_guest_queue") >= initialCount+expectedCount
+		})
+	}
+	requireCountedDrops(packetCount)
+
+	namespace{t: t}.run("ip link set %s txqueuelen %d", name, queueLength)
+	hypervisor, err := openTAP(name, allTAPOffloads)
+	require.NoError(t, err)
+	defer hypervisor.Close()
+	requireCountedDrops(packetCount - queueLength)
+}
