@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -32,21 +35,34 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *fathomv1.FirewallRu
 	s.flags.StringVar(&rule.Direction, "direction", "", "ingress or egress")
 	s.flags.StringVar(&rule.Action, "action", "", "allow or deny")
 	addDecimalFlag(s.flags, rule.Priority, "priority", "0 to 65535; the lowest number wins, and deny wins a tie")
-	s.flags.StringVar(&rule.Protocol, "protocol", "", "any, tcp, udp, icmp, icmpv6 or a protocol number (default any)")
+	s.flags.StringVar(&rule.Protocol, "protocol", "", "any, tcp, udp, icmp, icmpv6, gre, esp, ah, sctp or a number (default any)")
 	s.flags.StringSliceVar(&rule.Ports, "ports", nil, "TCP or UDP destination `ports`, such as 22,8000-8999 (default all)")
 	s.flags.StringSliceVar(&rule.RemotePrefixes, "remote-prefix", nil, "match peers with an address in these `prefixes`")
 	s.flags.StringSliceVar(&rule.RemoteTags, "remote-tag", nil, "match peers with one of these `tags`")
 	s.flags.StringSliceVar(&rule.TargetTags, "target-tag", nil, "apply to ports with one of these `tags` (default all ports)")
 	completeChoices(command, "direction", "ingress", "egress")
 	completeChoices(command, "action", "allow", "deny")
-	completeChoices(command, "protocol", "any", "tcp", "udp", "icmp", "icmpv6")
+	completeChoices(command, "protocol", "any", "tcp", "udp", "icmp", "icmpv6", "gre", "esp", "ah", "sctp")
+}
+
+var matchListFlags = []string{"ports", "remote-prefix", "remote-tag", "target-tag"}
+
+// checkMatchFlags refuses an empty value, such as that of an unset shell variable, which would match everything.
+func (s *session) checkMatchFlags() error {
+	for _, name := range append([]string{"protocol"}, matchListFlags...) {
+		if flag := s.flags.Lookup(name); flag.Changed && strings.Trim(flag.Value.String(), "[] ") == "" {
+			return newUsageError(`--%s "": an empty value is ambiguous; `+
+				"to match everything, omit the flag in create, or use --clear %[1]s in update", name)
+		}
+	}
+	return nil
 }
 
 func newRuleCreateCommand() *cobra.Command {
 	w, rule := &writer{}, &fathomv1.FirewallRule{Priority: new(uint32(input.DefaultRulePriority))}
 	command := ruleKind.newWriteCommand(w, "create", "Create a firewall rule", func(name string) (*fathomv1.Operation, error) {
 		rule.Name = name
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, nil
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, w.checkMatchFlags()
 	})
 	w.addRuleFlags(command, rule)
 	requireFlags(command, "direction", "action")
@@ -62,7 +78,10 @@ func newRuleUpdateCommand() *cobra.Command {
 	command := ruleKind.newWriteCommand(w, "update", "Replace the given fields of a rule", func(name string) (*fathomv1.Operation, error) {
 		rule.Name, rule.Priority = name, getOptional(&w.session, "priority", *rule.Priority)
 		updateFields, err := w.listUpdateFields(fields)
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: &fathomv1.UpdateRule{Rule: rule, UpdateFields: updateFields}}}, err
+		isCleared := func(flag string) bool { return slices.Contains(w.clearedFlags, flag) }
+		update := &fathomv1.UpdateRule{Rule: rule, UpdateFields: updateFields}
+		update.AllowMatchAll = slices.ContainsFunc(matchListFlags, isCleared)
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}, cmp.Or(err, w.checkMatchFlags())
 	})
 	w.addRuleFlags(command, rule)
 	w.addClearFlag(command, fields)

@@ -101,10 +101,12 @@ func newTenantUpdateCommand() *cobra.Command {
 
 func newTenantDeleteCommand() *cobra.Command {
 	w := &writer{}
+	deletion := &fathomv1.DeleteTenant{}
 	command := w.newWriteCommand("delete NAME", "Delete a tenant and all its resources", tenantColumns, func(name string) (*fathomv1.Operation, error) {
 		w.tenant = name
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}, nil
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: deletion}}, nil
 	})
+	w.flags.BoolVar(&deletion.Force, "force", false, "delete it even if ports are bound to hosts")
 	command.ValidArgsFunction = w.completeNames("tenants", w.fetchTenants)
 	return command
 }

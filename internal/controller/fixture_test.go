@@ -165,7 +165,7 @@ func newTenantCreation(subnet string) *fathomv1.Operation {
 }
 
 func newTenantDeletion() *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}}
 }
 
 func newPortCreation(name, host string) *fathomv1.Operation {

@@ -23,7 +23,7 @@ func newTenantCreation(subnet string) *fathomv1.Operation {
 }
 
 func newTenantDeletion() *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}}
 }
 
 // newPortCreation tags the port with its name. A host of 0 leaves it unbound.

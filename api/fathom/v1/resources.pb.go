@@ -461,6 +461,7 @@ func (x *Port) GetMaxPacketsPerSecond() uint64 {
 
 // A firewall rule. Among matching rules the lowest priority number wins, and
 // deny wins a tie. With no match, ingress is denied and egress is allowed.
+// In JSON an explicitly empty list is refused; omit a list to match everything.
 type FirewallRule struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Output only.
@@ -472,7 +473,7 @@ type FirewallRule struct {
 	Action string `protobuf:"bytes,4,opt,name=action,proto3" json:"action,omitempty"`
 	// 0 to 65535; default 1000.
 	Priority *uint32 `protobuf:"varint,5,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
-	// "any" (default), "tcp", "udp", "icmp", "icmpv6" or an IP protocol number.
+	// "any" (default), "tcp", "udp", "icmp", "icmpv6", "gre", "esp", "ah", "sctp" or an IP protocol number.
 	Protocol string `protobuf:"bytes,6,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	// Destination ports such as "22" or "8000-8999"; TCP and UDP only. Empty matches all.
 	Ports []string `protobuf:"bytes,7,rep,name=ports,proto3" json:"ports,omitempty"`
@@ -1157,7 +1158,9 @@ func (x *UpdateTenant) GetQuota() *Quota {
 }
 
 type DeleteTenant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without it, the deletion is refused while a port is bound to a host.
+	Force         bool `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1190,6 +1193,13 @@ func (x *DeleteTenant) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DeleteTenant.ProtoReflect.Descriptor instead.
 func (*DeleteTenant) Descriptor() ([]byte, []int) {
 	return file_fathom_v1_resources_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DeleteTenant) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type DeleteResource struct {
@@ -1668,7 +1678,10 @@ type UpdateRule struct {
 	// rule.name selects the rule.
 	Rule *FirewallRule `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
 	// The fields to replace, such as "ports". Default: those with a non-empty value.
-	UpdateFields  []string `protobuf:"bytes,2,rep,name=update_fields,json=updateFields,proto3" json:"update_fields,omitempty"`
+	UpdateFields []string `protobuf:"bytes,2,rep,name=update_fields,json=updateFields,proto3" json:"update_fields,omitempty"`
+	// Permits the removal of the last port range, target tag, or remote prefix or
+	// tag, after which the rule matches all ports, targets or peers.
+	AllowMatchAll bool `protobuf:"varint,3,opt,name=allow_match_all,json=allowMatchAll,proto3" json:"allow_match_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1715,6 +1728,13 @@ func (x *UpdateRule) GetUpdateFields() []string {
 		return x.UpdateFields
 	}
 	return nil
+}
+
+func (x *UpdateRule) GetAllowMatchAll() bool {
+	if x != nil {
+		return x.AllowMatchAll
+	}
+	return false
 }
 
 // Replaces the non-empty fields among prefix and next_hop.
@@ -2017,8 +2037,9 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\asubnets\x18\x01 \x03(\tR\asubnets\x12&\n" +
 	"\x05quota\x18\x02 \x01(\v2\x10.fathom.v1.QuotaR\x05quota\"6\n" +
 	"\fUpdateTenant\x12&\n" +
-	"\x05quota\x18\x01 \x01(\v2\x10.fathom.v1.QuotaR\x05quota\"\x0e\n" +
-	"\fDeleteTenant\"$\n" +
+	"\x05quota\x18\x01 \x01(\v2\x10.fathom.v1.QuotaR\x05quota\"$\n" +
+	"\fDeleteTenant\x12\x14\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\"$\n" +
 	"\x0eDeleteResource\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xc0\x01\n" +
 	"\fUpdateSubnet\x12\x12\n" +
@@ -2060,11 +2081,12 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"DeletePort\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x124\n" +
 	"\x13expected_generation\x18\x02 \x01(\rH\x00R\x12expectedGeneration\x88\x01\x01B\x16\n" +
-	"\x14_expected_generation\"^\n" +
+	"\x14_expected_generation\"\x86\x01\n" +
 	"\n" +
 	"UpdateRule\x12+\n" +
 	"\x04rule\x18\x01 \x01(\v2\x17.fathom.v1.FirewallRuleR\x04rule\x12#\n" +
-	"\rupdate_fields\x18\x02 \x03(\tR\fupdateFields\"T\n" +
+	"\rupdate_fields\x18\x02 \x03(\tR\fupdateFields\x12&\n" +
+	"\x0fallow_match_all\x18\x03 \x01(\bR\rallowMatchAll\"T\n" +
 	"\vUpdateRoute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x19\n" +

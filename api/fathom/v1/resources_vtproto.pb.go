@@ -423,6 +423,7 @@ func (m *DeleteTenant) CloneVT() *DeleteTenant {
 		return (*DeleteTenant)(nil)
 	}
 	r := new(DeleteTenant)
+	r.Force = m.Force
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -604,6 +605,7 @@ func (m *UpdateRule) CloneVT() *UpdateRule {
 	}
 	r := new(UpdateRule)
 	r.Rule = m.Rule.CloneVT()
+	r.AllowMatchAll = m.AllowMatchAll
 	if rhs := m.UpdateFields; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1500,6 +1502,9 @@ func (this *DeleteTenant) EqualVT(that *DeleteTenant) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.Force != that.Force {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1761,6 +1766,9 @@ func (this *UpdateRule) EqualVT(that *UpdateRule) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AllowMatchAll != that.AllowMatchAll {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3079,6 +3087,16 @@ func (m *DeleteTenant) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Force {
+		i--
+		if m.Force {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3532,6 +3550,16 @@ func (m *UpdateRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllowMatchAll {
+		i--
+		if m.AllowMatchAll {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.UpdateFields) > 0 {
 		for iNdEx := len(m.UpdateFields) - 1; iNdEx >= 0; iNdEx-- {
@@ -4315,6 +4343,9 @@ func (m *DeleteTenant) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Force {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4521,6 +4552,9 @@ func (m *UpdateRule) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AllowMatchAll {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7391,6 +7425,26 @@ func (m *DeleteTenant) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			return fmt.Errorf("proto: DeleteTenant: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Force", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Force = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8720,6 +8774,26 @@ func (m *UpdateRule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.UpdateFields = append(m.UpdateFields, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowMatchAll", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowMatchAll = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -228,9 +228,10 @@ func (p *Plan) changeRules(rules sectionDiff[Rule]) {
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}}})
 	}
 	for _, rule := range rules.updated {
-		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{
-			UpdateRule: &fathomv1.UpdateRule{Rule: rule.desired.toMessage(), UpdateFields: allFields},
-		}})
+		update := &fathomv1.UpdateRule{Rule: rule.desired.toMessage(), UpdateFields: allFields}
+		// A file cannot have an empty list, so its author has removed the key.
+		update.AllowMatchAll = input.FindEmptiedMatchList(rule.current.toMessage(), update.Rule) != ""
+		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}})
 	}
 	for _, rule := range rules.created {
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule.toMessage()}})

@@ -31,19 +31,19 @@ func isAssignable(subnet netip.Prefix, address netip.Addr) bool {
 }
 
 // countAddressUse marks an address as used (delta 1) or free (delta -1).
-func (s *Shard) countAddressUse(subnet model.Route, address netip.Addr, delta int32) {
-	addCount(s.addressCounts, subnet.ID, delta)
+func (u *tenantUsage) countAddressUse(subnet model.Route, address netip.Addr, delta int32) {
+	u.addressCounts.add(subnet.ID, delta)
 	// Allocation never reaches a requested address beyond the allocator's capacity.
 	index := getLowBits(address) - getLowBits(subnet.Prefix.Addr()) - reservedAddressCount
 	if index < allocatorCapacity && computeAddress(subnet.Prefix, index) == address {
-		s.allocator.setUsed(subnet.ID, index, delta > 0)
+		u.allocator.setUsed(subnet.ID, index, delta > 0)
 	}
 }
 
 func (w *write) changeAddressUse(address netip.Addr, delta int32) {
 	subnet, _ := w.tenant.MatchRoute(address)
-	w.countAddressUse(subnet, address, delta)
-	w.onRollback(func() { w.countAddressUse(subnet, address, -delta) })
+	w.usage.countAddressUse(subnet, address, delta)
+	w.onRollback(func() { w.usage.countAddressUse(subnet, address, -delta) })
 }
 
 func (w *write) releaseAddresses(port model.Port) {
@@ -79,7 +79,7 @@ func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, er
 
 // allocateAddress marks the subnet's lowest free address as used, unless the subnet is full.
 func (w *write) allocateAddress(subnet model.Route) (netip.Addr, bool) {
-	address := computeAddress(subnet.Prefix, w.allocator.findLowestFree(subnet.ID))
+	address := computeAddress(subnet.Prefix, w.usage.allocator.findLowestFree(subnet.ID))
 	if !isAssignable(subnet.Prefix, address) {
 		return netip.Addr{}, false
 	}
@@ -108,7 +108,7 @@ func (w *write) allocateInSubnets(names []string) ([]netip.Addr, error) {
 func (w *write) allocatePerFamily() ([]netip.Addr, error) {
 	var addresses []netip.Addr
 	var fullSubnet netip.Prefix
-	if w.subnetCounts[w.tenant.ID()] == 0 {
+	if w.usage.subnetCount == 0 {
 		return nil, input.NewError(input.FailedPrecondition, "addresses", "", "the tenant has no subnet to allocate from")
 	}
 	for route := range w.tenant.Subnets() {

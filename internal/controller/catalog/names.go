@@ -21,9 +21,13 @@ const (
 	kindRoute
 	kindTag
 	kindHost
+	kindCount
 
 	kindBits = 3
 )
+
+// This does not compile if a kind does not fit in the stored scopes.
+const _ = 1<<kindBits - kindCount
 
 func (k kind) String() string {
 	return [...]string{"tenant", "subnet", "port", "rule", "route", "tag", "host"}[k]

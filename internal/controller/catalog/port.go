@@ -83,6 +83,7 @@ func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, erro
 		return nil, err
 	}
 	model.SetPortAddresses(port, addresses)
+	w.changeHostUse(port.HostId, 1)
 	return w.putPort(entry, port), nil
 }
 
@@ -146,6 +147,14 @@ func (w *write) bindPort(port *statev1.Port, hostID uint64) {
 	// in seconds is above the generations that it issued.
 	if model.CounterOfID(port.Id) < w.epoch {
 		port.Generation = max(port.Generation, uint32(time.UnixMicro(int64(w.epoch)).Unix()))
+	}
+}
+
+// leaveHost records that a port is no longer on this host, which is 0 for an unbound port.
+func (w *write) leaveHost(hostID uint64) {
+	w.changeHostUse(hostID, -1)
+	if hostID != 0 {
+		w.leftHostIDs = append(w.leftHostIDs, hostID)
 	}
 }
 
@@ -225,6 +234,8 @@ func (w *write) movePort(operation *fathomv1.MovePort) (*fathomv1.Port, error) {
 		return nil, input.NewInvalidError("host", operation.Host, "must be empty if unbind is set")
 	}
 	port := previous.Encode()
+	w.leaveHost(port.HostId)
+	w.changeHostUse(hostID, 1)
 	w.bindPort(port, hostID)
 	return w.putPort(entry, port), nil
 }
@@ -235,6 +246,7 @@ func (w *write) deletePort(operation *fathomv1.DeletePort) (*fathomv1.Port, erro
 		return nil, err
 	}
 	description := w.describePort(w.tenantEntry.name, entry)
+	w.leaveHost(port.HostID())
 	w.releaseAddresses(port)
 	w.releaseTags(listPortTags(port))
 	w.removeName(entry)

@@ -40,7 +40,7 @@ func drawRequest(t *rapid.T) Request {
 	case 10, 11:
 		operations = slices.Insert(operations, 0, `{"create_tenant": {"subnets": ["10.0.0.0/29", "fd00::/64"]}}`)
 	case 12:
-		operations = []string{`{"delete_tenant": {}}`}
+		operations = []string{`{"delete_tenant": {"force": true}}`}
 	}
 	return Request{
 		Tenant:     rapid.SampledFrom([]string{"acme", "other"}).Draw(t, "tenant"),
@@ -95,13 +95,15 @@ func TestReplicasAgree(t *testing.T) {
 		}
 		// A load derives these fields from the replica, so a difference is a leak.
 		follower = loadChunks(t, leader.Capture().Chunks(), NewLoader(1))
-		require.Equal(t, follower.allocator, leader.allocator)
-		require.Equal(t, follower.tagUseCounts, leader.tagUseCounts)
-		require.Equal(t, follower.addressCounts, leader.addressCounts)
-		require.Equal(t, follower.subnetCounts, leader.subnetCounts)
-		nameCount := len(leader.tagUseCounts)
+		for leader.HasDeferredWork() {
+			leader.RunDeferredWork()
+		}
+		require.Len(t, leader.usages, replica.TenantCount())
+		nameCount := 0
 		for tenant := range replica.Tenants() {
-			nameCount += 1 + tenant.PortCount() + tenant.RuleCount() + tenant.RouteCount()
+			usage := leader.usages[tenant.ID()]
+			require.Equal(t, fmt.Sprint(*follower.usages[tenant.ID()]), fmt.Sprint(*usage))
+			nameCount += 1 + tenant.PortCount() + tenant.RuleCount() + tenant.RouteCount() + len(usage.tagUseCounts)
 		}
 		require.Equal(t, nameCount, leader.names.byName.Len())
 		require.Equal(t, nameCount, leader.names.byID.Len())

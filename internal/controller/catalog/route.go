@@ -34,7 +34,7 @@ func (w *write) findNextHopID(value string) (uint64, error) {
 }
 
 func (s *Shard) countRoutes(tenant *model.Tenant) int {
-	return tenant.RouteCount() - int(s.subnetCounts[tenant.ID()])
+	return tenant.RouteCount() - int(s.usages[tenant.ID()].subnetCount)
 }
 
 func (w *write) createRoute(operation *fathomv1.Route) (*fathomv1.Route, error) {

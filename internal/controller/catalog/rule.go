@@ -7,6 +7,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -71,7 +72,19 @@ func (w *write) updateRule(operation *fathomv1.UpdateRule) (*fathomv1.FirewallRu
 	if err != nil {
 		return nil, err
 	}
-	return w.putRule(entry, &rule)
+	updated, err := w.putRule(entry, &rule)
+	// A list becomes empty only if update_fields names it.
+	if err != nil || w.featureVersion < feature.Version2 || operation.AllowMatchAll || len(operation.UpdateFields) == 0 {
+		return updated, err
+	}
+	// One element shows that a list was not empty.
+	previous.PortRanges = previous.PortRanges[:min(1, len(previous.PortRanges))]
+	previous.RemotePrefixes = previous.RemotePrefixes[:min(1, len(previous.RemotePrefixes))]
+	if field := input.FindEmptiedMatchList(previous.Format(0, ""), updated); field != "" {
+		return nil, input.NewInvalidError(field, "[]", "an empty list would match everything; "+
+			"delete the rule to match nothing, or set allow_match_all")
+	}
+	return updated, nil
 }
 
 func (w *write) deleteRule(name string) (*fathomv1.FirewallRule, error) {

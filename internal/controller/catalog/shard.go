@@ -8,7 +8,6 @@
 package catalog
 
 import (
-	"net/netip"
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
@@ -23,13 +22,10 @@ type Shard struct {
 	settings map[uint64]*statev1.TenantSettings
 	epoch    uint64
 
-	// The remaining fields are derived from the replica.
-
-	// allocator holds address offsets by subnet ID and tag IDs by tenant ID.
-	allocator    allocator
-	tagUseCounts map[tagKey]int32
-	// addressCounts is keyed by subnet ID, subnetCounts by tenant ID.
-	addressCounts, subnetCounts map[uint64]int32
+	// usages is derived from the replica, and keyed by tenant ID.
+	usages map[uint64]*tenantUsage
+	// deletedTenantIDs lists the deleted tenants whose resources still have entries in names.
+	deletedTenantIDs []uint64
 }
 
 var replicaOptions = model.Options{IndexHosts: true}
@@ -38,8 +34,8 @@ var replicaOptions = model.Options{IndexHosts: true}
 func NewShard(index int) *Shard {
 	return &Shard{
 		replica:  model.NewShard(index, replicaOptions),
-		settings: map[uint64]*statev1.TenantSettings{}, allocator: allocator{}, tagUseCounts: map[tagKey]int32{},
-		addressCounts: map[uint64]int32{}, subnetCounts: map[uint64]int32{},
+		settings: map[uint64]*statev1.TenantSettings{},
+		usages:   map[uint64]*tenantUsage{},
 	}
 }
 
@@ -66,39 +62,4 @@ func (s *Shard) IsVersionDiscarded(tenantID, version uint64) bool {
 	return slices.ContainsFunc(s.settings[tenantID].GetVersionGaps(), func(gap *statev1.VersionGap) bool {
 		return gap.After < version && version < gap.Before
 	})
-}
-
-// countTenantUse adds (delta 1) or removes (delta -1) a whole tenant in the derived fields.
-func (s *Shard) countTenantUse(tenant *model.Tenant, delta int32) {
-	countTags := func(ids []uint32) {
-		for _, id := range ids {
-			s.countTagUse(tagKey{tenant.ID(), uint64(id)}, delta)
-		}
-	}
-	for range tenant.Subnets() {
-		addCount(s.subnetCounts, tenant.ID(), delta)
-	}
-	for rule := range tenant.Rules() {
-		countTags(listRuleTags(rule))
-	}
-	var addresses [model.MaxAddressesPerPort]netip.Addr
-	for port := range tenant.Ports() {
-		countTags(listPortTags(port))
-		for _, address := range port.AppendAddresses(addresses[:0]) {
-			subnet, _ := tenant.MatchRoute(address)
-			s.countAddressUse(subnet, address, delta)
-		}
-	}
-}
-
-// forgetTenant removes everything about a tenant except its replica state.
-func (s *Shard) forgetTenant(tenant *model.Tenant, entry nameEntry) {
-	s.countTenantUse(tenant, -1)
-	for resource := kindSubnet; resource <= kindTag; resource++ {
-		for _, owned := range slices.Collect(s.names.iterate(makeScope(tenant.ID(), resource), "")) {
-			s.names.remove(owned)
-		}
-	}
-	s.names.remove(entry)
-	delete(s.settings, tenant.ID())
 }

@@ -20,11 +20,17 @@ type Snapshot struct {
 	names    iter.Seq[nameEntry]
 	settings []*statev1.TenantSettings
 	epoch    uint64
+	// isDeleted has the tenants whose entries in names are left out.
+	isDeleted map[uint64]bool
 }
 
 // Capture returns the current state, at the cost of model.Shard.Capture.
 func (s *Shard) Capture() *Snapshot {
-	return &Snapshot{s.replica.Capture(), s.names.capture(), slices.Collect(maps.Values(s.settings)), s.epoch}
+	isDeleted := map[uint64]bool{}
+	for _, tenantID := range s.deletedTenantIDs {
+		isDeleted[tenantID] = true
+	}
+	return &Snapshot{s.replica.Capture(), s.names.capture(), slices.Collect(maps.Values(s.settings)), s.epoch, isDeleted}
 }
 
 // Chunks iterates over encoded statev1.CatalogChunk messages, which the caller
@@ -46,6 +52,9 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 		}
 		chunk, messages, nameCount := &statev1.CatalogChunk{}, make([]statev1.Name, entriesPerChunk), uint64(0)
 		for entry := range s.names {
+			if s.isDeleted[entry.scope.tenantID()] {
+				continue
+			}
 			message := &messages[len(chunk.Names)]
 			message.Scope, message.Id, message.Name = uint64(entry.scope), entry.id, entry.name
 			nameCount++
@@ -104,7 +113,7 @@ func (l *Loader) Finish() (shard *Shard, err error) {
 		return nil, err
 	}
 	for tenant := range l.shard.replica.Tenants() {
-		l.shard.countTenantUse(tenant, 1)
+		l.shard.usages[tenant.ID()] = computeUsage(tenant)
 	}
 	return l.shard, nil
 }

@@ -49,8 +49,8 @@ func (w *write) parseSubnetPrefix(field, value string) (netip.Prefix, error) {
 }
 
 func (w *write) countSubnets(delta int32) {
-	addCount(w.subnetCounts, w.tenant.ID(), delta)
-	w.onRollback(func() { addCount(w.subnetCounts, w.tenant.ID(), -delta) })
+	w.usage.subnetCount += delta
+	w.onRollback(func() { w.usage.subnetCount -= delta })
 }
 
 // createSubnet reports an invalid prefix under the name field.
@@ -58,7 +58,7 @@ func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.S
 	if subnet.GetRouterAddress() != "" {
 		return nil, input.NewInvalidError("router_address", subnet.RouterAddress, "is output only; the router has the address after the network address")
 	}
-	entry, err := w.registerResource(kindSubnet, subnet.GetName(), int(w.subnetCounts[w.tenant.ID()]), w.Quota(w.tenant.ID()).MaxSubnets)
+	entry, err := w.registerResource(kindSubnet, subnet.GetName(), int(w.usage.subnetCount), w.Quota(w.tenant.ID()).MaxSubnets)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 		return err
 	}
 	// Guests keep their router address, and allocated offsets keep their meaning.
-	if w.addressCounts[entry.id] > 0 && (prefix.Addr() != previous.Prefix.Addr() || prefix.Bits() > previous.Prefix.Bits()) {
+	if w.usage.addressCounts[entry.id] > 0 && (prefix.Addr() != previous.Prefix.Addr() || prefix.Bits() > previous.Prefix.Bits()) {
 		return input.NewError(input.FailedPrecondition, "prefix", prefix,
 			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name, previous.Prefix)
 	}
@@ -136,7 +136,7 @@ func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if count := w.addressCounts[entry.id]; count > 0 {
+	if count := w.usage.addressCounts[entry.id]; count > 0 {
 		return nil, input.NewError(input.FailedPrecondition, "name", entry.name, "ports still use %d of the subnet's addresses", count)
 	}
 	description := w.describeSubnet(entry)
@@ -151,7 +151,7 @@ func (s *Shard) describeSubnet(entry nameEntry) *fathomv1.Subnet {
 	subnet, _ := s.replica.Tenant(entry.scope.tenantID()).Route(entry.id)
 	return &fathomv1.Subnet{
 		Id: entry.id, Name: entry.name, Prefix: subnet.Prefix.String(),
-		RouterAddress: model.RouterAddress(subnet.Prefix).String(), UsedAddressCount: uint32(s.addressCounts[entry.id]),
+		RouterAddress: model.RouterAddress(subnet.Prefix).String(), UsedAddressCount: uint32(s.usages[entry.scope.tenantID()].addressCounts[entry.id]),
 		DnsServers: formatDNSServers(subnet.DNS), SearchDomain: subnet.DNS.GetSearchDomain(),
 	}
 }

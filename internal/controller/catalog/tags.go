@@ -7,32 +7,18 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-type tagKey struct{ tenantID, tagID uint64 }
-
-// addCount adds delta to a counter, removes it at zero, and returns its new value.
-func addCount[K comparable](counts map[K]int32, key K, delta int32) int32 {
-	count := counts[key] + delta
-	if count == 0 {
-		delete(counts, key)
-	} else {
-		counts[key] = count
-	}
-	return count
-}
-
 // countTagUse changes a tag's reference count, and returns the new count.
-func (s *Shard) countTagUse(key tagKey, delta int32) int32 {
-	count := addCount(s.tagUseCounts, key, delta)
+func (u *tenantUsage) countTagUse(tenantID, tagID uint64, delta int32) int32 {
+	count := u.tagUseCounts.add(tagID, delta)
 	if count == 0 || count == delta {
-		s.allocator.setUsed(key.tenantID, uint32(key.tagID), count != 0)
+		u.allocator.setUsed(tenantID, uint32(tagID), count != 0)
 	}
 	return count
 }
 
 func (w *write) changeTagUse(tagID uint64, delta int32) int32 {
-	key := tagKey{w.tenant.ID(), tagID}
-	w.onRollback(func() { w.countTagUse(key, -delta) })
-	return w.countTagUse(key, delta)
+	w.onRollback(func() { w.usage.countTagUse(w.tenant.ID(), tagID, -delta) })
+	return w.usage.countTagUse(w.tenant.ID(), tagID, delta)
 }
 
 // acquireTags adds a reference to each normalized tag, and returns the tags' IDs.
@@ -41,7 +27,7 @@ func (w *write) acquireTags(field string, tags []string) ([]uint32, error) {
 	for _, tag := range tags {
 		entry, found := w.names.getEntry(w.getScope(kindTag), tag)
 		if !found {
-			entry = nameEntry{w.getScope(kindTag), uint64(w.allocator.findLowestFree(w.tenant.ID())), tag}
+			entry = nameEntry{w.getScope(kindTag), uint64(w.usage.allocator.findLowestFree(w.tenant.ID())), tag}
 			if entry.id >= MaxTagsPerTenant {
 				return nil, input.NewError(input.QuotaExceeded, field, tag, "the tenant has reached the limit of %d distinct tags", MaxTagsPerTenant)
 			}

@@ -33,6 +33,8 @@ type Result struct {
 	Change *statev1.Change
 	// Results has an element per operation. Ports have HostId but not Host.
 	Results []*fathomv1.OperationResult
+	// LeftHostIDs lists the hosts that lost a port, possibly more than once.
+	LeftHostIDs []uint64
 }
 
 // write is a Request in progress.
@@ -41,6 +43,8 @@ type write struct {
 	transaction *model.Transaction
 	tenant      *model.Tenant
 	tenantEntry nameEntry
+	usage       *tenantUsage
+	leftHostIDs []uint64
 	hostIDs     map[string]uint64
 	// featureVersion must guard every change to the validation, defaults or effects of a request
 	// that an earlier release could log, so that its logs replay to the same state.
@@ -76,8 +80,10 @@ func (s *Shard) Write(request Request) (Result, error) {
 		return result, nil
 	}
 	if request.Operations[0].GetDeleteTenant() != nil {
-		s.forgetTenant(w.tenant, w.tenantEntry)
-		w.transaction.DeleteTenant()
+		result.LeftHostIDs = w.deleteTenant()
+	} else {
+		result.LeftHostIDs = w.leftHostIDs
+		w.usage.indexHostsIfLarge(w.tenant)
 	}
 	result.Change = w.transaction.Commit()
 	return result, nil
@@ -139,7 +145,10 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		w.tenant = w.transaction.Tenant()
 		w.tenantEntry.id = w.tenant.ID()
 		w.addName(w.tenantEntry)
+		s.usages[w.tenant.ID()] = computeUsage(w.tenant)
+		w.onRollback(func() { delete(s.usages, w.tenantEntry.id) })
 	}
+	w.usage = s.usages[w.tenant.ID()]
 	return w, nil
 }
 
@@ -150,7 +159,7 @@ func (w *write) execute(operation *fathomv1.Operation) (*fathomv1.OperationResul
 	case *fathomv1.Operation_UpdateTenant:
 		return w.makeTenantResult(w.setQuota(kind.UpdateTenant.GetQuota()))
 	case *fathomv1.Operation_DeleteTenant:
-		return w.makeTenantResult(nil)
+		return w.makeTenantResult(w.checkTenantDeletion(kind.DeleteTenant))
 	case *fathomv1.Operation_CreateSubnet:
 		return makeSubnetResult(w.createSubnet(kind.CreateSubnet, "prefix"))
 	case *fathomv1.Operation_UpdateSubnet:

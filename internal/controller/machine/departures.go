@@ -22,10 +22,13 @@ type Departures struct {
 	list []departure
 }
 
-func (d *Departures) add(added departure) {
+func (d *Departures) add(tenantID, index uint64, hostIDs ...uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.list = append(d.list, added)
+	d.list = slices.Grow(d.list, len(hostIDs))
+	for _, hostID := range hostIDs {
+		d.list = append(d.list, departure{tenantID, hostID, index})
+	}
 }
 
 func (d *Departures) capture() []departure {

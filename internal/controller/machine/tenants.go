@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -67,6 +68,8 @@ type Tenants struct {
 	audit                 *audit.Log
 	requiredRegistryIndex uint64
 	barrierRegistryIndex  uint64
+	// isFreeingMemory is set while freeDeletedTenants runs.
+	isFreeingMemory bool
 	// summaries holds every tenant's TenantSummary by name. Admission runs in the
 	// receiver of a write stream, where a wait for Apply would delay all later writes.
 	summaries atomic.Pointer[sync.Map]
@@ -203,26 +206,23 @@ func (t *Tenants) checkAttempt(write *commandv1.Write, request *fathomv1.WriteRe
 }
 
 func (t *Tenants) executeWrite(entry *raftnode.Entry, write *commandv1.Write, request *fathomv1.WriteRequest) (catalog.Result, error) {
-	leftHostIDs := t.listHostsBeforeWrite(request)
 	result, err := t.catalog.Write(newCatalogRequest(write, request, t.GetFeatureVersion()))
 	if err != nil {
 		return result, err
 	}
 	t.requiredRegistryIndex = max(t.requiredRegistryIndex, write.GetRegistryIndex())
-	for index, operation := range request.GetOperations() {
-		if operation.GetDeletePort() != nil {
-			leftHostIDs = append(leftHostIDs, result.Results[index].GetPort().GetHostId())
-		} else if result.Results[index].GetTenant() != nil {
+	for _, resource := range result.Results {
+		if resource.GetTenant() != nil {
 			t.summaries.Load().Store(request.GetTenant(), summarizeTenant(t.catalog, result.TenantID))
 		}
 	}
-	for _, hostID := range leftHostIDs {
-		if hostID != 0 {
-			t.Departures.add(departure{result.TenantID, hostID, entry.Index})
-		}
-	}
+	t.Departures.add(result.TenantID, entry.Index, result.LeftHostIDs...)
 	if result.Change.GetDeleteTenant() {
 		t.summaries.Load().Delete(request.GetTenant())
+		if !t.isFreeingMemory {
+			t.isFreeingMemory = true
+			go t.freeDeletedTenants()
+		}
 		t.audit.DeleteTenant(result.TenantID)
 	} else {
 		t.audit.Append(result.TenantID, audit.NewRecord(result.Version, entry.Time, write.GetHeader().GetTokenId(), request.GetOperations()))
@@ -230,24 +230,15 @@ func (t *Tenants) executeWrite(entry *raftnode.Entry, write *commandv1.Write, re
 	return result, nil
 }
 
-// listHostsBeforeWrite returns the current hosts of the ports that request
-// moves, or deletes with their tenant. The write's results do not have them.
-func (t *Tenants) listHostsBeforeWrite(request *fathomv1.WriteRequest) (hostIDs []uint64) {
-	for _, operation := range request.GetOperations() {
-		switch kind := operation.GetKind().(type) {
-		case *fathomv1.Operation_MovePort:
-			if port, err := t.catalog.GetPort(request.GetTenant(), kind.MovePort.GetName()); err == nil {
-				hostIDs = append(hostIDs, port.GetHostId())
-			}
-		case *fathomv1.Operation_DeleteTenant:
-			if tenant, err := t.catalog.FindTenant(request.GetTenant()); err == nil {
-				for port := range tenant.Ports() {
-					hostIDs = append(hostIDs, port.HostID())
-				}
-			}
-		}
+// freeDeletedTenants works in short steps, between which writes and reads proceed.
+func (t *Tenants) freeDeletedTenants() {
+	for hasWork := true; hasWork; time.Sleep(time.Millisecond) {
+		t.mutex.Lock()
+		t.catalog.RunDeferredWork()
+		hasWork = t.catalog.HasDeferredWork()
+		t.isFreeingMemory = hasWork
+		t.mutex.Unlock()
 	}
-	return hostIDs
 }
 
 func newCatalogRequest(write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version) catalog.Request {

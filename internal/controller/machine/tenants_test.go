@@ -47,7 +47,7 @@ func TestSummaryFollowsTheTenantWithoutTheMutex(t *testing.T) {
 	require.Equal(t, 7, getWriteRate())
 	m.reload()
 	require.Equal(t, 7, getWriteRate())
-	m.applyWrite(m.newWrite("delete", &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}))
+	m.applyWrite(m.newWrite("delete", &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}}))
 	require.Zero(t, getWriteRate())
 }
 
@@ -75,7 +75,7 @@ func TestDeparturesLastUntilTheHostHasSettled(t *testing.T) {
 		require.Equal(t, []uint64{testHostID}, m.Departures.ListHosts(tenantID))
 	}
 	m.Departures.Prune(func(_, _ uint64) bool {
-		m.Departures.add(departure{tenantID, 2 * testHostID, m.position.Index + 1})
+		m.Departures.add(tenantID, m.position.Index+1, 2*testHostID)
 		return true
 	})
 	require.Equal(t, []uint64{2 * testHostID}, m.Departures.ListHosts(tenantID), "a departure that was added during Prune")
@@ -108,7 +108,7 @@ func TestRetainedRefusalDoesNotReachALaterTenant(t *testing.T) {
 	require.True(t, refusal.EqualVT(m.applyWrite(write).Error), "a retry with the first tenant's token")
 	require.Contains(t, m.applyWrite(otherContent).Error.GetMessage(), "different content")
 
-	m.applyWrite(m.newWrite("delete", &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}))
+	m.applyWrite(m.newWrite("delete", &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}}))
 	second := m.applyWrite(m.newWrite("recreate", &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}}))
 	m.reload()
 	write.TokenTenantId = second.Write.TenantId

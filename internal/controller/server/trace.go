@@ -111,6 +111,9 @@ func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
 	case protocol == 0:
 		return newError(connect.CodeInvalidArgument, "protocol %q: a packet has one protocol", request.GetProtocol())
 	}
+	if err := input.CheckPacketProtocol("to", p.destinationAddress, protocol); err != nil {
+		return err
+	}
 	hasPorts := protocol == unix.IPPROTO_TCP || protocol == unix.IPPROTO_UDP
 	if port := request.GetPort(); port > math.MaxUint16 || hasPorts != (port != 0) {
 		return newError(connect.CodeInvalidArgument, "port %d: expected 1 to 65535 for tcp and udp, and none for other protocols", port)

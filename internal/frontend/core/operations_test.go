@@ -22,7 +22,7 @@ func newCreateTenant() *fathomv1.Operation {
 }
 
 func newDeleteTenant() *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}}
 }
 
 func newCreatePort(port *fathomv1.CreatePort) *fathomv1.Operation {

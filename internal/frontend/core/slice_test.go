@@ -147,7 +147,7 @@ func TestEveryOperationReachesTheSlice(t *testing.T) {
 		`move_port: {name: "db", unbind: true}`,
 		`delete_port: {name: "new"}`,
 		`delete_subnet: {name: "renamed"}`,
-		`delete_tenant: {}`,
+		`delete_tenant: {force: true}`,
 		`create_tenant: {}`,
 	} {
 		operation := parseOperation("%s", text)

@@ -128,7 +128,7 @@ func (s *simulation) drawRuleChange(version *tenantVersion) []*fathomv1.Operatio
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}}
 	case rule.Name != defaultRuleName && s.drawChance(0.3):
 		fields := []string{"action", "priority", "protocol", "ports", "remote_prefixes", "remote_tags", "target_tags"}
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: &fathomv1.UpdateRule{Rule: rule, UpdateFields: fields}}}}
+		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: &fathomv1.UpdateRule{Rule: rule, UpdateFields: fields, AllowMatchAll: true}}}}
 	}
 	return []*fathomv1.Operation{{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}}}}
 }

@@ -44,7 +44,7 @@ func (w *workload) changeTenant(name string) {
 	case !exists:
 		operations = w.drawTenantCreation()
 	case w.drawChance(0.005):
-		w.controller.write(name, &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}})
+		w.controller.write(name, &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}})
 		delete(w.tenantIDs, name)
 		return
 	default:

@@ -95,22 +95,39 @@ var nonPeerRanges = []struct {
 	{netip.MustParsePrefix("255.255.255.255/32"), "broadcast is not forwarded"},
 }
 
-// CheckMatchable refuses a peer prefix, the value of field, that no packet of protocol can have.
-func CheckMatchable(field string, prefix netip.Prefix, protocol uint8) error {
-	address := prefix.Addr()
+// CheckPacketProtocol refuses a protocol that no packet with this address, the value of field, can have.
+func CheckPacketProtocol(field string, address netip.Addr, protocol uint8) error {
+	if reason := describeFamilyMismatch(address, protocol); reason != "" {
+		return NewInvalidError(field, address, "%s", reason)
+	}
+	return checkTransportProtocol(protocol)
+}
+
+// describeFamilyMismatch returns "" if protocol exists in the family of address.
+func describeFamilyMismatch(address netip.Addr, protocol uint8) string {
 	switch {
 	case protocol == protocolICMP && address.Is6():
-		return NewInvalidError(field, prefix, "can never match: protocol icmp is IPv4 only; for IPv6 use icmpv6")
+		return "protocol icmp is IPv4 only; for IPv6 use icmpv6"
 	case protocol == protocolIGMP && address.Is6():
-		return NewInvalidError(field, prefix, "can never match: protocol 2 (IGMP) is IPv4 only")
+		return "protocol 2 (IGMP) is IPv4 only"
 	case protocol == protocolICMPv6 && address.Is4():
-		return NewInvalidError(field, prefix, "can never match: protocol icmpv6 is IPv6 only; for IPv4 use icmp")
-	case !address.IsGlobalUnicast():
+		return "protocol icmpv6 is IPv6 only; for IPv4 use icmp"
+	}
+	return ""
+}
+
+// CheckMatchable refuses a peer prefix, the value of field, that no packet of protocol can have.
+func CheckMatchable(field string, prefix netip.Prefix, protocol uint8) error {
+	reason := describeFamilyMismatch(prefix.Addr(), protocol)
+	if !prefix.Addr().IsGlobalUnicast() {
 		for _, excluded := range nonPeerRanges {
-			if excluded.prefix.Contains(address) && excluded.prefix.Bits() <= prefix.Bits() {
-				return NewInvalidError(field, prefix, "can never match: %s", excluded.reason)
+			if excluded.prefix.Contains(prefix.Addr()) && excluded.prefix.Bits() <= prefix.Bits() {
+				reason = excluded.reason
 			}
 		}
 	}
-	return checkTransportProtocol(protocol)
+	if reason != "" {
+		return NewInvalidError(field, prefix, "can never match: %s", reason)
+	}
+	return nil
 }

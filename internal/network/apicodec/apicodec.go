@@ -58,7 +58,8 @@ func (JSON) Marshal(message any) ([]byte, error) {
 	if !ok {
 		return nil, newTypeError(message)
 	}
-	return protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(protoMessage)
+	data, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(protoMessage)
+	return omitEmptyMatchLists(data, protoMessage), err
 }
 
 // Unmarshal implements connect.Codec. It ignores a byte order mark.
@@ -67,7 +68,11 @@ func (JSON) Unmarshal(data []byte, message any) error {
 	if !ok {
 		return newTypeError(message)
 	}
-	return protojson.Unmarshal(bytes.TrimPrefix(data, []byte("\uFEFF")), protoMessage)
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	if err := protojson.Unmarshal(data, protoMessage); err != nil {
+		return err
+	}
+	return checkMatchLists(data, protoMessage)
 }
 
 func newTypeError(message any) error { return fmt.Errorf("%T is not a protobuf message", message) }

@@ -100,7 +100,7 @@ func TestCNIPluginConnectsContainers(t *testing.T) {
 
 func BenchmarkCNI(b *testing.B) {
 	c := startCluster(b, "")
-	c.runFathom("tenant delete acme")
+	c.runFathom("tenant delete acme --force")
 	c.runFathom("tenant create acme --subnet 10.0.0.0/16 --subnet fd00::/64")
 	r := newCNIRuntime(c)
 	for _, containerCount := range []int{1, 1000} {

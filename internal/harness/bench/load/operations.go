@@ -40,7 +40,7 @@ func buildCreateTenant(tenant *plan.Tenant) []*fathomv1.Operation {
 
 // buildDeleteTenant returns the operation that deletes a tenant with all its resources.
 func buildDeleteTenant() *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}}
 }
 
 func (d *Driver) buildCreatePort(index int32) *fathomv1.Operation {

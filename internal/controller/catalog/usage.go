@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"net/netip"
+
+	"fathom.example/fathom/internal/model"
+)
+
+// maxScannedPortCount is the size up to which a tenant's hosts are found by visiting its ports.
+const maxScannedPortCount = 1024
+
+// tenantUsage is what the catalog derives from one tenant's resources. Deleting the tenant discards it whole.
+type tenantUsage struct {
+	// allocator holds address offsets by subnet ID, and tag IDs under the tenant's ID.
+	allocator allocator
+	// tagUseCounts is keyed by tag ID, addressCounts by subnet ID.
+	tagUseCounts, addressCounts counters
+	subnetCount                 int32
+	// portCountByHost is nil until the tenant has more than maxScannedPortCount ports. Host 0 has the unbound ones.
+	portCountByHost counters
+}
+
+// counters holds no zero count. Its zero value is empty.
+type counters map[uint64]int32
+
+// add returns the new count of key.
+func (c *counters) add(key uint64, delta int32) int32 {
+	count := (*c)[key] + delta
+	switch {
+	case count == 0:
+		delete(*c, key)
+	case *c == nil:
+		*c = counters{key: count}
+	default:
+		(*c)[key] = count
+	}
+	return count
+}
+
+func computeUsage(tenant *model.Tenant) *tenantUsage {
+	usage := &tenantUsage{allocator: allocator{}}
+	countTags := func(ids []uint32) {
+		for _, id := range ids {
+			usage.countTagUse(tenant.ID(), uint64(id), 1)
+		}
+	}
+	for range tenant.Subnets() {
+		usage.subnetCount++
+	}
+	for rule := range tenant.Rules() {
+		countTags(listRuleTags(rule))
+	}
+	var addresses [model.MaxAddressesPerPort]netip.Addr
+	for port := range tenant.Ports() {
+		countTags(listPortTags(port))
+		for _, address := range port.AppendAddresses(addresses[:0]) {
+			subnet, _ := tenant.MatchRoute(address)
+			usage.countAddressUse(subnet, address, 1)
+		}
+	}
+	usage.indexHostsIfLarge(tenant)
+	return usage
+}
+
+func (u *tenantUsage) indexHostsIfLarge(tenant *model.Tenant) {
+	if tenant.PortCount() > maxScannedPortCount {
+		u.portCountByHost = u.countPortsByHost(tenant)
+	}
+}
+
+// countPortsByHost takes a bounded time. The caller must not modify the result.
+func (u *tenantUsage) countPortsByHost(tenant *model.Tenant) counters {
+	counts := u.portCountByHost
+	if counts == nil {
+		for port := range tenant.Ports() {
+			counts.add(port.HostID(), 1)
+		}
+	}
+	return counts
+}
+
+func (w *write) changeHostUse(hostID uint64, delta int32) {
+	if w.usage.portCountByHost != nil {
+		w.usage.portCountByHost.add(hostID, delta)
+		w.onRollback(func() { w.usage.portCountByHost.add(hostID, -delta) })
+	}
+}
