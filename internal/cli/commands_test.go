@@ -100,11 +100,13 @@ func checkApply(t *testing.T) {
 	for range 2 {
 		runCommand(t, "apply -f - --wait -o json", manifest).requireFields(t, 0, `{"version": 1, "in_force": true}`)
 	}
-	refused := runCommand(t, "apply -f -", "{tenant: other, ports: [{name: db, addresses: 10.9.0.2}]}")
+	refused := runCommand(t, "apply -f - --force", "{tenant: other, ports: [{name: db, addresses: 10.9.0.2}]}")
 	require.Equal(t, ExitNotSaved, refused.exitCode)
 	require.Contains(t, refused.stderr, `addresses "10.9.0.2": is not in any subnet of the tenant (operations[1] is create_port db)`)
 	requireFailure(t, "apply -f missing.yaml", ExitNotSaved, "missing.yaml")
-	requireSuccess(t, "tenant delete other --wait", `{"version": 2, "in_force": true}`)
+	requireFailure(t, "rule create x -t other --direction ingress --action allow --remote-prefix=", ExitUsage, "ambiguous")
+	requireFailure(t, "tenant delete other", ExitNotSaved, "bound to hosts (web)")
+	requireSuccess(t, "tenant delete other --force --wait", `{"version": 2, "in_force": true}`)
 }
 
 func checkTenantToken(t *testing.T) {
