@@ -72,16 +72,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 
-	hub := link.NewHub()
 	shards := &server.Shards{}
-	source := feed.NewSource(feed.SourceConfig{
-		Credentials:  config.Credentials,
-		CaptureShard: shards.CaptureShard,
-		GetStaleness: shards.GetClusterStaleness,
-		CheckServing: shards.CheckAllServing,
-		ReadBarrier:  shards.WaitForAllShards,
-		HandleLink:   hub.HandleLink,
-	})
+	source := feed.NewSource(shards.NewSourceConfig())
 	node, err := shards.Open(raftnode.Config{
 		Credentials: config.Credentials, DataDirectory: config.DataDirectory, Metadata: metadata,
 		Bootstrap: config.Bootstrap.Bootstrap, HasServed: hasServed, Listener: peerListener,
@@ -90,9 +82,14 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	hub := link.NewHub(link.HubConfig{
+		Credentials:     config.Credentials,
+		Source:          source,
+		ListControllers: func() []string { return server.ListFeedAddresses(node.Members()) },
+	})
 	api := server.New(server.Config{
 		Credentials: config.Credentials, Authority: config.Authority, TokenKey: config.Bootstrap.TokenKey,
-		Shards: shards, Source: source, Hub: hub, Registerer: config.Monitor.Registry,
+		Shards: shards, Hub: hub, Registerer: config.Monitor.Registry,
 	})
 	config.Monitor.SetReadinessCheck(shards.CheckReadiness)
 
@@ -100,17 +97,10 @@ func Run(ctx context.Context, config Config) error {
 	// The node stops after the API, so that the writes in progress get their results.
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return node.Run(nodeContext) })
-	group.Go(func() error { return source.Serve(ctx, feedListener) })
+	group.Go(func() error { return hub.Run(ctx, feedListener) })
 	group.Go(func() error {
 		defer stopNode()
 		return api.Run(ctx, apiListener)
-	})
-	group.Go(func() error {
-		return hub.Run(ctx, link.HubConfig{
-			GetHead:         source.GetHead,
-			SetStatus:       source.SetStatus,
-			ListControllers: func() []string { return server.ListFeedAddresses(node.Members()) },
-		})
 	})
 	if !hasServed {
 		group.Go(func() error { return setUsageMarker(ctx, config, shards) })

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
@@ -29,6 +30,8 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/link"
+	"fathom.example/fathom/internal/replication/link/linktest"
 )
 
 var (
@@ -193,6 +196,7 @@ func (f *fleet) loadState(b *testing.B) (portCount int) {
 
 // feedTimes is a feed.Sink that records when each version arrives.
 type feedTimes struct {
+	linktest.NopSink
 	mutex sync.Mutex
 	// times is keyed by tenant ID and version.
 	times map[[2]uint64]time.Duration
@@ -200,21 +204,19 @@ type feedTimes struct {
 
 var benchmarkStart = time.Now()
 
-func (*feedTimes) AddChunk(int, []byte) error    { return nil }
-func (*feedTimes) Install(model.Positions) error { return nil }
-func (*feedTimes) ApplyStatus(model.FeedStatus)  {}
-func (f *feedTimes) NewLoader(int) feed.Loader   { return f }
-
-func (f *feedTimes) ApplyBatch(shardIndex int, _ uint64, records []*feed.Record) error {
+func (f *feedTimes) ApplyBatches(batches []*feedv1.Batch) (int, error) {
 	now := time.Since(benchmarkStart)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, record := range records {
-		if change := (&statev1.Change{}); shardIndex != model.SystemShard && change.UnmarshalVT(record.Data) == nil {
-			f.times[[2]uint64{change.TenantId, change.Version}] = now
+	for _, batch := range batches {
+		for _, record := range batch.Records {
+			var change statev1.Change
+			if batch.Shard != model.SystemShard && change.UnmarshalVT(record.Data) == nil {
+				f.times[[2]uint64{change.TenantId, change.Version}] = now
+			}
 		}
 	}
-	return nil
+	return len(batches), nil
 }
 
 func (f *fleet) subscribe(b *testing.B) {
@@ -223,8 +225,11 @@ func (f *fleet) subscribe(b *testing.B) {
 	f.feedTimes.times = map[[2]uint64]time.Duration{}
 	arguments := f.Processes[0].Arguments
 	feedAddress := arguments[slices.Index(arguments, "--feed-address")+1]
-	subscriber := feed.NewSubscriber(feed.SubscriberConfig{Credentials: credentials, Controllers: []string{feedAddress}, Sink: &f.feedTimes})
-	go func() { _ = subscriber.Run(b.Context()) }()
+	subscriber := feed.NewSubscriber(feed.SubscriberConfig{Sink: &f.feedTimes})
+	linktest.StartTask(b, link.NewClient(link.ClientConfig{
+		Credentials: credentials, Controllers: []string{feedAddress}, Subscriber: subscriber,
+		GetInfo: func() *feedv1.MemberInfo { return &feedv1.MemberInfo{} },
+	}).Run)
 	ctx, cancel := context.WithTimeout(b.Context(), testTimeout)
 	defer cancel()
 	require.NoError(b, subscriber.WaitUntilReady(ctx))

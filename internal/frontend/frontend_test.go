@@ -25,6 +25,7 @@ import (
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/link"
+	"fathom.example/fathom/internal/replication/link/linktest"
 	"fathom.example/fathom/internal/session/sessiondatagram"
 )
 
@@ -42,6 +43,7 @@ type testController struct {
 	address   string
 	source    *feed.Source
 	hub       *link.Hub
+	gateway   *link.Client
 	running   sync.WaitGroup
 
 	hostID     uint64
@@ -54,7 +56,7 @@ type testController struct {
 }
 
 func startController(t *testing.T) *testController {
-	c := &testController{t: t, authority: authtest.NewAuthority(t), hub: link.NewHub(), registry: catalog.NewRegistry(), shard: catalog.NewShard(1)}
+	c := &testController{t: t, authority: authtest.NewAuthority(t), registry: catalog.NewRegistry(), shard: catalog.NewShard(1)}
 	t.Cleanup(c.running.Wait)
 	socket, err := net.ListenPacket("udp", anyLoopbackPort)
 	require.NoError(t, err)
@@ -63,29 +65,12 @@ func startController(t *testing.T) *testController {
 	require.NoError(t, err)
 	c.hostID, c.hostSocket = enrollment.PutHosts[0].Id, socket.(*net.UDPConn)
 
-	c.source = feed.NewSource(feed.SourceConfig{
-		Credentials:  authtest.IssueCredentials(t, c.authority, auth.RoleController, "controller-1"),
-		CaptureShard: c.captureShard, HandleLink: c.hub.HandleLink,
-		GetStaleness: func() time.Duration { return 0 },
-		ReadBarrier:  func(context.Context) error { return nil },
-	})
-	for shard := range c.indexes {
-		c.source.Reset(shard, len(c.indexes), 0, 0)
-	}
-	listener, err := wire.Listen(anyLoopbackPort)
-	require.NoError(t, err)
-	c.address = listener.Addr().String()
-	c.running.Go(func() { _ = c.source.Serve(t.Context(), listener) })
-	c.running.Go(func() {
-		_ = c.hub.Run(t.Context(), link.HubConfig{
-			GetHead: c.source.GetHead, ListControllers: func() []string { return []string{c.address} },
-			SetStatus: func(status model.FeedStatus) {
-				status.Stable, _ = c.source.GetHead()
-				status.StableLag = 0
-				c.source.SetStatus(status)
-			},
-		})
-	})
+	controller := linktest.StartController(t, c.authority, len(c.indexes), feed.SourceConfig{CaptureShard: c.captureShard})
+	c.source = controller.Source
+	c.hub = controller.Hub
+	c.address = controller.Address
+	c.gateway = link.NewClient(controller.NewGatewayConfig(t, "gateway-1", linktest.NopSink{}))
+	linktest.StartTask(t, c.gateway.Run)
 	c.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}}})
 	return c
 }
@@ -109,6 +94,7 @@ func (c *testController) write(operation *fathomv1.Operation) catalog.Result {
 	require.NoError(c.t, err)
 	c.indexes[1]++
 	c.source.Publish(1, c.indexes[1], []*feed.Record{{Index: c.indexes[1], Data: data}})
+	c.gateway.Acknowledge(c.source.GetHead())
 	return result
 }
 

@@ -74,7 +74,6 @@ func (s *sender) runClock(ctx context.Context) error {
 			return nil
 		case <-s.timer.C:
 		}
-		s.server.priority.yieldToFeed(s.server.follower.GetBacklogSize)
 		if err := receiver.receiveReports(); err != nil {
 			return err
 		}

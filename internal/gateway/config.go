@@ -24,10 +24,10 @@ const (
 type Config struct {
 	Credentials *auth.Credentials
 	Monitor     *daemon.Monitor
-	// Controllers are feed addresses of controllers. Peers are feed addresses of frontends, which
+	// Controllers are feed addresses of controllers. Peers are feed addresses of frontends and gateways, which
 	// are used when no controller answers.
 	Controllers, Peers []string
-	// UnderlayAddress is listened on and advertised to hosts.
+	// UnderlayAddress is listened on and advertised to hosts. The TCP port with its number serves the feed to peers.
 	UnderlayAddress netip.AddrPort
 	// Zone is the failure domain of this gateway. It may be empty.
 	Zone string

@@ -19,6 +19,7 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/follower"
 )
 
@@ -33,10 +34,11 @@ const (
 
 // server is one gateway process. It implements model.Observer.
 type server struct {
-	config   Config
-	follower *follower.Follower
-	datapath *Datapath
-	load     loadMeter
+	config      Config
+	follower    *follower.Follower
+	datapath    *Datapath
+	load        loadMeter
+	feedAddress string
 
 	stateChanged notify.Signal
 	// membership is the last one that HandleStatus saw; the follower's lock guards it.
@@ -52,12 +54,17 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	s := &server{config: config, load: loadMeter{workerCount: config.WorkerCount, capacity: config.Capacity}}
+	feedListener, err := wire.Listen(config.UnderlayAddress.String())
+	if err != nil {
+		return fmt.Errorf("underlay-address: %w", err)
+	}
+	defer feedListener.Close()
+	s.feedAddress = feedListener.Addr().String()
 	s.follower = follower.NewFollower(follower.Config{
 		Credentials: config.Credentials, LocalAddress: config.UnderlayAddress.Addr(), Monitor: config.Monitor,
-		Controllers: config.Controllers, Peers: config.Peers,
+		Controllers: config.Controllers, Peers: config.Peers, FeedListener: feedListener,
 		Observer: s, GetInfo: s.getInfo, HandleQuery: s.handleQuery,
 	})
-	var err error
 	s.datapath, err = NewDatapath(config.UnderlayAddress, config.WorkerCount,
 		core.Config{State: s.follower.State, StateLock: s.follower.RLocker(), Capacity: config.Capacity})
 	if err != nil {
@@ -129,7 +136,7 @@ func (s *server) checkReadiness() error {
 func (s *server) getInfo() *feedv1.MemberInfo {
 	return &feedv1.MemberInfo{
 		Address: s.datapath.Address().String(), IsReady: s.isReady.Load(), IsDraining: s.isDraining.Load(), Load: float32(s.load.get()),
-		Zone: s.config.Zone,
+		Zone: s.config.Zone, FeedAddress: s.feedAddress,
 	}
 }
 

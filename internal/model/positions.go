@@ -2,7 +2,6 @@ package model
 
 import (
 	"slices"
-	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 )
@@ -42,8 +41,6 @@ type FeedStatus struct {
 	// Stable is what the gateways have acknowledged. It never decreases, and may be
 	// ahead of the receiving replica.
 	Stable Positions
-	// StableLag is the time for which Stable has been behind the source.
-	StableLag time.Duration
 	// Membership is nil until a controller has reported one. The pointer changes only with the content.
 	Membership *feedv1.Membership
 }

@@ -15,9 +15,19 @@ import (
 // quorum before it fails that shard's calls, so that clients try another.
 const maxStaleness = 600 * time.Millisecond
 
+// NewSourceConfig connects a feed source to the local shards.
+func (s *Shards) NewSourceConfig() feed.SourceConfig {
+	return feed.SourceConfig{
+		CaptureShard: s.CaptureShard,
+		GetStaleness: s.getStaleness,
+		CheckServing: s.checkServing,
+		ReadBarrier:  s.waitForShard,
+	}
+}
+
 // getStaleness returns the time since this controller's replica of a shard was known to be current.
 func (s *Shards) getStaleness(shardIndex int) time.Duration {
-	return min(time.Since(s.node.ShardStatus(shardIndex).LastQuorumContact), feed.MaxStaleness)
+	return min(time.Since(s.node.ShardStatus(shardIndex).LastQuorumContact), feed.UnknownStaleness)
 }
 
 // GetClusterStaleness returns the highest staleness of any shard.

@@ -12,7 +12,6 @@ import (
 
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/link"
 )
 
@@ -24,7 +23,6 @@ type Config struct {
 	TokenKey  token.Key
 	// Shards must be open, and its node must not be running yet.
 	Shards     *Shards
-	Source     *feed.Source
 	Hub        *link.Hub
 	Registerer prometheus.Registerer
 }
@@ -59,7 +57,6 @@ type clusterService struct {
 type diagnosticService struct {
 	shards   *Shards
 	members  *memberQuerier
-	source   *feed.Source
 	upgrader *featureUpgrader
 }
 
@@ -90,7 +87,7 @@ func New(config Config) *Server {
 	s.cluster = &clusterService{
 		shards: shards, members: members, writes: writes, authority: config.Authority, tokenKey: config.TokenKey,
 	}
-	s.diagnostics = &diagnosticService{shards: shards, members: members, source: config.Source, upgrader: upgrader}
+	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader}
 	s.tasks = []func(context.Context){
 		shards.createInitialPacketKey,
 		upgrader.raiseFeatureVersion,

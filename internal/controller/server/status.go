@@ -78,8 +78,7 @@ func (s *diagnosticService) GetStatus(context.Context, *fathomv1.GetStatusReques
 }
 
 func (s *diagnosticService) describeReplicas(role auth.Role, addProblem func(string, ...any)) (replicas []*fathomv1.ReplicaStatus) {
-	// While the shards are in different epochs there is no head, and no lag to count.
-	head, _ := s.source.GetHead()
+	head := s.members.hub.GetHead()
 	for _, member := range s.members.hub.ListMembers(role) {
 		replica := &fathomv1.ReplicaStatus{
 			Name: member.Identity.Name, Address: member.Info.GetAddress(), State: memberStateNames[member.State],

@@ -5,8 +5,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
@@ -32,15 +30,18 @@ func NewController(network *Network) (*Controller, error) {
 	if err != nil {
 		return nil, err
 	}
-	controller := &Controller{Hub: link.NewHub(), Authority: authority, network: network}
+	controller := &Controller{Authority: authority, network: network}
 	if controller.listener, err = wire.Listen("127.0.0.1:0"); err != nil {
 		return nil, err
 	}
 	network.Lock()
 	defer network.Unlock()
 	network.source = feed.NewSource(feed.SourceConfig{
-		Credentials: credentials, CaptureShard: controller.captureShard, HandleLink: controller.HandleLink,
-		GetStaleness: func() time.Duration { return 0 },
+		CaptureShard: controller.captureShard,
+		GetStaleness: func(int) time.Duration { return 0 },
+	})
+	controller.Hub = link.NewHub(link.HubConfig{
+		Credentials: credentials, Source: network.source, ListControllers: controller.ListAddresses,
 	})
 	for shard, index := range network.State.Positions.Indexes {
 		network.source.Reset(shard, len(network.State.Shards), 0, index)
@@ -53,13 +54,7 @@ func (c *Controller) ListAddresses() []string { return []string{c.listener.Addr(
 
 // Run serves until ctx ends.
 func (c *Controller) Run(ctx context.Context) error {
-	source := c.network.source
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return source.Serve(ctx, c.listener) })
-	group.Go(func() error {
-		return c.Hub.Run(ctx, link.HubConfig{GetHead: source.GetHead, SetStatus: source.SetStatus, ListControllers: c.ListAddresses})
-	})
-	return group.Wait()
+	return c.Hub.Run(ctx, c.listener)
 }
 
 func (c *Controller) captureShard(shard int) (feed.ShardSnapshot, error) {

@@ -128,5 +128,13 @@ func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.stream.SetW
 // NetConn returns the connection below TLS.
 func (c *Conn) NetConn() net.Conn { return c.stream.NetConn() }
 
+// Stream returns the encrypted connection as a byte stream, for use in place of frames.
+func (c *Conn) Stream() net.Conn { return byteStream{c.stream} }
+
+// byteStream closes as Conn does.
+type byteStream struct{ *tls.Conn }
+
+func (s byteStream) Close() error { return s.NetConn().Close() }
+
 // Close closes the socket without a TLS alert, so it never blocks on a silent peer.
 func (c *Conn) Close() error { return c.stream.NetConn().Close() }

@@ -2,75 +2,77 @@ package feed
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/model"
 )
 
-const barrierRetryDelay = 50 * time.Millisecond
+// barrierRetryInterval is the time after which a barrier is also sent to the next controller.
+const barrierRetryInterval = 100 * time.Millisecond
 
-// barrierState coalesces linearizable reads: at most one request is outstanding,
-// and a call is satisfied only by a request that was sent after it began.
-type barrierState struct {
-	requiredID  uint64
-	sentID      uint64
-	completedID uint64
-	positions   model.Positions
+// barrierWait is one call of ReadBarrier.
+type barrierWait struct {
+	// id is above that of every request that was sent before the call.
+	id uint64
+	// positions holds the results so far, and pendingShards the shards without one.
+	positions     model.Positions
+	pendingShards []int
+	attemptCount  int
+	retryAt       time.Duration
 }
 
-// ReadBarrier returns once the sink holds everything that was committed before the
-// call. Without a quorum it blocks until ctx ends.
+// ReadBarrier returns once the sink holds everything that was committed before the call.
+// While a shard lacks a quorum, it blocks until ctx ends.
 func (s *Subscriber) ReadBarrier(ctx context.Context) (model.Positions, error) {
-	s.mutex.Lock()
-	barrierID := s.barriers.sentID + 1
-	s.barriers.requiredID = barrierID
-	s.mutex.Unlock()
-	s.changed.Broadcast()
-	var positions model.Positions
+	wait := barrierWait{id: s.lastBarrierID.Add(1)}
 	err := s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		if positions.Indexes == nil && s.barriers.completedID >= barrierID {
-			positions = s.barriers.positions
+		if !s.applier.isEpochInstalled() {
+			return false
 		}
-		return positions.Indexes != nil && s.positions.Covers(positions)
+		s.collectBarrierResults(&wait)
+		if s.clock >= wait.retryAt {
+			s.sendBarriers(&wait)
+		}
+		return len(wait.pendingShards) == 0 && s.applier.applied.Covers(wait.positions)
 	})
-	return positions, err
+	return wait.positions, err
 }
 
-// sendBarriers sends the barrier requests of one subscription until ctx ends.
-func (s *Subscriber) sendBarriers(ctx context.Context, current *subscription) error {
-	for {
-		var barrierID uint64
-		err := s.changed.WaitUntil(ctx, func() bool {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			if s.barriers.requiredID <= s.barriers.completedID {
-				return false
-			}
-			s.barriers.sentID++
-			barrierID = s.barriers.sentID
-			return true
-		})
-		if err != nil {
-			return err
-		}
-		if err := current.conn.WriteMessage(&feedv1.Request{Kind: &feedv1.Request_BarrierId{BarrierId: barrierID}}); err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case result := <-current.barrierResults:
-			if result.Positions == nil {
-				time.Sleep(barrierRetryDelay)
-				continue
-			}
-			s.mutex.Lock()
-			s.barriers.completedID, s.barriers.positions = result.BarrierId, model.DecodePositions(result.Positions)
-			s.mutex.Unlock()
-			s.changed.Broadcast()
+// collectBarrierResults also takes the results of later calls, whose reads began after this one's call as well.
+func (s *Subscriber) collectBarrierResults(wait *barrierWait) {
+	if wait.positions.Indexes == nil || wait.positions.Epoch != s.applier.epoch {
+		wait.positions = model.Positions{Epoch: s.applier.epoch, Indexes: make([]uint64, len(s.applier.shards))}
+		wait.pendingShards = nil
+		for shard := range s.applier.shards {
+			wait.pendingShards = append(wait.pendingShards, shard)
 		}
 	}
+	wait.pendingShards = slices.DeleteFunc(wait.pendingShards, func(shard int) bool {
+		result := s.barrierResults[uint32(shard)]
+		if result.GetId() < wait.id || result.Epoch != wait.positions.Epoch {
+			return false
+		}
+		wait.positions.Indexes[shard] = result.Index
+		return true
+	})
+}
+
+// sendBarriers asks each shard's source first, because that is known to deliver, and then the other controllers.
+func (s *Subscriber) sendBarriers(wait *barrierWait) {
+	for _, shard := range wait.pendingShards {
+		controllers := s.selector.listFreshControllers(s.clock, shard)
+		if len(controllers) == 0 {
+			continue
+		}
+		firstIndex := max(0, slices.Index(controllers, s.selector.assignments[shard].source))
+		controllers[(firstIndex+wait.attemptCount)%len(controllers)].Send(func(request *feedv1.Request) {
+			request.Barriers = append(request.Barriers, &feedv1.Barrier{Id: wait.id, Shard: uint32(shard)})
+		})
+	}
+	wait.attemptCount++
+	wait.retryAt = s.clock + barrierRetryInterval
 }

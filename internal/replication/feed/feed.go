@@ -1,9 +1,9 @@
-// Package feed distributes the committed changes of every shard to replicas.
+// Package feed distributes the committed changes of every shard to frontends and gateways.
 //
-// A Source keeps the recent changes of each shard, encoded once, and every
-// subscriber follows them at its own speed. A Subscriber follows one source at a
-// time, resumes from its positions after a switch, and loads a snapshot when no
-// source retains them. Changes and snapshots are opaque bytes.
+// A Source keeps the recent changes of the shards that it serves, encoded once, and a Stream selects those
+// that one subscriber lacks. A Subscriber takes each shard from one of its upstreams, resumes on another when
+// that one falls behind, and loads a snapshot of a shard whose position no upstream retains. Changes and
+// snapshots are opaque bytes. Package link carries the messages.
 package feed
 
 import (
@@ -12,18 +12,20 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/network/wire"
 )
 
-// MaxStaleness is the staleness of a process that has never been in touch with a quorum.
-const MaxStaleness = 10 * 365 * 24 * time.Hour
-
-const heartbeatInterval = 50 * time.Millisecond
-
-// Protocol is spoken on every feed address, by subscriptions and member links.
-var Protocol = wire.Protocol{Name: "fathom-feed/1", MaxFrameSize: 256 << 20}
+const (
+	// UnknownStaleness is the staleness of a shard that has never been known to be current.
+	UnknownStaleness = 10 * 365 * 24 * time.Hour
+	// HeartbeatInterval is the longest time between two messages on a link, in either direction.
+	HeartbeatInterval = 50 * time.Millisecond
+)
 
 // Record is one committed change. Several records can have the same Raft index.
 type Record = feedv1.Record
 
 func computeChecksum(record *Record) uint64 { return xxhash.Sum64(record.Data) }
+
+func getOfferStaleness(offer *feedv1.ShardOffer) time.Duration {
+	return time.Duration(min(offer.StalenessMs, uint64(UnknownStaleness.Milliseconds()))) * time.Millisecond
+}

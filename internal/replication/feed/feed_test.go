@@ -1,147 +1,212 @@
 package feed
 
 import (
-	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/network/auth/authtest"
 )
 
-func TestSubscriberResumesOnFresherSource(t *testing.T) {
-	faults := map[string]func(*testing.T, *testSource){
-		"stopped":   func(_ *testing.T, source *testSource) { source.stop() },
-		"no quorum": func(_ *testing.T, source *testSource) { source.staleness.Store(int64(time.Hour)) },
-		"silent":    func(t *testing.T, source *testSource) { source.freeze.Lock(); t.Cleanup(source.freeze.Unlock) },
-	}
-	for name, injectFault := range faults {
-		t.Run(name, func(t *testing.T) {
-			authority := authtest.NewAuthority(t)
-			first, second := startSource(t, authority, 0, 0), startSource(t, authority, 0, 0)
-			second.staleness.Store(int64(time.Minute))
-			first.appendValues(1, "a")
-			subscriber, sink := newTestSubscriber(t, authority, first, second)
-			require.Error(t, subscriber.CheckReadiness())
-			startInBackground(t, subscriber.Run)
-			waitForValues(t, sink, first)
-			require.NoError(t, subscriber.WaitUntilReady(t.Context()))
-			first.appendValues(1, "b")
-			waitForValues(t, sink, first)
+var seedCount = flag.Int("seeds", 40, "number of seeds of TestRandomFaults")
 
-			// The second source has one batch that the subscriber holds in part.
-			injectFault(t, first)
-			second.appendValues(1, "a", "b", "c")
-			second.staleness.Store(0)
-			require.Equal(t, 1, waitForValues(t, sink, second), "snapshot count")
+var oneSnapshotEach = [testShardCount]int{1, 1, 1, 1}
+
+func TestSubscriberLeavesASourceThatMakesNoProgress(t *testing.T) {
+	for name, injectFault := range map[string]func(*testSource){
+		"silent":      func(source *testSource) { source.isCut = true },
+		"slow":        func(source *testSource) { source.delay = 200 * time.Millisecond },
+		"no quorum":   func(source *testSource) { source.lacksQuorum[1] = true },
+		"shard moved": func(source *testSource) { source.isAbsent[1] = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 3, func(c *testCluster) {
+				require.Error(c.t, c.subscriber.CheckReadiness())
+				c.advanceTime(time.Second)
+				require.NoError(c.t, c.subscriber.CheckReadiness())
+				injectFault(c.findSource(1))
+				c.commitRecord(1)
+				c.advanceTime(150 * time.Millisecond)
+				c.requireCurrent()
+				require.Equal(c.t, oneSnapshotEach, c.snapshotCount)
+			})
 		})
 	}
 }
 
-func TestSubscriberLeavesStaleSourceWhileStablePositionsLag(t *testing.T) {
-	authority := authtest.NewAuthority(t)
-	first, second := startSource(t, authority, 0, 0), startSource(t, authority, 0, 0)
-	second.SetStatus(model.FeedStatus{StableLag: time.Hour})
-	first.appendValues(1, "a")
-	subscriber, sink := newTestSubscriber(t, authority, first, second)
-	startInBackground(t, subscriber.Run)
-	waitForValues(t, sink, first)
-
-	first.staleness.Store(int64(time.Minute))
-	second.appendValues(1, "a", "b")
-	waitForValues(t, sink, second)
+func TestSubscriberReturnsToItsPreferredController(t *testing.T) {
+	runWithCluster(t, 3, func(c *testCluster) {
+		c.advanceTime(time.Second)
+		preferred := c.findSource(1)
+		preferred.isCut = true
+		c.advanceTime(time.Second)
+		require.NotSame(c.t, preferred, c.findSource(1))
+		preferred.isCut = false
+		c.advanceTime(3 * time.Second)
+		for shard := range testShardCount {
+			require.Same(c.t, preferred, c.findSource(shard))
+		}
+	})
 }
 
-func TestSubscriberLoadsSnapshotAfterCompactionAndInNewEpoch(t *testing.T) {
-	authority := authtest.NewAuthority(t)
-	first, compacted, restored := startSource(t, authority, 0, 0), startSource(t, authority, 0, 200), startSource(t, authority, 7, 0)
-	for _, value := range generateValues(50) {
-		compacted.appendValues(2, value)
-	}
-	first.appendValues(2, generateValues(3)...)
-	restored.appendValues(2, "restored")
-	subscriber, sink := newTestSubscriber(t, authority)
-	for index, source := range []*testSource{first, compacted, restored} {
-		subscriber.config.Controllers = []string{source.address}
-		stop := startInBackground(t, subscriber.Run)
-		require.Equal(t, index+1, waitForValues(t, sink, source), "snapshot count")
-		stop()
-	}
-	require.Equal(t, model.Positions{Epoch: 7, Indexes: []uint64{0, 0, 1}}, subscriber.GetPositions())
+func TestShardWithoutQuorumStopsOnlyItself(t *testing.T) {
+	runWithCluster(t, 1, func(c *testCluster) {
+		c.advanceTime(time.Second)
+		c.sources[0].lacksQuorum[1] = true
+		c.commitRecord(2)
+		c.advanceTime(time.Second)
+		c.requireCurrent()
+		require.Greater(c.t, c.subscriber.GetShardStaleness(1), FreshnessLimit)
+		require.Greater(c.t, c.subscriber.GetStaleness(), FreshnessLimit)
+		require.Less(c.t, c.subscriber.GetShardStaleness(2), FreshnessLimit)
+		require.Less(c.t, c.subscriber.GetMinStaleness(), FreshnessLimit)
+	})
 }
 
-func TestSubscriberKeepsStateAgainstUnusableSources(t *testing.T) {
-	authority := authtest.NewAuthority(t)
-	original := startSource(t, authority, 5, 0)
-	subscriber, sink := newTestSubscriber(t, authority, original)
-	stop := startInBackground(t, subscriber.Run)
-	require.NoError(t, subscriber.WaitUntilReady(t.Context()))
-	original.appendValues(1, "a", "b")
-	waitForValues(t, sink, original)
-	stop()
-
-	older, forked := startSource(t, authority, 4, 0), startSource(t, authority, 5, 0)
-	behind, foreign := startSource(t, authority, 5, 0), startSource(t, authtest.NewAuthority(t), 6, 0)
-	behind.staleness.Store(int64(time.Hour))
-	for _, source := range []*testSource{older, forked, foreign} {
-		source.appendValues(1, "a", "x", "y")
-	}
-	for _, source := range []*testSource{older, behind, foreign} {
-		require.Nil(t, subscriber.probeSource(t.Context(), source.address))
-	}
-	candidate := subscriber.probeSource(t.Context(), forked.address)
-	require.NotNil(t, candidate)
-	require.Error(t, subscriber.follow(t.Context(), candidate))
-	require.Equal(t, 1, waitForValues(t, sink, original), "snapshot count")
+func TestSnapshotReplacesOnlyTheShardThatCannotResume(t *testing.T) {
+	runWithCluster(t, 1, func(c *testCluster) {
+		c.advanceTime(time.Second)
+		for range 1000 {
+			c.commitRecord(2)
+			c.sources[0].publishCommitted()
+		}
+		c.advanceTime(time.Second)
+		c.requireCurrent()
+		require.Equal(c.t, [testShardCount]int{1, 1, 2, 1}, c.snapshotCount)
+	})
 }
 
-func TestRecordWaitsForRegistryIndex(t *testing.T) {
-	authority := authtest.NewAuthority(t)
-	source := startSource(t, authority, 0, 0)
-	subscriber, sink := newTestSubscriber(t, authority, source)
-	startInBackground(t, subscriber.Run)
-	require.NoError(t, subscriber.WaitUntilReady(t.Context()))
-
-	source.appendDependentValues(1, 1, "port")
-	source.appendValues(2, "unrelated")
-	require.Eventually(t, func() bool { return subscriber.GetPositions().Indexes[2] == 1 }, testTimeout, time.Millisecond)
-	require.Zero(t, subscriber.GetPositions().Indexes[1])
-	source.appendValues(model.SystemShard, "host")
-	waitForValues(t, sink, source)
+func TestEpochSwitchWaitsForEveryShard(t *testing.T) {
+	runWithCluster(t, 1, func(c *testCluster) {
+		c.commitRecord(1)
+		c.advanceTime(time.Second)
+		c.sources[0].isAbsent[3] = true
+		c.restoreBackup()
+		c.advanceTime(time.Second)
+		require.Equal(c.t, oneSnapshotEach, c.snapshotCount)
+		c.sources[0].isAbsent[3] = false
+		c.advanceTime(time.Second)
+		c.requireCurrent()
+	})
 }
 
-func TestReadBarrierCoversEarlierCommits(t *testing.T) {
-	authority := authtest.NewAuthority(t)
-	source := startSource(t, authority, 0, 0)
-	subscriber, sink := newTestSubscriber(t, authority, source)
-	startInBackground(t, subscriber.Run)
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	for count := 1; count <= 3; count++ {
-		// Each barrier of the test source commits one record.
-		_, err := subscriber.ReadBarrier(ctx)
-		require.NoError(t, err)
-		values, _ := sink.getState()
-		require.Len(t, values[1], count)
+func TestRecordWaitsForItsRegistryIndexFromAnotherSource(t *testing.T) {
+	runWithCluster(t, 2, func(c *testCluster) {
+		c.sources[0].isAbsent = [testShardCount]bool{1: true, 2: true, 3: true}
+		c.sources[1].isAbsent[model.SystemShard] = true
+		c.advanceTime(time.Second)
+		c.sources[0].isCut = true
+		c.commitRecord(1)
+		c.advanceTime(stepDuration)
+		c.commitRecord(model.SystemShard)
+		c.commitRecord(1)
+		c.advanceTime(time.Second)
+		require.Len(c.t, c.applied[1], 1)
+		c.sources[0].isCut = false
+		c.advanceTime(time.Second)
+		c.requireCurrent()
+	})
+}
+
+func TestSubscriberKeepsItsStateAgainstUnusableSources(t *testing.T) {
+	forkedRecords := []*Record{{Index: 1}, {Index: 2}, {Index: 3}}
+	for name, epoch := range map[string]uint64{"older epoch": 0, "forked history": 1} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, 1, func(c *testCluster) {
+				c.restoreBackup()
+				c.advanceTime(time.Second)
+				c.commitRecord(1)
+				c.advanceTime(time.Second)
+
+				source := c.sources[0]
+				source.lacksQuorum = [testShardCount]bool{0: true, 1: true, 2: true, 3: true}
+				for shard := range testShardCount {
+					source.Reset(shard, testShardCount, epoch, 0)
+				}
+				source.Publish(1, 3, forkedRecords)
+				source.reconnect()
+				c.advanceTime(10 * time.Second)
+				c.requireCurrent()
+				require.Equal(c.t, oneSnapshotEach, c.snapshotCount)
+			})
+		})
 	}
 }
 
-func TestBlockedSubscriberDelaysNoOther(t *testing.T) {
-	authority := authtest.NewAuthority(t)
-	source := startSource(t, authority, 0, 1<<20)
-	blocked, blockedSink := newTestSubscriber(t, authority, source)
-	other, otherSink := newTestSubscriber(t, authority, source)
-	for _, subscriber := range []*Subscriber{blocked, other} {
-		startInBackground(t, subscriber.Run)
-		require.NoError(t, subscriber.WaitUntilReady(t.Context()))
+func TestBarrierMovesToAControllerThatAnswers(t *testing.T) {
+	runWithCluster(t, 2, func(c *testCluster) {
+		c.advanceTime(time.Second)
+		c.findSource(1).failsBarriers = true
+		c.commitRecord(1)
+		completed := c.startBarrier()
+		c.advanceTime(barrierRetryInterval / 2)
+		require.False(c.t, isClosed(completed))
+		c.advanceTime(2 * barrierRetryInterval)
+		require.True(c.t, isClosed(completed))
+	})
+}
+
+// TestRandomFaults requires convergence once each shard has one working path, while all other faults continue.
+func TestRandomFaults(t *testing.T) {
+	defer slog.SetLogLoggerLevel(slog.SetLogLoggerLevel(slog.LevelError))
+	for seed := range uint64(*seedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			runWithCluster(t, 2+random.IntN(5), func(c *testCluster) {
+				var barriers []<-chan struct{}
+				for range 1000 {
+					c.commitRecord(random.IntN(testShardCount))
+					switch random.IntN(40) {
+					case 0:
+						barriers = append(barriers, c.startBarrier())
+					case 1, 2, 3:
+						injectRandomFault(c, random)
+					}
+					c.advanceTime(stepDuration)
+				}
+				for shard := range testShardCount {
+					source := c.sources[random.IntN(len(c.sources))]
+					source.isCut = false
+					source.failsBarriers = false
+					source.isAbsent[shard] = false
+					source.lacksQuorum[shard] = false
+				}
+				c.advanceTime(6 * time.Second)
+				c.requireCurrent()
+				for _, completed := range barriers {
+					require.True(c.t, isClosed(completed), "a barrier has not completed")
+				}
+			})
+		})
 	}
-	blockedSink.mutex.Lock()
-	for range 300 {
-		source.appendValues(1, string(make([]byte, 100<<10)))
+}
+
+func injectRandomFault(c *testCluster, random *rand.Rand) {
+	source := c.sources[random.IntN(len(c.sources))]
+	shard := random.IntN(testShardCount)
+	switch random.IntN(8) {
+	case 0:
+		source.isCut = !source.isCut
+	case 1:
+		source.delay = time.Duration(random.IntN(4)) * 70 * time.Millisecond
+	case 2:
+		source.isAbsent[shard] = !source.isAbsent[shard]
+	case 3:
+		source.lacksQuorum[shard] = !source.lacksQuorum[shard]
+	case 4:
+		source.failsBarriers = !source.failsBarriers
+	case 5:
+		source.reconnect()
+	case 6:
+		source.Reset(shard, testShardCount, source.epochs[shard], uint64(len(source.published[shard])))
+	case 7:
+		if random.IntN(5) == 0 {
+			c.restoreBackup()
+		}
 	}
-	waitForValues(t, otherSink, source)
-	blockedSink.mutex.Unlock()
-	waitForValues(t, blockedSink, source)
 }

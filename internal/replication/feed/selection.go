@@ -1,236 +1,318 @@
 package feed
 
 import (
-	"context"
-	"fmt"
+	"cmp"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/base/backoff"
 )
 
 const (
-	// maxSourceDelay is the delay beyond which a subscriber looks for a fresher source.
-	maxSourceDelay = 300 * time.Millisecond
-	// switchMargin is how much fresher another source must be.
-	switchMargin = 150 * time.Millisecond
-	// maxCountedStableLag lets a fresh source win against a stale one even while no gateway acknowledges.
-	// Without it, frontends that follow each other would for ever appear better than the controllers.
-	maxCountedStableLag = time.Second
-	// snapshotSilenceAllowance is the time that a source may take to prepare a snapshot.
-	snapshotSilenceAllowance = 5 * time.Second
-	// probeStagger separates the dials of one search, so that a silent source delays it little.
-	probeStagger   = 30 * time.Millisecond
-	probeTimeout   = 2 * time.Second
-	minSearchDelay = 50 * time.Millisecond
-	maxSearchDelay = 500 * time.Millisecond
-	// offerCollectionTime ends a search after its first offer, so that silent sources do not hold it until probeTimeout.
-	offerCollectionTime = 250 * time.Millisecond
-	// maxPeerProbes bounds the peers that one search dials.
-	maxPeerProbes = 3
+	// overlapTime is how long a replaced source keeps sending, so that a move opens no gap.
+	overlapTime = time.Second
+	// A snapshot is expensive to repeat, so its source may be silent for longer, and take its time between chunks.
+	snapshotSilenceTimeout = time.Second
+	snapshotChunkTimeout   = 5 * time.Second
 )
 
-// Run follows the freshest source that it finds until ctx ends.
-func (s *Subscriber) Run(ctx context.Context) error {
-	defer s.replaceSubscription(ctx, nil)
-	searchDelay := minSearchDelay
-	balance := &balancer{interval: minRebalanceInterval}
-	for ctx.Err() == nil {
-		var candidate *subscription
-		if s.current == nil || s.current.isFromPeer() || s.current.getDelay() > maxSourceDelay {
-			candidate, searchDelay = s.findSource(ctx), min(2*searchDelay, maxSearchDelay)
-		} else {
-			candidate, searchDelay = s.findAssignedSource(ctx, balance), minSearchDelay
-		}
-		if candidate != nil {
-			s.replaceSubscription(ctx, candidate)
-		}
-		var done <-chan struct{}
-		if s.current != nil {
-			done = s.current.done
-		}
-		select {
-		case <-done:
-			s.replaceSubscription(ctx, nil)
-			_ = notify.Sleep(ctx, rand.N(searchDelay/4))
-		case <-time.After(searchDelay/2 + rand.N(searchDelay/2)):
-		case <-ctx.Done():
-		}
-	}
-	return nil
+var (
+	// deliveryTimeouts is the time in which a source must deliver what any upstream has offered. It doubles
+	// while moving does not help, as when the subscriber's own network is slow.
+	deliveryTimeouts = backoff.Exponential{Min: 60 * time.Millisecond, Max: 2 * time.Second}
+	rejectionDelays  = backoff.Exponential{Min: HeartbeatInterval, Max: 2 * time.Second}
+)
+
+// assignment says from where a subscriber takes one shard.
+type assignment struct {
+	// source is nil while the shard has none.
+	source         *Upstream
+	subscriptionID uint64
+	// previous, if not nil, is the replaced source, whose subscription ends at previousUntil.
+	previous      *Upstream
+	previousUntil time.Duration
+	// expectedIndex is an index that an upstream had at expectedSince.
+	expectedIndex uint64
+	expectedSince time.Duration
+	// failureCount counts the subscriptions that have failed since the shard last reached expectedIndex.
+	failureCount int
+	retryAt      time.Duration
 }
 
-// replaceSubscription ends the current subscription and starts next, unless that is nil.
-func (s *Subscriber) replaceSubscription(ctx context.Context, next *subscription) {
-	if s.current != nil {
-		s.current.conn.Close()
-		<-s.current.done
+// selector keeps every shard subscribed to on an upstream that delivers it. Health is progress: a source is
+// replaced when it withholds what another upstream has, whether it is silent, slow or out of touch with its quorum.
+type selector struct {
+	applier *applier
+	// upstreams is in order of preference.
+	upstreams          []*Upstream
+	assignments        []assignment
+	lastSubscriptionID uint64
+}
+
+// orderUpstreams rotates the controllers by this member's index. That divides the members evenly between
+// the controllers, and each member takes as many shards as possible from one, which makes frames large.
+func (s *selector) orderUpstreams(membership *feedv1.Membership, ownName string) {
+	controllers := slices.Sorted(slices.Values(membership.GetControllerFeedAddresses()))
+	members := slices.Concat(membership.GetGateways(), membership.GetFrontends())
+	ownIndex := slices.IndexFunc(members, func(member *feedv1.Member) bool { return member.Name == ownName })
+	getRank := func(upstream *Upstream) uint64 {
+		index, isListed := slices.BinarySearch(controllers, upstream.Address)
+		if !isListed || ownIndex < 0 {
+			return xxhash.Sum64String(ownName + upstream.Address)
+		}
+		return uint64((index + ownIndex) % len(controllers))
 	}
-	if s.current = next; next == nil {
+	slices.SortStableFunc(s.upstreams, func(a, b *Upstream) int { return cmp.Compare(getRank(a), getRank(b)) })
+}
+
+func (s *selector) removeUpstream(removed *Upstream) {
+	s.upstreams = slices.DeleteFunc(s.upstreams, func(upstream *Upstream) bool { return upstream == removed })
+	for shard := range s.assignments {
+		assigned := &s.assignments[shard]
+		if assigned.source == removed {
+			assigned.source = nil
+		}
+		if assigned.previous == removed {
+			assigned.previous = nil
+		}
+	}
+}
+
+// receiveFrame passes to the applier those parts of frame that belong to a current subscription.
+func (s *selector) receiveFrame(now time.Duration, upstream *Upstream, frame *feedv1.Frame) {
+	for _, rejection := range frame.Rejections {
+		if assigned := s.findAssignment(rejection.Shard, rejection.SubscriptionId); assigned != nil {
+			slog.Warn("feed subscription ended", "source", upstream.Address, "shard", rejection.Shard, "reason", rejection.Reason)
+			upstream.startAvoidance(now)
+			assigned.source = nil
+			assigned.retryAt = now + rejectionDelays.GetDelay(assigned.failureCount)
+			assigned.failureCount++
+		}
+	}
+	for _, chunk := range frame.SnapshotChunks {
+		if assigned := s.findAssignment(chunk.Shard, chunk.SubscriptionId); assigned != nil {
+			assigned.expectedSince = now
+			s.applier.receiveChunk(chunk)
+		}
+	}
+	for _, batch := range frame.Batches {
+		if frame.Epoch != s.applier.epoch || int(batch.Shard) >= len(s.assignments) {
+			continue
+		}
+		if assigned := &s.assignments[batch.Shard]; upstream == assigned.source || upstream == assigned.previous {
+			s.applier.receiveBatch(batch)
+		}
+	}
+}
+
+func (s *selector) findAssignment(shard uint32, subscriptionID uint64) *assignment {
+	if int(shard) >= len(s.assignments) || s.assignments[shard].subscriptionID != subscriptionID {
+		return nil
+	}
+	return &s.assignments[shard]
+}
+
+func (s *selector) selectSources(now time.Duration) {
+	s.selectEpoch()
+	for shard := range s.assignments {
+		s.selectSource(now, shard)
+	}
+}
+
+// selectEpoch follows the latest epoch that an upstream offers, but never one before that of the sink.
+func (s *selector) selectEpoch() {
+	epoch := s.applier.applied.Epoch
+	shardCount := len(s.applier.applied.Indexes)
+	for _, upstream := range s.upstreams {
+		if len(upstream.offers) > 0 && (upstream.epoch > epoch || shardCount == 0) {
+			epoch = upstream.epoch
+			shardCount = len(upstream.offers)
+		}
+	}
+	if shardCount == 0 || epoch == s.applier.epoch && len(s.assignments) > 0 {
 		return
 	}
-	slog.Info("following feed source", "source", next.address, "peer", next.conn.Peer.String())
-	go func() {
-		defer close(next.done)
-		if err := s.follow(ctx, next); ctx.Err() == nil {
-			slog.Info("feed subscription ended", "source", next.address, "error", err)
-		}
-	}()
+	for shard, assigned := range s.assignments {
+		s.unsubscribe(assigned.source, shard)
+		s.unsubscribe(assigned.previous, shard)
+	}
+	s.assignments = make([]assignment, shardCount)
+	s.applier.startEpoch(epoch, shardCount)
 }
 
-func (c *subscription) isFromPeer() bool { return c.conn.Peer.Role != auth.RoleController }
-
-// getDelay returns how far behind the cluster the source appears to be, its silence included.
-func (c *subscription) getDelay() time.Duration {
-	select {
-	case <-c.done:
-		return 2 * MaxStaleness
+func (s *selector) selectSource(now time.Duration, shard int) {
+	assigned := &s.assignments[shard]
+	if now >= assigned.previousUntil {
+		s.unsubscribe(assigned.previous, shard)
+		assigned.previous = nil
+	}
+	s.updateExpectedIndex(now, shard)
+	switch {
+	case now < assigned.retryAt:
+	case assigned.source == nil || assigned.source.getOffer(s.applier.epoch, shard) == nil:
+		s.subscribe(now, s.findBestUpstream(now, shard, 0), shard)
+	case s.hasSourceFailed(now, shard):
+		s.replaceFailedSource(now, shard)
 	default:
-	}
-	var silence time.Duration
-	if startedAt := c.readStartedAt.Load(); startedAt != nil {
-		silence = time.Since(*startedAt)
-	}
-	heartbeat := c.lastHeartbeat.Load()
-	if heartbeat == nil {
-		return max(0, silence-snapshotSilenceAllowance)
-	}
-	// During an election every source is as stale as a silent one. Doubling a long silence prefers those that answer.
-	if silence > maxSourceDelay {
-		silence *= 2
-	}
-	return getReportedDelay(heartbeat) + silence
-}
-
-// getOfferDelay is getDelay for a subscription that has not started.
-func (c *subscription) getOfferDelay() time.Duration {
-	return getReportedDelay(c.offer) + time.Since(c.offeredAt)
-}
-
-// getReportedDelay includes the stable lag, because a controller that hears no gateway stalls version reports.
-func getReportedDelay(heartbeat *feedv1.Heartbeat) time.Duration {
-	return max(convertMilliseconds(heartbeat.StalenessMs), min(convertMilliseconds(heartbeat.StableLagMs), maxCountedStableLag))
-}
-
-// findSource dials controllers, then peers, and returns a source that is better than the current one, or nil.
-func (s *Subscriber) findSource(ctx context.Context) *subscription {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	addresses := s.listCandidates()
-	results := make(chan *subscription)
-	for order, address := range addresses {
-		go func() {
-			var candidate *subscription
-			if notify.Sleep(ctx, time.Duration(order)*probeStagger) == nil {
-				candidate = s.probeSource(ctx, address)
+		best := s.findBestUpstream(now, shard, 0)
+		if best != assigned.source && best != nil && best.IsController && best.isSteady(now) {
+			if offer := best.getOffer(s.applier.epoch, shard); isFresh(offer) && s.canResume(offer) {
+				s.subscribe(now, best, shard)
 			}
-			select {
-			case results <- candidate:
-			case <-ctx.Done():
-				closeCandidate(candidate)
-			}
-		}()
-	}
-	var best *subscription
-	for pendingCount := len(addresses); pendingCount > 0 && ctx.Err() == nil; pendingCount-- {
-		select {
-		case candidate := <-results:
-			if candidate != nil && best == nil {
-				time.AfterFunc(offerCollectionTime, cancel)
-			}
-			if candidate != nil && (best == nil || candidate.getOfferDelay() < best.getOfferDelay()) {
-				best, candidate = candidate, best
-			}
-			closeCandidate(candidate)
-		case <-ctx.Done():
-		}
-		if best != nil && best.getOfferDelay() < maxSourceDelay-switchMargin {
-			break
 		}
 	}
-	if best != nil && !s.isImprovement(best) {
-		closeCandidate(best)
-		return nil
+}
+
+// updateExpectedIndex sets the next index to deliver, once the previous one has arrived.
+func (s *selector) updateExpectedIndex(now time.Duration, shard int) {
+	assigned := &s.assignments[shard]
+	progress := &s.applier.shards[shard]
+	var offeredIndex uint64
+	for _, upstream := range s.upstreams {
+		if !upstream.isSilent(now) {
+			offeredIndex = max(offeredIndex, upstream.getOffer(s.applier.epoch, shard).GetIndex())
+		}
+	}
+	if progress.canResume() && progress.receivedIndex >= min(assigned.expectedIndex, offeredIndex) {
+		assigned.expectedIndex = offeredIndex
+		assigned.expectedSince = now
+		if assigned.source != nil {
+			assigned.failureCount = 0
+		}
+	}
+}
+
+func (s *selector) hasSourceFailed(now time.Duration, shard int) bool {
+	assigned := &s.assignments[shard]
+	if !s.applier.shards[shard].canResume() {
+		return now-assigned.source.lastFrameAt > snapshotSilenceTimeout || now-assigned.expectedSince > snapshotChunkTimeout
+	}
+	return assigned.source.isSilent(now) || now-assigned.expectedSince >= deliveryTimeouts.GetDelay(assigned.failureCount)
+}
+
+// replaceFailedSource may subscribe to the same upstream again, which repairs a gap.
+func (s *selector) replaceFailedSource(now time.Duration, shard int) {
+	assigned := &s.assignments[shard]
+	progress := &s.applier.shards[shard]
+	if !assigned.source.isAvoided(now) {
+		slog.Info("feed source is late", "source", assigned.source.Address, "shard", shard)
+	}
+	assigned.source.startAvoidance(now)
+	var minIndex uint64
+	if assigned.expectedIndex > progress.receivedIndex {
+		minIndex = progress.receivedIndex + 1
+	}
+	best := s.findBestUpstream(now, shard, minIndex)
+	if best == nil {
+		return
+	}
+	isWorthSnapshot := !progress.canResume() || now-assigned.expectedSince >= snapshotSilenceTimeout
+	if isWorthSnapshot || s.canResume(best.getOffer(s.applier.epoch, shard)) {
+		assigned.failureCount++
+		s.subscribe(now, best, shard)
+	}
+}
+
+func (s *selector) canResume(offer *feedv1.ShardOffer) bool {
+	progress := &s.applier.shards[offer.Shard]
+	return progress.canResume() && offer.BaseIndex <= progress.receivedIndex
+}
+
+// The disadvantages of an upstream as a source. Each outweighs all before it.
+const (
+	costMember = 1 << iota
+	costAvoided
+	costStale
+	costSnapshot
+)
+
+// findBestUpstream returns nil if no upstream offers shard at minIndex or later.
+func (s *selector) findBestUpstream(now time.Duration, shard int, minIndex uint64) (best *Upstream) {
+	var bestCost int
+	for _, upstream := range s.upstreams {
+		offer := upstream.getOffer(s.applier.epoch, shard)
+		if offer == nil || offer.Index < minIndex || upstream.isSilent(now) {
+			continue
+		}
+		cost := 0
+		if !isFresh(offer) {
+			// A fresh upstream that is slightly behind catches up. A stale one may never.
+			if offer.Index < s.applier.shards[shard].receivedIndex {
+				continue
+			}
+			cost += costStale
+		}
+		if !upstream.IsController {
+			cost += costMember
+		}
+		if upstream.isAvoided(now) {
+			cost += costAvoided
+		}
+		if !s.canResume(offer) {
+			cost += costSnapshot
+		}
+		if best == nil || cost < bestCost {
+			best = upstream
+			bestCost = cost
+		}
 	}
 	return best
 }
 
-func (s *Subscriber) isImprovement(candidate *subscription) bool {
-	if s.current == nil {
-		return true
+// subscribe makes upstream the source of shard, unless it is nil.
+func (s *selector) subscribe(now time.Duration, upstream *Upstream, shard int) {
+	if upstream == nil {
+		return
 	}
-	candidateDelay, currentDelay := candidate.getOfferDelay(), s.current.getDelay()
-	if s.current.isFromPeer() && !candidate.isFromPeer() && candidateDelay < maxSourceDelay {
-		return true
+	assigned := &s.assignments[shard]
+	progress := &s.applier.shards[shard]
+	if upstream != assigned.source {
+		s.unsubscribe(assigned.previous, shard)
+		assigned.previous = assigned.source
+		assigned.previousUntil = now + overlapTime
 	}
-	return candidateDelay+switchMargin < currentDelay
+	s.lastSubscriptionID++
+	assigned.source = upstream
+	assigned.subscriptionID = s.lastSubscriptionID
+	assigned.expectedSince = now
+	subscription := &feedv1.Subscription{
+		Kind:  feedv1.Subscription_KIND_RESUME,
+		Id:    assigned.subscriptionID,
+		Shard: uint32(shard),
+		Epoch: s.applier.epoch,
+		Index: progress.receivedIndex,
+	}
+	if !s.canResume(upstream.getOffer(s.applier.epoch, shard)) {
+		subscription.Kind = feedv1.Subscription_KIND_SNAPSHOT
+		progress.requireSnapshot()
+	}
+	if last := progress.lastRecord; last != nil {
+		subscription.LastRecord = &feedv1.RecordDigest{Index: last.Index, Checksum: computeChecksum(last)}
+	}
+	sendSubscription(upstream, subscription)
 }
 
-func closeCandidate(candidate *subscription) {
-	if candidate != nil {
-		candidate.conn.Close()
+// unsubscribe has no effect if upstream is nil.
+func (s *selector) unsubscribe(upstream *Upstream, shard int) {
+	if upstream != nil {
+		sendSubscription(upstream, &feedv1.Subscription{Shard: uint32(shard), Epoch: s.applier.epoch})
 	}
 }
 
-// listCandidates returns the controllers and a few peers, each in random order, without the current source.
-func (s *Subscriber) listCandidates() []string {
-	var learnedPeers []string
-	for _, frontend := range s.GetStatus().Membership.GetFrontends() {
-		learnedPeers = append(learnedPeers, frontend.Info.GetFeedAddress())
-	}
-	controllers, peers := s.ListControllers(), mergeAddresses(s.config.Peers, learnedPeers)
-	for _, addresses := range [][]string{controllers, peers} {
-		rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	}
-	return slices.DeleteFunc(append(controllers, peers[:min(len(peers), maxPeerProbes)]...), func(address string) bool {
-		return s.current != nil && address == s.current.address
-	})
+func sendSubscription(upstream *Upstream, subscription *feedv1.Subscription) {
+	upstream.Send(func(request *feedv1.Request) { request.Subscriptions = append(request.Subscriptions, subscription) })
 }
 
-func mergeAddresses(configured, learned []string) []string {
-	merged := slices.DeleteFunc(slices.Concat(configured, learned), func(address string) bool { return address == "" })
-	slices.Sort(merged)
-	return slices.Compact(merged)
-}
-
-// probeSource returns an unstarted subscription, or nil if address does not offer a usable feed.
-func (s *Subscriber) probeSource(ctx context.Context, address string) *subscription {
-	conn, err := s.endpoint.Dial(ctx, address)
-	if err != nil {
-		slog.Debug("feed source is unreachable", "source", address, "error", err)
-		return nil
+// listFreshControllers returns the responsive controllers that are current in shard, in order of preference.
+func (s *selector) listFreshControllers(now time.Duration, shard int) (controllers []*Upstream) {
+	for _, upstream := range s.upstreams {
+		if upstream.IsController && !upstream.isSilent(now) && isFresh(upstream.getOffer(s.applier.epoch, shard)) {
+			controllers = append(controllers, upstream)
+		}
 	}
-	candidate := &subscription{address: address, conn: conn, done: make(chan struct{}), barrierResults: make(chan *feedv1.BarrierResult, 1)}
-	if err := s.readOffer(candidate); err != nil {
-		slog.Debug("feed source is not usable", "source", address, "error", err)
-		conn.Close()
-		return nil
-	}
-	return candidate
-}
-
-func (s *Subscriber) readOffer(candidate *subscription) error {
-	if candidate.conn.Peer == s.config.Credentials.Identity() {
-		return fmt.Errorf("source %s is this process", candidate.conn.Peer)
-	}
-	if err := candidate.conn.WriteMessage(&feedv1.Hello{}); err != nil {
-		return err
-	}
-	var frame feedv1.Frame
-	if err := readWithTimeout(candidate.conn, &frame, probeTimeout); err != nil {
-		return err
-	}
-	candidate.offer, candidate.offeredAt = frame.GetHeartbeat(), time.Now()
-	head, positions := model.DecodePositions(candidate.offer.GetHead()), s.GetPositions()
-	// A fresh source that is slightly behind catches up before it streams; a stale one may never.
-	isAboutToCover := head.Epoch == positions.Epoch && convertMilliseconds(candidate.offer.GetStalenessMs()) < maxSourceDelay
-	if len(head.Indexes) == 0 || !head.Covers(positions) && !isAboutToCover {
-		return fmt.Errorf("source at %v is older than the replica at %v", head, positions)
-	}
-	return nil
+	return controllers
 }

@@ -5,53 +5,53 @@ import (
 	"sort"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/network/wire"
 )
 
-// entryOverhead approximates the memory of a logEntry beyond its frame, in bytes.
+// entryOverhead approximates the memory of a logEntry beyond its encoding, in bytes.
 const entryOverhead = 64
 
-// logEntry is one encoded batch. It is immutable.
+// logEntry is one batch. It is immutable.
 type logEntry struct {
-	index         uint64
-	registryIndex uint64
-	frame         []byte
+	index uint64
+	// encoded is a Frame with only this batch. Concatenated frames decode as one that has all their batches.
+	encoded []byte
+}
+
+func (e logEntry) getSize() int { return len(e.encoded) + entryOverhead }
+
+func encodeEntry(batch *feedv1.Batch) logEntry {
+	frame := feedv1.Frame{Batches: []*feedv1.Batch{batch}}
+	encoded, _ := frame.MarshalVT() // Encoding into a new buffer cannot fail.
+	return logEntry{index: batch.Index, encoded: encoded}
 }
 
 // shardLog retains the batches of one shard above baseIndex, up to headIndex.
 type shardLog struct {
-	isStarted bool
 	epoch     uint64
 	baseIndex uint64
 	headIndex uint64
 	entries   []logEntry
-	byteCount int
+	// snapshot is the latest one that subscribers may still share, or nil.
+	snapshot *encodedSnapshot
 }
 
-func encodeEntry(batch *feedv1.Batch) logEntry {
-	entry := logEntry{index: batch.Index, frame: wire.AppendFrame(nil, &feedv1.Frame{Kind: &feedv1.Frame_Batch{Batch: batch}})}
-	for _, record := range batch.Records {
-		entry.registryIndex = max(entry.registryIndex, record.RegistryIndex)
-	}
-	return entry
-}
-
-// appendEntry adds entry and discards the oldest entries beyond maxByteCount. Discarded
-// entries are not cleared, because streams read slices of entries without a lock.
-func (l *shardLog) appendEntry(entry logEntry, maxByteCount int) {
-	l.entries = append(l.entries, entry)
-	l.headIndex = entry.index
-	l.byteCount += len(entry.frame) + entryOverhead
-	for l.byteCount > maxByteCount && len(l.entries) > 1 {
-		l.baseIndex = l.entries[0].index
-		l.byteCount -= len(l.entries[0].frame) + entryOverhead
-		l.entries = l.entries[1:]
-	}
+// discardOldest returns the number of bytes that it has freed.
+func (l *shardLog) discardOldest() int {
+	oldest := l.entries[0]
+	l.baseIndex = oldest.index
+	l.entries[0] = logEntry{}
+	l.entries = l.entries[1:]
+	return oldest.getSize()
 }
 
 // getEntriesAfter returns the entries that reach above index.
 func (l *shardLog) getEntriesAfter(index uint64) []logEntry {
-	return l.entries[sort.Search(len(l.entries), func(i int) bool { return l.entries[i].index > index }):]
+	if index >= l.headIndex {
+		return nil
+	}
+	// Every entry advances the index, which bounds the search to the few newest ones for a current subscriber.
+	recent := l.entries[len(l.entries)-int(min(l.headIndex-index, uint64(len(l.entries)))):]
+	return recent[sort.Search(len(recent), func(i int) bool { return recent[i].index > index }):]
 }
 
 // checkRecord returns an error if the log covers the index of digest and holds no such record there.
@@ -60,10 +60,10 @@ func (l *shardLog) checkRecord(digest *feedv1.RecordDigest) error {
 		return nil
 	}
 	var frame feedv1.Frame
-	if err := frame.UnmarshalVT(l.getEntriesAfter(digest.Index - 1)[0].frame[wire.LengthSize:]); err != nil {
+	if err := frame.UnmarshalVT(l.getEntriesAfter(digest.Index - 1)[0].encoded); err != nil {
 		return err
 	}
-	for _, record := range frame.GetBatch().GetRecords() {
+	for _, record := range frame.Batches[0].Records {
 		if record.Index == digest.Index && computeChecksum(record) == digest.Checksum {
 			return nil
 		}

@@ -3,61 +3,60 @@ package feed
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"log/slog"
-	"net"
+	"slices"
 	"sync"
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/internal/network/wire"
 )
 
 const (
-	defaultRetainedBytes = 16 << 20
-	// defaultFlushInterval is the minimum time between two writes to one subscriber; see journal/feed.md.
-	defaultFlushInterval = 2 * time.Millisecond
-	requestTimeout       = 10 * time.Second
+	defaultRetainedBytes = 128 << 20
+	// flushInterval is the minimum time between two frames of changes to one subscriber; see journal/feed.md.
+	flushInterval = 2 * time.Millisecond
 )
 
-// SourceConfig connects a Source to the state that it serves.
+// SourceConfig connects a Source to the state that it serves. Its functions are called concurrently.
 type SourceConfig struct {
-	Credentials *auth.Credentials
-	// CaptureShard captures the current state of shard. It is called concurrently for different shards.
+	// CaptureShard captures the current state of shard.
 	CaptureShard func(shard int) (ShardSnapshot, error)
-	// GetStaleness returns the time since this process last knew that it had applied
-	// everything that a quorum of every shard had committed; MaxStaleness if never.
-	GetStaleness func() time.Duration
-	// CheckServing, if set, returns an error while the process must not serve.
-	CheckServing func() error
-	// ReadBarrier, if set, returns after everything that was committed before the call has been published.
-	ReadBarrier func(context.Context) error
-	// HandleLink, if set, receives the connections of member links.
-	HandleLink func(context.Context, *wire.Conn)
-	// RetainedBytes bounds the log of each shard; 0 selects 16 MiB.
+	// GetStaleness returns the time since this process last knew that it had published
+	// everything that the quorum of shard had committed, or UnknownStaleness.
+	GetStaleness func(shard int) time.Duration
+	// CheckServing, if set, returns an error while this process must not offer shard.
+	CheckServing func(shard int) error
+	// ReadBarrier, if set, returns after everything that shard committed before the call has been published.
+	ReadBarrier func(ctx context.Context, shard int) error
+	// RetainedBytes bounds the logs of all shards together; 0 selects 128 MiB.
 	RetainedBytes int
 }
 
-// Source serves the feed. Its methods are safe for concurrent use, but the calls
-// of Reset and Publish for one shard must be sequential.
+// Source holds the changes that a process offers. Its methods are safe for concurrent
+// use, but the calls of Reset and Publish for one shard must be sequential.
 type Source struct {
-	config        SourceConfig
-	flushInterval time.Duration
-	changed       notify.Signal
-	snapshots     snapshotCache
+	config    SourceConfig
+	published notify.Signal
 
-	mutex  sync.RWMutex
-	logs   []shardLog
-	status model.FeedStatus
+	mutex sync.RWMutex
+	// logs is indexed by shard. An element is nil until that shard's first Reset.
+	logs []*shardLog
+	// entryLogs names the log of every retained entry, oldest first, so that busy shards get more of the memory.
+	entryLogs []*shardLog
+	byteCount int
+	// heartbeat is immutable, and replaced every HeartbeatInterval.
+	heartbeat *feedv1.Heartbeat
+	streams   map[*Stream]struct{}
 }
 
-// NewSource returns a source that refuses subscribers until every shard has been reset in one epoch.
+// NewSource returns a source that offers no shard before Reset, and sends nothing before Run.
 func NewSource(config SourceConfig) *Source {
 	config.RetainedBytes = cmp.Or(config.RetainedBytes, defaultRetainedBytes)
-	return &Source{config: config, flushInterval: defaultFlushInterval}
+	if config.CheckServing == nil {
+		config.CheckServing = func(int) error { return nil }
+	}
+	return &Source{config: config, streams: map[*Stream]struct{}{}}
 }
 
 // Reset declares that shard, one of shardCount, is at index of epoch, and discards its log.
@@ -66,81 +65,121 @@ func (s *Source) Reset(shard, shardCount int, epoch, index uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.logs) != shardCount {
-		s.logs = make([]shardLog, shardCount)
+		s.logs = make([]*shardLog, shardCount)
 	}
-	s.logs[shard] = shardLog{isStarted: true, epoch: epoch, baseIndex: index, headIndex: index}
-	s.changed.Broadcast()
+	s.logs[shard] = &shardLog{epoch: epoch, baseIndex: index, headIndex: index}
 }
 
 // Publish declares that shard has advanced to index through records, which are in
 // order and may be empty. It never blocks on a subscriber and does not retain records.
 func (s *Source) Publish(shard int, index uint64, records []*Record) {
-	s.mutex.RLock()
-	previousIndex := s.logs[shard].headIndex
-	s.mutex.RUnlock()
+	_, previousIndex := s.getShardHead(shard)
 	if index <= previousIndex {
 		return
 	}
 	entry := encodeEntry(&feedv1.Batch{Shard: uint32(shard), PreviousIndex: previousIndex, Index: index, Records: records})
 	s.mutex.Lock()
-	s.logs[shard].appendEntry(entry, s.config.RetainedBytes)
-	s.mutex.Unlock()
-	s.changed.Broadcast()
-}
-
-// SetStatus replaces the status that subscribers receive.
-func (s *Source) SetStatus(status model.FeedStatus) {
-	s.mutex.Lock()
-	isChanged := status.Membership != s.status.Membership || !s.status.Stable.Covers(status.Stable)
-	s.status = status
-	s.mutex.Unlock()
-	if isChanged {
-		s.changed.Broadcast()
+	log := s.logs[shard]
+	log.entries = append(log.entries, entry)
+	log.headIndex = index
+	s.entryLogs = append(s.entryLogs, log)
+	s.byteCount += entry.getSize()
+	for s.byteCount > s.config.RetainedBytes && len(s.entryLogs) > 1 {
+		s.byteCount -= s.entryLogs[0].discardOldest()
+		s.entryLogs = s.entryLogs[1:]
 	}
+	s.mutex.Unlock()
+	s.published.Broadcast()
 }
 
-// GetHead returns the published positions, or an error while the shards are not all in one epoch.
-func (s *Source) GetHead() (model.Positions, error) {
+// getLog returns nil for a shard that has not been reset. s.mutex must be held.
+func (s *Source) getLog(shard int) *shardLog {
+	if shard >= len(s.logs) {
+		return nil
+	}
+	return s.logs[shard]
+}
+
+func (s *Source) getShardHead(shard int) (epoch, index uint64) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.getHeadLocked()
+	if log := s.getLog(shard); log != nil {
+		return log.epoch, log.headIndex
+	}
+	return 0, 0
 }
 
-func (s *Source) getHeadLocked() (model.Positions, error) {
-	if len(s.logs) == 0 {
-		return model.Positions{}, fmt.Errorf("no shard is loaded")
+// GetHead returns the published positions in the latest epoch. A shard that is not in that epoch here has index 0.
+func (s *Source) GetHead() model.Positions {
+	heartbeat := s.describeLogs()
+	head := model.Positions{Epoch: heartbeat.Epoch, Indexes: make([]uint64, heartbeat.ShardCount)}
+	for _, offer := range heartbeat.Offers {
+		head.Indexes[offer.Shard] = offer.Index
 	}
-	head := model.Positions{Epoch: s.logs[model.SystemShard].epoch, Indexes: make([]uint64, len(s.logs))}
-	for shard := range s.logs {
-		if !s.logs[shard].isStarted || s.logs[shard].epoch != head.Epoch {
-			return model.Positions{}, fmt.Errorf("shard %d is not loaded in epoch %d", shard, head.Epoch)
-		}
-		head.Indexes[shard] = s.logs[shard].headIndex
-	}
-	return head, nil
+	return head
 }
 
-// Serve answers subscribers and member links on listener until ctx ends.
-func (s *Source) Serve(ctx context.Context, listener net.Listener) error {
-	endpoint := wire.NewEndpoint(s.config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway)
-	return endpoint.Serve(ctx, listener, func(ctx context.Context, conn *wire.Conn) {
-		var hello feedv1.Hello
-		if err := readWithTimeout(conn, &hello, requestTimeout); err != nil {
-			return
+// describeLogs offers every shard that is in the latest epoch, without its staleness.
+func (s *Source) describeLogs() *feedv1.Heartbeat {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	heartbeat := &feedv1.Heartbeat{ShardCount: uint32(len(s.logs))}
+	for shard, log := range s.logs {
+		if log == nil || log.epoch < heartbeat.Epoch {
+			continue
 		}
-		if !hello.IsMemberLink {
-			err := (&stream{source: s, conn: conn}).serve(ctx)
-			slog.Debug("feed stream ended", "subscriber", conn.Peer.String(), "error", err)
-		} else if s.config.HandleLink != nil {
-			s.config.HandleLink(ctx, conn)
+		if log.epoch > heartbeat.Epoch {
+			heartbeat.Epoch = log.epoch
+			heartbeat.Offers = nil
 		}
+		offer := &feedv1.ShardOffer{Shard: uint32(shard), BaseIndex: log.baseIndex, Index: log.headIndex}
+		heartbeat.Offers = append(heartbeat.Offers, offer)
+	}
+	return heartbeat
+}
+
+// updateHeartbeat reads each staleness before the index, so that the index is at least as recent as it claims.
+func (s *Source) updateHeartbeat() {
+	stalenessByShard := map[uint32]time.Duration{}
+	for _, offer := range s.describeLogs().Offers {
+		if s.config.CheckServing(int(offer.Shard)) == nil {
+			stalenessByShard[offer.Shard] = min(max(s.config.GetStaleness(int(offer.Shard)), 0), UnknownStaleness)
+		}
+	}
+	heartbeat := s.describeLogs()
+	heartbeat.Offers = slices.DeleteFunc(heartbeat.Offers, func(offer *feedv1.ShardOffer) bool {
+		_, isServing := stalenessByShard[offer.Shard]
+		return !isServing
 	})
+	for _, offer := range heartbeat.Offers {
+		offer.StalenessMs = uint64(stalenessByShard[offer.Shard].Milliseconds())
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.heartbeat = heartbeat
+	for stream := range s.streams {
+		stream.wake()
+	}
 }
 
-// readWithTimeout reads one message and leaves conn without a read deadline.
-func readWithTimeout(conn *wire.Conn, message wire.Message, timeout time.Duration) error {
-	if err := conn.ReadMessageWithTimeout(message, timeout); err != nil {
-		return err
+func (s *Source) wakeSubscribedStreams() error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for stream := range s.streams {
+		if stream.hasSubscriptions.Load() {
+			stream.wake()
+		}
 	}
-	return conn.SetReadDeadline(time.Time{})
+	return nil
+}
+
+// Run wakes the streams for changes and heartbeats until ctx ends. One timer serves all of them.
+func (s *Source) Run(ctx context.Context) {
+	var flushes sync.WaitGroup
+	defer flushes.Wait()
+	flushes.Go(func() { _ = s.published.RunCoalesced(ctx, flushInterval, time.Hour, s.wakeSubscribedStreams) })
+	s.updateHeartbeat()
+	for notify.Sleep(ctx, HeartbeatInterval) == nil {
+		s.updateHeartbeat()
+	}
 }

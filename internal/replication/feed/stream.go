@@ -4,205 +4,200 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/network/wire"
 )
 
 const (
-	// writeTimeout ends the stream of a subscriber that has stopped reading.
-	writeTimeout   = 30 * time.Second
 	barrierTimeout = 2 * time.Second
-	maxWriteSize   = 256 << 10
+	// maxShardBytesPerFrame keeps one shard's backlog or snapshot from delaying the other shards of a link.
+	maxShardBytesPerFrame = 64 << 10
 )
 
-// stream sends the feed to one subscriber.
-type stream struct {
-	source *Source
-	conn   *wire.Conn
-
-	sent            model.Positions
-	sentStatus      model.FeedStatus
-	lastHeartbeatAt time.Time
-	buffer          []byte
+// cursor is the source's side of a subscription. Its Index is that of the last batch that was sent.
+type cursor struct {
+	*feedv1.Subscription
+	// snapshot is nil unless one is being sent.
+	snapshot       *encodedSnapshot
+	isStartSent    bool
+	sentChunkCount int
 }
 
-func (s *stream) serve(ctx context.Context) error {
-	head, err := s.source.GetHead()
-	if err != nil {
-		return err
+// Stream selects what a Source sends to one subscriber. Its methods are safe for concurrent use.
+type Stream struct {
+	source           *Source
+	wake             func()
+	hasSubscriptions atomic.Bool
+
+	// mutex is acquired before source.mutex.
+	mutex          sync.Mutex
+	cursors        []*cursor
+	barrierResults []*feedv1.Barrier
+	sentHeartbeat  *feedv1.Heartbeat
+}
+
+// OpenStream returns a stream that calls wake, which must not block, when FillFrame may have something to send.
+func (s *Source) OpenStream(wake func()) *Stream {
+	stream := &Stream{source: s, wake: wake}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.streams[stream] = struct{}{}
+	wake()
+	return stream
+}
+
+// Close releases the stream.
+func (s *Stream) Close() {
+	s.source.mutex.Lock()
+	defer s.source.mutex.Unlock()
+	delete(s.source.streams, s)
+}
+
+// HandleRequest takes the subscriptions of request, and starts its barriers, which end with ctx.
+func (s *Stream) HandleRequest(ctx context.Context, request *feedv1.Request) {
+	for _, subscription := range request.Subscriptions {
+		s.subscribe(subscription)
 	}
-	if err := s.appendHeartbeat(head); err != nil {
-		return err
+	for _, barrier := range request.Barriers {
+		go s.readBarrier(ctx, barrier)
 	}
-	if err := s.flush(); err != nil {
-		return err
-	}
-	var request feedv1.Request
-	if err := readWithTimeout(s.conn, &request, requestTimeout); err != nil {
-		return err
-	}
-	if err := s.startAt(ctx, request.GetSubscribe()); err != nil {
-		slog.Warn("feed subscription failed", "subscriber", s.conn.Peer.String(), "error", err)
-		return err
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	context.AfterFunc(ctx, func() { s.conn.Close() })
-	group.Go(func() error { return s.answerBarriers(ctx) })
-	group.Go(func() error {
-		return s.source.changed.RunCoalesced(ctx, s.source.flushInterval, heartbeatInterval, s.sendPending)
+}
+
+func (s *Stream) subscribe(subscription *feedv1.Subscription) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// The batches of a frame share one epoch, as do the shards of a subscriber.
+	s.cursors = slices.DeleteFunc(s.cursors, func(c *cursor) bool {
+		return c.Shard == subscription.Shard || c.Epoch != subscription.Epoch
 	})
-	return group.Wait()
+	added := &cursor{Subscription: subscription}
+	switch subscription.Kind {
+	case feedv1.Subscription_KIND_UNSPECIFIED:
+		return
+	case feedv1.Subscription_KIND_SNAPSHOT:
+		added.snapshot = s.source.getSnapshot(int(subscription.Shard), subscription.Index)
+	}
+	s.cursors = append(s.cursors, added)
+	s.hasSubscriptions.Store(true)
+	s.wake()
 }
 
-// startAt resumes from the subscriber's positions, or sends a snapshot that is not older.
-func (s *stream) startAt(ctx context.Context, subscribe *feedv1.Subscribe) error {
-	s.sent = model.DecodePositions(subscribe.GetPositions())
-	s.sentStatus = model.FeedStatus{}
-	if err := s.source.waitForHead(ctx, s.sent); err != nil {
-		return fmt.Errorf("source is behind the subscriber's positions %v: %w", s.sent, err)
-	}
-	if s.source.canResume(s.sent) {
-		return s.checkForFork(subscribe.LastRecords)
-	}
-	snapshot, err := s.source.getSnapshot(ctx, s.sent)
-	if err != nil {
-		return err
-	}
-	s.sent = snapshot.positions.Clone()
-	if err := snapshot.visitFrames(ctx, s.appendFrame); err != nil {
-		return err
-	}
-	return s.flush()
-}
-
-func (s *stream) checkForFork(lastRecords []*feedv1.RecordDigest) error {
-	s.source.mutex.RLock()
-	defer s.source.mutex.RUnlock()
-	for shard := range min(len(lastRecords), len(s.source.logs)) {
-		if err := s.source.logs[shard].checkRecord(lastRecords[shard]); err != nil {
-			return fmt.Errorf("shard %d: %w", shard, err)
-		}
-	}
-	return nil
-}
-
-// sendPending writes the unsent batches, the system shard's first, and a heartbeat if one is due.
-func (s *stream) sendPending() error {
-	head, entriesByShard, err := s.collectEntries()
-	if err != nil {
-		return err
-	}
-	for shard, entries := range entriesByShard {
-		for _, entry := range entries {
-			if entry.registryIndex > s.sent.Indexes[model.SystemShard] {
-				break
-			}
-			if err := s.appendFrame(entry.frame); err != nil {
-				return err
-			}
-			s.sent.Indexes[shard] = entry.index
-		}
-	}
-	if err := s.appendHeartbeat(head); err != nil {
-		return err
-	}
-	return s.flush()
-}
-
-func (s *stream) collectEntries() (model.Positions, [][]logEntry, error) {
-	s.source.mutex.RLock()
-	defer s.source.mutex.RUnlock()
-	head, err := s.source.getHeadLocked()
-	if err != nil {
-		return head, nil, err
-	}
-	entriesByShard := make([][]logEntry, len(head.Indexes))
-	for shard := range entriesByShard {
-		log := &s.source.logs[shard]
-		if head.Epoch != s.sent.Epoch || s.sent.Indexes[shard] < log.baseIndex {
-			return head, nil, fmt.Errorf("shard %d no longer retains index %d of epoch %d", shard, s.sent.Indexes[shard], s.sent.Epoch)
-		}
-		entriesByShard[shard] = log.getEntriesAfter(s.sent.Indexes[shard])
-	}
-	return head, entriesByShard, nil
-}
-
-// appendHeartbeat buffers a heartbeat if the status has changed or heartbeatInterval has passed.
-func (s *stream) appendHeartbeat(head model.Positions) error {
-	s.source.mutex.RLock()
-	status := s.source.status
-	s.source.mutex.RUnlock()
-	isMembershipChanged := status.Membership != s.sentStatus.Membership
-	if !isMembershipChanged && s.sentStatus.Stable.Covers(status.Stable) && time.Since(s.lastHeartbeatAt) < heartbeatInterval {
-		return nil
-	}
-	if checkServing := s.source.config.CheckServing; checkServing != nil {
-		if err := checkServing(); err != nil {
-			return err
-		}
-	}
-	heartbeat := &feedv1.Heartbeat{
-		Head:        head.Encode(),
-		StalenessMs: uint64(min(max(s.source.config.GetStaleness(), 0), MaxStaleness).Milliseconds()),
-		StableLagMs: uint64(status.StableLag.Milliseconds()),
-	}
-	if status.Stable.Epoch == head.Epoch {
-		heartbeat.StableIndexes = status.Stable.Indexes
-	}
-	if isMembershipChanged {
-		heartbeat.Membership = status.Membership
-	}
-	s.buffer = wire.AppendFrame(s.buffer, &feedv1.Frame{Kind: &feedv1.Frame_Heartbeat{Heartbeat: heartbeat}})
-	s.sentStatus, s.lastHeartbeatAt = status, time.Now()
-	return nil
-}
-
-func (s *stream) appendFrame(frame []byte) error {
-	s.buffer = append(s.buffer, frame...)
-	if len(s.buffer) < maxWriteSize {
-		return nil
-	}
-	return s.flush()
-}
-
-func (s *stream) flush() error {
-	if len(s.buffer) == 0 {
-		return nil
-	}
-	frames := s.buffer
-	s.buffer = s.buffer[:0]
-	return errors.Join(s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)), s.conn.WriteFrames(frames))
-}
-
-func (s *stream) answerBarriers(ctx context.Context) error {
-	for {
-		var request feedv1.Request
-		if err := s.conn.ReadMessage(&request); err != nil {
-			return err
-		}
-		result := &feedv1.BarrierResult{BarrierId: request.GetBarrierId(), Positions: s.readBarrier(ctx)}
-		if err := s.conn.WriteMessage(&feedv1.Frame{Kind: &feedv1.Frame_BarrierResult{BarrierResult: result}}); err != nil {
-			return err
-		}
-	}
-}
-
-// readBarrier returns nil if the source cannot read linearizably.
-func (s *stream) readBarrier(ctx context.Context) *feedv1.Positions {
+func (s *Stream) readBarrier(ctx context.Context, barrier *feedv1.Barrier) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
-	if s.source.config.ReadBarrier == nil || s.source.config.ReadBarrier(ctx) != nil {
-		return nil
+	config := s.source.config
+	shard := int(barrier.Shard)
+	if config.ReadBarrier == nil || shard >= len(s.source.GetHead().Indexes) || config.ReadBarrier(ctx, shard) != nil {
+		return
 	}
-	head, err := s.source.GetHead()
-	if err != nil {
-		return nil
+	barrier.Epoch, barrier.Index = s.source.getShardHead(shard)
+	// A shard that has left this process since the read is at index 0.
+	if config.CheckServing(shard) != nil {
+		return
 	}
-	return head.Encode()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.barrierResults = append(s.barrierResults, barrier)
+	s.wake()
+}
+
+// FillFrame adds what is due to frame, except for the batches: it appends their encoding to buffer.
+// The caller sends the concatenation of buffer and the encoded frame as one message.
+func (s *Stream) FillFrame(frame *feedv1.Frame, buffer []byte) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.source.mutex.RLock()
+	defer s.source.mutex.RUnlock()
+	s.cursors = slices.DeleteFunc(s.cursors, func(c *cursor) bool {
+		var err error
+		buffer, err = s.advanceCursor(c, frame, buffer)
+		if err != nil {
+			rejection := &feedv1.Rejection{SubscriptionId: c.Id, Shard: c.Shard, Reason: err.Error()}
+			frame.Rejections = append(frame.Rejections, rejection)
+		}
+		return err != nil
+	})
+	s.hasSubscriptions.Store(len(s.cursors) > 0)
+	if s.sentHeartbeat != s.source.heartbeat {
+		s.sentHeartbeat = s.source.heartbeat
+		frame.Heartbeat = s.sentHeartbeat
+	}
+	frame.BarrierResults = s.barrierResults
+	s.barrierResults = nil
+	return buffer
+}
+
+func (s *Stream) advanceCursor(c *cursor, frame *feedv1.Frame, buffer []byte) ([]byte, error) {
+	log := s.source.getLog(int(c.Shard))
+	if log == nil || log.epoch != c.Epoch {
+		return buffer, fmt.Errorf("the shard is not in epoch %d", c.Epoch)
+	}
+	if c.Kind == feedv1.Subscription_KIND_SNAPSHOT {
+		if err := s.addSnapshotChunks(c, frame); err != nil || !c.isStartSent {
+			return buffer, err
+		}
+	}
+	if c.Index < log.baseIndex {
+		return buffer, fmt.Errorf("index %d is not retained: the log starts after %d", c.Index, log.baseIndex)
+	}
+	// A source that is behind the subscriber compares the histories once it has caught up.
+	if c.LastRecord != nil && c.LastRecord.Index <= log.headIndex {
+		if err := log.checkRecord(c.LastRecord); err != nil {
+			return buffer, err
+		}
+		c.LastRecord = nil
+	}
+	maxLength := len(buffer) + maxShardBytesPerFrame
+	for _, entry := range log.getEntriesAfter(c.Index) {
+		if len(buffer) >= maxLength {
+			s.wake()
+			break
+		}
+		buffer = append(buffer, entry.encoded...)
+		frame.Epoch = c.Epoch
+		c.Index = entry.index
+	}
+	return buffer, nil
+}
+
+func (s *Stream) addSnapshotChunks(c *cursor, frame *feedv1.Frame) error {
+	addChunk := func(chunk *feedv1.SnapshotChunk) {
+		chunk.SubscriptionId = c.Id
+		chunk.Shard = c.Shard
+		frame.SnapshotChunks = append(frame.SnapshotChunks, chunk)
+	}
+	snapshot := c.snapshot
+	switch {
+	case snapshot == nil:
+		return errors.New("the shard was not loaded")
+	case snapshot.err != nil || snapshot.start == nil:
+		return snapshot.err
+	case c.isStartSent:
+	case snapshot.start.Index < c.Index:
+		return fmt.Errorf("the snapshot is at index %d: expected at least %d", snapshot.start.Index, c.Index)
+	default:
+		addChunk(&feedv1.SnapshotChunk{Start: snapshot.start})
+		c.isStartSent = true
+		c.Index = snapshot.start.Index
+	}
+	byteCount := 0
+	for _, data := range snapshot.chunks[c.sentChunkCount:] {
+		if byteCount >= maxShardBytesPerFrame {
+			s.wake()
+			return nil
+		}
+		addChunk(&feedv1.SnapshotChunk{Data: data})
+		byteCount += len(data)
+		c.sentChunkCount++
+	}
+	if snapshot.isFinished {
+		addChunk(&feedv1.SnapshotChunk{IsLast: true})
+		c.Kind = feedv1.Subscription_KIND_RESUME
+		c.snapshot = nil
+	}
+	return nil
 }

@@ -2,8 +2,7 @@ package feed
 
 import (
 	"context"
-	"errors"
-	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,118 +10,173 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/internal/network/wire"
 )
 
-// Sink receives the feed. Its methods are called sequentially.
-type Sink interface {
-	// NewLoader starts a snapshot of shardCount shards. An interrupted loader is never installed.
-	NewLoader(shardCount int) Loader
-	// ApplyBatch applies records, possibly none, which advance shard to index.
-	// After an error the subscriber loads a snapshot before any further batch.
-	ApplyBatch(shard int, index uint64, records []*Record) error
-	// ApplyStatus is called at each heartbeat, after the first snapshot.
-	ApplyStatus(model.FeedStatus)
-}
-
-// Loader builds a new state beside the current one.
-type Loader interface {
-	// AddChunk receives the chunks of each shard in order, and may retain them.
-	AddChunk(shard int, chunk []byte) error
-	// Install replaces the whole state atomically.
-	Install(model.Positions) error
-}
+// tickInterval is the period at which a subscriber judges its sources.
+const tickInterval = 20 * time.Millisecond
 
 // SubscriberConfig configures a Subscriber.
 type SubscriberConfig struct {
-	Credentials *auth.Credentials
-	// LocalAddress, if valid, is the source address of connections.
-	LocalAddress netip.Addr
-	// Controllers are feed addresses. Those in the membership are used as well.
-	Controllers []string
-	// Peers are the feed addresses of frontends, used when no controller is fresher. Those in the membership are used as well.
-	Peers []string
-	Sink  Sink
-	// SinkLock, if set, is held during Sink.ApplyBatch and Sink.ApplyStatus, and not during any other call.
-	SinkLock sync.Locker
+	// Name is that of this process in the membership.
+	Name string
+	Sink Sink
 	// Relay, if set, republishes everything that Sink has applied.
 	Relay *Source
 }
 
-// Subscriber keeps a Sink current. Its methods are safe for concurrent use.
+// Subscriber keeps a Sink current. Its methods are safe for concurrent use. GetStatus,
+// CheckReadiness and the methods that return a staleness never wait for the sink.
 type Subscriber struct {
-	sinkLock sinkLock
-	config   SubscriberConfig
-	endpoint *wire.Endpoint
-	changed  notify.Signal
+	freshness
+	name          string
+	changed       notify.Signal
+	status        atomic.Pointer[model.FeedStatus]
+	lastBarrierID atomic.Uint64
 
+	// mutex is held during calls of the sink.
 	mutex sync.Mutex
-	// Only the goroutine of the current subscription writes the fields from positions to needsSnapshot.
-	positions     model.Positions
-	lastRecords   []*feedv1.RecordDigest
-	status        model.FeedStatus
-	freshAt       time.Time
-	isReady       bool
-	needsSnapshot bool
-	current       *subscription
-	barriers      barrierState
-	// backlog is the queue of the current subscription, or nil.
-	backlog atomic.Pointer[frameQueue]
+	// clock stands still while the sink works or the process is stalled, because no source is to blame for that time.
+	clock         time.Duration
+	sinkTime      time.Duration
+	applier       applier
+	selector      selector
+	statusTracker statusTracker
+	// barrierResults holds the result with the highest ID of each shard.
+	barrierResults map[uint32]*feedv1.Barrier
 }
 
 // NewSubscriber returns a subscriber that starts with Run.
 func NewSubscriber(config SubscriberConfig) *Subscriber {
-	endpoint := wire.NewEndpoint(config.Credentials, Protocol, auth.RoleController, auth.RoleFrontend)
-	endpoint.LocalAddress = config.LocalAddress
-	return &Subscriber{sinkLock: sinkLock{locker: config.SinkLock}, config: config, endpoint: endpoint, freshAt: time.Now().Add(-MaxStaleness)}
-}
-
-// GetPositions returns what the sink has applied.
-func (s *Subscriber) GetPositions() model.Positions {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.positions.Clone()
-}
-
-// GetStatus returns the status that the sink last received.
-func (s *Subscriber) GetStatus() model.FeedStatus {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.status
-}
-
-// GetStaleness returns the time since the sink was last known to be current with a quorum.
-func (s *Subscriber) GetStaleness() time.Duration {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return time.Since(s.freshAt)
-}
-
-// GetBacklogSize returns the number of bytes that have arrived from the source and wait for the sink.
-func (s *Subscriber) GetBacklogSize() int {
-	if queue := s.backlog.Load(); queue != nil {
-		return int(queue.byteCount.Load())
+	s := &Subscriber{
+		name:           config.Name,
+		applier:        applier{sink: config.Sink, relay: config.Relay},
+		barrierResults: map[uint32]*feedv1.Barrier{},
 	}
-	return 0
+	s.selector.applier = &s.applier
+	s.status.Store(&model.FeedStatus{})
+	return s
 }
 
-// CheckReadiness returns nil once the sink has caught up with a source.
-func (s *Subscriber) CheckReadiness() error {
+// Run selects the sources until ctx ends.
+func (s *Subscriber) Run(ctx context.Context) {
+	lastTickAt := time.Now()
+	for notify.Sleep(ctx, tickInterval) == nil {
+		now := time.Now()
+		s.tick(now.Sub(lastTickAt))
+		lastTickAt = now
+	}
+}
+
+func (s *Subscriber) tick(elapsed time.Duration) {
+	defer s.changed.Broadcast()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isReady {
-		return errors.New("replica has not caught up with the feed")
-	}
-	return nil
+	s.clock += min(max(elapsed-s.sinkTime, tickInterval/10), 2*tickInterval)
+	s.sinkTime = 0
+	s.selector.orderUpstreams(s.statusTracker.status.Membership, s.name)
+	s.selector.selectSources(s.clock)
+	s.statusTracker.selectSource(s.clock, s.selector.upstreams)
 }
+
+// AddUpstream makes a new link available as a source.
+func (s *Subscriber) AddUpstream(upstream *Upstream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	upstream.lastFrameAt = s.clock
+	upstream.responsiveSince = s.clock
+	s.selector.upstreams = append(s.selector.upstreams, upstream)
+}
+
+// RemoveUpstream moves the shards of a link that has ended to the other links.
+func (s *Subscriber) RemoveUpstream(upstream *Upstream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.selector.removeUpstream(upstream)
+	s.selector.selectSources(s.clock)
+	if s.statusTracker.source == upstream {
+		s.statusTracker.source = nil
+	}
+}
+
+// HandleFrame applies a frame that upstream has received, and retains its parts.
+func (s *Subscriber) HandleFrame(upstream *Upstream, frame *feedv1.Frame) {
+	defer s.changed.Broadcast()
+	receivedAt := time.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	startedAt := time.Now()
+	upstream.recordFrame(s.clock, frame)
+	s.selector.receiveFrame(s.clock, upstream, frame)
+	s.applier.applyReceived()
+	if upstream.IsController {
+		s.statusTracker.receiveFrame(s.clock, upstream, frame)
+		for _, result := range frame.BarrierResults {
+			if result.Id >= s.barrierResults[result.Shard].GetId() {
+				s.barrierResults[result.Shard] = result
+			}
+		}
+	}
+	s.publishStatus()
+	if frame.Heartbeat != nil {
+		s.recordFreshness(upstream, receivedAt)
+	}
+	s.sinkTime += time.Since(startedAt)
+}
+
+func (s *Subscriber) publishStatus() {
+	if !s.statusTracker.isChanged {
+		return
+	}
+	s.status.Store(new(s.statusTracker.status))
+	if len(s.applier.applied.Indexes) > 0 {
+		s.statusTracker.isChanged = false
+		s.applier.sink.ApplyStatus(s.statusTracker.status)
+	}
+}
+
+// recordFreshness accepts the evidence of any controller, but of a member only if that is the source. Transit time
+// is not counted as staleness, so members that all confirmed each other would appear fresher than they are.
+func (s *Subscriber) recordFreshness(upstream *Upstream, receivedAt time.Time) {
+	if !s.applier.isEpochInstalled() {
+		return
+	}
+	applied := s.applier.applied
+	for shard, index := range applied.Indexes {
+		offer := upstream.getOffer(applied.Epoch, shard)
+		isSource := s.selector.assignments[shard].source == upstream
+		if offer == nil || offer.Index > index || !isSource && !upstream.IsController {
+			continue
+		}
+		s.record(shard, len(applied.Indexes), receivedAt.Add(-getOfferStaleness(offer)))
+		if isSource {
+			s.markCaughtUp(shard)
+		}
+	}
+}
+
+// GetStatus returns the latest status.
+func (s *Subscriber) GetStatus() model.FeedStatus { return *s.status.Load() }
 
 // WaitUntilReady returns when CheckReadiness returns nil or ctx ends.
 func (s *Subscriber) WaitUntilReady(ctx context.Context) error {
 	return s.changed.WaitUntil(ctx, func() bool { return s.CheckReadiness() == nil })
 }
 
-// ListControllers returns the configured and the learned feed addresses of controllers.
-func (s *Subscriber) ListControllers() []string {
-	return mergeAddresses(s.config.Controllers, s.GetStatus().Membership.GetControllerFeedAddresses())
+// NeedsMemberSources reports whether some shard has no current controller, so that a member may be ahead of this one.
+func (s *Subscriber) NeedsMemberSources() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for shard := range max(1, len(s.applier.shards)) {
+		if len(s.selector.listFreshControllers(s.clock, shard)) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// IsSource reports whether some shard is taken from upstream.
+func (s *Subscriber) IsSource(upstream *Upstream) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.selector.assignments, func(assigned assignment) bool { return assigned.source == upstream })
 }

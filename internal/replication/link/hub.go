@@ -3,24 +3,19 @@ package link
 import (
 	"cmp"
 	"context"
+	"log/slog"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
-)
-
-const (
-	// forgetAfter is the silence after which a member leaves the membership.
-	forgetAfter = 5 * time.Minute
-	// warmUpDuration lets members connect to a started controller before it reports a membership.
-	warmUpDuration = 3 * redialDelay
-
-	minUpdateInterval = 2 * time.Millisecond
-	maxUpdateInterval = 20 * time.Millisecond
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 // Member is a controller's view of one frontend or gateway.
@@ -29,7 +24,7 @@ type Member struct {
 	Info         *feedv1.MemberInfo
 	State        feedv1.MemberState
 	Acknowledged model.Positions
-	// Lag is the age of the oldest published change that the member has not acknowledged.
+	// Lag is the age of the oldest change that the member lacked at its last report, plus any delay of its next one.
 	Lag         time.Duration
 	LastContact time.Time
 }
@@ -41,99 +36,152 @@ func (m Member) IsResponsive() bool {
 
 // HubConfig connects a Hub to its controller.
 type HubConfig struct {
-	// GetHead returns the published positions, as feed.Source.GetHead does.
-	GetHead func() (model.Positions, error)
-	// SetStatus receives the stable positions and the membership, as feed.Source.SetStatus does.
-	SetStatus func(model.FeedStatus)
+	Credentials *auth.Credentials
+	Source      *feed.Source
 	// ListControllers returns the feed addresses of the cluster's controllers.
 	ListControllers func() []string
 }
 
-// Hub is the controller's end of the member links. Its methods are safe for concurrent use.
+// Hub is a controller's end of the links. Its methods are safe for concurrent use.
 type Hub struct {
 	config HubConfig
-	// reported fires at each urgent report, and updated after each recomputation of the member states.
-	reported, updated notify.Signal
+	// gatewaysChanged fires when the acknowledged positions or the state of a gateway may have changed.
+	gatewaysChanged notify.Signal
+	stableAdvanced  notify.Signal
+	status          atomic.Pointer[hubStatus]
 
 	mutex   sync.Mutex
 	members map[auth.Identity]*memberRecord
+	tracker stableTracker
 	isWarm  bool
+	// frontendsKnownSince is the start of the hub, or the last contact with a frontend that it has forgotten.
+	frontendsKnownSince time.Time
 }
 
-// NewHub returns a hub that starts with Run. Pass its HandleLink to the feed source.
-func NewHub() *Hub { return &Hub{members: map[auth.Identity]*memberRecord{}} }
-
-// Run recomputes the status until ctx ends.
-func (h *Hub) Run(ctx context.Context, config HubConfig) error {
-	h.config = config
-	var tracker stableTracker
-	var status model.FeedStatus
-	var membershipBuiltAt time.Time
-	startedAt := time.Now()
-	_ = h.reported.RunCoalesced(ctx, minUpdateInterval, maxUpdateInterval, func() error {
-		now := time.Now()
-		if head, err := config.GetHead(); err == nil {
-			tracker.recordHead(now, head)
-		}
-		isWarm := now.Sub(startedAt) > warmUpDuration
-		gateways := h.updateStates(now, &tracker, isWarm)
-		if isWarm {
-			status.Stable = tracker.advanceStable(gateways)
-		}
-		status.StableLag = tracker.getLag(now, status.Stable)
-		if isWarm && now.Sub(membershipBuiltAt) >= reportInterval/2 {
-			membershipBuiltAt = now
-			if membership := h.buildMembership(); !membership.EqualVT(status.Membership) {
-				status.Membership = membership
-			}
-		}
-		config.SetStatus(status)
-		h.updated.Broadcast()
-		return nil
-	})
-	return nil
+// hubStatus is what a hub tells its members. It is immutable.
+type hubStatus struct {
+	model.FeedStatus
+	responsiveMemberCount uint32
 }
 
-// updateStates returns the acknowledged positions of the gateways that the stable positions wait for.
-func (h *Hub) updateStates(now time.Time, tracker *stableTracker, isWarm bool) []model.Positions {
+// NewHub returns a hub that starts with Run.
+func NewHub(config HubConfig) *Hub {
+	h := &Hub{config: config, members: map[auth.Identity]*memberRecord{}, frontendsKnownSince: time.Now()}
+	h.status.Store(&hubStatus{})
+	return h
+}
+
+// Run serves links on listener, and runs the source, until ctx ends.
+func (h *Hub) Run(ctx context.Context, listener net.Listener) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { h.config.Source.Run(ctx) })
+	tasks.Go(func() { h.runUpdates(ctx) })
+	tasks.Go(func() { _ = h.stableAdvanced.RunCoalesced(ctx, stableInterval, time.Hour, h.sendStable) })
+	endpoint := wire.NewEndpoint(h.config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway)
+	return endpoint.Serve(ctx, listener, h.serveLink)
+}
+
+// memberLink is the hub's state of one link.
+type memberLink struct {
+	*downlink
+	queries        querySender
+	isStatusSource atomic.Bool
+	// isAdopted and isPrompt are guarded by Hub.mutex. isPrompt is the last needs_prompt_acknowledgements.
+	isAdopted, isPrompt bool
+	// sent belongs to the writing goroutine.
+	sent model.FeedStatus
+}
+
+func (h *Hub) serveLink(ctx context.Context, conn *wire.Conn) {
+	if conn.ReadMessageWithTimeout(&feedv1.Hello{}, linkTimeout) != nil {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	current := &memberLink{downlink: newDownlink(conn)}
+	current.queries = querySender{frames: current.frames, closed: ctx.Done(), slots: make(chan struct{}, maxQueryCount)}
+	current.handleRequest = func(request *feedv1.Request) { h.handleRequest(current, request) }
+	current.completeFrame = func(frame *feedv1.Frame) { current.addStatus(frame, h.status.Load()) }
+	err := current.serve(ctx, h.config.Source)
+	slog.Info("link ended", "member", conn.Peer.String(), "error", err)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.isWarm = isWarm
-	var gateways []*memberRecord
-	for identity, record := range h.members {
-		hasLeft := record.connection == nil && record.Info.GetIsDraining()
-		if hasLeft || now.Sub(record.LastContact) > forgetAfter {
-			delete(h.members, identity)
-			continue
-		}
-		record.Lag = tracker.getLag(now, record.Acknowledged)
-		record.State = record.computeLinkState(now)
-		if identity.Role == auth.RoleFrontend {
-			record.markLagging(now, record.Lag > frontendLagThreshold)
-		} else if record.IsResponsive() {
-			gateways = append(gateways, record)
-		}
+	if record := h.members[conn.Peer]; record != nil && record.link == current {
+		record.link = nil
 	}
-	return selectGateways(now, gateways)
 }
 
-func (h *Hub) buildMembership() *feedv1.Membership {
-	membership := &feedv1.Membership{ControllerFeedAddresses: h.config.ListControllers()}
-	describe := func(role auth.Role) (described []*feedv1.Member) {
-		for _, member := range h.ListMembers(role) {
-			described = append(described, &feedv1.Member{Name: member.Identity.Name, Info: member.Info, State: member.State})
-		}
-		return described
+func (l *memberLink) needsPromptStable() bool {
+	return l.isStatusSource.Load() && l.conn.Peer.Role == auth.RoleFrontend
+}
+
+func (l *memberLink) addStatus(frame *feedv1.Frame, status *hubStatus) {
+	if frame.Heartbeat != nil {
+		frame.ResponsiveMemberCount = status.responsiveMemberCount
 	}
-	membership.Gateways, membership.Frontends = describe(auth.RoleGateway), describe(auth.RoleFrontend)
-	return membership
+	if (frame.Heartbeat != nil || l.needsPromptStable()) && !l.sent.Stable.Covers(status.Stable) {
+		frame.Stable = status.Stable.Encode()
+		l.sent.Stable = status.Stable
+	}
+	if !l.isStatusSource.Load() {
+		l.sent.Membership = nil
+	} else if l.sent.Membership != status.Membership {
+		frame.Membership = status.Membership
+		l.sent.Membership = status.Membership
+	}
+}
+
+// handleRequest replaces any earlier link of the member at the first request.
+func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
+	if request.Answer != nil {
+		current.queries.deliverAnswer(request.Answer)
+	}
+	if request.IsStatusSource != nil {
+		current.isStatusSource.Store(*request.IsStatusSource)
+		current.frames.wake()
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	identity := current.conn.Peer
+	record := h.members[identity]
+	if record == nil {
+		record = &memberRecord{Member: Member{Identity: identity, State: feedv1.MemberState_MEMBER_STATE_STARTING}}
+		h.members[identity] = record
+	}
+	if !current.isAdopted {
+		if record.link != nil {
+			record.link.conn.Close()
+		}
+		record.link = current
+		current.isAdopted = true
+	}
+	if record.link != current {
+		return
+	}
+	record.LastContact = time.Now()
+	if request.Info != nil {
+		record.Info = request.Info
+	}
+	if request.Acknowledged != nil {
+		record.Acknowledged = model.DecodePositions(request.Acknowledged)
+		if identity.Role == auth.RoleGateway {
+			h.advanceStable()
+			h.gatewaysChanged.Broadcast()
+		}
+	}
 }
 
 // ListMembers returns the members with role, sorted by name.
 func (h *Hub) ListMembers(role auth.Role) []Member {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	var members []Member
+	return h.listMembersLocked(role)
+}
+
+func (h *Hub) listMembersLocked(role auth.Role) (members []Member) {
 	for identity, record := range h.members {
 		if identity.Role == role {
 			members = append(members, record.Member)
@@ -143,25 +191,57 @@ func (h *Hub) ListMembers(role auth.Role) []Member {
 	return members
 }
 
+// GetFrontendHistory returns the time for which ListMembers includes every frontend that had a link here.
+func (h *Hub) GetFrontendHistory() time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return time.Since(h.frontendsKnownSince)
+}
+
+// GetHead returns the latest positions that this controller has published or a member has acknowledged.
+func (h *Hub) GetHead() model.Positions {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.tracker.getHead()
+}
+
 // WaitForGateways returns when at least one gateway is responsive and every responsive gateway
 // has acknowledged index of shard in epoch; the error is that of ctx otherwise. It names the
 // gateways that have not acknowledged, unresponsive ones included.
 func (h *Hub) WaitForGateways(ctx context.Context, shard int, epoch, index uint64) (pendingNames []string, err error) {
-	err = h.updated.WaitUntil(ctx, func() bool {
-		pendingNames = nil
-		isBlocked, isAcknowledged := false, false
-		for _, gateway := range h.ListMembers(auth.RoleGateway) {
-			positions := gateway.Acknowledged
-			if positions.Epoch == epoch && shard < len(positions.Indexes) && positions.Indexes[shard] >= index {
-				isAcknowledged = isAcknowledged || gateway.IsResponsive()
-				continue
-			}
-			pendingNames = append(pendingNames, gateway.Identity.Name)
-			isBlocked = isBlocked || gateway.IsResponsive()
-		}
+	err = h.gatewaysChanged.WaitUntil(ctx, func() bool {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
+		pendingNames = nil
+		var isBlocked, isAcknowledged bool
+		for identity, gateway := range h.members {
+			switch {
+			case identity.Role != auth.RoleGateway:
+			case hasReached(gateway.Acknowledged, shard, epoch, index):
+				isAcknowledged = isAcknowledged || gateway.IsResponsive()
+			default:
+				pendingNames = append(pendingNames, identity.Name)
+				isBlocked = isBlocked || gateway.IsResponsive()
+				gateway.requestAcknowledgement(shard, epoch, index)
+			}
+		}
 		return h.isWarm && isAcknowledged && !isBlocked
 	})
+	slices.Sort(pendingNames)
 	return pendingNames, err
+}
+
+func hasReached(positions model.Positions, shard int, epoch, index uint64) bool {
+	return positions.Epoch == epoch && shard < len(positions.Indexes) && positions.Indexes[shard] >= index
+}
+
+// requestAcknowledgement tells a gateway not to keep index of shard for its next periodic report.
+func (r *memberRecord) requestAcknowledgement(shard int, epoch, index uint64) {
+	if r.link == nil || shard >= len(r.Acknowledged.Indexes) || hasReached(r.awaited, shard, epoch, index) {
+		return
+	}
+	requested := model.Positions{Epoch: epoch, Indexes: make([]uint64, len(r.Acknowledged.Indexes))}
+	requested.Indexes[shard] = index
+	r.awaited = r.awaited.Advance(requested)
+	r.link.frames.send(func(frame *feedv1.Frame) { frame.Awaited = r.awaited.Encode() })
 }

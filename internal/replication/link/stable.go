@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/replication/feed"
 )
 
 // maxHeadSamples bounds the history, and with it the largest lag that can be measured.
-const maxHeadSamples = 8192
+const maxHeadSamples = 1024
 
 type headSample struct {
 	time time.Time
@@ -18,14 +19,24 @@ type headSample struct {
 // stableTracker derives lags and the stable positions from the history of the published positions.
 type stableTracker struct {
 	samples []headSample
-	stable  model.Positions
+	// gateways holds those that the stable positions wait for.
+	gateways []*memberRecord
+	stable   model.Positions
+}
+
+func (t *stableTracker) getHead() model.Positions {
+	if len(t.samples) == 0 {
+		return model.Positions{}
+	}
+	return t.samples[len(t.samples)-1].head
 }
 
 func (t *stableTracker) recordHead(now time.Time, head model.Positions) {
-	if count := len(t.samples); count > 0 && t.samples[count-1].head.Covers(head) {
+	previous := t.getHead()
+	if previous.Covers(head) {
 		return
 	}
-	t.samples = append(t.samples, headSample{now, head})
+	t.samples = append(t.samples, headSample{now, previous.Advance(head)})
 	t.samples = t.samples[max(0, len(t.samples)-maxHeadSamples):]
 }
 
@@ -38,20 +49,29 @@ func (t *stableTracker) getLag(now time.Time, positions model.Positions) time.Du
 	return now.Sub(t.samples[first].time)
 }
 
-// advanceStable raises the stable positions to the minimum of included.
-func (t *stableTracker) advanceStable(included []model.Positions) model.Positions {
-	if len(included) == 0 {
-		return t.stable
+// getMemberLag does not count the regular time between two reports against member.
+func (t *stableTracker) getMemberLag(now time.Time, member Member) time.Duration {
+	return max(0, t.getLag(now, member.Acknowledged)-min(now.Sub(member.LastContact), feed.HeartbeatInterval))
+}
+
+// advanceStable raises the stable positions to the minimum of the gateways, and reports whether they have changed.
+func (t *stableTracker) advanceStable() bool {
+	if len(t.gateways) == 0 {
+		return false
 	}
-	minimum := included[0].Clone()
-	for _, positions := range included {
+	minimum := t.gateways[0].Acknowledged.Clone()
+	for _, gateway := range t.gateways {
+		positions := gateway.Acknowledged
 		if positions.Epoch != minimum.Epoch || len(positions.Indexes) != len(minimum.Indexes) {
-			return t.stable
+			return false
 		}
 		for shard, index := range positions.Indexes {
 			minimum.Indexes[shard] = min(minimum.Indexes[shard], index)
 		}
 	}
+	if t.stable.Covers(minimum) {
+		return false
+	}
 	t.stable = t.stable.Advance(minimum)
-	return t.stable
+	return true
 }

@@ -5,35 +5,45 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 const (
-	// unresponsiveAfter is the silence after which a member is unresponsive.
-	unresponsiveAfter = time.Second
-	// frontendLagThreshold allows for the interval between the reports of a frontend.
+	// A member is unresponsive after a silence that depends on its role. That of a frontend starts the calls to
+	// its hosts, and outlasts a stall of 200 ms. A silent gateway is left out earlier, because it lags.
+	frontendSilenceTimeout = 300 * time.Millisecond
+	gatewaySilenceTimeout  = time.Second
+	// frontendLagThreshold is the lag beyond which a frontend gets no further hosts.
 	frontendLagThreshold = time.Second
 	// gatewayLagThreshold is the lag beyond which a gateway is left out of the stable positions and hosts avoid it.
 	gatewayLagThreshold = 100 * time.Millisecond
 	// poolLagThreshold replaces gatewayLagThreshold while most gateways exceed that.
 	poolLagThreshold = time.Second
 	// Each change of a gateway's state is a message to every host, so a member stays in the lagging
-	// state for a hold time. It doubles when the member lags again within maxLaggingHoldTime.
-	minLaggingHoldTime = 2 * time.Second
-	maxLaggingHoldTime = time.Minute
+	// state for a minimum duration. It doubles when the member lags again within maxLaggingDuration.
+	minLaggingDuration = 2 * time.Second
+	maxLaggingDuration = time.Minute
 )
 
 type memberRecord struct {
 	Member
-	// connection is nil while the member is disconnected.
-	connection   *connection
-	laggingUntil time.Time
-	holdTime     time.Duration
+	// link is nil while the member is disconnected.
+	link          *memberLink
+	previousState feedv1.MemberState
+	// awaited is what a gateway has been asked to acknowledge without delay.
+	awaited         model.Positions
+	laggingUntil    time.Time
+	laggingDuration time.Duration
 }
 
 // computeLinkState returns the member's state without regard to its lag.
 func (r *memberRecord) computeLinkState(now time.Time) feedv1.MemberState {
+	silenceTimeout := gatewaySilenceTimeout
+	if r.Identity.Role == auth.RoleFrontend {
+		silenceTimeout = frontendSilenceTimeout
+	}
 	switch {
-	case r.connection == nil || now.Sub(r.LastContact) > unresponsiveAfter:
+	case r.link == nil || now.Sub(r.LastContact) > silenceTimeout:
 		return feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
 	case r.Info.GetIsDraining():
 		return feedv1.MemberState_MEMBER_STATE_DRAINING
@@ -44,34 +54,34 @@ func (r *memberRecord) computeLinkState(now time.Time) feedv1.MemberState {
 	}
 }
 
-// markLagging replaces the serving state if isLagging is true or the hold time has not ended.
+// markLagging replaces the serving state if isLagging is true or laggingDuration has not ended.
 func (r *memberRecord) markLagging(now time.Time, isLagging bool) {
 	if r.State != feedv1.MemberState_MEMBER_STATE_SERVING {
 		return
 	}
 	if isLagging {
-		if sinceRecovery := now.Sub(r.laggingUntil); sinceRecovery > maxLaggingHoldTime {
-			r.holdTime = minLaggingHoldTime
+		if sinceRecovery := now.Sub(r.laggingUntil); sinceRecovery > maxLaggingDuration {
+			r.laggingDuration = minLaggingDuration
 		} else if sinceRecovery > 0 {
-			r.holdTime = min(2*r.holdTime, maxLaggingHoldTime)
+			r.laggingDuration = min(2*r.laggingDuration, maxLaggingDuration)
 		}
-		r.laggingUntil = now.Add(r.holdTime)
+		r.laggingUntil = now.Add(r.laggingDuration)
 	}
 	if now.Before(r.laggingUntil) {
 		r.State = feedv1.MemberState_MEMBER_STATE_LAGGING
 	}
 }
 
-// selectGateways marks the lagging ones among the responsive gateways, and returns the acknowledged positions of the others.
-// Hosts avoid at most half of the pool for a lag below poolLagThreshold, because the rest could not carry their traffic.
-func selectGateways(now time.Time, gateways []*memberRecord) (selected []model.Positions) {
-	laggingCount, heldCount := 0, 0
+// selectGateways marks the lagging ones among the responsive gateways, and returns the others. Hosts avoid at
+// most half of the pool for a lag below poolLagThreshold, because the rest could not carry their traffic.
+func selectGateways(now time.Time, gateways []*memberRecord) (selected []*memberRecord) {
+	var laggingCount, avoidedCount int
 	for _, gateway := range gateways {
 		if gateway.Lag > gatewayLagThreshold {
 			laggingCount++
 		}
 		if now.Before(gateway.laggingUntil) {
-			heldCount++
+			avoidedCount++
 		}
 	}
 	threshold := gatewayLagThreshold
@@ -81,10 +91,10 @@ func selectGateways(now time.Time, gateways []*memberRecord) (selected []model.P
 	for _, gateway := range gateways {
 		isLagging := gateway.Lag > threshold
 		if !isLagging {
-			selected = append(selected, gateway.Acknowledged)
+			selected = append(selected, gateway)
 		} else if !now.Before(gateway.laggingUntil) {
-			heldCount++
-			isLagging = 2*heldCount <= len(gateways) || gateway.Lag > poolLagThreshold
+			avoidedCount++
+			isLagging = 2*avoidedCount <= len(gateways) || gateway.Lag > poolLagThreshold
 		}
 		gateway.markLagging(now, isLagging)
 	}

@@ -27,7 +27,7 @@ func (p *testPool) listLagging(second int64, lagsInMilliseconds ...int) (indexes
 	return indexes
 }
 
-func TestHoldTimeGrowsWhileGatewayKeepsLagging(t *testing.T) {
+func TestLaggingDurationGrowsWhileGatewayKeepsLagging(t *testing.T) {
 	var pool testPool
 	require.Equal(t, []int{0}, pool.listLagging(0, 200, 0, 0, 0))
 	require.Equal(t, []int{0}, pool.listLagging(1, 0, 0, 0, 0))
@@ -38,7 +38,7 @@ func TestHoldTimeGrowsWhileGatewayKeepsLagging(t *testing.T) {
 	require.Empty(t, pool.listLagging(15, 0, 0, 0, 0))
 
 	require.Equal(t, []int{0}, pool.listLagging(100, 200, 0, 0, 0))
-	require.Empty(t, pool.listLagging(103, 0, 0, 0, 0), "the hold time resets after maxLaggingHoldTime without lag")
+	require.Empty(t, pool.listLagging(103, 0, 0, 0, 0), "the duration resets after maxLaggingDuration without lag")
 }
 
 func TestHostsKeepHalfOfThePool(t *testing.T) {

@@ -4,9 +4,11 @@
 // 	protoc        (unknown)
 // source: fathom/feed/v1/feed.proto
 
-// The feed carries the committed changes of every shard from a source to a
-// subscriber. The client sends Hello, the source answers with a Heartbeat, and
-// the client either sends Subscribe or closes the connection.
+// A link is one connection from a member (a frontend or gateway) to a controller or to another member.
+// The member sends Hello and then Requests, and receives Frames. Each end sends at least every 50 ms.
+//
+// Heartbeats say which shards the other end offers. The member subscribes to each shard on one of its
+// links, and receives that shard's committed changes there. Together these changes are the feed.
 
 package feedv1
 
@@ -25,11 +27,66 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Hello is the first message on a feed address. It selects the protocol that follows.
+type Subscription_Kind int32
+
+const (
+	// Ends the subscription.
+	Subscription_KIND_UNSPECIFIED Subscription_Kind = 0
+	// Asks for the changes after index.
+	Subscription_KIND_RESUME Subscription_Kind = 1
+	// Asks for a snapshot at or after index, and the changes after it.
+	Subscription_KIND_SNAPSHOT Subscription_Kind = 2
+)
+
+// Enum value maps for Subscription_Kind.
+var (
+	Subscription_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_RESUME",
+		2: "KIND_SNAPSHOT",
+	}
+	Subscription_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_RESUME":      1,
+		"KIND_SNAPSHOT":    2,
+	}
+)
+
+func (x Subscription_Kind) Enum() *Subscription_Kind {
+	p := new(Subscription_Kind)
+	*p = x
+	return p
+}
+
+func (x Subscription_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Subscription_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_fathom_feed_v1_feed_proto_enumTypes[0].Descriptor()
+}
+
+func (Subscription_Kind) Type() protoreflect.EnumType {
+	return &file_fathom_feed_v1_feed_proto_enumTypes[0]
+}
+
+func (x Subscription_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Subscription_Kind.Descriptor instead.
+func (Subscription_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{2, 0}
+}
+
+// Hello is the first message on a feed address.
 type Hello struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// True for a member link (member.proto), false for a subscription.
-	IsMemberLink  bool `protobuf:"varint,1,opt,name=is_member_link,json=isMemberLink,proto3" json:"is_member_link,omitempty"`
+	// If set, the receiving member connects to the controller with this feed address and copies bytes in
+	// both directions. The sender then runs its own TLS handshake and link with that controller.
+	TunnelTarget string `protobuf:"bytes,2,opt,name=tunnel_target,json=tunnelTarget,proto3" json:"tunnel_target,omitempty"`
+	// The number of members that the tunnel has passed already.
+	HopCount      uint32 `protobuf:"varint,3,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,23 +121,33 @@ func (*Hello) Descriptor() ([]byte, []int) {
 	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Hello) GetIsMemberLink() bool {
+func (x *Hello) GetTunnelTarget() string {
 	if x != nil {
-		return x.IsMemberLink
+		return x.TunnelTarget
 	}
-	return false
+	return ""
 }
 
-// Request goes from a subscriber to its source.
+func (x *Hello) GetHopCount() uint32 {
+	if x != nil {
+		return x.HopCount
+	}
+	return 0
+}
+
+// Request goes from a member to the other end of its link. Absent fields are unchanged.
 type Request struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Kind:
-	//
-	//	*Request_Subscribe
-	//	*Request_BarrierId
-	Kind          isRequest_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Subscriptions []*Subscription        `protobuf:"bytes,1,rep,name=subscriptions,proto3" json:"subscriptions,omitempty"`
+	Barriers      []*Barrier             `protobuf:"bytes,2,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	// The remaining fields are sent to controllers only.
+	Acknowledged *Positions  `protobuf:"bytes,3,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
+	Info         *MemberInfo `protobuf:"bytes,4,opt,name=info,proto3" json:"info,omitempty"`
+	Answer       *Answer     `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
+	// While true, the controller sends the membership, and a frontend gets stable positions without delay.
+	IsStatusSource *bool `protobuf:"varint,6,opt,name=is_status_source,json=isStatusSource,proto3,oneof" json:"is_status_source,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -113,73 +180,76 @@ func (*Request) Descriptor() ([]byte, []int) {
 	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Request) GetKind() isRequest_Kind {
+func (x *Request) GetSubscriptions() []*Subscription {
 	if x != nil {
-		return x.Kind
+		return x.Subscriptions
 	}
 	return nil
 }
 
-func (x *Request) GetSubscribe() *Subscribe {
+func (x *Request) GetBarriers() []*Barrier {
 	if x != nil {
-		if x, ok := x.Kind.(*Request_Subscribe); ok {
-			return x.Subscribe
-		}
+		return x.Barriers
 	}
 	return nil
 }
 
-func (x *Request) GetBarrierId() uint64 {
+func (x *Request) GetAcknowledged() *Positions {
 	if x != nil {
-		if x, ok := x.Kind.(*Request_BarrierId); ok {
-			return x.BarrierId
-		}
+		return x.Acknowledged
 	}
-	return 0
+	return nil
 }
 
-type isRequest_Kind interface {
-	isRequest_Kind()
+func (x *Request) GetInfo() *MemberInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
 }
 
-type Request_Subscribe struct {
-	Subscribe *Subscribe `protobuf:"bytes,1,opt,name=subscribe,proto3,oneof"`
+func (x *Request) GetAnswer() *Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
 }
 
-type Request_BarrierId struct {
-	// Asks for a linearizable read of every shard's position.
-	BarrierId uint64 `protobuf:"varint,2,opt,name=barrier_id,json=barrierId,proto3,oneof"`
+func (x *Request) GetIsStatusSource() bool {
+	if x != nil && x.IsStatusSource != nil {
+		return *x.IsStatusSource
+	}
+	return false
 }
 
-func (*Request_Subscribe) isRequest_Kind() {}
-
-func (*Request_BarrierId) isRequest_Kind() {}
-
-// Subscribe states what the subscriber holds.
-type Subscribe struct {
+// Subscription replaces the link's previous subscription to a shard.
+type Subscription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Without indexes, the subscriber holds nothing.
-	Positions *Positions `protobuf:"bytes,1,opt,name=positions,proto3" json:"positions,omitempty"`
-	// Per shard, the last record that the subscriber applied; a source with a different record has forked.
-	LastRecords   []*RecordDigest `protobuf:"bytes,2,rep,name=last_records,json=lastRecords,proto3" json:"last_records,omitempty"`
+	Kind  Subscription_Kind      `protobuf:"varint,1,opt,name=kind,proto3,enum=fathom.feed.v1.Subscription_Kind" json:"kind,omitempty"`
+	Id    uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	Shard uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Epoch uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index uint64                 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	// The last record that the subscriber received. A source with a different record has forked.
+	LastRecord    *RecordDigest `protobuf:"bytes,6,opt,name=last_record,json=lastRecord,proto3" json:"last_record,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Subscribe) Reset() {
-	*x = Subscribe{}
+func (x *Subscription) Reset() {
+	*x = Subscription{}
 	mi := &file_fathom_feed_v1_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Subscribe) String() string {
+func (x *Subscription) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Subscribe) ProtoMessage() {}
+func (*Subscription) ProtoMessage() {}
 
-func (x *Subscribe) ProtoReflect() protoreflect.Message {
+func (x *Subscription) ProtoReflect() protoreflect.Message {
 	mi := &file_fathom_feed_v1_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -191,21 +261,49 @@ func (x *Subscribe) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Subscribe.ProtoReflect.Descriptor instead.
-func (*Subscribe) Descriptor() ([]byte, []int) {
+// Deprecated: Use Subscription.ProtoReflect.Descriptor instead.
+func (*Subscription) Descriptor() ([]byte, []int) {
 	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Subscribe) GetPositions() *Positions {
+func (x *Subscription) GetKind() Subscription_Kind {
 	if x != nil {
-		return x.Positions
+		return x.Kind
 	}
-	return nil
+	return Subscription_KIND_UNSPECIFIED
 }
 
-func (x *Subscribe) GetLastRecords() []*RecordDigest {
+func (x *Subscription) GetId() uint64 {
 	if x != nil {
-		return x.LastRecords
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Subscription) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Subscription) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Subscription) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Subscription) GetLastRecord() *RecordDigest {
+	if x != nil {
+		return x.LastRecord
 	}
 	return nil
 }
@@ -262,24 +360,105 @@ func (x *RecordDigest) GetChecksum() uint64 {
 	return 0
 }
 
-// Frame goes from a source to a subscriber.
-type Frame struct {
+// Barrier asks for a linearizable read of a shard's position, or is its result. A failed read has no result.
+type Barrier struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Types that are valid to be assigned to Kind:
-	//
-	//	*Frame_Batch
-	//	*Frame_SnapshotChunk
-	//	*Frame_SnapshotEnd
-	//	*Frame_Heartbeat
-	//	*Frame_BarrierResult
-	Kind          isFrame_Kind `protobuf_oneof:"kind"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Shard uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	// Set in the result.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Barrier) Reset() {
+	*x = Barrier{}
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Barrier) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Barrier) ProtoMessage() {}
+
+func (x *Barrier) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Barrier.ProtoReflect.Descriptor instead.
+func (*Barrier) Descriptor() ([]byte, []int) {
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Barrier) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Barrier) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Barrier) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Barrier) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// Frame goes to a member. Its fields take effect in the order of their numbers.
+type Frame struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Rejections     []*Rejection           `protobuf:"bytes,1,rep,name=rejections,proto3" json:"rejections,omitempty"`
+	SnapshotChunks []*SnapshotChunk       `protobuf:"bytes,2,rep,name=snapshot_chunks,json=snapshotChunks,proto3" json:"snapshot_chunks,omitempty"`
+	Batches        []*Batch               `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
+	// The epoch of batches.
+	Epoch          uint64     `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Heartbeat      *Heartbeat `protobuf:"bytes,5,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	BarrierResults []*Barrier `protobuf:"bytes,6,rep,name=barrier_results,json=barrierResults,proto3" json:"barrier_results,omitempty"`
+	// The remaining fields come from controllers only.
+	// The positions that the gateways have acknowledged.
+	Stable *Positions `protobuf:"bytes,7,opt,name=stable,proto3" json:"stable,omitempty"`
+	// Present when it differs from the last one on this link.
+	Membership *Membership `protobuf:"bytes,8,opt,name=membership,proto3" json:"membership,omitempty"`
+	// Accompanies heartbeat: the number of members that the controller hears, or 0 just after its start.
+	ResponsiveMemberCount uint32 `protobuf:"varint,9,opt,name=responsive_member_count,json=responsiveMemberCount,proto3" json:"responsive_member_count,omitempty"`
+	// While true, a gateway acknowledges every change without delay.
+	NeedsPromptAcknowledgements *bool `protobuf:"varint,10,opt,name=needs_prompt_acknowledgements,json=needsPromptAcknowledgements,proto3,oneof" json:"needs_prompt_acknowledgements,omitempty"`
+	// A gateway acknowledges without delay until it has reached these positions.
+	Awaited       *Positions `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Queries       []*Query   `protobuf:"bytes,12,rep,name=queries,proto3" json:"queries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[4]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +470,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[4]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,101 +483,159 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{4}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Frame) GetKind() isFrame_Kind {
+func (x *Frame) GetRejections() []*Rejection {
 	if x != nil {
-		return x.Kind
+		return x.Rejections
 	}
 	return nil
 }
 
-func (x *Frame) GetBatch() *Batch {
+func (x *Frame) GetSnapshotChunks() []*SnapshotChunk {
 	if x != nil {
-		if x, ok := x.Kind.(*Frame_Batch); ok {
-			return x.Batch
-		}
+		return x.SnapshotChunks
 	}
 	return nil
 }
 
-func (x *Frame) GetSnapshotChunk() *SnapshotChunk {
+func (x *Frame) GetBatches() []*Batch {
 	if x != nil {
-		if x, ok := x.Kind.(*Frame_SnapshotChunk); ok {
-			return x.SnapshotChunk
-		}
+		return x.Batches
 	}
 	return nil
 }
 
-func (x *Frame) GetSnapshotEnd() *Positions {
+func (x *Frame) GetEpoch() uint64 {
 	if x != nil {
-		if x, ok := x.Kind.(*Frame_SnapshotEnd); ok {
-			return x.SnapshotEnd
-		}
+		return x.Epoch
 	}
-	return nil
+	return 0
 }
 
 func (x *Frame) GetHeartbeat() *Heartbeat {
 	if x != nil {
-		if x, ok := x.Kind.(*Frame_Heartbeat); ok {
-			return x.Heartbeat
-		}
+		return x.Heartbeat
 	}
 	return nil
 }
 
-func (x *Frame) GetBarrierResult() *BarrierResult {
+func (x *Frame) GetBarrierResults() []*Barrier {
 	if x != nil {
-		if x, ok := x.Kind.(*Frame_BarrierResult); ok {
-			return x.BarrierResult
-		}
+		return x.BarrierResults
 	}
 	return nil
 }
 
-type isFrame_Kind interface {
-	isFrame_Kind()
+func (x *Frame) GetStable() *Positions {
+	if x != nil {
+		return x.Stable
+	}
+	return nil
 }
 
-type Frame_Batch struct {
-	Batch *Batch `protobuf:"bytes,1,opt,name=batch,proto3,oneof"`
+func (x *Frame) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
 }
 
-type Frame_SnapshotChunk struct {
-	SnapshotChunk *SnapshotChunk `protobuf:"bytes,2,opt,name=snapshot_chunk,json=snapshotChunk,proto3,oneof"`
+func (x *Frame) GetResponsiveMemberCount() uint32 {
+	if x != nil {
+		return x.ResponsiveMemberCount
+	}
+	return 0
 }
 
-type Frame_SnapshotEnd struct {
-	// Completes a snapshot of all shards, which is exact at these positions.
-	SnapshotEnd *Positions `protobuf:"bytes,3,opt,name=snapshot_end,json=snapshotEnd,proto3,oneof"`
+func (x *Frame) GetNeedsPromptAcknowledgements() bool {
+	if x != nil && x.NeedsPromptAcknowledgements != nil {
+		return *x.NeedsPromptAcknowledgements
+	}
+	return false
 }
 
-type Frame_Heartbeat struct {
-	Heartbeat *Heartbeat `protobuf:"bytes,4,opt,name=heartbeat,proto3,oneof"`
+func (x *Frame) GetAwaited() *Positions {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
 }
 
-type Frame_BarrierResult struct {
-	BarrierResult *BarrierResult `protobuf:"bytes,5,opt,name=barrier_result,json=barrierResult,proto3,oneof"`
+func (x *Frame) GetQueries() []*Query {
+	if x != nil {
+		return x.Queries
+	}
+	return nil
 }
 
-func (*Frame_Batch) isFrame_Kind() {}
+// Rejection ends a subscription.
+type Rejection struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SubscriptionId uint64                 `protobuf:"varint,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	Shard          uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Reason         string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
 
-func (*Frame_SnapshotChunk) isFrame_Kind() {}
+func (x *Rejection) Reset() {
+	*x = Rejection{}
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
 
-func (*Frame_SnapshotEnd) isFrame_Kind() {}
+func (x *Rejection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
 
-func (*Frame_Heartbeat) isFrame_Kind() {}
+func (*Rejection) ProtoMessage() {}
 
-func (*Frame_BarrierResult) isFrame_Kind() {}
+func (x *Rejection) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
+func (*Rejection) Descriptor() ([]byte, []int) {
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Rejection) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
+}
+
+func (x *Rejection) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Rejection) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
 
 // Record is the committed change at one Raft index.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// The index of the system shard that a replica needs before it applies data.
+	// The index of the system shard that a subscriber needs before it applies data.
 	RegistryIndex uint64 `protobuf:"varint,2,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
 	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -407,7 +644,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[5]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +656,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[5]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +669,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{5}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Record) GetIndex() uint64 {
@@ -469,7 +706,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[6]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +718,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[6]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +731,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{6}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Batch) GetShard() uint32 {
@@ -525,17 +762,22 @@ func (x *Batch) GetRecords() []*Record {
 	return nil
 }
 
+// SnapshotChunk is a part of a shard's snapshot. The first has start, and the last has is_last; neither has data.
+// The batches that follow the snapshot arrive between them already.
 type SnapshotChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	SubscriptionId uint64                 `protobuf:"varint,1,opt,name=subscription_id,json=subscriptionId,proto3" json:"subscription_id,omitempty"`
+	Shard          uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Start          *SnapshotStart         `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`
+	Data           []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast         bool                   `protobuf:"varint,5,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[7]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +789,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[7]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +802,14 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{7}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SnapshotChunk) GetSubscriptionId() uint64 {
+	if x != nil {
+		return x.SubscriptionId
+	}
+	return 0
 }
 
 func (x *SnapshotChunk) GetShard() uint32 {
@@ -570,6 +819,13 @@ func (x *SnapshotChunk) GetShard() uint32 {
 	return 0
 }
 
+func (x *SnapshotChunk) GetStart() *SnapshotStart {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
 func (x *SnapshotChunk) GetData() []byte {
 	if x != nil {
 		return x.Data
@@ -577,25 +833,78 @@ func (x *SnapshotChunk) GetData() []byte {
 	return nil
 }
 
-type Heartbeat struct {
+func (x *SnapshotChunk) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+type SnapshotStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The positions of the source.
-	Head *Positions `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
-	// Per shard, the index that the gateways have acknowledged, in the epoch of head.
-	StableIndexes []uint64 `protobuf:"varint,2,rep,packed,name=stable_indexes,json=stableIndexes,proto3" json:"stable_indexes,omitempty"`
-	// Time since the source last knew that it was current with a quorum of every shard.
-	StalenessMs uint64 `protobuf:"varint,3,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	// Time for which the stable indexes have been behind head.
-	StableLagMs uint64 `protobuf:"varint,4,opt,name=stable_lag_ms,json=stableLagMs,proto3" json:"stable_lag_ms,omitempty"`
-	// Present when it differs from the last one on this connection.
-	Membership    *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// At or above the registry_index of every record in the snapshot.
+	RegistryIndex uint64 `protobuf:"varint,2,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotStart) Reset() {
+	*x = SnapshotStart{}
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotStart) ProtoMessage() {}
+
+func (x *SnapshotStart) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotStart.ProtoReflect.Descriptor instead.
+func (*SnapshotStart) Descriptor() ([]byte, []int) {
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SnapshotStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *SnapshotStart) GetRegistryIndex() uint64 {
+	if x != nil {
+		return x.RegistryIndex
+	}
+	return 0
+}
+
+type Heartbeat struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Offers        []*ShardOffer          `protobuf:"bytes,3,rep,name=offers,proto3" json:"offers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[8]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +916,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[8]
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,68 +929,58 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{8}
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Heartbeat) GetHead() *Positions {
+func (x *Heartbeat) GetEpoch() uint64 {
 	if x != nil {
-		return x.Head
-	}
-	return nil
-}
-
-func (x *Heartbeat) GetStableIndexes() []uint64 {
-	if x != nil {
-		return x.StableIndexes
-	}
-	return nil
-}
-
-func (x *Heartbeat) GetStalenessMs() uint64 {
-	if x != nil {
-		return x.StalenessMs
+		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Heartbeat) GetStableLagMs() uint64 {
+func (x *Heartbeat) GetShardCount() uint32 {
 	if x != nil {
-		return x.StableLagMs
+		return x.ShardCount
 	}
 	return 0
 }
 
-func (x *Heartbeat) GetMembership() *Membership {
+func (x *Heartbeat) GetOffers() []*ShardOffer {
 	if x != nil {
-		return x.Membership
+		return x.Offers
 	}
 	return nil
 }
 
-type BarrierResult struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	BarrierId uint64                 `protobuf:"varint,1,opt,name=barrier_id,json=barrierId,proto3" json:"barrier_id,omitempty"`
-	// Absent if the read failed.
-	Positions     *Positions `protobuf:"bytes,2,opt,name=positions,proto3" json:"positions,omitempty"`
+// ShardOffer describes a shard that the sender serves.
+type ShardOffer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The sender retains the changes above base_index, up to index.
+	BaseIndex uint64 `protobuf:"varint,2,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	Index     uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The time since the sender last knew that it was current with the shard's quorum.
+	StalenessMs   uint64 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BarrierResult) Reset() {
-	*x = BarrierResult{}
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[9]
+func (x *ShardOffer) Reset() {
+	*x = ShardOffer{}
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BarrierResult) String() string {
+func (x *ShardOffer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BarrierResult) ProtoMessage() {}
+func (*ShardOffer) ProtoMessage() {}
 
-func (x *BarrierResult) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_feed_proto_msgTypes[9]
+func (x *ShardOffer) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_feed_v1_feed_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,50 +991,98 @@ func (x *BarrierResult) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BarrierResult.ProtoReflect.Descriptor instead.
-func (*BarrierResult) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{9}
+// Deprecated: Use ShardOffer.ProtoReflect.Descriptor instead.
+func (*ShardOffer) Descriptor() ([]byte, []int) {
+	return file_fathom_feed_v1_feed_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *BarrierResult) GetBarrierId() uint64 {
+func (x *ShardOffer) GetShard() uint32 {
 	if x != nil {
-		return x.BarrierId
+		return x.Shard
 	}
 	return 0
 }
 
-func (x *BarrierResult) GetPositions() *Positions {
+func (x *ShardOffer) GetBaseIndex() uint64 {
 	if x != nil {
-		return x.Positions
+		return x.BaseIndex
 	}
-	return nil
+	return 0
+}
+
+func (x *ShardOffer) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardOffer) GetStalenessMs() uint64 {
+	if x != nil {
+		return x.StalenessMs
+	}
+	return 0
 }
 
 var File_fathom_feed_v1_feed_proto protoreflect.FileDescriptor
 
 const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\"-\n" +
-	"\x05Hello\x12$\n" +
-	"\x0eis_member_link\x18\x01 \x01(\bR\fisMemberLink\"m\n" +
-	"\aRequest\x129\n" +
-	"\tsubscribe\x18\x01 \x01(\v2\x19.fathom.feed.v1.SubscribeH\x00R\tsubscribe\x12\x1f\n" +
-	"\n" +
-	"barrier_id\x18\x02 \x01(\x04H\x00R\tbarrierIdB\x06\n" +
-	"\x04kind\"\x85\x01\n" +
-	"\tSubscribe\x127\n" +
-	"\tpositions\x18\x01 \x01(\v2\x19.fathom.feed.v1.PositionsR\tpositions\x12?\n" +
-	"\flast_records\x18\x02 \x03(\v2\x1c.fathom.feed.v1.RecordDigestR\vlastRecords\"@\n" +
+	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\"O\n" +
+	"\x05Hello\x12#\n" +
+	"\rtunnel_target\x18\x02 \x01(\tR\ftunnelTarget\x12\x1b\n" +
+	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\xe5\x02\n" +
+	"\aRequest\x12B\n" +
+	"\rsubscriptions\x18\x01 \x03(\v2\x1c.fathom.feed.v1.SubscriptionR\rsubscriptions\x123\n" +
+	"\bbarriers\x18\x02 \x03(\v2\x17.fathom.feed.v1.BarrierR\bbarriers\x12=\n" +
+	"\facknowledged\x18\x03 \x01(\v2\x19.fathom.feed.v1.PositionsR\facknowledged\x12.\n" +
+	"\x04info\x18\x04 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x12.\n" +
+	"\x06answer\x18\x05 \x01(\v2\x16.fathom.feed.v1.AnswerR\x06answer\x12-\n" +
+	"\x10is_status_source\x18\x06 \x01(\bH\x00R\x0eisStatusSource\x88\x01\x01B\x13\n" +
+	"\x11_is_status_source\"\x98\x02\n" +
+	"\fSubscription\x125\n" +
+	"\x04kind\x18\x01 \x01(\x0e2!.fathom.feed.v1.Subscription.KindR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x04R\x05index\x12=\n" +
+	"\vlast_record\x18\x06 \x01(\v2\x1c.fathom.feed.v1.RecordDigestR\n" +
+	"lastRecord\"@\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_RESUME\x10\x01\x12\x11\n" +
+	"\rKIND_SNAPSHOT\x10\x02\"@\n" +
 	"\fRecordDigest\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xc9\x02\n" +
-	"\x05Frame\x12-\n" +
-	"\x05batch\x18\x01 \x01(\v2\x15.fathom.feed.v1.BatchH\x00R\x05batch\x12F\n" +
-	"\x0esnapshot_chunk\x18\x02 \x01(\v2\x1d.fathom.feed.v1.SnapshotChunkH\x00R\rsnapshotChunk\x12>\n" +
-	"\fsnapshot_end\x18\x03 \x01(\v2\x19.fathom.feed.v1.PositionsH\x00R\vsnapshotEnd\x129\n" +
-	"\theartbeat\x18\x04 \x01(\v2\x19.fathom.feed.v1.HeartbeatH\x00R\theartbeat\x12F\n" +
-	"\x0ebarrier_result\x18\x05 \x01(\v2\x1d.fathom.feed.v1.BarrierResultH\x00R\rbarrierResultB\x06\n" +
-	"\x04kind\"Y\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"[\n" +
+	"\aBarrier\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xc4\x05\n" +
+	"\x05Frame\x129\n" +
+	"\n" +
+	"rejections\x18\x01 \x03(\v2\x19.fathom.feed.v1.RejectionR\n" +
+	"rejections\x12F\n" +
+	"\x0fsnapshot_chunks\x18\x02 \x03(\v2\x1d.fathom.feed.v1.SnapshotChunkR\x0esnapshotChunks\x12/\n" +
+	"\abatches\x18\x03 \x03(\v2\x15.fathom.feed.v1.BatchR\abatches\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x127\n" +
+	"\theartbeat\x18\x05 \x01(\v2\x19.fathom.feed.v1.HeartbeatR\theartbeat\x12@\n" +
+	"\x0fbarrier_results\x18\x06 \x03(\v2\x17.fathom.feed.v1.BarrierR\x0ebarrierResults\x121\n" +
+	"\x06stable\x18\a \x01(\v2\x19.fathom.feed.v1.PositionsR\x06stable\x12:\n" +
+	"\n" +
+	"membership\x18\b \x01(\v2\x1a.fathom.feed.v1.MembershipR\n" +
+	"membership\x126\n" +
+	"\x17responsive_member_count\x18\t \x01(\rR\x15responsiveMemberCount\x12G\n" +
+	"\x1dneeds_prompt_acknowledgements\x18\n" +
+	" \x01(\bH\x00R\x1bneedsPromptAcknowledgements\x88\x01\x01\x123\n" +
+	"\aawaited\x18\v \x01(\v2\x19.fathom.feed.v1.PositionsR\aawaited\x12/\n" +
+	"\aqueries\x18\f \x03(\v2\x15.fathom.feed.v1.QueryR\aqueriesB \n" +
+	"\x1e_needs_prompt_acknowledgements\"b\n" +
+	"\tRejection\x12'\n" +
+	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"Y\n" +
 	"\x06Record\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
 	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\x12\x12\n" +
@@ -744,22 +1091,28 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
 	"\x0eprevious_index\x18\x02 \x01(\x04R\rpreviousIndex\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x120\n" +
-	"\arecords\x18\x04 \x03(\v2\x16.fathom.feed.v1.RecordR\arecords\"9\n" +
-	"\rSnapshotChunk\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xe4\x01\n" +
-	"\tHeartbeat\x12-\n" +
-	"\x04head\x18\x01 \x01(\v2\x19.fathom.feed.v1.PositionsR\x04head\x12%\n" +
-	"\x0estable_indexes\x18\x02 \x03(\x04R\rstableIndexes\x12!\n" +
-	"\fstaleness_ms\x18\x03 \x01(\x04R\vstalenessMs\x12\"\n" +
-	"\rstable_lag_ms\x18\x04 \x01(\x04R\vstableLagMs\x12:\n" +
+	"\arecords\x18\x04 \x03(\v2\x16.fathom.feed.v1.RecordR\arecords\"\xb0\x01\n" +
+	"\rSnapshotChunk\x12'\n" +
+	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
+	"\x05shard\x18\x02 \x01(\rR\x05shard\x123\n" +
+	"\x05start\x18\x03 \x01(\v2\x1d.fathom.feed.v1.SnapshotStartR\x05start\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"L\n" +
+	"\rSnapshotStart\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
+	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\"v\n" +
+	"\tHeartbeat\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x122\n" +
+	"\x06offers\x18\x03 \x03(\v2\x1a.fathom.feed.v1.ShardOfferR\x06offers\"z\n" +
 	"\n" +
-	"membership\x18\x05 \x01(\v2\x1a.fathom.feed.v1.MembershipR\n" +
-	"membership\"g\n" +
-	"\rBarrierResult\x12\x1d\n" +
+	"ShardOffer\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"barrier_id\x18\x01 \x01(\x04R\tbarrierId\x127\n" +
-	"\tpositions\x18\x02 \x01(\v2\x19.fathom.feed.v1.PositionsR\tpositionsB\xaa\x01\n" +
+	"base_index\x18\x02 \x01(\x04R\tbaseIndex\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12!\n" +
+	"\fstaleness_ms\x18\x04 \x01(\x04R\vstalenessMsB\xaa\x01\n" +
 	"\x12com.fathom.feed.v1B\tFeedProtoP\x01Z/fathom.example/fathom/api/fathom/feed/v1;feedv1\xa2\x02\x03FFX\xaa\x02\x0eFathom.Feed.V1\xca\x02\x0eFathom\\Feed\\V1\xe2\x02\x1aFathom\\Feed\\V1\\GPBMetadata\xea\x02\x10Fathom::Feed::V1b\x06proto3"
 
 var (
@@ -774,39 +1127,54 @@ func file_fathom_feed_v1_feed_proto_rawDescGZIP() []byte {
 	return file_fathom_feed_v1_feed_proto_rawDescData
 }
 
-var file_fathom_feed_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fathom_feed_v1_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_fathom_feed_v1_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fathom_feed_v1_feed_proto_goTypes = []any{
-	(*Hello)(nil),         // 0: fathom.feed.v1.Hello
-	(*Request)(nil),       // 1: fathom.feed.v1.Request
-	(*Subscribe)(nil),     // 2: fathom.feed.v1.Subscribe
-	(*RecordDigest)(nil),  // 3: fathom.feed.v1.RecordDigest
-	(*Frame)(nil),         // 4: fathom.feed.v1.Frame
-	(*Record)(nil),        // 5: fathom.feed.v1.Record
-	(*Batch)(nil),         // 6: fathom.feed.v1.Batch
-	(*SnapshotChunk)(nil), // 7: fathom.feed.v1.SnapshotChunk
-	(*Heartbeat)(nil),     // 8: fathom.feed.v1.Heartbeat
-	(*BarrierResult)(nil), // 9: fathom.feed.v1.BarrierResult
-	(*Positions)(nil),     // 10: fathom.feed.v1.Positions
-	(*Membership)(nil),    // 11: fathom.feed.v1.Membership
+	(Subscription_Kind)(0), // 0: fathom.feed.v1.Subscription.Kind
+	(*Hello)(nil),          // 1: fathom.feed.v1.Hello
+	(*Request)(nil),        // 2: fathom.feed.v1.Request
+	(*Subscription)(nil),   // 3: fathom.feed.v1.Subscription
+	(*RecordDigest)(nil),   // 4: fathom.feed.v1.RecordDigest
+	(*Barrier)(nil),        // 5: fathom.feed.v1.Barrier
+	(*Frame)(nil),          // 6: fathom.feed.v1.Frame
+	(*Rejection)(nil),      // 7: fathom.feed.v1.Rejection
+	(*Record)(nil),         // 8: fathom.feed.v1.Record
+	(*Batch)(nil),          // 9: fathom.feed.v1.Batch
+	(*SnapshotChunk)(nil),  // 10: fathom.feed.v1.SnapshotChunk
+	(*SnapshotStart)(nil),  // 11: fathom.feed.v1.SnapshotStart
+	(*Heartbeat)(nil),      // 12: fathom.feed.v1.Heartbeat
+	(*ShardOffer)(nil),     // 13: fathom.feed.v1.ShardOffer
+	(*Positions)(nil),      // 14: fathom.feed.v1.Positions
+	(*MemberInfo)(nil),     // 15: fathom.feed.v1.MemberInfo
+	(*Answer)(nil),         // 16: fathom.feed.v1.Answer
+	(*Membership)(nil),     // 17: fathom.feed.v1.Membership
+	(*Query)(nil),          // 18: fathom.feed.v1.Query
 }
 var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
-	2,  // 0: fathom.feed.v1.Request.subscribe:type_name -> fathom.feed.v1.Subscribe
-	10, // 1: fathom.feed.v1.Subscribe.positions:type_name -> fathom.feed.v1.Positions
-	3,  // 2: fathom.feed.v1.Subscribe.last_records:type_name -> fathom.feed.v1.RecordDigest
-	6,  // 3: fathom.feed.v1.Frame.batch:type_name -> fathom.feed.v1.Batch
-	7,  // 4: fathom.feed.v1.Frame.snapshot_chunk:type_name -> fathom.feed.v1.SnapshotChunk
-	10, // 5: fathom.feed.v1.Frame.snapshot_end:type_name -> fathom.feed.v1.Positions
-	8,  // 6: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
-	9,  // 7: fathom.feed.v1.Frame.barrier_result:type_name -> fathom.feed.v1.BarrierResult
-	5,  // 8: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
-	10, // 9: fathom.feed.v1.Heartbeat.head:type_name -> fathom.feed.v1.Positions
-	11, // 10: fathom.feed.v1.Heartbeat.membership:type_name -> fathom.feed.v1.Membership
-	10, // 11: fathom.feed.v1.BarrierResult.positions:type_name -> fathom.feed.v1.Positions
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: fathom.feed.v1.Request.subscriptions:type_name -> fathom.feed.v1.Subscription
+	5,  // 1: fathom.feed.v1.Request.barriers:type_name -> fathom.feed.v1.Barrier
+	14, // 2: fathom.feed.v1.Request.acknowledged:type_name -> fathom.feed.v1.Positions
+	15, // 3: fathom.feed.v1.Request.info:type_name -> fathom.feed.v1.MemberInfo
+	16, // 4: fathom.feed.v1.Request.answer:type_name -> fathom.feed.v1.Answer
+	0,  // 5: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
+	4,  // 6: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
+	7,  // 7: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
+	10, // 8: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
+	9,  // 9: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
+	12, // 10: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
+	5,  // 11: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
+	14, // 12: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
+	17, // 13: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
+	14, // 14: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
+	18, // 15: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
+	8,  // 16: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
+	11, // 17: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
+	13, // 18: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fathom_feed_v1_feed_proto_init() }
@@ -815,29 +1183,21 @@ func file_fathom_feed_v1_feed_proto_init() {
 		return
 	}
 	file_fathom_feed_v1_member_proto_init()
-	file_fathom_feed_v1_feed_proto_msgTypes[1].OneofWrappers = []any{
-		(*Request_Subscribe)(nil),
-		(*Request_BarrierId)(nil),
-	}
-	file_fathom_feed_v1_feed_proto_msgTypes[4].OneofWrappers = []any{
-		(*Frame_Batch)(nil),
-		(*Frame_SnapshotChunk)(nil),
-		(*Frame_SnapshotEnd)(nil),
-		(*Frame_Heartbeat)(nil),
-		(*Frame_BarrierResult)(nil),
-	}
+	file_fathom_feed_v1_feed_proto_msgTypes[1].OneofWrappers = []any{}
+	file_fathom_feed_v1_feed_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_feed_v1_feed_proto_rawDesc), len(file_fathom_feed_v1_feed_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   10,
+			NumEnums:      1,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_fathom_feed_v1_feed_proto_goTypes,
 		DependencyIndexes: file_fathom_feed_v1_feed_proto_depIdxs,
+		EnumInfos:         file_fathom_feed_v1_feed_proto_enumTypes,
 		MessageInfos:      file_fathom_feed_v1_feed_proto_msgTypes,
 	}.Build()
 	File_fathom_feed_v1_feed_proto = out.File

@@ -4,7 +4,7 @@
 // 	protoc        (unknown)
 // source: fathom/feed/v1/member.proto
 
-// Each frontend and gateway keeps a member link to every controller.
+// A member is a frontend or gateway. It keeps a link to every controller.
 
 package feedv1
 
@@ -143,7 +143,7 @@ type MemberInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gateway's underlay address or a frontend's session address, as IP:PORT.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// Where a frontend serves the feed to peers.
+	// Where the member serves the feed to other members.
 	FeedAddress string `protobuf:"bytes,2,opt,name=feed_address,json=feedAddress,proto3" json:"feed_address,omitempty"`
 	IsReady     bool   `protobuf:"varint,3,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	IsDraining  bool   `protobuf:"varint,4,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
@@ -366,93 +366,32 @@ func (x *Membership) GetControllerFeedAddresses() []string {
 	return nil
 }
 
-// LinkReport goes from a member to a controller. Absent fields are unchanged.
-type LinkReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Acknowledged  *Positions             `protobuf:"bytes,1,opt,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	Info          *MemberInfo            `protobuf:"bytes,2,opt,name=info,proto3" json:"info,omitempty"`
-	Answer        *Answer                `protobuf:"bytes,3,opt,name=answer,proto3" json:"answer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LinkReport) Reset() {
-	*x = LinkReport{}
-	mi := &file_fathom_feed_v1_member_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LinkReport) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LinkReport) ProtoMessage() {}
-
-func (x *LinkReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_member_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LinkReport.ProtoReflect.Descriptor instead.
-func (*LinkReport) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_member_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *LinkReport) GetAcknowledged() *Positions {
-	if x != nil {
-		return x.Acknowledged
-	}
-	return nil
-}
-
-func (x *LinkReport) GetInfo() *MemberInfo {
-	if x != nil {
-		return x.Info
-	}
-	return nil
-}
-
-func (x *LinkReport) GetAnswer() *Answer {
-	if x != nil {
-		return x.Answer
-	}
-	return nil
-}
-
-// LinkCommand goes from a controller to a member. An empty one is a heartbeat.
-type LinkCommand struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	QueryId uint64                 `protobuf:"varint,1,opt,name=query_id,json=queryId,proto3" json:"query_id,omitempty"`
-	Query   []byte                 `protobuf:"bytes,2,opt,name=query,proto3" json:"query,omitempty"`
-	// Cancels the query with query_id.
+// Query goes from a controller to a member.
+type Query struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Body  []byte                 `protobuf:"bytes,2,opt,name=body,proto3" json:"body,omitempty"`
+	// Cancels the query with id.
 	IsCancellation bool `protobuf:"varint,3,opt,name=is_cancellation,json=isCancellation,proto3" json:"is_cancellation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *LinkCommand) Reset() {
-	*x = LinkCommand{}
-	mi := &file_fathom_feed_v1_member_proto_msgTypes[5]
+func (x *Query) Reset() {
+	*x = Query{}
+	mi := &file_fathom_feed_v1_member_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LinkCommand) String() string {
+func (x *Query) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LinkCommand) ProtoMessage() {}
+func (*Query) ProtoMessage() {}
 
-func (x *LinkCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_member_proto_msgTypes[5]
+func (x *Query) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_feed_v1_member_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,26 +402,26 @@ func (x *LinkCommand) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LinkCommand.ProtoReflect.Descriptor instead.
-func (*LinkCommand) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_member_proto_rawDescGZIP(), []int{5}
+// Deprecated: Use Query.ProtoReflect.Descriptor instead.
+func (*Query) Descriptor() ([]byte, []int) {
+	return file_fathom_feed_v1_member_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *LinkCommand) GetQueryId() uint64 {
+func (x *Query) GetId() uint64 {
 	if x != nil {
-		return x.QueryId
+		return x.Id
 	}
 	return 0
 }
 
-func (x *LinkCommand) GetQuery() []byte {
+func (x *Query) GetBody() []byte {
 	if x != nil {
-		return x.Query
+		return x.Body
 	}
 	return nil
 }
 
-func (x *LinkCommand) GetIsCancellation() bool {
+func (x *Query) GetIsCancellation() bool {
 	if x != nil {
 		return x.IsCancellation
 	}
@@ -500,7 +439,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_fathom_feed_v1_member_proto_msgTypes[6]
+	mi := &file_fathom_feed_v1_member_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +451,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_feed_v1_member_proto_msgTypes[6]
+	mi := &file_fathom_feed_v1_member_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +464,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_fathom_feed_v1_member_proto_rawDescGZIP(), []int{6}
+	return file_fathom_feed_v1_member_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Answer) GetQueryId() uint64 {
@@ -576,15 +515,10 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"Membership\x122\n" +
 	"\bgateways\x18\x01 \x03(\v2\x16.fathom.feed.v1.MemberR\bgateways\x124\n" +
 	"\tfrontends\x18\x02 \x03(\v2\x16.fathom.feed.v1.MemberR\tfrontends\x12:\n" +
-	"\x19controller_feed_addresses\x18\x03 \x03(\tR\x17controllerFeedAddresses\"\xab\x01\n" +
-	"\n" +
-	"LinkReport\x12=\n" +
-	"\facknowledged\x18\x01 \x01(\v2\x19.fathom.feed.v1.PositionsR\facknowledged\x12.\n" +
-	"\x04info\x18\x02 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x12.\n" +
-	"\x06answer\x18\x03 \x01(\v2\x16.fathom.feed.v1.AnswerR\x06answer\"g\n" +
-	"\vLinkCommand\x12\x19\n" +
-	"\bquery_id\x18\x01 \x01(\x04R\aqueryId\x12\x14\n" +
-	"\x05query\x18\x02 \x01(\fR\x05query\x12'\n" +
+	"\x19controller_feed_addresses\x18\x03 \x03(\tR\x17controllerFeedAddresses\"T\n" +
+	"\x05Query\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04body\x18\x02 \x01(\fR\x04body\x12'\n" +
 	"\x0fis_cancellation\x18\x03 \x01(\bR\x0eisCancellation\"M\n" +
 	"\x06Answer\x12\x19\n" +
 	"\bquery_id\x18\x01 \x01(\x04R\aqueryId\x12\x12\n" +
@@ -612,30 +546,26 @@ func file_fathom_feed_v1_member_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_feed_v1_member_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_feed_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fathom_feed_v1_member_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fathom_feed_v1_member_proto_goTypes = []any{
-	(MemberState)(0),    // 0: fathom.feed.v1.MemberState
-	(*Positions)(nil),   // 1: fathom.feed.v1.Positions
-	(*MemberInfo)(nil),  // 2: fathom.feed.v1.MemberInfo
-	(*Member)(nil),      // 3: fathom.feed.v1.Member
-	(*Membership)(nil),  // 4: fathom.feed.v1.Membership
-	(*LinkReport)(nil),  // 5: fathom.feed.v1.LinkReport
-	(*LinkCommand)(nil), // 6: fathom.feed.v1.LinkCommand
-	(*Answer)(nil),      // 7: fathom.feed.v1.Answer
+	(MemberState)(0),   // 0: fathom.feed.v1.MemberState
+	(*Positions)(nil),  // 1: fathom.feed.v1.Positions
+	(*MemberInfo)(nil), // 2: fathom.feed.v1.MemberInfo
+	(*Member)(nil),     // 3: fathom.feed.v1.Member
+	(*Membership)(nil), // 4: fathom.feed.v1.Membership
+	(*Query)(nil),      // 5: fathom.feed.v1.Query
+	(*Answer)(nil),     // 6: fathom.feed.v1.Answer
 }
 var file_fathom_feed_v1_member_proto_depIdxs = []int32{
 	2, // 0: fathom.feed.v1.Member.info:type_name -> fathom.feed.v1.MemberInfo
 	0, // 1: fathom.feed.v1.Member.state:type_name -> fathom.feed.v1.MemberState
 	3, // 2: fathom.feed.v1.Membership.gateways:type_name -> fathom.feed.v1.Member
 	3, // 3: fathom.feed.v1.Membership.frontends:type_name -> fathom.feed.v1.Member
-	1, // 4: fathom.feed.v1.LinkReport.acknowledged:type_name -> fathom.feed.v1.Positions
-	2, // 5: fathom.feed.v1.LinkReport.info:type_name -> fathom.feed.v1.MemberInfo
-	7, // 6: fathom.feed.v1.LinkReport.answer:type_name -> fathom.feed.v1.Answer
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fathom_feed_v1_member_proto_init() }
@@ -649,7 +579,7 @@ func file_fathom_feed_v1_member_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_feed_v1_member_proto_rawDesc), len(file_fathom_feed_v1_member_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,7 +44,7 @@ type Process struct {
 	Zone string `yaml:"zone,omitempty"`
 	// Address is a controller's API, a frontend's session, a gateway's underlay or a simhost's control address.
 	Address netip.AddrPort `yaml:"address"`
-	// FeedAddress is set for controllers and frontends, and PeerAddress for controllers.
+	// FeedAddress is set for all but simhosts, and PeerAddress for controllers.
 	FeedAddress netip.AddrPort `yaml:"feed_address,omitempty"`
 	PeerAddress netip.AddrPort `yaml:"peer_address,omitempty"`
 	// DataDirectory is set for controllers and simhosts.

@@ -85,6 +85,8 @@ func assignAddresses(layout Layout) (*Inventory, error) {
 				process.FeedAddress, process.PeerAddress = allocatePorts(1), allocatePorts(1)
 			case Frontend:
 				process.FeedAddress = allocatePorts(1)
+			case Gateway:
+				process.FeedAddress = process.Address
 			case Simhost:
 				process.DataDirectory = filepath.Join("data", process.Name)
 				process.FirstHost = 1 + layout.HostCount*index/len(addresses)
@@ -104,7 +106,8 @@ func (i *Inventory) buildArguments(process Process) []string {
 	arguments := []string{string(process.Role), "--zone", process.Zone, "--metrics-address", process.MetricsAddress.String()}
 	getFeedAddress := func(process Process) netip.AddrPort { return process.FeedAddress }
 	replicaArguments := []string{"--credentials", process.Name,
-		"--controllers", i.joinAddresses(Controller, getFeedAddress), "--peers", i.joinAddresses(Frontend, getFeedAddress)}
+		"--controllers", i.joinAddresses(Controller, getFeedAddress),
+		"--peers", i.joinAddresses(Frontend, getFeedAddress) + "," + i.joinAddresses(Gateway, getFeedAddress)}
 	switch process.Role {
 	case Controller:
 		return append(arguments, "--credentials", process.Name, "--data-dir", process.DataDirectory, "--api-address", process.Address.String(),

@@ -1,0 +1,91 @@
+package feed
+
+import (
+	"time"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/base/backoff"
+)
+
+const (
+	// silenceTimeout is the time without a frame after which an upstream's offers no longer count.
+	silenceTimeout = 3 * HeartbeatInterval
+	// FreshnessLimit is the staleness up to which a shard counts as current.
+	FreshnessLimit = 300 * time.Millisecond
+)
+
+// avoidanceTimes doubles, so that a source that keeps stalling seldom gets its subscribers back.
+var avoidanceTimes = backoff.Exponential{Min: 2 * time.Second, Max: 30 * time.Second}
+
+// Upstream is a subscriber's link to a controller or to another member.
+type Upstream struct {
+	// Address is the feed address of the other end.
+	Address      string
+	IsController bool
+	// Send calls fill with the link's next request. It must not block.
+	Send func(fill func(*feedv1.Request))
+
+	// The remaining fields belong to the subscriber. Their times are those of Subscriber.clock.
+	epoch uint64
+	// offers is indexed by shard, and has nil for a shard that is not offered.
+	offers                []*feedv1.ShardOffer
+	responsiveMemberCount uint32
+	lastFrameAt           time.Duration
+	// responsiveSince is the end of the last silence.
+	responsiveSince time.Duration
+	avoidedUntil    time.Duration
+	avoidanceTime   time.Duration
+}
+
+func (u *Upstream) isSilent(now time.Duration) bool  { return now-u.lastFrameAt > silenceTimeout }
+func (u *Upstream) isAvoided(now time.Duration) bool { return now < u.avoidedUntil }
+
+// isSteady reports whether the upstream has worked for long enough to replace another that works.
+func (u *Upstream) isSteady(now time.Duration) bool {
+	return !u.isAvoided(now) && now-u.responsiveSince >= avoidanceTimes.Min
+}
+
+func (u *Upstream) startAvoidance(now time.Duration) {
+	if u.isAvoided(now) {
+		return
+	}
+	if now-u.avoidedUntil > avoidanceTimes.Max {
+		u.avoidanceTime = 0
+	}
+	u.avoidanceTime = avoidanceTimes.GetNextDelay(u.avoidanceTime)
+	u.avoidedUntil = now + u.avoidanceTime
+}
+
+func (u *Upstream) recordFrame(now time.Duration, frame *feedv1.Frame) {
+	if u.isSilent(now) {
+		u.responsiveSince = now
+	}
+	u.lastFrameAt = now
+	heartbeat := frame.Heartbeat
+	if heartbeat == nil {
+		return
+	}
+	u.epoch = heartbeat.Epoch
+	u.responsiveMemberCount = frame.ResponsiveMemberCount
+	u.offers = nil
+	if len(heartbeat.Offers) > 0 {
+		u.offers = make([]*feedv1.ShardOffer, heartbeat.ShardCount)
+	}
+	for _, offer := range heartbeat.Offers {
+		if offer.Shard < heartbeat.ShardCount {
+			u.offers[offer.Shard] = offer
+		}
+	}
+}
+
+// getOffer returns nil unless the last heartbeat offered shard in epoch.
+func (u *Upstream) getOffer(epoch uint64, shard int) *feedv1.ShardOffer {
+	if u.epoch != epoch || shard >= len(u.offers) {
+		return nil
+	}
+	return u.offers[shard]
+}
+
+func isFresh(offer *feedv1.ShardOffer) bool {
+	return offer != nil && getOfferStaleness(offer) <= FreshnessLimit
+}

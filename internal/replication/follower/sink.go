@@ -1,0 +1,96 @@
+package follower
+
+import (
+	"errors"
+	"fmt"
+	"runtime/debug"
+
+	"golang.org/x/sync/errgroup"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/replication/feed"
+)
+
+// sink applies the feed to a follower's state. It decodes without the lock, and applies with the write lock.
+type sink struct {
+	*Follower
+	loaders map[int]*shardLoader
+}
+
+// stopIfUnknown returns err, and makes Run return it too if it reports content from a newer release.
+func (s sink) stopIfUnknown(err error) error {
+	if errors.Is(err, model.ErrUnknownContent) {
+		select {
+		case s.fatalErrors <- fmt.Errorf("cannot follow the feed: %w", err):
+		default:
+		}
+	}
+	return err
+}
+
+func (s sink) StartSnapshot(shard int) {
+	options := model.Options{IndexHosts: s.config.IndexHosts, IndexRules: true, ListDeletedPorts: s.config.IndexHosts}
+	s.loaders[shard] = newShardLoader(shard, options)
+}
+
+func (s sink) AddChunk(shard int, chunk []byte) { s.loaders[shard].addChunk(chunk) }
+
+func (s sink) InstallSnapshots(shards []int, positions model.Positions, registryRecords []*feed.Record) error {
+	// Only the sink replaces the registry and the shards, so it reads their addresses without the lock.
+	state := model.State{Registry: s.State.Registry, Shards: make([]*model.Shard, len(positions.Indexes)), Positions: positions}
+	copy(state.Shards, s.State.Shards)
+	var group errgroup.Group
+	for _, shard := range shards {
+		loader := s.loaders[shard]
+		delete(s.loaders, shard)
+		group.Go(func() error {
+			if err := loader.finish(&state, shard); err != nil {
+				return s.stopIfUnknown(fmt.Errorf("load shard %d: %w", shard, err))
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	registryIndex := positions.Indexes[model.SystemShard]
+	if err := state.ApplyBatch(model.SystemShard, registryIndex, registryRecords, model.NopObserver{}); err != nil {
+		return s.stopIfUnknown(err)
+	}
+	s.Lock()
+	defer s.Unlock()
+	*s.State = state
+	s.config.Observer.HandleSnapshot()
+	// Decoding leaves about as much garbage as the state's own size.
+	go debug.FreeOSMemory()
+	return nil
+}
+
+func (s sink) ApplyBatches(batches []*feedv1.Batch) (appliedCount int, err error) {
+	decoded := make([][]model.DecodedRecord, len(batches))
+	for offset, batch := range batches {
+		decoded[offset], err = model.DecodeBatch(int(batch.Shard), batch.Records)
+		if err != nil {
+			return 0, s.stopIfUnknown(err)
+		}
+	}
+	lock := sinkLock{locker: &s.RWMutex}
+	defer lock.release()
+	for offset, batch := range batches {
+		lock.acquire()
+		if err := s.State.ApplyDecoded(int(batch.Shard), batch.Index, decoded[offset], s.config.Observer); err != nil {
+			return offset, s.stopIfUnknown(err)
+		}
+	}
+	if s.State.HasDeferredWork() {
+		s.workDeferred.Broadcast()
+	}
+	return len(batches), nil
+}
+
+func (s sink) ApplyStatus(status model.FeedStatus) {
+	s.Lock()
+	defer s.Unlock()
+	s.config.Observer.HandleStatus(status)
+}

@@ -1,0 +1,169 @@
+package link
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/replication/feed"
+)
+
+const infoInterval = 100 * time.Millisecond
+
+// ClientConfig configures the links of one frontend or gateway.
+type ClientConfig struct {
+	Credentials *auth.Credentials
+	// LocalAddress, if valid, is the source address of connections.
+	LocalAddress netip.Addr
+	// Controllers and Peers are feed addresses of controllers and of members. Those in the membership are used as well.
+	Controllers, Peers []string
+	Subscriber         *feed.Subscriber
+	// GetInfo is called about every 100 ms.
+	GetInfo func() *feedv1.MemberInfo
+	// HandleQuery runs in its own goroutine. Its context ends when the controller stops waiting.
+	HandleQuery func(ctx context.Context, query []byte) ([]byte, error)
+}
+
+// Client maintains the links of one member. Its methods are safe for concurrent use.
+type Client struct {
+	config                           ClientConfig
+	controllerEndpoint, peerEndpoint *wire.Endpoint
+	// acknowledged and info are immutable, and replaced only when their content changes.
+	acknowledged atomic.Pointer[model.Positions]
+	info         atomic.Pointer[feedv1.MemberInfo]
+	tasks        sync.WaitGroup
+
+	mutex   sync.Mutex
+	uplinks []*uplink
+	// routes is keyed by a controller's feed address.
+	routes map[string]*route
+}
+
+// NewClient returns a client that starts with Run.
+func NewClient(config ClientConfig) *Client {
+	c := &Client{
+		config:             config,
+		controllerEndpoint: wire.NewEndpoint(config.Credentials, Protocol, auth.RoleController),
+		peerEndpoint:       wire.NewEndpoint(config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway),
+		routes:             map[string]*route{},
+	}
+	c.peerEndpoint.LocalAddress = config.LocalAddress
+	c.acknowledged.Store(&model.Positions{})
+	return c
+}
+
+// Acknowledge tells the controllers that positions are in force here. It does not block or retain positions.
+func (c *Client) Acknowledge(positions model.Positions) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := c.acknowledged.Load()
+	if previous.Covers(positions) {
+		return
+	}
+	c.acknowledged.Store(new(previous.Advance(positions)))
+	for _, current := range c.uplinks {
+		current.sendUrgentAcknowledgement()
+	}
+}
+
+// Run keeps the links, and runs the subscriber, until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	defer c.tasks.Wait()
+	c.refreshInfo()
+	c.tasks.Go(func() { c.config.Subscriber.Run(ctx) })
+	// Heartbeats do not wait for GetInfo, so a member that is merely busy does not appear to have failed.
+	c.tasks.Go(func() { c.sendHeartbeats(ctx) })
+	for range peerLinkCount {
+		c.tasks.Go(func() { c.maintainPeerLink(ctx) })
+	}
+	c.updateRoutes(ctx)
+	for notify.Sleep(ctx, infoInterval) == nil {
+		c.updateRoutes(ctx)
+		c.refreshInfo()
+	}
+}
+
+func (c *Client) refreshInfo() {
+	info := c.config.GetInfo()
+	info.FeatureVersion = uint32(feature.Latest)
+	if !info.EqualVT(c.info.Load()) {
+		c.info.Store(info)
+	}
+}
+
+func (c *Client) sendHeartbeats(ctx context.Context) {
+	for notify.Sleep(ctx, feed.HeartbeatInterval) == nil {
+		c.mutex.Lock()
+		for _, current := range c.uplinks {
+			current.requests.wake()
+		}
+		c.mutex.Unlock()
+	}
+}
+
+// updateRoutes starts a route to each known controller, and stops those to controllers that are gone.
+func (c *Client) updateRoutes(ctx context.Context) {
+	learned := c.config.Subscriber.GetStatus().Membership.GetControllerFeedAddresses()
+	addresses := slices.Concat(c.config.Controllers, learned)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, address := range addresses {
+		if c.routes[address] == nil {
+			c.routes[address] = c.startRoute(ctx, address)
+		}
+	}
+	for address, running := range c.routes {
+		if !slices.Contains(addresses, address) && !running.current.Load().isWorking(linkTimeout) {
+			running.stop()
+			delete(c.routes, address)
+		}
+	}
+}
+
+func (c *Client) runUplink(ctx context.Context, added *uplink) error {
+	c.mutex.Lock()
+	c.uplinks = append(c.uplinks, added)
+	c.mutex.Unlock()
+	err := added.run(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.uplinks = slices.DeleteFunc(c.uplinks, func(listed *uplink) bool { return listed == added })
+	return err
+}
+
+// drawPeers returns the feed addresses of a random frontend, a random gateway and a random configured peer.
+// A partition often follows the roles, so one of each finds a working path soonest.
+func (c *Client) drawPeers() (drawn []string) {
+	membership := c.config.Subscriber.GetStatus().Membership
+	groups := [][]string{
+		listFeedAddresses(membership.GetFrontends()),
+		listFeedAddresses(membership.GetGateways()),
+		slices.Clone(c.config.Peers),
+	}
+	for _, addresses := range groups {
+		addresses = slices.DeleteFunc(addresses, func(address string) bool {
+			return address == "" || address == c.info.Load().GetFeedAddress() || slices.Contains(drawn, address)
+		})
+		if len(addresses) > 0 {
+			drawn = append(drawn, addresses[rand.N(len(addresses))])
+		}
+	}
+	return drawn
+}
+
+func listFeedAddresses(members []*feedv1.Member) (addresses []string) {
+	for _, member := range members {
+		addresses = append(addresses, member.Info.GetFeedAddress())
+	}
+	return addresses
+}

@@ -1,0 +1,163 @@
+package link
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+const (
+	// forgetAfter is the silence after which a member leaves the membership.
+	forgetAfter = 5 * time.Minute
+	// warmUpDuration lets members connect to a started controller before it reports a membership.
+	warmUpDuration = 3 * redialDelay
+	updateInterval = 20 * time.Millisecond
+	// stallThreshold is the time between two updates that shows that this controller itself was stalled.
+	stallThreshold = 5 * updateInterval
+	// membershipInterval is the period of memberships in which no state has changed, only loads.
+	membershipInterval = 200 * time.Millisecond
+	// stableInterval is the minimum time between two frames that are sent only for the stable positions.
+	stableInterval = 4 * time.Millisecond
+)
+
+// runUpdates keeps the member states and the status current until ctx ends.
+func (h *Hub) runUpdates(ctx context.Context) {
+	startedAt := time.Now()
+	lastUpdateAt := startedAt
+	var membershipBuiltAt time.Time
+	var wasSkipped bool
+	for notify.Sleep(ctx, updateInterval) == nil {
+		head := h.config.Source.GetHead()
+		controllers := h.config.ListControllers()
+		now := time.Now()
+		// After a stall, the members' reports are read before their silence is judged.
+		wasSkipped = !wasSkipped && now.Sub(lastUpdateAt) > stallThreshold
+		lastUpdateAt = now
+		if wasSkipped {
+			continue
+		}
+		h.mutex.Lock()
+		h.isWarm = now.Sub(startedAt) > warmUpDuration
+		hasStateChanged := h.updateStates(now, head)
+		h.advanceStable()
+		h.requestPromptAcknowledgements()
+		if h.isWarm && (hasStateChanged || now.Sub(membershipBuiltAt) >= membershipInterval) {
+			membershipBuiltAt = now
+			h.publishMembership(controllers)
+		}
+		h.mutex.Unlock()
+		h.gatewaysChanged.Broadcast()
+	}
+}
+
+// updateStates requires h.mutex, as do the following methods except for sendStable.
+func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged bool) {
+	// Of a shard that is placed elsewhere, this controller knows only what the members acknowledge.
+	for _, record := range h.members {
+		if record.Acknowledged.Epoch == head.Epoch {
+			head = head.Advance(record.Acknowledged)
+		}
+	}
+	h.tracker.recordHead(now, head)
+	var gateways []*memberRecord
+	for identity, record := range h.members {
+		hasLeft := record.link == nil && record.Info.GetIsDraining()
+		if hasLeft || now.Sub(record.LastContact) > forgetAfter {
+			h.forgetMember(record)
+			hasStateChanged = true
+			continue
+		}
+		record.Lag = h.tracker.getMemberLag(now, record.Member)
+		record.State = record.computeLinkState(now)
+		if identity.Role == auth.RoleFrontend {
+			record.markLagging(now, record.Lag > frontendLagThreshold)
+		} else if record.IsResponsive() {
+			gateways = append(gateways, record)
+		}
+	}
+	h.tracker.gateways = selectGateways(now, gateways)
+	for _, record := range h.members {
+		hasStateChanged = hasStateChanged || record.State != record.previousState
+		record.previousState = record.State
+	}
+	return hasStateChanged
+}
+
+func (h *Hub) forgetMember(record *memberRecord) {
+	delete(h.members, record.Identity)
+	if record.Identity.Role == auth.RoleFrontend && record.LastContact.After(h.frontendsKnownSince) {
+		h.frontendsKnownSince = record.LastContact
+	}
+}
+
+func (h *Hub) advanceStable() {
+	if !h.isWarm || !h.tracker.advanceStable() {
+		return
+	}
+	status := *h.status.Load()
+	status.Stable = h.tracker.stable
+	h.status.Store(&status)
+	h.stableAdvanced.Broadcast()
+}
+
+func (h *Hub) sendStable() error {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, record := range h.members {
+		if record.link != nil && record.link.needsPromptStable() {
+			record.link.frames.wake()
+		}
+	}
+	return nil
+}
+
+// requestPromptAcknowledgements tells the gateways whether a frontend depends on this controller's stable positions.
+func (h *Hub) requestPromptAcknowledgements() {
+	isNeeded := false
+	for _, record := range h.members {
+		isNeeded = isNeeded || record.link != nil && record.link.needsPromptStable()
+	}
+	for identity, record := range h.members {
+		if identity.Role == auth.RoleGateway && record.link != nil && record.link.isPrompt != isNeeded {
+			record.link.isPrompt = isNeeded
+			record.link.frames.send(func(frame *feedv1.Frame) { frame.NeedsPromptAcknowledgements = &isNeeded })
+		}
+	}
+}
+
+func (h *Hub) publishMembership(controllers []string) {
+	membership := &feedv1.Membership{
+		ControllerFeedAddresses: controllers,
+		Gateways:                h.describeMembers(auth.RoleGateway),
+		Frontends:               h.describeMembers(auth.RoleFrontend),
+	}
+	status := *h.status.Load()
+	if membership.EqualVT(status.Membership) {
+		return
+	}
+	status.Membership = membership
+	status.responsiveMemberCount = 0
+	for _, member := range slices.Concat(membership.Gateways, membership.Frontends) {
+		if member.State != feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE {
+			status.responsiveMemberCount++
+		}
+	}
+	h.status.Store(&status)
+	for _, record := range h.members {
+		if record.link != nil && record.link.isStatusSource.Load() {
+			record.link.frames.wake()
+		}
+	}
+}
+
+func (h *Hub) describeMembers(role auth.Role) (described []*feedv1.Member) {
+	for _, member := range h.listMembersLocked(role) {
+		described = append(described, &feedv1.Member{Name: member.Identity.Name, Info: member.Info, State: member.State})
+	}
+	return described
+}

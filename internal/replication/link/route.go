@@ -1,0 +1,137 @@
+package link
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cenkalti/backoff/v5"
+	"golang.org/x/time/rate"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/replication/feed"
+)
+
+const (
+	redialDelay = 200 * time.Millisecond
+	// dialTimeout is below the kernel's first SYN retransmission, so a new attempt notices a healed partition.
+	dialTimeout = 900 * time.Millisecond
+	// rerouteTimeout is the silence after which a member looks for another path to a controller.
+	rerouteTimeout = 3 * feed.HeartbeatInterval
+	// maxTunnelDelay bounds the time between two rounds of tunnel attempts.
+	maxTunnelDelay = 2 * time.Second
+)
+
+// route keeps a working link to one controller: a direct one if possible, and otherwise one through a tunnel.
+type route struct {
+	client  *Client
+	address string
+	stop    context.CancelFunc
+	// current is nil before the first link. adoptionMutex is held while it is replaced.
+	current           atomic.Pointer[uplink]
+	adoptionMutex     sync.Mutex
+	handshakeWarnings rate.Sometimes
+}
+
+func (c *Client) startRoute(ctx context.Context, address string) *route {
+	ctx, stop := context.WithCancel(ctx)
+	r := &route{client: c, address: address, stop: stop, handshakeWarnings: rate.Sometimes{Interval: time.Minute}}
+	c.tasks.Go(func() { r.maintainDirectLink(ctx) })
+	c.tasks.Go(func() { r.maintainTunnel(ctx) })
+	return r
+}
+
+// needsLink reports whether a link through relayAddress, or a direct one for "", would improve on the current one.
+func (r *route) needsLink(relayAddress string) bool {
+	current := r.current.Load()
+	return !current.isWorking(rerouteTimeout) || relayAddress == "" && current.relayAddress != ""
+}
+
+func (r *route) maintainDirectLink(ctx context.Context) {
+	for {
+		if r.needsLink("") {
+			r.connect(ctx, "")
+		}
+		if notify.Sleep(ctx, redialDelay/2+rand.N(redialDelay/2)) != nil {
+			return
+		}
+	}
+}
+
+func (r *route) maintainTunnel(ctx context.Context) {
+	delays := &backoff.ExponentialBackOff{
+		InitialInterval:     2 * feed.HeartbeatInterval,
+		MaxInterval:         maxTunnelDelay,
+		Multiplier:          2,
+		RandomizationFactor: 0.25,
+	}
+	for delay := rerouteTimeout; notify.Sleep(ctx, delay) == nil; {
+		if r.current.Load().isWorking(rerouteTimeout) {
+			delays.Reset()
+			delay = feed.HeartbeatInterval
+			continue
+		}
+		for _, relayAddress := range r.client.drawPeers() {
+			r.client.tasks.Go(func() { r.connect(ctx, relayAddress) })
+		}
+		delay = delays.NextBackOff()
+	}
+}
+
+// connect opens a link through relayAddress, or a direct one for "", and adopts it if it is still needed.
+func (r *route) connect(ctx context.Context, relayAddress string) {
+	dialContext, cancel := context.WithTimeout(ctx, linkTimeout)
+	defer cancel()
+	socket, err := r.client.dialController(dialContext, &feedv1.Hello{TunnelTarget: r.address}, relayAddress)
+	if err != nil {
+		slog.Debug("controller is unreachable", "controller", r.address, "relay", relayAddress, "error", err)
+		return
+	}
+	conn, err := r.client.controllerEndpoint.StartClient(dialContext, socket)
+	if err != nil {
+		// A relay refuses by closing the tunnel, which is no cause for a warning.
+		if relayAddress == "" && ctx.Err() == nil {
+			r.handshakeWarnings.Do(func() { slog.Warn("cannot link to controller", "controller", r.address, "error", err) })
+		}
+		return
+	}
+	r.adoptionMutex.Lock()
+	defer r.adoptionMutex.Unlock()
+	if !r.needsLink(relayAddress) {
+		conn.Close()
+		return
+	}
+	// The controller closes the previous link, so it never sees this member without one.
+	adopted := r.client.newUplink(conn, r.address, relayAddress)
+	r.current.Store(adopted)
+	slog.Info("linked to controller", "controller", r.address, "relay", relayAddress)
+	r.client.tasks.Go(func() {
+		if err := r.client.runUplink(ctx, adopted); ctx.Err() == nil {
+			slog.Info("link ended", "controller", r.address, "relay", relayAddress, "error", err)
+		}
+	})
+}
+
+// dialController returns a byte stream to hello.TunnelTarget: a tunnel through relayAddress, or a socket for "".
+func (c *Client) dialController(ctx context.Context, hello *feedv1.Hello, relayAddress string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	if relayAddress == "" {
+		return wire.NewDialer(c.config.LocalAddress).DialContext(ctx, "tcp", hello.TunnelTarget)
+	}
+	conn, err := c.peerEndpoint.Dial(ctx, relayAddress)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.WriteMessage(hello); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn.Stream(), nil
+}
