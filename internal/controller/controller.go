@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	api := server.New(server.Config{
 		Credentials: config.Credentials, Authority: config.Authority, TokenKey: config.Bootstrap.TokenKey,
-		Shards: shards, Hub: hub, Registerer: config.Monitor.Registry,
+		Shards: shards, Hub: hub, Registerer: config.Monitor.Registry, Usage: config.Monitor.Usage,
 	})
 	config.Monitor.SetReadinessCheck(shards.CheckReadiness)
 

@@ -1001,6 +1001,193 @@ func (x *BackupResponse) GetData() []byte {
 	return nil
 }
 
+type ListTenantUsageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of tenants per role: 10 by default, at most 100.
+	Limit         uint32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTenantUsageRequest) Reset() {
+	*x = ListTenantUsageRequest{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTenantUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTenantUsageRequest) ProtoMessage() {}
+
+func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTenantUsageRequest.ProtoReflect.Descriptor instead.
+func (*ListTenantUsageRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListTenantUsageRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListTenantUsageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By role, the most expensive first.
+	Tenants []*TenantUsage `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	// Processes that did not answer; their share is missing.
+	Unresponsive  []string `protobuf:"bytes,2,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTenantUsageResponse) Reset() {
+	*x = ListTenantUsageResponse{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTenantUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTenantUsageResponse) ProtoMessage() {}
+
+func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTenantUsageResponse.ProtoReflect.Descriptor instead.
+func (*ListTenantUsageResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListTenantUsageResponse) GetTenants() []*TenantUsage {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+func (x *ListTenantUsageResponse) GetUnresponsive() []string {
+	if x != nil {
+		return x.Unresponsive
+	}
+	return nil
+}
+
+// What one tenant cost all processes of one role, on average over the last 10 to 20 s.
+type TenantUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "controller", "frontend" or "gateway".
+	Role     string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Tenant   string `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TenantId uint64 `protobuf:"varint,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// CPU time per second.
+	CpuCores       float64 `protobuf:"fixed64,4,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"`
+	BytesPerSecond uint64  `protobuf:"varint,5,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// The process on which the tenant used the most CPU time.
+	BusiestProcess string `protobuf:"bytes,6,opt,name=busiest_process,json=busiestProcess,proto3" json:"busiest_process,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TenantUsage) Reset() {
+	*x = TenantUsage{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantUsage) ProtoMessage() {}
+
+func (x *TenantUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
+func (*TenantUsage) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *TenantUsage) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *TenantUsage) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *TenantUsage) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetCpuCores() float64 {
+	if x != nil {
+		return x.CpuCores
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetBusiestProcess() string {
+	if x != nil {
+		return x.BusiestProcess
+	}
+	return ""
+}
+
 var File_fathom_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_fathom_v1_cluster_service_proto_rawDesc = "" +
@@ -1068,7 +1255,19 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x18RemoveControllerResponse\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xb9\x06\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\".\n" +
+	"\x16ListTenantUsageRequest\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\rR\x05limit\"o\n" +
+	"\x17ListTenantUsageResponse\x120\n" +
+	"\atenants\x18\x01 \x03(\v2\x16.fathom.v1.TenantUsageR\atenants\x12\"\n" +
+	"\funresponsive\x18\x02 \x03(\tR\funresponsive\"\xc6\x01\n" +
+	"\vTenantUsage\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x16\n" +
+	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1b\n" +
+	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tcpu_cores\x18\x04 \x01(\x01R\bcpuCores\x12(\n" +
+	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
+	"\x0fbusiest_process\x18\x06 \x01(\tR\x0ebusiestProcess2\x98\a\n" +
 	"\x0eClusterService\x12P\n" +
 	"\vCreateToken\x12\x1d.fathom.v1.CreateTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vRevokeToken\x12\x1d.fathom.v1.RevokeTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12N\n" +
@@ -1079,7 +1278,8 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x18AdvancePacketKeyRotation\x12*.fathom.v1.AdvancePacketKeyRotationRequest\x1a+.fathom.v1.AdvancePacketKeyRotationResponse\"\x03\x90\x02\x02\x12W\n" +
 	"\rAddController\x12\x1f.fathom.v1.AddControllerRequest\x1a .fathom.v1.AddControllerResponse\"\x03\x90\x02\x02\x12`\n" +
 	"\x10RemoveController\x12\".fathom.v1.RemoveControllerRequest\x1a#.fathom.v1.RemoveControllerResponse\"\x03\x90\x02\x02\x12?\n" +
-	"\x06Backup\x12\x18.fathom.v1.BackupRequest\x1a\x19.fathom.v1.BackupResponse0\x01B\x97\x01\n" +
+	"\x06Backup\x12\x18.fathom.v1.BackupRequest\x1a\x19.fathom.v1.BackupResponse0\x01\x12]\n" +
+	"\x0fListTenantUsage\x12!.fathom.v1.ListTenantUsageRequest\x1a\".fathom.v1.ListTenantUsageResponse\"\x03\x90\x02\x01B\x97\x01\n" +
 	"\rcom.fathom.v1B\x13ClusterServiceProtoP\x01Z,fathom.example/fathom/api/fathom/v1;fathomv1\xa2\x02\x03FXX\xaa\x02\tFathom.V1\xca\x02\tFathom\\V1\xe2\x02\x15Fathom\\V1\\GPBMetadata\xea\x02\n" +
 	"Fathom::V1b\x06proto3"
 
@@ -1095,7 +1295,7 @@ func file_fathom_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_cluster_service_proto_rawDescData
 }
 
-var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*Token)(nil),                            // 0: fathom.v1.Token
 	(*CreateTokenRequest)(nil),               // 1: fathom.v1.CreateTokenRequest
@@ -1115,33 +1315,39 @@ var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*RemoveControllerResponse)(nil),         // 15: fathom.v1.RemoveControllerResponse
 	(*BackupRequest)(nil),                    // 16: fathom.v1.BackupRequest
 	(*BackupResponse)(nil),                   // 17: fathom.v1.BackupResponse
+	(*ListTenantUsageRequest)(nil),           // 18: fathom.v1.ListTenantUsageRequest
+	(*ListTenantUsageResponse)(nil),          // 19: fathom.v1.ListTenantUsageResponse
+	(*TenantUsage)(nil),                      // 20: fathom.v1.TenantUsage
 }
 var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	0,  // 0: fathom.v1.TokenWriteResponse.token:type_name -> fathom.v1.Token
 	0,  // 1: fathom.v1.ListTokensResponse.tokens:type_name -> fathom.v1.Token
-	1,  // 2: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
-	2,  // 3: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
-	4,  // 4: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
-	6,  // 5: fathom.v1.ClusterService.IssueCertificate:input_type -> fathom.v1.IssueCertificateRequest
-	8,  // 6: fathom.v1.ClusterService.GetPacketKeyStatus:input_type -> fathom.v1.GetPacketKeyStatusRequest
-	10, // 7: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
-	12, // 8: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
-	14, // 9: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
-	16, // 10: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
-	3,  // 11: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
-	3,  // 12: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
-	5,  // 13: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
-	7,  // 14: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
-	9,  // 15: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
-	11, // 16: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
-	13, // 17: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
-	15, // 18: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
-	17, // 19: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
-	11, // [11:20] is the sub-list for method output_type
-	2,  // [2:11] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	20, // 2: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
+	1,  // 3: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
+	2,  // 4: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
+	4,  // 5: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
+	6,  // 6: fathom.v1.ClusterService.IssueCertificate:input_type -> fathom.v1.IssueCertificateRequest
+	8,  // 7: fathom.v1.ClusterService.GetPacketKeyStatus:input_type -> fathom.v1.GetPacketKeyStatusRequest
+	10, // 8: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
+	12, // 9: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
+	14, // 10: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
+	16, // 11: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
+	18, // 12: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
+	3,  // 13: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
+	3,  // 14: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
+	5,  // 15: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
+	7,  // 16: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
+	9,  // 17: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
+	11, // 18: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
+	13, // 19: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
+	15, // 20: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
+	17, // 21: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
+	19, // 22: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
+	13, // [13:23] is the sub-list for method output_type
+	3,  // [3:13] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_cluster_service_proto_init() }
@@ -1155,7 +1361,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_cluster_service_proto_rawDesc), len(file_fathom_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -27,15 +28,17 @@ const readHeaderTimeout = 10 * time.Second
 type Monitor struct {
 	// Registry receives the role's metrics. It already has the Go and process collectors.
 	Registry *prometheus.Registry
+	// Usage receives the role's cost per tenant.
+	Usage *usage.Meter
 
 	checkReadiness atomic.Pointer[func() error]
 }
 
 // NewMonitor returns a monitor that is not ready until SetReadinessCheck is called.
 func NewMonitor() *Monitor {
-	monitor := &Monitor{Registry: prometheus.NewRegistry()}
+	monitor := &Monitor{Registry: prometheus.NewRegistry(), Usage: &usage.Meter{}}
 	monitor.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	monitor.Registry.MustRegister(kernelDropCollector{})
+	monitor.Registry.MustRegister(kernelDropCollector{}, monitor.Usage)
 	monitor.SetReadinessCheck(func() error { return errors.New("starting") })
 	return monitor
 }

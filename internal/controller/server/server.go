@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
@@ -24,6 +25,7 @@ type Config struct {
 	// Shards must be open, and its node must not be running yet.
 	Shards     *Shards
 	Hub        *link.Hub
+	Usage      *usage.Meter
 	Registerer prometheus.Registerer
 }
 
@@ -51,6 +53,7 @@ type clusterService struct {
 	writes    *writePipeline
 	authority *auth.Authority
 	tokenKey  token.Key
+	usage     *usage.Meter
 }
 
 // diagnosticService implements fathomv1connect.DiagnosticServiceHandler.
@@ -86,6 +89,7 @@ func New(config Config) *Server {
 	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Authority}
 	s.cluster = &clusterService{
 		shards: shards, members: members, writes: writes, authority: config.Authority, tokenKey: config.TokenKey,
+		usage: config.Usage,
 	}
 	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader}
 	s.tasks = []func(context.Context){

@@ -27,7 +27,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Request is one query. A gateway answers only drop_counters.
+// Request is one query. A gateway answers only drop_counters and tenant_usage.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Query:
@@ -38,6 +38,7 @@ type Request struct {
 	//	*Request_PacketKey
 	//	*Request_DropCounters
 	//	*Request_SettledHosts
+	//	*Request_TenantUsage
 	Query         isRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -134,6 +135,15 @@ func (x *Request) GetSettledHosts() *SettledHostsRequest {
 	return nil
 }
 
+func (x *Request) GetTenantUsage() *TenantUsageRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Request_TenantUsage); ok {
+			return x.TenantUsage
+		}
+	}
+	return nil
+}
+
 type isRequest_Query interface {
 	isRequest_Query()
 }
@@ -162,6 +172,10 @@ type Request_SettledHosts struct {
 	SettledHosts *SettledHostsRequest `protobuf:"bytes,7,opt,name=settled_hosts,json=settledHosts,proto3,oneof"`
 }
 
+type Request_TenantUsage struct {
+	TenantUsage *TenantUsageRequest `protobuf:"bytes,15,opt,name=tenant_usage,json=tenantUsage,proto3,oneof"`
+}
+
 func (*Request_Wait) isRequest_Query() {}
 
 func (*Request_Host) isRequest_Query() {}
@@ -174,6 +188,8 @@ func (*Request_DropCounters) isRequest_Query() {}
 
 func (*Request_SettledHosts) isRequest_Query() {}
 
+func (*Request_TenantUsage) isRequest_Query() {}
+
 // Response has the result that corresponds to the query.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -185,6 +201,7 @@ type Response struct {
 	//	*Response_PacketKey
 	//	*Response_DropCounters
 	//	*Response_SettledHosts
+	//	*Response_TenantUsage
 	Result isResponse_Result `protobuf_oneof:"result"`
 	// The time since the responder last heard from a source in touch with a quorum.
 	StalenessMs   uint32 `protobuf:"varint,6,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
@@ -283,6 +300,15 @@ func (x *Response) GetSettledHosts() *SettledHostsResponse {
 	return nil
 }
 
+func (x *Response) GetTenantUsage() *TenantUsageResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_TenantUsage); ok {
+			return x.TenantUsage
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetStalenessMs() uint32 {
 	if x != nil {
 		return x.StalenessMs
@@ -318,6 +344,10 @@ type Response_SettledHosts struct {
 	SettledHosts *SettledHostsResponse `protobuf:"bytes,7,opt,name=settled_hosts,json=settledHosts,proto3,oneof"`
 }
 
+type Response_TenantUsage struct {
+	TenantUsage *TenantUsageResponse `protobuf:"bytes,15,opt,name=tenant_usage,json=tenantUsage,proto3,oneof"`
+}
+
 func (*Response_Wait) isResponse_Result() {}
 
 func (*Response_Host) isResponse_Result() {}
@@ -329,6 +359,8 @@ func (*Response_PacketKey) isResponse_Result() {}
 func (*Response_DropCounters) isResponse_Result() {}
 
 func (*Response_SettledHosts) isResponse_Result() {}
+
+func (*Response_TenantUsage) isResponse_Result() {}
 
 // WaitRequest asks which hosts enforce a tenant version. The frontend responds
 // as soon as it has that version and none of its connected hosts is pending, or
@@ -1254,8 +1286,10 @@ type DropCounter struct {
 	// 0 if the packet had no known tenant.
 	TenantId uint64 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	// A snake_case name.
-	Reason        string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	PacketCount   uint64 `protobuf:"varint,3,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	Reason      string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	PacketCount uint64 `protobuf:"varint,3,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
+	// The deny rule of a gateway's firewall drops, or 0.
+	RuleId        uint64 `protobuf:"varint,6,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,11 +1345,159 @@ func (x *DropCounter) GetPacketCount() uint64 {
 	return 0
 }
 
+func (x *DropCounter) GetRuleId() uint64 {
+	if x != nil {
+		return x.RuleId
+	}
+	return 0
+}
+
+type TenantUsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantUsageRequest) Reset() {
+	*x = TenantUsageRequest{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantUsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantUsageRequest) ProtoMessage() {}
+
+func (x *TenantUsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantUsageRequest.ProtoReflect.Descriptor instead.
+func (*TenantUsageRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{17}
+}
+
+// TenantUsageResponse has the 100 tenants that have recently cost the responder the most CPU time.
+type TenantUsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenants       []*TenantUsage         `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantUsageResponse) Reset() {
+	*x = TenantUsageResponse{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantUsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantUsageResponse) ProtoMessage() {}
+
+func (x *TenantUsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantUsageResponse.ProtoReflect.Descriptor instead.
+func (*TenantUsageResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *TenantUsageResponse) GetTenants() []*TenantUsage {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+type TenantUsage struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	TenantId       uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	CpuCores       float64                `protobuf:"fixed64,2,opt,name=cpu_cores,json=cpuCores,proto3" json:"cpu_cores,omitempty"`
+	BytesPerSecond float64                `protobuf:"fixed64,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TenantUsage) Reset() {
+	*x = TenantUsage{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantUsage) ProtoMessage() {}
+
+func (x *TenantUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
+func (*TenantUsage) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *TenantUsage) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetCpuCores() float64 {
+	if x != nil {
+		return x.CpuCores
+	}
+	return 0
+}
+
+func (x *TenantUsage) GetBytesPerSecond() float64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
 var File_fathom_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\"\x8f\x03\n" +
+	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\"\xd9\x03\n" +
 	"\aRequest\x122\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1c.fathom.query.v1.WaitRequestH\x00R\x04wait\x122\n" +
 	"\x04host\x18\x02 \x01(\v2\x1c.fathom.query.v1.HostRequestH\x00R\x04host\x125\n" +
@@ -1323,8 +1505,9 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"packet_key\x18\x04 \x01(\v2!.fathom.query.v1.PacketKeyRequestH\x00R\tpacketKey\x12K\n" +
 	"\rdrop_counters\x18\x05 \x01(\v2$.fathom.query.v1.DropCountersRequestH\x00R\fdropCounters\x12K\n" +
-	"\rsettled_hosts\x18\a \x01(\v2$.fathom.query.v1.SettledHostsRequestH\x00R\fsettledHostsB\a\n" +
-	"\x05query\"\xba\x03\n" +
+	"\rsettled_hosts\x18\a \x01(\v2$.fathom.query.v1.SettledHostsRequestH\x00R\fsettledHosts\x12H\n" +
+	"\ftenant_usage\x18\x0f \x01(\v2#.fathom.query.v1.TenantUsageRequestH\x00R\vtenantUsageB\a\n" +
+	"\x05query\"\x85\x04\n" +
 	"\bResponse\x123\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1d.fathom.query.v1.WaitResponseH\x00R\x04wait\x123\n" +
 	"\x04host\x18\x02 \x01(\v2\x1d.fathom.query.v1.HostResponseH\x00R\x04host\x126\n" +
@@ -1332,7 +1515,8 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
 	"packet_key\x18\x04 \x01(\v2\".fathom.query.v1.PacketKeyResponseH\x00R\tpacketKey\x12L\n" +
 	"\rdrop_counters\x18\x05 \x01(\v2%.fathom.query.v1.DropCountersResponseH\x00R\fdropCounters\x12L\n" +
-	"\rsettled_hosts\x18\a \x01(\v2%.fathom.query.v1.SettledHostsResponseH\x00R\fsettledHosts\x12!\n" +
+	"\rsettled_hosts\x18\a \x01(\v2%.fathom.query.v1.SettledHostsResponseH\x00R\fsettledHosts\x12I\n" +
+	"\ftenant_usage\x18\x0f \x01(\v2$.fathom.query.v1.TenantUsageResponseH\x00R\vtenantUsage\x12!\n" +
 	"\fstaleness_ms\x18\x06 \x01(\rR\vstalenessMsB\b\n" +
 	"\x06result\"~\n" +
 	"\vWaitRequest\x12\x1b\n" +
@@ -1401,11 +1585,19 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x13DropCountersRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"P\n" +
 	"\x14DropCountersResponse\x128\n" +
-	"\bcounters\x18\x01 \x03(\v2\x1c.fathom.query.v1.DropCounterR\bcounters\"e\n" +
+	"\bcounters\x18\x01 \x03(\v2\x1c.fathom.query.v1.DropCounterR\bcounters\"~\n" +
 	"\vDropCounter\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
-	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCountB\xb2\x01\n" +
+	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCount\x12\x17\n" +
+	"\arule_id\x18\x06 \x01(\x04R\x06ruleId\"\x14\n" +
+	"\x12TenantUsageRequest\"M\n" +
+	"\x13TenantUsageResponse\x126\n" +
+	"\atenants\x18\x01 \x03(\v2\x1c.fathom.query.v1.TenantUsageR\atenants\"q\n" +
+	"\vTenantUsage\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1b\n" +
+	"\tcpu_cores\x18\x02 \x01(\x01R\bcpuCores\x12(\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x01R\x0ebytesPerSecondB\xb2\x01\n" +
 	"\x13com.fathom.query.v1B\n" +
 	"QueryProtoP\x01Z1fathom.example/fathom/api/fathom/query/v1;queryv1\xa2\x02\x03FQX\xaa\x02\x0fFathom.Query.V1\xca\x02\x0fFathom\\Query\\V1\xe2\x02\x1bFathom\\Query\\V1\\GPBMetadata\xea\x02\x11Fathom::Query::V1b\x06proto3"
 
@@ -1421,7 +1613,7 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 	return file_fathom_query_v1_query_proto_rawDescData
 }
 
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*Request)(nil),              // 0: fathom.query.v1.Request
 	(*Response)(nil),             // 1: fathom.query.v1.Response
@@ -1440,6 +1632,9 @@ var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*DropCountersRequest)(nil),  // 14: fathom.query.v1.DropCountersRequest
 	(*DropCountersResponse)(nil), // 15: fathom.query.v1.DropCountersResponse
 	(*DropCounter)(nil),          // 16: fathom.query.v1.DropCounter
+	(*TenantUsageRequest)(nil),   // 17: fathom.query.v1.TenantUsageRequest
+	(*TenantUsageResponse)(nil),  // 18: fathom.query.v1.TenantUsageResponse
+	(*TenantUsage)(nil),          // 19: fathom.query.v1.TenantUsage
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	2,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
@@ -1448,22 +1643,25 @@ var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	12, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
 	14, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
 	4,  // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
-	3,  // 6: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	7,  // 7: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	11, // 8: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	13, // 9: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	15, // 10: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	5,  // 11: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
-	8,  // 12: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	9,  // 13: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	16, // 14: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	9,  // 15: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	16, // 16: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	17, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
+	3,  // 7: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
+	7,  // 8: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	11, // 9: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	13, // 10: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	15, // 11: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	5,  // 12: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	18, // 13: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
+	8,  // 14: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	9,  // 15: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	16, // 16: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	9,  // 17: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	16, // 18: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	19, // 19: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -1478,6 +1676,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Request_PacketKey)(nil),
 		(*Request_DropCounters)(nil),
 		(*Request_SettledHosts)(nil),
+		(*Request_TenantUsage)(nil),
 	}
 	file_fathom_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_Wait)(nil),
@@ -1486,6 +1685,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Response_PacketKey)(nil),
 		(*Response_DropCounters)(nil),
 		(*Response_SettledHosts)(nil),
+		(*Response_TenantUsage)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1493,7 +1693,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -59,6 +59,9 @@ const (
 	ClusterServiceRemoveControllerProcedure = "/fathom.v1.ClusterService/RemoveController"
 	// ClusterServiceBackupProcedure is the fully-qualified name of the ClusterService's Backup RPC.
 	ClusterServiceBackupProcedure = "/fathom.v1.ClusterService/Backup"
+	// ClusterServiceListTenantUsageProcedure is the fully-qualified name of the ClusterService's
+	// ListTenantUsage RPC.
+	ClusterServiceListTenantUsageProcedure = "/fathom.v1.ClusterService/ListTenantUsage"
 )
 
 // ClusterServiceClient is a client for the fathom.v1.ClusterService service.
@@ -77,6 +80,8 @@ type ClusterServiceClient interface {
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
+	// Lists the tenants that cost each role the most CPU time. It works without a quorum.
+	ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error)
 }
 
 // NewClusterServiceClient constructs a client for the fathom.v1.ClusterService service. By default,
@@ -152,6 +157,13 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(clusterServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
+		listTenantUsage: connect.NewClient[v1.ListTenantUsageRequest, v1.ListTenantUsageResponse](
+			httpClient,
+			baseURL+ClusterServiceListTenantUsageProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ListTenantUsage")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -166,6 +178,7 @@ type clusterServiceClient struct {
 	addController            *connect.Client[v1.AddControllerRequest, v1.AddControllerResponse]
 	removeController         *connect.Client[v1.RemoveControllerRequest, v1.RemoveControllerResponse]
 	backup                   *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	listTenantUsage          *connect.Client[v1.ListTenantUsageRequest, v1.ListTenantUsageResponse]
 }
 
 // CreateToken calls fathom.v1.ClusterService.CreateToken.
@@ -245,6 +258,15 @@ func (c *clusterServiceClient) Backup(ctx context.Context, req *v1.BackupRequest
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// ListTenantUsage calls fathom.v1.ClusterService.ListTenantUsage.
+func (c *clusterServiceClient) ListTenantUsage(ctx context.Context, req *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error) {
+	response, err := c.listTenantUsage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterServiceHandler is an implementation of the fathom.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.TokenWriteResponse, error)
@@ -261,6 +283,8 @@ type ClusterServiceHandler interface {
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
+	// Lists the tenants that cost each role the most CPU time. It works without a quorum.
+	ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -332,6 +356,13 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithSchema(clusterServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceListTenantUsageHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceListTenantUsageProcedure,
+		svc.ListTenantUsage,
+		connect.WithSchema(clusterServiceMethods.ByName("ListTenantUsage")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fathom.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceCreateTokenProcedure:
@@ -352,6 +383,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceRemoveControllerHandler.ServeHTTP(w, r)
 		case ClusterServiceBackupProcedure:
 			clusterServiceBackupHandler.ServeHTTP(w, r)
+		case ClusterServiceListTenantUsageProcedure:
+			clusterServiceListTenantUsageHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -395,4 +428,8 @@ func (UnimplementedClusterServiceHandler) RemoveController(context.Context, *v1.
 
 func (UnimplementedClusterServiceHandler) Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.Backup is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.ListTenantUsage is not implemented"))
 }
