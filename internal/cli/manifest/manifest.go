@@ -36,22 +36,6 @@ type Manifest struct {
 	isPortBound     map[string]bool
 }
 
-// Subnet is an element of Manifest.Subnets.
-type Subnet struct {
-	Name   string `yaml:"name"`
-	Prefix string `yaml:"prefix"`
-}
-
-// Port is an element of Manifest.Ports. An empty Host, Addresses or MAC keeps the assigned value.
-type Port struct {
-	Name         string     `yaml:"name"`
-	Host         string     `yaml:"host,omitempty"`
-	Addresses    stringList `yaml:"addresses,flow,omitempty"`
-	MAC          string     `yaml:"mac,omitempty"`
-	Tags         stringList `yaml:"tags,flow,omitempty"`
-	IPForwarding bool       `yaml:"ip_forwarding,omitempty"`
-}
-
 // Rule is an element of Manifest.Rules.
 type Rule struct {
 	Name           string     `yaml:"name"`
@@ -86,13 +70,15 @@ func (l *stringList) UnmarshalYAML(node *yaml.Node) error {
 // decimal refuses the octal, hexadecimal and fractional numbers that YAML accepts.
 type decimal uint32
 
-func (d *decimal) UnmarshalYAML(node *yaml.Node) error {
+func (d *decimal) UnmarshalYAML(node *yaml.Node) error { return decodeDecimal(node, d) }
+
+func decodeDecimal[T ~uint32 | ~uint64](node *yaml.Node, value *T) error {
 	text := strings.TrimSpace(node.Value)
-	number, err := strconv.ParseUint(text, 10, 32)
-	if err != nil || strconv.FormatUint(number, 10) != text {
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || strconv.FormatUint(uint64(T(number)), 10) != text {
 		return errors.New("must be a decimal number without a sign or leading zeros")
 	}
-	*d = decimal(number)
+	*value = T(number)
 	return nil
 }
 

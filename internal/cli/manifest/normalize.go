@@ -3,7 +3,6 @@ package manifest
 import (
 	"cmp"
 	"fmt"
-	"net/netip"
 	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -46,14 +45,8 @@ func normalizeSection[T resource[T]](field string, section *[]T) error {
 	return nil
 }
 
-func (s Subnet) normalize() (Subnet, error) {
-	name, nameErr := input.NormalizeName("name", s.Name)
-	prefix, prefixErr := input.ParsePrefix("prefix", s.Prefix)
-	return Subnet{name, prefix.String()}, cmp.Or(nameErr, prefixErr)
-}
-
 func (r Route) normalize() (Route, error) {
-	base, err := Subnet{r.Name, r.Prefix}.normalize()
+	base, err := Subnet{Name: r.Name, Prefix: r.Prefix}.normalize()
 	nextHop, nextHopErr := input.NormalizeNextHop(r.NextHop)
 	return Route{base.Name, base.Prefix, nextHop}, cmp.Or(err, nextHopErr)
 }
@@ -81,34 +74,6 @@ func (r Rule) checkEmptyMatches() error {
 	return nil
 }
 
-func (p Port) normalize() (_ Port, err error) {
-	if p.Name, err = input.NormalizeName("name", p.Name); err != nil {
-		return p, err
-	}
-	if p.Host != "" {
-		if p.Host, err = input.NormalizeName("host", p.Host); err != nil {
-			return p, err
-		}
-	}
-	if p.MAC != "" {
-		mac, err := input.ParseMAC("mac", p.MAC)
-		if err != nil {
-			return p, err
-		}
-		p.MAC = mac.String()
-	}
-	addresses := make([]netip.Addr, len(p.Addresses))
-	for i, value := range p.Addresses {
-		if addresses[i], err = input.ParseAddress("addresses", value); err != nil {
-			return p, err
-		}
-	}
-	slices.SortStableFunc(addresses, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
-	p.Addresses = convertEach(addresses, netip.Addr.String)
-	p.Tags, err = input.NormalizeTags("tags", p.Tags, input.MaxTagsPerPort)
-	return p, err
-}
-
 func (r Rule) toMessage() *fathomv1.FirewallRule {
 	return &fathomv1.FirewallRule{
 		Name: r.Name, Direction: r.Direction, Action: r.Action, Priority: (*uint32)(r.Priority), Protocol: r.Protocol,
@@ -134,12 +99,10 @@ func FromResources(tenant string, subnets []*fathomv1.Subnet, ports []*fathomv1.
 		portGenerations: map[string]uint32{},
 		isPortBound:     map[string]bool{},
 		FormatVersion:   FormatVersion, Tenant: tenant,
-		Subnets: new(convertEach(subnets, func(s *fathomv1.Subnet) Subnet { return Subnet{s.Name, s.Prefix} })),
-		Ports: new(convertEach(ports, func(p *fathomv1.Port) Port {
-			return Port{p.Name, p.Host, p.Addresses, p.Mac, p.Tags, p.IpForwarding}
-		})),
-		Rules:  new(convertEach(rules, convertRule)),
-		Routes: new(convertEach(routes, func(r *fathomv1.Route) Route { return Route{r.Name, r.Prefix, r.NextHop} })),
+		Subnets: new(convertEach(subnets, convertSubnet)),
+		Ports:   new(convertEach(ports, convertPort)),
+		Rules:   new(convertEach(rules, convertRule)),
+		Routes:  new(convertEach(routes, func(r *fathomv1.Route) Route { return Route{r.Name, r.Prefix, r.NextHop} })),
 	}
 	// A tenant's token sees no hosts, so for it every port that was ever bound counts as bound.
 	showsHosts := slices.ContainsFunc(ports, func(port *fathomv1.Port) bool { return port.Host != "" })

@@ -79,14 +79,6 @@ func checkNextHops(desired *Manifest) error {
 	return nil
 }
 
-func keepAssignedFields(current, desired Port) Port {
-	desired.Host, desired.MAC = cmp.Or(desired.Host, current.Host), cmp.Or(desired.MAC, current.MAC)
-	if len(desired.Addresses) == 0 {
-		desired.Addresses = current.Addresses
-	}
-	return desired
-}
-
 func indexByName[T resource[T]](elements []T) map[string]T {
 	index := make(map[string]T, len(elements))
 	for _, element := range elements {
@@ -184,19 +176,15 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 		if port.Host != update.current.Host {
 			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: port.Name, Host: port.Host}}})
 		}
-		if port.Host = update.current.Host; describeFields(update.current, port, false) != "" {
-			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: &fathomv1.UpdatePort{
-				Name: port.Name, Addresses: port.Addresses, Mac: port.MAC, Tags: port.Tags, IpForwarding: port.IPForwarding,
-				UpdateFields: []string{"addresses", "mac", "tags", "ip_forwarding"},
-			}}})
+		port.Host = update.current.Host
+		if describeFields(update.current, port, false) != "" {
+			p.add(port.buildUpdate(update.current))
 		}
 	}
 	// Requested addresses are claimed first, so that allocation does not take them.
 	slices.SortStableFunc(ports.created, func(a, b Port) int { return min(len(b.Addresses), 1) - min(len(a.Addresses), 1) })
 	for _, port := range ports.created {
-		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{
-			Name: port.Name, Host: port.Host, Addresses: port.Addresses, Mac: port.MAC, Tags: port.Tags, IpForwarding: port.IPForwarding,
-		}}})
+		p.add(port.buildCreation())
 	}
 }
 
@@ -204,21 +192,17 @@ func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 	for _, subnet := range subnets.deleted {
 		// A subnet that returns under another name is renamed, because ports may be using it.
 		if index := slices.IndexFunc(subnets.created, func(created Subnet) bool { return created.Prefix == subnet.Prefix }); index >= 0 {
-			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateSubnet{
-				UpdateSubnet: &fathomv1.UpdateSubnet{Name: subnet.Name, NewName: subnets.created[index].Name},
-			}})
+			p.add(subnets.created[index].buildUpdate(subnet))
 			subnets.created = slices.Delete(subnets.created, index, index+1)
 			continue
 		}
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: subnet.Name}}})
 	}
 	for _, subnet := range subnets.updated {
-		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateSubnet{
-			UpdateSubnet: &fathomv1.UpdateSubnet{Name: subnet.desired.Name, Prefix: subnet.desired.Prefix},
-		}})
+		p.add(subnet.desired.buildUpdate(subnet.current))
 	}
 	for _, subnet := range subnets.created {
-		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: &fathomv1.Subnet{Name: subnet.Name, Prefix: subnet.Prefix}}})
+		p.add(subnet.buildCreation())
 	}
 }
 

@@ -1,0 +1,111 @@
+package manifest
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+
+	"go.yaml.in/yaml/v4"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/input"
+)
+
+// Port is an element of Manifest.Ports. An omitted host, address list, MAC or rate limit keeps the assigned value.
+type Port struct {
+	Name         string     `yaml:"name"`
+	Host         string     `yaml:"host,omitempty"`
+	Addresses    stringList `yaml:"addresses,flow,omitempty"`
+	MAC          string     `yaml:"mac,omitempty"`
+	Tags         stringList `yaml:"tags,flow,omitempty"`
+	IPForwarding bool       `yaml:"ip_forwarding,omitempty"`
+
+	MaxBitsPerSecond    *rateLimit `yaml:"max_bits_per_second,omitempty"`
+	MaxPacketsPerSecond *rateLimit `yaml:"max_packets_per_second,omitempty"`
+}
+
+// rateLimit is 0 for no limit.
+type rateLimit uint64
+
+func (l *rateLimit) UnmarshalYAML(node *yaml.Node) error { return decodeDecimal(node, l) }
+
+// convertRateLimit returns nil for no limit.
+func convertRateLimit(value uint64) *rateLimit {
+	if value == 0 {
+		return nil
+	}
+	return new(rateLimit(value))
+}
+
+func (l *rateLimit) getValue() uint64 { return uint64(*cmp.Or(l, new(rateLimit))) }
+
+func convertPort(p *fathomv1.Port) Port {
+	return Port{
+		Name: p.Name, Host: p.Host, Addresses: p.Addresses, MAC: p.Mac, Tags: p.Tags, IPForwarding: p.IpForwarding,
+		MaxBitsPerSecond: convertRateLimit(p.MaxBitsPerSecond), MaxPacketsPerSecond: convertRateLimit(p.MaxPacketsPerSecond),
+	}
+}
+
+func (p Port) normalize() (_ Port, err error) {
+	if p.Name, err = input.NormalizeName("name", p.Name); err != nil {
+		return p, err
+	}
+	if p.Host != "" {
+		if p.Host, err = input.NormalizeName("host", p.Host); err != nil {
+			return p, err
+		}
+	}
+	if p.MAC != "" {
+		mac, err := input.ParseMAC("mac", p.MAC)
+		if err != nil {
+			return p, err
+		}
+		p.MAC = mac.String()
+	}
+	addresses := make([]netip.Addr, len(p.Addresses))
+	for i, value := range p.Addresses {
+		if addresses[i], err = input.ParseAddress("addresses", value); err != nil {
+			return p, err
+		}
+	}
+	slices.SortStableFunc(addresses, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
+	p.Addresses = convertEach(addresses, netip.Addr.String)
+	p.Tags, err = input.NormalizeTags("tags", p.Tags, input.MaxTagsPerPort)
+	return p, err
+}
+
+func keepAssignedFields(current, desired Port) Port {
+	desired.Host = cmp.Or(desired.Host, current.Host)
+	desired.MAC = cmp.Or(desired.MAC, current.MAC)
+	if len(desired.Addresses) == 0 {
+		desired.Addresses = current.Addresses
+	}
+	desired.MaxBitsPerSecond = convertRateLimit(cmp.Or(desired.MaxBitsPerSecond, current.MaxBitsPerSecond).getValue())
+	desired.MaxPacketsPerSecond = convertRateLimit(
+		cmp.Or(desired.MaxPacketsPerSecond, current.MaxPacketsPerSecond).getValue())
+	return desired
+}
+
+func (p Port) buildCreation() *fathomv1.Operation {
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{
+		Name: p.Name, Host: p.Host, Addresses: p.Addresses, Mac: p.MAC, Tags: p.Tags, IpForwarding: p.IPForwarding,
+		MaxBitsPerSecond: p.MaxBitsPerSecond.getValue(), MaxPacketsPerSecond: p.MaxPacketsPerSecond.getValue(),
+	}}}
+}
+
+// buildUpdate names a rate limit only if it differs from that of current, because that needs an operator's token.
+func (p Port) buildUpdate(current Port) *fathomv1.Operation {
+	update := &fathomv1.UpdatePort{
+		Name: p.Name, Addresses: p.Addresses, Mac: p.MAC, Tags: p.Tags, IpForwarding: p.IPForwarding,
+		UpdateFields: []string{"addresses", "mac", "tags", "ip_forwarding"},
+	}
+	if limit := p.MaxBitsPerSecond.getValue(); limit != current.MaxBitsPerSecond.getValue() {
+		update.MaxBitsPerSecond = limit
+		update.UpdateFields = append(update.UpdateFields, "max_bits_per_second")
+	}
+	if limit := p.MaxPacketsPerSecond.getValue(); limit != current.MaxPacketsPerSecond.getValue() {
+		update.MaxPacketsPerSecond = limit
+		update.UpdateFields = append(update.UpdateFields, "max_packets_per_second")
+	}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}
+}
