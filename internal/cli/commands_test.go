@@ -104,7 +104,7 @@ func checkApply(t *testing.T) {
 	require.Equal(t, ExitNotSaved, refused.exitCode)
 	require.Contains(t, refused.stderr, `addresses "10.9.0.2": is not in any subnet of the tenant (operations[1] is create_port db)`)
 	requireFailure(t, "apply -f missing.yaml", ExitNotSaved, "missing.yaml")
-	requireFailure(t, "rule create x -t other --direction ingress --action allow --remote-prefix=", ExitUsage, "ambiguous")
+	requireFailure(t, "rule create x -t other --direction ingress --action allow --remote-prefix=", ExitUsage, "the value is empty")
 	requireFailure(t, "tenant delete other", ExitNotSaved, "bound to hosts (web)")
 	requireSuccess(t, "tenant delete other --force --wait", `{"version": 2, "in_force": true}`)
 }

@@ -1,10 +1,8 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -47,22 +45,11 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *fathomv1.FirewallRu
 
 var matchListFlags = []string{"ports", "remote-prefix", "remote-tag", "target-tag"}
 
-// checkMatchFlags refuses an empty value, such as that of an unset shell variable, which would match everything.
-func (s *session) checkMatchFlags() error {
-	for _, name := range append([]string{"protocol"}, matchListFlags...) {
-		if flag := s.flags.Lookup(name); flag.Changed && strings.Trim(flag.Value.String(), "[] ") == "" {
-			return newUsageError(`--%s "": an empty value is ambiguous; `+
-				"to match everything, omit the flag in create, or use --clear %[1]s in update", name)
-		}
-	}
-	return nil
-}
-
 func newRuleCreateCommand() *cobra.Command {
 	w, rule := &writer{}, &fathomv1.FirewallRule{Priority: new(uint32(input.DefaultRulePriority))}
 	command := ruleKind.newWriteCommand(w, "create", "Create a firewall rule", func(name string) (*fathomv1.Operation, error) {
 		rule.Name = name
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, w.checkMatchFlags()
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, nil
 	})
 	w.addRuleFlags(command, rule)
 	requireFlags(command, "direction", "action")
@@ -81,7 +68,7 @@ func newRuleUpdateCommand() *cobra.Command {
 		isCleared := func(flag string) bool { return slices.Contains(w.clearedFlags, flag) }
 		update := &fathomv1.UpdateRule{Rule: rule, UpdateFields: updateFields}
 		update.AllowMatchAll = slices.ContainsFunc(matchListFlags, isCleared)
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}, cmp.Or(err, w.checkMatchFlags())
+		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}, err
 	})
 	w.addRuleFlags(command, rule)
 	w.addClearFlag(command, fields)
