@@ -88,7 +88,7 @@ func NewFollower(config Config) *Follower {
 		Peers:        config.Peers,
 		Subscriber:   f.Subscriber,
 		GetInfo:      config.GetInfo,
-		HandleQuery:  config.HandleQuery,
+		HandleQuery:  f.handleQuery,
 	})
 	if config.Monitor != nil {
 		config.Monitor.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
