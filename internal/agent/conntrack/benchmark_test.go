@@ -1,6 +1,7 @@
 package conntrack_test
 
 import (
+	"log/slog"
 	"runtime"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/agent/conntrack"
+	"fathom.example/fathom/internal/agent/store"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -24,11 +27,15 @@ func BenchmarkTrackInbound(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var info packet.Info
 			require.NoError(b, info.Parse(buildTCPIn(packet.TCPAck)))
-			heapBytes, table := readLiveHeapBytes(), conntrack.NewTable(conntrack.DefaultLimit)
+			file := store.OpenConnectionFile(b.TempDir(), slog.Default())
+			defer file.Close()
+			heapBytes := readLiveHeapBytes()
+			table := conntrack.NewTable(owner, conntrack.DefaultLimit, file.GetHost(1))
+			header := geneve.Header{Source: geneve.Binding{PortID: peerID}}
 			for index := uint32(0); b.Loop(); index++ {
 				connection := index * 0x9e3779b1 % connectionCount
 				info.SourcePort, info.DestinationPort = uint16(connection), uint16(connection>>16)
-				table.TrackInbound(time.Second, &info, 1, false)
+				table.TrackInbound(time.Second, &info, &header)
 			}
 			if table.Len() == conntrack.DefaultLimit {
 				b.ReportMetric((readLiveHeapBytes()-heapBytes)/float64(table.Len()), "bytes/entry")

@@ -1,225 +1,245 @@
-// Package conntrack tracks the connections of one port, so that its host can mark replies for the stateful firewall.
+// Package conntrack tracks the connections of one port for the stateful firewall. The hosts of both ends record a
+// connection, and keep their entries in agreement through the marks in each packet's header.
 //
-// An entry grants nothing by itself: it only names the port that opened the connection, and whoever decides a reply
-// checks that the rules still allow that port's opening direction. Entries are therefore never invalidated by a
-// change of rules, and a lost entry is recreated by the opener's next packet.
+// An entry grants nothing by itself. It only says which end opened the connection, and whoever decides a packet checks
+// that the rules still allow that opening. Entries are therefore never invalidated by a change of rules.
 package conntrack
 
 import (
-	"net/netip"
 	"time"
 
 	"fathom.example/fathom/internal/base/densemap"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
 
-// DefaultLimit is the default number of connections of one port. An entry takes about 160 bytes.
-const DefaultLimit = 65536
-
-// Idle timeouts.
 const (
-	establishedTCPTimeout = 2 * time.Hour
-	transientTCPTimeout   = 2 * time.Minute // before the first reply, and after FIN or RST
-	icmpTimeout           = 30 * time.Second
-	defaultTimeout        = 2 * time.Minute
+	// DefaultLimit is the default number of connections of one port.
+	DefaultLimit = 65536
+	// maxSweptEntries bounds the time of one call of RemoveExpired to less than a millisecond.
+	maxSweptEntries = 4096
 )
 
-const (
-	// evictionSampleSize is the number of entries from which a full table selects one to evict.
-	evictionSampleSize = 16
-	peerBucketBits     = 6
-)
-
-// key identifies a connection from the local port's side. It has no padding, so it is hashed as one block of memory.
-// An ICMP echo exchange has its identifier in remotePort.
-type key struct {
-	localAddress, remoteAddress [16]byte
-	localPort, remotePort       uint16
-	protocol                    uint16
-}
-
-type entryFlags uint8
-
-const (
-	// flagPeerOpened is clear in an entry that records replies to a connection that the local port opened.
-	flagPeerOpened entryFlags = 1 << iota
-	flagReplied
-	flagClosing
-)
-
-type entry struct {
-	peerPortID uint64
-	expiresAt  time.Duration
-	flags      entryFlags
-}
-
-// Opener describes the opening direction of a connection that a peer port opened.
-type Opener struct {
+// Owner identifies the port of a table.
+type Owner struct {
+	TenantID uint64
 	PortID   uint64
-	Protocol uint8
-	// DestinationPort is 0 for a protocol without ports.
-	DestinationPort uint16
 }
 
-// Table holds the connections of one port. Times are monotonic, with any origin. It is not safe for concurrent use.
+// Marks are the header fields that connection tracking sets in an outbound packet.
+type Marks struct {
+	Flags         geneve.Flags
+	OpenerService geneve.Service
+	OpenerPortID  uint64
+}
+
+// MarkForwarded marks a packet whose source address is not the port's own. It may be a reply to a request that went
+// through another forwarding port, so a gateway needs the service of that request.
+func (m *Marks) MarkForwarded(info *packet.Info) {
+	m.Flags |= geneve.FlagForwarded
+	if info.IsEchoReply() || !info.IsICMP() && !isInitialSYN(info) {
+		m.OpenerService = geneve.Service{Protocol: info.Protocol, Port: info.SourcePort | info.EchoID}
+	}
+}
+
+// Table holds the connections of one port. It is not safe for concurrent use.
 type Table struct {
-	entries densemap.Map[key, entry]
+	owner   Owner
 	limit   int
-	// peerLoads counts entries by a hash of the peer port, so that eviction falls on the peer that filled the table.
-	peerLoads   [1 << peerBucketBits]int32
-	sampleState uint64
+	storage Storage
+	entries densemap.Map[key, entry]
+	// evictor is nil until the table has been full.
+	evictor       *evictor
+	evictionCount uint64
+	sweepIndex    int
 }
 
-// NewTable returns an empty table for at most limit connections.
-func NewTable(limit int) *Table { return &Table{limit: limit} }
+// NewTable returns an empty table for at most limit connections, which it mirrors in storage.
+func NewTable(owner Owner, limit int, storage Storage) *Table {
+	return &Table{owner: owner, limit: limit, storage: storage}
+}
+
+// Owner returns the table's port.
+func (t *Table) Owner() Owner { return t.owner }
 
 // Len returns the number of entries, including expired ones that RemoveExpired has not removed yet.
 func (t *Table) Len() int { return t.entries.Len() }
 
-func makeKey(local, remote netip.Addr, localPort, remotePort uint16, protocol uint8) key {
-	return key{local.As16(), remote.As16(), localPort, remotePort, uint16(protocol)}
+// TakeEvictionCount returns the number of open connections that were evicted since the last call.
+func (t *Table) TakeEvictionCount() uint64 {
+	count := t.evictionCount
+	t.evictionCount = 0
+	return count
 }
 
-// makeInboundKey returns the key of a packet that was sent to the local port.
-func makeInboundKey(info *packet.Info) key {
-	return makeKey(info.Destination, info.Source, info.DestinationPort, info.SourcePort|info.EchoID, info.Protocol)
+// TrackOutbound records the packet in data, which the local port sends and which must have its transport header.
+func (t *Table) TrackOutbound(now time.Duration, info *packet.Info, data []byte) Marks {
+	connection, isTracked := makeKey(info, sideLocal)
+	if !isTracked {
+		return t.markError(now, info, data)
+	}
+	tracked := t.findLive(now, connection)
+	if tracked == nil {
+		if !canOpenConnection(info) {
+			return Marks{Flags: getGuessMark(info)}
+		}
+		tracked = t.insert(now, connection, newEntry(connection))
+	}
+	previous := tracked.state
+	tracked.recordPacket(now, info, sideLocal)
+	t.commitChange(now, connection, tracked, previous)
+	return tracked.getMarks(info)
 }
 
-func isInitialSYN(info *packet.Info) bool {
-	return info.TCPFlags&(packet.TCPSyn|packet.TCPAck) == packet.TCPSyn
-}
-
-// TrackInbound records a packet that is being delivered to the local port. The packet must have its transport header.
-// isReply is the mark that peerPortID's host put on it. The result is true if a live entry was evicted to make room.
-func (t *Table) TrackInbound(now time.Duration, info *packet.Info, peerPortID uint64, isReply bool) (evicted bool) {
-	if info.IsICMP() && !info.IsEchoRequest() {
-		return false
-	}
-	connection := makeInboundKey(info)
-	existing := t.entries.Find(connection)
-	// A live entry keeps its opener. Otherwise a peer that lost its own entry would become the opener with its next
-	// unmarked packet, and the rule for the original direction would no longer govern the connection.
-	if existing != nil && existing.expiresAt > now && existing.peerPortID == peerPortID && !isInitialSYN(info) {
-		existing.refresh(now, info)
-		return false
-	}
-	if info.TCPFlags&packet.TCPRst != 0 {
-		return false
-	}
-	created := entry{peerPortID: peerPortID, flags: flagPeerOpened}
-	if isReply || info.TCPFlags&(packet.TCPSyn|packet.TCPAck) == packet.TCPSyn|packet.TCPAck {
-		created.flags = flagReplied
-	}
-	created.refresh(now, info)
-	return t.insert(now, connection, created)
-}
-
-// TrackOutbound returns the opener if the packet in data, sent by the local port, is a reply to a connection that a
-// peer port opened, or an ICMP error about one of its packets. The packet must have its transport header.
-func (t *Table) TrackOutbound(now time.Duration, info *packet.Info, data []byte) (opener Opener, isReply bool) {
-	if t.entries.Len() == 0 {
-		return Opener{}, false
-	}
-	if info.IsICMP() && !info.IsEchoReply() {
-		return t.findRelatedOpener(now, info, data)
-	}
-	connection := makeKey(info.Source, info.Destination, info.SourcePort, info.DestinationPort|info.EchoID, info.Protocol)
-	existing := t.findPeerOpened(now, connection)
-	if existing == nil {
-		return Opener{}, false
-	}
-	if isInitialSYN(info) {
-		existing.expiresAt = now // The local port opens a new connection with the same addresses and ports.
-		return Opener{}, false
-	}
-	existing.flags |= flagReplied
-	existing.refresh(now, info)
-	return Opener{existing.peerPortID, info.Protocol, info.SourcePort}, true
-}
-
-// findRelatedOpener returns the opener of the connection whose packet an outbound ICMP error quotes.
-func (t *Table) findRelatedOpener(now time.Duration, info *packet.Info, data []byte) (Opener, bool) {
+// markError marks an ICMP error as a reply if the local end sends it about a connection that the peer opened. The
+// receiver's host recognizes all other errors; see MeetsConditions.
+func (t *Table) markError(now time.Duration, info *packet.Info, data []byte) Marks {
 	var quoted packet.Info
-	if !info.IsICMPError() || quoted.ParseEmbedded(data[info.PayloadOffset:info.Length]) != nil ||
-		!quoted.HasTransportHeader() || quoted.Source != info.Destination {
-		return Opener{}, false
+	if !info.ParseQuote(data, &quoted) || quoted.Destination != info.Source {
+		return Marks{}
 	}
-	existing := t.findPeerOpened(now, makeInboundKey(&quoted))
-	if existing == nil {
-		return Opener{}, false
+	tracked := t.findByPacket(now, &quoted, sidePeer)
+	if tracked == nil || tracked.getOpener() != sidePeer || tracked.flags&flagGuess != 0 {
+		return Marks{}
 	}
-	return Opener{existing.peerPortID, quoted.Protocol, quoted.DestinationPort}, true
+	return Marks{
+		Flags:         geneve.FlagReply,
+		OpenerService: geneve.Service{Protocol: quoted.Protocol, Port: quoted.DestinationPort},
+		OpenerPortID:  tracked.peerPortID,
+	}
 }
 
-func (t *Table) findPeerOpened(now time.Duration, connection key) *entry {
-	if existing := t.entries.Find(connection); existing != nil && existing.expiresAt > now && existing.flags&flagPeerOpened != 0 {
-		return existing
+// TrackInbound records a packet that is being delivered to the local port and that has its transport header.
+func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *geneve.Header) {
+	connection, isTracked := makeKey(info, sidePeer)
+	if !isTracked {
+		return
 	}
-	return nil
+	claim := readClaim(info, header, t.owner.PortID)
+	tracked := t.findLive(now, connection)
+	if tracked == nil || tracked.hasNewPeer(header) {
+		if info.TCPFlags&packet.TCPRst != 0 || info.IsEchoReply() {
+			return
+		}
+		tracked = t.insert(now, connection, newEntry(connection))
+	}
+	previous := tracked.state
+	if !isInitialSYN(info) {
+		tracked.applyClaim(now, claim)
+	}
+	// An opener's port changes only with a packet that the rules permitted as that port's own.
+	if tracked.getOpener() == sideLocal || !claim.isReply || claim.isOpeningDenied {
+		tracked.peerPortID = header.Source.PortID
+	}
+	tracked.recordPacket(now, info, sidePeer)
+	t.commitChange(now, connection, tracked, previous)
 }
 
-func (e *entry) refresh(now time.Duration, info *packet.Info) {
-	if info.TCPFlags&(packet.TCPFin|packet.TCPRst) != 0 {
-		e.flags |= flagClosing
-	}
+// MeetsConditions reports whether the packet in data, which a gateway forwarded as conditional, may be delivered. The
+// local port must have sent a packet of its connection, and the gateway must have found that opening allowed.
+func (t *Table) MeetsConditions(now time.Duration, info *packet.Info, data []byte, header *geneve.Header) bool {
+	var tracked *entry
+	var related packet.Info
 	switch {
-	case info.Protocol == packet.ProtocolTCP && e.flags&(flagReplied|flagClosing) == flagReplied:
-		e.expiresAt = now + establishedTCPTimeout
-	case info.Protocol == packet.ProtocolTCP:
-		e.expiresAt = now + transientTCPTimeout
-	case info.Protocol == packet.ProtocolICMP, info.Protocol == packet.ProtocolICMPv6:
-		e.expiresAt = now + icmpTimeout
+	case info.ParseQuote(data, &related):
+		tracked = t.findByPacket(now, &related, sideLocal)
+	case info.HasTransportHeader():
+		tracked = t.findByPacket(now, info, sidePeer)
 	default:
-		e.expiresAt = now + defaultTimeout
+		tracked = t.findLive(now, makeFragmentKey(info, header))
 	}
+	if tracked == nil || tracked.ends[sideLocal]&endSent == 0 || isInitialSYN(info) {
+		return false
+	}
+	if tracked.flags&flagGuess != 0 && header.Flags&geneve.FlagUnlessGuess != 0 {
+		return false
+	}
+	if tracked.getOpener() == sideLocal {
+		return header.Flags&geneve.FlagIfDestinationOpened != 0
+	}
+	return header.Flags&geneve.FlagIfPeerOpened != 0
 }
 
-func (t *Table) getPeerLoad(peerPortID uint64) *int32 {
-	return &t.peerLoads[peerPortID*0x9e3779b97f4a7c15>>(64-peerBucketBits)]
+func (t *Table) findByPacket(now time.Duration, info *packet.Info, sender side) *entry {
+	connection, isTracked := makeKey(info, sender)
+	if !isTracked {
+		return nil
+	}
+	return t.findLive(now, connection)
 }
 
-func (t *Table) insert(now time.Duration, connection key, created entry) (evicted bool) {
-	if existing := t.entries.Find(connection); existing != nil {
-		*t.getPeerLoad(existing.peerPortID)--
+func (t *Table) findLive(now time.Duration, connection key) *entry {
+	tracked := t.entries.Find(connection)
+	if tracked == nil || tracked.hasExpired(now, connection) {
+		return nil
+	}
+	return tracked
+}
+
+// insert adds an entry or replaces the one with the same key. The caller must call commitChange.
+func (t *Table) insert(now time.Duration, connection key, created entry) *entry {
+	if replaced := t.entries.Find(connection); replaced != nil {
+		t.release(connection, replaced)
 	} else if t.entries.Len() >= t.limit {
-		index := t.selectVictim(now)
-		victim := t.entries.Entries()[index].Value
-		evicted = victim.expiresAt > now
-		*t.getPeerLoad(victim.peerPortID)--
-		t.entries.DeleteAt(index)
+		t.evictEntry(now)
 	}
-	*t.getPeerLoad(created.peerPortID)++
-	t.entries.Set(connection, created)
-	return evicted
+	t.evictor.addLoad(connection, created.state, 1)
+	return t.entries.Set(connection, created)
 }
 
-// selectVictim samples the entries and returns the index of an expired one, or else of the one that expires first
-// among those of the peer with the most entries.
-func (t *Table) selectVictim(now time.Duration) int {
-	entries := t.entries.Entries()
-	victimIndex, victimLoad := 0, int32(-1)
-	for range evictionSampleSize {
-		t.sampleState = t.sampleState*6364136223846793005 + 1442695040888963407
-		index := int((t.sampleState >> 32) * uint64(len(entries)) >> 32)
-		candidate := &entries[index].Value
-		if candidate.expiresAt <= now {
-			return index
-		}
-		load := *t.getPeerLoad(candidate.peerPortID)
-		if load > victimLoad || load == victimLoad && candidate.expiresAt < entries[victimIndex].Value.expiresAt {
-			victimIndex, victimLoad = index, load
-		}
+// commitChange accounts for a packet or a record that may have changed tracked from the previous state.
+func (t *Table) commitChange(now time.Duration, connection key, tracked *entry, previous state) {
+	if tracked.state == previous && tracked.activeAt-tracked.savedAt < saveInterval && tracked.savedAt != 0 {
+		return
 	}
-	return victimIndex
-}
-
-// RemoveExpired frees the entries that have been idle for longer than their timeout.
-func (t *Table) RemoveExpired(now time.Duration) {
-	t.entries.DeleteFunc(func(_ key, existing *entry) bool {
-		if existing.expiresAt > now {
-			return false
-		}
-		*t.getPeerLoad(existing.peerPortID)--
-		return true
+	t.evictor.addLoad(connection, previous, -1)
+	t.evictor.addLoad(connection, tracked.state, 1)
+	tracked.savedAt = now
+	tracked.slot = t.storage.Write(Saved{
+		Slot: tracked.slot, Owner: t.owner, SavedAt: now, Record: encodeRecord(now, connection, tracked),
 	})
+}
+
+// release accounts for the removal of an entry.
+func (t *Table) release(connection key, removed *entry) {
+	t.evictor.addLoad(connection, removed.state, -1)
+	t.storage.Delete(removed.slot)
+}
+
+func (t *Table) removeAt(index int) {
+	removed := &t.entries.Entries()[index]
+	t.release(removed.Key, &removed.Value)
+	t.entries.DeleteAt(index)
+}
+
+// RemoveExpired frees entries that have been idle for longer than their timeout. It examines a bounded number of
+// entries, and continues with the next ones in the next call.
+func (t *Table) RemoveExpired(now time.Duration) {
+	if t.entries.Len() <= maxSweptEntries {
+		// DeleteFunc also releases the memory of a table that has shrunk.
+		t.entries.DeleteFunc(func(connection key, tracked *entry) bool {
+			hasExpired := tracked.hasExpired(now, connection)
+			if hasExpired {
+				t.release(connection, tracked)
+			}
+			return hasExpired
+		})
+		return
+	}
+	for range maxSweptEntries {
+		t.sweepIndex %= t.entries.Len()
+		if swept := &t.entries.Entries()[t.sweepIndex]; swept.Value.hasExpired(now, swept.Key) {
+			t.removeAt(t.sweepIndex)
+		} else {
+			t.sweepIndex++
+		}
+	}
+}
+
+// Clear removes every entry, from the storage too.
+func (t *Table) Clear() {
+	for connection, tracked := range t.entries.All() {
+		t.release(connection, tracked)
+	}
+	t.entries = densemap.Map[key, entry]{}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/internal/agent/conntrack"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -34,7 +35,18 @@ type testTable struct {
 	now time.Duration
 }
 
-func newTable(t *testing.T) *testTable { return &testTable{conntrack.NewTable(1000), t, time.Second} }
+var owner = conntrack.Owner{TenantID: 1, PortID: 2}
+
+// opener is the part of conntrack.Marks that names a reply's opening.
+type opener struct {
+	PortID          uint64
+	Protocol        uint8
+	DestinationPort uint16
+}
+
+func newTable(t *testing.T) *testTable {
+	return &testTable{conntrack.NewTable(owner, 1000, new(conntrack.MemoryStorage)), t, time.Second}
+}
 
 func (table *testTable) parse(data []byte) *packet.Info {
 	var info packet.Info
@@ -42,94 +54,97 @@ func (table *testTable) parse(data []byte) *packet.Info {
 	return &info
 }
 
-func (table *testTable) receive(data []byte, peerPortID uint64, isReply bool) bool {
-	return table.TrackInbound(table.now, table.parse(data), peerPortID, isReply)
+// receive tracks an unmarked packet.
+func (table *testTable) receive(data []byte, peerPortID uint64) {
+	table.TrackInbound(table.now, table.parse(data), &geneve.Header{Source: geneve.Binding{PortID: peerPortID}})
 }
 
-// send returns the zero Opener if data is not a reply.
-func (table *testTable) send(data []byte) conntrack.Opener {
-	opener, _ := table.TrackOutbound(table.now, table.parse(data), data)
-	return opener
+// send returns the zero opener if data is not a reply.
+func (table *testTable) send(data []byte) opener {
+	marks := table.TrackOutbound(table.now, table.parse(data), data)
+	if marks.Flags&geneve.FlagReply == 0 {
+		return opener{}
+	}
+	return opener{marks.OpenerPortID, marks.OpenerService.Protocol, marks.OpenerService.Port}
 }
 
 func TestRepliesAreRecognized(t *testing.T) {
 	local6, remote6 := netip.MustParseAddr("fd00::10"), netip.MustParseAddr("fd00::11")
 	echoIn := packet.AppendEchoRequest(nil, remote.Addr(), local.Addr(), 7, 1, nil)
-	udp, tcp := conntrack.Opener{PortID: peerID, Protocol: packet.ProtocolUDP, DestinationPort: 80}, conntrack.Opener{PortID: peerID, Protocol: packet.ProtocolTCP, DestinationPort: 80}
+	udp, tcp := opener{PortID: peerID, Protocol: packet.ProtocolUDP, DestinationPort: 80}, opener{PortID: peerID, Protocol: packet.ProtocolTCP, DestinationPort: 80}
 	for name, test := range map[string]struct {
 		inbound, outbound []byte
-		expected          conntrack.Opener
+		expected          opener
 	}{
 		"UDP":                    {udpIn, udpOut, udp},
-		"UDP from another port":  {udpIn, packet.AppendUDP(nil, netip.AddrPortFrom(local.Addr(), 81), remote, nil), conntrack.Opener{}},
-		"TCP after UDP":          {udpIn, buildTCPOut(packet.TCPAck), conntrack.Opener{}},
+		"UDP from another port":  {udpIn, packet.AppendUDP(nil, netip.AddrPortFrom(local.Addr(), 81), remote, nil), opener{}},
+		"TCP after UDP":          {udpIn, buildTCPOut(packet.TCPAck), opener{}},
 		"TCP handshake":          {buildTCPIn(packet.TCPSyn), buildTCPOut(packet.TCPSyn | packet.TCPAck), tcp},
 		"TCP mid-stream":         {buildTCPIn(packet.TCPAck), buildTCPOut(packet.TCPAck), tcp},
-		"TCP new local SYN":      {buildTCPIn(packet.TCPAck), buildTCPOut(packet.TCPSyn), conntrack.Opener{}},
-		"TCP unmarked SYN-ACK":   {buildTCPIn(packet.TCPSyn | packet.TCPAck), buildTCPOut(packet.TCPAck), conntrack.Opener{}},
-		"TCP reset":              {buildTCPIn(packet.TCPRst), buildTCPOut(packet.TCPAck), conntrack.Opener{}},
-		"echo":                   {echoIn, packet.AppendEchoReply(nil, local.Addr(), remote.Addr(), 7, 1, nil), conntrack.Opener{PortID: peerID, Protocol: packet.ProtocolICMP}},
-		"echo with another ID":   {echoIn, packet.AppendEchoReply(nil, local.Addr(), remote.Addr(), 8, 1, nil), conntrack.Opener{}},
-		"echo request in return": {echoIn, packet.AppendEchoRequest(nil, local.Addr(), remote.Addr(), 7, 1, nil), conntrack.Opener{}},
-		"IPv6 echo":              {packet.AppendEchoRequest(nil, remote6, local6, 7, 1, nil), packet.AppendEchoReply(nil, local6, remote6, 7, 1, nil), conntrack.Opener{PortID: peerID, Protocol: packet.ProtocolICMPv6}},
+		"TCP new local SYN":      {buildTCPIn(packet.TCPAck), buildTCPOut(packet.TCPSyn), opener{}},
+		"TCP unmarked SYN-ACK":   {buildTCPIn(packet.TCPSyn | packet.TCPAck), buildTCPOut(packet.TCPAck), opener{}},
+		"TCP reset":              {buildTCPIn(packet.TCPRst), buildTCPOut(packet.TCPAck), opener{}},
+		"echo":                   {echoIn, packet.AppendEchoReply(nil, local.Addr(), remote.Addr(), 7, 1, nil), opener{PortID: peerID, Protocol: packet.ProtocolICMP}},
+		"echo with another ID":   {echoIn, packet.AppendEchoReply(nil, local.Addr(), remote.Addr(), 8, 1, nil), opener{}},
+		"echo request in return": {echoIn, packet.AppendEchoRequest(nil, local.Addr(), remote.Addr(), 7, 1, nil), opener{}},
+		"IPv6 echo":              {packet.AppendEchoRequest(nil, remote6, local6, 7, 1, nil), packet.AppendEchoReply(nil, local6, remote6, 7, 1, nil), opener{PortID: peerID, Protocol: packet.ProtocolICMPv6}},
 		"related error":          {udpIn, buildUnreachable(remote.Addr(), udpIn), udp},
-		"error to another host":  {udpIn, buildUnreachable(remote.Addr().Next(), udpIn), conntrack.Opener{}},
-		"error about other flow": {udpIn, buildUnreachable(remote.Addr(), buildTCPIn(packet.TCPSyn)), conntrack.Opener{}},
-		"error with short quote": {udpIn, buildUnreachable(remote.Addr(), udpIn[:22]), conntrack.Opener{}},
+		"error to another host":  {udpIn, buildUnreachable(remote.Addr().Next(), udpIn), opener{}},
+		"error about other flow": {udpIn, buildUnreachable(remote.Addr(), buildTCPIn(packet.TCPSyn)), opener{}},
+		"error with short quote": {udpIn, buildUnreachable(remote.Addr(), udpIn[:22]), opener{}},
 	} {
 		table := newTable(t)
-		table.receive(test.inbound, peerID, false)
+		table.receive(test.inbound, peerID)
 		require.Equal(t, test.expected, table.send(test.outbound), name)
 	}
 }
 
 func TestOpenerIsKeptWhenPeerLosesItsEntry(t *testing.T) {
 	table := newTable(t)
-	table.receive(udpIn, peerID, true)
-	table.receive(udpIn, peerID, false)
+	reply := geneve.Header{Source: geneve.Binding{PortID: peerID}, Flags: geneve.FlagReply, OpenerPortID: owner.PortID}
+	table.TrackInbound(table.now, table.parse(udpIn), &reply)
+	table.receive(udpIn, peerID)
 	require.Zero(t, table.send(udpOut))
-	table.receive(udpIn, peerID+1, false)
+	table.receive(udpIn, peerID+1)
 	require.EqualValues(t, peerID+1, table.send(udpOut).PortID, "a new owner of the address opens its own connection")
 }
 
 func TestIdleConnectionsExpire(t *testing.T) {
 	table := newTable(t)
-	table.receive(udpIn, peerID, false)
-	table.receive(buildTCPIn(packet.TCPSyn), peerID, false)
+	table.receive(udpIn, peerID)
+	table.receive(buildTCPIn(packet.TCPSyn), peerID)
 	table.send(buildTCPOut(packet.TCPSyn | packet.TCPAck))
+	table.receive(buildTCPIn(packet.TCPFin|packet.TCPAck), peerID)
 	table.now += time.Hour
 	require.Zero(t, table.send(udpOut))
 	require.NotZero(t, table.send(buildTCPOut(packet.TCPFin|packet.TCPAck)))
 	table.RemoveExpired(table.now)
-	require.Equal(t, 1, table.Len())
+	require.Equal(t, 2, table.Len())
 	table.RemoveExpired(table.now + 3*time.Minute)
 	require.Zero(t, table.Len())
 }
 
 func TestFloodFromOnePeerEvictsOnlyItsOwnEntries(t *testing.T) {
 	table := newTable(t)
-	table.receive(udpIn, peerID, false)
-	evictionCount := 0
+	table.receive(udpIn, peerID)
 	for sourcePort := range uint16(60000) {
 		table.now += time.Microsecond
-		if table.receive(packet.AppendUDP(nil, netip.AddrPortFrom(remote.Addr().Next(), sourcePort), local, nil), peerID+0x100, false) {
-			evictionCount++
-		}
+		table.receive(packet.AppendUDP(nil, netip.AddrPortFrom(remote.Addr().Next(), sourcePort), local, nil), peerID+0x100)
 	}
 	require.Equal(t, 1000, table.Len())
-	require.Equal(t, 60000-999, evictionCount)
+	require.EqualValues(t, 60000-999, table.TakeEvictionCount())
 	require.EqualValues(t, peerID, table.send(udpOut).PortID)
 }
 
 func TestRecordsCarryConnectionsToAnotherClock(t *testing.T) {
 	source, target := newTable(t), newTable(t)
-	source.receive(udpIn, peerID, false)
-	records := source.AppendRecords(nil, source.now+time.Minute)
+	source.receive(udpIn, peerID)
+	records := source.AppendRecords(nil, source.now+time.Minute, 0, 1)
 	target.now = time.Hour
 	require.ErrorContains(t, target.ImportRecords(target.now, records[1:]), "51 bytes")
 	require.ErrorContains(t, target.ImportRecords(target.now, append(records, make([]byte, conntrack.RecordLength)...)), "format version 0")
 	require.Zero(t, target.Len())
 	require.NoError(t, target.ImportRecords(target.now, records))
-	require.Equal(t, records, target.AppendRecords(nil, target.now))
+	require.Equal(t, records, target.AppendRecords(nil, target.now, 0, 1))
 	require.EqualValues(t, peerID, target.send(udpOut).PortID)
 }

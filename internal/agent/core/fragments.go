@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/base/densemap"
-	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -28,7 +27,7 @@ type datagramKey struct {
 type fragmentedDatagram struct {
 	expiresAt Time
 	// traffic is the classification of the first fragment, valid if hasFirstFragment is true.
-	traffic          policy.Traffic
+	traffic          classification
 	hasFirstFragment bool
 	// heldFragments were sent before the first fragment.
 	heldFragments [][]byte
@@ -85,7 +84,7 @@ func (t *fragmentTracker) forgetIfComplete(datagram *fragmentedDatagram, info *p
 }
 
 // recordFirstFragment stores the datagram's classification and transmits the fragments that waited for it.
-func (m *Machine) recordFirstFragment(now Time, p *port, info *packet.Info, traffic policy.Traffic, output Output) {
+func (m *Machine) recordFirstFragment(now Time, p *port, info *packet.Info, traffic classification, output Output) {
 	datagram := m.trackFragment(now, p, info)
 	datagram.traffic, datagram.hasFirstFragment = traffic, true
 	for _, data := range datagram.heldFragments {

@@ -39,6 +39,8 @@ type gateway struct {
 	liveness liveness
 	// sentCount is the number of data packets since the last answer.
 	sentCount int
+	// answeredRequestAt is the time of the latest request that the gateway has answered.
+	answeredRequestAt Time
 }
 
 // recordPacket records a data packet of length bytes that is sent at now, and returns the request that is due with it.
@@ -128,11 +130,22 @@ func (s *gatewaySelector) findLastResort() int {
 	return best
 }
 
-func (s *gatewaySelector) recordReply(now Time, source netip.AddrPort) {
+func (s *gatewaySelector) listAddresses() []netip.AddrPort {
+	addresses := make([]netip.AddrPort, len(s.pool))
+	for index := range s.pool {
+		addresses[index] = s.pool[index].address
+	}
+	return addresses
+}
+
+// recordReply ignores an answer unless its token is that of a recent request to source, later than any answered one.
+func (s *gatewaySelector) recordReply(now Time, source netip.AddrPort, token uint32) {
 	replying := s.findGateway(source)
-	if replying == nil {
+	requestedAt, isRecent := findRequestTime(now, source, token)
+	if replying == nil || !isRecent || requestedAt <= replying.answeredRequestAt {
 		return
 	}
+	replying.answeredRequestAt = requestedAt
 	replying.liveness.recordConfirmation(now)
 	replying.sentCount = 0
 	if replying.state != gatewayUp {
@@ -158,11 +171,12 @@ func (m *Machine) sendToGateway(now Time, header *geneve.Header, payload []byte,
 		s.probeAt, s.probeInterval = 0, minGatewayProbeInterval
 		s.selectActive()
 	}
-	switch selected.recordPacket(now, len(payload), now < s.currentUntil) {
-	case requestNone:
-	case requestInBand:
+	switch request := selected.recordPacket(now, len(payload), now < s.currentUntil); {
+	case request == requestNone:
+	case request == requestInBand && header.Flags&geneve.FlagReturned == 0: // A returned packet has its own token.
 		header.Flags |= geneve.FlagConfirm
-	case requestByProbe:
+		header.Token = makeRequestToken(now, selected.address)
+	default:
 		m.probeGateway(now, selected, output)
 	}
 	m.sendDatagram(selected.address, header, payload, output)
@@ -199,5 +213,6 @@ func (m *Machine) probeGateways(now Time, output Output) {
 
 func (m *Machine) probeGateway(now Time, target *gateway, output Output) {
 	target.liveness.requestedAt = now
-	m.sendDatagram(target.address, &geneve.Header{Control: geneve.ControlGatewayProbe}, probePadding[:target.liveness.unansweredLength], output)
+	header := geneve.Header{Control: geneve.ControlGatewayProbe, Token: makeRequestToken(now, target.address)}
+	m.sendDatagram(target.address, &header, probePadding[:target.liveness.unansweredLength], output)
 }

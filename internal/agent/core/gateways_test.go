@@ -41,7 +41,7 @@ func runFlowsAtInterval(host *testHost, interval, duration time.Duration, silent
 				continue
 			}
 			if traffic.checkCount++; !slices.Contains(silent, datagram.destination) {
-				host.receiveGatewayReply(datagram.destination)
+				host.receiveGatewayReply(datagram)
 			}
 		}
 	}
@@ -126,10 +126,33 @@ func TestGatewayThatLosesOnlyLongDatagramsIsAvoided(t *testing.T) {
 			if isLost := datagram.destination == gateways[0] && len(datagram.data) > 1000; isLost && isData {
 				lastLossIndex = index
 			} else if !isLost && (!isData || datagram.header.Flags&geneve.FlagConfirm != 0) {
-				host.receiveGatewayReply(datagram.destination)
+				host.receiveGatewayReply(datagram)
 			}
 		}
 	}
 	require.Positive(t, lastLossIndex)
 	require.Less(t, lastLossIndex, 2000)
+}
+
+func TestReplayedAnswersDoNotKeepDeadGatewayInUse(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	var captured []sentDatagram
+	for index := range 2000 {
+		host.advance(time.Millisecond)
+		host.send(client, client.BuildUDP(uint16(index), server, 53, 0))
+		for _, datagram := range host.takeDatagrams() {
+			isData := datagram.header.Control == geneve.ControlNone
+			isLost := index >= 500 && datagram.destination == gateways[0]
+			require.False(t, isLost && isData && index > 1500, "packet %d went to the dead gateway", index)
+			if !isLost && (!isData || datagram.header.Flags&geneve.FlagConfirm != 0) {
+				host.receiveGatewayReply(datagram)
+				captured = append(captured, datagram)
+			}
+		}
+		// The answers of both gateways are replayed with the first one's UDP source.
+		for _, replayed := range captured {
+			replayed.destination = gateways[0]
+			host.receiveGatewayReply(replayed)
+		}
+	}
 }

@@ -3,36 +3,171 @@ package core
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"fathom.example/fathom/internal/agent/conntrack"
+	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/network/geneve"
-	"fathom.example/fathom/internal/network/packet"
 )
 
-const handoffPayloadLength = geneve.TenantMTU / conntrack.RecordLength * conntrack.RecordLength
+const (
+	// handoffRetention is how long a host keeps the connections of a port that has left it.
+	handoffRetention = 10 * time.Minute
+	// An incomplete handoff is repeated after a quarter of its age, within these bounds.
+	minHandoffInterval = 20 * time.Millisecond
+	maxHandoffInterval = time.Second
+	// recordsPerChunk fills a datagram at the smallest MTU.
+	recordsPerChunk = 1280 / conntrack.RecordLength
+	// handoffWindow is the number of chunks that are sent before an acknowledgement.
+	handoffWindow = 32
+)
 
-// handOffConnections sends the connections of p to the host of its new binding. Nothing is retransmitted: a lost
-// entry is recreated by the opener's next packet.
-func (m *Machine) handOffConnections(now Time, p *port, newHost netip.AddrPort, newGeneration uint32, output Output) {
-	if p.connections == nil || m.keyRing == nil {
+// handoff holds the connections of a port that is not bound to the host. Its table does not change, so a chunk's
+// index always names the same records.
+type handoff struct {
+	table *conntrack.Table
+	// version is a tenant version at which the port had left, or 0 if that is unknown.
+	version    uint64
+	departedAt Time
+	dueAt      Time
+	queryCount int
+
+	// target and targetAddress are zero while the port's binding is unknown.
+	target        geneve.Binding
+	targetAddress netip.AddrPort
+	// isAcknowledged is indexed by chunk.
+	isAcknowledged []bool
+	nextChunkIndex int
+}
+
+// handoffs keeps the connections of departed ports, and sends them to the ports' current hosts until those acknowledge
+// them. It asks a gateway for that host, because a port can move again, or be bound long after it was unbound.
+type handoffs struct {
+	byPortID densemap.Map[uint64, *handoff]
+	dueAt    Time
+}
+
+// retain takes the table of a port that has left the host at version or earlier.
+func (s *handoffs) retain(now Time, table *conntrack.Table, version uint64) {
+	if table == nil || table.Len() == 0 {
 		return
 	}
-	header := geneve.Header{
-		Control:     controlConnections,
-		TenantID:    p.TenantID,
-		Source:      p.getBinding(),
-		Destination: makeBinding(p.ID, newGeneration),
+	added := &handoff{table: table, version: version, departedAt: now, dueAt: now + minHandoffInterval}
+	s.byPortID.Set(table.Owner().PortID, added)
+	s.dueAt = getEarlier(s.dueAt, added.dueAt)
+}
+
+// reclaim returns the retained table of a port that is bound to the host again, or nil.
+func (s *handoffs) reclaim(portID uint64) *conntrack.Table {
+	retained := s.byPortID.Get(portID)
+	if retained == nil {
+		return nil
 	}
-	for records := range slices.Chunk(p.connections.AppendRecords(nil, now), handoffPayloadLength) {
-		m.sendDatagram(newHost, &header, records, output)
+	s.byPortID.Delete(portID)
+	return retained.table
+}
+
+// discard frees the retained table of a deleted port.
+func (s *handoffs) discard(portID uint64) {
+	if table := s.reclaim(portID); table != nil {
+		table.Clear()
 	}
 }
 
-// receiveConnections imports a handoff. It returns false if the host has not learned the new binding yet.
-func (m *Machine) receiveConnections(now Time, header *geneve.Header, records []byte) bool {
-	p := m.findDestination(header)
-	if p != nil && m.getConnections(now, p).ImportRecords(now, records) != nil {
-		m.dropOnPort(now, p, packet.DropMalformed)
+// setTarget starts the transfer to the binding that the port has at version, unless it has already started.
+func (s *handoffs) setTarget(now Time, target geneve.Binding, address netip.AddrPort, version uint64, link controlLink) {
+	h := s.byPortID.Get(target.PortID)
+	if h == nil || version < h.version || h.target == target && h.targetAddress == address {
+		return
 	}
-	return p != nil
+	h.version = version
+	h.target = target
+	h.targetAddress = address
+	h.isAcknowledged = make([]bool, (h.table.Len()+recordsPerChunk-1)/recordsPerChunk)
+	h.nextChunkIndex = 0
+	h.sendChunks(now, handoffWindow, link)
+}
+
+// receivePortAnswer handles a gateway's geneve.ControlPortAnswer.
+func (s *handoffs) receivePortAnswer(now Time, header *geneve.Header, body []byte, link controlLink) {
+	if header.Destination.PortID == 0 {
+		s.discard(header.Source.PortID)
+		return
+	}
+	s.setTarget(now, header.Destination, geneve.DecodeLocation(body), header.Version, link)
+}
+
+// receiveAcknowledgement handles a controlConnectionsReceived message.
+func (s *handoffs) receiveAcknowledgement(now Time, header *geneve.Header, link controlLink) {
+	h := s.byPortID.Get(header.Destination.PortID)
+	chunkIndex := header.Version
+	if h == nil || h.target != header.Destination || chunkIndex >= uint64(len(h.isAcknowledged)) {
+		return
+	}
+	if !h.isAcknowledged[chunkIndex] {
+		h.isAcknowledged[chunkIndex] = true
+		h.dueAt = max(h.dueAt, now+h.getInterval(now))
+		h.sendChunks(now, 1, link)
+	}
+}
+
+// poll repeats the incomplete handoffs that are due, and frees the tables whose retention has ended.
+func (s *handoffs) poll(now Time, gateways []netip.AddrPort, link controlLink) {
+	s.byPortID.DeleteFunc(func(_ uint64, retained **handoff) bool {
+		h := *retained
+		expiresAt := h.departedAt + handoffRetention
+		switch {
+		case now >= expiresAt:
+			h.table.Clear()
+			return true
+		case h.isComplete():
+			h.dueAt = expiresAt
+		case now >= h.dueAt:
+			h.dueAt = now + h.getInterval(now)
+			h.queryGateway(gateways, link)
+			h.nextChunkIndex = 0
+			h.sendChunks(now, handoffWindow, link)
+		}
+		s.dueAt = getEarlier(s.dueAt, max(h.dueAt, now+minHandoffInterval))
+		return false
+	})
+}
+
+func (h *handoff) isComplete() bool {
+	return len(h.isAcknowledged) > 0 && !slices.Contains(h.isAcknowledged, false)
+}
+
+func (h *handoff) getInterval(now Time) time.Duration {
+	return min(max((now-h.departedAt)/4, minHandoffInterval), maxHandoffInterval)
+}
+
+// queryGateway asks the gateways in turn, so that a failed one only delays the answer.
+func (h *handoff) queryGateway(gateways []netip.AddrPort, link controlLink) {
+	if len(gateways) == 0 {
+		return
+	}
+	owner := h.table.Owner()
+	query := geneve.Header{
+		Control: geneve.ControlPortQuery, TenantID: owner.TenantID, Version: h.version,
+		Source: geneve.Binding{PortID: owner.PortID},
+	}
+	link.send(gateways[h.queryCount%len(gateways)], query, make([]byte, geneve.LocationLength))
+	h.queryCount++
+}
+
+// sendChunks sends the next count chunks that are not acknowledged.
+func (h *handoff) sendChunks(now Time, count int, link controlLink) {
+	if !h.targetAddress.IsValid() {
+		return
+	}
+	header := geneve.Header{Control: controlConnections, TenantID: h.table.Owner().TenantID, Destination: h.target}
+	for ; count > 0 && h.nextChunkIndex < len(h.isAcknowledged); h.nextChunkIndex++ {
+		if h.isAcknowledged[h.nextChunkIndex] {
+			continue
+		}
+		header.Version = uint64(h.nextChunkIndex)
+		records := h.table.AppendRecords(nil, now, h.nextChunkIndex*recordsPerChunk, recordsPerChunk)
+		link.send(h.targetAddress, header, records)
+		count--
+	}
 }

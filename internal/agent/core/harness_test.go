@@ -3,6 +3,7 @@ package core_test
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
+	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/geneve"
 )
@@ -52,11 +54,12 @@ type portDelivery struct {
 // testHost drives one Machine and records its output.
 type testHost struct {
 	*core.Machine
-	t        testing.TB
-	now      core.Time
-	address  netip.AddrPort
-	sequence uint64
-	disk     core.SavedState
+	t           testing.TB
+	now         core.Time
+	address     netip.AddrPort
+	sequence    uint64
+	disk        core.SavedState
+	connections conntrack.MemoryStorage
 
 	datagrams   []sentDatagram
 	deliveries  []portDelivery
@@ -65,7 +68,8 @@ type testHost struct {
 
 // newHost returns a synchronized host with attached ports.
 func newHost(t testing.TB, address netip.AddrPort, ports ...agenttest.Port) *testHost {
-	h := &testHost{Machine: core.NewMachine(core.Config{ConnectionLimit: 1000}), t: t, now: time.Hour, address: address}
+	h := &testHost{t: t, now: time.Hour, address: address}
+	h.restart()
 	h.startSession(agenttest.BuildSlice(startVersion, gateways, ports...))
 	for _, port := range ports {
 		h.SetAttached(h.now, port.ID, true, h)
@@ -119,7 +123,7 @@ func (h *testHost) save() {
 }
 
 func (h *testHost) restart() {
-	h.Machine = core.NewMachine(core.Config{})
+	h.Machine = core.NewMachine(core.Config{ConnectionLimit: 1000, ConnectionStorage: &h.connections})
 	require.NoError(h.t, h.Restore(h.now, h.disk))
 	for _, port := range h.ListPorts() {
 		h.SetAttached(h.now, port.ID, true, h)
@@ -150,8 +154,10 @@ func (h *testHost) receive(header geneve.Header, payload []byte) {
 	h.ReceiveDatagram(h.now, gateways[0], agenttest.Seal(1, header, payload), h)
 }
 
-func (h *testHost) receiveGatewayReply(gateway netip.AddrPort) {
-	h.ReceiveDatagram(h.now, gateway, agenttest.Seal(1, geneve.Header{Control: geneve.ControlGatewayReply}, nil), h)
+// receiveGatewayReply answers a probe or a request for confirmation.
+func (h *testHost) receiveGatewayReply(request sentDatagram) {
+	request.header.Control = geneve.ControlGatewayReply
+	h.ReceiveDatagram(h.now, request.destination, agenttest.Seal(1, request.header, nil), h)
 }
 
 func (h *testHost) takeDatagrams() []sentDatagram {
@@ -163,9 +169,12 @@ func (h *testHost) takeDatagrams() []sentDatagram {
 	return datagrams
 }
 
+// takeDatagram returns the only datagram that is not a gateway probe.
 func (h *testHost) takeDatagram() sentDatagram {
 	h.t.Helper()
-	datagrams := h.takeDatagrams()
+	datagrams := slices.DeleteFunc(h.takeDatagrams(), func(datagram sentDatagram) bool {
+		return datagram.header.Control == geneve.ControlGatewayProbe
+	})
 	require.Len(h.t, datagrams, 1)
 	return datagrams[0]
 }

@@ -22,6 +22,7 @@ const (
 )
 
 type heldPayload struct {
+	source    netip.AddrPort
 	header    geneve.Header
 	payload   []byte
 	expiresAt Time
@@ -34,13 +35,14 @@ type holdQueue struct {
 	expiresAt  Time
 }
 
-func (m *Machine) holdPayload(now Time, header *geneve.Header, payload []byte) {
+func (m *Machine) holdPayload(now Time, source netip.AddrPort, header *geneve.Header, payload []byte) {
 	queue := m.holds.byTenant.Get(header.TenantID)
 	if len(queue) >= maxHeldPayloads-m.holds.totalCount {
 		m.dropOnHost(now, header.TenantID, packet.DropHoldOverflow)
 		return
 	}
-	m.holds.byTenant.Set(header.TenantID, append(queue, heldPayload{*header, bytes.Clone(payload), now + holdTimeout}))
+	held := heldPayload{source, *header, bytes.Clone(payload), now + holdTimeout}
+	m.holds.byTenant.Set(header.TenantID, append(queue, held))
 	m.holds.totalCount++
 	m.holds.expiresAt = getEarlier(m.holds.expiresAt, now+holdTimeout)
 	m.counters.events[counterHeld]++
@@ -71,11 +73,12 @@ func (m *Machine) dispatchHolds(now Time, queue *[]heldPayload, output Output) b
 	for index := range *queue {
 		held := &(*queue)[index]
 		switch {
-		// Direct packets are never held, and only they need their UDP source.
-		case m.dispatchPayload(now, netip.AddrPort{}, &held.header, held.payload, output):
+		case m.dispatchPayload(now, held.source, &held.header, held.payload, output):
 		case held.expiresAt > now:
 			remaining = append(remaining, *held)
-		case held.header.Control == geneve.ControlNone && held.header.Flags&geneve.FlagHeld == 0:
+		case held.header.Control != geneve.ControlNone:
+			// A handoff is repeated until it is acknowledged.
+		case held.header.Flags&geneve.FlagHeld == 0:
 			held.header.Flags |= geneve.FlagHeld
 			m.returnPacket(now, &held.header, held.payload, output)
 		default:

@@ -18,10 +18,12 @@ const (
 	maxTombstoneCount = 4096
 )
 
-// Config holds a Machine's limits. The zero value selects the defaults.
+// Config configures a Machine. The zero value selects the defaults.
 type Config struct {
 	// ConnectionLimit is the number of tracked connections per port. The default is conntrack.DefaultLimit.
 	ConnectionLimit int
+	// ConnectionStorage keeps the tracked connections for the next Restore. The default is a conntrack.MemoryStorage.
+	ConnectionStorage conntrack.Storage
 }
 
 // Machine is the state of one host between a start and a stop. It is not safe for concurrent use.
@@ -47,7 +49,8 @@ type Machine struct {
 	// attachedPorts includes ports that are not bound to the host.
 	attachedPorts densemap.Map[uint64, struct{}]
 	holds         holdQueue
-	returns       returnLimiter
+	returns       returnTracker
+	handoffs      handoffs
 	lastRejectAt  Time
 	tailProbes    tailProbes
 
@@ -111,6 +114,9 @@ func NewMachine(config Config) *Machine {
 	if config.ConnectionLimit == 0 {
 		config.ConnectionLimit = conntrack.DefaultLimit
 	}
+	if config.ConnectionStorage == nil {
+		config.ConnectionStorage = new(conntrack.MemoryStorage)
+	}
 	return &Machine{config: config}
 }
 
@@ -127,14 +133,6 @@ func (m *Machine) findDestination(header *geneve.Header) *port {
 		return nil
 	}
 	return p
-}
-
-func (m *Machine) getConnections(now Time, p *port) *conntrack.Table {
-	if p.connections == nil {
-		p.connections = conntrack.NewTable(m.config.ConnectionLimit)
-		m.scheduleSweep(now)
-	}
-	return p.connections
 }
 
 // SetAttached records whether a VM is attached to portID, which need not be bound to the host.
@@ -154,7 +152,10 @@ func (m *Machine) SetAttached(now Time, portID uint64, isAttached bool, output O
 // NextDeadline returns the time at which HandleTimers has work, or 0 if it has none.
 func (m *Machine) NextDeadline() Time {
 	var earliest Time
-	for _, deadline := range [...]Time{m.sweepAt, m.ruleReportAt, m.holds.expiresAt, m.report.dropsDueAt, m.tailProbes.gatewaysDueAt, m.tailProbes.pathsDueAt} {
+	for _, deadline := range [...]Time{
+		m.sweepAt, m.ruleReportAt, m.holds.expiresAt, m.handoffs.dueAt, m.report.dropsDueAt,
+		m.tailProbes.gatewaysDueAt, m.tailProbes.pathsDueAt,
+	} {
 		earliest = getEarlier(earliest, deadline)
 	}
 	return earliest
@@ -182,6 +183,9 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	if takeIfDue(&m.holds.expiresAt, now) {
 		m.expireHolds(now, output)
 	}
+	if takeIfDue(&m.handoffs.dueAt, now) {
+		m.handoffs.poll(now, m.gateways.listAddresses(), controlLink{m, output})
+	}
 	if takeIfDue(&m.tailProbes.gatewaysDueAt, now) {
 		m.probeSilentGateways(now, output)
 	}
@@ -208,12 +212,14 @@ func (m *Machine) scheduleSweep(now Time) {
 // sweep frees expired state, and schedules itself again while any state is left.
 func (m *Machine) sweep(now Time) {
 	m.tombstones.DeleteFunc(func(_ geneve.Binding, record *tombstone) bool { return record.expiresAt <= now })
+	m.returns.removeExpired(now)
 	remainingCount := m.tombstones.Len()
 	for _, entry := range m.ports.Entries() {
 		p := entry.Value
 		if p.connections != nil {
 			p.connections.RemoveExpired(now)
-			if remainingCount += p.connections.Len(); p.connections.Len() == 0 {
+			remainingCount += p.connections.Len()
+			if p.connections.Len() == 0 {
 				p.connections = nil
 			}
 		}

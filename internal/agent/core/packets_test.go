@@ -26,7 +26,8 @@ func TestSourceHostStampsIdentityAndVersion(t *testing.T) {
 	require.Equal(t, request, datagram.getPayload())
 	require.Equal(t, geneve.Header{
 		TenantID: tenantID, Version: 15, Source: client.Binding(), Flags: geneve.FlagConfirm,
-		Service: geneve.Service{Protocol: packet.ProtocolUDP, Port: 53},
+		Service: geneve.Service{Protocol: packet.ProtocolUDP, Port: 53}, Token: datagram.header.Token,
+		OpenerService: geneve.Service{Protocol: packet.ProtocolUDP, Port: 40000},
 	}, datagram.header)
 
 	host.send(otherClient, request)
@@ -64,7 +65,7 @@ func TestDestinationHostChecksGatewayPackets(t *testing.T) {
 		"at the applied version":     {edit: func(*geneve.Header) {}, isDelivered: true},
 		"above the slice version":    {edit: func(h *geneve.Header) { h.Version = 30 }, isDelivered: true},
 		"below the applied version":  {edit: func(h *geneve.Header) { h.Version = 14 }, returnedVersion: 15},
-		"old but returned":           {edit: func(h *geneve.Header) { h.Version, h.Flags = 14, h.Flags|geneve.FlagReturned }, isDelivered: true},
+		"old and returned by nobody": {edit: func(h *geneve.Header) { h.Version, h.Flags = 14, h.Flags|geneve.FlagReturned }, returnedVersion: 15},
 		"old at the hop limit":       {edit: func(h *geneve.Header) { h.Version, h.HopCount = 14, geneve.MaxHopCount }},
 		"not decided":                {edit: func(h *geneve.Header) { h.Flags = geneve.FlagReturned }},
 		"port of another tenant":     {edit: func(h *geneve.Header) { h.Destination = otherServer.Binding() }, returnedVersion: 20},
@@ -82,11 +83,13 @@ func TestDestinationHostChecksGatewayPackets(t *testing.T) {
 				require.Equal(t, []portDelivery{{server.ID, core.Delivery{Packet: request, Path: core.PathGateway}}}, host.takeDeliveries())
 			}
 			if test.returnedVersion != 0 {
-				header.Version, header.Flags, header.HopCount = test.returnedVersion, geneve.FlagReturned|geneve.FlagConfirm, 1
+				header.Version, header.Flags, header.HopCount = test.returnedVersion, geneve.FlagReturned, 1
 				if header.Destination != server.Binding() {
 					header.Destination = geneve.Binding{}
 				}
-				require.Equal(t, header, host.takeDatagram().header)
+				returned := host.takeDatagram().header
+				header.Token = returned.Token
+				require.Equal(t, header, returned)
 			}
 			require.Empty(t, host.takeDeliveries())
 			require.Empty(t, host.takeDatagrams())
@@ -101,9 +104,10 @@ func TestTombstoneOutlivesTenant(t *testing.T) {
 		RemovedTenantIds: []uint64{tenantID},
 	})
 	host.receive(client.BuildDecidedHeader(server, 11), request)
-	datagram := host.takeDatagram()
-	require.EqualValues(t, 12, datagram.header.Version)
-	host.receiveGatewayReply(datagram.destination)
+	datagrams := host.takeDatagrams()
+	require.Len(t, datagrams, 2, "a probe and the returned packet")
+	require.EqualValues(t, 12, datagrams[1].header.Version)
+	host.receiveGatewayReply(datagrams[0])
 
 	host.advance(2 * time.Minute)
 	require.Zero(t, host.NextDeadline(), "an idle host has no timer")
@@ -150,7 +154,8 @@ func TestHoldsAndReturnsAreBoundedPerTenant(t *testing.T) {
 	for range floodCount {
 		host.receive(otherClient.BuildDecidedHeader(otherServer, startVersion-1), request)
 	}
-	require.Len(t, host.takeDatagrams(), 32768)
+	require.EqualValues(t, 32768, host.getCounter("returned_packets"))
+	host.takeDatagrams()
 	host.receive(client.BuildDecidedHeader(server, startVersion-1), request)
 	require.EqualValues(t, tenantID, host.takeDatagram().header.TenantID)
 }
@@ -194,6 +199,7 @@ func TestMovedPortKeepsItsConnections(t *testing.T) {
 	moved := server
 	moved.Generation = 2
 	newHost.apply(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}, Ports: []*sessionv1.Port{moved.BuildMessage()}})
+	exchange(oldHost, newHost)
 	require.Equal(t, 100, newHost.Status().Ports[0].ConnectionCount)
 	newHost.send(moved, server.BuildUDP(53, client, 99, 0))
 	require.Equal(t, client.ID, newHost.takeDatagram().header.OpenerPortID)

@@ -2,9 +2,7 @@ package core
 
 import (
 	"net/netip"
-	"time"
 
-	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
@@ -14,14 +12,10 @@ import (
 const (
 	// controlDirectPath probes, confirms or rejects a direct path; the body is a pathMessage.
 	controlDirectPath = geneve.ControlFirstHostType + iota
-	// controlConnections hands conntrack records to a moved port's new host.
+	// controlConnections hands conntrack records to a moved port's new host. Version is the index of the chunk.
 	controlConnections
-)
-
-// A host returns at most maxReturnsPerWindow packets of one tenant to the gateways in each returnWindow.
-const (
-	returnWindow        = 100 * time.Millisecond
-	maxReturnsPerWindow = 32768
+	// controlConnectionsReceived acknowledges a controlConnections message, whose header it repeats.
+	controlConnectionsReceived
 )
 
 // ReceiveDatagram processes one UDP payload from source. A delivered packet refers to datagram's memory.
@@ -34,13 +28,17 @@ func (m *Machine) ReceiveDatagram(now Time, source netip.AddrPort, datagram []by
 	payload := datagram[geneve.HeaderLength:]
 	switch header.Control {
 	case geneve.ControlGatewayReply:
-		m.gateways.recordReply(now, source)
+		m.gateways.recordReply(now, source, header.Token)
 		m.watchGateways()
 	case controlDirectPath:
 		m.receivePathMessage(now, source, &header, payload, output)
+	case geneve.ControlPortAnswer:
+		m.handoffs.receivePortAnswer(now, &header, payload, controlLink{m, output})
+	case controlConnectionsReceived:
+		m.handoffs.receiveAcknowledgement(now, &header, controlLink{m, output})
 	default:
 		if !m.dispatchPayload(now, source, &header, payload, output) {
-			m.holdPayload(now, &header, payload)
+			m.holdPayload(now, source, &header, payload)
 		}
 	}
 }
@@ -50,8 +48,8 @@ func (m *Machine) ReceiveDatagram(now Time, source netip.AddrPort, datagram []by
 func (m *Machine) dispatchPayload(now Time, source netip.AddrPort, header *geneve.Header, payload []byte, output Output) bool {
 	switch {
 	case header.Control == controlConnections:
-		return m.receiveConnections(now, header, payload)
-	case header.Control == geneve.ControlNone && header.Flags&geneve.FlagDecided != 0:
+		return m.receiveConnections(now, source, header, payload, output)
+	case header.Control == geneve.ControlNone && header.Flags&(geneve.FlagDecided|geneve.ConditionalFlags) != 0:
 		return m.receiveFromGateway(now, header, payload, output)
 	case header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect != 0:
 		m.receiveDirect(now, source, header, payload, output)
@@ -72,12 +70,13 @@ func (m *Machine) receiveFromGateway(now Time, header *geneve.Header, payload []
 		}
 		return hasDeparted
 	}
-	if header.Version < m.tenants.Find(p.TenantID).version.applied && header.Flags&geneve.FlagReturned == 0 {
-		m.returnPacket(now, header, payload, output)
-		return true
-	}
 	if !p.isAttached && now < p.learnedAt+holdTimeout {
 		return false
+	}
+	wasReturned := m.returns.redeem(now, header)
+	if header.Version < m.tenants.Find(p.TenantID).version.applied && !wasReturned {
+		m.returnPacket(now, header, payload, output)
+		return true
 	}
 	var info packet.Info
 	if info.Parse(payload) != nil {
@@ -104,7 +103,11 @@ func (m *Machine) receiveDirect(now Time, source netip.AddrPort, header *geneve.
 		rule = p.rules.findByAddress(info.Destination, info.Source)
 	}
 	isConfirmRequested := header.Flags&geneve.FlagConfirm != 0
-	if rule.acceptsFrom(header.Source) && rule.inbound.Permits(getTraffic(header), p.ID) {
+	traffic := policy.ReadTraffic(header)
+	if rule.acceptsFrom(header.Source) && rule.inbound.Permits(traffic, p.ID) {
+		if rule.inbound.DeniesOpening(traffic) {
+			header.Flags |= geneve.FlagOpeningDenied
+		}
 		rule.receivedBytes += uint64(len(payload))
 		if isConfirmRequested {
 			m.answerDirectPacket(source, header, &info, pathConfirm, output)
@@ -125,25 +128,14 @@ func (m *Machine) receiveDirect(now Time, source netip.AddrPort, header *geneve.
 	m.returnPacket(now, header, payload, output)
 }
 
-func getTraffic(header *geneve.Header) policy.Traffic {
-	return policy.Traffic{
-		Service:      policy.Service(header.Service),
-		Reply:        header.Flags&geneve.FlagReply != 0,
-		OpenerPortID: header.OpenerPortID,
-		Opening:      policy.Service(header.OpenerService),
-	}
-}
-
 func (m *Machine) deliverPacket(now Time, p *port, header *geneve.Header, info *packet.Info, delivery Delivery, output Output) {
 	if !p.isAttached {
 		m.dropOnPort(now, p, packet.DropPortInactive)
 		return
 	}
-	// A reply to a previous owner of the address was permitted in its own direction, so it opens a connection.
-	isReply := header.Flags&geneve.FlagReply != 0 && header.OpenerPortID == p.ID
-	if info.HasTransportHeader() && m.getConnections(now, p).TrackInbound(now, info, header.Source.PortID, isReply) {
-		p.counters.events[counterConnectionEvictions]++
-		m.report.addDrops(now, p.TenantID, packet.DropConnectionLimit, 1)
+	if !m.trackInbound(now, p, delivery.Packet, info, header) {
+		m.dropOnPort(now, p, packet.DropFirewall)
+		return
 	}
 	if delivery.Path == PathDirect {
 		p.counters.events[counterDeliveredDirect]++
@@ -181,7 +173,7 @@ func (m *Machine) returnPacket(now Time, header *geneve.Header, payload []byte, 
 	if t := m.tenants.Find(header.TenantID); t != nil {
 		header.Version = max(header.Version, t.version.applied)
 	}
-	header.Flags = header.Flags&(geneve.FlagReply|geneve.FlagRouted|geneve.FlagHeld) | geneve.FlagReturned
+	header.Flags = header.Flags&^(geneve.VerdictFlags|geneve.FlagDirect|geneve.FlagConfirm) | geneve.FlagReturned
 	if m.findDestination(header) == nil {
 		// The binding may be on another host, whose version check FlagReturned must not bypass.
 		header.Destination = geneve.Binding{}
@@ -192,25 +184,11 @@ func (m *Machine) returnPacket(now Time, header *geneve.Header, payload []byte, 
 		m.dropOnHost(now, header.TenantID, packet.DropMalformed)
 	case !header.AddHop():
 		m.dropOnHost(now, header.TenantID, packet.DropHopLimit)
-	case !m.returns.admit(now, header.TenantID):
+	case !m.returns.admit(now, header):
 		m.dropOnHost(now, header.TenantID, packet.DropReturnLimit)
 	case !m.sendToGateway(now, header, payload, hashFlow(&info), output):
 		m.dropOnHost(now, header.TenantID, packet.DropNoGateway)
 	default:
 		m.counters.events[counterReturned]++
 	}
-}
-
-// returnLimiter counts each tenant's returned packets in the current window.
-type returnLimiter struct {
-	windowEnd Time
-	counts    densemap.Map[uint64, int]
-}
-
-func (l *returnLimiter) admit(now Time, tenantID uint64) bool {
-	if now >= l.windowEnd {
-		l.windowEnd = now + returnWindow
-		l.counts.DeleteFunc(func(uint64, *int) bool { return true })
-	}
-	return *l.counts.Set(tenantID, l.counts.Get(tenantID)+1) <= maxReturnsPerWindow
 }

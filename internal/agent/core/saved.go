@@ -21,8 +21,8 @@ type SavedState struct {
 	// Slice holds a sessionv1.Update with the ports, tombstones, gateways, frontends and packet keys. Direct rules are
 	// not saved, because a restarted host uses gateways only.
 	Slice []byte `json:"slice"`
-	// Connections is written by a graceful stop only. For each port it holds the port ID (8 bytes), the length of its
-	// conntrack records (4 bytes) and those records.
+	// Connections exists only in a store from before Config.ConnectionStorage, into which Restore migrates it. For each
+	// port it holds the port ID (8 bytes), the length of its conntrack records (4 bytes) and those records.
 	Connections []byte `json:"connections"`
 }
 
@@ -86,19 +86,6 @@ func appendUpdate(record []byte, update *sessionv1.Update) []byte {
 	return record
 }
 
-// ExportConnections returns the Connections record for a graceful restart.
-func (m *Machine) ExportConnections(now Time) []byte {
-	record := []byte{savedFormatVersion}
-	for _, entry := range m.ports.Entries() {
-		if connections := entry.Value.connections; connections != nil {
-			records := connections.AppendRecords(nil, now)
-			record = binary.BigEndian.AppendUint64(record, entry.Key)
-			record = append(binary.BigEndian.AppendUint32(record, uint32(len(records))), records...)
-		}
-	}
-	return record
-}
-
 // Restore loads saved state into a new Machine, which then forwards through gateways and reports no version until it
 // is synchronized. After an error the Machine must be discarded.
 func (m *Machine) Restore(now Time, state SavedState) error {
@@ -125,6 +112,7 @@ func (m *Machine) Restore(now Time, state SavedState) error {
 	for _, description := range decoded.ports {
 		m.applyPort(now, description, nil) // Only the removal of a rule has output.
 	}
+	m.restoreConnections(now)
 	return m.importConnections(now, state.Connections)
 }
 

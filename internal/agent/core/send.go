@@ -47,26 +47,12 @@ func (m *Machine) sendPacket(now Time, p *port, data []byte, output Output) pack
 	if !info.HasTransportHeader() {
 		return m.sendLaterFragment(now, p, data, &info, output)
 	}
-	traffic := classifyPacket(now, p, data, &info)
+	traffic := m.trackOutbound(now, p, data, &info)
 	reason := m.fragmentAndTransmit(now, p, data, &info, traffic, output)
 	if info.MoreFragments {
 		m.recordFirstFragment(now, p, &info, traffic, output)
 	}
 	return reason
-}
-
-// classifyPacket returns what the firewall matches in a packet that has its transport header.
-func classifyPacket(now Time, p *port, data []byte, info *packet.Info) policy.Traffic {
-	traffic := policy.Traffic{Service: policy.Service{Protocol: info.Protocol, Port: info.DestinationPort}}
-	if p.connections == nil {
-		return traffic
-	}
-	if opener, isReply := p.connections.TrackOutbound(now, info, data); isReply {
-		traffic.Reply = true
-		traffic.OpenerPortID = opener.PortID
-		traffic.Opening = policy.Service{Protocol: opener.Protocol, Port: opener.DestinationPort}
-	}
-	return traffic
 }
 
 func sendPacketTooBig(p *port, data []byte, info *packet.Info, output Output) {
@@ -81,7 +67,7 @@ func sendPacketTooBig(p *port, data []byte, info *packet.Info, output Output) {
 }
 
 // fragmentAndTransmit transmits data, as IPv4 fragments if it exceeds the MTU.
-func (m *Machine) fragmentAndTransmit(now Time, p *port, data []byte, info *packet.Info, traffic policy.Traffic, output Output) packet.DropReason {
+func (m *Machine) fragmentAndTransmit(now Time, p *port, data []byte, info *packet.Info, traffic classification, output Output) packet.DropReason {
 	if len(data) <= p.MTU {
 		return m.transmit(now, p, data, info, traffic, output)
 	}
@@ -96,17 +82,15 @@ func (m *Machine) fragmentAndTransmit(now Time, p *port, data []byte, info *pack
 }
 
 // transmit sends one packet by a confirmed direct rule if that permits it, and otherwise to a gateway.
-func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, traffic policy.Traffic, output Output) packet.DropReason {
+func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, traffic classification, output Output) packet.DropReason {
 	header := geneve.Header{
 		TenantID:      p.TenantID,
 		Version:       max(m.tenants.Find(p.TenantID).version.applied, p.BoundVersion),
 		Source:        p.getBinding(),
-		Service:       geneve.Service(traffic.Service),
+		Service:       traffic.service,
 		OpenerPortID:  traffic.OpenerPortID,
-		OpenerService: geneve.Service(traffic.Opening),
-	}
-	if traffic.Reply {
-		header.Flags = geneve.FlagReply
+		OpenerService: traffic.OpenerService,
+		Flags:         traffic.Flags,
 	}
 	p.counters.events[counterSentBytes] += uint64(len(data))
 	if rule := p.rules.findByAddress(info.Source, info.Destination); rule == nil {
@@ -114,7 +98,7 @@ func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, tr
 	} else {
 		rule.sentBytes += uint64(len(data))
 		// A routed packet whose TTL runs out is left to a gateway, which counts it.
-		if rule.outbound != nil && rule.outbound.Permits(traffic, rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
+		if rule.outbound != nil && rule.outbound.Permits(policy.ReadTraffic(&header), rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
 			m.checkDirectPath(now, p, rule, &header, len(data), output) {
 			m.transmitDirect(p, rule, &header, data, output)
 			return packet.DropNone

@@ -70,11 +70,10 @@ func TestRestartedHostUsesGatewaysAndReportsNothingUntilSynchronized(t *testing.
 	require.False(t, host.StartSession().Restarted)
 }
 
-func TestGracefulRestartKeepsConnections(t *testing.T) {
+func TestRestartKeepsConnections(t *testing.T) {
 	host := newHost(t, serverHostAddress, server)
 	host.receive(client.BuildDecidedHeader(server, startVersion), request)
 	host.save()
-	host.disk.Connections = host.ExportConnections(host.now)
 	host.now = time.Second
 	host.restart()
 	host.send(server, server.BuildUDP(53, client, 40000, 0))

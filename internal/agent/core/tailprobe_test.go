@@ -35,8 +35,9 @@ func TestFirstRetransmissionAvoidsFailedDirectPath(t *testing.T) {
 func TestFirstRetransmissionAvoidsFailedGateway(t *testing.T) {
 	host := newHost(t, clientHostAddress, client)
 	host.send(client, request)
-	failed := host.takeDatagram().destination
-	host.receiveGatewayReply(failed)
+	first := host.takeDatagram()
+	failed := first.destination
+	host.receiveGatewayReply(first)
 
 	host.send(client, window...)
 	host.takeDatagrams()

@@ -147,10 +147,11 @@ func (m *Machine) applyDeparture(now Time, departure *sessionv1.Departure, newHo
 	m.tombstones.Set(binding, tombstone{departure.GetVersion(), now + tombstoneLifetime})
 	m.scheduleSweep(now)
 	if p := m.ports.Get(binding.PortID); p != nil && p.getBinding() == binding {
-		if newHost.IsValid() {
-			m.handOffConnections(now, p, newHost, departure.NewGeneration, output)
-		}
 		m.removePort(now, p, output)
+	}
+	if newHost.IsValid() {
+		target := makeBinding(binding.PortID, departure.NewGeneration)
+		m.handoffs.setTarget(now, target, newHost, departure.Version, controlLink{m, output})
 	}
 }
 
@@ -190,6 +191,10 @@ func (m *Machine) applyPort(now Time, description *Port, output Output) {
 		m.removePort(now, p, output)
 	}
 	p = &port{Port: description, learnedAt: now, isAttached: m.attachedPorts.Find(description.ID) != nil}
+	p.connections = m.handoffs.reclaim(p.ID)
+	if p.connections != nil {
+		m.scheduleSweep(now)
+	}
 	m.ports.Set(p.ID, p)
 	m.tombstones.Delete(p.getBinding())
 	if p.isAttached {
@@ -201,6 +206,7 @@ func (m *Machine) removePort(now Time, p *port, output Output) {
 	for _, rule := range slices.Collect(p.rules.all()) {
 		m.removeRule(now, p, rule, output)
 	}
+	m.handoffs.retain(now, p.connections, p.BoundVersion+1)
 	m.counters.add(&p.counters)
 	m.ports.Delete(p.ID)
 	m.report.attachments.Delete(p.ID)

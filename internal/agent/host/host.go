@@ -53,11 +53,12 @@ func (h *Host) Start() error {
 	if err != nil {
 		h.runtime.logger.Error("saved state is unusable; starting without it", "host_id", h.id, "error", err)
 		machine = core.NewMachine(h.config.Limits)
+		_ = machine.Restore(h.runtime.getTime(), core.SavedState{}) // It loads only the connections, and cannot fail.
 	}
 	return startInstance(h, machine, len(state.Connections) > 0)
 }
 
-// Stop saves the state, including tracked connections, and closes the socket and the session.
+// Stop saves the state, and closes the socket and the session.
 func (h *Host) Stop() error { return h.stop(true) }
 
 // Crash stops the host and discards everything that was not yet handed to the store.
@@ -82,6 +83,7 @@ func (h *Host) ExportSavedState() ([]byte, error) {
 }
 
 // ReplaceSavedState rolls a stopped host's saved state back to an exported one. A nil state wipes it.
+// The host loses its tracked connections in both cases.
 func (h *Host) ReplaceSavedState(exported []byte) error {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
@@ -94,6 +96,7 @@ func (h *Host) ReplaceSavedState(exported []byte) error {
 			return fmt.Errorf("exported state of host %d: %w", h.id, err)
 		}
 	}
+	h.runtime.connections.GetHost(h.id).DeleteAll()
 	return h.runtime.store.Replace(h.id, state)
 }
 

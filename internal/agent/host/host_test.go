@@ -109,7 +109,7 @@ func TestRestartsWithoutFrontend(t *testing.T) {
 	host.Crash()
 	header := restartAndReply()
 	require.EqualValues(t, 20, header.Version, "a reported version survives a crash")
-	require.Zero(t, header.OpenerPortID)
+	require.Equal(t, client.ID, header.OpenerPortID, "a connection survives a crash")
 
 	cluster.sendFromGateway(host, client.BuildDecidedHeader(server, 20), request)
 	receiveEvent(t, deliveries)
@@ -118,7 +118,9 @@ func TestRestartsWithoutFrontend(t *testing.T) {
 
 	host.Crash()
 	require.NoError(t, host.ReplaceSavedState(oldState))
-	require.EqualValues(t, 10, restartAndReply().Version)
+	header = restartAndReply()
+	require.EqualValues(t, 10, header.Version)
+	require.Zero(t, header.OpenerPortID)
 
 	host.Crash()
 	require.NoError(t, host.ReplaceSavedState([]byte(`{"slice": "AQID"}`)))

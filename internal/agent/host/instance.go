@@ -39,7 +39,7 @@ type instance struct {
 	timer        *time.Timer
 	timerAt      core.Time // 0 if timer is not armed
 	isSaveQueued bool
-	// hasStaleConnections is true until the connections of the last graceful stop have been erased from the store.
+	// hasStaleConnections is true until the migrated core.SavedState.Connections have been erased from the store.
 	hasStaleConnections bool
 	socketStatistics    underlay.Statistics
 }
@@ -221,9 +221,7 @@ func (i *instance) FinishSave() {
 type finalSave struct{ stopped *instance }
 
 func (f finalSave) BeginSave(saver *core.Saver) (hostID uint64, changed core.SavedState) {
-	changed = f.stopped.machine.BeginSave(saver)
-	changed.Connections = f.stopped.machine.ExportConnections(f.stopped.host.runtime.getTime())
-	return f.stopped.host.id, changed
+	return f.stopped.host.id, f.stopped.machine.BeginSave(saver)
 }
 
 func (finalSave) FinishSave() {}

@@ -28,11 +28,12 @@ const (
 
 // Runtime owns the pollers, timers and store that its hosts share. It is safe for concurrent use.
 type Runtime struct {
-	logger    *slog.Logger
-	store     *store.Store
-	pollers   []*poller
-	dials     *rate.Limiter
-	startedAt time.Time
+	logger      *slog.Logger
+	store       *store.Store
+	connections *store.ConnectionFile
+	pollers     []*poller
+	dials       *rate.Limiter
+	startedAt   time.Time
 
 	mutex sync.Mutex
 	hosts map[uint64]*Host
@@ -55,7 +56,8 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 	}
 	r := &Runtime{
 		logger: config.Logger, store: savedStates, dials: rate.NewLimiter(maxDialsPerSecond, maxDialBurst),
-		startedAt: time.Now().Add(-time.Second), hosts: map[uint64]*Host{},
+		connections: store.OpenConnectionFile(config.DataDirectory, config.Logger),
+		startedAt:   time.Now(), hosts: map[uint64]*Host{},
 	}
 	for range config.PollerCount {
 		started, err := startPoller(config.PollInterval)
@@ -67,8 +69,11 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 	return r, nil
 }
 
-// getTime returns the monotonic time of the state machines.
-func (r *Runtime) getTime() core.Time { return time.Since(r.startedAt) }
+// getTime returns the time of the state machines. It is monotonic, and starts at the Unix time, so that the times of
+// saved connections stay valid after a restart.
+func (r *Runtime) getTime() core.Time {
+	return core.Time(r.startedAt.UnixNano()) + time.Since(r.startedAt)
+}
 
 // NewHost returns a stopped host. Attach VMs and set a filter before or after Start.
 func (r *Runtime) NewHost(config HostConfig) (*Host, error) {
@@ -88,6 +93,7 @@ func (r *Runtime) NewHost(config HostConfig) (*Host, error) {
 	if config.Dial == nil {
 		config.Dial = newDefaultDial(config.UnderlayAddress.Addr())
 	}
+	config.Limits.ConnectionStorage = r.connections.GetHost(hostID)
 	host := &Host{
 		runtime: r, id: hostID, config: config, poller: r.pollers[len(r.hosts)%len(r.pollers)],
 		endpoint: wire.NewEndpoint(config.Credentials, sessionProtocol, auth.RoleFrontend),
@@ -114,5 +120,5 @@ func (r *Runtime) Close() error {
 	for _, running := range r.pollers {
 		errs = append(errs, running.close())
 	}
-	return errors.Join(append(errs, r.store.Close())...)
+	return errors.Join(append(errs, r.connections.Close(), r.store.Close())...)
 }

@@ -45,6 +45,7 @@ func TestFormat1Opens(t *testing.T) {
 		}, status.Tenants)
 		require.Len(t, status.Ports, 2)
 		require.Equal(t, core.Port{
+			Message: status.Ports[1].Message, MTU: geneve.TenantMTU,
 			ID: 4, TenantID: 0x201, Generation: 3, BoundVersion: 1, MAC: [6]byte{2, 0, 0, 0, 0, 4},
 			Addresses: []netip.Addr{netip.MustParseAddr("fd00::11")},
 			Subnets:   []netip.Prefix{netip.MustParsePrefix("fd00::/64")},

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -20,9 +21,39 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 		f.sendAnswer(*header, geneve.ControlVersionAnswer, datagram.Source, nil)
 	case geneve.ControlVersionAnswer:
 		f.gateway.hold.recordAnswer(now, datagram.Source, header.TenantID, header.Version)
+	case geneve.ControlPortQuery:
+		f.answerPortQuery(header, datagram)
 	default:
 		f.drops.add(header.TenantID, packet.DropMisdirected)
 	}
+}
+
+// answerPortQuery tells a host where a port is bound. A gateway whose state is too old does not answer.
+func (f *Forwarder) answerPortQuery(header *geneve.Header, datagram *packet.Datagram) {
+	f.gateway.config.StateLock.Lock()
+	address, isKnown := locatePort(f.gateway.config.State, header)
+	f.gateway.config.StateLock.Unlock()
+	if isKnown {
+		body := geneve.EncodeLocation(address)
+		f.sendAnswer(*header, geneve.ControlPortAnswer, datagram.Source, body[:])
+	}
+}
+
+// locatePort sets the Version and the Destination of the answer to query, and returns the address of the port's host.
+func locatePort(state *model.State, query *geneve.Header) (address netip.AddrPort, isKnown bool) {
+	query.Destination = geneve.Binding{}
+	tenant := state.GetTenant(query.TenantID)
+	if tenant == nil || tenant.Version() < query.Version {
+		return address, tenant == nil && state.IsTenantDeleted(query.TenantID)
+	}
+	query.Version = tenant.Version()
+	if port, exists := tenant.Port(query.Source.PortID); exists {
+		query.Destination = geneve.Binding{PortID: port.ID(), Generation: uint64(port.Generation())}
+		if host, isRegistered := state.Registry.Host(port.HostID()); isRegistered {
+			address = host.UnderlayAddress
+		}
+	}
+	return address, true
 }
 
 // sendAnswer sends header back as a control message of answerType, if the gateway is serving.

@@ -17,6 +17,7 @@ type request struct {
 	source                            geneve.Binding
 	sourceAddress, destinationAddress netip.Addr
 	traffic                           policy.Traffic
+	quoted                            policy.Connection
 }
 
 // verdict is the result of decide. The fields after isStateTooOld are set if the packet is permitted.
@@ -24,6 +25,7 @@ type verdict struct {
 	dropReason    packet.DropReason
 	isStateTooOld bool
 	isRouted      bool
+	flags         geneve.Flags
 	version       uint64
 	destination   geneve.Binding
 	nextHop       netip.AddrPort
@@ -38,13 +40,14 @@ var outcomeDropReasons = [...]packet.DropReason{
 	policy.DestinationUnbound: packet.DropDestinationUnbound,
 }
 
-func (r *request) set(header *geneve.Header, info *packet.Info) {
-	r.tenantID, r.version, r.source = header.TenantID, max(header.Version, 1), header.Source
-	r.sourceAddress, r.destinationAddress = info.Source, info.Destination
-	r.traffic = policy.Traffic{
-		Service: policy.Service(header.Service), Reply: header.Flags&geneve.FlagReply != 0,
-		OpenerPortID: header.OpenerPortID, Opening: policy.Service(header.OpenerService),
-	}
+func (r *request) set(header *geneve.Header, info *packet.Info, payload []byte) {
+	r.tenantID = header.TenantID
+	r.version = max(header.Version, 1)
+	r.source = header.Source
+	r.sourceAddress = info.Source
+	r.destinationAddress = info.Destination
+	r.traffic = policy.ReadTraffic(header)
+	r.quoted = policy.ReadQuotedConnection(info, payload)
 }
 
 // decide returns the verdict of state, all at one tenant version.
@@ -62,7 +65,9 @@ func decide(state *model.State, r *request) verdict {
 		return verdict{dropReason: packet.DropSourceBinding}
 	case path.Outcome != policy.Resolved:
 		return verdict{dropReason: outcomeDropReasons[path.Outcome]}
-	case !path.Permits(r.traffic):
+	}
+	_, flags := path.JudgeConnection(r.traffic, &r.quoted)
+	if flags == 0 {
 		return verdict{dropReason: packet.DropFirewall}
 	}
 	host, isRegistered := state.Registry.Host(path.Destination.HostID())
@@ -71,6 +76,7 @@ func decide(state *model.State, r *request) verdict {
 	}
 	return verdict{
 		isRouted:    path.Route.ID != 0,
+		flags:       flags,
 		version:     tenant.Version(),
 		destination: geneve.Binding{PortID: path.Destination.ID(), Generation: uint64(path.Destination.Generation())},
 		nextHop:     host.UnderlayAddress,
@@ -95,7 +101,8 @@ func (v *verdict) apply(header *geneve.Header, payload []byte) packet.DropReason
 	if header.Destination != v.destination {
 		header.Flags &^= geneve.FlagReturned
 	}
-	header.Flags |= geneve.FlagDecided
-	header.Version, header.Destination = v.version, v.destination
+	header.Flags = header.Flags&^geneve.VerdictFlags | v.flags
+	header.Version = v.version
+	header.Destination = v.destination
 	return packet.DropNone
 }

@@ -170,7 +170,7 @@ func (f *Forwarder) addJob(now time.Time, header *geneve.Header, digest *geneve.
 	f.jobs = f.jobs[:len(f.jobs)+1]
 	added := &f.jobs[len(f.jobs)-1]
 	added.datagram, added.header, added.digest = datagram, *header, *digest
-	added.request.set(header, &info)
+	added.request.set(header, &info, datagram[geneve.HeaderLength:])
 	if len(f.jobs) == batchSize {
 		f.runBatch(now)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/geneve"
 )
@@ -44,6 +45,9 @@ type host struct {
 	diskImages []diskImage
 	// pendingImage is being saved, or is nil.
 	pendingImage *diskImage
+	// connections survives a crash, but not a rollback of the disk.
+	connections       conntrack.MemoryStorage
+	connectionsLostAt time.Duration
 
 	maxSessionDelay, maxSaveDelay time.Duration
 	// cutOffUntil ends a time in which no session message is sent successfully.
@@ -71,9 +75,8 @@ func (h *host) getDisk() diskImage { return h.diskImages[len(h.diskImages)-1] }
 func (h *host) hasPacketKey() bool { return h.machine.IsSynchronized() || h.getDisk().hasPacketKey }
 
 func (h *host) start() {
-	h.machine = core.NewMachine(core.Config{})
+	h.machine = core.NewMachine(core.Config{ConnectionStorage: &h.connections})
 	mustSucceed(h.machine.Restore(h.now, h.getDisk().SavedState))
-	h.diskImages[len(h.diskImages)-1].Connections = nil
 	for binding := range h.departedBindings {
 		h.departedBindings[binding] = h.getDisk().departedBindings[binding]
 	}
@@ -90,12 +93,7 @@ func (h *host) stop(isGraceful bool) {
 			h.finishSave()
 		}
 		h.beginSave()
-		h.pendingImage.Connections = h.machine.ExportConnections(h.now)
 		h.finishSave()
-	} else {
-		for _, guest := range h.vms {
-			clear(guest.trackedConnections)
-		}
 	}
 	h.disconnect()
 	h.machine, h.pendingImage = nil, nil
@@ -106,6 +104,11 @@ func (h *host) stop(isGraceful bool) {
 func (h *host) rollBackDisk() {
 	image := drawElement(h.simulation, h.diskImages[0], drawElement(h.simulation, h.diskImages...))
 	h.diskImages = append(h.diskImages, image)
+	h.connections = conntrack.MemoryStorage{}
+	h.connectionsLostAt = h.now
+	for _, guest := range h.vms {
+		clear(guest.trackedConnections)
+	}
 	reader, versions := core.NewMachine(core.Config{}), map[uint64]uint64{}
 	mustSucceed(reader.Restore(h.now, image.SavedState))
 	for _, tenant := range reader.Status().Tenants {

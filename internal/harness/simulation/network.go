@@ -78,7 +78,7 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 		if header.HopCount == 0 {
 			n.oracle.verifyTransmission(carried)
 		}
-		if header.Flags&geneve.FlagDecided != 0 {
+		if header.Flags&geneve.VerdictFlags != 0 {
 			n.oracle.verifyDecision(carried, &header)
 		}
 		n.injectCopies(destination, header, datagram, carried)
@@ -156,7 +156,7 @@ func (n *network) forgeDatagram(header geneve.Header, datagram []byte, carried *
 		return
 	}
 	header.Destination = geneve.Binding{PortID: target.portID, Generation: uint64(target.generation)}
-	header.Flags = header.Flags&geneve.FlagReply | geneve.FlagDecided | geneve.FlagReturned
+	header.Flags = header.Flags&(geneve.FlagReply|geneve.FlagForwarded|geneve.FlagGuess) | geneve.FlagDecided | geneve.FlagReturned
 	keys := n.clusterKeys
 	if n.drawChance(0.5) {
 		header.TenantID, keys = target.tenantID, n.forgedKeys

@@ -19,6 +19,9 @@ const bootTimeout = 900 * time.Millisecond
 // maxHostHoldTime bounds the time for which an agent holds a packet for an unknown binding.
 const maxHostHoldTime = 1050 * time.Millisecond
 
+// openerSilence is how long an opener must have sent nothing before its peer can replace it.
+const openerSilence = time.Second
+
 type hostTenant struct{ hostID, tenantID uint64 }
 
 // reportedVersion is the version at which a host counts as being from since on.
@@ -45,6 +48,8 @@ type oracle struct {
 	packets        []*sentPacket
 	// openerPortIDs holds the senders of all requests that a port has received on any host.
 	openerPortIDs map[serverConnection][]uint64
+	// lastSends holds the times at which a port, as the key's server, last sent on a connection from each host.
+	lastSends map[serverConnection]map[*host]time.Duration
 
 	// poolFaults are the times in which a stale gateway may not reach a current peer.
 	poolFaults []interval
@@ -54,7 +59,7 @@ func newOracle(s *simulation) *oracle {
 	return &oracle{
 		simulation: s, tenants: map[uint64][]*tenantVersion{},
 		reports: map[hostTenant][]reportedVersion{}, highestReports: map[hostTenant]uint64{},
-		openerPortIDs: map[serverConnection][]uint64{},
+		openerPortIDs: map[serverConnection][]uint64{}, lastSends: map[serverConnection]map[*host]time.Duration{},
 	}
 }
 
@@ -154,6 +159,12 @@ func (o *oracle) findPacket(data []byte) *sentPacket {
 
 // verifyTransmission requires that a packet with a spoofed source does not leave its host.
 func (o *oracle) verifyTransmission(p *sentPacket) {
+	if key := (serverConnection{p.sender.portID, p.getAnsweredConnection()}); p.kind != kindICMPError {
+		if o.lastSends[key] == nil {
+			o.lastSends[key] = map[*host]time.Duration{}
+		}
+		o.lastSends[key][p.sender.host] = o.now
+	}
 	floor := o.getReportedVersion(p.sender.host.id, p.sender.tenantID, p.sentAt)
 	if !slices.ContainsFunc(o.tenants[p.sender.tenantID][floor:], func(version *tenantVersion) bool { return version.findSource(p) != nil }) {
 		o.recordViolation("enforcement", "%v left its host, but no version from %d on permits its source", p, floor)
@@ -180,13 +191,21 @@ func (o *oracle) verifyDelivery(p *sentPacket, receiver *vm) {
 	openerPortIDs := o.openerPortIDs[serverConnection{p.sender.portID, p.getAnsweredConnection()}]
 	// Connections are picked up mid-stream. An answer opens one in the reverse direction if the
 	// server has lost its entry, or if the client's address has a new owner.
-	mayOpen := p.kind != kindICMPError && (!p.isTracked() || p.tracked.openerPortID != receiver.portID)
+	// It also does if the client has been silent for openerSilence, or if the client's host has lost its entry.
+	receiverSends := o.lastSends[serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}]
+	lastSentAt, hasSent := receiverSends[receiver.host]
+	isSilent := !hasSent || o.now-lastSentAt >= openerSilence || lastSentAt <= receiver.host.connectionsLostAt
+	mayOpen := p.kind != kindICMPError && (!p.isTracked() || p.tracked.openerPortID != receiver.portID || isSilent)
 	if key := (serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}); mayOpen && !slices.Contains(o.openerPortIDs[key], p.sender.portID) {
 		o.openerPortIDs[key] = append(o.openerPortIDs[key], p.sender.portID)
 	}
 	floor := max(o.getReportedVersion(p.sender.host.id, tenantID, p.sentAt), o.getLowestVersion(receiver.host.id, tenantID, interval{p.sentAt, o.now}))
 	for _, version := range o.tenants[tenantID][floor:] {
-		if port := version.findReceiver(p, openerPortIDs); port != nil && port.Id == receiver.portID && port.HostId == receiver.host.id {
+		port := version.findReceiver(p, openerPortIDs)
+		if port == nil && len(receiverSends) > 0 {
+			port = version.findConditionalReceiver(p)
+		}
+		if port != nil && port.Id == receiver.portID && port.HostId == receiver.host.id {
 			if version.findReceiver(p, nil) == nil {
 				o.statistics["deliveries_only_as_reply"]++
 			}

@@ -131,8 +131,40 @@ func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *ref
 	if source == nil || destination == nil || destination.HostId == 0 {
 		return nil
 	}
-	if v.allowsFlow(source, p.source, destination, p.destination, p.getService()) ||
-		slices.Contains(openerPortIDs, destination.Id) && v.allowsFlow(destination, p.destination, source, p.source, p.getAnsweredConnection().getService()) {
+	if v.allowsFlow(source, p.source, destination, p.destination, p.getService()) {
+		return destination
+	}
+	answered := p.getAnsweredConnection()
+	ingressRule := v.findDecidingRule("ingress", destination, source, p.source, p.getService())
+	isExplicitlyDenied := ingressRule.GetAction() == "deny" ||
+		!v.allowsDirection("egress", source, destination, p.destination, p.getService())
+	if answered.isGuess() && isExplicitlyDenied {
+		return nil
+	}
+	for _, openerPortID := range openerPortIDs {
+		opener := v.ports[openerPortID]
+		isOtherNextHop := opener != nil && opener.IpForwarding && !isInSubnet(p.destination) && ingressRule.GetAction() == "allow"
+		if (opener == destination || isOtherNextHop) && v.allowsFlow(opener, p.destination, source, p.source, answered.getService()) {
+			return destination
+		}
+	}
+	return nil
+}
+
+// findConditionalReceiver returns the port to which this version may deliver p if that port has sent a packet of p's
+// connection, or nil.
+func (v *tenantVersion) findConditionalReceiver(p *sentPacket) *referencePort {
+	source := v.findSource(p)
+	destination := v.findDestination(p.destination)
+	peer := v.findDestination(p.source)
+	if source == nil || destination == nil || peer == nil {
+		return nil
+	}
+	connection := p.getAnsweredConnection()
+	isError := p.kind == kindICMPError
+	mayDestinationOpen := v.allowsFlow(destination, p.destination, peer, p.source, connection.reverse().getService())
+	mayPeerOpen := v.allowsFlow(peer, p.source, destination, p.destination, connection.getService())
+	if isError && (mayDestinationOpen || mayPeerOpen) || mayDestinationOpen && !isInSubnet(p.source) {
 		return destination
 	}
 	return nil
@@ -143,14 +175,21 @@ func (v *tenantVersion) allowsFlow(source *referencePort, sourceAddress netip.Ad
 }
 
 func (v *tenantVersion) allowsDirection(direction string, target, remote *referencePort, remoteAddress netip.Addr, used service) bool {
-	isAllowed, bestPriority := direction == "egress", uint32(1<<16)
+	if rule := v.findDecidingRule(direction, target, remote, remoteAddress, used); rule != nil {
+		return rule.Action == "allow"
+	}
+	return direction == "egress"
+}
+
+// findDecidingRule returns nil for the implied rule.
+func (v *tenantVersion) findDecidingRule(direction string, target, remote *referencePort, remoteAddress netip.Addr, used service) (best *fathomv1.FirewallRule) {
 	for _, rule := range v.rules {
-		if rule.Direction == direction && rule.matches(target, remote, remoteAddress, used) &&
-			(rule.GetPriority() < bestPriority || rule.GetPriority() == bestPriority && rule.Action == "deny") {
-			isAllowed, bestPriority = rule.Action == "allow", rule.GetPriority()
+		precedes := best == nil || rule.GetPriority() < best.GetPriority() || rule.GetPriority() == best.GetPriority() && rule.Action == "deny"
+		if precedes && rule.Direction == direction && rule.matches(target, remote, remoteAddress, used) {
+			best = rule.FirewallRule
 		}
 	}
-	return isAllowed
+	return best
 }
 
 // matches supports single port numbers only, which is all that the workload writes.

@@ -27,6 +27,24 @@ func (k connectionKey) getService() service { return service{k.protocol, k.serve
 
 func (k connectionKey) reverse() connectionKey { return connectionKey{k.protocol, k.server, k.client} }
 
+// handshakePort is the server port of the TCP flows whose requests are SYNs. The other TCP flows have no handshake.
+const handshakePort = 80
+
+// isGuess returns true if no host can know who opened the connection.
+func (k connectionKey) isGuess() bool {
+	return k.protocol == "tcp" && k.server.Port() != handshakePort && k.client.Port() != handshakePort
+}
+
+func (k connectionKey) getTCPFlags(kind packetKind) uint8 {
+	switch {
+	case k.isGuess():
+		return packet.TCPAck
+	case kind == kindRequest:
+		return packet.TCPSyn
+	}
+	return packet.TCPSyn | packet.TCPAck
+}
+
 func getICMPName(address netip.Addr) string {
 	if address.Is4() {
 		return "icmp"
@@ -100,7 +118,7 @@ func encodePacket(kind packetKind, key connectionKey, payload []byte) []byte {
 	case key.protocol == "udp":
 		return packet.AppendUDP(nil, source, destination, payload)
 	case key.protocol == "tcp":
-		return packet.AppendTCP(nil, source, destination, packet.TCPAck, payload)
+		return packet.AppendTCP(nil, source, destination, key.getTCPFlags(kind), payload)
 	case kind == kindRequest:
 		return packet.AppendEchoRequest(nil, source.Addr(), destination.Addr(), key.client.Port(), 0, payload)
 	}

@@ -24,11 +24,13 @@ const (
 	OffsetSourcePortID          = 32
 	offsetSourceGeneration      = 40
 	offsetDestinationPortID     = 48
-	offsetDestinationGeneration = 56
+	offsetToken                 = 56
+	offsetDestinationGeneration = 60
 	offsetOpenerPortID          = 64
 	OffsetFlags                 = 72
 	offsetHopCount              = 73
 	offsetControl               = 74
+	offsetConnectionFlags       = 75
 	offsetService               = 76
 	offsetOpenerService         = 80
 	offsetNonce                 = 84
@@ -51,7 +53,7 @@ const (
 )
 
 // Flags is a set of per-packet flags.
-type Flags uint8
+type Flags uint16
 
 // Flag values.
 const (
@@ -71,8 +73,27 @@ const (
 	// FlagConfirm asks the receiver to confirm that the path works. A ready gateway answers with a
 	// ControlGatewayReply without a body, whatever becomes of the packet, and clears the flag.
 	FlagConfirm
-	// FlagHeld is set by a host that returns the packet after it waited in vain for its binding. Nobody clears it.
+	// FlagHeld is set by a host that returns the packet because its binding did not arrive in time. Nobody clears it.
 	FlagHeld
+	// FlagForwarded says that the source address is not one of the source port's own.
+	FlagForwarded
+	// FlagGuess marks a TCP segment whose source host does not know from a handshake who opened the connection.
+	FlagGuess
+	// FlagYielded, with FlagReply, says that the source port was the opener until the rules denied its opening.
+	FlagYielded
+	// FlagOpeningDenied says that the rules deny a connection from the destination to the source's OpenerService.
+	FlagOpeningDenied
+	// FlagIfDestinationOpened and FlagIfPeerOpened replace FlagDecided in a conditional packet. The destination host
+	// delivers it only if its port has sent a packet of the connection, and if that end opened the connection.
+	FlagIfDestinationOpened
+	FlagIfPeerOpened
+	// FlagUnlessGuess adds the condition that the opener is not a guess, because a deny rule matches the connection.
+	FlagUnlessGuess
+
+	// ConditionalFlags are the flags of which a conditional packet has at least one.
+	ConditionalFlags = FlagIfDestinationOpened | FlagIfPeerOpened
+	// VerdictFlags are valid only for the decision that set them.
+	VerdictFlags = FlagDecided | FlagOpeningDenied | ConditionalFlags | FlagUnlessGuess
 )
 
 // ControlType identifies a control message (Geneve O bit), whose payload is opaque to this package.
@@ -90,6 +111,10 @@ const (
 	// in the Version of a ControlVersionAnswer.
 	ControlVersionQuery  ControlType = 3
 	ControlVersionAnswer ControlType = 4
+	// ControlPortQuery asks a gateway for the binding of Source.PortID at Version or later. Its ControlPortAnswer has
+	// the gateway's Version, the binding in Destination (zero for a deleted port), and the host's address as its body.
+	ControlPortQuery  ControlType = 5
+	ControlPortAnswer ControlType = 6
 	// ControlFirstHostType is the first of the types that hosts define for messages between hosts.
 	ControlFirstHostType ControlType = 16
 )
@@ -121,9 +146,13 @@ type Header struct {
 	OpenerPortID uint64
 	// Service is the packet's own; for a non-first fragment, that of its datagram.
 	Service Service
-	// OpenerService is that of the connection's opening direction. It is valid with FlagReply.
+	// OpenerService is that of the reversed direction, with FlagReply that of the connection's opening. It is zero if
+	// nobody needs it. An echo reply with FlagForwarded has its identifier as the port.
 	OpenerService Service
-	Flags         Flags
+	// Token is opaque to gateways. A host puts it in a returned packet or in a request for confirmation, and recognizes
+	// it when the packet or the answer arrives.
+	Token uint32
+	Flags Flags
 	// HopCount is 0 from the source host. Whoever sends the packet again calls AddHop.
 	HopCount uint8
 	Control  ControlType
@@ -158,9 +187,10 @@ func (header *Header) Decode(datagram []byte) error {
 	header.Source.PortID = binary.BigEndian.Uint64(data[OffsetSourcePortID:])
 	header.Source.Generation = binary.BigEndian.Uint64(data[offsetSourceGeneration:])
 	header.Destination.PortID = binary.BigEndian.Uint64(data[offsetDestinationPortID:])
-	header.Destination.Generation = binary.BigEndian.Uint64(data[offsetDestinationGeneration:])
+	header.Token = binary.BigEndian.Uint32(data[offsetToken:])
+	header.Destination.Generation = uint64(binary.BigEndian.Uint32(data[offsetDestinationGeneration:]))
 	header.OpenerPortID = binary.BigEndian.Uint64(data[offsetOpenerPortID:])
-	header.Flags = Flags(data[OffsetFlags])
+	header.Flags = Flags(data[OffsetFlags]) | Flags(data[offsetConnectionFlags])<<8
 	header.HopCount = data[offsetHopCount]
 	header.Service = decodeService(data[offsetService:])
 	header.OpenerService = decodeService(data[offsetOpenerService:])
@@ -186,9 +216,13 @@ func (header *Header) encode(datagram []byte) {
 	binary.BigEndian.PutUint64(data[OffsetSourcePortID:], header.Source.PortID)
 	binary.BigEndian.PutUint64(data[offsetSourceGeneration:], header.Source.Generation)
 	binary.BigEndian.PutUint64(data[offsetDestinationPortID:], header.Destination.PortID)
-	binary.BigEndian.PutUint64(data[offsetDestinationGeneration:], header.Destination.Generation)
+	binary.BigEndian.PutUint32(data[offsetToken:], header.Token)
+	binary.BigEndian.PutUint32(data[offsetDestinationGeneration:], uint32(header.Destination.Generation))
 	binary.BigEndian.PutUint64(data[offsetOpenerPortID:], header.OpenerPortID)
-	binary.BigEndian.PutUint32(data[OffsetFlags:], uint32(header.Flags)<<24|uint32(header.HopCount)<<16|uint32(header.Control)<<8)
+	data[OffsetFlags] = byte(header.Flags)
+	data[offsetHopCount] = header.HopCount
+	data[offsetControl] = byte(header.Control)
+	data[offsetConnectionFlags] = byte(header.Flags >> 8)
 	encodeService(data[offsetService:], header.Service)
 	encodeService(data[offsetOpenerService:], header.OpenerService)
 }

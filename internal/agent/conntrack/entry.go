@@ -1,0 +1,185 @@
+package conntrack
+
+import (
+	"time"
+
+	"fathom.example/fathom/internal/network/packet"
+)
+
+// Idle timeouts.
+const (
+	// establishedTCPTimeout also applies to a half-closed connection, which can still carry data.
+	establishedTCPTimeout = 5 * 24 * time.Hour
+	// transientTCPTimeout applies during the handshake, after a FIN from both ends, and after a valid RST.
+	transientTCPTimeout = 2 * time.Minute
+	udpTimeout          = 2 * time.Minute
+	echoTimeout         = 30 * time.Second
+	defaultTimeout      = 10 * time.Minute
+)
+
+// entryFlags describe a connection as a whole. Their values are part of the record format.
+type entryFlags uint8
+
+const (
+	flagPeerOpened entryFlags = 1 << iota
+	// flagGuess marks a TCP connection whose opener no host has learned from a SYN.
+	flagGuess
+	// flagYielded says that the peer became the opener because the rules denied the local port's opening.
+	flagYielded
+	// flagPeerReplies says that the peer's host marked its last packet as a reply.
+	flagPeerReplies
+	// flagReset says that the last segment was a RST. flagValidReset adds that it had the expected sequence number.
+	flagReset
+	flagValidReset
+)
+
+// endFlags describe what one end has sent. The first four are part of the record format.
+type endFlags uint8
+
+const (
+	// endSent is set by any packet except a RST.
+	endSent endFlags = 1 << iota
+	endAcknowledged
+	endFinished
+	// endSynchronizing is set by a SYN until the other end accepts it.
+	endSynchronizing
+	endHasSequence
+
+	savedEndFlags = endHasSequence - 1
+)
+
+// state is the part of an entry that changes rarely.
+type state struct {
+	// peerPortID is 0 until a packet of the peer has arrived.
+	peerPortID uint64
+	flags      entryFlags
+	// ends is indexed by side.
+	ends [2]endFlags
+}
+
+type entry struct {
+	state
+	activeAt    time.Duration
+	localSentAt time.Duration
+	// savedAt and slot are 0 until the entry is in the storage.
+	savedAt time.Duration
+	slot    Slot
+	// nextSequences holds the TCP sequence number after the last one that each side has sent.
+	nextSequences [2]uint32
+}
+
+func (s state) getOpener() side {
+	if s.flags&flagPeerOpened != 0 {
+		return sidePeer
+	}
+	return sideLocal
+}
+
+func (s *state) setOpener(opener side) {
+	s.flags &^= flagPeerOpened | flagYielded
+	if opener == sidePeer {
+		s.flags |= flagPeerOpened
+	}
+}
+
+func (s state) haveBothEnds(flag endFlags) bool { return s.ends[sideLocal]&s.ends[sidePeer]&flag != 0 }
+
+func (s state) isClosed() bool {
+	isRefused := s.flags&flagReset != 0 && !s.haveBothEnds(endAcknowledged)
+	return isRefused || s.flags&flagValidReset != 0 || s.haveBothEnds(endFinished)
+}
+
+func (s state) isEstablished() bool { return s.haveBothEnds(endAcknowledged) && !s.isClosed() }
+
+func (s state) getTimeout(connection key) time.Duration {
+	switch {
+	case s.isEstablished():
+		return establishedTCPTimeout
+	case connection.isTCP():
+		return transientTCPTimeout
+	case uint8(connection.protocol) == packet.ProtocolUDP:
+		return udpTimeout
+	case connection.isEcho():
+		return echoTimeout
+	}
+	return defaultTimeout
+}
+
+func (e *entry) hasExpired(now time.Duration, connection key) bool {
+	return now-e.activeAt >= e.getTimeout(connection)
+}
+
+func isInitialSYN(info *packet.Info) bool {
+	return info.TCPFlags&(packet.TCPSyn|packet.TCPAck|packet.TCPRst) == packet.TCPSyn
+}
+
+func isSYNACK(info *packet.Info) bool {
+	return info.TCPFlags&(packet.TCPSyn|packet.TCPAck|packet.TCPRst) == packet.TCPSyn|packet.TCPAck
+}
+
+// canOpenConnection returns false for the packets that only ever answer another one.
+func canOpenConnection(info *packet.Info) bool {
+	return info.TCPFlags&packet.TCPRst == 0 && !isSYNACK(info) && !info.IsEchoReply()
+}
+
+func (e *entry) recordPacket(now time.Duration, info *packet.Info, sender side) {
+	e.activeAt = now
+	if sender == sideLocal {
+		e.localSentAt = now
+	}
+	switch {
+	case info.Protocol != packet.ProtocolTCP:
+		e.ends[sender] |= endSent
+	case info.TCPFlags&packet.TCPRst != 0:
+		e.recordReset(info, sender)
+	case isInitialSYN(info):
+		e.recordSYN(sender)
+	default:
+		e.recordSegment(info, sender)
+	}
+}
+
+// recordReset closes the connection only if the receiver will accept the RST (RFC 5961, section 3.2).
+func (e *entry) recordReset(info *packet.Info, sender side) {
+	e.flags |= flagReset
+	if e.ends[sender]&endHasSequence != 0 && info.TCPSequence == e.nextSequences[sender] {
+		e.flags |= flagValidReset
+	}
+}
+
+// recordSYN starts a new connection, unless that would discard one that may still be in use. An established end
+// ignores a SYN, and the rules may deny a local one, so such a SYN takes effect only when the other end accepts it.
+func (e *entry) recordSYN(sender side) {
+	isPeerConnecting := e.getOpener() == sidePeer && !e.isClosed()
+	if !e.isEstablished() && (sender == sidePeer || !isPeerConnecting) {
+		e.state = state{peerPortID: e.peerPortID}
+		e.setOpener(sender)
+	}
+	e.ends[sender] |= endSent | endSynchronizing
+}
+
+func (e *entry) recordSegment(info *packet.Info, sender side) {
+	if receiver := sender.getOpposite(); isSYNACK(info) && e.ends[receiver]&endSynchronizing != 0 {
+		e.state = state{peerPortID: e.peerPortID, flags: e.flags & flagPeerReplies}
+		e.setOpener(receiver)
+		e.ends[receiver] = endSent
+	}
+	// A segment after a RST shows that an end has ignored it. If not, another RST follows.
+	e.flags &^= flagReset | flagValidReset
+	end := e.ends[sender] | endSent
+	if info.TCPFlags&packet.TCPAck != 0 {
+		end |= endAcknowledged
+	}
+	nextSequence := info.TCPSequence + uint32(info.Length-info.PayloadOffset)
+	if info.TCPFlags&(packet.TCPSyn|packet.TCPFin) != 0 {
+		nextSequence++
+	}
+	if end&endHasSequence == 0 || int32(nextSequence-e.nextSequences[sender]) > 0 {
+		e.nextSequences[sender] = nextSequence
+		end |= endHasSequence
+	}
+	if info.TCPFlags&packet.TCPFin != 0 && nextSequence == e.nextSequences[sender] {
+		end |= endFinished
+	}
+	e.ends[sender] = end
+}

@@ -1,0 +1,96 @@
+package conntrack
+
+import "time"
+
+const (
+	// evictionSampleSize is the number of entries from which a full table selects one to evict.
+	evictionSampleSize = 16
+	peerBucketBits     = 8
+)
+
+// evictionClass orders entries by how much their loss would cost.
+type evictionClass uint8
+
+const (
+	classClosed evictionClass = iota
+	// classUnconfirmed holds incomplete TCP handshakes and flows that have packets in one direction only.
+	classUnconfirmed
+	// classConfirmed holds answered flows of other protocols than TCP, and TCP connections that are probably ending.
+	classConfirmed
+	classEstablished
+	classCount
+)
+
+// evictionWeights multiply the number of entries that a peer has in a class. A flood of SYNs therefore displaces only
+// 1 in 256 established connections before it evicts its own entries, and a few handshakes still succeed in a table
+// that is full of established connections.
+var evictionWeights = [classCount]int32{classUnconfirmed: 256, classConfirmed: 16, classEstablished: 1}
+
+func (s state) getEvictionClass(connection key) evictionClass {
+	isEnding := s.flags&flagReset != 0 || (s.ends[sideLocal]|s.ends[sidePeer])&endFinished != 0
+	switch {
+	case s.isClosed():
+		return classClosed
+	case s.isEstablished() && !isEnding:
+		return classEstablished
+	case s.isEstablished(), !connection.isTCP() && s.haveBothEnds(endSent):
+		return classConfirmed
+	}
+	return classUnconfirmed
+}
+
+// evictor selects the entries that a full table gives up.
+type evictor struct {
+	// loads counts the entries by a hash of the peer port and by class.
+	loads       [1 << peerBucketBits][classCount]int32
+	sampleState uint64
+}
+
+func (v *evictor) getLoad(connection key, s state) *int32 {
+	return &v.loads[s.peerPortID*0x9e3779b97f4a7c15>>(64-peerBucketBits)][s.getEvictionClass(connection)]
+}
+
+// addLoad does nothing if v is nil.
+func (v *evictor) addLoad(connection key, s state, delta int32) {
+	if v != nil {
+		*v.getLoad(connection, s) += delta
+	}
+}
+
+func (v *evictor) drawIndex(length int) int {
+	v.sampleState = v.sampleState*6364136223846793005 + 1442695040888963407
+	return int((v.sampleState >> 32) * uint64(length) >> 32)
+}
+
+// evictEntry samples the entries and removes one that is expired or closed, or else the least recently used among
+// those with the greatest weighted load.
+func (t *Table) evictEntry(now time.Duration) {
+	entries := t.entries.Entries()
+	if t.evictor == nil {
+		t.evictor = new(evictor)
+		for index := range entries {
+			t.evictor.addLoad(entries[index].Key, entries[index].Value.state, 1)
+		}
+	}
+	// The newest entry is always a candidate, because it belongs to a flood that a sample could miss.
+	index := len(entries) - 1
+	victimIndex := index
+	victimLoad := int32(0)
+	for range evictionSampleSize {
+		connection := entries[index].Key
+		candidate := &entries[index].Value
+		class := candidate.getEvictionClass(connection)
+		if class == classClosed || candidate.hasExpired(now, connection) {
+			t.removeAt(index)
+			return
+		}
+		load := *t.evictor.getLoad(connection, candidate.state) * evictionWeights[class]
+		if load > victimLoad || load == victimLoad && candidate.activeAt < entries[victimIndex].Value.activeAt {
+			victimIndex = index
+			victimLoad = load
+		}
+		index = t.evictor.drawIndex(len(entries))
+	}
+	t.evictionCount++
+	t.removeAt(victimIndex)
+}

@@ -1,0 +1,130 @@
+package conntrack
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// RecordLength is the length of a Record.
+const RecordLength = 52
+
+// Record is one connection as it is saved and as it is handed to a port's new host. All numbers are big-endian:
+//
+//	 0  format version (2)      1  entry flags         2  end flags: the peer's, then the local ones
+//	 3  protocol                4  local address (16) 20  remote address (16)
+//	36  local port (2)         38  remote port (2)    40  peer port ID (8)
+//	48  idle time in milliseconds (4)
+//
+// Format version 1 has other flags in byte 1, zero in byte 2, and the remaining lifetime instead of the idle time.
+type Record [RecordLength]byte
+
+const (
+	recordVersion1 = 1
+	recordVersion2 = 2
+
+	version1Replied = 1 << 1
+	version1Closing = 1 << 2
+)
+
+func encodeRecord(now time.Duration, connection key, tracked *entry) (record Record) {
+	record[0] = recordVersion2
+	record[1] = byte(tracked.flags)
+	record[2] = byte(tracked.ends[sidePeer]&savedEndFlags<<4 | tracked.ends[sideLocal]&savedEndFlags)
+	record[3] = byte(connection.protocol)
+	copy(record[4:], connection.localAddress[:])
+	copy(record[20:], connection.remoteAddress[:])
+	binary.BigEndian.PutUint16(record[36:], connection.localPort)
+	binary.BigEndian.PutUint16(record[38:], connection.remotePort)
+	binary.BigEndian.PutUint64(record[40:], tracked.peerPortID)
+	binary.BigEndian.PutUint32(record[48:], uint32((now - tracked.activeAt).Milliseconds()))
+	return record
+}
+
+// decode returns the connection of a record that was encoded at encodedAt.
+func (record *Record) decode(encodedAt time.Duration) (connection key, decoded entry) {
+	connection = key{
+		protocol:      uint16(record[3]),
+		localAddress:  [16]byte(record[4:]),
+		remoteAddress: [16]byte(record[20:]),
+		localPort:     binary.BigEndian.Uint16(record[36:]),
+		remotePort:    binary.BigEndian.Uint16(record[38:]),
+	}
+	decoded.peerPortID = binary.BigEndian.Uint64(record[40:])
+	decoded.activeAt = encodedAt
+	if record[0] == recordVersion1 {
+		convertVersion1Flags(record[1], &connection, &decoded)
+	} else {
+		decoded.flags = entryFlags(record[1])
+		decoded.ends[sideLocal] = endFlags(record[2]) & savedEndFlags
+		decoded.ends[sidePeer] = endFlags(record[2] >> 4)
+		decoded.activeAt -= time.Duration(binary.BigEndian.Uint32(record[48:])) * time.Millisecond
+	}
+	decoded.localSentAt = decoded.activeAt
+	return connection, decoded
+}
+
+// convertVersion1Flags takes a closing connection for a half-closed one, because that format does not distinguish them.
+func convertVersion1Flags(flags byte, connection *key, decoded *entry) {
+	decoded.flags = entryFlags(flags) & flagPeerOpened
+	opener := decoded.getOpener()
+	end := endSent
+	if connection.isTCP() {
+		end |= endAcknowledged
+	}
+	decoded.ends[opener] = end
+	if flags&version1Replied != 0 {
+		decoded.ends[opener.getOpposite()] = end
+	}
+	if flags&version1Closing != 0 {
+		decoded.ends[opener] |= endFinished
+	}
+	if connection.isEcho() {
+		connection.localPort = uint16(opener)
+	}
+}
+
+// AppendRecords appends the records of at most count entries, from the one at firstIndex. Indexes are below Len, and
+// stay valid until an entry is added or removed.
+func (t *Table) AppendRecords(buffer []byte, now time.Duration, firstIndex, count int) []byte {
+	entries := t.entries.Entries()
+	for index := firstIndex; index < min(firstIndex+count, len(entries)); index++ {
+		record := encodeRecord(now, entries[index].Key, &entries[index].Value)
+		buffer = append(buffer, record[:]...)
+	}
+	return buffer
+}
+
+// ImportRecords adds the connections that AppendRecords exported. It changes nothing if it returns an error.
+func (t *Table) ImportRecords(now time.Duration, records []byte) error {
+	if len(records)%RecordLength != 0 {
+		return fmt.Errorf("connection records have %d bytes: expected a multiple of %d", len(records), RecordLength)
+	}
+	for record := range slices.Chunk(records, RecordLength) {
+		if record[0] != recordVersion1 && record[0] != recordVersion2 {
+			return fmt.Errorf("connection record has format version %d: expected at most %d", record[0], recordVersion2)
+		}
+	}
+	for record := range slices.Chunk(records, RecordLength) {
+		connection, imported := (*Record)(record).decode(now)
+		if t.shouldImport(now, connection, &imported) {
+			t.commitChange(now, connection, t.insert(now, connection, imported), imported.state)
+		}
+	}
+	return nil
+}
+
+// shouldImport reports whether imported knows more than the table. An entry that the table made while the record was
+// in transit is kept, unless its opener is only assumed.
+func (t *Table) shouldImport(now time.Duration, connection key, imported *entry) bool {
+	if imported.hasExpired(now, connection) {
+		return false
+	}
+	existing := t.findLive(now, connection)
+	if existing == nil || existing.activeAt < imported.activeAt {
+		return true
+	}
+	isAssumed := existing.flags&flagGuess != 0 || !connection.isTCP() && existing.isUnanswered()
+	return isAssumed && (existing.peerPortID == 0 || existing.peerPortID == imported.peerPortID)
+}
