@@ -1,0 +1,164 @@
+// Package successor decides which hosts a frontend calls after another frontend has become unresponsive.
+// It has no goroutines, I/O or clock. journal/frontend-failover.md compares the alternatives.
+//
+// No frontend knows which hosts the failed one had. Each calls every host that has no session with it,
+// and that prefers it among the serving frontends. Hosts whose frontend works ignore the call.
+package successor
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/session/sessioncall"
+)
+
+const (
+	// PollInterval is the period at which the frontend calls Poll while IsActive.
+	PollInterval = 5 * time.Millisecond
+	// campaignDuration is the time for which hosts are called after a failure. It outlasts their own timeouts.
+	campaignDuration = 5 * time.Second
+	// answerTimeout is the time for which an unanswered call counts against Config.MaxPendingCount.
+	answerTimeout = 150 * time.Millisecond
+	// roundInterval is the minimum time between two passes over all hosts.
+	roundInterval = 500 * time.Millisecond
+	// urgencyRetention keeps the hosts whose changes were made between a failure and its detection.
+	urgencyRetention = 600 * time.Millisecond
+)
+
+// Config connects a Caller to its frontend.
+type Config struct {
+	// Address is the frontend's session address.
+	Address string
+	State   *model.State
+	// HasSession reports whether a host has an open session with this frontend.
+	HasSession func(hostID uint64) bool
+	// MaxPendingCount bounds the calls that have not led to a session yet, so that hosts
+	// arrive at the rate at which they are accepted, and an urgent one finds a short queue.
+	MaxPendingCount int
+}
+
+// Datagram is a call that is ready to be sent.
+type Datagram struct {
+	Destination netip.AddrPort
+	Data        []byte
+}
+
+type urgentHost struct {
+	id       uint64
+	markedAt time.Duration
+}
+
+// Caller is not safe for concurrent use, and its methods must not run during a change of Config.State.
+type Caller struct {
+	config Config
+	call   sessionv1.Call
+	// peerKeys holds the keys of the other serving frontends.
+	peerKeys    []uint64
+	isServing   bool
+	activeUntil time.Duration
+
+	urgentHosts []urgentHost
+	// roundHostIDs holds the hosts that the current round has yet to call.
+	roundHostIDs []uint64
+	nextRoundAt  time.Duration
+	// pendingSince is keyed by host ID.
+	pendingSince map[uint64]time.Duration
+}
+
+// NewCaller returns a caller that is not active.
+func NewCaller(config Config) *Caller {
+	return &Caller{config: config, call: sessionv1.Call{Address: config.Address}, pendingSince: map[uint64]time.Duration{}}
+}
+
+// SetMembership starts the calls if a frontend has become unresponsive, and ends them if none is.
+func (c *Caller) SetMembership(now time.Duration, membership *feedv1.Membership) {
+	previousKeys := c.call.UnresponsiveKeys
+	c.call.UnresponsiveKeys = nil
+	c.peerKeys = c.peerKeys[:0]
+	c.isServing = false
+	for _, member := range membership.GetFrontends() {
+		key := sessioncall.HashAddress(member.Info.GetAddress())
+		switch {
+		case member.Info.GetAddress() == c.config.Address:
+			c.isServing = member.State == feedv1.MemberState_MEMBER_STATE_SERVING
+		case member.State == feedv1.MemberState_MEMBER_STATE_SERVING:
+			c.peerKeys = append(c.peerKeys, key)
+		case member.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE:
+			c.call.UnresponsiveKeys = append(c.call.UnresponsiveKeys, key)
+			if !slices.Contains(previousKeys, key) {
+				c.activeUntil = now + campaignDuration
+				c.roundHostIDs = nil
+				c.nextRoundAt = now
+			}
+		}
+	}
+}
+
+// MarkUrgent notes that a host has a slice change or an awaited version, so that it is called first.
+func (c *Caller) MarkUrgent(now time.Duration, hostID uint64) {
+	for len(c.urgentHosts) > 0 && now-c.urgentHosts[0].markedAt > urgencyRetention {
+		c.urgentHosts = c.urgentHosts[1:]
+	}
+	c.urgentHosts = append(c.urgentHosts, urgentHost{hostID, now})
+}
+
+// IsActive reports whether Poll may return calls.
+func (c *Caller) IsActive(now time.Duration) bool {
+	return c.isServing && len(c.call.UnresponsiveKeys) > 0 && now < c.activeUntil
+}
+
+// Poll returns the calls that are due. Only a frontend that receives the feed may call it.
+func (c *Caller) Poll(now time.Duration) (calls []Datagram) {
+	if !c.IsActive(now) {
+		return nil
+	}
+	for hostID, calledAt := range c.pendingSince {
+		if now-calledAt >= answerTimeout || c.config.HasSession(hostID) {
+			delete(c.pendingSince, hostID)
+		}
+	}
+	for len(c.urgentHosts) > 0 && len(c.pendingSince) < 2*c.config.MaxPendingCount {
+		calls = c.appendCall(now, calls, c.urgentHosts[0].id)
+		c.urgentHosts = c.urgentHosts[1:]
+	}
+	if len(c.roundHostIDs) == 0 && now >= c.nextRoundAt {
+		c.nextRoundAt = now + roundInterval
+		for host := range c.config.State.Registry.Hosts() {
+			c.roundHostIDs = append(c.roundHostIDs, host.ID)
+		}
+	}
+	// Most hosts prefer another frontend. The limit keeps one call of Poll near a millisecond.
+	const maxExaminedCount = 16_384
+	for range min(len(c.roundHostIDs), maxExaminedCount) {
+		if len(c.pendingSince) >= c.config.MaxPendingCount {
+			break
+		}
+		calls = c.appendCall(now, calls, c.roundHostIDs[0])
+		c.roundHostIDs = c.roundHostIDs[1:]
+	}
+	return calls
+}
+
+func (c *Caller) appendCall(now time.Duration, calls []Datagram, hostID uint64) []Datagram {
+	if !sessioncall.IsPreferred(hostID, sessioncall.HashAddress(c.config.Address), c.peerKeys) {
+		return calls
+	}
+	registry := c.config.State.Registry
+	host, isRegistered := registry.Host(hostID)
+	_, isPending := c.pendingSince[hostID]
+	if !isRegistered || host.Fenced || isPending || c.config.HasSession(hostID) {
+		return calls
+	}
+	c.pendingSince[hostID] = now
+	keys := registry.PacketKeys()
+	for _, key := range keys.GetKeys() {
+		if key.Id == keys.SendingKeyId {
+			calls = append(calls, Datagram{host.UnderlayAddress, sessioncall.Seal(key.Secret, hostID, &c.call)})
+		}
+	}
+	return calls
+}
