@@ -49,9 +49,10 @@ type SystemState struct {
 // The raftnode.Entry.Result of a command with a header is a *commandv1.Result.
 type System struct {
 	base
-	registry          *catalog.Registry
-	tokens            *token.Table
-	lastUncordonIndex uint64
+	registry           *catalog.Registry
+	tokens             *token.Table
+	lastUncordonIndex  uint64
+	previousEpochHosts previousEpochHosts
 }
 
 // NewSystem returns the state of a new cluster.
@@ -89,6 +90,7 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	if entry.Command != nil {
 		s.beginCommand(entry, &command)
 	}
+	s.previousEpochHosts.removeHosts(s.position.Epoch, command.GetSynchronizedHosts())
 	var change *statev1.RegistryChange
 	if command.GetHeader() != nil {
 		entry.Result = s.executeOnce(command.GetHeader(), 0, func() (result *commandv1.Result, err error) {
@@ -201,6 +203,7 @@ func (s *System) StartEpoch(position raftnode.Position) {
 	s.registry.JumpEpoch(position.Epoch)
 	s.tokens.JumpEpoch(position.Epoch)
 	s.lastUncordonIndex = 0
+	s.previousEpochHosts = listPreviousEpochHosts(s.registry.Replica(), position.Epoch)
 	s.resetPosition(position)
 }
 
@@ -216,6 +219,7 @@ func (s *System) Snapshot() raftnode.SnapshotFunc {
 		return chunks
 	}
 	header := &commandv1.SnapshotHeader{LastUncordonIndex: s.lastUncordonIndex, TokenVersion: tokenVersion}
+	header.PreviousEpochHosts = s.previousEpochHosts.encode(s.position.Epoch)
 	return s.newSnapshotFunc(header, s.registry.Capture().Chunks(), listChunks)
 }
 
@@ -235,6 +239,8 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	s.registry = registry
 	s.tokens = token.LoadTable(loaded.GetHeader().GetTokenVersion(), loaded.GetTokens())
 	s.lastUncordonIndex = loaded.GetHeader().GetLastUncordonIndex()
+	s.previousEpochHosts = loadPreviousEpochHosts(
+		registry.Replica(), position.Epoch, loaded.GetHeader().GetPreviousEpochHosts())
 	s.restoreBase(position, loaded.GetHeader(), requests)
 	return nil
 }

@@ -379,6 +379,8 @@ type SystemCommand struct {
 	// Absent for initial_packet_key.
 	Header      *Header      `protobuf:"bytes,2,opt,name=header,proto3" json:"header,omitempty"`
 	StateReport *StateReport `protobuf:"bytes,31,opt,name=state_report,json=stateReport,proto3" json:"state_report,omitempty"`
+	// Hosts that have acknowledged a slice of the epoch.
+	SynchronizedHosts *EpochHosts `protobuf:"bytes,40,opt,name=synchronized_hosts,json=synchronizedHosts,proto3" json:"synchronized_hosts,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*SystemCommand_EnrollHosts
@@ -440,6 +442,13 @@ func (x *SystemCommand) GetHeader() *Header {
 func (x *SystemCommand) GetStateReport() *StateReport {
 	if x != nil {
 		return x.StateReport
+	}
+	return nil
+}
+
+func (x *SystemCommand) GetSynchronizedHosts() *EpochHosts {
+	if x != nil {
+		return x.SynchronizedHosts
 	}
 	return nil
 }
@@ -561,6 +570,58 @@ func (*SystemCommand_InitialPacketKey) isSystemCommand_Kind() {}
 
 func (*SystemCommand_PacketKeyStep) isSystemCommand_Kind() {}
 
+type EpochHosts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	HostIds       []uint64               `protobuf:"varint,2,rep,packed,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochHosts) Reset() {
+	*x = EpochHosts{}
+	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochHosts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochHosts) ProtoMessage() {}
+
+func (x *EpochHosts) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochHosts.ProtoReflect.Descriptor instead.
+func (*EpochHosts) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EpochHosts) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *EpochHosts) GetHostIds() []uint64 {
+	if x != nil {
+		return x.HostIds
+	}
+	return nil
+}
+
 type DeleteHost struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -573,7 +634,7 @@ type DeleteHost struct {
 
 func (x *DeleteHost) Reset() {
 	*x = DeleteHost{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +646,7 @@ func (x *DeleteHost) String() string {
 func (*DeleteHost) ProtoMessage() {}
 
 func (x *DeleteHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[6]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +659,7 @@ func (x *DeleteHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHost.ProtoReflect.Descriptor instead.
 func (*DeleteHost) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{6}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeleteHost) GetName() string {
@@ -633,7 +694,7 @@ type CreateToken struct {
 
 func (x *CreateToken) Reset() {
 	*x = CreateToken{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -645,7 +706,7 @@ func (x *CreateToken) String() string {
 func (*CreateToken) ProtoMessage() {}
 
 func (x *CreateToken) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -658,7 +719,7 @@ func (x *CreateToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateToken.ProtoReflect.Descriptor instead.
 func (*CreateToken) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateToken) GetName() string {
@@ -696,7 +757,7 @@ type PacketKeyStep struct {
 
 func (x *PacketKeyStep) Reset() {
 	*x = PacketKeyStep{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +769,7 @@ func (x *PacketKeyStep) String() string {
 func (*PacketKeyStep) ProtoMessage() {}
 
 func (x *PacketKeyStep) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +782,7 @@ func (x *PacketKeyStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyStep.ProtoReflect.Descriptor instead.
 func (*PacketKeyStep) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PacketKeyStep) GetStep() string {
@@ -762,7 +823,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +835,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +848,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Result) GetError() *v1.WriteError {
@@ -856,7 +917,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +929,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +942,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -938,14 +999,16 @@ type SnapshotHeader struct {
 	LastUncordonIndex uint64 `protobuf:"varint,5,opt,name=last_uncordon_index,json=lastUncordonIndex,proto3" json:"last_uncordon_index,omitempty"`
 	TokenVersion      uint64 `protobuf:"varint,6,opt,name=token_version,json=tokenVersion,proto3" json:"token_version,omitempty"`
 	// See StateReport.
-	StateHash     uint64 `protobuf:"fixed64,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StateHash uint64 `protobuf:"fixed64,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// System shard: the hosts that lack a slice of the epoch. If absent, all that were enrolled before it do.
+	PreviousEpochHosts *EpochHosts `protobuf:"bytes,40,opt,name=previous_epoch_hosts,json=previousEpochHosts,proto3" json:"previous_epoch_hosts,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1020,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1033,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotHeader) GetFeatureVersion() uint32 {
@@ -1022,6 +1085,13 @@ func (x *SnapshotHeader) GetStateHash() uint64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetPreviousEpochHosts() *EpochHosts {
+	if x != nil {
+		return x.PreviousEpochHosts
+	}
+	return nil
+}
+
 type RequestClock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ElapsedMs     int64                  `protobuf:"varint,1,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
@@ -1032,7 +1102,7 @@ type RequestClock struct {
 
 func (x *RequestClock) Reset() {
 	*x = RequestClock{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1114,7 @@ func (x *RequestClock) String() string {
 func (*RequestClock) ProtoMessage() {}
 
 func (x *RequestClock) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1127,7 @@ func (x *RequestClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestClock.ProtoReflect.Descriptor instead.
 func (*RequestClock) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RequestClock) GetElapsedMs() int64 {
@@ -1086,7 +1156,7 @@ type RequestSegment struct {
 
 func (x *RequestSegment) Reset() {
 	*x = RequestSegment{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1168,7 @@ func (x *RequestSegment) String() string {
 func (*RequestSegment) ProtoMessage() {}
 
 func (x *RequestSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1181,7 @@ func (x *RequestSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestSegment.ProtoReflect.Descriptor instead.
 func (*RequestSegment) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestSegment) GetData() []byte {
@@ -1142,7 +1212,7 @@ type AuditLog struct {
 
 func (x *AuditLog) Reset() {
 	*x = AuditLog{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1224,7 @@ func (x *AuditLog) String() string {
 func (*AuditLog) ProtoMessage() {}
 
 func (x *AuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1237,7 @@ func (x *AuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
 func (*AuditLog) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditLog) GetTenantId() uint64 {
@@ -1210,7 +1280,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1292,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1305,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Departure) GetTenantId() uint64 {
@@ -1293,11 +1363,12 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
-	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xec\x04\n" +
+	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xba\x05\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
-	"\fstate_report\x18\x1f \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\x12B\n" +
+	"\fstate_report\x18\x1f \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\x12L\n" +
+	"\x12synchronized_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x11synchronizedHosts\x12B\n" +
 	"\fenroll_hosts\x18\x03 \x01(\v2\x1d.fathom.v1.EnrollHostsRequestH\x00R\venrollHosts\x12?\n" +
 	"\vupdate_host\x18\x04 \x01(\v2\x1c.fathom.v1.UpdateHostRequestH\x00R\n" +
 	"updateHost\x12@\n" +
@@ -1307,7 +1378,11 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x11revoke_token_name\x18\a \x01(\tH\x00R\x0frevokeTokenName\x12.\n" +
 	"\x12initial_packet_key\x18\b \x01(\fH\x00R\x10initialPacketKey\x12J\n" +
 	"\x0fpacket_key_step\x18\t \x01(\v2 .fathom.command.v1.PacketKeyStepH\x00R\rpacketKeyStepB\x06\n" +
-	"\x04kind\"`\n" +
+	"\x04kind\"=\n" +
+	"\n" +
+	"EpochHosts\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\"`\n" +
 	"\n" +
 	"DeleteHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
@@ -1341,7 +1416,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x05 \x03(\v2\x1c.fathom.command.v1.DepartureR\n" +
 	"departures\x12(\n" +
-	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xe1\x02\n" +
+	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xb2\x03\n" +
 	"\x0eSnapshotHeader\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12D\n" +
 	"\rrequest_clock\x18\x02 \x01(\v2\x1f.fathom.command.v1.RequestClockR\frequestClock\x126\n" +
@@ -1350,7 +1425,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x13last_uncordon_index\x18\x05 \x01(\x04R\x11lastUncordonIndex\x12#\n" +
 	"\rtoken_version\x18\x06 \x01(\x04R\ftokenVersion\x12\x1d\n" +
 	"\n" +
-	"state_hash\x18\x0f \x01(\x06R\tstateHash\"O\n" +
+	"state_hash\x18\x0f \x01(\x06R\tstateHash\x12O\n" +
+	"\x14previous_epoch_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x12previousEpochHosts\"O\n" +
 	"\fRequestClock\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x01 \x01(\x03R\telapsedMs\x12 \n" +
@@ -1384,7 +1460,7 @@ func file_fathom_command_v1_command_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_command_proto_rawDescData
 }
 
-var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*Header)(nil),                              // 0: fathom.command.v1.Header
 	(*TenantCommand)(nil),                       // 1: fathom.command.v1.TenantCommand
@@ -1392,58 +1468,61 @@ var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*Write)(nil),                               // 3: fathom.command.v1.Write
 	(*HostBarrier)(nil),                         // 4: fathom.command.v1.HostBarrier
 	(*SystemCommand)(nil),                       // 5: fathom.command.v1.SystemCommand
-	(*DeleteHost)(nil),                          // 6: fathom.command.v1.DeleteHost
-	(*CreateToken)(nil),                         // 7: fathom.command.v1.CreateToken
-	(*PacketKeyStep)(nil),                       // 8: fathom.command.v1.PacketKeyStep
-	(*Result)(nil),                              // 9: fathom.command.v1.Result
-	(*SnapshotChunk)(nil),                       // 10: fathom.command.v1.SnapshotChunk
-	(*SnapshotHeader)(nil),                      // 11: fathom.command.v1.SnapshotHeader
-	(*RequestClock)(nil),                        // 12: fathom.command.v1.RequestClock
-	(*RequestSegment)(nil),                      // 13: fathom.command.v1.RequestSegment
-	(*AuditLog)(nil),                            // 14: fathom.command.v1.AuditLog
-	(*Departure)(nil),                           // 15: fathom.command.v1.Departure
-	nil,                                         // 16: fathom.command.v1.Write.HostIdsEntry
-	(*v1.WriteError)(nil),                       // 17: fathom.v1.WriteError
-	(*v1.EnrollHostsRequest)(nil),               // 18: fathom.v1.EnrollHostsRequest
-	(*v1.UpdateHostRequest)(nil),                // 19: fathom.v1.UpdateHostRequest
-	(*v1.WriteResponse)(nil),                    // 20: fathom.v1.WriteResponse
-	(*v1.EnrollHostsResponse)(nil),              // 21: fathom.v1.EnrollHostsResponse
-	(*v1.HostWriteResponse)(nil),                // 22: fathom.v1.HostWriteResponse
-	(*v1.TokenWriteResponse)(nil),               // 23: fathom.v1.TokenWriteResponse
-	(*v1.AdvancePacketKeyRotationResponse)(nil), // 24: fathom.v1.AdvancePacketKeyRotationResponse
-	(*v1.Token)(nil),                            // 25: fathom.v1.Token
+	(*EpochHosts)(nil),                          // 6: fathom.command.v1.EpochHosts
+	(*DeleteHost)(nil),                          // 7: fathom.command.v1.DeleteHost
+	(*CreateToken)(nil),                         // 8: fathom.command.v1.CreateToken
+	(*PacketKeyStep)(nil),                       // 9: fathom.command.v1.PacketKeyStep
+	(*Result)(nil),                              // 10: fathom.command.v1.Result
+	(*SnapshotChunk)(nil),                       // 11: fathom.command.v1.SnapshotChunk
+	(*SnapshotHeader)(nil),                      // 12: fathom.command.v1.SnapshotHeader
+	(*RequestClock)(nil),                        // 13: fathom.command.v1.RequestClock
+	(*RequestSegment)(nil),                      // 14: fathom.command.v1.RequestSegment
+	(*AuditLog)(nil),                            // 15: fathom.command.v1.AuditLog
+	(*Departure)(nil),                           // 16: fathom.command.v1.Departure
+	nil,                                         // 17: fathom.command.v1.Write.HostIdsEntry
+	(*v1.WriteError)(nil),                       // 18: fathom.v1.WriteError
+	(*v1.EnrollHostsRequest)(nil),               // 19: fathom.v1.EnrollHostsRequest
+	(*v1.UpdateHostRequest)(nil),                // 20: fathom.v1.UpdateHostRequest
+	(*v1.WriteResponse)(nil),                    // 21: fathom.v1.WriteResponse
+	(*v1.EnrollHostsResponse)(nil),              // 22: fathom.v1.EnrollHostsResponse
+	(*v1.HostWriteResponse)(nil),                // 23: fathom.v1.HostWriteResponse
+	(*v1.TokenWriteResponse)(nil),               // 24: fathom.v1.TokenWriteResponse
+	(*v1.AdvancePacketKeyRotationResponse)(nil), // 25: fathom.v1.AdvancePacketKeyRotationResponse
+	(*v1.Token)(nil),                            // 26: fathom.v1.Token
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
-	17, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
+	18, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
 	3,  // 1: fathom.command.v1.TenantCommand.writes:type_name -> fathom.command.v1.Write
 	4,  // 2: fathom.command.v1.TenantCommand.host_barrier:type_name -> fathom.command.v1.HostBarrier
 	2,  // 3: fathom.command.v1.TenantCommand.state_report:type_name -> fathom.command.v1.StateReport
 	0,  // 4: fathom.command.v1.Write.header:type_name -> fathom.command.v1.Header
-	16, // 5: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
+	17, // 5: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
 	0,  // 6: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
 	2,  // 7: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
-	18, // 8: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
-	19, // 9: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
-	6,  // 10: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
-	7,  // 11: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
-	8,  // 12: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
-	17, // 13: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	20, // 14: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	21, // 15: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	22, // 16: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	23, // 17: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	24, // 18: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	11, // 19: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	13, // 20: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	14, // 21: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	15, // 22: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	25, // 23: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	12, // 24: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	6,  // 8: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
+	19, // 9: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
+	20, // 10: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
+	7,  // 11: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
+	8,  // 12: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
+	9,  // 13: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
+	18, // 14: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	21, // 15: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	22, // 16: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	23, // 17: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	24, // 18: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	25, // 19: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	12, // 20: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	14, // 21: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	15, // 22: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	16, // 23: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	26, // 24: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	13, // 25: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	6,  // 26: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
@@ -1467,7 +1546,7 @@ func file_fathom_command_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_command_proto_rawDesc), len(file_fathom_command_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
