@@ -99,11 +99,11 @@ func (t *Table) markError(now time.Duration, info *packet.Info, data []byte) Mar
 		return Marks{}
 	}
 	tracked := t.findByPacket(now, &quoted, sidePeer)
-	if tracked == nil || tracked.getOpener() != sidePeer || tracked.flags&flagGuess != 0 {
+	if tracked == nil || tracked.getOpener() != sidePeer {
 		return Marks{}
 	}
 	return Marks{
-		Flags:         geneve.FlagReply,
+		Flags:         tracked.getMarks(&quoted).Flags,
 		OpenerService: geneve.Service{Protocol: quoted.Protocol, Port: quoted.DestinationPort},
 		OpenerPortID:  tracked.peerPortID,
 	}
