@@ -68,13 +68,13 @@ func (a *applier) run() {
 	var tasks []applyTask
 	for {
 		select {
-		case <-e.ctx.Done():
+		case <-g.ctx.Done():
 			return
 		case <-a.tasks.ready:
 		}
 		tasks = a.tasks.take(tasks)
 		for _, task := range tasks {
-			if e.ctx.Err() != nil {
+			if g.ctx.Err() != nil {
 				a.abandonTask(task)
 				continue
 			}
@@ -83,7 +83,7 @@ func (a *applier) run() {
 				startTime := time.Now()
 				a.applyEntries(task.entries)
 				applyDuration = time.Since(startTime)
-			} else if err := task.action(); err != nil {
+			} else if err := task.action(); err != nil && !g.isRemoved.Load() {
 				e.stop(fmt.Errorf("shard %d: %w", g.index, err))
 				continue
 			}
@@ -159,6 +159,13 @@ func (a *applier) restoreSnapshot(snapshot *shardv1.Snapshot) (err error) {
 		return fmt.Errorf("restore the snapshot at index %d: %w", snapshot.Index, err)
 	}
 	return nil
+}
+
+// clearStateMachine releases the state of a removed replica.
+func (a *applier) clearStateMachine() error {
+	r := a.group.replica
+	r.needsRestore = r.needsRestore || r.position.Index > 0
+	return a.restoreSnapshot(&shardv1.Snapshot{State: new(shardv1.ShardState)})
 }
 
 func (a *applier) abandonTasks() {

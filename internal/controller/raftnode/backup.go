@@ -27,7 +27,7 @@ const BackupFormatVersion = 1
 // Backup writes every shard's state, each after a ReadBarrier. Shard 0 is
 // captured last, so it is at least as recent as the others.
 func (n *Node) Backup(ctx context.Context, output io.Writer) error {
-	system, err := n.getGroup(0)
+	system, err := n.getGroup(systemShard)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (n *Node) Backup(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	for shardIndex := len(e.groups) - 1; shardIndex >= 0; shardIndex-- {
-		if err := e.groups[shardIndex].writeBackup(ctx, output); err != nil {
+		if err := e.writeShardBackup(ctx, shardIndex, output); err != nil {
 			return fmt.Errorf("back up shard %d: %w", shardIndex, err)
 		}
 	}
@@ -74,40 +74,6 @@ func (r backupReader) verifyDigest() error {
 	return err
 }
 
-// writeBackup stages the snapshot in a file, because its size and checksum come
-// first. A slow output then retains no captured state in memory either.
-func (g *group) writeBackup(ctx context.Context, output io.Writer) error {
-	if _, err := g.engine.node.ReadBarrier(ctx, g.index); err != nil {
-		return err
-	}
-	captures := make(chan capturedSnapshot, 1)
-	g.engine.post(func() { g.captureSnapshot(func(captured capturedSnapshot) { captures <- captured }) })
-	var captured capturedSnapshot
-	select {
-	case captured = <-captures:
-	case <-g.engine.ctx.Done():
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if captured.encode == nil {
-		return newUnavailableError("the node is stopping or catching up")
-	}
-	store := g.engine.store
-	file, err := store.CreateSnapshot(captured.encode)
-	if err != nil {
-		return err
-	}
-	defer store.RemoveSnapshot(file)
-	captured.snapshot.File = file
-	if _, err := protodelim.MarshalTo(output, captured.snapshot); err != nil {
-		return err
-	}
-	return store.ReadSnapshot(file, func(input io.Reader) error {
-		_, err := io.Copy(output, input)
-		return err
-	})
-}
-
 // RestoreConfig configures Restore.
 type RestoreConfig struct {
 	// Name is the member that will use DataDirectory, which must be empty.
@@ -125,8 +91,13 @@ type RestoreConfig struct {
 // returns the epoch. The other members may start with empty or old data
 // directories. The cluster serves once all members are running.
 func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
-	input := backupReader{bufio.NewReader(backup), sha256.New()}
-	if err := validateRestore(config, input); err != nil {
+	if len(config.Bootstrap.Members) > 0 {
+		if err := config.validateMembers(); err != nil {
+			return 0, err
+		}
+	}
+	input := newBackupReader(backup)
+	if err := input.readHeader(config.Bootstrap.ClusterID, config.Bootstrap.ShardCount); err != nil {
 		return 0, err
 	}
 	directory, err := storage.OpenDirectory(cmp.Or(config.FS, vfs.Default), config.DataDirectory)
@@ -140,12 +111,12 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 	if _, err := directory.DiscardData(); err != nil {
 		return 0, err
 	}
-	backupEpoch, roster, err := importSnapshots(directory, config.Bootstrap.ShardCount, input)
+	backupEpoch, membership, err := importSnapshots(directory, config.Bootstrap.ShardCount, input, func(int) bool { return true })
 	if err != nil {
 		return 0, err
 	}
 	if len(config.Bootstrap.Members) == 0 {
-		for _, member := range roster.GetMembers() {
+		for _, member := range membership.GetMembers() {
 			if !member.IsLeaving {
 				config.Bootstrap.Members = append(config.Bootstrap.Members, Member{Name: member.Name, PeerAddress: member.PeerAddress})
 			}
@@ -158,11 +129,14 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	// Only this node has the data, so it starts with a replica of every shard.
+	selfID := findMemberByName(cluster.Membership, config.Name).Id
+	placeInitially(cluster.Membership, config.Bootstrap.ShardCount, config.Bootstrap.getReplicaCount(), selfID)
 	if err := config.BuildEpochPayload.addPayload(cluster, directory); err != nil {
 		return 0, err
 	}
 	// The manifest comes last: without it, no node uses the imported data.
-	return cluster.Roster.Epoch, directory.WriteManifest(&shardv1.Manifest{MemberName: config.Name, Cluster: cluster})
+	return cluster.Membership.Epoch, directory.WriteManifest(&shardv1.Manifest{MemberName: config.Name, Cluster: cluster})
 }
 
 func (c RestoreConfig) validateMembers() error {
@@ -176,34 +150,39 @@ func (c RestoreConfig) validateMembers() error {
 	return c.Bootstrap.Validate()
 }
 
-// validateRestore checks config against the backup's header.
-func validateRestore(config RestoreConfig, input backupReader) error {
-	bootstrap := config.Bootstrap
-	if len(bootstrap.Members) > 0 {
-		if err := config.validateMembers(); err != nil {
-			return err
-		}
-	}
+func newBackupReader(backup io.Reader) backupReader {
+	return backupReader{input: bufio.NewReader(backup), digest: sha256.New()}
+}
+
+// readHeader checks that the backup is of the given cluster.
+func (r backupReader) readHeader(clusterID string, shardCount int) error {
 	header := new(shardv1.BackupHeader)
-	switch err := protodelim.UnmarshalFrom(input, header); {
+	switch err := protodelim.UnmarshalFrom(r, header); {
 	case err != nil:
 		return newInvalidArgumentError("the backup has no valid header: %v", err)
 	case header.FormatVersion != BackupFormatVersion:
 		return newInvalidArgumentError("the backup has format version %d, expected %d", header.FormatVersion, BackupFormatVersion)
-	case header.ClusterId != bootstrap.ClusterID || int(header.ShardCount) != bootstrap.ShardCount:
+	case header.ClusterId != clusterID || int(header.ShardCount) != shardCount:
 		return newInvalidArgumentError("the backup is of cluster %q with %d shards, expected %q with %d",
-			header.ClusterId, header.ShardCount, bootstrap.ClusterID, bootstrap.ShardCount)
+			header.ClusterId, header.ShardCount, clusterID, shardCount)
 	}
 	return nil
 }
 
-// importSnapshots stores the backup's snapshots and returns their highest epoch, and the roster of shard 0.
-func importSnapshots(directory *storage.Directory, shardCount int, input backupReader) (epoch uint64, roster *shardv1.Roster, err error) {
+// importSnapshots stores the backup's snapshots of the needed shards that directory lacks. It returns their highest epoch, and
+// the membership of shard 0.
+func importSnapshots(
+	directory *storage.Directory, shardCount int, input backupReader, isNeeded func(shardIndex int) bool,
+) (epoch uint64, membership *shardv1.Membership, err error) {
 	store, err := directory.OpenStore(slog.Default(), func(error) {})
 	if err != nil {
 		return 0, nil, err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
+	logs, err := store.LoadLogs(shardCount)
+	if err != nil {
+		return 0, nil, err
+	}
 	var updates []storage.Update
 	for shardIndex := shardCount - 1; shardIndex >= 0; shardIndex-- {
 		snapshot := new(shardv1.Snapshot)
@@ -213,12 +192,16 @@ func importSnapshots(directory *storage.Directory, shardCount int, input backupR
 		if snapshot.File, err = store.ImportSnapshot(snapshot.File, input); err != nil {
 			return 0, nil, fmt.Errorf("restore shard %d: %w", shardIndex, err)
 		}
-		epoch, roster = max(epoch, snapshot.State.Epoch), snapshot.State.Roster
+		epoch, membership = max(epoch, snapshot.State.Epoch), snapshot.State.Membership
+		if log := logs[shardIndex]; !isNeeded(shardIndex) || log.Snapshot.Index > 0 || len(log.Entries) > 0 {
+			store.RemoveSnapshot(snapshot.File)
+			continue
+		}
 		hardState := &raftpb.HardState{Term: &snapshot.Term, Commit: &snapshot.Index}
 		updates = append(updates, storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true})
 	}
 	if err := input.verifyDigest(); err != nil {
 		return 0, nil, err
 	}
-	return epoch, roster, store.Write(updates)
+	return epoch, membership, store.Write(updates)
 }

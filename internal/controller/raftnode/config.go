@@ -16,7 +16,7 @@ import (
 // Limits.
 const (
 	MaxShardCount  = 256
-	MaxMemberCount = 9
+	MaxMemberCount = 64
 	// MaxCommandSize and MaxMetadataSize are in bytes.
 	MaxCommandSize  = 8 << 20
 	MaxMetadataSize = 4 << 10
@@ -31,6 +31,9 @@ const (
 	DefaultElectionTimeout   = 400 * time.Millisecond
 	DefaultSnapshotThreshold = 16 << 20
 )
+
+// DefaultReplicaCount is the default of Bootstrap.ReplicaCount. It survives the loss of two members.
+const DefaultReplicaCount = 5
 
 // systemShard holds the membership.
 const systemShard = 0
@@ -47,8 +50,8 @@ type Member struct {
 	PeerAddress string `json:"peer_address"`
 	// Metadata is opaque. A running node replaces it with its Config.Metadata.
 	Metadata []byte `json:"metadata,omitempty"`
-	// IsLearner is set until the member votes in every shard. It is ignored in arguments.
-	IsLearner bool `json:"-"`
+	// Zone is published by the running node. It is ignored in arguments.
+	Zone string `json:"-"`
 }
 
 func (m Member) validate() error {
@@ -76,6 +79,9 @@ type Bootstrap struct {
 	// ShardCount includes shard 0.
 	ShardCount int      `json:"shard_count"`
 	Members    []Member `json:"members"`
+	// ReplicaCount is the number of voters of each shard. If it is 0, every member starts with every shard, and the
+	// balancer reduces that to DefaultReplicaCount.
+	ReplicaCount int `json:"replica_count,omitempty"`
 }
 
 // Validate reports the first invalid field.
@@ -85,12 +91,16 @@ func (b *Bootstrap) Validate() error {
 		return newInvalidArgumentError("cluster_id is empty")
 	case b.ShardCount < 1 || b.ShardCount > MaxShardCount:
 		return newInvalidArgumentError("shard_count %d is outside 1 to %d", b.ShardCount, MaxShardCount)
+	case b.ReplicaCount < 0 || b.ReplicaCount > MaxMemberCount:
+		return newInvalidArgumentError("replica_count %d is outside 1 to %d", b.ReplicaCount, MaxMemberCount)
 	case len(b.Members) == 0:
 		return newInvalidArgumentError("members is empty")
 	}
-	_, err := newInitialRoster(0, b.Members)
+	_, err := newInitialMembership(0, b.Members)
 	return err
 }
+
+func (b *Bootstrap) getReplicaCount() int { return cmp.Or(b.ReplicaCount, DefaultReplicaCount) }
 
 // Config configures a Node.
 type Config struct {
@@ -99,6 +109,10 @@ type Config struct {
 	DataDirectory string
 	// Metadata is published in this node's Member.
 	Metadata []byte
+	// Zone is the failure domain. The balancer spreads each shard over zones.
+	Zone string
+	// HandleCall is required if any member uses CallReplica.
+	HandleCall CallHandler
 	// Bootstrap is required. Its members matter only while DataDirectory is
 	// empty. A node that is not among them waits until AddMember has been
 	// called for it and a member connects.

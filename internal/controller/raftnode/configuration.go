@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/controller/raftnode/storage"
 )
 
 func newConfState(configuration *shardv1.Configuration) *raftpb.ConfState {
@@ -20,22 +21,30 @@ func newConfChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChan
 	return &raftpb.ConfChange{Type: &changeType, NodeId: &id}
 }
 
-// reconcileConfiguration proposes one change that moves the shard toward the
-// roster. The library ignores it while another change is pending.
+// removalDelayTicks lets a leaving voter finish the calls that it has accepted, and its subscribers go elsewhere.
+const removalDelayTicks = 2 * electionTicks
+
+func (g *group) postponeRemovals() { g.removalTick = g.engine.tickCount + removalDelayTicks }
+
+// reconcileConfiguration proposes one change that moves the shard toward its
+// placement. The library ignores it while another change is pending.
 func (g *group) reconcileConfiguration() {
-	roster, current := g.engine.getRoster(), g.state.Configuration
-	if roster.Version < current.RosterVersion || g.dispatched.term != g.hardState.GetTerm() {
+	current := g.state.Configuration
+	if g.membership.Version < current.MembershipVersion || g.dispatched.term != g.hardState.GetTerm() {
 		return
 	}
-	change := g.chooseConfigurationChange(roster)
+	change := g.chooseConfigurationChange()
 	if change == nil {
 		return
 	}
 	id := change.GetNodeId()
-	isChanged := func(other uint64) bool { return other == id }
-	next := current.CloneVT()
-	next.Version, next.RosterVersion = current.Version+1, roster.Version
-	next.VoterIds, next.LearnerIds = slices.DeleteFunc(next.VoterIds, isChanged), slices.DeleteFunc(next.LearnerIds, isChanged)
+	next := &shardv1.Configuration{
+		Epoch:             current.Epoch,
+		Version:           current.Version + 1,
+		MembershipVersion: g.membership.Version,
+		VoterIds:          removeID(current.VoterIds, id),
+		LearnerIds:        removeID(current.LearnerIds, id),
+	}
 	switch change.GetType() {
 	case raftpb.ConfChangeAddNode:
 		next.VoterIds = append(next.VoterIds, id)
@@ -46,25 +55,68 @@ func (g *group) reconcileConfiguration() {
 	_ = g.raft.ProposeConfChange(change)
 }
 
-// chooseConfigurationChange returns nil if nothing is to be done. A leader never
-// removes itself: it transfers leadership, and its successor removes it.
-func (g *group) chooseConfigurationChange(roster *shardv1.Roster) *raftpb.ConfChange {
+// chooseConfigurationChange returns nil if nothing can be done now. A move adds a learner, promotes it, and only then
+// removes a voter. A leader never removes itself: it transfers leadership, and its successor removes it.
+func (g *group) chooseConfigurationChange() *raftpb.ConfChange {
 	current := g.state.Configuration
-	for _, id := range slices.Concat(current.LearnerIds, current.VoterIds) {
-		if id != g.engine.selfID && !isActiveMember(roster, id) {
+	followerIDs := g.listRequiredFollowers()
+	for _, id := range current.LearnerIds {
+		if !slices.Contains(followerIDs, id) {
 			return newConfChange(raftpb.ConfChangeRemoveNode, id)
 		}
 	}
-	for _, member := range roster.Members {
-		switch {
-		case member.IsLeaving:
-		case !isInConfiguration(current, member.Id):
-			return newConfChange(raftpb.ConfChangeAddLearnerNode, member.Id)
-		case slices.Contains(current.LearnerIds, member.Id) && g.isCaughtUp(member.Id):
-			return newConfChange(raftpb.ConfChangeAddNode, member.Id)
+	for _, id := range followerIDs {
+		if !isInConfiguration(current, id) {
+			return newConfChange(raftpb.ConfChangeAddLearnerNode, id)
 		}
 	}
+	for _, id := range g.placement.ReplicaIds {
+		if slices.Contains(current.VoterIds, id) {
+			continue
+		}
+		if !g.isCaughtUp(id) {
+			return nil
+		}
+		return newConfChange(raftpb.ConfChangeAddNode, id)
+	}
+	for _, id := range current.VoterIds {
+		switch {
+		case slices.Contains(g.placement.ReplicaIds, id):
+		case id == g.replicaID || g.engine.tickCount < g.removalTick:
+			return nil
+		case slices.Contains(followerIDs, id):
+			return newConfChange(raftpb.ConfChangeAddLearnerNode, id)
+		default:
+			return newConfChange(raftpb.ConfChangeRemoveNode, id)
+		}
+	}
+	if current.MembershipVersion < g.placement.Version {
+		// This changes only the recorded membership version. See isRealizedBy.
+		return newConfChange(raftpb.ConfChangeUpdateNode, 0)
+	}
 	return nil
+}
+
+// listRequiredFollowers returns the replicas that must receive the log. In the system shard those are all members.
+func (g *group) listRequiredFollowers() (ids []uint64) {
+	if g.index != systemShard {
+		return g.placement.ReplicaIds
+	}
+	for _, member := range g.membership.Members {
+		ids = append(ids, member.Id)
+	}
+	return ids
+}
+
+// syncConfiguration makes the commit index durable before the current configuration is reported. A removed replica
+// deletes its data after that report, so a restart must not return to a configuration that needs its vote.
+func (g *group) syncConfiguration() {
+	configuration := g.state.Configuration
+	if g.raft == nil {
+		g.durableConfiguration = configuration
+		return
+	}
+	g.enqueueWrite(storage.Update{HardState: g.hardState, MustSync: true}, func() { g.durableConfiguration = configuration })
 }
 
 // applyConfigurationChange ignores a change from an earlier epoch or version.
@@ -77,6 +129,7 @@ func (g *group) applyConfigurationChange(encoded []byte) {
 	}
 	g.state = g.state.CloneVT()
 	g.state.Configuration = next
+	g.syncConfiguration()
 	if g.raft != nil {
 		g.raft.ApplyConfChange(change)
 	}

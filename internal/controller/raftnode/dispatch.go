@@ -28,6 +28,7 @@ func (g *group) dispatchCommitted(entries []*raftpb.Entry, responses []*raftpb.M
 		committed[i] = g.dispatchEntry(entry)
 		g.dispatched = getEntryID(entry)
 		g.snapshots.logSize += uint64(len(entry.Data)) + entryOverhead
+		g.load.newBytes += len(entry.Data)
 	}
 	if g.dispatched.term > previousTerm {
 		g.resubmitDiscardedProposals()
@@ -46,9 +47,9 @@ func (g *group) dispatchEntry(entry *raftpb.Entry) committedEntry {
 	case kindCommand:
 		committed.proposal = g.takeProposal(data)
 		committed.Time, committed.Command, committed.IsLocal = data.getTime(), data.getPayload(), committed.proposal != nil
-	case kindRoster:
+	case kindMembership:
 		committed.proposal = g.takeProposal(data)
-		committed.Result = g.applyRoster(data.getPayload())
+		committed.Result = g.applyMembership(data.getPayload())
 	case kindEpoch:
 		if epoch := data.getSequence(); epoch > g.state.Epoch {
 			g.state = g.state.CloneVT()
@@ -62,15 +63,15 @@ func (g *group) dispatchEntry(entry *raftpb.Entry) committedEntry {
 	return committed
 }
 
-// applyRoster reports whether the encoded roster directly follows the current one.
-func (g *group) applyRoster(encoded []byte) bool {
-	roster := new(shardv1.Roster)
-	mustSucceed(roster.UnmarshalVT(encoded))
-	if roster.Epoch != g.state.Roster.Epoch || roster.Version != g.state.Roster.Version+1 {
+// applyMembership reports whether the encoded membership directly follows the current one.
+func (g *group) applyMembership(encoded []byte) bool {
+	membership := new(shardv1.Membership)
+	mustSucceed(membership.UnmarshalVT(encoded))
+	if membership.Epoch != g.state.Membership.Epoch || membership.Version != g.state.Membership.Version+1 {
 		return false
 	}
 	g.state = g.state.CloneVT()
-	g.state.Roster = roster
-	g.engine.observeRoster(roster)
+	g.state.Membership = membership
+	g.engine.observeMembership(membership)
 	return true
 }

@@ -38,11 +38,12 @@ type engine struct {
 	manifest  *shardv1.Manifest
 	store     *storage.Store
 	// selfID is 0 if this node is not a member. There are no groups then.
-	selfID uint64
-	epoch  uint64
-	// incarnation is random. It tells this engine's requests from those of earlier ones.
-	incarnation  uint64
+	selfID    uint64
+	epoch     uint64
+	startTime time.Time
+	// nextSequence numbers proposals and calls. It starts at a random value, so that no earlier engine's answer matches.
 	nextSequence atomic.Uint64
+	syncTimer    syncTimer
 	// isReady is what PeerStatus reports.
 	isReady atomic.Bool
 
@@ -50,7 +51,8 @@ type engine struct {
 	stop   context.CancelCauseFunc
 	events *queue[func()]
 	writes *queue[logWrite]
-	groups []*group
+	// groups is indexed by shard. An element is nil if this node has no replica of the shard.
+	groups []atomic.Pointer[group]
 
 	// mutex orders additions to tasks before the final wait, and guards changes
 	// of Node.cluster and inboundStreams.
@@ -59,28 +61,35 @@ type engine struct {
 	inboundStreams map[uint64]*inboundStream
 
 	// Only the event loop uses the following fields.
-	peers             map[uint64]*peer
-	tickCount         uint64
-	pendingWrites     []logWrite
-	isWriteDue        bool
-	isWritingSnapshot bool
-	isDraining        bool
+	peers         map[uint64]*peer
+	pendingCalls  map[uint64]chan<- *shardv1.Call
+	health        nodeHealth
+	tickCount     uint64
+	pendingWrites []logWrite
+	isWriteDue    bool
+	// snapshotWriter is the group whose snapshot is being written, or nil.
+	snapshotWriter *group
+	isDraining     bool
+	// isMembershipConfirmed is set once the system shard is serving. See followPlacements.
+	isMembershipConfirmed bool
 }
 
 func newEngine(node *Node, directory *storage.Directory, manifest *shardv1.Manifest) *engine {
-	roster := manifest.Cluster.Roster
+	membership := manifest.Cluster.Membership
 	e := &engine{
 		node:           node,
 		directory:      directory,
 		manifest:       manifest,
-		selfID:         findMemberByName(roster, node.name).GetId(),
-		epoch:          roster.Epoch,
-		incarnation:    rand.Uint64(),
+		selfID:         findMemberByName(membership, node.name).GetId(),
+		epoch:          membership.Epoch,
+		startTime:      time.Now(),
+		pendingCalls:   make(map[uint64]chan<- *shardv1.Call),
 		events:         newQueue[func()](),
 		writes:         newQueue[logWrite](),
 		inboundStreams: make(map[uint64]*inboundStream),
 		peers:          make(map[uint64]*peer),
 	}
+	e.nextSequence.Store(rand.Uint64())
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
 	return e
 }
@@ -101,7 +110,7 @@ func (e *engine) run(shutdown context.Context) error {
 		event()
 	}
 	e.node.publishStopped("the node is stopping or reopening its storage")
-	for _, g := range e.groups {
+	for g := range e.listGroups() {
 		g.failPendingProposals()
 	}
 	e.waitForTasks()
@@ -124,16 +133,19 @@ func (e *engine) openGroups() (err error) {
 	if err != nil {
 		return errors.Join(err, e.store.Close())
 	}
+	e.groups = make([]atomic.Pointer[group], len(logs))
 	for shardIndex, log := range logs {
-		e.groups = append(e.groups, newGroup(e, shardIndex, log))
+		e.startGroup(shardIndex, log)
 	}
-	for _, g := range e.groups {
-		e.tasks.Go(g.applier.run)
-	}
+	e.followMembership()
 	e.tasks.Go(e.runLogWriter)
-	e.tasks.Go(e.maintainRoster)
-	e.post(e.updatePeers)
+	e.tasks.Go(e.maintainMembership)
 	return nil
+}
+
+func (e *engine) followMembership() {
+	e.updatePeers()
+	e.followPlacements()
 }
 
 // post runs event in the event loop. It returns false if the loop has ended.
@@ -164,7 +176,7 @@ func (e *engine) runEventLoop(shutdown context.Context) {
 	shutdownRequested := shutdown.Done()
 	var drainTimeout <-chan time.Time
 	var events []func()
-	for !e.isDraining || slices.ContainsFunc(e.groups, (*group).needsDraining) {
+	for !e.isDraining || slices.ContainsFunc(slices.Collect(e.listGroups()), (*group).needsDraining) {
 		select {
 		case <-e.events.ready:
 			events = e.events.take(events)
@@ -187,6 +199,7 @@ func (e *engine) runEventLoop(shutdown context.Context) {
 }
 
 func (e *engine) tick() {
+	now := time.Now()
 	isPollTick := e.tickCount%pollTicks == 0
 	e.tickCount++
 	e.isWriteDue = e.isWriteDue || isPollTick
@@ -194,26 +207,53 @@ func (e *engine) tick() {
 		p.isFlushDue = p.isFlushDue || isPollTick
 		if p.isSendingFragments {
 			p.isSendingFragments = false
-			for _, g := range e.groups {
+			for g := range e.listGroups() {
 				g.substituteHeartbeat(id)
 			}
 		}
 	}
 	isReady := !e.isDraining
-	for _, g := range e.groups {
-		g.tick(isPollTick)
-		isReady = isReady && g.isServing()
+	for g := range e.listGroups() {
+		g.tick(now)
+		if isPollTick {
+			g.poll(now)
+		}
+		isReady = isReady && (g.isServing() || g.placementState != Placed && g.index != systemShard)
 	}
 	e.isReady.Store(isReady)
+	if isPollTick && e.selfID != 0 {
+		e.exchangeReports(now)
+	}
+}
+
+// receive handles a message from a peer.
+func (e *engine) receive(senderID uint64, message peerMessage) {
+	switch payload := message.envelope.GetPayload().(type) {
+	case *shardv1.Envelope_NodeReport:
+		e.handleReport(senderID, payload.NodeReport)
+	case *shardv1.Envelope_Call:
+		e.handleCall(senderID, message.shardIndex, payload.Call)
+	case *shardv1.Envelope_CallResult:
+		e.handleCallResult(payload.CallResult)
+	default:
+		// A replica that is removed, or not confirmed yet, never answers. Its silence cannot be taken for an empty log.
+		if g := e.findGroup(message.shardIndex); g != nil && g.replicaID != 0 {
+			g.receive(senderID, message)
+		}
+	}
 }
 
 // flush hands everything that the last events produced to the peers and the log
 // writer at once, so that all shards share the writes.
 func (e *engine) flush() {
-	for _, g := range e.groups {
+	for g := range e.listGroups() {
 		if g.isDirty {
 			g.flush()
 		}
+	}
+	if !e.isMembershipConfirmed && e.selfID != 0 && e.findGroup(systemShard).isServing() {
+		e.isMembershipConfirmed = true
+		e.followPlacements()
 	}
 	for _, p := range e.peers {
 		if p.isFlushDue {
@@ -228,4 +268,4 @@ func (e *engine) flush() {
 	e.isWriteDue = false
 }
 
-func (e *engine) getRoster() *shardv1.Roster { return e.node.cluster.Load().Roster }
+func (e *engine) getMembership() *shardv1.Membership { return e.node.cluster.Load().Membership }

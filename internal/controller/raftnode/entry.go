@@ -16,8 +16,8 @@ const (
 	kindEmpty entryKind = iota
 	// kindCommand holds a command for the state machine.
 	kindCommand
-	// kindRoster holds a shardv1.Roster.
-	kindRoster
+	// kindMembership holds a shardv1.Membership.
+	kindMembership
 	// kindEpoch starts the epoch in the sequence field.
 	kindEpoch
 	// kindMarker admits the rejoining member whose ID is in the sequence field.

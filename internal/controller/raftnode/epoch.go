@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -19,7 +20,7 @@ type identityChange struct {
 }
 
 func (c *identityChange) Error() string {
-	return fmt.Sprintf("adopting roster version %d of epoch %d", c.cluster.Roster.Version, c.cluster.Roster.Epoch)
+	return fmt.Sprintf("adopting membership version %d of epoch %d", c.cluster.Membership.Version, c.cluster.Membership.Epoch)
 }
 
 // observeCluster learns from a peer's record. It returns an error unless this
@@ -27,47 +28,47 @@ func (c *identityChange) Error() string {
 func (e *engine) observeCluster(other *shardv1.Cluster) error {
 	own := e.node.cluster.Load()
 	switch {
-	case other.GetRoster() == nil || other.InitialRoster == nil:
-		return errors.New("the peer sent no roster")
+	case other.GetMembership() == nil || other.InitialMembership == nil:
+		return errors.New("the peer sent no membership")
 	case other.ClusterId != own.ClusterId || other.ShardCount != own.ShardCount:
 		return fmt.Errorf("the peer is in cluster %q with %d shards, expected %q with %d",
 			other.ClusterId, other.ShardCount, own.ClusterId, own.ShardCount)
-	case other.Roster.Epoch != e.epoch:
-		if other.Roster.Epoch > e.epoch {
+	case other.Membership.Epoch != e.epoch:
+		if other.Membership.Epoch > e.epoch {
 			e.stop(&identityChange{other})
 		}
-		return fmt.Errorf("the peer is in epoch %d, expected %d", other.Roster.Epoch, e.epoch)
-	case !other.InitialRoster.EqualVT(own.InitialRoster):
+		return fmt.Errorf("the peer is in epoch %d, expected %d", other.Membership.Epoch, e.epoch)
+	case !other.InitialMembership.EqualVT(own.InitialMembership):
 		return errors.New("the peer has another bootstrap member list")
 	}
-	e.observeRoster(other.Roster)
+	e.observeMembership(other.Membership)
 	return context.Cause(e.ctx)
 }
 
-// observeRoster learns a committed roster of this epoch. Any goroutine may call it.
-func (e *engine) observeRoster(roster *shardv1.Roster) {
+// observeMembership learns a committed membership of this epoch. Any goroutine may call it.
+func (e *engine) observeMembership(membership *shardv1.Membership) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if roster.Version <= e.getRoster().Version {
+	if membership.Version <= e.getMembership().Version {
 		return
 	}
 	cluster := e.node.cluster.Load().CloneVT()
-	cluster.Roster = roster
-	if findMemberByName(roster, e.node.name).GetId() != e.selfID {
+	cluster.Membership = membership
+	if findMemberByName(membership, e.node.name).GetId() != e.selfID {
 		e.stop(&identityChange{cluster})
 		return
 	}
 	e.node.cluster.Store(cluster)
-	e.post(e.updatePeers)
+	e.post(e.followMembership)
 }
 
 // adoptCluster makes next the directory's record, and discards logs that are not
 // this member's logs in next. The logs of a non-member stay until it is added.
 func (n *Node) adoptCluster(directory *storage.Directory, previous, next *shardv1.Cluster) error {
-	id := findMemberByName(next.Roster, n.name).GetId()
-	n.logger.Info("adopting a new identity", "epoch", next.Roster.Epoch, "member_id", id)
-	isContinued := id == findMemberByName(previous.Roster, n.name).GetId() &&
-		findMemberByID(next.InitialRoster, id) != nil && slices.Contains(next.AncestorEpochs, previous.Roster.Epoch)
+	id := findMemberByName(next.Membership, n.name).GetId()
+	n.logger.Info("adopting a new identity", "epoch", next.Membership.Epoch, "member_id", id)
+	isContinued := id == findMemberByName(previous.Membership, n.name).GetId() &&
+		findMemberByID(next.InitialMembership, id) != nil && slices.Contains(next.AncestorEpochs, previous.Membership.Epoch)
 	if id != 0 && !isContinued {
 		if err := n.discardData(directory, "they belong to another epoch or member ID"); err != nil {
 			return err
@@ -88,6 +89,8 @@ type RecoverConfig struct {
 	// MemberNames are the surviving members, including this one. All others
 	// are removed.
 	MemberNames []string
+	// Backup, if set, supplies the shards of which no survivor has a replica.
+	Backup io.Reader
 	// BuildEpochPayload is optional.
 	BuildEpochPayload EpochPayloadFunc
 	// FS defaults to the operating system's file system.
@@ -106,24 +109,66 @@ func Recover(config RecoverConfig) (uint64, error) {
 	defer directory.Close()
 	cluster := manifest.Cluster
 	for _, name := range config.MemberNames {
-		if findMemberByName(cluster.Roster, name) == nil {
+		if findMemberByName(cluster.Membership, name) == nil {
 			return 0, newInvalidArgumentError("no member is named %q", name)
 		}
 	}
 	if !slices.Contains(config.MemberNames, manifest.MemberName) {
 		return 0, newInvalidArgumentError("members %q omit %q, which owns the data directory", config.MemberNames, manifest.MemberName)
 	}
-	roster := &shardv1.Roster{Epoch: chooseEpoch(cluster.Roster.Epoch), Version: 1, NextMemberId: cluster.Roster.NextMemberId}
-	for _, member := range cluster.Roster.Members {
+	if err := config.supplyLostShards(directory, manifest); err != nil {
+		return 0, err
+	}
+	// This node's placements may be outdated. So every survivor starts with every shard, which finds the most recent
+	// log wherever it is, and the balancer then removes the surplus replicas.
+	membership := &shardv1.Membership{Epoch: chooseEpoch(cluster.Membership.Epoch), Version: 1, NextMemberId: cluster.Membership.NextMemberId}
+	for _, member := range cluster.Membership.Members {
 		if slices.Contains(config.MemberNames, member.Name) {
 			member.IsLeaving = false
-			roster.Members = append(roster.Members, member)
+			membership.Members = append(membership.Members, member)
 		}
 	}
 	if err := config.BuildEpochPayload.addPayload(cluster, directory); err != nil {
 		return 0, err
 	}
-	cluster.AncestorEpochs = append(cluster.AncestorEpochs, cluster.Roster.Epoch)
-	cluster.InitialRoster, cluster.Roster, manifest.HasDiscardedData = roster, roster, false
-	return roster.Epoch, directory.WriteManifest(manifest)
+	cluster.AncestorEpochs = append(cluster.AncestorEpochs, cluster.Membership.Epoch)
+	cluster.InitialMembership, cluster.Membership, manifest.HasDiscardedData = membership, membership, false
+	return membership.Epoch, directory.WriteManifest(manifest)
+}
+
+// supplyLostShards imports from the backup the shards of which no survivor is a voter.
+func (c RecoverConfig) supplyLostShards(directory *storage.Directory, manifest *shardv1.Manifest) error {
+	cluster := manifest.Cluster
+	var lostShards []int
+	for shardIndex, placement := range cluster.Membership.Placements {
+		voterIDs := placement.ReplicaIds
+		if placement.Configuration != nil {
+			voterIDs = placement.Configuration.VoterIds
+		}
+		cluster.RefusesEmptyShards = cluster.RefusesEmptyShards || len(voterIDs) < len(cluster.Membership.Members)
+		hasSurvivor := slices.ContainsFunc(c.MemberNames, func(name string) bool {
+			return findReplicaID(voterIDs, findMemberByName(cluster.Membership, name).Id) != 0
+		})
+		if !hasSurvivor && shardIndex != systemShard {
+			lostShards = append(lostShards, shardIndex)
+		}
+	}
+	if c.Backup == nil && len(lostShards) > 0 {
+		return newInvalidArgumentError("no survivor has a replica of shards %v; name more survivors, or give a backup that supplies them",
+			lostShards)
+	}
+	if c.Backup == nil {
+		return nil
+	}
+	input := newBackupReader(c.Backup)
+	if err := input.readHeader(cluster.ClusterId, int(cluster.ShardCount)); err != nil {
+		return err
+	}
+	selfID := findMemberByName(cluster.Membership, manifest.MemberName).Id
+	_, _, err := importSnapshots(directory, int(cluster.ShardCount), input, func(shardIndex int) bool {
+		// A shard that is placed here and empty is one for which an earlier recovery found no data.
+		_, state := findPlacedReplica(getPlacement(cluster.Membership, shardIndex), selfID)
+		return slices.Contains(lostShards, shardIndex) || state == Placed
+	})
+	return err
 }

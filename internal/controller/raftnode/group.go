@@ -1,8 +1,11 @@
 package raftnode
 
 import (
+	"context"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -30,6 +33,20 @@ type group struct {
 	replica *replica
 	applier *applier
 	logger  *slog.Logger
+	// incarnation is random. It tells this group's requests from those of earlier ones.
+	incarnation uint64
+	// ctx ends when the engine stops or isRemoved has been set. Any goroutine may read both.
+	ctx       context.Context
+	cancel    context.CancelFunc
+	isRemoved atomic.Bool
+
+	// replicaID is 0, and membership and placement are nil, until followPlacements has confirmed the replica.
+	replicaID      uint64
+	membership     *shardv1.Membership
+	placement      *shardv1.Placement
+	placementState PlacementState
+	// removalTick is the first tick at which this leader may remove a leaving voter.
+	removalTick uint64
 
 	// raft is nil while the replica is silent: see rejoin.go.
 	raft *raft.RawNode
@@ -38,7 +55,8 @@ type group struct {
 	// hardState and lastEntry include what is still queued for the log writer.
 	hardState *raftpb.HardState
 	lastEntry entryID
-	leaderID  uint64
+	// leaderID is a replica ID.
+	leaderID uint64
 	// isDirty is set when flush may have work.
 	isDirty bool
 
@@ -48,30 +66,36 @@ type group struct {
 	state      *shardv1.ShardState
 	// applied is the last position that the applier has reported.
 	applied Position
+	// durableConfiguration is the configuration that a restart would begin with.
+	durableConfiguration *shardv1.Configuration
 
 	rejoin     rejoinState
 	proposals  proposalState
 	reads      readState
 	snapshots  snapshotState
 	leadership leadershipState
+	load       loadMeter
 }
 
 // newGroup loads log and starts applying its committed entries.
 func newGroup(e *engine, shardIndex int, log storage.Log) *group {
 	g := &group{
-		engine:    e,
-		index:     shardIndex,
-		replica:   e.node.replicas[shardIndex],
-		logger:    e.node.logger.With("shard", shardIndex),
-		hardState: log.HardState,
-		isDirty:   true,
-		rejoin:    rejoinState{reports: make(map[uint64]*shardv1.RejoinReport), pendingMarkers: make(map[uint64]pendingMarker)},
-		proposals: proposalState{submitted: make(map[uint64]*proposal)},
-		snapshots: snapshotState{isSendingTo: make(map[uint64]bool)},
+		engine:      e,
+		index:       shardIndex,
+		replica:     e.node.replicas[shardIndex],
+		logger:      e.node.logger.With("shard", shardIndex),
+		hardState:   log.HardState,
+		isDirty:     true,
+		incarnation: rand.Uint64(),
+		rejoin:      rejoinState{reports: make(map[uint64]*shardv1.RejoinReport), pendingMarkers: make(map[uint64]pendingMarker)},
+		proposals:   proposalState{submitted: make(map[uint64]*proposal)},
+		snapshots:   snapshotState{isSendingTo: make(map[uint64]bool)},
 	}
+	g.ctx, g.cancel = context.WithCancel(e.ctx)
 	g.applier = &applier{group: g, tasks: newQueue[applyTask]()}
 	g.resetToSnapshot(log.Snapshot)
 	g.log.base = g.lastEntry
+	g.durableConfiguration = g.state.Configuration
 	g.log.appendEntries(log.Entries)
 	if len(log.Entries) > 0 {
 		g.lastEntry = getEntryID(log.Entries[len(log.Entries)-1])
@@ -96,7 +120,7 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 
 func (g *group) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
-		ID:                        g.engine.selfID,
+		ID:                        g.replicaID,
 		ElectionTick:              electionTicks,
 		HeartbeatTick:             pollTicks,
 		Storage:                   raftStorage{&g.log, g},
@@ -117,31 +141,39 @@ func (g *group) startRaft() {
 	g.raft = node
 }
 
-func (g *group) isLeader() bool { return g.leaderID == g.engine.selfID }
+func (g *group) isLeader() bool { return g.leaderID != 0 && g.leaderID == g.replicaID }
 
 func (g *group) isServing() bool { return !g.reads.lastQuorumContact.IsZero() }
 
-func (g *group) tick(isPollTick bool) {
-	g.isDirty = true
-	g.proposals.isBlocked = false
+func (g *group) tick(now time.Time) {
+	if g.proposals.isBlocked {
+		g.proposals.isBlocked = false
+		g.isDirty = true
+	}
+	// The library's random timeout is up to twice as long, and lets candidates collide.
+	if g.leaderID != 0 && !g.isLeader() && g.engine.tickCount-g.leadership.leaderContactTick >= electionTicks {
+		g.handlePeerLoss(getMemberID(g.leaderID))
+	}
 	if g.rejoin.isComplete {
 		g.raft.Tick()
-		g.processReady()
-		g.tickLeadership()
-	} else if g.raft != nil {
-		// Lets the lease of a dead leader expire, without campaigning.
-		g.raft.TickQuiesced()
+		g.campaignIfDue()
+		if g.isLeader() && g.mustYieldLeadership() {
+			g.transferLeadership(g.chooseUrgentSuccessor(), now)
+		}
+		g.isDirty = g.isDirty || g.raft.HasReady()
 	}
-	if !isPollTick {
-		return
-	}
-	now := time.Now()
+}
+
+func (g *group) poll(now time.Time) {
+	g.isDirty = true
+	g.updateLoad(now)
 	g.expireProposals(now)
 	g.pollReads(now)
 	g.pollRejoin()
 	g.startSnapshotIfDue()
 	if g.isLeader() {
 		g.reconcileConfiguration()
+		g.balanceLeadership(now)
 	}
 }
 
@@ -169,7 +201,7 @@ func (g *group) receive(senderID uint64, message peerMessage) {
 }
 
 func (g *group) stepPeerMessage(message *raftpb.Message) {
-	if g.permitsMessage(message) && !g.holdProbe(message) {
+	if message.GetTo() == g.replicaID && g.permitsMessage(message) && !g.holdProbe(message) {
 		g.step(message)
 	}
 }
@@ -243,6 +275,7 @@ func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 	onWritten := func() {
 		if replaced != nil {
 			g.log = memoryLog{base: entryID{update.Snapshot.Term, update.Snapshot.Index}}
+			g.durableConfiguration = update.Snapshot.State.Configuration
 			g.removeSnapshotFile(replaced)
 		}
 		g.log.appendEntries(message.Entries)
@@ -272,14 +305,14 @@ func isDeferrable(message *raftpb.Message) bool {
 // deliver routes a message that Raft has produced.
 func (g *group) deliver(message *raftpb.Message) {
 	switch {
-	case message.GetTo() == g.engine.selfID:
+	case message.GetTo() == g.replicaID:
 		g.step(message)
 	case message.GetType() == raftpb.MsgSnap:
 		g.sendSnapshot(message)
 	case message.GetType() == raftpb.MsgApp:
 		g.sendAppend(message)
 	default:
-		g.engine.send(message.GetTo(), peerMessage{shardIndex: g.index, raftMessage: message, isDeferrable: isDeferrable(message)})
+		g.engine.send(getMemberID(message.GetTo()), peerMessage{shardIndex: g.index, raftMessage: message, isDeferrable: isDeferrable(message)})
 	}
 }
 
@@ -290,7 +323,7 @@ func (g *group) sendAppend(message *raftpb.Message) {
 	if outgoing.estimateSize() > maxProbeBytes && g.getProgress(message.GetTo()).State == tracker.StateProbe {
 		message.Entries = nil
 	}
-	if !g.engine.send(message.GetTo(), outgoing) {
+	if !g.engine.send(getMemberID(message.GetTo()), outgoing) {
 		g.raft.ReportUnreachable(message.GetTo())
 	}
 }
@@ -305,16 +338,16 @@ func (g *group) getProgress(id uint64) (result tracker.Progress) {
 	return result
 }
 
-// sendEnvelope returns false if envelope was certainly not sent.
+// sendEnvelope takes a member or replica ID. It returns false if envelope was certainly not sent.
 func (g *group) sendEnvelope(recipientID uint64, envelope *shardv1.Envelope) bool {
-	return g.engine.send(recipientID, peerMessage{shardIndex: g.index, envelope: envelope})
+	return g.engine.send(getMemberID(recipientID), peerMessage{shardIndex: g.index, envelope: envelope})
 }
 
 // appendEntries stamps entries with the time and appends them to the leader's
 // log. It appends all of them or, returning false, none.
 func (g *group) appendEntries(entries ...[]byte) bool {
 	now := time.Now()
-	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(g.engine.selfID)}
+	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(g.replicaID)}
 	for _, data := range entries {
 		entryData(data).setTime(now)
 		message.Entries = append(message.Entries, &raftpb.Entry{Data: data})

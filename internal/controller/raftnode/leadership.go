@@ -1,6 +1,8 @@
 package raftnode
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,8 +14,6 @@ import (
 const (
 	// campaignStaggerTicks separates the early campaigns of successive candidates.
 	campaignStaggerTicks = 2
-	// minReadyDuration is how long a peer must be ready before leaders move to it for balance.
-	minReadyDuration = time.Second
 	// balanceInterval separates one shard's attempts to move its leader for
 	// balance. A failed attempt blocks writes for one election timeout.
 	balanceInterval = 5 * time.Second
@@ -40,6 +40,7 @@ func (g *group) setLeader(leaderID uint64) {
 		g.leadership.campaignTick, g.leadership.leaderContactTick = 0, g.engine.tickCount
 	}
 	if g.isLeader() {
+		g.postponeRemovals()
 		g.engine.node.metrics.electionsWon.Inc()
 		g.logger.Info("became leader", "term", g.hardState.GetTerm())
 		if g.state.Epoch < g.engine.epoch {
@@ -52,47 +53,58 @@ func (g *group) setLeader(leaderID uint64) {
 	}
 }
 
-// rankVoters orders voterIDs by their claim to lead the shard. First choices go
-// round robin, and the shards of one first choice have different second choices.
-func rankVoters(voterIDs []uint64, shardIndex int) []uint64 {
-	others := slices.Sorted(slices.Values(voterIDs))
-	firstIndex := shardIndex % len(others)
-	ranked := []uint64{others[firstIndex]}
-	others = slices.Concat(others[firstIndex+1:], others[:firstIndex])
-	for i := range others {
-		ranked = append(ranked, others[(i+shardIndex/len(voterIDs))%len(others)])
+// rankVoters orders the voters by their claim to lead the shard. The shards of one preferred leader have different
+// second choices, so that its failure spreads them.
+func (g *group) rankVoters() []uint64 {
+	getRank := func(id uint64) uint64 {
+		if id == g.placement.LeaderId {
+			return 0
+		}
+		return rand.NewPCG(id, uint64(g.index)).Uint64()
 	}
-	return ranked
+	return slices.SortedFunc(slices.Values(g.state.Configuration.VoterIds), func(a, b uint64) int {
+		return cmp.Compare(getRank(a), getRank(b))
+	})
 }
 
 // scheduleCampaign campaigns before the election timeout unless a leader appears.
 // Ranks stagger the candidates, and pre-vote protects a leader that is healthy.
 func (g *group) scheduleCampaign(excludedID uint64) {
-	ranked := slices.DeleteFunc(rankVoters(g.state.Configuration.VoterIds, g.index), func(id uint64) bool { return id == excludedID })
-	if rank := slices.Index(ranked, g.engine.selfID); rank >= 0 {
-		g.leadership.campaignTick = g.engine.tickCount + 1 + uint64(rank)*campaignStaggerTicks
+	ranked := removeID(g.rankVoters(), excludedID)
+	rank := slices.Index(ranked, g.replicaID)
+	if rank < 0 {
+		return
 	}
+	if g.mustYieldLeadership() {
+		rank += len(ranked)
+	}
+	g.leadership.campaignTick = g.engine.tickCount + 1 + uint64(rank)*campaignStaggerTicks
 }
 
 // handlePeerLoss reacts to silence or to a broken connection, which a killed process causes at once.
-func (g *group) handlePeerLoss(id uint64) {
+func (g *group) handlePeerLoss(memberID uint64) {
 	g.processReady()
-	if g.leaderID == id {
+	if leaderID := g.leaderID; getMemberID(leaderID) == memberID {
 		g.isDirty = true
 		_ = g.raft.ForgetLeader()
-		g.scheduleCampaign(id)
+		g.scheduleCampaign(leaderID)
 	}
 }
 
 // substituteHeartbeat stands in for a heartbeat, or its response, that is queued
 // behind a peer's bulk data. It carries no commit index and no read context, so it
 // affects only the election and check-quorum timers.
-func (g *group) substituteHeartbeat(senderID uint64) {
-	message := &raftpb.Message{From: &senderID, To: new(g.engine.selfID), Term: new(g.hardState.GetTerm())}
+func (g *group) substituteHeartbeat(memberID uint64) {
+	configuration := g.state.Configuration
+	senderID := findReplicaID(slices.Concat([]uint64{g.leaderID}, configuration.VoterIds, configuration.LearnerIds), memberID)
+	if senderID == 0 || g.leaderID == 0 {
+		return
+	}
+	message := &raftpb.Message{From: &senderID, To: new(g.replicaID), Term: new(g.hardState.GetTerm())}
 	switch g.leaderID {
 	case senderID:
 		message.Type = raftpb.MsgHeartbeat.Enum()
-	case g.engine.selfID:
+	case g.replicaID:
 		message.Type = raftpb.MsgHeartbeatResp.Enum()
 	default:
 		return
@@ -100,48 +112,69 @@ func (g *group) substituteHeartbeat(senderID uint64) {
 	g.step(message)
 }
 
-func (g *group) tickLeadership() {
-	// The library's random timeout is up to twice as long, and lets candidates collide.
-	if g.leaderID != 0 && !g.isLeader() && g.engine.tickCount-g.leadership.leaderContactTick >= electionTicks {
-		g.handlePeerLoss(g.leaderID)
-	}
-	if tick := g.leadership.campaignTick; tick != 0 && g.engine.tickCount >= tick {
-		g.leadership.campaignTick = 0
-		if status := g.raft.BasicStatus(); status.Lead == 0 && status.RaftState == raft.StateFollower && !g.engine.isDraining {
-			_ = g.raft.Campaign()
-		}
-	}
-	if !g.isLeader() || g.raft.BasicStatus().LeadTransferee != 0 {
+func (g *group) campaignIfDue() {
+	if tick := g.leadership.campaignTick; tick == 0 || g.engine.tickCount < tick {
 		return
 	}
-	mustLeave := g.engine.isDraining || !isActiveMember(g.engine.getRoster(), g.engine.selfID)
-	if !mustLeave && time.Now().Before(g.leadership.nextBalanceTime) {
-		return
-	}
-	if id := g.chooseSuccessor(mustLeave); id != 0 {
-		g.leadership.nextBalanceTime = time.Now().Add(balanceInterval)
-		g.raft.TransferLeader(id)
+	g.leadership.campaignTick = 0
+	status := g.raft.BasicStatus()
+	if status.Lead == 0 && status.RaftState == raft.StateFollower && !g.engine.isDraining {
+		_ = g.raft.Campaign()
 	}
 }
 
-// chooseSuccessor returns the best-ranked voter that can take over, or 0. Unless
-// mustLeave is set, it must outrank this node and have been ready for a while.
-func (g *group) chooseSuccessor(mustLeave bool) uint64 {
-	for _, id := range rankVoters(g.state.Configuration.VoterIds, g.index) {
-		if id == g.engine.selfID && !mustLeave {
-			break
-		}
-		if g.isCaughtUp(id) && isActiveMember(g.engine.getRoster(), id) &&
-			(mustLeave || time.Since(g.engine.peers[id].readyTime) >= minReadyDuration) {
+// isDeparting reports whether this replica is about to stop voting.
+func (g *group) isDeparting() bool { return g.engine.isDraining || g.placementState == Leaving }
+
+func (g *group) mustYieldLeadership() bool { return g.isDeparting() || g.engine.health.isImpaired }
+
+// transferLeadership does nothing if successorID is 0 or a transfer is in progress.
+func (g *group) transferLeadership(successorID uint64, now time.Time) {
+	status := g.raft.BasicStatus()
+	if successorID != 0 && status.RaftState == raft.StateLeader && status.LeadTransferee == 0 {
+		g.leadership.nextBalanceTime = now.Add(balanceInterval)
+		g.raft.TransferLeader(successorID)
+	}
+}
+
+// chooseUrgentSuccessor returns the best-ranked voter that can take over, or 0. Only a departing leader accepts an
+// impaired one.
+func (g *group) chooseUrgentSuccessor() (fallbackID uint64) {
+	for _, id := range g.rankVoters() {
+		switch {
+		case !g.canLead(id):
+		case !g.engine.peers[getMemberID(id)].health.report.GetIsImpaired():
 			return id
+		case g.isDeparting():
+			fallbackID = id
 		}
 	}
-	return 0
+	return fallbackID
 }
 
-// isCaughtUp reports whether a peer is ready and replicating near the end of the leader's log.
+// balanceLeadership hands the shard to its preferred leader, once that has been ready and healthy for a while.
+func (g *group) balanceLeadership(now time.Time) {
+	if g.replicaID == g.placement.LeaderId || now.Before(g.leadership.nextBalanceTime) {
+		return
+	}
+	id := g.placement.LeaderId
+	p := g.engine.peers[getMemberID(id)]
+	if g.canLead(id) && p.hasBeenReady(now) && now.Sub(p.health.impairedTime) >= impairmentHoldTime {
+		g.transferLeadership(id, now)
+	}
+}
+
+func (g *group) canLead(id uint64) bool {
+	return slices.Contains(g.placement.ReplicaIds, id) && slices.Contains(g.state.Configuration.VoterIds, id) && g.isCaughtUp(id)
+}
+
+// isCaughtUp reports whether another replica is serving, and replicating near the end of the leader's log.
 func (g *group) isCaughtUp(id uint64) bool {
-	if p := g.engine.peers[id]; p == nil || p.readyTime.IsZero() {
+	p := g.engine.peers[getMemberID(id)]
+	if p == nil || p.readyTime.IsZero() || slices.Contains(p.health.report.GetLoadingShards(), uint32(g.index)) {
+		return false
+	}
+	if p.health.report != nil && !g.engine.isResponsive(p, time.Now()) {
 		return false
 	}
 	progress := g.getProgress(id)
@@ -152,5 +185,5 @@ func (g *group) isCaughtUp(id uint64) bool {
 func (g *group) needsDraining() bool {
 	// A former leader stays until its vote has elected the successor.
 	isTransferring := g.leaderID == 0 && time.Until(g.leadership.nextBalanceTime) > balanceInterval-g.engine.node.config.ElectionTimeout
-	return isTransferring || g.isLeader() && g.chooseSuccessor(true) != 0 || g.leaderID != 0 && len(g.proposals.submitted) > 0
+	return isTransferring || g.isLeader() && g.chooseUrgentSuccessor() != 0 || g.leaderID != 0 && len(g.proposals.submitted) > 0
 }

@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"sync"
 	"time"
 
 	"fathom.example/fathom/internal/controller/raftnode/storage"
@@ -48,6 +49,9 @@ func (e *engine) runLogWriter() {
 			}
 		}
 		startTime := time.Now()
+		if mustSync {
+			e.syncTimer.start(startTime)
+		}
 		if err := e.store.Write(updates); err != nil {
 			e.stop(err)
 			return
@@ -56,9 +60,47 @@ func (e *engine) runLogWriter() {
 			e.events.push(callbacks...)
 		}
 		if mustSync {
-			e.node.metrics.syncDuration.Observe(time.Since(startTime).Seconds())
+			e.node.metrics.syncDuration.Observe(e.syncTimer.finish().Seconds())
 		}
 		clear(updates)
 		updates = updates[:0]
+	}
+}
+
+// syncTimer tells the event loop how long the log writer's fsync takes.
+type syncTimer struct {
+	mutex     sync.Mutex
+	startTime time.Time
+	isRunning bool
+	// durations are those of the last two. One slow fsync alone does not show a slow disk.
+	durations [2]time.Duration
+}
+
+func (t *syncTimer) start(now time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.startTime = now
+	t.isRunning = true
+}
+
+func (t *syncTimer) finish() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isRunning = false
+	t.durations = [2]time.Duration{time.Since(t.startTime), t.durations[0]}
+	return t.durations[0]
+}
+
+func (t *syncTimer) getDelay(now time.Time) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	recentDelay := min(t.durations[0], t.durations[1])
+	switch age := now.Sub(t.startTime); {
+	case t.isRunning:
+		return max(age, recentDelay)
+	case age < syncSampleLifetime:
+		return recentDelay
+	default:
+		return 0
 	}
 }

@@ -1,144 +1,111 @@
 package raftnode
 
 import (
-	"bytes"
-	"context"
-	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 )
 
-// rosterPollInterval separates checks of a membership change's progress.
-const rosterPollInterval = 100 * time.Millisecond
-
-// AddMember adds a learner, which becomes a voter when it has caught up. The
-// node may be started before or after. Adding an existing member again succeeds.
-// Errors are as for Propose.
-func (n *Node) AddMember(ctx context.Context, member Member) error {
-	return n.updateRoster(ctx, func(roster *shardv1.Roster) error {
-		existing := findMemberByName(roster, member.Name)
-		if existing != nil && !existing.IsLeaving && existing.PeerAddress == member.PeerAddress {
-			return nil
-		}
-		return appendMember(roster, member)
-	})
-}
-
-// RemoveMember removes a member from every shard, and returns when it is gone
-// from Members. It refuses a removal that would leave no reachable quorum.
-// Errors are as for Propose.
-func (n *Node) RemoveMember(ctx context.Context, name string) error {
-	var id uint64
-	err := n.updateRoster(ctx, func(roster *shardv1.Roster) error {
-		member := findMemberByName(roster, name)
-		if member == nil {
-			return newInvalidArgumentError("no member is named %q", name)
-		}
-		id, member.IsLeaving = member.Id, true
-		return n.checkQuorumReachable(roster, name)
-	})
-	for err == nil && findMemberByID(n.cluster.Load().Roster, id) != nil {
-		select {
-		case <-ctx.Done():
-			err = newOutcomeUnknownError(fmt.Errorf("the removal of member %q continues: %w", name, ctx.Err()))
-		case <-time.After(rosterPollInterval):
+// newInitialMembership numbers members from 1.
+func newInitialMembership(epoch uint64, members []Member) (*shardv1.Membership, error) {
+	membership := &shardv1.Membership{Epoch: epoch, Version: 1, NextMemberId: 1}
+	for _, member := range members {
+		if err := appendMember(membership, member); err != nil {
+			return nil, err
 		}
 	}
-	return err
+	return membership, nil
 }
 
-// checkQuorumReachable checks the voters that remain active in roster.
-func (n *Node) checkQuorumReachable(roster *shardv1.Roster, removedName string) error {
-	voterCount, reachableCount := 0, 0
-	for _, member := range n.Status().Members {
-		if !member.IsLearner && isActiveMember(roster, member.ID) {
-			voterCount++
-			if member.IsReachable {
-				reachableCount++
-			}
+// newCluster returns the first record of an epoch whose members are those of bootstrap.
+func newCluster(bootstrap Bootstrap, epoch uint64) (*shardv1.Cluster, error) {
+	membership, err := newInitialMembership(epoch, bootstrap.Members)
+	if err != nil {
+		return nil, err
+	}
+	return &shardv1.Cluster{
+		ClusterId:         bootstrap.ClusterID,
+		ShardCount:        uint32(bootstrap.ShardCount),
+		InitialMembership: membership,
+		Membership:        membership,
+	}, nil
+}
+
+// appendMember validates member and adds it to membership with the next ID.
+func appendMember(membership *shardv1.Membership, member Member) error {
+	if err := member.validate(); err != nil {
+		return err
+	}
+	if len(membership.Members) >= MaxMemberCount {
+		return newInvalidArgumentError("member %q exceeds the limit of %d members", member.Name, MaxMemberCount)
+	}
+	for _, other := range membership.Members {
+		if other.Name == member.Name || other.PeerAddress == member.PeerAddress {
+			return newInvalidArgumentError("member %q with peer_address %q conflicts with member %q at %q",
+				member.Name, member.PeerAddress, other.Name, other.PeerAddress)
 		}
 	}
-	if reachableCount < getQuorumSize(voterCount) {
-		return newInvalidArgumentError("removing member %q would leave %d voters of which %d are reachable, and a quorum needs %d",
-			removedName, voterCount, reachableCount, getQuorumSize(voterCount))
+	membership.Members = append(membership.Members, &shardv1.Member{
+		Id: membership.NextMemberId, Name: member.Name, PeerAddress: member.PeerAddress, Metadata: member.Metadata,
+	})
+	membership.NextMemberId++
+	return nil
+}
+
+func convertMember(member *shardv1.Member) Member {
+	return Member{ID: member.Id, Name: member.Name, PeerAddress: member.PeerAddress, Metadata: member.Metadata, Zone: member.Zone}
+}
+
+// findMemberByName returns nil if membership has no such member.
+func findMemberByName(membership *shardv1.Membership, name string) *shardv1.Member {
+	return findMember(membership, func(member *shardv1.Member) bool { return member.Name == name })
+}
+
+// findMemberByID returns nil if membership has no such member.
+func findMemberByID(membership *shardv1.Membership, id uint64) *shardv1.Member {
+	return findMember(membership, func(member *shardv1.Member) bool { return member.Id == id })
+}
+
+func findMember(membership *shardv1.Membership, matches func(*shardv1.Member) bool) *shardv1.Member {
+	if index := slices.IndexFunc(membership.Members, matches); index >= 0 {
+		return membership.Members[index]
 	}
 	return nil
 }
 
-// updateRoster lets edit change a copy of the current roster and commits the
-// result. It repeats that if another change commits first.
-func (n *Node) updateRoster(ctx context.Context, edit func(*shardv1.Roster) error) error {
-	for {
-		if _, err := n.ReadBarrier(ctx, 0); err != nil {
-			return newNotSavedError(err)
-		}
-		current := n.cluster.Load().Roster
-		next := current.CloneVT()
-		if err := edit(next); err != nil {
-			return newNotSavedError(err)
-		}
-		if next.EqualVT(current) {
-			return nil
-		}
-		next.Version++
-		result, err := n.proposeAndWait(ctx, 0, kindRoster, mustEncode(next.MarshalVT()))
-		if isApplied, _ := result.Value.(bool); err != nil || isApplied {
-			return err
-		}
-	}
+// isActiveMember reports whether id is in membership and not leaving.
+func isActiveMember(membership *shardv1.Membership, id uint64) bool {
+	member := findMemberByID(membership, id)
+	return member != nil && !member.IsLeaving
 }
 
-// maintainRoster saves the roster, publishes this node's metadata, and completes removals.
-func (e *engine) maintainRoster() {
-	manifest := e.manifest.CloneVT()
-	ticker := time.NewTicker(rosterPollInterval)
-	defer ticker.Stop()
-	for {
-		cluster := e.node.cluster.Load()
-		if cluster.Roster.Version > manifest.Cluster.Roster.Version {
-			manifest.Cluster = cluster
-			if err := e.directory.WriteManifest(manifest); err != nil {
-				e.stop(err)
-			}
-		}
-		if e.isReady.Load() && e.correctRoster(cluster.Roster.CloneVT()) {
-			err := e.node.updateRoster(e.ctx, func(roster *shardv1.Roster) error {
-				e.correctRoster(roster)
-				return nil
-			})
-			if err != nil && !errors.Is(err, context.Canceled) {
-				e.node.logger.Debug("roster update failed", "error", err)
-			}
-		}
-		select {
-		case <-e.ctx.Done():
-			return
-		case <-ticker.C:
-		}
-	}
+// isInConfiguration reports whether id is a voter or a learner.
+func isInConfiguration(configuration *shardv1.Configuration, id uint64) bool {
+	return slices.Contains(configuration.VoterIds, id) || slices.Contains(configuration.LearnerIds, id)
 }
 
-// correctRoster reports whether it changed roster. The leader of shard 0 deletes
-// a leaving member once no shard's configuration contains it.
-func (e *engine) correctRoster(roster *shardv1.Roster) bool {
-	self, metadata := findMemberByID(roster, e.selfID), e.node.config.Metadata
-	if self == nil || self.IsLeaving {
-		return false
+func getQuorumSize(voterCount int) int { return voterCount/2 + 1 }
+
+// normalizeState returns state with the initial membership of cluster's epoch
+// in place of a missing membership or that of an earlier epoch.
+func normalizeState(state *shardv1.ShardState, cluster *shardv1.Cluster, shardIndex int) *shardv1.ShardState {
+	membership := cluster.InitialMembership
+	if state.GetConfiguration() != nil && state.Configuration.Epoch == membership.Epoch {
+		return state
 	}
-	isChanged := !bytes.Equal(self.Metadata, metadata)
-	self.Metadata = metadata
-	if !e.node.ShardStatus(0).IsLeader {
-		return isChanged
+	normalized := &shardv1.ShardState{
+		Epoch:         state.GetEpoch(),
+		Configuration: &shardv1.Configuration{Epoch: membership.Epoch, Version: 1, MembershipVersion: membership.Version},
 	}
-	memberCount := len(roster.Members)
-	roster.Members = slices.DeleteFunc(roster.Members, func(member *shardv1.Member) bool {
-		return member.IsLeaving && !slices.ContainsFunc(e.node.replicas, func(r *replica) bool {
-			configuration := r.getStatus().configuration
-			return configuration == nil || isInConfiguration(configuration, member.Id)
-		})
-	})
-	return isChanged || len(roster.Members) < memberCount
+	configuration := normalized.Configuration
+	configuration.VoterIds = getPlacement(membership, shardIndex).ReplicaIds
+	if shardIndex == systemShard {
+		normalized.Membership = membership
+		for _, member := range membership.Members {
+			if !slices.Contains(configuration.VoterIds, member.Id) {
+				configuration.LearnerIds = append(configuration.LearnerIds, member.Id)
+			}
+		}
+	}
+	return normalized
 }

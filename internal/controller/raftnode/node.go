@@ -13,21 +13,19 @@ import (
 	"time"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/base/backoff"
 	"fathom.example/fathom/internal/controller/raftnode/storage"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
 )
 
-// The delay before storage is reopened doubles between these bounds.
-const (
-	minRestartDelay = 100 * time.Millisecond
-	maxRestartDelay = 2 * time.Second
-)
+// restartBackoff gives the delay before storage is reopened.
+var restartBackoff = backoff.Exponential{Min: 100 * time.Millisecond, Max: 2 * time.Second}
 
 // errIncompatibleDirectory ends Run, because only an operator can correct it.
 var errIncompatibleDirectory = errors.New("incompatible data directory")
 
-// Node runs all shards of one member. Its methods are safe for concurrent use.
+// Node runs the replicas of one member. Its methods are safe for concurrent use.
 //
 // The work is done by an engine. After a storage failure, or a change of epoch
 // or member ID, the node replaces the engine as if the process had restarted,
@@ -44,8 +42,7 @@ type Node struct {
 	engine atomic.Pointer[engine]
 	// cluster is the most recent record. Its target is immutable.
 	cluster atomic.Pointer[shardv1.Cluster]
-	// reachableIDs holds the members that this node is connected to.
-	reachableIDs atomic.Pointer[[]uint64]
+	view    atomic.Pointer[clusterView]
 }
 
 // New validates config. It performs no I/O.
@@ -69,6 +66,7 @@ func New(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	placeInitially(cluster.Membership, config.Bootstrap.ShardCount, config.Bootstrap.ReplicaCount, 0)
 	node.cluster.Store(cluster)
 	node.publishStopped("starting")
 	node.metrics, err = newMetrics(node)
@@ -118,7 +116,8 @@ func (n *Node) openDirectory(ctx context.Context) (*storage.Directory, error) {
 		if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
 			return directory, err
 		}
-		if n.waitAfterStorageFailure(ctx, err, maxRestartDelay); ctx.Err() != nil {
+		n.waitAfterStorageFailure(ctx, err, restartBackoff.Max)
+		if ctx.Err() != nil {
 			return nil, nil
 		}
 	}
@@ -136,7 +135,7 @@ func (n *Node) waitAfterStorageFailure(ctx context.Context, err error, delay tim
 }
 
 func (n *Node) superviseEngines(ctx context.Context, directory *storage.Directory) error {
-	delay := minRestartDelay
+	delay := restartBackoff.Min
 	for ctx.Err() == nil {
 		startTime := time.Now()
 		err := n.runEngine(ctx, directory)
@@ -146,11 +145,11 @@ func (n *Node) superviseEngines(ctx context.Context, directory *storage.Director
 		if err == nil {
 			continue
 		}
-		if time.Since(startTime) > maxRestartDelay {
-			delay = minRestartDelay
+		if time.Since(startTime) > restartBackoff.Max {
+			delay = restartBackoff.Min
 		}
 		n.waitAfterStorageFailure(ctx, err, delay)
-		delay = min(2*delay, maxRestartDelay)
+		delay = restartBackoff.GetNextDelay(delay)
 	}
 	return nil
 }
@@ -179,7 +178,7 @@ func (n *Node) runEngine(ctx context.Context, directory *storage.Directory) erro
 
 // setCluster starts using cluster. A state machine of another epoch is reloaded.
 func (n *Node) setCluster(cluster *shardv1.Cluster) {
-	if previous := n.cluster.Swap(cluster); previous.Roster.Epoch != cluster.Roster.Epoch {
+	if previous := n.cluster.Swap(cluster); previous.Membership.Epoch != cluster.Membership.Epoch {
 		for _, replica := range n.replicas {
 			replica.needsRestore = replica.needsRestore || replica.position.Index > 0
 		}

@@ -78,15 +78,24 @@ func (n *Node) enqueueProposal(shardIndex int, kind entryKind, payload []byte, d
 	e := g.engine
 	p := &proposal{
 		replica:   g.replica,
-		data:      newEntryData(kind, e.incarnation, e.nextSequence.Add(1), payload),
+		data:      newEntryData(kind, g.incarnation, e.nextSequence.Add(1), payload),
 		startTime: time.Now(),
 		done:      done,
 	}
-	if !e.post(func() { g.proposals.queued, g.isDirty = append(g.proposals.queued, p), true }) {
+	if !e.post(func() { g.queueProposal(p) }) {
 		g.replica.addPending(-1, -len(payload))
 		return g.replica.newUnavailableError()
 	}
 	return nil
+}
+
+func (g *group) queueProposal(p *proposal) {
+	if g.isRemoved.Load() {
+		p.finish(Result{}, newNotSavedError(g.replica.newUnavailableError()))
+		return
+	}
+	g.proposals.queued = append(g.proposals.queued, p)
+	g.isDirty = true
 }
 
 // getGroup returns the shard's group in the running engine.
@@ -95,11 +104,12 @@ func (n *Node) getGroup(shardIndex int) (*group, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := n.engine.Load()
-	if e == nil || e.selfID == 0 {
-		return nil, replica.newUnavailableError()
+	if e := n.engine.Load(); e != nil && e.selfID != 0 {
+		if g := e.findGroup(shardIndex); g != nil {
+			return g, nil
+		}
 	}
-	return e.groups[shardIndex], nil
+	return nil, replica.newUnavailableError()
 }
 
 func (r *replica) addPending(count, size int) (totalCount, totalSize int64) {
@@ -173,7 +183,7 @@ func (g *group) handleForward(senderID uint64, forward *shardv1.Forward) {
 
 // handleForwardRejection relies on the transport never duplicating a Forward.
 func (g *group) handleForwardRejection(rejection *shardv1.ForwardRejection) {
-	if rejection.Incarnation != g.engine.incarnation {
+	if rejection.Incarnation != g.incarnation {
 		return
 	}
 	for _, sequence := range rejection.Sequences {
@@ -205,7 +215,7 @@ func (g *group) requeueProposal(p *proposal) {
 
 // takeProposal returns the local proposal that a committed entry belongs to, or nil.
 func (g *group) takeProposal(data entryData) *proposal {
-	if data.getIncarnation() != g.engine.incarnation {
+	if data.getIncarnation() != g.incarnation {
 		return nil
 	}
 	p := g.proposals.submitted[data.getSequence()]

@@ -68,8 +68,8 @@ func (n *Node) ReadBarrier(ctx context.Context, shardIndex int) (Position, error
 	select {
 	case <-batch.done:
 		return batch.position, batch.err
-	case <-g.engine.ctx.Done():
-		return Position{}, newUnavailableError("the node is stopping or reopening its storage")
+	case <-g.ctx.Done():
+		return Position{}, newUnavailableError("the replica has moved, or the node is stopping or reopening its storage")
 	case <-ctx.Done():
 		return Position{}, ctx.Err()
 	}
@@ -134,7 +134,7 @@ func (g *group) requestReadIndex() {
 	isProbe := !g.takeWaitingReads() && time.Since(s.lastQuorumContact) < g.engine.node.config.ElectionTimeout/2
 	s.lastSequence++
 	s.isRequestDue, s.isRequestInFlight = false, !isProbe
-	request := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.engine.incarnation), s.lastSequence)
+	request := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.incarnation), s.lastSequence)
 	if isProbe {
 		request = append(request, probeSuffix)
 	}
@@ -158,7 +158,7 @@ func (g *group) holdProbe(message *raftpb.Message) bool {
 
 // confirmReads gives the index of a response to all batches that precede its request.
 func (g *group) confirmReads(response raft.ReadState) {
-	if binary.BigEndian.Uint64(response.RequestCtx) != g.engine.incarnation {
+	if binary.BigEndian.Uint64(response.RequestCtx) != g.incarnation {
 		return
 	}
 	sequence := binary.BigEndian.Uint64(response.RequestCtx[8:])

@@ -6,7 +6,7 @@ package raftnode
 //
 //  1. Silent: it ignores Raft, and asks its peers for a floor, which is a term and
 //     a last log entry.
-//  2. Fenced: its term is at least the floor's, and it abstains in that term. It
+//  2. Restricted: its term is at least the floor's, and it abstains in that term. It
 //     replicates, but never campaigns, and votes only for logs at or above the floor.
 //  3. Complete: its own log has reached the floor. It is an ordinary replica.
 //
@@ -19,6 +19,7 @@ package raftnode
 //     term and their most recent log. This needs no leader, so it ends a cold start.
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -62,7 +63,9 @@ func (g *group) permitsMessage(message *raftpb.Message) bool {
 	}
 }
 
-func (g *group) needsReports() bool { return !g.rejoin.isComplete && !g.rejoin.isGranted }
+func (g *group) needsReports() bool {
+	return g.replicaID != 0 && !g.rejoin.isComplete && !g.rejoin.isGranted
+}
 
 func (g *group) startRejoinRound() {
 	g.rejoin.round++
@@ -75,8 +78,8 @@ func (g *group) pollRejoin() {
 		return
 	}
 	g.isDirty = true
-	request := &shardv1.RejoinRequest{Incarnation: g.engine.incarnation, Round: g.rejoin.round, IsSilent: g.raft == nil}
-	for id := range g.engine.peers {
+	request := &shardv1.RejoinRequest{Incarnation: g.incarnation, Round: g.rejoin.round, IsSilent: g.raft == nil, ReplicaId: g.replicaID}
+	for _, id := range slices.Concat(g.listRequiredFollowers(), g.placement.LeavingIds) {
 		g.sendEnvelope(id, &shardv1.Envelope{Payload: &shardv1.Envelope_RejoinRequest{RejoinRequest: request}})
 	}
 	g.evaluateReports()
@@ -85,6 +88,7 @@ func (g *group) pollRejoin() {
 func (g *group) newRejoinReport(request *shardv1.RejoinRequest) *shardv1.RejoinReport {
 	return &shardv1.RejoinReport{
 		Request:       request,
+		ReplicaId:     g.replicaID,
 		Term:          g.hardState.GetTerm(),
 		LastTerm:      g.lastEntry.term,
 		LastIndex:     g.lastEntry.index,
@@ -101,6 +105,7 @@ func (g *group) hasHistory() bool {
 }
 
 func (g *group) handleRejoinRequest(senderID uint64, request *shardv1.RejoinRequest) {
+	senderID = cmp.Or(request.ReplicaId, senderID)
 	if g.isLeader() && request.IsSilent && isInConfiguration(g.state.Configuration, senderID) {
 		g.appendMarker(senderID, request.Incarnation)
 	}
@@ -150,16 +155,16 @@ func (g *group) grantRejoin(marker entryData, id entryID) {
 }
 
 func (g *group) handleRejoinGrant(grant *shardv1.RejoinGrant) {
-	if g.raft == nil && grant.Incarnation == g.engine.incarnation {
+	if g.raft == nil && grant.Incarnation == g.incarnation {
 		g.rejoin.isGranted = true
-		g.fence(grant.Term, entryID{grant.Term, grant.Index})
+		g.endSilence(grant.Term, entryID{grant.Term, grant.Index})
 	}
 }
 
 func (g *group) handleRejoinReport(senderID uint64, report *shardv1.RejoinReport) {
 	request := report.GetRequest()
-	if g.needsReports() && request.GetIncarnation() == g.engine.incarnation && request.Round == g.rejoin.round {
-		g.rejoin.reports[senderID] = report
+	if g.needsReports() && request.GetIncarnation() == g.incarnation && request.Round == g.rejoin.round {
+		g.rejoin.reports[cmp.Or(report.ReplicaId, senderID)] = report
 		g.evaluateReports()
 	}
 }
@@ -173,14 +178,16 @@ type reportSummary struct {
 	// hasLostQuorum is set if a quorum of voters is empty although the shard
 	// has committed entries. Those may have been only on the empty disks.
 	hasLostQuorum bool
-	voterCount    int
+	// hasLostAllReplicas is set if a recovery found no data of the shard.
+	hasLostAllReplicas bool
+	voterCount         int
 }
 
-// summarizeReports takes the voters from the most recent configuration in reports,
-// because the replica's own may have been rolled back.
-func summarizeReports(reports map[uint64]*shardv1.RejoinReport) reportSummary {
+// summarizeReports takes the voters from the most recent configuration in reports, because the replica's own may have
+// been rolled back. configuration is the one that the placement has recorded, or nil. Voters of earlier ones may have
+// deleted their data.
+func summarizeReports(reports map[uint64]*shardv1.RejoinReport, configuration *shardv1.Configuration) reportSummary {
 	var summary reportSummary
-	var configuration *shardv1.Configuration
 	hasHistory := false
 	for _, report := range reports {
 		if report.Configuration.GetVersion() > configuration.GetVersion() {
@@ -209,8 +216,10 @@ func summarizeReports(reports map[uint64]*shardv1.RejoinReport) reportSummary {
 }
 
 func (g *group) summarizeRound() reportSummary {
-	g.rejoin.reports[g.engine.selfID] = g.newRejoinReport(nil)
-	return summarizeReports(g.rejoin.reports)
+	g.rejoin.reports[g.replicaID] = g.newRejoinReport(nil)
+	summary := summarizeReports(g.rejoin.reports, g.placement.Configuration)
+	summary.hasLostAllReplicas = g.engine.manifest.Cluster.RefusesEmptyShards && len(summary.missingIDs) == 0 && summary.floor.index == 0
+	return summary
 }
 
 func (g *group) evaluateReports() {
@@ -219,9 +228,9 @@ func (g *group) evaluateReports() {
 	// members that were added later one election timeout to connect.
 	mayHaveUnknownPeers := summary.voterCount == 1 && summary.floor.index == 0 && g.engine.tickCount <= electionTicks
 	switch {
-	case len(summary.missingIDs) > 0 || summary.hasLostQuorum || mayHaveUnknownPeers:
+	case len(summary.missingIDs) > 0 || summary.hasLostQuorum || summary.hasLostAllReplicas || mayHaveUnknownPeers:
 	case g.raft == nil:
-		g.fence(summary.term, summary.floor)
+		g.endSilence(summary.term, summary.floor)
 	case summary.floor.isBefore(g.rejoin.floor):
 		// Each complete set of reports is a proof. The higher floor was an
 		// uncommitted entry that no replica holds any longer.
@@ -229,11 +238,11 @@ func (g *group) evaluateReports() {
 	}
 }
 
-// fence ends the silent phase.
-func (g *group) fence(term uint64, floor entryID) {
+// endSilence ends the silent phase.
+func (g *group) endSilence(term uint64, floor entryID) {
 	vote := g.hardState.GetVote()
 	if term > g.hardState.GetTerm() || vote == 0 {
-		vote = g.engine.selfID
+		vote = g.replicaID
 	}
 	g.hardState = &raftpb.HardState{Term: new(max(term, g.hardState.GetTerm())), Vote: &vote, Commit: g.hardState.Commit}
 	// Every later acknowledgement and vote is queued behind this write.
@@ -260,9 +269,12 @@ func (g *group) describeRejoinWait() string {
 		return "cannot prove safety: a majority of the members lost their data, and acknowledged writes may be lost with it; " +
 			"restore their disks or a backup, or accept the loss with `fathom cluster recover`"
 	}
+	if summary.hasLostAllReplicas {
+		return "no survivor has a replica; repeat `fathom cluster recover` with --backup"
+	}
 	var missing []string
 	for _, id := range summary.missingIDs {
-		missing = append(missing, g.engine.describePeer(id))
+		missing = append(missing, g.engine.describePeer(getMemberID(id)))
 	}
 	if len(missing) == 0 {
 		return "rejoining: waiting for members that may have been added to connect"

@@ -43,8 +43,8 @@ func (g *group) resetToSnapshot(snapshot *shardv1.Snapshot) {
 	g.state = snapshot.State
 	g.dispatched = entryID{snapshot.Term, snapshot.Index}
 	g.lastEntry = g.dispatched
-	if roster := snapshot.State.Roster; roster != nil {
-		g.engine.observeRoster(roster)
+	if membership := snapshot.State.Membership; membership != nil {
+		g.engine.observeMembership(membership)
 	}
 	g.applier.enqueue(applyTask{action: func() error { return g.applier.restoreSnapshot(snapshot) }})
 }
@@ -65,8 +65,13 @@ func (g *group) removeSnapshotFile(snapshot *shardv1.Snapshot) {
 		return
 	}
 	e := g.engine
+	removeFile := func() { e.store.RemoveSnapshot(snapshot.File) }
+	if g.isRemoved.Load() {
+		e.tasks.Go(removeFile)
+		return
+	}
 	g.applier.enqueue(applyTask{action: func() error {
-		e.tasks.Go(func() { e.store.RemoveSnapshot(snapshot.File) })
+		e.tasks.Go(removeFile)
 		return nil
 	}})
 }
@@ -98,11 +103,18 @@ func (g *group) startSnapshotIfDue() {
 	threshold := max(e.node.config.SnapshotThreshold, state.current.GetFile().GetSize())
 	// Members differ by up to a quarter, so that a quorum's disks are not busy together.
 	threshold += threshold / 32 * (e.selfID % 8)
-	if e.isWritingSnapshot || !state.isRequested && state.logSize < threshold && state.applyDuration < maxReplayDuration {
+	if e.isWritingSnapshot() || !state.isRequested && state.logSize < threshold && state.applyDuration < maxReplayDuration {
 		return
 	}
-	e.isWritingSnapshot, state.isRequested, state.logSize, state.applyDuration = true, false, 0, 0
+	e.snapshotWriter = g
+	state.isRequested = false
+	state.logSize = 0
+	state.applyDuration = 0
 	g.captureSnapshot(func(captured capturedSnapshot) { e.tasks.Go(func() { g.writeSnapshot(captured) }) })
+}
+
+func (e *engine) isWritingSnapshot() bool {
+	return e.snapshotWriter != nil && !e.snapshotWriter.isRemoved.Load()
 }
 
 // writeSnapshot runs in its own goroutine.
@@ -119,7 +131,9 @@ func (g *group) writeSnapshot(captured capturedSnapshot) {
 		e.node.metrics.snapshotDuration.Observe(time.Since(startTime).Seconds())
 	}
 	e.post(func() {
-		e.isWritingSnapshot = false
+		if e.snapshotWriter == g {
+			e.snapshotWriter = nil
+		}
 		g.compactLog(captured.snapshot)
 	})
 }
@@ -128,7 +142,7 @@ func (g *group) writeSnapshot(captured capturedSnapshot) {
 // of them, so that a lagging follower needs no transfer.
 func (g *group) compactLog(snapshot *shardv1.Snapshot) {
 	previous := g.snapshots.current
-	if snapshot.File == nil || snapshot.Index <= previous.Index {
+	if snapshot.File == nil || snapshot.Index <= previous.Index || g.isRemoved.Load() {
 		g.removeSnapshotFile(snapshot)
 		return
 	}

@@ -3,7 +3,6 @@ package raftnode
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -28,11 +27,11 @@ func (g *group) sendSnapshot(message *raftpb.Message) {
 	if state.isSendingTo[recipientID] {
 		return
 	}
-	snapshot, p := new(shardv1.Snapshot), e.peers[recipientID]
+	snapshot, p := new(shardv1.Snapshot), e.peers[getMemberID(recipientID)]
 	mustSucceed(snapshot.UnmarshalVT(message.Snapshot.Data))
 	// The library refuses a snapshot whose configuration lacks its recipient.
 	isUsable := isInConfiguration(snapshot.State.Configuration, recipientID)
-	state.isRequested = state.isRequested || !isUsable && !e.isWritingSnapshot
+	state.isRequested = state.isRequested || !isUsable && e.snapshotWriter != g
 	if !isUsable || p == nil || p.stream == nil {
 		g.raft.ReportSnapshot(recipientID, raft.SnapshotFailure)
 		return
@@ -56,17 +55,15 @@ func (g *group) sendSnapshot(message *raftpb.Message) {
 	})
 }
 
-func (e *engine) transferSnapshot(recipient *shardv1.Member, offer *shardv1.Envelope, file *shardv1.SnapshotFile) error {
-	conn, closeConn, err := e.dialMember(e.ctx, recipient, offer)
+func (e *engine) transferSnapshot(recipient Member, offer *shardv1.Envelope, file *shardv1.SnapshotFile) error {
+	hello := e.newHello(recipient.ID)
+	hello.SnapshotOffer = offer
+	conn, closeConn, err := e.dialMember(e.ctx, recipient, hello)
 	if err != nil {
 		return err
 	}
 	defer closeConn()
-	err = e.store.ReadSnapshot(file, func(input io.Reader) error {
-		_, err := io.Copy(chunkWriter{conn}, input)
-		return err
-	})
-	if err != nil {
+	if err := e.store.CopySnapshot(file, chunkWriter{conn}); err != nil {
 		return err
 	}
 	return conn.ReadMessageWithTimeout(new(shardv1.PeerStatus), snapshotStallTimeout)
@@ -87,8 +84,12 @@ func (e *engine) receiveSnapshot(conn *wire.Conn, offer *shardv1.Envelope) error
 		return err
 	}
 	message.raftMessage.Snapshot = newRaftSnapshot(snapshot)
-	g := e.groups[message.shardIndex]
 	e.post(func() {
+		g := e.findGroup(message.shardIndex)
+		if g == nil {
+			e.tasks.Go(func() { e.store.RemoveSnapshot(snapshot.File) })
+			return
+		}
 		g.stepPeerMessage(message.raftMessage)
 		g.processReady()
 		if g.snapshots.current.GetFile().GetName() != snapshot.File.Name {

@@ -11,6 +11,9 @@ import (
 
 // ReplicaStatus is this node's view of one shard.
 type ReplicaStatus struct {
+	// Placement is Placed for shard 0, which every member follows. If it is NotPlaced, only the leader, the term
+	// and the commit index are known.
+	Placement PlacementState
 	// IsServing is set when the replica has rejoined, caught up once, and is in
 	// the cluster's current epoch. Until then its state must not be exposed.
 	IsServing bool
@@ -27,24 +30,38 @@ type ReplicaStatus struct {
 	// advances about every 60 ms while a quorum is reachable, and is zero
 	// while IsServing is false.
 	LastQuorumContact time.Time
+}
 
-	configuration *shardv1.Configuration
+// ShardPlacement names the members that have a replica of one shard.
+type ShardPlacement struct {
+	// Voters are those before the move, while there is one.
+	Voters []string
+	// Source and Target are the two ends of a move. Either may be empty.
+	Source, Target string
+	// MoveStep is "copying", "removing", or empty if the shard is not moving.
+	MoveStep string
 }
 
 // MemberStatus is a member and this node's connection to it.
 type MemberStatus struct {
 	Member
+	// IsLearner is set while the member votes in no shard, or is receiving a replica.
+	IsLearner   bool
 	IsReachable bool
+	// IsImpaired is set if the member has recently been slow or partly disconnected.
+	IsImpaired bool
+	IsLeaving  bool
 }
 
 // Status is this node's view of the cluster.
 type Status struct {
 	ClusterID string
 	Epoch     uint64
-	// WaitReason is empty if every shard is serving.
+	// WaitReason is empty if every placed replica is serving.
 	WaitReason string
 	Members    []MemberStatus
 	Shards     []ReplicaStatus
+	Placements []ShardPlacement
 }
 
 // ShardStatus returns the status of one shard without waiting for I/O. It
@@ -54,41 +71,71 @@ func (n *Node) ShardStatus(shardIndex int) ReplicaStatus { return n.replicas[sha
 // Status works without a quorum.
 func (n *Node) Status() Status {
 	cluster := n.cluster.Load()
-	status := Status{ClusterID: cluster.ClusterId, Epoch: cluster.Roster.Epoch}
+	status := Status{ClusterID: cluster.ClusterId, Epoch: cluster.Membership.Epoch}
+	view := n.view.Load()
+	isVoter := map[string]bool{}
+	isTarget := map[string]bool{}
 	for shardIndex, replica := range n.replicas {
 		shard := replica.getStatus()
 		status.Shards = append(status.Shards, shard)
-		if status.WaitReason == "" && !shard.IsServing {
+		if status.WaitReason == "" && !shard.IsServing && shard.Placement == Placed {
 			status.WaitReason = fmt.Sprintf("shard %d: %s", shardIndex, shard.WaitReason)
 		}
+		placement := describePlacement(cluster.Membership, shardIndex, view)
+		status.Placements = append(status.Placements, placement)
+		isTarget[placement.Target] = true
+		for _, name := range placement.Voters {
+			isVoter[name] = true
+		}
 	}
-	reachableIDs := *n.reachableIDs.Load()
-	for _, member := range cluster.Roster.Members {
-		status.Members = append(status.Members, MemberStatus{
-			Member: Member{
-				ID: member.Id, Name: member.Name, PeerAddress: member.PeerAddress, Metadata: member.Metadata,
-				IsLearner: slices.ContainsFunc(status.Shards, func(shard ReplicaStatus) bool {
-					return shard.configuration != nil && !slices.Contains(shard.configuration.VoterIds, member.Id)
-				}),
-			},
-			IsReachable: member.Name == n.name || slices.Contains(reachableIDs, member.Id),
-		})
+	for _, member := range cluster.Membership.Members {
+		described := MemberStatus{
+			Member:      convertMember(member),
+			IsReachable: member.Name == n.name || view.members[member.Id].isConnected,
+			IsImpaired:  view.members[member.Id].isImpaired,
+			IsLeaving:   member.IsLeaving,
+		}
+		described.IsLearner = !isVoter[member.Name] || isTarget[member.Name]
+		status.Members = append(status.Members, described)
 	}
 	return status
 }
 
+func describePlacement(membership *shardv1.Membership, shardIndex int, view *clusterView) (described ShardPlacement) {
+	placement := getPlacement(membership, shardIndex)
+	isCopying := false
+	for _, member := range membership.Members {
+		id, state := findPlacedReplica(placement, member.Id)
+		if state != NotPlaced && !isJoining(placement, id) {
+			described.Voters = append(described.Voters, member.Name)
+		}
+		switch state {
+		case Joining:
+			described.Target = member.Name
+			isCopying = !slices.Contains(view.shards[shardIndex].report.GetConfiguration().GetVoterIds(), id)
+		case Leaving:
+			described.Source = member.Name
+		}
+	}
+	if described.Source != "" && !isCopying {
+		described.MoveStep = "removing"
+	} else if described.Target != "" {
+		described.MoveStep = "copying"
+	}
+	return described
+}
+
 // Members returns the members that this node knows, ordered by ID.
-func (n *Node) Members() []Member {
-	var members []Member
-	for _, member := range n.Status().Members {
-		members = append(members, member.Member)
+func (n *Node) Members() (members []Member) {
+	for _, member := range n.cluster.Load().Membership.Members {
+		members = append(members, convertMember(member))
 	}
 	return members
 }
 
 // publishStopped marks every shard as not serving.
 func (n *Node) publishStopped(reason string) {
-	n.reachableIDs.Store(new([]uint64))
+	n.view.Store(&clusterView{shards: make([]shardView, len(n.replicas))})
 	for _, replica := range n.replicas {
 		replica.setStatus(ReplicaStatus{WaitReason: reason, Applied: replica.getStatus().Applied})
 	}
@@ -114,13 +161,15 @@ func (r *replica) newUnavailableError() error {
 func (g *group) publishStatus() {
 	status := ReplicaStatus{
 		IsServing:         g.isServing(),
-		LeaderName:        findMemberByID(g.engine.getRoster(), g.leaderID).GetName(),
+		LeaderName:        findMemberByID(g.engine.getMembership(), getMemberID(g.leaderID)).GetName(),
 		IsLeader:          g.isLeader(),
 		Term:              g.hardState.GetTerm(),
 		CommitIndex:       g.hardState.GetCommit(),
 		Applied:           g.applied,
 		LastQuorumContact: g.reads.lastQuorumContact,
-		configuration:     g.state.Configuration,
+	}
+	if g.index != systemShard {
+		status.Placement = g.placementState
 	}
 	if !status.IsServing {
 		status.WaitReason = g.describeWait()
@@ -130,6 +179,8 @@ func (g *group) publishStatus() {
 
 func (g *group) describeWait() string {
 	switch {
+	case g.replicaID == 0:
+		return "waiting for shard 0, which confirms the placement"
 	case !g.rejoin.isComplete:
 		return g.describeRejoinWait()
 	case g.leaderID == 0:

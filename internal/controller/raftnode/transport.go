@@ -82,8 +82,8 @@ func closeWhenDone(ctx context.Context, conn *wire.Conn) func() {
 	}
 }
 
-func (e *engine) newHello(recipientID uint64, snapshotOffer *shardv1.Envelope) *shardv1.Hello {
-	return &shardv1.Hello{Cluster: e.node.cluster.Load(), SenderId: e.selfID, RecipientId: recipientID, SnapshotOffer: snapshotOffer}
+func (e *engine) newHello(recipientID uint64) *shardv1.Hello {
+	return &shardv1.Hello{Cluster: e.node.cluster.Load(), SenderId: e.selfID, RecipientId: recipientID}
 }
 
 // checkHello learns from hello, and verifies that its sender is the member that
@@ -92,7 +92,7 @@ func (e *engine) checkHello(conn *wire.Conn, hello *shardv1.Hello) error {
 	if err := e.observeCluster(hello.Cluster); err != nil {
 		return err
 	}
-	if sender := findMemberByName(e.getRoster(), conn.Peer.Name); sender == nil || sender.Id != hello.SenderId {
+	if sender := findMemberByName(e.getMembership(), conn.Peer.Name); sender == nil || sender.Id != hello.SenderId {
 		return fmt.Errorf("%q with ID %d is not a member", conn.Peer.Name, hello.SenderId)
 	}
 	if e.selfID == 0 || hello.RecipientId != e.selfID {
@@ -103,25 +103,25 @@ func (e *engine) checkHello(conn *wire.Conn, hello *shardv1.Hello) error {
 
 // dialMember connects and exchanges hellos. The connection closes when ctx ends
 // or closeConn is called.
-func (e *engine) dialMember(ctx context.Context, member *shardv1.Member, snapshotOffer *shardv1.Envelope) (conn *wire.Conn, closeConn func(), err error) {
+func (e *engine) dialMember(ctx context.Context, member Member, hello *shardv1.Hello) (conn *wire.Conn, closeConn func(), err error) {
 	dialCtx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
 	if conn, err = e.node.endpoint.Dial(dialCtx, member.PeerAddress); err != nil {
 		return nil, nil, err
 	}
 	closeConn = closeWhenDone(ctx, conn)
-	if err := e.exchangeHellos(conn, member, snapshotOffer); err != nil {
+	if err := e.exchangeHellos(conn, member, hello); err != nil {
 		closeConn()
 		return nil, nil, err
 	}
 	return conn, closeConn, nil
 }
 
-func (e *engine) exchangeHellos(conn *wire.Conn, member *shardv1.Member, snapshotOffer *shardv1.Envelope) error {
+func (e *engine) exchangeHellos(conn *wire.Conn, member Member, hello *shardv1.Hello) error {
 	if conn.Peer.Name != member.Name {
 		return fmt.Errorf("%q listens on %s, expected %q", conn.Peer.Name, member.PeerAddress, member.Name)
 	}
-	if err := conn.WriteMessageWithTimeout(e.newHello(member.Id, snapshotOffer), peerTimeout); err != nil {
+	if err := conn.WriteMessageWithTimeout(hello, peerTimeout); err != nil {
 		return err
 	}
 	reply := new(shardv1.Hello)

@@ -41,11 +41,14 @@ func (e *engine) handleInbound(conn *wire.Conn) error {
 	}
 	refusal := e.checkHello(conn, hello)
 	// A refused peer gets the reply too: it may learn its removal or a new epoch.
-	if err := conn.WriteMessageWithTimeout(e.newHello(hello.SenderId, nil), peerTimeout); err != nil || refusal != nil {
+	if err := conn.WriteMessageWithTimeout(e.newHello(hello.SenderId), peerTimeout); err != nil || refusal != nil {
 		return errors.Join(refusal, err)
 	}
 	if hello.SnapshotOffer != nil {
 		return e.receiveSnapshot(conn, hello.SnapshotOffer)
+	}
+	if hello.BackupShardIndex != nil {
+		return e.serveBackup(conn, int(hello.GetBackupShardIndex()))
 	}
 	stream := &inboundStream{conn: conn, done: make(chan struct{})}
 	defer close(stream.done)
@@ -74,7 +77,7 @@ func (e *engine) replaceInboundStream(senderID uint64, stream *inboundStream) {
 }
 
 func (e *engine) startRejoinRounds() {
-	for _, g := range e.groups {
+	for g := range e.listGroups() {
 		g.startRejoinRound()
 	}
 }
@@ -84,7 +87,7 @@ func (e *engine) writePeerStatus(ctx context.Context, conn *wire.Conn, peerID ui
 	defer conn.Close()
 	ticker := time.NewTicker(peerStatusInterval)
 	defer ticker.Stop()
-	for findMemberByID(e.getRoster(), peerID) != nil {
+	for findMemberByID(e.getMembership(), peerID) != nil {
 		if conn.WriteMessageWithTimeout(&shardv1.PeerStatus{IsReady: e.isReady.Load()}, peerTimeout) != nil {
 			return
 		}
@@ -116,7 +119,7 @@ func (e *engine) readBatches(conn *wire.Conn, senderID uint64) error {
 		}
 		e.post(func() {
 			for _, message := range messages {
-				e.groups[message.shardIndex].receive(senderID, message)
+				e.receive(senderID, message)
 			}
 		})
 	}

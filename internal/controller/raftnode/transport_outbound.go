@@ -22,13 +22,14 @@ const (
 
 // peer is another member. Only the event loop uses its mutable fields.
 type peer struct {
-	member     *shardv1.Member
+	member     Member
 	stopDialer context.CancelFunc
 	// stream is nil while there is no connection. lastError then says why.
 	stream    *outboundStream
 	lastError error
 	// readyTime is when the peer became ready, or zero if it is not.
 	readyTime time.Time
+	health    peerHealth
 	// isSendingFragments is set if a fragment has arrived since the last tick.
 	isSendingFragments bool
 	// pending holds messages until an iteration of the event loop ends with isFlushDue set.
@@ -67,19 +68,19 @@ func (p *peer) flush() {
 	}
 }
 
-// updatePeers starts and stops dialers to match the roster.
+// updatePeers starts and stops dialers to match the membership.
 func (e *engine) updatePeers() {
-	roster := e.getRoster()
+	membership := e.getMembership()
 	for id, p := range e.peers {
-		if findMemberByID(roster, id) == nil {
+		if findMemberByID(membership, id) == nil {
 			p.stopDialer()
 			delete(e.peers, id)
 		}
 	}
-	for _, member := range roster.Members {
+	for _, member := range membership.Members {
 		if e.selfID != 0 && member.Id != e.selfID && e.peers[member.Id] == nil {
 			ctx, cancel := context.WithCancel(e.ctx)
-			p := &peer{member: member, stopDialer: cancel}
+			p := &peer{member: convertMember(member), stopDialer: cancel}
 			e.peers[member.Id] = p
 			e.tasks.Go(func() { e.runDialer(ctx, p) })
 		}
@@ -100,7 +101,7 @@ func (e *engine) runDialer(ctx context.Context, p *peer) {
 func (e *engine) runOutboundStream(ctx context.Context, p *peer) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
-		conn, closeConn, err := e.dialMember(ctx, p.member, nil)
+		conn, closeConn, err := e.dialMember(ctx, p.member, e.newHello(p.member.ID))
 		if err != nil {
 			return err
 		}
@@ -118,22 +119,15 @@ func (e *engine) setStream(p *peer, stream *outboundStream, err error) {
 	wasConnected := p.stream != nil
 	p.flush()
 	p.stream, p.lastError, p.readyTime = stream, err, time.Time{}
-	var reachableIDs []uint64
-	for id, other := range e.peers {
-		if other.stream != nil {
-			reachableIDs = append(reachableIDs, id)
-		}
-	}
-	e.node.reachableIDs.Store(&reachableIDs)
 	if stream != nil {
 		e.node.logger.Info("connected to peer", "peer", p.member.Name)
-		for _, g := range e.groups {
+		for g := range e.listGroups() {
 			g.pollRejoin()
 		}
 	} else if wasConnected && e.ctx.Err() == nil {
 		e.node.logger.Warn("lost connection to peer", "peer", p.member.Name, "error", err)
-		for _, g := range e.groups {
-			g.handlePeerLoss(p.member.Id)
+		for g := range e.listGroups() {
+			g.handlePeerLoss(p.member.ID)
 		}
 	}
 }

@@ -32,8 +32,10 @@ type Hello struct {
 	RecipientId uint64                 `protobuf:"varint,3,opt,name=recipient_id,json=recipientId,proto3" json:"recipient_id,omitempty"`
 	// Set by the dialer of a snapshot connection. It holds a MsgSnap.
 	SnapshotOffer *Envelope `protobuf:"bytes,4,opt,name=snapshot_offer,json=snapshotOffer,proto3" json:"snapshot_offer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set by the dialer of a backup connection. The acceptor answers with a Snapshot and its SnapshotChunk messages.
+	BackupShardIndex *uint32 `protobuf:"varint,5,opt,name=backup_shard_index,json=backupShardIndex,proto3,oneof" json:"backup_shard_index,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -94,10 +96,17 @@ func (x *Hello) GetSnapshotOffer() *Envelope {
 	return nil
 }
 
+func (x *Hello) GetBackupShardIndex() uint32 {
+	if x != nil && x.BackupShardIndex != nil {
+		return *x.BackupShardIndex
+	}
+	return 0
+}
+
 // PeerStatus is the heartbeat of a connection.
 type PeerStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Set if every shard is serving and the node is not shutting down.
+	// Set if every placed replica is serving and the node is not shutting down.
 	IsReady       bool `protobuf:"varint,1,opt,name=is_ready,json=isReady,proto3" json:"is_ready,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -259,6 +268,9 @@ type Envelope struct {
 	//	*Envelope_RejoinRequest
 	//	*Envelope_RejoinReport
 	//	*Envelope_RejoinGrant
+	//	*Envelope_NodeReport
+	//	*Envelope_Call
+	//	*Envelope_CallResult
 	Payload       isEnvelope_Payload `protobuf_oneof:"payload"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -362,6 +374,33 @@ func (x *Envelope) GetRejoinGrant() *RejoinGrant {
 	return nil
 }
 
+func (x *Envelope) GetNodeReport() *NodeReport {
+	if x != nil {
+		if x, ok := x.Payload.(*Envelope_NodeReport); ok {
+			return x.NodeReport
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetCall() *Call {
+	if x != nil {
+		if x, ok := x.Payload.(*Envelope_Call); ok {
+			return x.Call
+		}
+	}
+	return nil
+}
+
+func (x *Envelope) GetCallResult() *Call {
+	if x != nil {
+		if x, ok := x.Payload.(*Envelope_CallResult); ok {
+			return x.CallResult
+		}
+	}
+	return nil
+}
+
 type isEnvelope_Payload interface {
 	isEnvelope_Payload()
 }
@@ -391,6 +430,18 @@ type Envelope_RejoinGrant struct {
 	RejoinGrant *RejoinGrant `protobuf:"bytes,7,opt,name=rejoin_grant,json=rejoinGrant,proto3,oneof"`
 }
 
+type Envelope_NodeReport struct {
+	NodeReport *NodeReport `protobuf:"bytes,8,opt,name=node_report,json=nodeReport,proto3,oneof"`
+}
+
+type Envelope_Call struct {
+	Call *Call `protobuf:"bytes,9,opt,name=call,proto3,oneof"`
+}
+
+type Envelope_CallResult struct {
+	CallResult *Call `protobuf:"bytes,10,opt,name=call_result,json=callResult,proto3,oneof"`
+}
+
 func (*Envelope_RaftMessage) isEnvelope_Payload() {}
 
 func (*Envelope_Forward) isEnvelope_Payload() {}
@@ -403,6 +454,256 @@ func (*Envelope_RejoinReport) isEnvelope_Payload() {}
 
 func (*Envelope_RejoinGrant) isEnvelope_Payload() {}
 
+func (*Envelope_NodeReport) isEnvelope_Payload() {}
+
+func (*Envelope_Call) isEnvelope_Payload() {}
+
+func (*Envelope_CallResult) isEnvelope_Payload() {}
+
+// NodeReport is the sender's condition. It goes to every peer at each poll.
+type NodeReport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SendTimeUs int64                  `protobuf:"varint,1,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
+	// The send_time_us of the recipient's last report, and the time since the sender received that report.
+	EchoedTimeUs int64 `protobuf:"varint,2,opt,name=echoed_time_us,json=echoedTimeUs,proto3" json:"echoed_time_us,omitempty"`
+	EchoDelayUs  int64 `protobuf:"varint,3,opt,name=echo_delay_us,json=echoDelayUs,proto3" json:"echo_delay_us,omitempty"`
+	// The median round trip to the sender's peers, plus the duration of its fsync.
+	CommitDelayUs int64 `protobuf:"varint,4,opt,name=commit_delay_us,json=commitDelayUs,proto3" json:"commit_delay_us,omitempty"`
+	// The number of peers that answer the sender.
+	ResponsiveCount uint32         `protobuf:"varint,5,opt,name=responsive_count,json=responsiveCount,proto3" json:"responsive_count,omitempty"`
+	IsImpaired      bool           `protobuf:"varint,6,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`
+	LedShards       []*ShardReport `protobuf:"bytes,7,rep,name=led_shards,json=ledShards,proto3" json:"led_shards,omitempty"`
+	// The shards of which the sender has a replica that is not serving.
+	LoadingShards []uint32 `protobuf:"varint,8,rep,packed,name=loading_shards,json=loadingShards,proto3" json:"loading_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReport) ProtoMessage() {}
+
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NodeReport) GetSendTimeUs() int64 {
+	if x != nil {
+		return x.SendTimeUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetEchoedTimeUs() int64 {
+	if x != nil {
+		return x.EchoedTimeUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetEchoDelayUs() int64 {
+	if x != nil {
+		return x.EchoDelayUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetCommitDelayUs() int64 {
+	if x != nil {
+		return x.CommitDelayUs
+	}
+	return 0
+}
+
+func (x *NodeReport) GetResponsiveCount() uint32 {
+	if x != nil {
+		return x.ResponsiveCount
+	}
+	return 0
+}
+
+func (x *NodeReport) GetIsImpaired() bool {
+	if x != nil {
+		return x.IsImpaired
+	}
+	return false
+}
+
+func (x *NodeReport) GetLedShards() []*ShardReport {
+	if x != nil {
+		return x.LedShards
+	}
+	return nil
+}
+
+func (x *NodeReport) GetLoadingShards() []uint32 {
+	if x != nil {
+		return x.LoadingShards
+	}
+	return nil
+}
+
+// ShardReport is a leader's view of its shard.
+type ShardReport struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Index          uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term           uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	CommitIndex    uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	BytesPerSecond uint64                 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// Set until the placement has recorded the configuration that completes it.
+	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardReport) Reset() {
+	*x = ShardReport{}
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardReport) ProtoMessage() {}
+
+func (x *ShardReport) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
+func (*ShardReport) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShardReport) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *ShardReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ShardReport) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ShardReport) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *ShardReport) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+// Call is an opaque request to a replica, or its result.
+type Call struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Payload       []byte                 `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Call) Reset() {
+	*x = Call{}
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Call) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Call) ProtoMessage() {}
+
+func (x *Call) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Call.ProtoReflect.Descriptor instead.
+func (*Call) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Call) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Call) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
+func (x *Call) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 // Forward asks the leader of term to append entries. No other term may hold them.
 type Forward struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +715,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +727,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +740,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Forward) GetTerm() uint64 {
@@ -468,7 +769,7 @@ type ForwardRejection struct {
 
 func (x *ForwardRejection) Reset() {
 	*x = ForwardRejection{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +781,7 @@ func (x *ForwardRejection) String() string {
 func (*ForwardRejection) ProtoMessage() {}
 
 func (x *ForwardRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +794,7 @@ func (x *ForwardRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardRejection.ProtoReflect.Descriptor instead.
 func (*ForwardRejection) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForwardRejection) GetTerm() uint64 {
@@ -524,14 +825,16 @@ type RejoinRequest struct {
 	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Round       uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
 	// Set while the sender ignores all Raft messages.
-	IsSilent      bool `protobuf:"varint,3,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
+	IsSilent bool `protobuf:"varint,3,opt,name=is_silent,json=isSilent,proto3" json:"is_silent,omitempty"`
+	// The sender's replica ID. 0 stands for its member ID.
+	ReplicaId     uint64 `protobuf:"varint,4,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinRequest) Reset() {
 	*x = RejoinRequest{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +846,7 @@ func (x *RejoinRequest) String() string {
 func (*RejoinRequest) ProtoMessage() {}
 
 func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +859,7 @@ func (x *RejoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinRequest.ProtoReflect.Descriptor instead.
 func (*RejoinRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RejoinRequest) GetIncarnation() uint64 {
@@ -580,6 +883,13 @@ func (x *RejoinRequest) GetIsSilent() bool {
 	return false
 }
 
+func (x *RejoinRequest) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
 // RejoinReport is a replica's state when it received request.
 type RejoinReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -589,14 +899,16 @@ type RejoinReport struct {
 	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Configuration *Configuration         `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// Set if the replica knows that the shard has committed entries in this epoch.
-	HasHistory    bool `protobuf:"varint,6,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
+	HasHistory bool `protobuf:"varint,6,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
+	// The sender's replica ID. 0 stands for its member ID.
+	ReplicaId     uint64 `protobuf:"varint,7,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinReport) Reset() {
 	*x = RejoinReport{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -608,7 +920,7 @@ func (x *RejoinReport) String() string {
 func (*RejoinReport) ProtoMessage() {}
 
 func (x *RejoinReport) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -621,7 +933,7 @@ func (x *RejoinReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReport.ProtoReflect.Descriptor instead.
 func (*RejoinReport) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RejoinReport) GetRequest() *RejoinRequest {
@@ -666,6 +978,13 @@ func (x *RejoinReport) GetHasHistory() bool {
 	return false
 }
 
+func (x *RejoinReport) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
 // RejoinGrant says that a quorum has committed a marker entry, which was
 // appended after the recipient's incarnation started.
 type RejoinGrant struct {
@@ -679,7 +998,7 @@ type RejoinGrant struct {
 
 func (x *RejoinGrant) Reset() {
 	*x = RejoinGrant{}
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +1010,7 @@ func (x *RejoinGrant) String() string {
 func (*RejoinGrant) ProtoMessage() {}
 
 func (x *RejoinGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_peer_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +1023,7 @@ func (x *RejoinGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinGrant.ProtoReflect.Descriptor instead.
 func (*RejoinGrant) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_fathom_shard_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RejoinGrant) GetIncarnation() uint64 {
@@ -732,12 +1051,14 @@ var File_fathom_shard_v1_peer_proto protoreflect.FileDescriptor
 
 const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1afathom/shard/v1/peer.proto\x12\x0ffathom.shard.v1\x1a\x1dfathom/shard/v1/storage.proto\"\xbd\x01\n" +
+	"\x1afathom/shard/v1/peer.proto\x12\x0ffathom.shard.v1\x1a\x1dfathom/shard/v1/storage.proto\"\x87\x02\n" +
 	"\x05Hello\x122\n" +
 	"\acluster\x18\x01 \x01(\v2\x18.fathom.shard.v1.ClusterR\acluster\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\x04R\bsenderId\x12!\n" +
 	"\frecipient_id\x18\x03 \x01(\x04R\vrecipientId\x12@\n" +
-	"\x0esnapshot_offer\x18\x04 \x01(\v2\x19.fathom.shard.v1.EnvelopeR\rsnapshotOffer\"'\n" +
+	"\x0esnapshot_offer\x18\x04 \x01(\v2\x19.fathom.shard.v1.EnvelopeR\rsnapshotOffer\x121\n" +
+	"\x12backup_shard_index\x18\x05 \x01(\rH\x00R\x10backupShardIndex\x88\x01\x01B\x15\n" +
+	"\x13_backup_shard_index\"'\n" +
 	"\n" +
 	"PeerStatus\x12\x19\n" +
 	"\bis_ready\x18\x01 \x01(\bR\aisReady\"#\n" +
@@ -746,7 +1067,7 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\x05Batch\x127\n" +
 	"\tenvelopes\x18\x01 \x03(\v2\x19.fathom.shard.v1.EnvelopeR\tenvelopes\x12\x1a\n" +
 	"\bfragment\x18\x02 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x03 \x01(\bR\x0eisLastFragment\"\xb5\x03\n" +
+	"\x10is_last_fragment\x18\x03 \x01(\bR\x0eisLastFragment\"\xdc\x04\n" +
 	"\bEnvelope\x12\x1f\n" +
 	"\vshard_index\x18\x01 \x01(\rR\n" +
 	"shardIndex\x12#\n" +
@@ -755,19 +1076,50 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\x11forward_rejection\x18\x04 \x01(\v2!.fathom.shard.v1.ForwardRejectionH\x00R\x10forwardRejection\x12G\n" +
 	"\x0erejoin_request\x18\x05 \x01(\v2\x1e.fathom.shard.v1.RejoinRequestH\x00R\rrejoinRequest\x12D\n" +
 	"\rrejoin_report\x18\x06 \x01(\v2\x1d.fathom.shard.v1.RejoinReportH\x00R\frejoinReport\x12A\n" +
-	"\frejoin_grant\x18\a \x01(\v2\x1c.fathom.shard.v1.RejoinGrantH\x00R\vrejoinGrantB\t\n" +
-	"\apayload\"7\n" +
+	"\frejoin_grant\x18\a \x01(\v2\x1c.fathom.shard.v1.RejoinGrantH\x00R\vrejoinGrant\x12>\n" +
+	"\vnode_report\x18\b \x01(\v2\x1b.fathom.shard.v1.NodeReportH\x00R\n" +
+	"nodeReport\x12+\n" +
+	"\x04call\x18\t \x01(\v2\x15.fathom.shard.v1.CallH\x00R\x04call\x128\n" +
+	"\vcall_result\x18\n" +
+	" \x01(\v2\x15.fathom.shard.v1.CallH\x00R\n" +
+	"callResultB\t\n" +
+	"\apayload\"\xd0\x02\n" +
+	"\n" +
+	"NodeReport\x12 \n" +
+	"\fsend_time_us\x18\x01 \x01(\x03R\n" +
+	"sendTimeUs\x12$\n" +
+	"\x0eechoed_time_us\x18\x02 \x01(\x03R\fechoedTimeUs\x12\"\n" +
+	"\recho_delay_us\x18\x03 \x01(\x03R\vechoDelayUs\x12&\n" +
+	"\x0fcommit_delay_us\x18\x04 \x01(\x03R\rcommitDelayUs\x12)\n" +
+	"\x10responsive_count\x18\x05 \x01(\rR\x0fresponsiveCount\x12\x1f\n" +
+	"\vis_impaired\x18\x06 \x01(\bR\n" +
+	"isImpaired\x12;\n" +
+	"\n" +
+	"led_shards\x18\a \x03(\v2\x1c.fathom.shard.v1.ShardReportR\tledShards\x12%\n" +
+	"\x0eloading_shards\x18\b \x03(\rR\rloadingShards\"\xca\x01\n" +
+	"\vShardReport\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12D\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x1e.fathom.shard.v1.ConfigurationR\rconfiguration\"F\n" +
+	"\x04Call\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"7\n" +
 	"\aForward\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\"f\n" +
 	"\x10ForwardRejection\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1c\n" +
-	"\tsequences\x18\x03 \x03(\x04R\tsequences\"d\n" +
+	"\tsequences\x18\x03 \x03(\x04R\tsequences\"\x83\x01\n" +
 	"\rRejoinRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
-	"\tis_silent\x18\x03 \x01(\bR\bisSilent\"\xff\x01\n" +
+	"\tis_silent\x18\x03 \x01(\bR\bisSilent\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x04 \x01(\x04R\treplicaId\"\x9e\x02\n" +
 	"\fRejoinReport\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.fathom.shard.v1.RejoinRequestR\arequest\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -776,7 +1128,9 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12D\n" +
 	"\rconfiguration\x18\x05 \x01(\v2\x1e.fathom.shard.v1.ConfigurationR\rconfiguration\x12\x1f\n" +
 	"\vhas_history\x18\x06 \x01(\bR\n" +
-	"hasHistory\"Y\n" +
+	"hasHistory\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\a \x01(\x04R\treplicaId\"Y\n" +
 	"\vRejoinGrant\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -795,37 +1149,45 @@ func file_fathom_shard_v1_peer_proto_rawDescGZIP() []byte {
 	return file_fathom_shard_v1_peer_proto_rawDescData
 }
 
-var file_fathom_shard_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fathom_shard_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fathom_shard_v1_peer_proto_goTypes = []any{
 	(*Hello)(nil),            // 0: fathom.shard.v1.Hello
 	(*PeerStatus)(nil),       // 1: fathom.shard.v1.PeerStatus
 	(*SnapshotChunk)(nil),    // 2: fathom.shard.v1.SnapshotChunk
 	(*Batch)(nil),            // 3: fathom.shard.v1.Batch
 	(*Envelope)(nil),         // 4: fathom.shard.v1.Envelope
-	(*Forward)(nil),          // 5: fathom.shard.v1.Forward
-	(*ForwardRejection)(nil), // 6: fathom.shard.v1.ForwardRejection
-	(*RejoinRequest)(nil),    // 7: fathom.shard.v1.RejoinRequest
-	(*RejoinReport)(nil),     // 8: fathom.shard.v1.RejoinReport
-	(*RejoinGrant)(nil),      // 9: fathom.shard.v1.RejoinGrant
-	(*Cluster)(nil),          // 10: fathom.shard.v1.Cluster
-	(*Configuration)(nil),    // 11: fathom.shard.v1.Configuration
+	(*NodeReport)(nil),       // 5: fathom.shard.v1.NodeReport
+	(*ShardReport)(nil),      // 6: fathom.shard.v1.ShardReport
+	(*Call)(nil),             // 7: fathom.shard.v1.Call
+	(*Forward)(nil),          // 8: fathom.shard.v1.Forward
+	(*ForwardRejection)(nil), // 9: fathom.shard.v1.ForwardRejection
+	(*RejoinRequest)(nil),    // 10: fathom.shard.v1.RejoinRequest
+	(*RejoinReport)(nil),     // 11: fathom.shard.v1.RejoinReport
+	(*RejoinGrant)(nil),      // 12: fathom.shard.v1.RejoinGrant
+	(*Cluster)(nil),          // 13: fathom.shard.v1.Cluster
+	(*Configuration)(nil),    // 14: fathom.shard.v1.Configuration
 }
 var file_fathom_shard_v1_peer_proto_depIdxs = []int32{
-	10, // 0: fathom.shard.v1.Hello.cluster:type_name -> fathom.shard.v1.Cluster
+	13, // 0: fathom.shard.v1.Hello.cluster:type_name -> fathom.shard.v1.Cluster
 	4,  // 1: fathom.shard.v1.Hello.snapshot_offer:type_name -> fathom.shard.v1.Envelope
 	4,  // 2: fathom.shard.v1.Batch.envelopes:type_name -> fathom.shard.v1.Envelope
-	5,  // 3: fathom.shard.v1.Envelope.forward:type_name -> fathom.shard.v1.Forward
-	6,  // 4: fathom.shard.v1.Envelope.forward_rejection:type_name -> fathom.shard.v1.ForwardRejection
-	7,  // 5: fathom.shard.v1.Envelope.rejoin_request:type_name -> fathom.shard.v1.RejoinRequest
-	8,  // 6: fathom.shard.v1.Envelope.rejoin_report:type_name -> fathom.shard.v1.RejoinReport
-	9,  // 7: fathom.shard.v1.Envelope.rejoin_grant:type_name -> fathom.shard.v1.RejoinGrant
-	7,  // 8: fathom.shard.v1.RejoinReport.request:type_name -> fathom.shard.v1.RejoinRequest
-	11, // 9: fathom.shard.v1.RejoinReport.configuration:type_name -> fathom.shard.v1.Configuration
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 3: fathom.shard.v1.Envelope.forward:type_name -> fathom.shard.v1.Forward
+	9,  // 4: fathom.shard.v1.Envelope.forward_rejection:type_name -> fathom.shard.v1.ForwardRejection
+	10, // 5: fathom.shard.v1.Envelope.rejoin_request:type_name -> fathom.shard.v1.RejoinRequest
+	11, // 6: fathom.shard.v1.Envelope.rejoin_report:type_name -> fathom.shard.v1.RejoinReport
+	12, // 7: fathom.shard.v1.Envelope.rejoin_grant:type_name -> fathom.shard.v1.RejoinGrant
+	5,  // 8: fathom.shard.v1.Envelope.node_report:type_name -> fathom.shard.v1.NodeReport
+	7,  // 9: fathom.shard.v1.Envelope.call:type_name -> fathom.shard.v1.Call
+	7,  // 10: fathom.shard.v1.Envelope.call_result:type_name -> fathom.shard.v1.Call
+	6,  // 11: fathom.shard.v1.NodeReport.led_shards:type_name -> fathom.shard.v1.ShardReport
+	14, // 12: fathom.shard.v1.ShardReport.configuration:type_name -> fathom.shard.v1.Configuration
+	10, // 13: fathom.shard.v1.RejoinReport.request:type_name -> fathom.shard.v1.RejoinRequest
+	14, // 14: fathom.shard.v1.RejoinReport.configuration:type_name -> fathom.shard.v1.Configuration
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_peer_proto_init() }
@@ -834,6 +1196,7 @@ func file_fathom_shard_v1_peer_proto_init() {
 		return
 	}
 	file_fathom_shard_v1_storage_proto_init()
+	file_fathom_shard_v1_peer_proto_msgTypes[0].OneofWrappers = []any{}
 	file_fathom_shard_v1_peer_proto_msgTypes[4].OneofWrappers = []any{
 		(*Envelope_RaftMessage)(nil),
 		(*Envelope_Forward)(nil),
@@ -841,6 +1204,9 @@ func file_fathom_shard_v1_peer_proto_init() {
 		(*Envelope_RejoinRequest)(nil),
 		(*Envelope_RejoinReport)(nil),
 		(*Envelope_RejoinGrant)(nil),
+		(*Envelope_NodeReport)(nil),
+		(*Envelope_Call)(nil),
+		(*Envelope_CallResult)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -848,7 +1214,7 @@ func file_fathom_shard_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_shard_v1_peer_proto_rawDesc), len(file_fathom_shard_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,7 +32,8 @@ type Member struct {
 	PeerAddress string `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	Metadata    []byte `protobuf:"bytes,4,opt,name=metadata,proto3" json:"metadata,omitempty"`
 	// Set while the shards remove the member from their configurations.
-	IsLeaving     bool `protobuf:"varint,5,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	IsLeaving     bool   `protobuf:"varint,5,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
+	Zone          string `protobuf:"bytes,6,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,33 +103,41 @@ func (x *Member) GetIsLeaving() bool {
 	return false
 }
 
-// Roster is the list of members. It is replicated in shard 0, and every shard's
-// leader moves its Configuration toward it.
-type Roster struct {
+func (x *Member) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+// Membership is the members and the placement of the shards on them. It is replicated in shard 0.
+type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Starts at 1 in each epoch. A change applies only to the preceding version.
-	Version       uint64    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	NextMemberId  uint64    `protobuf:"varint,3,opt,name=next_member_id,json=nextMemberId,proto3" json:"next_member_id,omitempty"`
-	Members       []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	Version      uint64    `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	NextMemberId uint64    `protobuf:"varint,3,opt,name=next_member_id,json=nextMemberId,proto3" json:"next_member_id,omitempty"`
+	Members      []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
+	// By shard index. If it is empty, every member has a replica of every shard.
+	Placements    []*Placement `protobuf:"bytes,5,rep,name=placements,proto3" json:"placements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Roster) Reset() {
-	*x = Roster{}
+func (x *Membership) Reset() {
+	*x = Membership{}
 	mi := &file_fathom_shard_v1_storage_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Roster) String() string {
+func (x *Membership) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Roster) ProtoMessage() {}
+func (*Membership) ProtoMessage() {}
 
-func (x *Roster) ProtoReflect() protoreflect.Message {
+func (x *Membership) ProtoReflect() protoreflect.Message {
 	mi := &file_fathom_shard_v1_storage_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -140,35 +149,123 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Roster.ProtoReflect.Descriptor instead.
-func (*Roster) Descriptor() ([]byte, []int) {
+// Deprecated: Use Membership.ProtoReflect.Descriptor instead.
+func (*Membership) Descriptor() ([]byte, []int) {
 	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Roster) GetEpoch() uint64 {
+func (x *Membership) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *Roster) GetVersion() uint64 {
+func (x *Membership) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Roster) GetNextMemberId() uint64 {
+func (x *Membership) GetNextMemberId() uint64 {
 	if x != nil {
 		return x.NextMemberId
 	}
 	return 0
 }
 
-func (x *Roster) GetMembers() []*Member {
+func (x *Membership) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Membership) GetPlacements() []*Placement {
+	if x != nil {
+		return x.Placements
+	}
+	return nil
+}
+
+// Placement is the replicas that one shard should have. The shard's leader moves its Configuration toward it.
+type Placement struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaIds []uint64               `protobuf:"varint,1,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	// Replicas that keep their data until a configuration without them is recorded.
+	LeavingIds []uint64 `protobuf:"varint,2,rep,packed,name=leaving_ids,json=leavingIds,proto3" json:"leaving_ids,omitempty"`
+	// The membership version that last changed replica_ids.
+	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	// The replica that should lead while it is healthy.
+	LeaderId uint64 `protobuf:"varint,4,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
+	// The committed configuration that completed the last move. It is unset until the first has been reported.
+	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Placement) Reset() {
+	*x = Placement{}
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Placement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Placement) ProtoMessage() {}
+
+func (x *Placement) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Placement.ProtoReflect.Descriptor instead.
+func (*Placement) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Placement) GetReplicaIds() []uint64 {
+	if x != nil {
+		return x.ReplicaIds
+	}
+	return nil
+}
+
+func (x *Placement) GetLeavingIds() []uint64 {
+	if x != nil {
+		return x.LeavingIds
+	}
+	return nil
+}
+
+func (x *Placement) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Placement) GetLeaderId() uint64 {
+	if x != nil {
+		return x.LeaderId
+	}
+	return 0
+}
+
+func (x *Placement) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
 	}
 	return nil
 }
@@ -179,17 +276,17 @@ type Configuration struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Starts at 1 in each epoch. A change applies only to the preceding version.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// The roster version that the last change followed.
-	RosterVersion uint64   `protobuf:"varint,3,opt,name=roster_version,json=rosterVersion,proto3" json:"roster_version,omitempty"`
-	VoterIds      []uint64 `protobuf:"varint,4,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
-	LearnerIds    []uint64 `protobuf:"varint,5,rep,packed,name=learner_ids,json=learnerIds,proto3" json:"learner_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The membership version that the last change followed.
+	MembershipVersion uint64   `protobuf:"varint,3,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	VoterIds          []uint64 `protobuf:"varint,4,rep,packed,name=voter_ids,json=voterIds,proto3" json:"voter_ids,omitempty"`
+	LearnerIds        []uint64 `protobuf:"varint,5,rep,packed,name=learner_ids,json=learnerIds,proto3" json:"learner_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +298,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +311,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{2}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Configuration) GetEpoch() uint64 {
@@ -231,9 +328,9 @@ func (x *Configuration) GetVersion() uint64 {
 	return 0
 }
 
-func (x *Configuration) GetRosterVersion() uint64 {
+func (x *Configuration) GetMembershipVersion() uint64 {
 	if x != nil {
-		return x.RosterVersion
+		return x.MembershipVersion
 	}
 	return 0
 }
@@ -257,20 +354,22 @@ type Cluster struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	// The first roster of the epoch. All of its members are voters.
-	InitialRoster *Roster `protobuf:"bytes,3,opt,name=initial_roster,json=initialRoster,proto3" json:"initial_roster,omitempty"`
-	// The most recent committed roster that the node knows.
-	Roster *Roster `protobuf:"bytes,4,opt,name=roster,proto3" json:"roster,omitempty"`
+	// The first membership of the epoch. All of its replicas are voters.
+	InitialMembership *Membership `protobuf:"bytes,3,opt,name=initial_membership,json=initialMembership,proto3" json:"initial_membership,omitempty"`
+	// The most recent committed membership that the node knows.
+	Membership *Membership `protobuf:"bytes,4,opt,name=membership,proto3" json:"membership,omitempty"`
 	// Earlier epochs whose logs this epoch continues. Empty after a restore.
 	AncestorEpochs []uint64       `protobuf:"varint,5,rep,packed,name=ancestor_epochs,json=ancestorEpochs,proto3" json:"ancestor_epochs,omitempty"`
 	EpochPayloads  *EpochPayloads `protobuf:"bytes,6,opt,name=epoch_payloads,json=epochPayloads,proto3" json:"epoch_payloads,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set after a recovery from members that each had only some shards. A shard of which none has data must not start.
+	RefusesEmptyShards bool `protobuf:"varint,7,opt,name=refuses_empty_shards,json=refusesEmptyShards,proto3" json:"refuses_empty_shards,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +381,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +394,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{3}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Cluster) GetClusterId() string {
@@ -312,16 +411,16 @@ func (x *Cluster) GetShardCount() uint32 {
 	return 0
 }
 
-func (x *Cluster) GetInitialRoster() *Roster {
+func (x *Cluster) GetInitialMembership() *Membership {
 	if x != nil {
-		return x.InitialRoster
+		return x.InitialMembership
 	}
 	return nil
 }
 
-func (x *Cluster) GetRoster() *Roster {
+func (x *Cluster) GetMembership() *Membership {
 	if x != nil {
-		return x.Roster
+		return x.Membership
 	}
 	return nil
 }
@@ -340,6 +439,13 @@ func (x *Cluster) GetEpochPayloads() *EpochPayloads {
 	return nil
 }
 
+func (x *Cluster) GetRefusesEmptyShards() bool {
+	if x != nil {
+		return x.RefusesEmptyShards
+	}
+	return false
+}
+
 // EpochPayloads are opaque commands that shard 0 applies when the epoch starts.
 type EpochPayloads struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -350,7 +456,7 @@ type EpochPayloads struct {
 
 func (x *EpochPayloads) Reset() {
 	*x = EpochPayloads{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +468,7 @@ func (x *EpochPayloads) String() string {
 func (*EpochPayloads) ProtoMessage() {}
 
 func (x *EpochPayloads) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +481,7 @@ func (x *EpochPayloads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochPayloads.ProtoReflect.Descriptor instead.
 func (*EpochPayloads) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{4}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EpochPayloads) GetPayloads() [][]byte {
@@ -399,7 +505,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -411,7 +517,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -424,7 +530,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{5}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Manifest) GetMemberName() string {
@@ -455,14 +561,14 @@ type ShardState struct {
 	Epoch         uint64         `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	// Set only in shard 0.
-	Roster        *Roster `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
+	Membership    *Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +580,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +593,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardState) GetEpoch() uint64 {
@@ -504,9 +610,9 @@ func (x *ShardState) GetConfiguration() *Configuration {
 	return nil
 }
 
-func (x *ShardState) GetRoster() *Roster {
+func (x *ShardState) GetMembership() *Membership {
 	if x != nil {
-		return x.Roster
+		return x.Membership
 	}
 	return nil
 }
@@ -525,7 +631,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +643,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +656,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -587,7 +693,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +705,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +718,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Snapshot) GetIndex() uint64 {
@@ -657,7 +763,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +775,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +788,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -710,47 +816,65 @@ var File_fathom_shard_v1_storage_proto protoreflect.FileDescriptor
 
 const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/shard/v1/storage.proto\x12\x0ffathom.shard.v1\"\x8a\x01\n" +
+	"\x1dfathom/shard/v1/storage.proto\x12\x0ffathom.shard.v1\"\x9e\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12\x1a\n" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x05 \x01(\bR\tisLeaving\"\x91\x01\n" +
-	"\x06Roster\x12\x14\n" +
+	"is_leaving\x18\x05 \x01(\bR\tisLeaving\x12\x12\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\"\xd1\x01\n" +
+	"\n" +
+	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0enext_member_id\x18\x03 \x01(\x04R\fnextMemberId\x121\n" +
-	"\amembers\x18\x04 \x03(\v2\x17.fathom.shard.v1.MemberR\amembers\"\xa4\x01\n" +
+	"\amembers\x18\x04 \x03(\v2\x17.fathom.shard.v1.MemberR\amembers\x12:\n" +
+	"\n" +
+	"placements\x18\x05 \x03(\v2\x1a.fathom.shard.v1.PlacementR\n" +
+	"placements\"\xca\x01\n" +
+	"\tPlacement\x12\x1f\n" +
+	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
+	"replicaIds\x12\x1f\n" +
+	"\vleaving_ids\x18\x02 \x03(\x04R\n" +
+	"leavingIds\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tleader_id\x18\x04 \x01(\x04R\bleaderId\x12D\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x1e.fathom.shard.v1.ConfigurationR\rconfiguration\"\xac\x01\n" +
 	"\rConfiguration\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
-	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\x12\x1b\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12-\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12\x1f\n" +
 	"\vlearner_ids\x18\x05 \x03(\x04R\n" +
-	"learnerIds\"\xaa\x02\n" +
+	"learnerIds\"\xf4\x02\n" +
 	"\aCluster\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
-	"shardCount\x12>\n" +
-	"\x0einitial_roster\x18\x03 \x01(\v2\x17.fathom.shard.v1.RosterR\rinitialRoster\x12/\n" +
-	"\x06roster\x18\x04 \x01(\v2\x17.fathom.shard.v1.RosterR\x06roster\x12'\n" +
+	"shardCount\x12J\n" +
+	"\x12initial_membership\x18\x03 \x01(\v2\x1b.fathom.shard.v1.MembershipR\x11initialMembership\x12;\n" +
+	"\n" +
+	"membership\x18\x04 \x01(\v2\x1b.fathom.shard.v1.MembershipR\n" +
+	"membership\x12'\n" +
 	"\x0fancestor_epochs\x18\x05 \x03(\x04R\x0eancestorEpochs\x12E\n" +
-	"\x0eepoch_payloads\x18\x06 \x01(\v2\x1e.fathom.shard.v1.EpochPayloadsR\repochPayloads\"+\n" +
+	"\x0eepoch_payloads\x18\x06 \x01(\v2\x1e.fathom.shard.v1.EpochPayloadsR\repochPayloads\x120\n" +
+	"\x14refuses_empty_shards\x18\a \x01(\bR\x12refusesEmptyShards\"+\n" +
 	"\rEpochPayloads\x12\x1a\n" +
 	"\bpayloads\x18\x01 \x03(\fR\bpayloads\"\x8d\x01\n" +
 	"\bManifest\x12\x1f\n" +
 	"\vmember_name\x18\x01 \x01(\tR\n" +
 	"memberName\x122\n" +
 	"\acluster\x18\x02 \x01(\v2\x18.fathom.shard.v1.ClusterR\acluster\x12,\n" +
-	"\x12has_discarded_data\x18\x03 \x01(\bR\x10hasDiscardedData\"\x99\x01\n" +
+	"\x12has_discarded_data\x18\x03 \x01(\bR\x10hasDiscardedData\"\xa5\x01\n" +
 	"\n" +
 	"ShardState\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12D\n" +
-	"\rconfiguration\x18\x02 \x01(\v2\x1e.fathom.shard.v1.ConfigurationR\rconfiguration\x12/\n" +
-	"\x06roster\x18\x03 \x01(\v2\x17.fathom.shard.v1.RosterR\x06roster\"R\n" +
+	"\rconfiguration\x18\x02 \x01(\v2\x1e.fathom.shard.v1.ConfigurationR\rconfiguration\x12;\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\v2\x1b.fathom.shard.v1.MembershipR\n" +
+	"membership\"R\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -780,34 +904,37 @@ func file_fathom_shard_v1_storage_proto_rawDescGZIP() []byte {
 	return file_fathom_shard_v1_storage_proto_rawDescData
 }
 
-var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fathom_shard_v1_storage_proto_goTypes = []any{
 	(*Member)(nil),        // 0: fathom.shard.v1.Member
-	(*Roster)(nil),        // 1: fathom.shard.v1.Roster
-	(*Configuration)(nil), // 2: fathom.shard.v1.Configuration
-	(*Cluster)(nil),       // 3: fathom.shard.v1.Cluster
-	(*EpochPayloads)(nil), // 4: fathom.shard.v1.EpochPayloads
-	(*Manifest)(nil),      // 5: fathom.shard.v1.Manifest
-	(*ShardState)(nil),    // 6: fathom.shard.v1.ShardState
-	(*SnapshotFile)(nil),  // 7: fathom.shard.v1.SnapshotFile
-	(*Snapshot)(nil),      // 8: fathom.shard.v1.Snapshot
-	(*BackupHeader)(nil),  // 9: fathom.shard.v1.BackupHeader
+	(*Membership)(nil),    // 1: fathom.shard.v1.Membership
+	(*Placement)(nil),     // 2: fathom.shard.v1.Placement
+	(*Configuration)(nil), // 3: fathom.shard.v1.Configuration
+	(*Cluster)(nil),       // 4: fathom.shard.v1.Cluster
+	(*EpochPayloads)(nil), // 5: fathom.shard.v1.EpochPayloads
+	(*Manifest)(nil),      // 6: fathom.shard.v1.Manifest
+	(*ShardState)(nil),    // 7: fathom.shard.v1.ShardState
+	(*SnapshotFile)(nil),  // 8: fathom.shard.v1.SnapshotFile
+	(*Snapshot)(nil),      // 9: fathom.shard.v1.Snapshot
+	(*BackupHeader)(nil),  // 10: fathom.shard.v1.BackupHeader
 }
 var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
-	0, // 0: fathom.shard.v1.Roster.members:type_name -> fathom.shard.v1.Member
-	1, // 1: fathom.shard.v1.Cluster.initial_roster:type_name -> fathom.shard.v1.Roster
-	1, // 2: fathom.shard.v1.Cluster.roster:type_name -> fathom.shard.v1.Roster
-	4, // 3: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
-	3, // 4: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
-	2, // 5: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1, // 6: fathom.shard.v1.ShardState.roster:type_name -> fathom.shard.v1.Roster
-	6, // 7: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	7, // 8: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: fathom.shard.v1.Membership.members:type_name -> fathom.shard.v1.Member
+	2,  // 1: fathom.shard.v1.Membership.placements:type_name -> fathom.shard.v1.Placement
+	3,  // 2: fathom.shard.v1.Placement.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 3: fathom.shard.v1.Cluster.initial_membership:type_name -> fathom.shard.v1.Membership
+	1,  // 4: fathom.shard.v1.Cluster.membership:type_name -> fathom.shard.v1.Membership
+	5,  // 5: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
+	4,  // 6: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
+	3,  // 7: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 8: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
+	7,  // 9: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	8,  // 10: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }
@@ -821,7 +948,7 @@ func file_fathom_shard_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_shard_v1_storage_proto_rawDesc), len(file_fathom_shard_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -85,6 +85,14 @@ func (s *Store) ReadSnapshot(file *shardv1.SnapshotFile, read func(io.Reader) er
 	return errors.Join(readErr, sum.verify(file))
 }
 
+// CopySnapshot writes the content of file to output, and then verifies the checksum.
+func (s *Store) CopySnapshot(file *shardv1.SnapshotFile, output io.Writer) error {
+	return s.ReadSnapshot(file, func(input io.Reader) error {
+		_, err := io.Copy(output, input)
+		return err
+	})
+}
+
 func (s *Store) verifySnapshot(file *shardv1.SnapshotFile) error {
 	return s.ReadSnapshot(file, func(io.Reader) error { return nil })
 }

@@ -196,6 +196,8 @@ func (l *Log) decodeRecord(kind byte, value []byte) error {
 // Update changes one shard's log. Its fields take effect in order, atomically.
 type Update struct {
 	ShardIndex int
+	// DeletesShard deletes all records of the shard.
+	DeletesShard bool
 	// Snapshot, if set, replaces the entries up to its index.
 	Snapshot *shardv1.Snapshot
 	// TruncateIndex, if not 0, deletes the entries at and above it.
@@ -227,6 +229,9 @@ func (s *Store) Write(updates []Update) error {
 
 func addUpdate(batch *pebble.Batch, update Update) error {
 	shardIndex := update.ShardIndex
+	if update.DeletesShard {
+		return batch.DeleteRange(encodeKey(shardIndex, 0), encodeKey(shardIndex, math.MaxUint8), nil)
+	}
 	var err error
 	if update.Snapshot != nil {
 		err = errors.Join(

@@ -1,0 +1,261 @@
+package raftnode
+
+import (
+	"cmp"
+	"slices"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+const (
+	// idleShardWeight is added to each shard's log bytes per second, so that idle shards are balanced by their count.
+	idleShardWeight = 8 << 10
+	// loadTolerance is the share of a member's mean measured load by which a move must improve the balance.
+	loadTolerance = 0.2
+	// maxJoiningCount bounds the replicas that one member receives at a time.
+	maxJoiningCount = 2
+)
+
+// balancer changes the placements of a membership by one step. It has no I/O and no clock.
+type balancer struct {
+	// membership has explicit placements, and still the version of its predecessor.
+	membership   *shardv1.Membership
+	replicaCount int
+	view         *clusterView
+}
+
+// move replaces the replica sourceID with a new one on the member targetID. Either may be 0.
+type move struct {
+	shardIndex int
+	sourceID   uint64
+	targetID   uint64
+	// zoneGain and loadGain are positive if the move spreads the shard over zones, or the load over members.
+	zoneGain int
+	loadGain float64
+}
+
+func compareMoves(a, b move) int {
+	return cmp.Or(cmp.Compare(a.zoneGain, b.zoneGain), cmp.Compare(a.loadGain, b.loadGain))
+}
+
+func (b balancer) updatePlacements() {
+	for shardIndex, placement := range b.membership.Placements {
+		reported := b.view.shards[shardIndex].report.GetConfiguration()
+		if isRealizedBy(placement, reported) {
+			placement.Configuration = reported
+			placement.LeavingIds = nil
+		}
+		b.cancelStalledMove(placement)
+	}
+	b.membership.Members = slices.DeleteFunc(b.membership.Members, b.hasDeparted)
+	for shardIndex := range b.membership.Placements {
+		b.startRequiredMove(shardIndex)
+	}
+	for next, found := b.findBestMove(); found; next, found = b.findBestMove() {
+		b.startMove(next)
+	}
+	b.moveOneLeader()
+}
+
+func (b balancer) hasDeparted(member *shardv1.Member) bool {
+	return member.IsLeaving && !slices.ContainsFunc(b.membership.Placements, func(placement *shardv1.Placement) bool {
+		_, state := findPlacedReplica(placement, member.Id)
+		return state != NotPlaced
+	})
+}
+
+// cancelStalledMove reverses a move whose target is lost or is being removed.
+func (b balancer) cancelStalledMove(placement *shardv1.Placement) {
+	for _, id := range placement.ReplicaIds {
+		memberID := getMemberID(id)
+		if isJoining(placement, id) && (b.view.members[memberID].isLost || !isActiveMember(b.membership, memberID)) {
+			placement.ReplicaIds = slices.Clone(placement.Configuration.VoterIds)
+			placement.LeavingIds = []uint64{id}
+			b.finishChange(placement)
+			return
+		}
+	}
+}
+
+// startRequiredMove empties a leaving member, or corrects the number of replicas.
+func (b balancer) startRequiredMove(shardIndex int) {
+	placement := b.membership.Placements[shardIndex]
+	if !isRealizedBy(placement, placement.Configuration) {
+		return
+	}
+	activeCount := 0
+	for _, member := range b.membership.Members {
+		if !member.IsLeaving {
+			activeCount++
+		}
+	}
+	excessCount := len(placement.ReplicaIds) - min(b.replicaCount, activeCount)
+	sourceIDs := slices.DeleteFunc(slices.Clone(placement.ReplicaIds), func(id uint64) bool {
+		return isActiveMember(b.membership, getMemberID(id))
+	})
+	targetIDs := b.listTargets(placement, b.countJoiningReplicas())
+	switch {
+	case len(sourceIDs) > 0 && (excessCount > 0 || !b.hasRunningOutsider(placement)):
+		targetIDs = []uint64{0}
+	case len(sourceIDs) > 0:
+	case excessCount > 0 && b.areAllAvailable(placement):
+		sourceIDs = placement.ReplicaIds
+		targetIDs = []uint64{0}
+	case excessCount < 0:
+		sourceIDs = []uint64{0}
+	}
+	if moves := b.listMoves(shardIndex, sourceIDs, targetIDs, b.sumReplicaLoads()); len(moves) > 0 {
+		b.startMove(slices.MaxFunc(moves, compareMoves))
+	}
+}
+
+// hasRunningOutsider reports whether a member could receive a replica of the shard, now or soon.
+func (b balancer) hasRunningOutsider(placement *shardv1.Placement) bool {
+	return slices.ContainsFunc(b.membership.Members, func(member *shardv1.Member) bool {
+		return !member.IsLeaving && b.view.members[member.Id].isResponsive && findReplicaID(placement.ReplicaIds, member.Id) == 0
+	})
+}
+
+// findBestMove returns the optional move that gains most. The system shard moves only for zones, because every
+// member applies it anyway.
+func (b balancer) findBestMove() (best move, found bool) {
+	loads := b.sumReplicaLoads()
+	joiningCounts := b.countJoiningReplicas()
+	minGain := b.getMinGain(b.replicaCount)
+	for shardIndex, placement := range b.membership.Placements {
+		if !isRealizedBy(placement, placement.Configuration) || !b.areAllAvailable(placement) {
+			continue
+		}
+		for _, candidate := range b.listMoves(shardIndex, placement.ReplicaIds, b.listTargets(placement, joiningCounts), loads) {
+			improvesLoad := candidate.loadGain > minGain && shardIndex != systemShard
+			isUseful := candidate.zoneGain > 0 || candidate.zoneGain == 0 && improvesLoad
+			if isUseful && (!found || compareMoves(candidate, best) > 0) {
+				best = candidate
+				found = true
+			}
+		}
+	}
+	return best, found
+}
+
+func (b balancer) areAllAvailable(placement *shardv1.Placement) bool {
+	return !slices.ContainsFunc(placement.ReplicaIds, func(id uint64) bool {
+		return !b.view.members[getMemberID(id)].isAvailable
+	})
+}
+
+func (b balancer) countJoiningReplicas() map[uint64]int {
+	counts := map[uint64]int{}
+	for _, placement := range b.membership.Placements {
+		for _, id := range placement.ReplicaIds {
+			if isJoining(placement, id) {
+				counts[getMemberID(id)]++
+			}
+		}
+	}
+	return counts
+}
+
+// listTargets returns the members that can receive a replica of the shard now.
+func (b balancer) listTargets(placement *shardv1.Placement, joiningCounts map[uint64]int) (memberIDs []uint64) {
+	for _, member := range b.membership.Members {
+		hasCapacity := b.view.members[member.Id].isAvailable && joiningCounts[member.Id] < maxJoiningCount
+		if hasCapacity && !member.IsLeaving && findReplicaID(placement.ReplicaIds, member.Id) == 0 {
+			memberIDs = append(memberIDs, member.Id)
+		}
+	}
+	return memberIDs
+}
+
+func (b balancer) listMoves(shardIndex int, sourceIDs, targetIDs []uint64, loads map[uint64]float64) (moves []move) {
+	getZone := func(id uint64) string { return findMemberByID(b.membership, getMemberID(id)).Zone }
+	for _, sourceID := range sourceIDs {
+		remainingByZone := map[string]int{}
+		for _, id := range removeID(b.membership.Placements[shardIndex].ReplicaIds, sourceID) {
+			remainingByZone[getZone(id)]++
+		}
+		countZonePeers := func(id uint64) int {
+			if id == 0 {
+				return 0
+			}
+			return remainingByZone[getZone(id)]
+		}
+		for _, targetID := range targetIDs {
+			moves = append(moves, move{
+				shardIndex: shardIndex,
+				sourceID:   sourceID,
+				targetID:   targetID,
+				zoneGain:   countZonePeers(sourceID) - countZonePeers(targetID),
+				loadGain:   loads[getMemberID(sourceID)] - loads[targetID] - b.getWeight(shardIndex),
+			})
+		}
+	}
+	return moves
+}
+
+func (b balancer) startMove(started move) {
+	placement := b.membership.Placements[started.shardIndex]
+	if started.sourceID != 0 {
+		placement.ReplicaIds = removeID(placement.ReplicaIds, started.sourceID)
+		placement.LeavingIds = []uint64{started.sourceID}
+	}
+	if started.targetID != 0 {
+		id := newReplicaID(started.shardIndex, started.targetID, b.membership.Version+1)
+		placement.ReplicaIds = append(placement.ReplicaIds, id)
+	}
+	b.finishChange(placement)
+}
+
+func (b balancer) finishChange(placement *shardv1.Placement) {
+	placement.Version = b.membership.Version + 1
+	if !slices.Contains(placement.ReplicaIds, placement.LeaderId) {
+		placement.LeaderId = placement.ReplicaIds[len(placement.ReplicaIds)-1]
+	}
+}
+
+// moveOneLeader changes the preferred leader whose move lowers the sum of the squared leader loads most.
+func (b balancer) moveOneLeader() {
+	loads := map[uint64]float64{}
+	for shardIndex, placement := range b.membership.Placements {
+		loads[getMemberID(placement.LeaderId)] += b.getWeight(shardIndex)
+	}
+	minGain := b.getMinGain(1)
+	var best move
+	for shardIndex, placement := range b.membership.Placements {
+		weight := b.getWeight(shardIndex)
+		for _, id := range placement.ReplicaIds {
+			gain := loads[getMemberID(placement.LeaderId)] - loads[getMemberID(id)] - weight
+			target := b.view.members[getMemberID(id)]
+			if gain > minGain && gain*weight > best.loadGain && target.isAvailable && !target.isImpaired {
+				best = move{shardIndex: shardIndex, targetID: getMemberID(id), loadGain: gain * weight}
+			}
+		}
+	}
+	if best.targetID != 0 {
+		placement := b.membership.Placements[best.shardIndex]
+		placement.LeaderId = findReplicaID(placement.ReplicaIds, best.targetID)
+	}
+}
+
+func (b balancer) getWeight(shardIndex int) float64 {
+	return idleShardWeight + float64(b.view.shards[shardIndex].report.GetBytesPerSecond())
+}
+
+func (b balancer) sumReplicaLoads() map[uint64]float64 {
+	loads := map[uint64]float64{}
+	for shardIndex, placement := range b.membership.Placements {
+		for _, id := range placement.ReplicaIds {
+			loads[getMemberID(id)] += b.getWeight(shardIndex)
+		}
+	}
+	return loads
+}
+
+// getMinGain returns the gain below which a move could be the result of noise, if each shard counts copyCount times.
+func (b balancer) getMinGain(copyCount int) float64 {
+	measuredLoad := 0.0
+	for _, shard := range b.view.shards {
+		measuredLoad += float64(shard.report.GetBytesPerSecond())
+	}
+	return idleShardWeight/2 + loadTolerance*measuredLoad*float64(copyCount)/float64(len(b.membership.Members))
+}

@@ -1,0 +1,120 @@
+package raftnode
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+const (
+	// callTimeout bounds the wait for one replica, after which CallReplica tries the next.
+	callTimeout = 700 * time.Millisecond
+	// maxCallAttempts bounds the replicas that one call tries.
+	maxCallAttempts = 3
+)
+
+// CallHandler answers a request of CallReplica from the local replica of a shard. It may receive a request twice.
+type CallHandler func(ctx context.Context, shardIndex int, request []byte) ([]byte, error)
+
+// ListRemoteReplicas returns the other responsive members that have a replica of the shard, the leader first.
+func (n *Node) ListRemoteReplicas(shardIndex int) []Member {
+	membership := n.cluster.Load().Membership
+	placement := getPlacement(membership, shardIndex)
+	view := n.view.Load()
+	var members []Member
+	rankByID := map[uint64]int{}
+	for _, id := range slices.Concat(placement.ReplicaIds, placement.LeavingIds) {
+		member := findMemberByID(membership, getMemberID(id))
+		if member.Name == n.name || !view.members[member.Id].isResponsive {
+			continue
+		}
+		members = append(members, convertMember(member))
+		_, state := findPlacedReplica(placement, member.Id)
+		if member.Id == view.shards[shardIndex].leaderID {
+			rankByID[member.Id] = -1
+		} else if state != Placed || view.members[member.Id].isImpaired {
+			rankByID[member.Id] = 1
+		}
+	}
+	slices.SortStableFunc(members, func(a, b Member) int { return cmp.Compare(rankByID[a.ID], rankByID[b.ID]) })
+	return members
+}
+
+// tryRemoteReplicas calls attempt for the shard's replicas on other members until it succeeds.
+func (n *Node) tryRemoteReplicas(shardIndex int, attempt func(*engine, Member) error) error {
+	err := newUnavailableError("no controller with a replica of shard %d is reachable", shardIndex)
+	e := n.engine.Load()
+	if e == nil {
+		return err
+	}
+	members := n.ListRemoteReplicas(shardIndex)
+	for _, member := range members[:min(len(members), maxCallAttempts)] {
+		err = attempt(e, member)
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// CallReplica passes request to the Config.HandleCall of another member that has a replica of the shard.
+func (n *Node) CallReplica(ctx context.Context, shardIndex int, request []byte) (response []byte, err error) {
+	err = n.tryRemoteReplicas(shardIndex, func(e *engine, member Member) error {
+		response, err = e.callMember(ctx, member, shardIndex, request)
+		return err
+	})
+	return response, err
+}
+
+func (e *engine) callMember(ctx context.Context, member Member, shardIndex int, request []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	call := &shardv1.Call{Id: e.nextSequence.Add(1), Payload: request}
+	results := make(chan *shardv1.Call, 1)
+	e.post(func() {
+		envelope := &shardv1.Envelope{Payload: &shardv1.Envelope_Call{Call: call}}
+		if e.send(member.ID, peerMessage{shardIndex: shardIndex, envelope: envelope}) {
+			e.pendingCalls[call.Id] = results
+		} else {
+			cancel()
+		}
+	})
+	select {
+	case result := <-results:
+		if result.Error != "" {
+			return nil, newUnavailableError("%s: %s", member.Name, result.Error)
+		}
+		return result.Payload, nil
+	case <-ctx.Done():
+		e.post(func() { delete(e.pendingCalls, call.Id) })
+		return nil, newUnavailableError("%s did not answer for shard %d", member.Name, shardIndex)
+	}
+}
+
+// handleCall needs no limit of its own: the caller's API limits its concurrent requests.
+func (e *engine) handleCall(senderID uint64, shardIndex int, call *shardv1.Call) {
+	e.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(e.ctx, callTimeout)
+		defer cancel()
+		response, err := e.node.config.HandleCall(ctx, shardIndex, call.Payload)
+		if len(response) > MaxCommandSize {
+			err = newInvalidArgumentError("the response has %d bytes, the limit is %d", len(response), MaxCommandSize)
+		}
+		result := &shardv1.Call{Id: call.Id, Payload: response}
+		if err != nil {
+			result = &shardv1.Call{Id: call.Id, Error: err.Error()}
+		}
+		envelope := &shardv1.Envelope{Payload: &shardv1.Envelope_CallResult{CallResult: result}}
+		e.post(func() { e.send(senderID, peerMessage{envelope: envelope}) })
+	})
+}
+
+func (e *engine) handleCallResult(result *shardv1.Call) {
+	if results := e.pendingCalls[result.Id]; results != nil {
+		delete(e.pendingCalls, result.Id)
+		results <- result
+	}
+}

@@ -1,0 +1,146 @@
+package raftnode
+
+// At each poll a node sends every peer a report, which echoes the time of that peer's last one. The echo passes through
+// both event loops and the connections that carry appends, so its round trip is what a commit would take. A node that
+// commits much more slowly than most, or reaches fewer members than another, is impaired: it gives up its leaderships.
+
+import (
+	"slices"
+	"time"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+const (
+	// A node is slow if its commit delay exceeds slowDelayFactor times the median, plus slowDelayMargin.
+	slowDelayFactor = 3
+	slowDelayMargin = 40 * time.Millisecond
+	// delaySmoothing is the number of polls over which delays are averaged.
+	delaySmoothing = 8
+	// maxDelaySample limits the effect of one pause on an average.
+	maxDelaySample = time.Second
+	// syncSampleLifetime is how long the duration of the last fsync stands for an idle disk.
+	syncSampleLifetime = 10 * time.Second
+	// minIsolatedPolls outlasts the difference between the times at which nodes notice the same failure.
+	minIsolatedPolls = 4
+	// impairmentHoldTime is how long a node receives no leader for balance after it was impaired.
+	impairmentHoldTime = 5 * time.Second
+)
+
+// movingAverage is an exponentially weighted average of delays.
+type movingAverage struct{ value time.Duration }
+
+func (a *movingAverage) addSample(sample time.Duration) {
+	a.value += (min(max(sample, 0), maxDelaySample) - a.value) / delaySmoothing
+}
+
+// peerHealth is what the reports of one peer show. Only the event loop uses it.
+type peerHealth struct {
+	// report is the last one, or nil.
+	report      *shardv1.NodeReport
+	receiptTime time.Time
+	// echoTime is when a round trip was last completed.
+	echoTime     time.Time
+	impairedTime time.Time
+	roundTrip    movingAverage
+}
+
+// nodeHealth is this node's own condition. Only the event loop uses it.
+type nodeHealth struct {
+	syncDelay         movingAverage
+	commitDelay       time.Duration
+	responsiveCount   int
+	isolatedPollCount int
+	isImpaired        bool
+}
+
+// getClock returns Unix microseconds that are monotonic during the engine's life.
+func (e *engine) getClock(now time.Time) int64 {
+	return e.startTime.UnixMicro() + now.Sub(e.startTime).Microseconds()
+}
+
+func (e *engine) isResponsive(p *peer, now time.Time) bool {
+	return p != nil && p.stream != nil && now.Sub(p.health.echoTime) < e.node.config.ElectionTimeout
+}
+
+func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport) {
+	p := e.peers[senderID]
+	if p == nil {
+		return
+	}
+	now := time.Now()
+	health := &p.health
+	if report.EchoedTimeUs != 0 && report.EchoedTimeUs != health.report.GetEchoedTimeUs() {
+		health.roundTrip.addSample(time.Duration(e.getClock(now)-report.EchoedTimeUs-report.EchoDelayUs) * time.Microsecond)
+		health.echoTime = now
+	}
+	if report.IsImpaired {
+		health.impairedTime = now
+	}
+	health.report = report
+	health.receiptTime = now
+}
+
+// exchangeReports judges this node, tells its peers, and publishes the resulting view.
+func (e *engine) exchangeReports(now time.Time) {
+	e.updateHealth(now)
+	ledShards, loadingShards := e.reportShards()
+	newReport := func() *shardv1.NodeReport {
+		return &shardv1.NodeReport{
+			SendTimeUs:      e.getClock(now),
+			CommitDelayUs:   e.health.commitDelay.Microseconds(),
+			ResponsiveCount: uint32(e.health.responsiveCount),
+			IsImpaired:      e.health.isImpaired,
+			LedShards:       ledShards,
+			LoadingShards:   loadingShards,
+		}
+	}
+	for id, p := range e.peers {
+		report := newReport()
+		if p.health.report != nil {
+			report.EchoedTimeUs = p.health.report.SendTimeUs
+			report.EchoDelayUs = now.Sub(p.health.receiptTime).Microseconds()
+		}
+		e.send(id, peerMessage{envelope: &shardv1.Envelope{Payload: &shardv1.Envelope_NodeReport{NodeReport: report}}})
+	}
+	e.publishView(newReport(), now)
+}
+
+func (e *engine) updateHealth(now time.Time) {
+	health := &e.health
+	var roundTrips []time.Duration
+	var commitDelays []time.Duration
+	highestCount := 0
+	for _, p := range e.peers {
+		if e.isResponsive(p, now) {
+			roundTrips = append(roundTrips, p.health.roundTrip.value)
+			commitDelays = append(commitDelays, time.Duration(p.health.report.CommitDelayUs)*time.Microsecond)
+			highestCount = max(highestCount, int(p.health.report.ResponsiveCount))
+		}
+	}
+	health.syncDelay.addSample(e.syncTimer.getDelay(now))
+	health.commitDelay = getLowerMedian(roundTrips) + health.syncDelay.value
+	health.responsiveCount = len(roundTrips)
+	health.isolatedPollCount++
+	if health.responsiveCount >= highestCount {
+		health.isolatedPollCount = 0
+	}
+	medianDelay := getLowerMedian(append(commitDelays, health.commitDelay))
+	isSlow := health.commitDelay > slowDelayFactor*medianDelay+slowDelayMargin
+	isImpaired := isSlow || health.isolatedPollCount >= minIsolatedPolls
+	if isImpaired && !health.isImpaired {
+		e.node.logger.Warn("this controller is slow or partly disconnected, and hands over the shards that it leads",
+			"commit_delay", health.commitDelay.String(), "sync_delay", health.syncDelay.value.String(),
+			"median_commit_delay", medianDelay.String(), "responsive_peer_count", health.responsiveCount)
+	}
+	health.isImpaired = isImpaired
+}
+
+// getLowerMedian sorts delays, and returns 0 if there are none.
+func getLowerMedian(delays []time.Duration) time.Duration {
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}

@@ -1,0 +1,173 @@
+package raftnode
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+// membershipPollInterval separates checks of a membership change's progress.
+const membershipPollInterval = 100 * time.Millisecond
+
+// AddMember adds a member, which receives replicas once it is running. The
+// node may be started before or after. Adding an existing member again succeeds.
+// Errors are as for Propose.
+func (n *Node) AddMember(ctx context.Context, member Member) error {
+	return n.updateMembership(ctx, func(membership *shardv1.Membership) error {
+		existing := findMemberByName(membership, member.Name)
+		if existing != nil && !existing.IsLeaving && existing.PeerAddress == member.PeerAddress {
+			return nil
+		}
+		makePlacementsExplicit(membership, len(n.replicas))
+		return appendMember(membership, member)
+	})
+}
+
+// RemoveMember moves a member's replicas to others, and returns when it is gone
+// from Members. It refuses a removal that would leave no reachable quorum.
+// Errors are as for Propose.
+func (n *Node) RemoveMember(ctx context.Context, name string) error {
+	id, err := n.markLeaving(ctx, name)
+	for err == nil && findMemberByID(n.cluster.Load().Membership, id) != nil {
+		select {
+		case <-ctx.Done():
+			err = newOutcomeUnknownError(fmt.Errorf("the removal of member %q continues: %w", name, ctx.Err()))
+		case <-time.After(membershipPollInterval):
+		}
+	}
+	return err
+}
+
+// markLeaving returns the ID of the member, whose replicas the balancer then moves.
+func (n *Node) markLeaving(ctx context.Context, name string) (id uint64, err error) {
+	err = n.updateMembership(ctx, func(membership *shardv1.Membership) error {
+		member := findMemberByName(membership, name)
+		if member == nil {
+			return newInvalidArgumentError("no member is named %q", name)
+		}
+		id = member.Id
+		if member.IsLeaving {
+			return nil
+		}
+		makePlacementsExplicit(membership, len(n.replicas))
+		member.IsLeaving = true
+		return n.checkQuorumReachable(membership, name)
+	})
+	return id, err
+}
+
+// checkQuorumReachable checks that each shard keeps a reachable quorum without the members that are leaving.
+func (n *Node) checkQuorumReachable(membership *shardv1.Membership, removedName string) error {
+	if !slices.ContainsFunc(membership.Members, func(member *shardv1.Member) bool { return !member.IsLeaving }) {
+		return newInvalidArgumentError("removing member %q would leave 0 voters", removedName)
+	}
+	view := n.view.Load()
+	for shardIndex := range n.replicas {
+		placement := getPlacement(membership, shardIndex)
+		var voterCount, reachableCount, spareCount int
+		for _, member := range membership.Members {
+			isVoter := findReplicaID(placement.ReplicaIds, member.Id) != 0
+			isReachable := view.members[member.Id].isConnected
+			switch {
+			case member.IsLeaving:
+			case isVoter && isReachable:
+				voterCount++
+				reachableCount++
+			case isVoter:
+				voterCount++
+			case isReachable:
+				spareCount++
+			}
+		}
+		addedCount := min(spareCount, max(0, n.config.Bootstrap.getReplicaCount()-voterCount))
+		voterCount += addedCount
+		reachableCount += addedCount
+		if reachableCount < getQuorumSize(voterCount) {
+			return newInvalidArgumentError(
+				"removing member %q would leave %d voters of which %d are reachable in shard %d, and a quorum needs %d",
+				removedName, voterCount, reachableCount, shardIndex, getQuorumSize(voterCount))
+		}
+	}
+	return nil
+}
+
+// updateMembership lets edit change a copy of the current membership and commits the
+// result. It repeats that if another change commits first.
+func (n *Node) updateMembership(ctx context.Context, edit func(*shardv1.Membership) error) error {
+	for {
+		if _, err := n.ReadBarrier(ctx, systemShard); err != nil {
+			return newNotSavedError(err)
+		}
+		current := n.cluster.Load().Membership
+		next := current.CloneVT()
+		if err := edit(next); err != nil {
+			return newNotSavedError(err)
+		}
+		if next.EqualVT(current) {
+			return nil
+		}
+		next.Version++
+		result, err := n.proposeAndWait(ctx, systemShard, kindMembership, mustEncode(next.MarshalVT()))
+		if isApplied, _ := result.Value.(bool); err != nil || isApplied {
+			return err
+		}
+	}
+}
+
+// maintainMembership saves the membership, publishes this node's metadata, and runs the balancer.
+func (e *engine) maintainMembership() {
+	manifest := e.manifest.CloneVT()
+	ticker := time.NewTicker(membershipPollInterval)
+	defer ticker.Stop()
+	for {
+		cluster := e.node.cluster.Load()
+		if cluster.Membership.Version > manifest.Cluster.Membership.Version {
+			manifest.Cluster = cluster
+			if err := e.directory.WriteManifest(manifest); err != nil {
+				e.stop(err)
+			}
+		}
+		corrected := cluster.Membership.CloneVT()
+		e.correctMembership(corrected)
+		if e.node.ShardStatus(systemShard).IsServing && !corrected.EqualVT(cluster.Membership) {
+			err := e.node.updateMembership(e.ctx, func(membership *shardv1.Membership) error {
+				e.correctMembership(membership)
+				return nil
+			})
+			if err != nil && !errors.Is(err, context.Canceled) {
+				e.node.logger.Debug("membership update failed", "error", err)
+			}
+		}
+		// The last pass saves the final membership, which a recovery reads.
+		if e.ctx.Err() != nil {
+			return
+		}
+		select {
+		case <-e.ctx.Done():
+		case <-ticker.C:
+		}
+	}
+}
+
+// correctMembership publishes this node's metadata in membership. The leader of the system shard also balances it.
+func (e *engine) correctMembership(membership *shardv1.Membership) {
+	config := &e.node.config
+	if self := findMemberByID(membership, e.selfID); self != nil {
+		self.Metadata = config.Metadata
+		self.Zone = config.Zone
+	}
+	view := e.node.view.Load()
+	// A member that sends no reports may run a build that expects every shard on every member.
+	mayIgnorePlacements := slices.ContainsFunc(membership.Members, func(member *shardv1.Member) bool {
+		return !member.IsLeaving && !view.members[member.Id].hasReported
+	})
+	needsBalancer := len(membership.Placements) > 0 || len(membership.Members) > 1 && !mayIgnorePlacements
+	if needsBalancer && e.node.ShardStatus(systemShard).IsLeader {
+		makePlacementsExplicit(membership, len(e.groups))
+		balancer{membership: membership, replicaCount: config.Bootstrap.getReplicaCount(), view: view}.updatePlacements()
+	}
+}

@@ -1,0 +1,138 @@
+package raftnode
+
+import (
+	"time"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+const (
+	// minReadyDuration is how long a peer must be ready before it receives replicas, or leaders for balance.
+	minReadyDuration = time.Second
+	// lossTimeout is the silence after which moves to a member are canceled.
+	lossTimeout = 5 * time.Second
+	// loadWindow is the time constant of a shard's measured load.
+	loadWindow = 5 * time.Second
+)
+
+// clusterView is what the reports of one poll say about the whole cluster. It is immutable.
+type clusterView struct {
+	members map[uint64]memberView
+	shards  []shardView
+}
+
+type memberView struct {
+	isConnected bool
+	// hasReported is false for a member that has not run since this engine started, or that cannot follow placements.
+	hasReported  bool
+	isResponsive bool
+	// isAvailable is set if the member is responsive and has been ready for minReadyDuration.
+	isAvailable bool
+	isImpaired  bool
+	isLost      bool
+}
+
+type shardView struct {
+	// leaderID is a member ID, or 0 if no responsive member leads the shard. report is then the last known one, or nil.
+	leaderID uint64
+	report   *shardv1.ShardReport
+}
+
+// loadMeter measures the bytes per second that a shard commits.
+type loadMeter struct {
+	newBytes       int
+	bytesPerSecond float64
+	updateTime     time.Time
+}
+
+// updateLoad ignores the entries of a replica that is catching up, which arrive faster than they were written.
+func (g *group) updateLoad(now time.Time) {
+	meter := &g.load
+	if now.Sub(g.reads.lastQuorumContact) < g.engine.node.config.ElectionTimeout {
+		meter.bytesPerSecond *= max(0, 1-now.Sub(meter.updateTime).Seconds()/loadWindow.Seconds())
+		meter.bytesPerSecond += float64(meter.newBytes) / loadWindow.Seconds()
+	} else {
+		meter.bytesPerSecond = float64(g.engine.node.view.Load().shards[g.index].report.GetBytesPerSecond())
+	}
+	meter.newBytes = 0
+	meter.updateTime = now
+}
+
+// reportShards returns the shards that this node leads, and those of its replicas that are not serving yet.
+func (e *engine) reportShards() (led []*shardv1.ShardReport, loading []uint32) {
+	for g := range e.listGroups() {
+		if !g.isServing() {
+			loading = append(loading, uint32(g.index))
+		}
+		if !g.isLeader() {
+			continue
+		}
+		report := &shardv1.ShardReport{
+			Index:          uint32(g.index),
+			Term:           g.hardState.GetTerm(),
+			CommitIndex:    g.hardState.GetCommit(),
+			BytesPerSecond: uint64(g.load.bytesPerSecond),
+		}
+		if !isRealizedBy(g.placement, g.placement.Configuration) {
+			report.Configuration = g.durableConfiguration
+		}
+		led = append(led, report)
+	}
+	return led, loading
+}
+
+func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
+	view := &clusterView{members: make(map[uint64]memberView, len(e.peers)+1), shards: make([]shardView, len(e.groups))}
+	for shardIndex, previous := range e.node.view.Load().shards {
+		view.shards[shardIndex].report = previous.report
+	}
+	view.members[e.selfID] = memberView{
+		isConnected:  true,
+		hasReported:  true,
+		isResponsive: true,
+		isAvailable:  e.isReady.Load(),
+		isImpaired:   ownReport.IsImpaired,
+	}
+	view.addLedShards(e.selfID, ownReport)
+	for id, p := range e.peers {
+		isResponsive := e.isResponsive(p, now)
+		view.members[id] = memberView{
+			isConnected:  p.stream != nil,
+			hasReported:  p.health.report != nil,
+			isResponsive: isResponsive,
+			isAvailable:  isResponsive && p.hasBeenReady(now),
+			isImpaired:   now.Sub(p.health.impairedTime) < impairmentHoldTime,
+			isLost:       now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout,
+		}
+		if isResponsive {
+			view.addLedShards(id, p.health.report)
+		}
+	}
+	e.node.view.Store(view)
+	for shardIndex, shard := range view.shards {
+		if e.findGroup(shardIndex) == nil {
+			e.node.replicas[shardIndex].setStatus(ReplicaStatus{
+				Placement:   NotPlaced,
+				WaitReason:  notPlacedReason,
+				LeaderName:  findMemberByID(e.getMembership(), shard.leaderID).GetName(),
+				Term:        shard.report.GetTerm(),
+				CommitIndex: shard.report.GetCommitIndex(),
+			})
+		}
+	}
+}
+
+func (v *clusterView) addLedShards(memberID uint64, report *shardv1.NodeReport) {
+	for _, led := range report.LedShards {
+		if int(led.Index) >= len(v.shards) {
+			continue
+		}
+		if known := v.shards[led.Index]; known.leaderID == 0 || known.report.Term < led.Term {
+			v.shards[led.Index] = shardView{leaderID: memberID, report: led}
+		}
+	}
+}
+
+func (p *peer) hasBeenReady(now time.Time) bool {
+	return !p.readyTime.IsZero() && now.Sub(p.readyTime) >= minReadyDuration
+}
