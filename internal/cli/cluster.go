@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/netip"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/model/input"
@@ -119,7 +121,7 @@ type controllerAddition struct {
 
 func (a *controllerAddition) addFlags(command *cobra.Command) {
 	command.Long = command.Short + ".\n\nThe new controller is given as " + controllerSyntax + ".\n" +
-		"Start it with the written credentials and an empty data directory. It votes once it has caught up."
+		"Start it with the written credentials and an empty data directory. Shards then move to it."
 	a.flags.StringVar(&a.sourceDirectory, "from", "", "credentials `directory` of any existing controller")
 	a.flags.StringVar(&a.credentialsDirectory, "credentials", "", "`directory` to write the new controller's credentials to")
 	requireFlags(command, "from", "credentials")
@@ -136,7 +138,7 @@ func (a *controllerAddition) addController(ctx context.Context, specification, r
 		return err
 	}
 	if replacedName != "" {
-		if _, err := a.client.RemoveController(ctx, &fathomv1.RemoveControllerRequest{Name: replacedName}); err != nil {
+		if err := a.removeController(ctx, replacedName); err != nil {
 			return err
 		}
 	}
@@ -189,10 +191,40 @@ func newClusterReplaceCommand() *cobra.Command {
 
 func newClusterRemoveCommand() *cobra.Command {
 	s := &session{}
-	return s.newCommand("remove NAME", "Remove a controller while the cluster serves", func(ctx context.Context, arguments []string) error {
-		if _, err := s.client.RemoveController(ctx, &fathomv1.RemoveControllerRequest{Name: arguments[0]}); err != nil {
+	command := s.newCommand("remove NAME", "Remove a controller while the cluster serves", func(ctx context.Context, arguments []string) error {
+		if err := s.removeController(ctx, arguments[0]); err != nil {
 			return err
 		}
 		return s.printObject(output.Object{"removed": arguments[0]}, output.Table{Columns: "removed"})
 	})
+	command.Long = command.Short + ".\n\nThe command returns when the controller's shards have moved to the others. Stop the controller afterwards."
+	return command
+}
+
+// removeController outlasts the default timeout of one call while the controller's shards are moving.
+func (s *session) removeController(ctx context.Context, name string) error {
+	findController := func() (*fathomv1.Controller, error) {
+		status, err := s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
+		for _, controller := range status.GetControllers() {
+			if controller.Name == name {
+				return controller, nil
+			}
+		}
+		return nil, err
+	}
+	// If the cluster is unavailable, the removal says so.
+	initial, _ := findController()
+	for {
+		_, err := s.client.RemoveController(ctx, &fathomv1.RemoveControllerRequest{Name: name})
+		if err == nil || initial == nil {
+			return err
+		}
+		current, statusErr := findController()
+		if current == nil && statusErr == nil {
+			return nil
+		}
+		if !current.GetLeaving() || errors.Is(err, client.ErrNotSaved) || s.flags.Changed("timeout") {
+			return err
+		}
+	}
 }

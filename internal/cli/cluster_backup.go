@@ -69,6 +69,9 @@ func newClusterRestoreCommand() *cobra.Command {
 			Name: credentials.Identity().Name, DataDirectory: dataDirectory, Bootstrap: file.Bootstrap,
 			BuildEpochPayload: revocations.buildPayload,
 		}, backup)
+		if err == nil {
+			err = durable.InheritOwners(dataDirectory)
+		}
 		if err != nil {
 			return err
 		}
@@ -89,9 +92,21 @@ func newClusterRestoreCommand() *cobra.Command {
 func newClusterRecoverCommand() *cobra.Command {
 	s := &session{}
 	revocations := &revocationImport{}
+	var backupPath string
 	config := raftnode.RecoverConfig{BuildEpochPayload: revocations.buildPayload}
 	command := s.newOfflineCommand("recover", "Prepare one stopped controller to start a new epoch with the surviving controllers", func(context.Context, []string) error {
+		if backupPath != "" {
+			backup, err := os.Open(backupPath)
+			if err != nil {
+				return err
+			}
+			defer backup.Close()
+			config.Backup = backup
+		}
 		epoch, err := raftnode.Recover(config)
+		if err == nil {
+			err = durable.InheritOwners(config.DataDirectory)
+		}
 		if err != nil {
 			return err
 		}

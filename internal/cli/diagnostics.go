@@ -28,8 +28,9 @@ func newStatusCommand() *cobra.Command {
 		return s.printResponse(
 			output.Table{Columns: "cluster_id epoch controller host_count staleness_ms"},
 			output.Table{Title: "Problems", List: "problems"},
-			output.Table{Title: "Controllers", List: "controllers", Columns: "name api_address reachable learner"},
-			output.Table{Title: "Shards", List: "shards", Columns: "index leader term commit_index applied_index serving tenant_count port_count staleness_ms wait_reason"},
+			output.Table{Title: "Controllers", List: "controllers", Columns: "name zone api_address reachable learner leaving impaired replica_count leader_count"},
+			output.Table{Title: "Shards", List: "shards", Columns: "index leader term commit_index applied_index serving tenant_count port_count staleness_ms " +
+				"replicas move_step move_source move_target wait_reason"},
 			output.Table{Title: "Frontends", List: "frontends", Columns: "name address state lag_entry_count session_count"},
 			output.Table{Title: "Gateways", List: "gateways", Columns: "name address state lag_entry_count load"},
 		)(s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{}))

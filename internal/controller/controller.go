@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	shards := &server.Shards{}
 	source := feed.NewSource(shards.NewSourceConfig())
 	node, err := shards.Open(raftnode.Config{
-		Credentials: config.Credentials, DataDirectory: config.DataDirectory, Metadata: metadata,
+		Credentials: config.Credentials, DataDirectory: config.DataDirectory, Metadata: metadata, Zone: config.Zone,
 		Bootstrap: config.Bootstrap.Bootstrap, HasServed: hasServed, Listener: peerListener,
 		Registerer: config.Monitor.Registry, FS: config.FS,
 	}, source)

@@ -192,8 +192,15 @@ type Controller struct {
 	PeerAddress string                 `protobuf:"bytes,3,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	FeedAddress string                 `protobuf:"bytes,4,opt,name=feed_address,json=feedAddress,proto3" json:"feed_address,omitempty"`
 	Reachable   bool                   `protobuf:"varint,5,opt,name=reachable,proto3" json:"reachable,omitempty"`
-	// Set until a new member has caught up.
-	Learner       bool `protobuf:"varint,6,opt,name=learner,proto3" json:"learner,omitempty"`
+	// Set while the controller votes in no shard, or is receiving a replica.
+	Learner bool   `protobuf:"varint,6,opt,name=learner,proto3" json:"learner,omitempty"`
+	Zone    string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Set while its replicas move away, after RemoveController.
+	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
+	// Set if it has been slow or partly disconnected in the last seconds. It then leads no shard that another can lead.
+	Impaired      bool   `protobuf:"varint,9,opt,name=impaired,proto3" json:"impaired,omitempty"`
+	ReplicaCount  uint32 `protobuf:"varint,10,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount   uint32 `protobuf:"varint,11,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +277,41 @@ func (x *Controller) GetLearner() bool {
 	return false
 }
 
+func (x *Controller) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Controller) GetLeaving() bool {
+	if x != nil {
+		return x.Leaving
+	}
+	return false
+}
+
+func (x *Controller) GetImpaired() bool {
+	if x != nil {
+		return x.Impaired
+	}
+	return false
+}
+
+func (x *Controller) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *Controller) GetLeaderCount() uint32 {
+	if x != nil {
+		return x.LeaderCount
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Shard 0 holds hosts, packet keys and tokens.
@@ -280,10 +322,17 @@ type ShardStatus struct {
 	AppliedIndex uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	Serving      bool   `protobuf:"varint,6,opt,name=serving,proto3" json:"serving,omitempty"`
 	// Why the shard is not serving on this controller.
-	WaitReason    string `protobuf:"bytes,7,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
-	TenantCount   uint64 `protobuf:"varint,8,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
-	PortCount     uint64 `protobuf:"varint,9,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
-	StalenessMs   uint64 `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	WaitReason  string `protobuf:"bytes,7,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	TenantCount uint64 `protobuf:"varint,8,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
+	PortCount   uint64 `protobuf:"varint,9,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	// staleness_ms and applied_index are 0 if this controller has no replica of the shard.
+	StalenessMs uint64 `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
+	// The controllers that vote in the shard. A move changes them when it is complete.
+	Replicas []string `protobuf:"bytes,11,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// "copying" to move_target, "removing" from move_source, or empty if the shard is not moving.
+	MoveStep      string `protobuf:"bytes,12,opt,name=move_step,json=moveStep,proto3" json:"move_step,omitempty"`
+	MoveSource    string `protobuf:"bytes,13,opt,name=move_source,json=moveSource,proto3" json:"move_source,omitempty"`
+	MoveTarget    string `protobuf:"bytes,14,opt,name=move_target,json=moveTarget,proto3" json:"move_target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +435,34 @@ func (x *ShardStatus) GetStalenessMs() uint64 {
 		return x.StalenessMs
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetReplicas() []string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ShardStatus) GetMoveStep() string {
+	if x != nil {
+		return x.MoveStep
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetMoveSource() string {
+	if x != nil {
+		return x.MoveSource
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetMoveTarget() string {
+	if x != nil {
+		return x.MoveTarget
+	}
+	return ""
 }
 
 // ReplicaStatus describes a frontend or gateway.
@@ -1252,7 +1329,7 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"host_count\x18\t \x01(\x04R\thostCount\x12!\n" +
 	"\fstaleness_ms\x18\n" +
 	" \x01(\x04R\vstalenessMs\x12'\n" +
-	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\"\xbf\x01\n" +
+	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\"\xd1\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -1261,7 +1338,13 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12!\n" +
 	"\ffeed_address\x18\x04 \x01(\tR\vfeedAddress\x12\x1c\n" +
 	"\treachable\x18\x05 \x01(\bR\treachable\x12\x18\n" +
-	"\alearner\x18\x06 \x01(\bR\alearner\"\xb7\x02\n" +
+	"\alearner\x18\x06 \x01(\bR\alearner\x12\x12\n" +
+	"\x04zone\x18\a \x01(\tR\x04zone\x12\x18\n" +
+	"\aleaving\x18\b \x01(\bR\aleaving\x12\x1a\n" +
+	"\bimpaired\x18\t \x01(\bR\bimpaired\x12#\n" +
+	"\rreplica_count\x18\n" +
+	" \x01(\rR\freplicaCount\x12!\n" +
+	"\fleader_count\x18\v \x01(\rR\vleaderCount\"\xb2\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1275,7 +1358,13 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\n" +
 	"port_count\x18\t \x01(\x04R\tportCount\x12!\n" +
 	"\fstaleness_ms\x18\n" +
-	" \x01(\x04R\vstalenessMs\"\xb4\x01\n" +
+	" \x01(\x04R\vstalenessMs\x12\x1a\n" +
+	"\breplicas\x18\v \x03(\tR\breplicas\x12\x1b\n" +
+	"\tmove_step\x18\f \x01(\tR\bmoveStep\x12\x1f\n" +
+	"\vmove_source\x18\r \x01(\tR\n" +
+	"moveSource\x12\x1f\n" +
+	"\vmove_target\x18\x0e \x01(\tR\n" +
+	"moveTarget\"\xb4\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

@@ -79,8 +79,13 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 	}
 	file := &File{
 		FormatVersion: formatVersion,
-		Bootstrap:     raftnode.Bootstrap{ClusterID: authority.ClusterID(), ShardCount: options.TenantShardCount + 1, Members: ListMembers(options.Controllers)},
-		TokenKey:      make(token.Key, token.KeySize),
+		Bootstrap: raftnode.Bootstrap{
+			ClusterID:    authority.ClusterID(),
+			ShardCount:   options.TenantShardCount + 1,
+			ReplicaCount: raftnode.DefaultReplicaCount,
+			Members:      ListMembers(options.Controllers),
+		},
+		TokenKey: make(token.Key, token.KeySize),
 	}
 	rand.Read(file.TokenKey)
 	config := client.Config{CACertificate: string(authority.EncodePEM()), Token: file.TokenKey.Sign(token.InitialID)}

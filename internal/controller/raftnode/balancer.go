@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// idleShardWeight is added to each shard's log bytes per second, so that idle shards are balanced by their count.
-	idleShardWeight = 8 << 10
+	// idleShardWeight is the least weight of a shard, in log bytes per second, so that quiet shards are balanced by their count.
+	idleShardWeight = 16 << 10
 	// loadTolerance is the share of a member's mean measured load by which a move must improve the balance.
 	loadTolerance = 0.2
 	// maxJoiningCount bounds the replicas that one member receives at a time.
@@ -238,7 +238,7 @@ func (b balancer) moveOneLeader() {
 }
 
 func (b balancer) getWeight(shardIndex int) float64 {
-	return idleShardWeight + float64(b.view.shards[shardIndex].report.GetBytesPerSecond())
+	return max(idleShardWeight, float64(b.view.shards[shardIndex].report.GetBytesPerSecond()))
 }
 
 func (b balancer) sumReplicaLoads() map[uint64]float64 {
@@ -254,8 +254,8 @@ func (b balancer) sumReplicaLoads() map[uint64]float64 {
 // getMinGain returns the gain below which a move could be the result of noise, if each shard counts copyCount times.
 func (b balancer) getMinGain(copyCount int) float64 {
 	measuredLoad := 0.0
-	for _, shard := range b.view.shards {
-		measuredLoad += float64(shard.report.GetBytesPerSecond())
+	for shardIndex := range b.view.shards {
+		measuredLoad += b.getWeight(shardIndex) - idleShardWeight
 	}
 	return idleShardWeight/2 + loadTolerance*measuredLoad*float64(copyCount)/float64(len(b.membership.Members))
 }

@@ -46,6 +46,10 @@ func (e *engine) followPlacements() {
 func (e *engine) followPlacement(shardIndex int, membership *shardv1.Membership) {
 	placement := getPlacement(membership, shardIndex)
 	replicaID, state := findPlacedReplica(placement, e.selfID)
+	if shardIndex == systemShard {
+		// A member that does not vote in the system shard follows it as a learner.
+		replicaID = e.selfID
+	}
 	g := e.groups[shardIndex].Load()
 	switch {
 	case e.ctx.Err() != nil || g == nil && replicaID == 0:

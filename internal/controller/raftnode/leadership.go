@@ -2,10 +2,11 @@ package raftnode
 
 import (
 	"cmp"
-	"math/rand/v2"
+	"encoding/binary"
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -60,7 +61,7 @@ func (g *group) rankVoters() []uint64 {
 		if id == g.placement.LeaderId {
 			return 0
 		}
-		return rand.NewPCG(id, uint64(g.index)).Uint64()
+		return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte{byte(g.index)}, id))
 	}
 	return slices.SortedFunc(slices.Values(g.state.Configuration.VoterIds), func(a, b uint64) int {
 		return cmp.Compare(getRank(a), getRank(b))

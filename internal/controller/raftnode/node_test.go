@@ -11,6 +11,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 )
 
 func TestEveryNodeAcceptsWritesAndReads(t *testing.T) {
@@ -84,11 +86,17 @@ func TestLeadersAreBalanced(t *testing.T) {
 }
 
 func TestRankVotersSpreadsSecondChoices(t *testing.T) {
-	voterIDs := []uint64{7, 2, 4}
-	require.Equal(t, []uint64{2, 4, 7}, rankVoters(voterIDs, 0))
-	require.Equal(t, []uint64{4, 7, 2}, rankVoters(voterIDs, 1))
-	require.Equal(t, []uint64{2, 7, 4}, rankVoters(voterIDs, 3))
-	require.Equal(t, []uint64{7}, rankVoters(voterIDs[:1], 5))
+	g := &group{
+		placement: &shardv1.Placement{LeaderId: 2},
+		state:     &shardv1.ShardState{Configuration: &shardv1.Configuration{VoterIds: []uint64{7, 2, 4}}},
+	}
+	secondChoiceCounts := map[uint64]int{}
+	for g.index = range MaxShardCount {
+		ranked := g.rankVoters()
+		require.EqualValues(t, 2, ranked[0])
+		secondChoiceCounts[ranked[1]]++
+	}
+	require.InEpsilon(t, secondChoiceCounts[4], secondChoiceCounts[7], 0.3)
 }
 
 func TestShutdownTransfersLeadership(t *testing.T) {
@@ -107,7 +115,7 @@ func (c *testCluster) waitUntilPeersReady(leader *testNode) {
 	e := leader.getProcess().engine.Load()
 	c.waitUntil(func() error {
 		successorIDs := make(chan uint64, 1)
-		e.post(func() { successorIDs <- e.groups[0].chooseSuccessor(true) })
+		e.post(func() { successorIDs <- e.findGroup(0).chooseUrgentSuccessor() })
 		if <-successorIDs == 0 {
 			return fmt.Errorf("%s has no successor", leader.member.Name)
 		}
@@ -123,7 +131,7 @@ func TestSnapshotsBoundTheDiskAndRestoreALaggingFollower(t *testing.T) {
 	lagIndex := leader.getProcess().ShardStatus(0).CommitIndex + 10
 	c.waitUntil(func() error {
 		c.write(leader, 20)
-		if firstIndex := getFirstIndex(leader.getProcess().engine.Load().groups[0]); firstIndex <= lagIndex {
+		if firstIndex := getFirstIndex(leader.getProcess().engine.Load().findGroup(0)); firstIndex <= lagIndex {
 			return fmt.Errorf("the log starts at index %d, expected above %d", firstIndex, lagIndex)
 		}
 		return nil

@@ -48,7 +48,7 @@ func getFirstIndex(g *group) uint64 {
 func (c *testCluster) waitForSnapshots(n *testNode) {
 	c.waitUntil(func() error {
 		c.write(n, 5)
-		for _, g := range n.getProcess().engine.Load().groups {
+		for g := range n.getProcess().engine.Load().listGroups() {
 			if getFirstIndex(g) <= 1 {
 				return fmt.Errorf("shard %d has not compacted its log", g.index)
 			}
@@ -130,7 +130,7 @@ func TestLeaderStepsDownWhenItsOnlyPeerIsSilent(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{})
 	leader := c.waitForLeader(0, c.nodes[0])
-	g := leader.getProcess().engine.Load().groups[0]
+	g := leader.getProcess().engine.Load().findGroup(0)
 	const silentID = 2
 	request := &shardv1.Envelope_RejoinRequest{RejoinRequest: &shardv1.RejoinRequest{Incarnation: 1, IsSilent: true}}
 	c.partition(leader)
@@ -189,5 +189,5 @@ func TestSummarizeReportsUsesTheLatestConfiguration(t *testing.T) {
 		2: {Configuration: latest, Term: 5, LastTerm: 5, LastIndex: 8, HasHistory: true},
 		3: {Configuration: old, Term: 7, LastTerm: 4, LastIndex: 20},
 	}
-	require.Equal(t, reportSummary{term: 7, floor: entryID{5, 8}, missingIDs: []uint64{4}, voterCount: 4}, summarizeReports(reports))
+	require.Equal(t, reportSummary{term: 7, floor: entryID{5, 8}, missingIDs: []uint64{4}, voterCount: 4}, summarizeReports(reports, nil))
 }

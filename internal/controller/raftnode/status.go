@@ -9,6 +9,8 @@ import (
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 )
 
+const notPlacedReason = "the shard is placed on other controllers"
+
 // ReplicaStatus is this node's view of one shard.
 type ReplicaStatus struct {
 	// Placement is Placed for shard 0, which every member follows. If it is NotPlaced, only the leader, the term
@@ -170,6 +172,9 @@ func (g *group) publishStatus() {
 	}
 	if g.index != systemShard {
 		status.Placement = g.placementState
+	}
+	if status.Placement != Placed && g.leaderID == 0 {
+		status.LeaderName = findMemberByID(g.engine.getMembership(), g.engine.node.view.Load().shards[g.index].leaderID).GetName()
 	}
 	if !status.IsServing {
 		status.WaitReason = g.describeWait()

@@ -34,8 +34,9 @@ type memberView struct {
 
 type shardView struct {
 	// leaderID is a member ID, or 0 if no responsive member leads the shard. report is then the last known one, or nil.
-	leaderID uint64
-	report   *shardv1.ShardReport
+	leaderID   uint64
+	report     *shardv1.ShardReport
+	reportTime time.Time
 }
 
 // loadMeter measures the bytes per second that a shard commits.
@@ -84,7 +85,11 @@ func (e *engine) reportShards() (led []*shardv1.ShardReport, loading []uint32) {
 func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 	view := &clusterView{members: make(map[uint64]memberView, len(e.peers)+1), shards: make([]shardView, len(e.groups))}
 	for shardIndex, previous := range e.node.view.Load().shards {
-		view.shards[shardIndex].report = previous.report
+		// During a transfer, neither the old leader's last report nor the new one's may name the shard.
+		if now.Sub(previous.reportTime) > e.node.config.ElectionTimeout/2 {
+			previous.leaderID = 0
+		}
+		view.shards[shardIndex] = previous
 	}
 	view.members[e.selfID] = memberView{
 		isConnected:  true,
@@ -93,7 +98,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		isAvailable:  e.isReady.Load(),
 		isImpaired:   ownReport.IsImpaired,
 	}
-	view.addLedShards(e.selfID, ownReport)
+	view.addLedShards(e.selfID, ownReport, now)
 	for id, p := range e.peers {
 		isResponsive := e.isResponsive(p, now)
 		view.members[id] = memberView{
@@ -105,7 +110,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 			isLost:       now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout,
 		}
 		if isResponsive {
-			view.addLedShards(id, p.health.report)
+			view.addLedShards(id, p.health.report, now)
 		}
 	}
 	e.node.view.Store(view)
@@ -122,13 +127,13 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 	}
 }
 
-func (v *clusterView) addLedShards(memberID uint64, report *shardv1.NodeReport) {
+func (v *clusterView) addLedShards(memberID uint64, report *shardv1.NodeReport, now time.Time) {
 	for _, led := range report.LedShards {
 		if int(led.Index) >= len(v.shards) {
 			continue
 		}
-		if known := v.shards[led.Index]; known.leaderID == 0 || known.report.Term < led.Term {
-			v.shards[led.Index] = shardView{leaderID: memberID, report: led}
+		if known := v.shards[led.Index]; known.leaderID == 0 || known.report.Term <= led.Term {
+			v.shards[led.Index] = shardView{leaderID: memberID, report: led, reportTime: now}
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (s *diagnosticService) ListFlows(ctx context.Context, request *fathomv1.Lis
 	}
 	flows := mergeRules(rules)
 	response.TotalCount -= uint64(len(rules) - len(flows))
-	response.Flows = s.shards.describeFlows(getCaller(ctx), flows[:min(len(flows), limit)])
+	response.Flows = s.shards.describeFlows(ctx, flows[:min(len(flows), limit)])
 	return response, nil
 }
 
@@ -80,10 +80,9 @@ func mergeRules(rules []*queryv1.Flow) (flows []*queryv1.Flow) {
 // resolveFilter returns the IDs of a tenant and one of its ports, or 0 for an
 // empty name. For a tenant token the tenant defaults to its own.
 func (s *diagnosticService) resolveFilter(ctx context.Context, tenantName, portName string) (tenantID, portID uint64, err error) {
-	if err := s.shards.CheckAllServing(); err != nil {
+	if err := s.shards.acceptStale(ctx, model.SystemShard); err != nil {
 		return 0, 0, err
 	}
-	s.shards.refreshIfPossible(ctx)
 	tenantName = cmp.Or(tenantName, getCaller(ctx).GetTenant())
 	if tenantName == "" && portName == "" {
 		return 0, 0, nil
@@ -114,12 +113,19 @@ func listUnresponsive(caller caller, answers []queryAnswer) (names []string, isI
 	return names, len(names) > 0
 }
 
-func (s *Shards) describeFlows(caller caller, flows []*queryv1.Flow) (described []*fathomv1.Flow) {
+func (s *Shards) describeFlows(ctx context.Context, flows []*queryv1.Flow) (described []*fathomv1.Flow) {
+	var tenantIDs, portIDs []uint64
+	for _, flow := range flows {
+		tenantIDs = append(tenantIDs, flow.GetTenantId())
+		portIDs = append(portIDs, flow.GetPortId(), flow.GetPeerPortId())
+	}
+	names := s.lookUpNames(ctx, tenantIDs, portIDs)
+	caller := getCaller(ctx)
 	for _, flow := range flows {
 		described = append(described, &fathomv1.Flow{
-			Tenant: s.getTenantName(flow.GetTenantId()),
-			Port:   s.getPortName(flow.GetPortId()), Host: s.getHostName(caller, flow.GetHostId()), LocalPrefix: decodePrefix(flow.GetLocalPrefix()).String(),
-			PeerPort: s.getPortName(flow.GetPeerPortId()), PeerHost: s.getHostName(caller, flow.GetPeerHostId()), RemotePrefix: decodePrefix(flow.GetRemotePrefix()).String(),
+			Tenant: names.getTenantName(flow.GetTenantId()),
+			Port:   names.getPortName(flow.GetPortId()), Host: s.getHostName(caller, flow.GetHostId()), LocalPrefix: decodePrefix(flow.GetLocalPrefix()).String(),
+			PeerPort: names.getPortName(flow.GetPeerPortId()), PeerHost: s.getHostName(caller, flow.GetPeerHostId()), RemotePrefix: decodePrefix(flow.GetRemotePrefix()).String(),
 			BytesPerSecond: flow.GetBytesPerSecond(), AgeMs: flow.GetAgeMs(),
 		})
 	}
@@ -147,7 +153,7 @@ func (s *diagnosticService) ListDropCounters(ctx context.Context, request *fatho
 			sums.add(location, answer.response.GetDropCounters().GetCounters())
 		}
 	}
-	response := &fathomv1.ListDropCountersResponse{Counters: s.shards.describeDropCounters(sums), StalenessMs: s.shards.getStalenessMs(answers...)}
+	response := &fathomv1.ListDropCountersResponse{Counters: s.shards.describeDropCounters(ctx, sums), StalenessMs: s.shards.getStalenessMs(answers...)}
 	response.Unresponsive, response.Incomplete = listUnresponsive(getCaller(ctx), answers)
 	return response, nil
 }
@@ -168,12 +174,18 @@ func (d dropSums) add(location string, counters []*queryv1.DropCounter) dropSums
 }
 
 // describeDropCounters returns the largest sums, in descending order.
-func (s *Shards) describeDropCounters(sums dropSums) (counters []*fathomv1.DropCounter) {
+func (s *Shards) describeDropCounters(ctx context.Context, sums dropSums) (counters []*fathomv1.DropCounter) {
 	keys := slices.SortedFunc(maps.Keys(sums), func(a, b dropKey) int {
 		return cmp.Or(cmp.Compare(sums[b], sums[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason), cmp.Compare(a.location, b.location))
 	})
-	for _, key := range keys[:min(len(keys), input.MaxPageSize)] {
-		counters = append(counters, &fathomv1.DropCounter{Tenant: s.getTenantName(key.tenantID), Reason: key.reason, Location: key.location, PacketCount: sums[key]})
+	keys = keys[:min(len(keys), input.MaxPageSize)]
+	var tenantIDs []uint64
+	for _, key := range keys {
+		tenantIDs = append(tenantIDs, key.tenantID)
+	}
+	names := s.lookUpNames(ctx, tenantIDs, nil)
+	for _, key := range keys {
+		counters = append(counters, &fathomv1.DropCounter{Tenant: names.getTenantName(key.tenantID), Reason: key.reason, Location: key.location, PacketCount: sums[key]})
 	}
 	return counters
 }

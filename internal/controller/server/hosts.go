@@ -6,7 +6,6 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -104,19 +103,12 @@ func (s *hostService) DeleteHost(ctx context.Context, request *fathomv1.DeleteHo
 // proposeHostBarrier saves barrier in every tenant shard, and returns the number of ports on its host.
 func (s *hostService) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) (int64, error) {
 	command := mustMarshal(&commandv1.TenantCommand{FeatureVersion: uint32(s.shards.system.GetFeatureVersion()), HostBarrier: barrier})
-	var portCount atomic.Int64
-	var group errgroup.Group
-	for _, tenants := range s.shards.tenantShards[1:] {
-		group.Go(func() error {
-			result, err := s.shards.propose(ctx, tenants.index, command)
-			if err == nil {
-				portCount.Add(int64(result.Value.(*machine.TenantCommandResult).HostPortCount))
-			}
-			return err
-		})
+	answers, err := s.shards.queryAllShards(ctx, &commandv1.ShardQuery{HostBarrier: command})
+	var portCount int64
+	for _, answer := range answers {
+		portCount += int64(answer.GetHostPortCount())
 	}
-	err := group.Wait()
-	return portCount.Load(), err
+	return portCount, err
 }
 
 // ListHosts implements HostService.
@@ -134,7 +126,7 @@ func (s *hostService) ListHosts(ctx context.Context, request *fathomv1.ListHosts
 
 // ListHostPorts implements HostService.
 func (s *hostService) ListHostPorts(ctx context.Context, request *fathomv1.GetHostRequest) (*fathomv1.ListHostPortsResponse, error) {
-	if err := s.shards.WaitForAllShards(ctx); err != nil {
+	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
 	host, err := s.shards.findHost(request.GetName())
@@ -142,8 +134,12 @@ func (s *hostService) ListHostPorts(ctx context.Context, request *fathomv1.GetHo
 		return nil, err
 	}
 	session := s.members.queryHost(ctx, host.ID).response.GetHost()
+	ports, err := s.shards.listPorts(ctx, &commandv1.ShardQuery{HostId: host.ID, RequiresQuorum: true})
+	if err != nil {
+		return nil, err
+	}
 	response := &fathomv1.ListHostPortsResponse{}
-	for _, port := range s.shards.listPortsOnHost(host.ID) {
+	for _, port := range ports {
 		port.Host = host.Name
 		attachmentState := "unknown"
 		if slices.Contains(session.GetAttachedPortIds(), port.GetId()) && session.GetConnected() {
@@ -158,33 +154,38 @@ func (s *hostService) ListHostPorts(ctx context.Context, request *fathomv1.GetHo
 
 // GetHost implements HostService.
 func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequest) (*fathomv1.GetHostResponse, error) {
-	if err := s.shards.CheckAllServing(); err != nil {
+	if err := s.shards.acceptStale(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
-	s.shards.refreshIfPossible(ctx)
 	host, err := s.shards.findHost(request.GetName())
 	if err != nil {
 		return nil, err
 	}
 	answer := s.members.queryHost(ctx, host.ID)
 	session := answer.response.GetHost()
+	ports, err := s.shards.listPorts(ctx, &commandv1.ShardQuery{HostId: host.ID})
+	if err != nil {
+		return nil, err
+	}
 	response := &fathomv1.GetHostResponse{
 		Host: catalog.DescribeHost(host), Connected: session.GetConnected(), Frontend: answer.member.Name,
-		PortCount: uint32(len(s.shards.listPortsOnHost(host.ID))), PacketKeySetVersion: session.GetPacketKeySetVersion(),
-		DirectRules:  s.shards.describeFlows(getCaller(ctx), session.GetFlows()),
-		DropCounters: s.shards.describeDropCounters(dropSums{}.add(locationHost, session.GetDropCounters())),
+		PortCount: uint32(len(ports)), PacketKeySetVersion: session.GetPacketKeySetVersion(),
+		DirectRules:  s.shards.describeFlows(ctx, session.GetFlows()),
+		DropCounters: s.shards.describeDropCounters(ctx, dropSums{}.add(locationHost, session.GetDropCounters())),
 		StalenessMs:  s.shards.getStalenessMs(answer),
 	}
 	if session.GetKnown() {
 		response.LastContactAgeMs = new(session.GetLastContactAgeMs())
 	}
+	var tenantIDs []uint64
+	for _, versions := range session.GetTenants() {
+		tenantIDs = append(tenantIDs, versions.GetTenantId())
+	}
+	names := s.shards.lookUpNames(ctx, tenantIDs, nil)
 	for _, versions := range session.GetTenants() {
 		described := &fathomv1.HostTenant{TenantId: versions.GetTenantId(), AppliedVersion: versions.GetAppliedVersion(), SliceVersion: versions.GetSliceVersion()}
-		s.shards.readShardOfID(versions.GetTenantId(), func(state machine.TenantState) {
-			if tenant := state.Catalog.Replica().Tenant(versions.GetTenantId()); tenant != nil {
-				described.Tenant, described.CurrentVersion = state.Catalog.TenantName(tenant.ID()), tenant.Version()
-			}
-		})
+		described.Tenant = names.tenants[versions.GetTenantId()].GetName()
+		described.CurrentVersion = names.tenants[versions.GetTenantId()].GetVersion()
 		response.Tenants = append(response.Tenants, described)
 	}
 	return response, nil

@@ -31,7 +31,10 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 		connect.WithCodec(apicodec.Limited{Codec: apicodec.JSON("json; charset=utf-8")}),
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithReadMaxBytes(apicodec.MaxMessageSize),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.interceptUnary)),
+		connect.WithInterceptors(
+			connect.UnaryInterceptorFunc(s.interceptUnary),
+			connect.UnaryInterceptorFunc(s.network.forwarder.interceptUnary),
+		),
 	)
 	mux := http.NewServeMux()
 	addService := func(path string, handler http.Handler) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
@@ -18,15 +19,48 @@ func formatName(name string, id uint64) string {
 	return name
 }
 
-func (s *Shards) getTenantName(tenantID uint64) (name string) {
-	s.readShardOfID(tenantID, func(state machine.TenantState) { name = state.Catalog.TenantName(tenantID) })
-	return formatName(name, tenantID)
+// nameDirectory holds the names of tenants and ports, and the versions of tenants, by ID.
+type nameDirectory struct {
+	tenants   map[uint64]*fathomv1.Tenant
+	portNames map[uint64]string
 }
 
-func (s *Shards) getPortName(portID uint64) (name string) {
-	s.readShardOfID(portID, func(state machine.TenantState) { name = state.Catalog.PortName(portID) })
-	return formatName(name, portID)
+// lookUpNames omits the resources that do not exist, and those whose shard is unreachable.
+func (s *Shards) lookUpNames(ctx context.Context, tenantIDs, portIDs []uint64) nameDirectory {
+	queries := map[int]*commandv1.ShardQuery{}
+	getQuery := func(id uint64) *commandv1.ShardQuery {
+		shardIndex := model.ShardOfID(id)
+		if queries[shardIndex] == nil {
+			queries[shardIndex] = new(commandv1.ShardQuery)
+		}
+		return queries[shardIndex]
+	}
+	for _, id := range tenantIDs {
+		query := getQuery(id)
+		query.TenantIds = append(query.TenantIds, id)
+	}
+	for _, id := range portIDs {
+		query := getQuery(id)
+		query.PortIds = append(query.PortIds, id)
+	}
+	answers, _ := s.queryShards(ctx, func(shardIndex int) *commandv1.ShardQuery { return queries[shardIndex] })
+	names := nameDirectory{tenants: map[uint64]*fathomv1.Tenant{}, portNames: map[uint64]string{}}
+	for _, answer := range answers {
+		for _, tenant := range answer.GetTenants() {
+			names.tenants[tenant.GetId()] = tenant
+		}
+		for _, port := range answer.GetPorts() {
+			names.portNames[port.GetId()] = port.GetName()
+		}
+	}
+	return names
 }
+
+func (d nameDirectory) getTenantName(id uint64) string {
+	return formatName(d.tenants[id].GetName(), id)
+}
+
+func (d nameDirectory) getPortName(id uint64) string { return formatName(d.portNames[id], id) }
 
 // getHostName returns "" unless caller is an operator.
 func (s *Shards) getHostName(caller caller, hostID uint64) string {

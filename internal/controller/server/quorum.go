@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
@@ -20,7 +20,7 @@ func (s *Shards) NewSourceConfig() feed.SourceConfig {
 	return feed.SourceConfig{
 		CaptureShard: s.CaptureShard,
 		GetStaleness: s.getStaleness,
-		CheckServing: s.checkServing,
+		CheckServing: s.checkFeedServing,
 		ReadBarrier:  s.waitForShard,
 	}
 }
@@ -30,9 +30,9 @@ func (s *Shards) getStaleness(shardIndex int) time.Duration {
 	return min(time.Since(s.node.ShardStatus(shardIndex).LastQuorumContact), feed.UnknownStaleness)
 }
 
-// GetClusterStaleness returns the highest staleness of any shard.
+// GetClusterStaleness returns the highest staleness of any local replica.
 func (s *Shards) GetClusterStaleness() (staleness time.Duration) {
-	for shardIndex := range s.tenantShards {
+	for shardIndex := range s.listPlacedShards() {
 		staleness = max(staleness, s.getStaleness(shardIndex))
 	}
 	return staleness
@@ -47,7 +47,7 @@ func (s *Shards) checkServing(shardIndex int) error {
 }
 
 func (s *Shards) CheckAllServing() error {
-	for shardIndex := range s.tenantShards {
+	for shardIndex := range s.listPlacedShards() {
 		if err := s.checkServing(shardIndex); err != nil {
 			return err
 		}
@@ -79,10 +79,10 @@ func (s *Shards) waitForShard(ctx context.Context, shardIndex int) error {
 	return nil
 }
 
-func (s *Shards) WaitForAllShards(ctx context.Context) error {
-	var group errgroup.Group
-	for shardIndex := range s.tenantShards {
-		group.Go(func() error { return s.waitForShard(ctx, shardIndex) })
+// checkFeedServing also withdraws a leaving replica, so that its subscribers go elsewhere before its log ends.
+func (s *Shards) checkFeedServing(shardIndex int) error {
+	if status := s.node.ShardStatus(shardIndex); status.Placement == raftnode.Leaving && !status.IsLeader {
+		return newError(connect.CodeUnavailable, "shard %d is moving from %s", shardIndex, s.controllerName)
 	}
-	return group.Wait()
+	return s.checkServing(shardIndex)
 }

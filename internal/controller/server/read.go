@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/catalog"
@@ -90,20 +91,15 @@ func (s *networkService) ListTenants(ctx context.Context, request *fathomv1.List
 		tenant, err := s.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: caller.GetTenant()})
 		return &fathomv1.ListTenantsResponse{Tenants: []*fathomv1.Tenant{tenant}}, err
 	}
-	if err := s.shards.WaitForAllShards(ctx); err != nil {
+	answers, err := s.shards.queryAllShards(ctx, &commandv1.ShardQuery{ListTenants: request, RequiresQuorum: true})
+	if err != nil {
 		return nil, err
 	}
 	var merged []*fathomv1.Tenant
 	hasMore := false
-	for _, tenants := range s.shards.tenantShards[1:] {
-		var page resourcePage[fathomv1.Tenant]
-		tenants.Read(func(state machine.TenantState) {
-			page.items, page.nextToken, err = state.Catalog.ListTenants(newPage(request))
-		})
-		if err != nil {
-			return nil, err
-		}
-		merged, hasMore = append(merged, page.items...), hasMore || page.nextToken != ""
+	for _, answer := range answers {
+		merged = append(merged, answer.GetTenants()...)
+		hasMore = hasMore || answer.GetHasMoreTenants()
 	}
 	slices.SortFunc(merged, func(a, b *fathomv1.Tenant) int { return cmp.Compare(a.GetName(), b.GetName()) })
 	if len(merged) > limit || hasMore {

@@ -35,6 +35,7 @@ type networkService struct {
 	shards        *Shards
 	writes        *writePipeline
 	authenticator *authenticator
+	forwarder     *forwarder
 	leaders       leaderList
 }
 
@@ -86,6 +87,7 @@ func New(config Config) *Server {
 	upgrader := &featureUpgrader{shards: shards, members: members}
 	s.authenticator = &authenticator{shards: shards, tokenKey: config.TokenKey, metrics: s.metrics}
 	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
+	s.network.forwarder = newForwarder(config)
 	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Authority}
 	s.cluster = &clusterService{
 		shards: shards, members: members, writes: writes, authority: config.Authority, tokenKey: config.TokenKey,

@@ -3,7 +3,9 @@ package server
 import (
 	"context"
 	"errors"
+	"iter"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -12,7 +14,7 @@ import (
 	"fathom.example/fathom/internal/replication/feed"
 )
 
-// Shards is one controller's replicas of all shards.
+// Shards is one controller's access to all shards. The state machine of a shard that is placed elsewhere is empty.
 type Shards struct {
 	controllerName string
 	node           *raftnode.Node
@@ -40,6 +42,7 @@ func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node
 		config.StateMachines = append(config.StateMachines, tenants)
 		s.tenantShards[index] = &tenantShard{Tenants: tenants, index: index}
 	}
+	config.HandleCall = s.handleCall
 	s.node, err = raftnode.New(config)
 	return s.node, err
 }
@@ -52,9 +55,9 @@ func (s *Shards) CaptureShard(shardIndex int) (feed.ShardSnapshot, error) {
 	return s.tenantShards[shardIndex].CaptureReplica(), nil
 }
 
-// CheckReadiness returns nil if this controller can save writes to every shard.
+// CheckReadiness returns nil if this controller can save writes to every shard that is placed on it.
 func (s *Shards) CheckReadiness() error {
-	for shardIndex := range s.tenantShards {
+	for shardIndex := range s.listPlacedShards() {
 		if err := s.checkQuorumContact(shardIndex); err != nil {
 			return err
 		}
@@ -79,7 +82,10 @@ func (s *Shards) getTenantShard(tenant string) *tenantShard {
 type consistency func(ctx context.Context, shardIndex int) error
 
 // acceptStale is the consistency of diagnostics, which need no quorum. waitForShard is that of all other reads.
-func (s *Shards) acceptStale(_ context.Context, shardIndex int) error {
+// While there is a quorum, it includes every acknowledged write.
+func (s *Shards) acceptStale(ctx context.Context, shardIndex int) error {
+	// Without a quorum this fails at once, and the response states its staleness.
+	_ = s.waitForShard(ctx, shardIndex)
 	return s.checkServing(shardIndex)
 }
 
@@ -109,10 +115,15 @@ func (s *Shards) readTenant(ctx context.Context, prepare consistency, name strin
 	return err
 }
 
-// refreshIfPossible lets a diagnostic see every acknowledged write while there is a quorum.
-func (s *Shards) refreshIfPossible(ctx context.Context) {
-	// Without a quorum this fails at once, and the response states its staleness.
-	_ = s.WaitForAllShards(ctx)
+// listPlacedShards yields the shards of which this controller has a replica that is not moving.
+func (s *Shards) listPlacedShards() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for shardIndex := range s.tenantShards {
+			if s.node.ShardStatus(shardIndex).Placement == raftnode.Placed && !yield(shardIndex) {
+				return
+			}
+		}
+	}
 }
 
 // readShardOfID calls read with the state of the tenant shard that issued id, if there is one.
@@ -127,11 +138,13 @@ func (s *Shards) findHost(name string) (host model.Host, err error) {
 	return host, err
 }
 
-func (s *Shards) listPortsOnHost(hostID uint64) (ports []*fathomv1.Port) {
-	for _, tenants := range s.tenantShards[1:] {
-		tenants.Read(func(state machine.TenantState) { ports = append(ports, state.Catalog.ListPortsOnHost(hostID)...) })
+// listPorts returns the ports that query selects in all shards.
+func (s *Shards) listPorts(ctx context.Context, query *commandv1.ShardQuery) (ports []*fathomv1.Port, err error) {
+	answers, err := s.queryAllShards(ctx, query)
+	for _, answer := range answers {
+		ports = append(ports, answer.GetPorts()...)
 	}
-	return ports
+	return ports, err
 }
 
 // isHostRetired reports whether a host is fenced or deleted, and so never reports again.

@@ -1,14 +1,12 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -23,7 +21,7 @@ var memberStateNames = map[feedv1.MemberState]string{
 }
 
 // GetStatus implements DiagnosticService.
-func (s *diagnosticService) GetStatus(context.Context, *fathomv1.GetStatusRequest) (*fathomv1.GetStatusResponse, error) {
+func (s *diagnosticService) GetStatus(ctx context.Context, _ *fathomv1.GetStatusRequest) (*fathomv1.GetStatusResponse, error) {
 	status := s.shards.node.Status()
 	response := &fathomv1.GetStatusResponse{
 		ClusterId: status.ClusterID, Epoch: status.Epoch, Controller: s.shards.controllerName,
@@ -35,39 +33,8 @@ func (s *diagnosticService) GetStatus(context.Context, *fathomv1.GetStatusReques
 	if status.WaitReason != "" {
 		addProblem("controller %s is not serving: %s", response.GetController(), status.WaitReason)
 	}
-	for _, controller := range status.Members {
-		metadata := decodeMetadata(controller.Member)
-		response.Controllers = append(response.Controllers, &fathomv1.Controller{
-			Name: controller.Name, ApiAddress: metadata.APIAddress, PeerAddress: controller.PeerAddress, FeedAddress: metadata.FeedAddress,
-			Reachable: controller.IsReachable, Learner: controller.IsLearner,
-		})
-		if !controller.IsReachable {
-			addProblem("controller %s is unreachable", controller.Name)
-		}
-	}
-	var staleShards []int
-	for shardIndex, shardStatus := range status.Shards {
-		described := &fathomv1.ShardStatus{
-			Index: uint32(shardIndex), Leader: shardStatus.LeaderName, Term: shardStatus.Term,
-			CommitIndex: shardStatus.CommitIndex, AppliedIndex: shardStatus.Applied.Index,
-			Serving: shardStatus.IsServing, WaitReason: shardStatus.WaitReason, StalenessMs: uint64(s.shards.getStaleness(shardIndex).Milliseconds()),
-		}
-		if shardIndex != model.SystemShard {
-			tenantCount, portCount := s.shards.tenantShards[shardIndex].countResources()
-			described.TenantCount, described.PortCount = uint64(tenantCount), uint64(portCount)
-		}
-		if s.shards.getStaleness(shardIndex) > maxStaleness {
-			described.Serving, described.WaitReason = false, cmp.Or(described.GetWaitReason(), "no contact with a quorum; only diagnostics are answered")
-			staleShards = append(staleShards, shardIndex)
-		}
-		if differing := s.shards.listDifferingControllers(shardIndex); len(differing) > 0 {
-			addProblem("the state of shard %d differs between %s and %v", shardIndex, response.GetController(), differing)
-		}
-		response.Shards = append(response.Shards, described)
-	}
-	if len(staleShards) > 0 {
-		addProblem("controller %s has no contact with a quorum of shards %v", response.GetController(), staleShards)
-	}
+	response.Controllers = describeControllers(status, addProblem)
+	response.Shards = s.shards.describeShards(ctx, status, addProblem)
 	response.FeatureVersion = uint32(s.shards.system.GetFeatureVersion())
 	if outdated := s.upgrader.listOutdatedProcesses(); len(outdated) > 0 && s.shards.system.GetFeatureVersion() < feature.Latest {
 		addProblem("feature version %d waits for the upgrade of %s", feature.Latest, strings.Join(outdated, ", "))

@@ -30,7 +30,9 @@ type tracedPacket struct {
 
 // Trace implements DiagnosticService.
 func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRequest) (*fathomv1.TraceResponse, error) {
-	s.shards.refreshIfPossible(ctx)
+	if err := s.shards.acceptStale(ctx, model.SystemShard); err != nil {
+		return nil, err
+	}
 	var packet tracedPacket
 	var response *fathomv1.TraceResponse
 	err := s.shards.readTenant(ctx, s.shards.acceptStale, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {

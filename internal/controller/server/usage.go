@@ -34,10 +34,16 @@ func (s *clusterService) ListTenantUsage(
 			}
 		}
 		sums := sumUsage(reports)
-		for _, sum := range sums[:min(len(sums), limit)] {
+		sums = sums[:min(len(sums), limit)]
+		var tenantIDs []uint64
+		for _, sum := range sums {
+			tenantIDs = append(tenantIDs, sum.TenantID)
+		}
+		names := s.shards.lookUpNames(ctx, tenantIDs, nil)
+		for _, sum := range sums {
 			response.Tenants = append(response.Tenants, &fathomv1.TenantUsage{
 				Role:           string(role),
-				Tenant:         s.shards.getTenantName(sum.TenantID),
+				Tenant:         names.getTenantName(sum.TenantID),
 				TenantId:       sum.TenantID,
 				CpuCores:       math.Round(sum.Cores*1e4) / 1e4,
 				BytesPerSecond: uint64(sum.BytesPerSecond),

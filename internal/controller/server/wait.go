@@ -96,7 +96,9 @@ func (v *versionWaiter) prepareWait(ctx context.Context, request *fathomv1.WaitF
 		})
 	} else if caller := getCaller(ctx); !caller.isOperator() && caller.GetTenantId() != wait.tenantID {
 		err = machine.NewTenantDeniedError(formatName("", wait.tenantID))
-	} else if err = v.shards.WaitForAllShards(ctx); err == nil {
+	} else if model.ShardOfID(wait.tenantID) >= len(v.shards.tenantShards) {
+		err = newTenantIDError(wait.tenantID)
+	} else if err = v.shards.waitForShard(ctx, model.ShardOfID(wait.tenantID)); err == nil {
 		err = newTenantIDError(wait.tenantID)
 		v.shards.readShardOfID(wait.tenantID, func(state machine.TenantState) { err = wait.addCurrentHosts(state, request.GetPorts()) })
 	}

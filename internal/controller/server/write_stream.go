@@ -161,6 +161,8 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 			}
 			if callerErr != nil {
 				done(&commandv1.Result{Error: newNotSavedError(callerErr)})
+			} else if shardIndex := s.forwarder.findShard(ctx, write.GetRequest()); !s.shards.isLocal(shardIndex) {
+				s.forwarder.startWrite(ctx, shardIndex, write.GetRequest(), done)
 			} else {
 				s.writes.startWrite(ctx, caller, write.GetRequest(), done)
 			}

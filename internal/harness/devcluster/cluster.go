@@ -19,7 +19,7 @@ import (
 
 // Limits of a local cluster.
 const (
-	MaxControllers = 7
+	MaxControllers = 30
 	// MaxReplicas limits frontends and gateways, each.
 	MaxReplicas = 50
 	MaxHosts    = 200_000
