@@ -38,6 +38,28 @@ func (d *Delta) reset(change *statev1.Change) {
 // Apply applies the tenant's next version and, unless delta is nil, overwrites delta with its effect. It retains
 // nothing of change. An error means that change does not follow this state, and that none of it was applied.
 func (s *Shard) Apply(change *statev1.Change, delta *Delta) error {
+	rules, err := decodeRules(change)
+	if err != nil {
+		return err
+	}
+	return s.applyDecoded(change, rules, delta)
+}
+
+// decodeRules returns the rules that change puts, in order. That is most of the work of a large change.
+func decodeRules(change *statev1.Change) (rules []Rule, err error) {
+	for _, mutation := range change.Mutations {
+		if message := mutation.GetPutRule(); message != nil {
+			var rule Rule
+			if err := rule.Decode(message); err != nil {
+				return nil, fmt.Errorf("tenant %d version %d: %w", change.TenantId, change.Version, err)
+			}
+			rules = append(rules, rule)
+		}
+	}
+	return rules, nil
+}
+
+func (s *Shard) applyDecoded(change *statev1.Change, rules []Rule, delta *Delta) error {
 	tenant := s.Tenant(change.TenantId)
 	var version uint64
 	switch {
@@ -51,7 +73,7 @@ func (s *Shard) Apply(change *statev1.Change, delta *Delta) error {
 	if change.Version != version+1 {
 		return fmt.Errorf("change has version %d, but tenant %d is at version %d", change.Version, change.TenantId, version)
 	}
-	transaction := Transaction{change: change, inverses: s.inverseBuffer}
+	transaction := Transaction{change: change, inverses: s.inverseBuffer, decodedRules: rules}
 	transaction.begin(s, tenant)
 	delta.reset(change)
 	for _, mutation := range change.Mutations {
@@ -82,7 +104,11 @@ func (t *Tenant) applyMutation(mutation *statev1.Mutation, delta *Delta) error {
 		t.removePort(t.shard.ports.findByID(kind.DeletePortId), delta)
 		return nil
 	case *statev1.Mutation_PutRule:
-		return t.putRule(kind.PutRule, delta)
+		var rule Rule
+		if err := rule.Decode(kind.PutRule); err != nil {
+			return err
+		}
+		return t.putRule(rule, delta)
 	case *statev1.Mutation_DeleteRuleId:
 		wasFound := t.removeRule(kind.DeleteRuleId, delta)
 		if !wasFound {
@@ -127,13 +153,12 @@ func (t *Tenant) removePort(slot uint32, delta *Delta) {
 	t.shard.ports.remove(t, slot)
 }
 
-func (t *Tenant) putRule(message *statev1.Rule, delta *Delta) error {
-	t.removeRule(message.Id, delta)
-	rule, err := t.rules.Insert(message)
-	if err != nil {
+func (t *Tenant) putRule(rule Rule, delta *Delta) error {
+	t.removeRule(rule.ID(), delta)
+	if err := t.rules.Insert(rule); err != nil {
 		return err
 	}
-	t.shard.recordID(message.Id)
+	t.shard.recordID(rule.ID())
 	delta.recordRuleChange(rule)
 	return nil
 }

@@ -31,11 +31,12 @@ const (
 // or route at a time into a reused message, because the garbage of decoding whole
 // chunks would stay resident; see journal/replica-layout.md.
 type Loader struct {
-	shard  *Shard
-	header *statev1.SnapshotHeader
-	port   statev1.Port
-	rule   statev1.Rule
-	route  statev1.Route
+	shard       *Shard
+	header      *statev1.SnapshotHeader
+	port        statev1.Port
+	rule        statev1.Rule
+	route       statev1.Route
+	decodedRule Rule
 	// tenant collects the tables that are then copied at their exact size.
 	tenant Tenant
 }
@@ -148,8 +149,10 @@ func (l *Loader) loadRule(encoded []byte) error {
 	if err := rule.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	_, err := l.tenant.rules.Insert(rule)
-	return err
+	if err := l.decodedRule.Decode(rule); err != nil {
+		return err
+	}
+	return l.tenant.rules.InsertCopy(l.decodedRule)
 }
 
 func (l *Loader) loadPort(encoded []byte) error {

@@ -70,6 +70,7 @@ type DecodedRecord struct {
 	// One of the two is set.
 	change         *statev1.Change
 	registryChange *statev1.RegistryChange
+	rules          []Rule
 }
 
 // DecodeBatch decodes records of shard. It reads no state, so it needs no lock.
@@ -90,7 +91,11 @@ func (r *DecodedRecord) decode(shard int, record *feedv1.Record) error {
 		return cmp.Or(checkContent(registryChangeSchema, record.Data), r.registryChange.UnmarshalVT(record.Data))
 	}
 	r.change = &statev1.Change{}
-	return cmp.Or(checkContent(changeSchema, record.Data), r.change.UnmarshalVT(record.Data))
+	err := cmp.Or(checkContent(changeSchema, record.Data), r.change.UnmarshalVT(record.Data))
+	if err == nil {
+		r.rules, err = decodeRules(r.change)
+	}
+	return err
 }
 
 // ApplyBatch is DecodeBatch followed by ApplyDecoded.
@@ -124,7 +129,7 @@ func (s *State) applyRecord(shard int, record DecodedRecord, observer Observer) 
 		observer.HandleRegistryChange(record.registryChange)
 		return nil
 	}
-	if err := s.Shards[shard].Apply(record.change, &s.delta); err != nil {
+	if err := s.Shards[shard].applyDecoded(record.change, record.rules, &s.delta); err != nil {
 		return err
 	}
 	s.Positions.Indexes[shard] = record.index

@@ -18,6 +18,8 @@ type Transaction struct {
 	change         *statev1.Change
 	inverses       []inverse
 	initialCounter uint64
+	// decodedRules, if set, holds the rules of the remaining put_rule mutations.
+	decodedRules []Rule
 }
 
 // inverse undoes one mutation. It holds the earlier state of the resource, which is encoded only for a rollback.
@@ -138,6 +140,11 @@ func (t *Transaction) mutate(mutation *statev1.Mutation) {
 // apply records the inverse first, because a mutation that fails may already have removed what it replaces.
 func (t *Transaction) apply(mutation *statev1.Mutation, delta *Delta) error {
 	t.inverses = append(t.inverses, t.captureInverse(mutation))
+	if len(t.decodedRules) > 0 && mutation.GetPutRule() != nil {
+		rule := t.decodedRules[0]
+		t.decodedRules = t.decodedRules[1:]
+		return t.tenant.putRule(rule, delta)
+	}
 	return t.tenant.applyMutation(mutation, delta)
 }
 

@@ -3,6 +3,7 @@ package policy
 import (
 	"math"
 	"math/bits"
+	"slices"
 
 	"fathom.example/fathom/internal/model/ruleset"
 )
@@ -28,9 +29,14 @@ func (b *serviceBitmap) getWords(protocol uint8) []uint64 {
 	}
 }
 
+var allServices = slices.Repeat([]uint64{math.MaxUint64}, len(serviceBitmap{}))
+
+// fillWords sets each word to value, whose bits are all equal.
 func fillWords(words []uint64, value uint64) {
-	for index := range words {
-		words[index] = value
+	if value == 0 {
+		clear(words)
+	} else {
+		copy(words, allServices)
 	}
 }
 

@@ -13,63 +13,76 @@ const (
 	conditionCount
 )
 
+// The rows of a classifier.
 const (
-	groupSize = 64
+	liveRow = iota
+	remoteInternalRow
+	// unconditionalRows mark, for each condition, the rules for which every query meets it.
+	unconditionalRows
+	// rankRows hold the ranks transposed, so that the lowest of many is found 64 rules at a time.
+	rankRows = unconditionalRows + conditionCount
+	rowCount = rankRows + rankBitCount
+)
+
+const (
 	// maxComparedRuleCount is the number of matching rules up to which their ranks are compared one by one.
 	maxComparedRuleCount = 16
-	// The sizes of stack buffers for a small classifier, and for one at the highest rule quota.
-	smallGroupCount = 4
-	largeGroupCount = 160
+	// The sizes of stack buffers for a small classifier, and for one at the default and at the highest rule quota.
+	smallWordCount  = 4
+	mediumWordCount = 32
+	largeWordCount  = 160
 )
 
 // classifier finds the matching rules of one direction without visiting any rule. Each rule has a column, a
 // query's keys give a set of columns for each condition, and the intersection of those sets is the exact result.
 type classifier struct {
-	groups []columnGroup
-	keys   keyTable
+	// rows holds rowCount bitmaps of wordCount words, with a bit for each column.
+	rows      []uint64
+	wordCount int
+	// offsets locates each column's rule in Table.records.
+	offsets []uint16
+	keys    keyTable
 }
 
-// columnGroup describes groupSize consecutive columns, with one bit for each.
-type columnGroup struct {
-	live uint64
-	// unconditional marks the rules whose condition is met by every query.
-	unconditional  [conditionCount]uint64
-	remoteInternal uint64
-	// offsets locates the rules in Table.records.
-	offsets [groupSize]uint16
-	// rankBits holds the ranks transposed, so that the lowest of many is found 64 rules at a time.
-	rankBits [rankBitCount]uint64
-}
+func (c *classifier) getRow(row int) []uint64 { return c.rows[row*c.wordCount:][:c.wordCount] }
 
-func (c *classifier) setOffset(column, offset int) {
-	c.groups[column/groupSize].offsets[column%groupSize] = uint16(offset)
+func (c *classifier) assignBit(row, column, value int) {
+	word := &c.getRow(row)[column/64]
+	*word = *word&^(1<<(column%64)) | uint64(value)<<(column%64)
 }
 
 // mask keeps the rule in column from matching.
-func (c *classifier) mask(column int) { c.groups[column/groupSize].live &^= 1 << (column % groupSize) }
+func (c *classifier) mask(column int) { c.assignBit(liveRow, column, 0) }
 
-// add gives rule the lowest column that is not live, and returns it with the number of keys added.
+// allocateColumn returns the lowest column that is not live.
+func (c *classifier) allocateColumn() int {
+	for index, word := range c.getRow(liveRow) {
+		if word != math.MaxUint64 {
+			return index*64 + bits.TrailingZeros64(^word)
+		}
+	}
+	rows := make([]uint64, rowCount*(c.wordCount+1))
+	for row := range rowCount {
+		copy(rows[row*(c.wordCount+1):], c.getRow(row))
+	}
+	c.rows = rows
+	c.wordCount++
+	c.offsets = append(c.offsets, make([]uint16, 64)...)
+	return (c.wordCount - 1) * 64
+}
+
+// add returns the column of rule and the number of keys added.
 func (c *classifier) add(rule *Rule, offset int) (column, keyCount int) {
-	groupIndex := 0
-	for groupIndex < len(c.groups) && c.groups[groupIndex].live == math.MaxUint64 {
-		groupIndex++
+	column = c.allocateColumn()
+	c.offsets[column] = uint16(offset)
+	c.assignBit(liveRow, column, 1)
+	c.assignBit(remoteInternalRow, column, convertBool(rule.RemoteInternal()))
+	c.assignBit(unconditionalRows+serviceCondition, column, convertBool(rule.Protocol() == 0))
+	c.assignBit(unconditionalRows+targetCondition, column, convertBool(len(rule.TargetTags()) == 0))
+	c.assignBit(unconditionalRows+remoteCondition, column, convertBool(!rule.RestrictsRemote()))
+	for index := range rankBitCount {
+		c.assignBit(rankRows+index, column, int(rule.record.getRank()>>index&1))
 	}
-	if groupIndex == len(c.groups) {
-		c.groups = append(c.groups, columnGroup{})
-	}
-	group := &c.groups[groupIndex]
-	bitIndex := bits.TrailingZeros64(^group.live)
-	assignBit := func(word *uint64, isSet bool) { *word = *word&^(1<<bitIndex) | uint64(convertBool(isSet))<<bitIndex }
-	group.live |= 1 << bitIndex
-	assignBit(&group.unconditional[serviceCondition], rule.Protocol() == 0)
-	assignBit(&group.unconditional[targetCondition], len(rule.TargetTags()) == 0)
-	assignBit(&group.unconditional[remoteCondition], !rule.RestrictsRemote())
-	assignBit(&group.remoteInternal, rule.RemoteInternal())
-	for index := range group.rankBits {
-		assignBit(&group.rankBits[index], rule.record.getRank()>>index&1 == 1)
-	}
-	column = groupIndex*groupSize + bitIndex
-	c.setOffset(column, offset)
 	return column, c.keys.update(rule, keyUpdate{column: column, delta: 1})
 }
 
@@ -78,45 +91,68 @@ func (c *classifier) remove(rule *Rule, column int) (keyCount int) {
 	return c.keys.update(rule, keyUpdate{column: column, delta: -1})
 }
 
-// match returns the columns that match query. It stores them in buffer, which needs two words per group.
+// match returns the columns that match query. It stores them in buffer, which needs 2*wordCount words.
 func (c *classifier) match(query *Query, buffer []uint64) []uint64 {
-	groups := c.groups
-	columns := buffer[:len(groups)]
-	union := buffer[len(groups):][:len(groups)]
-	for index := range groups {
-		columns[index] = groups[index].live
-	}
+	columns := buffer[:c.wordCount]
+	union := buffer[c.wordCount:][:len(columns)]
+	copy(columns, c.getRow(liveRow))
 	for condition := range conditionCount {
-		if condition == serviceCondition && query.AnyService {
+		unconditional := c.getRow(unconditionalRows + condition)
+		if condition == serviceCondition && query.AnyService || isSubset(columns, unconditional) {
 			continue
 		}
-		internalMask := -uint64(convertBool(condition == remoteCondition && query.IsRemoteInternal))
-		var undecided uint64
-		for index := range groups {
-			union[index] = groups[index].unconditional[condition] | groups[index].remoteInternal&internalMask
-			undecided |= columns[index] &^ union[index]
-		}
-		if undecided == 0 {
-			continue
+		copy(union, unconditional)
+		if condition == remoteCondition && query.IsRemoteInternal {
+			addBitmap(union, c.getRow(remoteInternalRow))
 		}
 		c.keys.addMatches(union, condition, query)
-		for index := range groups {
+		for index := range columns {
 			columns[index] &= union[index]
 		}
 	}
 	return columns
 }
 
+func isSubset(bitmap, other []uint64) bool {
+	for index, word := range other[:len(bitmap)] {
+		if bitmap[index]&^word != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// addBitmap adds bitmap to union, which is at least as long. The loop is unrolled because it dominates large lookups.
+func addBitmap(union, bitmap []uint64) {
+	for len(bitmap) >= 8 && len(union) >= 8 {
+		union[0] |= bitmap[0]
+		union[1] |= bitmap[1]
+		union[2] |= bitmap[2]
+		union[3] |= bitmap[3]
+		union[4] |= bitmap[4]
+		union[5] |= bitmap[5]
+		union[6] |= bitmap[6]
+		union[7] |= bitmap[7]
+		union = union[8:]
+		bitmap = bitmap[8:]
+	}
+	for index, word := range bitmap {
+		union[index] |= word
+	}
+}
+
 // visitLowestRanks calls visit with the offsets of a few matching rules, one of which has the lowest rank.
 func (c *classifier) visitLowestRanks(query *Query, visit func(offset int)) {
 	var buffer []uint64
-	switch count := len(c.groups); {
+	switch count := c.wordCount; {
 	case count == 0:
 		return
-	case count <= smallGroupCount:
-		buffer = make([]uint64, 2*smallGroupCount)
-	case count <= largeGroupCount:
-		buffer = make([]uint64, 2*largeGroupCount)
+	case count <= smallWordCount:
+		buffer = make([]uint64, 2*smallWordCount)
+	case count <= mediumWordCount:
+		buffer = make([]uint64, 2*mediumWordCount)
+	case count <= largeWordCount:
+		buffer = make([]uint64, 2*largeWordCount)
 	default:
 		buffer = make([]uint64, 2*count)
 	}
@@ -127,9 +163,10 @@ func (c *classifier) visitLowestRanks(query *Query, visit func(offset int)) {
 	}
 	for bitIndex := rankBitCount - 1; bitIndex >= 0 && matchCount > maxComparedRuleCount; bitIndex-- {
 		lower := buffer[len(columns):][:len(columns)]
+		rankBits := c.getRow(rankRows + bitIndex)[:len(columns)]
 		lowerCount := 0
 		for index, word := range columns {
-			lower[index] = word &^ c.groups[index].rankBits[bitIndex]
+			lower[index] = word &^ rankBits[index]
 			lowerCount += bits.OnesCount64(lower[index])
 		}
 		if lowerCount > 0 {
@@ -144,7 +181,7 @@ func (c *classifier) visitLowestRanks(query *Query, visit func(offset int)) {
 func (c *classifier) visitOffsets(columns []uint64, maxCount int, visit func(offset int)) {
 	for index, word := range columns {
 		for ; word != 0 && maxCount > 0; word &= word - 1 {
-			visit(int(c.groups[index].offsets[bits.TrailingZeros64(word)]))
+			visit(int(c.offsets[index*64+bits.TrailingZeros64(word)]))
 			maxCount--
 		}
 	}

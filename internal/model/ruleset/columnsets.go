@@ -22,18 +22,14 @@ func (s columnSet) getBitmapIndex() uint32 { return uint32(s[1]) | uint32(s[2])<
 func (c *columnSets) addTo(union []uint64, key uint64) {
 	set := c.byKey[key]
 	if set[0] == bitmapMarker {
-		bitmap := c.bitmaps[set.getBitmapIndex()]
-		union = union[:len(bitmap)]
-		for index, word := range bitmap {
-			union[index] |= word
-		}
+		addBitmap(union, c.bitmaps[set.getBitmapIndex()])
 		return
 	}
 	for _, value := range set {
 		if value == 0 {
 			return
 		}
-		union[(value-1)/groupSize] |= 1 << ((value - 1) % groupSize)
+		union[(value-1)/64] |= 1 << ((value - 1) % 64)
 	}
 }
 
@@ -72,10 +68,10 @@ func (c *columnSets) convertToBitmap(full columnSet) columnSet {
 
 func (c *columnSets) setBit(bitmapIndex uint32, column int) {
 	bitmap := &c.bitmaps[bitmapIndex]
-	if missingCount := column/groupSize + 1 - len(*bitmap); missingCount > 0 {
+	if missingCount := column/64 + 1 - len(*bitmap); missingCount > 0 {
 		*bitmap = append(*bitmap, make([]uint64, missingCount)...)
 	}
-	(*bitmap)[column/groupSize] |= 1 << (column % groupSize)
+	(*bitmap)[column/64] |= 1 << (column % 64)
 }
 
 // remove does nothing if the set of key lacks column, which happens when two terms of a rule share a key.
@@ -83,7 +79,7 @@ func (c *columnSets) remove(key uint64, column int) {
 	set := c.byKey[key]
 	if set[0] == bitmapMarker {
 		bitmap := c.bitmaps[set.getBitmapIndex()]
-		bitmap[column/groupSize] &^= 1 << (column % groupSize)
+		bitmap[column/64] &^= 1 << (column % 64)
 		if slices.Max(bitmap) == 0 {
 			c.bitmaps[set.getBitmapIndex()] = nil
 			c.freeIndexes = append(c.freeIndexes, set.getBitmapIndex())

@@ -43,7 +43,7 @@ func (x *tableIndex) remove(table *Table, offset int) {
 	}
 	lastOffset := len(x.columns) - 1
 	if column := int(x.columns[lastOffset]); column != noColumn {
-		x.getClassifier(&table.records[lastOffset]).setOffset(column, offset)
+		x.getClassifier(&table.records[lastOffset]).offsets[column] = uint16(offset)
 	}
 	x.columns[offset] = x.columns[lastOffset]
 	x.columns = x.columns[:lastOffset]
@@ -87,5 +87,5 @@ func (x *tableIndex) isComplete() bool { return x.unindexedCount == 0 && len(x.m
 
 // isScannable reports whether a table of factor times this size needs no index.
 func (t *Table) isScannable(factor int) bool {
-	return factor*t.Len() <= maxScannedRuleCount && factor*(len(t.terms)-t.unusedTermCount) <= maxScannedTermCount
+	return factor*t.Len() <= maxScannedRuleCount && factor*t.usedTermCount <= maxScannedTermCount
 }

@@ -104,7 +104,7 @@ func (t *Table) FindAll(query *Query, matches *Matches) {
 		return
 	}
 	matches.classifier = &t.index.directions[convertBool(query.Egress)]
-	wordCount := len(matches.classifier.groups)
+	wordCount := matches.classifier.wordCount
 	buffer := slices.Grow(matches.columns, 2*wordCount)[:2*wordCount]
 	matches.columns = matches.classifier.match(query, buffer)
 }

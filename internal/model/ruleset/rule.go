@@ -172,14 +172,14 @@ func (r *Rule) Encode() *statev1.Rule {
 	return message
 }
 
-// decodeRule returns the record of message, and appends its lists to terms.
-func decodeRule(message *statev1.Rule, terms []uint32) (record, []uint32, error) {
+// Decode overwrites r with message. It reuses the memory of r, so r must be the zero value
+// or must not have been copied by anything but Table.InsertCopy.
+func (r *Rule) Decode(message *statev1.Rule) error {
 	if err := checkRule(message); err != nil {
-		return record{}, nil, fmt.Errorf("rule %d: %w", message.Id, err)
+		return fmt.Errorf("rule %d: %w", message.Id, err)
 	}
 	decoded := record{
 		id:             message.Id,
-		termOffset:     uint32(len(terms)),
 		priority:       uint16(message.Priority),
 		portBuckets:    computePortBuckets(message.PortRanges),
 		protocol:       uint8(message.Protocol),
@@ -189,8 +189,12 @@ func decodeRule(message *statev1.Rule, terms []uint32) (record, []uint32, error)
 		flags: uint8(convertBool(message.Egress)*flagEgress | convertBool(message.Deny)*flagDeny |
 			convertBool(message.RemoteInternal)*flagRemoteInternal),
 	}
-	terms = append(terms, message.PortRanges...)
-	slices.Sort(terms[decoded.termOffset:])
+	termCount := decoded.countServiceAndTagTerms()
+	for _, encoded := range message.RemotePrefixes {
+		termCount += len(encoded)/4 + 1
+	}
+	terms := append(slices.Grow(r.terms[:0], termCount), message.PortRanges...)
+	slices.Sort(terms)
 	terms = append(terms, message.TargetTagIds...)
 	terms = append(terms, message.RemoteTagIds...)
 	prefixes := message.RemotePrefixes
@@ -208,7 +212,8 @@ func decodeRule(message *statev1.Rule, terms []uint32) (record, []uint32, error)
 		}
 		terms = append(terms, uint32(encoded[0]))
 	}
-	return decoded, terms, nil
+	*r = Rule{decoded, terms}
+	return nil
 }
 
 func compareEncodedPrefixes(a, b []byte) int { return cmp.Or(len(a)-len(b), bytes.Compare(a, b)) }

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"unsafe"
-
-	statev1 "fathom.example/fathom/api/fathom/state/v1"
 )
 
 // maxRuleCount lets 16 bits hold an offset or a column. It is above the highest quota.
@@ -25,10 +23,25 @@ type Table struct {
 	records []record
 	// terms is append-only and is replaced as a whole, so that rules and captures can share it.
 	terms []uint32
+	// large, unless it is nil, replaces terms.
+	large *largeTable
 	// index is nil unless UpdateIndex has found the table too large to scan.
-	index           *tableIndex
-	revision        uint64
-	unusedTermCount int
+	index         *tableIndex
+	revision      uint64
+	usedTermCount int
+}
+
+// A table gets a largeTable when it exceeds one of these limits.
+const (
+	maxCompactRuleCount = 256
+	maxCompactTermCount = 2048
+)
+
+// largeTable makes a change take constant time: it neither searches the records nor copies terms.
+type largeTable struct {
+	// terms is parallel to Table.records.
+	terms   [][]uint32
+	offsets map[uint64]int
 }
 
 // lastRevision is shared by all tables, so that a revision also identifies its table.
@@ -41,6 +54,9 @@ func (t *Table) Len() int { return len(t.records) }
 
 func (t *Table) getRule(offset int) Rule {
 	stored := &t.records[offset]
+	if t.large != nil {
+		return Rule{record: *stored, terms: t.large.terms[offset]}
+	}
 	return Rule{record: *stored, terms: t.terms[stored.termOffset:][:stored.countTerms()]}
 }
 
@@ -57,6 +73,12 @@ func (t *Table) All() iter.Seq[Rule] {
 
 // findOffset returns the offset in records of the rule with this ID, or -1.
 func (t *Table) findOffset(id uint64) int {
+	if t.large != nil {
+		if offset, found := t.large.offsets[id]; found {
+			return offset
+		}
+		return -1
+	}
 	for offset := range t.records {
 		if t.records[offset].id == id {
 			return offset
@@ -74,21 +96,48 @@ func (t *Table) Get(id uint64) (Rule, bool) {
 }
 
 // Insert adds a rule whose ID is not in the table. Lookups scan it until UpdateIndex has reached it.
-func (t *Table) Insert(message *statev1.Rule) (Rule, error) {
+func (t *Table) Insert(rule Rule) error {
 	if len(t.records) == maxRuleCount {
-		return Rule{}, fmt.Errorf("rule %d exceeds the limit of %d rules", message.Id, maxRuleCount)
+		return fmt.Errorf("rule %d exceeds the limit of %d rules", rule.ID(), maxRuleCount)
 	}
-	decoded, terms, err := decodeRule(message, t.terms)
-	if err != nil {
-		return Rule{}, err
+	if t.large != nil {
+		t.large.appendRule(rule)
+	} else {
+		rule.record.termOffset = uint32(len(t.terms))
+		t.terms = append(t.terms, rule.terms...)
 	}
-	t.terms = terms
-	t.records = append(t.records, decoded)
+	t.records = append(t.records, rule.record)
+	t.usedTermCount += len(rule.terms)
+	if t.large == nil && (t.Len() > maxCompactRuleCount || t.usedTermCount > maxCompactTermCount) {
+		t.convertToLarge()
+	}
 	if t.index != nil {
 		t.index.appendUnindexed()
 	}
 	t.advanceRevision()
-	return t.getRule(len(t.records) - 1), nil
+	return nil
+}
+
+// InsertCopy is Insert for a rule whose memory the caller reuses.
+func (t *Table) InsertCopy(rule Rule) error {
+	if t.large != nil {
+		rule.terms = slices.Clone(rule.terms)
+	}
+	return t.Insert(rule)
+}
+
+func (l *largeTable) appendRule(rule Rule) {
+	l.offsets[rule.ID()] = len(l.terms)
+	l.terms = append(l.terms, rule.terms)
+}
+
+func (t *Table) convertToLarge() {
+	large := &largeTable{offsets: map[uint64]int{}}
+	for rule := range t.All() {
+		large.appendRule(rule)
+	}
+	t.large = large
+	t.terms = nil
 }
 
 // Remove deletes and returns the rule with this ID.
@@ -103,9 +152,15 @@ func (t *Table) Remove(id uint64) (Rule, bool) {
 	}
 	lastOffset := len(t.records) - 1
 	t.records[offset] = t.records[lastOffset]
+	if t.large != nil {
+		t.large.terms[offset] = t.large.terms[lastOffset]
+		t.large.terms = slices.Delete(t.large.terms, lastOffset, lastOffset+1)
+		t.large.offsets[t.records[offset].id] = offset
+		delete(t.large.offsets, id)
+	}
 	t.records = t.records[:lastOffset]
-	t.unusedTermCount += len(removed.terms)
-	if t.unusedTermCount*2 > len(t.terms) {
+	t.usedTermCount -= len(removed.terms)
+	if len(t.terms) > 2*t.usedTermCount {
 		t.compactTerms()
 	}
 	t.advanceRevision()
@@ -113,23 +168,25 @@ func (t *Table) Remove(id uint64) (Rule, bool) {
 }
 
 func (t *Table) compactTerms() {
-	terms := make([]uint32, 0, len(t.terms)-t.unusedTermCount)
+	terms := make([]uint32, 0, t.usedTermCount)
 	for offset := range t.records {
 		ruleTerms := t.getRule(offset).terms
 		t.records[offset].termOffset = uint32(len(terms))
 		terms = append(terms, ruleTerms...)
 	}
 	t.terms = terms
-	t.unusedTermCount = 0
 }
 
-// Capture returns a table for reading that shares memory with t. Unshare must precede the next change to t.
-func (t *Table) Capture() Table {
-	return Table{records: t.records, terms: t.terms, revision: lastRevision.Add(1)}
-}
+// Capture returns a table that shares memory with t and supports only All. Unshare must precede the next change to t.
+func (t *Table) Capture() Table { return Table{records: t.records, terms: t.terms, large: t.large} }
 
 // Unshare keeps later changes from affecting earlier captures.
-func (t *Table) Unshare() { t.records = slices.Clone(t.records) }
+func (t *Table) Unshare() {
+	t.records = slices.Clone(t.records)
+	if t.large != nil {
+		t.large = &largeTable{terms: slices.Clone(t.large.terms), offsets: t.large.offsets}
+	}
+}
 
 // Extract moves the rules of a table without an index to a new table of their exact size. It leaves t empty
 // and overwrites its memory later, so no rule of t may have been retained.
