@@ -35,7 +35,8 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *fathomv1.FirewallRu
 	addDecimalFlag(s.flags, rule.Priority, "priority", "0 to 65535; the lowest number wins, and deny wins a tie")
 	s.flags.StringVar(&rule.Protocol, "protocol", "", "any, tcp, udp, icmp, icmpv6, gre, esp, ah, sctp or a number (default any)")
 	s.flags.StringSliceVar(&rule.Ports, "ports", nil, "TCP or UDP destination `ports`, such as 22,8000-8999 (default all)")
-	s.flags.StringSliceVar(&rule.RemotePrefixes, "remote-prefix", nil, "match peers with an address in these `prefixes`")
+	s.flags.StringSliceVar(&rule.RemotePrefixes, "remote-prefix", nil,
+		"match peers with an address in these `prefixes`; internal stands for the tenant's subnets")
 	s.flags.StringSliceVar(&rule.RemoteTags, "remote-tag", nil, "match peers with one of these `tags`")
 	s.flags.StringSliceVar(&rule.TargetTags, "target-tag", nil, "apply to ports with one of these `tags` (default all ports)")
 	completeChoices(command, "direction", "ingress", "egress")

@@ -478,7 +478,8 @@ type FirewallRule struct {
 	// Destination ports such as "22" or "8000-8999"; TCP and UDP only. Empty matches all.
 	Ports []string `protobuf:"bytes,7,rep,name=ports,proto3" json:"ports,omitempty"`
 	// The peer matches if its address is in remote_prefixes or its port has one
-	// of remote_tags. If both are empty, every peer matches.
+	// of remote_tags. If both are empty, every peer matches. The keyword "internal"
+	// in remote_prefixes stands for the tenant's subnets, and follows their changes.
 	RemotePrefixes []string `protobuf:"bytes,8,rep,name=remote_prefixes,json=remotePrefixes,proto3" json:"remote_prefixes,omitempty"`
 	RemoteTags     []string `protobuf:"bytes,9,rep,name=remote_tags,json=remoteTags,proto3" json:"remote_tags,omitempty"`
 	// The rule applies to ports with one of these tags. Empty applies to all ports.

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -38,7 +39,8 @@ type revision[T any] struct{ current, desired T }
 func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	plan := &Plan{}
 	if current == nil {
-		current = FromResources(desired.Tenant, nil, nil, []*fathomv1.FirewallRule{input.NewDefaultRule()}, nil)
+		rules := []*fathomv1.FirewallRule{input.NewDefaultRule(feature.Latest)}
+		current = FromResources(desired.Tenant, nil, nil, rules, nil)
 		plan.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}})
 		plan.Differences = []Difference{{Action: "create", Kind: "tenant", Name: desired.Tenant}}
 	}

@@ -26,7 +26,7 @@ func (w *write) createRule(rule *fathomv1.FirewallRule) (*fathomv1.FirewallRule,
 func (w *write) putRule(entry nameEntry, rule *input.Rule) (_ *fathomv1.FirewallRule, err error) {
 	message := &statev1.Rule{
 		Id: entry.id, Priority: rule.Priority, Egress: rule.IsEgress, Deny: rule.IsDeny,
-		Protocol: uint32(rule.Protocol), PortRanges: rule.PortRanges,
+		Protocol: uint32(rule.Protocol), PortRanges: rule.PortRanges, RemoteInternal: rule.IsRemoteInternal,
 	}
 	message.RemotePrefixes = slices.Grow(message.RemotePrefixes, len(rule.RemotePrefixes))
 	for _, prefix := range rule.RemotePrefixes {
@@ -105,10 +105,11 @@ func (s *Shard) getParsedRule(entry nameEntry) input.Rule {
 	stored, _ := s.replica.Tenant(tenantID).Rule(entry.id)
 	rule := input.Rule{
 		IsEgress: stored.Egress(), IsDeny: stored.Deny(), Priority: uint32(stored.Priority()), Protocol: stored.Protocol(),
-		PortRanges:     slices.Clone(stored.PortRanges()),
-		RemotePrefixes: make([]netip.Prefix, stored.RemotePrefixCount()),
-		RemoteTags:     s.formatTags(tenantID, stored.RemoteTags()),
-		TargetTags:     s.formatTags(tenantID, stored.TargetTags()),
+		PortRanges:       slices.Clone(stored.PortRanges()),
+		RemotePrefixes:   make([]netip.Prefix, stored.RemotePrefixCount()),
+		IsRemoteInternal: stored.RemoteInternal(),
+		RemoteTags:       s.formatTags(tenantID, stored.RemoteTags()),
+		TargetTags:       s.formatTags(tenantID, stored.TargetTags()),
 	}
 	for index := range rule.RemotePrefixes {
 		rule.RemotePrefixes[index] = stored.RemotePrefix(index)

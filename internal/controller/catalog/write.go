@@ -220,7 +220,7 @@ func (w *write) createTenant(operation *fathomv1.CreateTenant) error {
 			return err
 		}
 	}
-	_, err := w.createRule(input.NewDefaultRule())
+	_, err := w.createRule(input.NewDefaultRule(w.featureVersion))
 	return err
 }
 

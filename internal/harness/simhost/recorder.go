@@ -11,6 +11,7 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/history"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 const (
@@ -95,7 +96,9 @@ func (r *recorder) stopRecording() error {
 }
 
 func (r *recorder) openFile(source string) error {
-	writer, err := history.Create(r.directory, &simv1.Header{Source: source, FirstHost: r.firstHost, HostCount: uint32(len(r.hosts))})
+	writer, err := history.Create(r.directory, &simv1.Header{
+		Source: source, FirstHost: r.firstHost, HostCount: uint32(len(r.hosts)), FeatureVersion: uint32(feature.Latest),
+	})
 	if err != nil {
 		return err
 	}

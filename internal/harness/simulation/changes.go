@@ -17,7 +17,9 @@ var (
 	ruleNames     = []string{defaultRuleName, "r1", "r2", "r3"}
 	tagNames      = []string{"red", "blue"}
 	routePrefixes = []string{"0.0.0.0/0", "198.51.100.0/24", "198.51.100.128/25", "::/0", "2001:db8::/32"}
-	rulePrefixes  = []string{"10.0.0.2/31", "10.0.0.4/30", "198.51.100.0/26", "198.51.100.130/32", "fd00::4/126", "2001:db8::/48"}
+	rulePrefixes  = []string{
+		"10.0.0.2/31", "10.0.0.4/30", "198.51.100.0/26", "198.51.100.130/32", "fd00::4/126", "2001:db8::/48", "internal",
+	}
 )
 
 type portChange uint8

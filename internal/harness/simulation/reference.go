@@ -58,7 +58,9 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 		case operation.GetDeleteTenant() != nil:
 			return &tenantVersion{isDeleted: true}
 		case operation.GetCreateTenant() != nil:
-			next.rules[defaultRuleName] = referenceRule{FirewallRule: &fathomv1.FirewallRule{Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534))}}
+			next.rules[defaultRuleName] = referenceRule{&fathomv1.FirewallRule{
+				Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534)),
+			}, subnets}
 		case operation.GetUpdateSubnet() != nil:
 			next.subnetGrowthBits = subnets[0].Bits() - netip.MustParsePrefix(results[index].GetSubnet().Prefix).Bits()
 		case operation.GetDeletePort() != nil:
@@ -70,7 +72,7 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 		case port != nil:
 			next.ports[port.Id] = &referencePort{port, parseAll(port.Addresses, netip.MustParseAddr)}
 		case rule != nil:
-			next.rules[rule.Name] = referenceRule{rule, parseAll(rule.RemotePrefixes, netip.MustParsePrefix)}
+			next.rules[rule.Name] = referenceRule{rule, slices.Concat(parseAll(rule.RemotePrefixes, expandPrefix)...)}
 		case route != nil:
 			added := referenceRoute{prefix: netip.MustParsePrefix(route.Prefix)}
 			if nextHop := next.findPort(func(port *referencePort) bool { return port.Name == route.NextHop }); nextHop != nil {
@@ -80,6 +82,13 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 		}
 	}
 	return next
+}
+
+func expandPrefix(text string) []netip.Prefix {
+	if text == "internal" {
+		return subnets
+	}
+	return []netip.Prefix{netip.MustParsePrefix(text)}
 }
 
 func parseAll[T any](texts []string, parse func(string) T) (values []T) {
@@ -139,6 +148,10 @@ func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *ref
 	isExplicitlyDenied := ingressRule.GetAction() == "deny" ||
 		!v.allowsDirection("egress", source, destination, p.destination, p.getService())
 	if answered.isGuess() && isExplicitlyDenied {
+		return nil
+	}
+	// An ICMP error of a guessed connection is no reply. It is judged as the packet that it quotes, which needs a route.
+	if p.kind == kindICMPError && answered.isGuess() && v.findDestination(p.source) != source {
 		return nil
 	}
 	for _, openerPortID := range openerPortIDs {

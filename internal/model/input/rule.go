@@ -14,6 +14,9 @@ import (
 // DefaultRulePriority is the priority of a rule that does not set one.
 const DefaultRulePriority = 1000
 
+// InternalKeyword stands in remote_prefixes for all subnets that the tenant has when a packet is judged.
+const InternalKeyword = "internal"
+
 // RuleFields names the fields of a fathomv1.FirewallRule that a Rule holds.
 var RuleFields = []string{
 	"direction", "action", "priority", "protocol", "ports", "remote_prefixes", "remote_tags", "target_tags",
@@ -29,6 +32,8 @@ type Rule struct {
 	PortRanges             []uint32
 	RemotePrefixes         []netip.Prefix
 	RemoteTags, TargetTags []string
+	// IsRemoteInternal is set if remote_prefixes has InternalKeyword.
+	IsRemoteInternal bool
 }
 
 // ParseRule parses and validates message under the rules of a feature version.
@@ -70,6 +75,11 @@ func (r *Rule) ParseField(field string, message *fathomv1.FirewallRule, version 
 		r.PortRanges = slices.Compact(r.PortRanges)
 	case "remote_prefixes":
 		values := splitList(message.GetRemotePrefixes(), version)
+		r.IsRemoteInternal = version >= feature.Version2 && slices.ContainsFunc(values, isInternalKeyword)
+		// The keyword counts as a prefix, so a list that is too long keeps it and is refused for its length.
+		if r.IsRemoteInternal && len(values) <= MaxPrefixesPerRule {
+			values = slices.DeleteFunc(slices.Clone(values), isInternalKeyword)
+		}
 		r.RemotePrefixes, err = ParseList(field, values, MaxPrefixesPerRule, ParsePrefix)
 		slices.SortFunc(r.RemotePrefixes, netip.Prefix.Compare)
 		r.RemotePrefixes = slices.Compact(r.RemotePrefixes)
@@ -79,6 +89,10 @@ func (r *Rule) ParseField(field string, message *fathomv1.FirewallRule, version 
 		r.TargetTags, err = NormalizeTags(field, splitList(message.GetTargetTags(), version), MaxTagsPerRule)
 	}
 	return err
+}
+
+func isInternalKeyword(text string) bool {
+	return strings.EqualFold(strings.TrimSpace(text), InternalKeyword)
 }
 
 // splitList expands elements such as "80,443". It stops soon after the longest valid list.
@@ -122,6 +136,9 @@ func (r *Rule) Format(id uint64, name string) *fathomv1.FirewallRule {
 		RemoteTags:     r.RemoteTags,
 		TargetTags:     r.TargetTags,
 	}
+	if r.IsRemoteInternal {
+		rule.RemotePrefixes = slices.Insert(rule.RemotePrefixes, 0, InternalKeyword)
+	}
 	if r.IsEgress {
 		rule.Direction = "egress"
 	}
@@ -157,7 +174,14 @@ func NormalizeRule(message *fathomv1.FirewallRule) (*fathomv1.FirewallRule, erro
 // DefaultRuleName is the name of the rule that a new tenant gets.
 const DefaultRuleName = "allow-internal"
 
-// NewDefaultRule returns the rule that a new tenant gets: allow ingress from any of its ports.
-func NewDefaultRule() *fathomv1.FirewallRule {
-	return &fathomv1.FirewallRule{Name: DefaultRuleName, Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534))}
+// NewDefaultRule returns the rule that a new tenant gets: allow ingress from its own addresses.
+// Version1 also allowed the outside addresses that a forwarding port sends from.
+func NewDefaultRule(version feature.Version) *fathomv1.FirewallRule {
+	rule := &fathomv1.FirewallRule{
+		Name: DefaultRuleName, Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534)),
+	}
+	if version >= feature.Version2 {
+		rule.RemotePrefixes = []string{InternalKeyword}
+	}
+	return rule
 }

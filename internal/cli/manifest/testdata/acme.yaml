@@ -21,6 +21,7 @@ rules:
     direction: ingress
     action: allow
     priority: 65534
+    remote_prefixes: [internal]
   - name: no-ssh
     direction: ingress
     action: deny
