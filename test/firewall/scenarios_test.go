@@ -300,6 +300,20 @@ func TestDeniedOpenerIsReplacedOnlyAfterSilence(t *testing.T) {
 	}
 }
 
+func TestFirstReplyOfNewAddressOwnerUndoesNoRevocation(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
+		n.setRules(allowAll)
+		client, server := pairSockets(udp, n.client.bind(40000), n.server.bind(53))
+		n.requireDelivery(client.buildData(), server.buildData())
+		n.deletePort(n.server)
+		server.port = n.createPort(port{tag: n.server.tag, host: n.hosts[1]})
+		n.requireDelivery(client.buildData())
+		n.setRules(allowAll, rule{isDeny: true, protocol: udp, port: 53})
+		n.requireDelivery(server.buildData())
+		n.requireDrop(client.buildData())
+	})
+}
+
 func TestDeniedAttemptsDoNotMakeAnOpener(t *testing.T) {
 	runInEachFamily(t, func(_ *testing.T, n *network) {
 		n.setRules(rule{target: n.server})

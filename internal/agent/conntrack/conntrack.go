@@ -121,7 +121,13 @@ func (t *Table) TrackInbound(now time.Duration, info *packet.Info, header *genev
 		if info.TCPFlags&packet.TCPRst != 0 || info.IsEchoReply() {
 			return
 		}
-		tracked = t.insert(now, connection, newEntry(connection))
+		created := newEntry(connection)
+		if tracked != nil {
+			// The local port's last packets may have reached the new owner of the address.
+			created.ends[sideLocal] = tracked.ends[sideLocal] & endSent
+			created.localSentAt = tracked.localSentAt
+		}
+		tracked = t.insert(now, connection, created)
 	}
 	previous := tracked.state
 	if !isInitialSYN(info) {

@@ -125,6 +125,7 @@ func (t *Table) shouldImport(now time.Duration, connection key, imported *entry)
 	if existing == nil || existing.activeAt < imported.activeAt {
 		return true
 	}
-	isAssumed := existing.flags&flagGuess != 0 || !connection.isTCP() && existing.isUnanswered()
+	hasYieldedEarly := existing.flags&flagYielded != 0 && now-imported.localSentAt < openerSilence
+	isAssumed := hasYieldedEarly || existing.flags&flagGuess != 0 || !connection.isTCP() && existing.isUnanswered()
 	return isAssumed && (existing.peerPortID == 0 || existing.peerPortID == imported.peerPortID)
 }
