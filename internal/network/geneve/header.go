@@ -17,6 +17,8 @@ const (
 
 // Byte offsets in the datagram. The exported ones are for kernel packet filters.
 const (
+	offsetReplyPort             = 4
+	offsetSubpathIndex          = 6
 	offsetOption                = 8
 	offsetKeyID                 = 12
 	OffsetTenantID              = 16
@@ -71,7 +73,7 @@ const (
 	// it, so a returned packet is not decremented twice.
 	FlagRouted
 	// FlagConfirm asks the receiver to confirm that the path works. A ready gateway answers with a
-	// ControlGatewayReply without a body, whatever becomes of the packet, and clears the flag.
+	// ControlGatewayReply without a body, whatever becomes of the packet.
 	FlagConfirm
 	// FlagHeld is set by a host that returns the packet because its binding did not arrive in time. Nobody clears it.
 	FlagHeld
@@ -115,6 +117,11 @@ const (
 	// the gateway's Version, the binding in Destination (zero for a deleted port), and the host's address as its body.
 	ControlPortQuery  ControlType = 5
 	ControlPortAnswer ControlType = 6
+	// ControlRelay goes from one host to another through a gateway. Its body starts with the address of the receiving
+	// host, which the gateway replaces with that of the sending one.
+	ControlRelay ControlType = 7
+	// ControlHostReply answers a gateway's packet with FlagConfirm, whose Token and SubpathIndex it repeats.
+	ControlHostReply ControlType = 8
 	// ControlFirstHostType is the first of the types that hosts define for messages between hosts.
 	ControlFirstHostType ControlType = 16
 )
@@ -156,6 +163,11 @@ type Header struct {
 	// HopCount is 0 from the source host. Whoever sends the packet again calls AddHop.
 	HopCount uint8
 	Control  ControlType
+	// SubpathIndex selects the outer source port, and so the route in a network with equal-cost multipath routing. It is
+	// below SubpathCount. An answer has the index of its request.
+	SubpathIndex uint8
+	// ReplyPort is the UDP port on which the sender receives, or 0 if that is its only source port.
+	ReplyPort uint16
 }
 
 // ErrMalformed is returned for a datagram that is not Geneve with exactly this package's option.
@@ -192,6 +204,8 @@ func (header *Header) Decode(datagram []byte) error {
 	header.OpenerPortID = binary.BigEndian.Uint64(data[offsetOpenerPortID:])
 	header.Flags = Flags(data[OffsetFlags]) | Flags(data[offsetConnectionFlags])<<8
 	header.HopCount = data[offsetHopCount]
+	header.SubpathIndex = data[offsetSubpathIndex] % SubpathCount
+	header.ReplyPort = binary.BigEndian.Uint16(data[offsetReplyPort:])
 	header.Service = decodeService(data[offsetService:])
 	header.OpenerService = decodeService(data[offsetOpenerService:])
 	return nil
@@ -209,7 +223,10 @@ func (header *Header) encode(datagram []byte) {
 		firstWord |= etherTypeIPv4
 	}
 	data := (*[HeaderLength]byte)(datagram)
-	binary.BigEndian.PutUint64(data[:], uint64(firstWord)<<32) // The VNI is 0: it is not an identity.
+	binary.BigEndian.PutUint64(data[:], uint64(firstWord)<<32)
+	// The VNI is not an identity, so its bytes hold these two fields.
+	binary.BigEndian.PutUint16(data[offsetReplyPort:], header.ReplyPort)
+	data[offsetSubpathIndex] = header.SubpathIndex
 	binary.BigEndian.PutUint32(data[offsetOption:], optionHeader)
 	binary.BigEndian.PutUint64(data[OffsetTenantID:], header.TenantID)
 	binary.BigEndian.PutUint64(data[offsetVersion:], header.Version)

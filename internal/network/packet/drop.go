@@ -37,9 +37,10 @@ const (
 	DropFragmentTimeout    DropReason = 26 // The first fragment did not arrive in time.
 	DropUnsupported        DropReason = 27 // Multicast, broadcast or a frame that is not IP.
 	DropGuestQueue         DropReason = 28 // The VM's interface refused the packet.
+	DropCongestionMark     DropReason = 29 // The underlay marked congestion on a packet that is not ECN-capable.
 
 	// DropReasonCount is the length of an array indexed by DropReason.
-	DropReasonCount = 29
+	DropReasonCount = 30
 )
 
 var dropReasonNames = [DropReasonCount]string{
@@ -72,6 +73,7 @@ var dropReasonNames = [DropReasonCount]string{
 	DropFragmentTimeout:    "fragment_timeout",
 	DropUnsupported:        "unsupported",
 	DropGuestQueue:         "guest_queue",
+	DropCongestionMark:     "congestion_mark",
 }
 
 // String returns the reason's stable name.

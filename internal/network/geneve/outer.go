@@ -1,0 +1,52 @@
+package geneve
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"fathom.example/fathom/internal/network/packet"
+)
+
+const (
+	// SubpathCount is the number of outer source ports over which a host or a gateway spreads flows.
+	SubpathCount = 16
+	// RelayAddressLength is the length of the address in the body of a ControlRelay message.
+	RelayAddressLength = 18
+)
+
+// GetOuterFields returns what the outer headers of datagram take from its content. The ECN field is that of the inner
+// packet, as in the normal mode of RFC 6040. The result is zero for a datagram of another protocol.
+func GetOuterFields(datagram []byte) (fields packet.OuterFields) {
+	if len(datagram) < HeaderLength || datagram[0] != versionAndOptionLength ||
+		binary.BigEndian.Uint32(datagram[offsetOption:]) != optionHeader {
+		return fields
+	}
+	fields.SourcePortIndex = datagram[offsetSubpathIndex] % SubpathCount
+	if ControlType(datagram[offsetControl]) == ControlNone {
+		fields.ECN = packet.GetECN(datagram[HeaderLength:])
+	}
+	return fields
+}
+
+// GetReplyAddress returns the address on which the sender of a datagram from source receives.
+func (header *Header) GetReplyAddress(source netip.AddrPort) netip.AddrPort {
+	if header.ReplyPort == 0 {
+		return source
+	}
+	return netip.AddrPortFrom(source.Addr(), header.ReplyPort)
+}
+
+// AppendRelayAddress appends the start of the body of a ControlRelay message.
+func AppendRelayAddress(body []byte, address netip.AddrPort) []byte {
+	ip := address.Addr().As16()
+	return binary.BigEndian.AppendUint16(append(body, ip[:]...), address.Port())
+}
+
+// CutRelayAddress splits the body of a ControlRelay message. address is invalid if body is too short.
+func CutRelayAddress(body []byte) (address netip.AddrPort, content []byte) {
+	if len(body) < RelayAddressLength {
+		return address, nil
+	}
+	ip := netip.AddrFrom16([16]byte(body)).Unmap()
+	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(body[16:])), body[RelayAddressLength:]
+}
