@@ -84,6 +84,9 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 	for _, record := range h.members {
 		hasStateChanged = hasStateChanged || record.State != record.previousState
 		record.previousState = record.State
+		if record.link != nil && record.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE {
+			record.link.queries.failQueries("the member is unresponsive")
+		}
 	}
 	return hasStateChanged
 }

@@ -84,6 +84,13 @@ func (s *querySender) deliverAnswer(answer *feedv1.Answer) {
 	}
 }
 
+// failQueries ends the queries that wait for an answer.
+func (s *querySender) failQueries(reason string) {
+	for queryID := range s.answerChannels.Range {
+		s.deliverAnswer(&feedv1.Answer{QueryId: queryID.(uint64), Error: reason})
+	}
+}
+
 // queryReceiver runs the queries that arrive on one link.
 type queryReceiver struct {
 	conn   *wire.Conn
