@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"log/slog"
 	"strconv"
-	"sync"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessiondatagram"
+	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
 const (
@@ -22,101 +22,121 @@ const (
 	maxRetainedFrameBytes = 512
 )
 
-// hostConnection is the sending half of a session. Frames are queued under the
-// server's lock, which orders them, and written outside it.
+// hostConnection is the transport of one session. Its goroutine reads, and its loop writes everything after the
+// Greeting.
 type hostConnection struct {
-	conn  *wire.Conn
-	codec *sessiondatagram.Codec
+	loop   *eventLoop
+	conn   *wire.Conn
+	codec  *sessiondatagram.Codec
+	hostID uint64
 
-	mutex sync.Mutex
-	// queued and spare are swapped for each write.
-	queued, spare []byte
-	isFlushing    bool
-	isRefused     bool
+	// The remaining fields belong to the loop.
+	session   *core.Session
+	queued    []byte
+	isRefused bool
 }
 
+// queueFrame adds message to the next write. A message that the host would not accept becomes a Refusal.
 func (c *hostConnection) queueFrame(message *sessionv1.FrontendMessage) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	if size := message.SizeVT(); size > sessionv1.MaxFrameSize {
+		message = &sessionv1.FrontendMessage{Refusal: &sessionv1.Refusal{
+			Reason: sessionv1.Refusal_REASON_OVERSIZED,
+			Detail: fmt.Sprintf("update of %d bytes: expected at most %d", size, sessionv1.MaxFrameSize),
+		}}
+	}
+	if c.isRefused {
+		return
+	}
 	c.queued = wire.AppendFrame(c.queued, message)
-	c.isRefused = c.isRefused || message.Refusal != nil
+	if message.Refusal != nil {
+		c.isRefused = true
+		c.recordFailure(sessionfailure.RefusalError{Refusal: message.Refusal})
+	}
 }
 
-// flushFrames writes the queued frames, unless another goroutine is doing so, and returns their size.
-func (c *hostConnection) flushFrames() (byteCount int) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for !c.isFlushing && len(c.queued) > 0 {
-		frames, isRefused := c.queued, c.isRefused
-		c.queued, c.spare, c.isFlushing = c.spare[:0], nil, true
-		c.mutex.Unlock()
-		if err := c.conn.WriteFrames(frames); err != nil || isRefused {
-			c.conn.Close()
-		}
-		c.mutex.Lock()
-		if c.isFlushing = false; cap(frames) <= maxRetainedFrameBytes {
-			c.spare = frames
-		}
-		byteCount += len(frames)
+// flushFrames writes the queued frames, and returns their size.
+func (c *hostConnection) flushFrames() int {
+	frames := c.queued
+	if len(frames) == 0 {
+		return 0
 	}
-	return byteCount
+	if err := c.conn.WriteFrames(frames); err != nil || c.isRefused {
+		c.conn.Close()
+	}
+	c.queued = nil
+	if cap(frames) <= maxRetainedFrameBytes {
+		c.queued = frames[:0]
+	}
+	return len(frames)
+}
+
+func (c *hostConnection) recordFailure(err error) {
+	c.loop.server.metrics.failures.Record(slog.Default(), err, "host_id", c.hostID)
 }
 
 // serveHost runs the session of one connection.
-func (s *server) serveHost(_ context.Context, conn *wire.Conn) {
-	session, err := s.openSession(conn)
-	if err == nil {
-		err = s.readReports(conn, session)
-		s.connectionCalls.enqueueCall(func(now time.Duration) { s.core.CloseSession(now, session) })
-	}
-	slog.Debug("session ended", "host_id", conn.Peer.Name, "error", err)
-}
-
-func (s *server) openSession(conn *wire.Conn) (session *core.Session, err error) {
+func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 	hostID, err := strconv.ParseUint(conn.Peer.Name, 10, 64)
 	if err != nil {
-		return nil, fmt.Errorf("certificate name %q: expected a host ID", conn.Peer.Name)
+		slog.Warn("the certificate's name is not a host ID", "name", conn.Peer.Name)
+		return
 	}
-	var greeting *sessionv1.FrontendMessage
-	s.connectionCalls.callAndWait(func(time.Duration) { greeting = s.core.Greet(hostID) })
-	key := make([]byte, sessiondatagram.KeyLength)
-	rand.Read(key)
-	codec, err := sessiondatagram.NewCodec(key, hostID, sessiondatagram.Frontend)
+	c := &hostConnection{loop: s.getLoop(hostID), conn: conn, hostID: hostID}
+	hello, err := c.exchangeGreeting(ctx)
+	if err == nil {
+		c.loop.enqueueCall(func(now time.Duration) {
+			c.session = c.loop.core.OpenSession(now, hostID, hello, c)
+			if hello.Restarted {
+				signalChannel(s.barrierRequests)
+			}
+		})
+		err = c.readReports()
+		c.loop.enqueueCall(func(now time.Duration) { c.loop.core.CloseSession(now, c.session) })
+	}
+	c.recordFailure(err)
+}
+
+func (c *hostConnection) exchangeGreeting(ctx context.Context) (*sessionv1.Hello, error) {
+	greeting, err := callLoop(ctx, c.loop, func(_ time.Duration, complete func(*sessionv1.FrontendMessage)) {
+		complete(c.loop.core.Greet(c.hostID))
+	})
 	if err != nil {
-		return nil, err
-	}
-	if greeting.Greeting != nil && s.transport == TransportDatagram {
-		greeting.Greeting.DatagramKey = key
-	}
-	if err := conn.WriteMessage(greeting); err != nil {
 		return nil, err
 	}
 	if greeting.Refusal != nil {
-		return nil, errors.New(greeting.Refusal.Detail)
+		return nil, errors.Join(sessionfailure.RefusalError{Refusal: greeting.Refusal}, c.conn.WriteMessage(greeting))
+	}
+	key := make([]byte, sessiondatagram.KeyLength)
+	rand.Read(key)
+	c.codec, err = sessiondatagram.NewCodec(key, c.hostID, sessiondatagram.Frontend)
+	if err != nil {
+		return nil, err
+	}
+	if c.loop.server.transport == TransportDatagram {
+		greeting.Greeting.DatagramKey = key
+	}
+	if err := c.conn.WriteMessage(greeting); err != nil {
+		return nil, err
 	}
 	var message sessionv1.HostMessage
-	if err := errors.Join(conn.SetReadDeadline(time.Now().Add(helloTimeout)), conn.ReadMessage(&message), conn.SetReadDeadline(time.Time{})); err != nil {
+	if err := c.conn.ReadMessageWithTimeout(&message, helloTimeout); err != nil {
 		return nil, err
 	}
 	if message.Hello == nil {
-		return nil, errors.New("the first message is not a hello")
+		return nil, fmt.Errorf("%w: the first message is not a hello", sessionfailure.ErrProtocol)
 	}
-	s.connectionCalls.callAndWait(func(now time.Duration) {
-		session = s.core.OpenSession(now, hostID, message.Hello, &hostConnection{conn: conn, codec: codec})
-	})
-	signalChannel(s.barrierRequests)
-	return session, nil
+	return message.Hello, c.conn.SetReadDeadline(time.Time{})
 }
 
-func (s *server) readReports(conn *wire.Conn, session *core.Session) error {
+func (c *hostConnection) readReports() error {
 	for {
 		var message sessionv1.HostMessage
-		if err := conn.ReadMessage(&message); err != nil {
+		if err := c.conn.ReadMessage(&message); err != nil {
 			return err
 		}
 		if message.Report == nil {
-			return errors.New("a message after the hello is not a report")
+			return fmt.Errorf("%w: a message after the hello is not a report", sessionfailure.ErrProtocol)
 		}
-		s.connectionCalls.enqueueCall(func(now time.Duration) { s.core.HandleReport(now, session, message.Report) })
+		c.loop.enqueueCall(func(now time.Duration) { c.loop.core.HandleReport(now, c.session, message.Report) })
 	}
 }

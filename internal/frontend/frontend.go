@@ -2,7 +2,8 @@
 // feed, serves host sessions, and answers the controllers' queries. Package core
 // makes every decision; this package adds sockets, goroutines and the clock.
 //
-// One lock, the replica's, guards the replica and the core. It is never held during I/O.
+// Each processor has an event loop with its own share of the hosts. Loops hold the replica's read lock while they
+// compute. The feed and the ticker take its write lock, which makes every loop yield to them within one iteration.
 package frontend
 
 import (
@@ -24,7 +25,6 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/internal/network/underlay"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/follower"
 )
@@ -62,27 +62,24 @@ type Config struct {
 	Transport                   Transport
 	// Zone is the failure domain of this frontend. It may be empty.
 	Zone string
-	// Core holds the parameters of sessions and offload. Its Name is taken from Credentials.
+	// Core holds the parameters of sessions and offload. Run sets its name, loop count and functions.
 	Core core.Config
 }
 
 // server is a running frontend.
 type server struct {
 	// follower's lock also guards core.
-	follower        *follower.Follower
-	core            *core.Frontend
-	startedAt       time.Time
-	priority        feedPriority
-	connectionCalls callQueue
+	follower  *follower.Follower
+	core      *core.Frontend
+	loops     []*eventLoop
+	listener  *admissionListener
+	metrics   *metrics
+	startedAt time.Time
 
-	sessionAddress, feedAddress string
-	zone                        string
-	transport                   Transport
-	datagramSocket              *underlay.Socket
-	sender                      *sender
-	listener                    *admissionListener
-	// invalidDatagramCount is guarded by the lock.
-	invalidDatagramCount uint64
+	sessionAddress string
+	feedAddress    string
+	zone           string
+	transport      Transport
 	// barrierRequests holds a token while a session may await a linearizable read.
 	barrierRequests chan struct{}
 }
@@ -106,12 +103,15 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer feedListener.Close()
-	datagramSocket, err := underlay.Listen(netip.MustParseAddrPort(sessionListener.Addr().String()), underlay.Options{})
+	sessionAddress := netip.MustParseAddrPort(sessionListener.Addr().String())
+	datagramPorts, err := openDatagramPorts(sessionAddress, min(runtime.GOMAXPROCS(0), core.MaxLoopCount))
+	for _, port := range datagramPorts {
+		defer port.socket.Close()
+	}
 	if err != nil {
 		return fmt.Errorf("session-address %q: %w", config.SessionAddress, err)
 	}
-	defer datagramSocket.Close()
-	s := newServer(config, datagramSocket, sessionListener, feedListener)
+	s := newServer(config, datagramPorts, sessionListener, feedListener)
 
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -120,11 +120,10 @@ func Run(ctx context.Context, config Config) error {
 	endpoint := wire.NewEndpoint(config.Credentials, protocol, auth.RoleHost)
 	group.Go(func() error { return endpoint.Serve(serveContext, s.listener, s.serveHost) })
 	group.Go(func() error { return s.follower.Run(serveContext) })
-	group.Go(func() error { return s.sender.runClock(serveContext) })
+	group.Go(func() error { s.runTicker(serveContext); return nil })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
-	// One processor is left for the feed and the clock goroutine.
-	for range max(1, runtime.GOMAXPROCS(0)-1) {
-		group.Go(func() error { s.sender.runWorker(serveContext); return nil })
+	for _, loop := range s.loops {
+		group.Go(func() error { return loop.run(serveContext) })
 	}
 	select {
 	case <-ctx.Done():
@@ -146,11 +145,10 @@ func openListener(flagName, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func newServer(config Config, datagramSocket *underlay.Socket, sessionListener, feedListener net.Listener) *server {
+func newServer(config Config, datagramPorts []*datagramPort, sessionListener, feedListener net.Listener) *server {
 	s := &server{
 		startedAt:       time.Now(),
-		sessionAddress:  datagramSocket.Address().String(),
-		datagramSocket:  datagramSocket,
+		sessionAddress:  sessionListener.Addr().String(),
 		zone:            config.Zone,
 		transport:       config.Transport,
 		feedAddress:     feedListener.Addr().String(),
@@ -159,16 +157,21 @@ func newServer(config Config, datagramSocket *underlay.Socket, sessionListener, 
 	s.follower = follower.NewFollower(follower.Config{
 		Credentials: config.Credentials, LocalAddress: netip.MustParseAddrPort(s.feedAddress).Addr(),
 		Controllers: config.Controllers, Peers: config.Peers, IndexHosts: true,
-		Observer: observer{s}, GetInfo: s.getMemberInfo, HandleQuery: s.handleQuery,
+		Observer: observer{s}, GetInfo: s.getMemberInfo, HandleQuery: queryHandler{s}.handleQuery,
 		FeedListener: feedListener, Monitor: config.Monitor,
 	})
+	config.Core.LoopCount = len(datagramPorts)
+	config.Core.ReadStopwatch = s.readClock
+	config.Core.ChargeTenant = config.Monitor.Usage.Charge
 	s.core = core.New(config.Core, s.follower.State)
-	s.sender, s.connectionCalls.callLocked = newSender(s), s.callCoreAfterFeed
+	for index, loop := range s.core.ListLoops() {
+		s.loops = append(s.loops, newEventLoop(s, loop, datagramPorts[index]))
+	}
 	s.listener = &admissionListener{
 		Listener: sessionListener, checkReadiness: s.follower.CheckReadiness,
 		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
 	}
-	config.Monitor.Registry.MustRegister(collector{s})
+	s.metrics = registerMetrics(s, config.Monitor.Registry)
 	config.Monitor.SetReadinessCheck(s.newReadinessCheck())
 	return s
 }
@@ -193,26 +196,38 @@ func (s *server) newReadinessCheck() func() error {
 // readClock returns the core's time.
 func (s *server) readClock() time.Duration { return time.Since(s.startedAt) }
 
-// callCore runs call with the lock held, and then lets the sender take the output.
-func (s *server) callCore(call func(now time.Duration)) {
-	now := s.readClock()
+func (s *server) getLoop(hostID uint64) *eventLoop { return s.loops[s.core.GetLoopIndex(hostID)] }
+
+// callExclusively runs call while neither the feed nor any loop runs.
+func (s *server) callExclusively(call func()) {
 	s.follower.Lock()
 	defer s.follower.Unlock()
-	call(now)
-	s.sender.scheduleWakeUp(now)
+	call()
+	s.wakeLoops()
 }
 
-// callCoreAfterFeed is callCore for work that pauses while the feed has a backlog.
-func (s *server) callCoreAfterFeed(call func(now time.Duration)) {
-	s.priority.waitForFeed()
-	s.callCore(call)
+// wakeLoops lets the loops take up the work that the holder of the write lock has given them.
+func (s *server) wakeLoops() {
+	now := s.readClock()
+	for _, loop := range s.loops {
+		loop.wakeIfDueEarlier(now)
+	}
+}
+
+func (s *server) runTicker(ctx context.Context) {
+	for notify.Sleep(ctx, core.TickInterval) == nil {
+		staleness := s.follower.GetStaleness()
+		s.callExclusively(func() { s.core.Tick(s.readClock(), staleness) })
+	}
 }
 
 func (s *server) getMemberInfo() *feedv1.MemberInfo {
-	info := &feedv1.MemberInfo{Address: s.sessionAddress, FeedAddress: s.feedAddress, IsReady: s.follower.CheckReadiness() == nil}
+	info := &feedv1.MemberInfo{Address: s.sessionAddress, FeedAddress: s.feedAddress}
+	info.IsReady = s.follower.CheckReadiness() == nil
 	s.follower.RLock()
 	defer s.follower.RUnlock()
-	info.IsDraining, info.SessionCount = s.core.IsDraining(), uint32(s.core.GetSessionCount())
+	info.IsDraining = s.core.IsDraining()
+	info.SessionCount = uint32(s.core.GetSessionCount())
 	info.Zone = s.zone
 	info.Load = s.core.GetLoad()
 	return info
@@ -226,16 +241,15 @@ func (s *server) runBarriers(ctx context.Context) {
 			return
 		case <-s.barrierRequests:
 		}
-		s.follower.RLock()
-		ticket, isRequired := s.core.GetBarrierTicket()
-		s.follower.RUnlock()
-		if !isRequired {
+		var sequence uint64
+		s.callExclusively(func() { sequence = s.core.StartBarrier() })
+		if sequence == 0 {
 			continue
 		}
 		if _, err := s.follower.ReadBarrier(ctx); err != nil {
 			return
 		}
-		s.callCore(func(now time.Duration) { s.core.CompleteBarrier(now, ticket) })
+		s.callExclusively(func() { s.core.CompleteBarrier(sequence) })
 	}
 }
 
@@ -244,7 +258,7 @@ func (s *server) drainSessions(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, drainTimeout)
 	defer cancel()
 	for isDrained := false; !isDrained && ctx.Err() == nil; {
-		s.callCore(func(time.Duration) {
+		s.callExclusively(func() {
 			s.core.StartDrain()
 			isDrained = s.core.IsDrained()
 		})

@@ -1,50 +1,149 @@
 package frontend
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"context"
+	"time"
 
-// collector exports the core's statistics. No metric has a tenant or host label.
-type collector struct{ *server }
+	"github.com/prometheus/client_golang/prometheus"
 
-func (c collector) Describe(descriptions chan<- *prometheus.Desc) {
-	prometheus.DescribeByCollect(c, descriptions)
+	"fathom.example/fathom/internal/frontend/core"
+	"fathom.example/fathom/internal/session/sessionfailure"
+)
+
+const (
+	metricPrefix      = "fathom_frontend_"
+	collectionTimeout = 5 * time.Second
+)
+
+// metrics exports the frontend's statistics. It describes none in advance, because collecting needs running loops.
+type metrics struct {
+	server           *server
+	failures         *sessionfailure.Recorder
+	iterationSeconds prometheus.Histogram
 }
 
-func (c collector) Collect(metrics chan<- prometheus.Metric) {
-	c.follower.RLock()
-	statistics, invalidDatagramCount := c.core.CollectStatistics(), c.invalidDatagramCount
-	c.follower.RUnlock()
-	emit := func(kind prometheus.ValueType, name, help string, value float64) {
-		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("fathom_frontend_"+name, help, nil, nil), kind, value)
+func registerMetrics(server *server, registry prometheus.Registerer) *metrics {
+	m := &metrics{
+		server:   server,
+		failures: sessionfailure.NewRecorder(metricPrefix + "refusals_total"),
+		iterationSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name:    metricPrefix + "iteration_seconds",
+			Help:    "Time for which an event loop held the replica's read lock.",
+			Buckets: prometheus.ExponentialBuckets(0.000_25, 2, 8),
+		}),
 	}
-	emitCounter := func(name, help string, value uint64) { emit(prometheus.CounterValue, name, help, float64(value)) }
-	emitGauge := func(name, help string, value int) { emit(prometheus.GaugeValue, name, help, float64(value)) }
+	registry.MustRegister(m, m.failures, m.iterationSeconds)
+	return m
+}
 
-	emitCounter("changes_total", "Tenant changes applied to the replica.", statistics.ChangeCount)
-	emitCounter("slice_changes_total", "Ports and direct rules of connected hosts that tenant changes altered.", statistics.SliceChangeCount)
-	emitCounter("hosts_reprogrammed_total", "Updates that changed a host's ports or direct rules.", statistics.SliceUpdateCount)
-	emitCounter("slice_replacements_total", "Updates that held a host's whole slice.", statistics.ReplaceUpdateCount)
-	emitCounter("version_messages_total", "Coalesced updates that changed no port or direct rule.", statistics.VersionUpdateCount)
-	emitCounter("late_messages_total", "Version messages and heartbeats that overload delayed by more than 50 ms.", statistics.LateMessageCount)
-	emitCounter("datagrams_total", "Version messages sent as datagrams.", statistics.DatagramCount)
-	emitCounter("datagram_timeouts_total", "Datagrams that were not acknowledged in time.", statistics.DatagramTimeoutCount)
-	emitCounter("invalid_datagrams_total", "Received datagrams that belong to no open session.", invalidDatagramCount)
-	emitCounter("heartbeats_total", "Heartbeats sent to idle hosts.", statistics.HeartbeatCount)
-	emitCounter("sent_bytes_total", "Bytes of updates sent to hosts, without TLS, TCP and UDP.", c.sender.sentByteCount.Load())
-	emitCounter("reprogramming_bytes_total", "Encoded size of the updates that hosts_reprogrammed_total counts.", statistics.SliceUpdateByteCount)
-	emitCounter("reports_total", "Reports received from hosts.", statistics.ReportCount)
-	emitCounter("sessions_opened_total", "Sessions opened.", statistics.OpenedSessionCount)
-	emitCounter("refusals_total", "Connections and sessions that the frontend refused or ended.", statistics.RefusalCount)
-	emitCounter("connections_rejected_total", "Connections closed before the TLS handshake.", c.listener.rejectedCount.Load())
-	emitCounter("redirects_total", "Requests that a host move to another frontend.", statistics.RedirectCount)
-	emitCounter("flow_reports_total", "Flow measurements received from hosts.", statistics.FlowReportCount)
-	emitCounter("flows_rejected_total", "Reported flows that were too light or met a rule cap.", statistics.RejectedFlowCount)
-	emitCounter("rules_installed_total", "Direct rules installed.", statistics.InstalledRuleCount)
-	emitCounter("rules_withdrawn_total", "Direct rules withdrawn.", statistics.WithdrawnRuleCount)
-	emitCounter("rule_resolutions_total", "Times that a direct rule was resolved.", statistics.RuleResolutionCount)
-	emitGauge("sessions", "Connected hosts.", statistics.SessionCount)
-	emitGauge("waiting_sessions", "Connected hosts that wait for the replica or for a linearizable read.", statistics.WaitingSessionCount)
-	emitGauge("ports", "Ports on connected hosts.", statistics.PortCount)
-	emitGauge("direct_rules", "Direct rules on connected hosts.", statistics.RuleCount)
-	emitGauge("max_entries_per_host", "Largest number of ports and direct rules on one connected host.", statistics.MaxEntryCount)
-	emitGauge("offload_threshold_bytes_per_second", "Rate at which a flow is offloaded.", int(statistics.OffloadRate))
+func (m *metrics) Describe(chan<- *prometheus.Desc) {}
+
+// loopStatistics adds what takes a visit of every session.
+type loopStatistics struct {
+	core.Statistics
+	portCount     int
+	maxEntryCount int
+}
+
+func (m *metrics) collectLoopStatistics() ([]loopStatistics, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), collectionTimeout)
+	defer cancel()
+	return callLoops(ctx, m.server.loops, func(_ time.Duration, loop *core.Loop, complete func(loopStatistics)) {
+		statistics := loopStatistics{Statistics: loop.GetStatistics()}
+		loop.VisitSessions(ctx, 0, func(session *core.Session) {
+			portCount, ruleCount := session.CountEntries()
+			statistics.portCount += portCount
+			statistics.maxEntryCount = max(statistics.maxEntryCount, portCount+ruleCount)
+		}, func() { complete(statistics) })
+	})
+}
+
+func (m *metrics) Collect(collected chan<- prometheus.Metric) {
+	loops, err := m.collectLoopStatistics()
+	if err != nil {
+		collected <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
+		return
+	}
+	sums := metricSums{}
+	var maxEntryCount int
+	var versionInterval time.Duration
+	for _, loop := range loops {
+		sums.addLoop(loop)
+		maxEntryCount = max(maxEntryCount, loop.maxEntryCount)
+		versionInterval = max(versionInterval, loop.VersionInterval)
+	}
+	sums.addGauge("max_entries_per_host", "Largest number of ports and direct rules on one connected host.", maxEntryCount)
+	const intervalHelp = "Time for which versions that nobody awaits are coalesced."
+	sums[metricKey{"version_interval_seconds", intervalHelp, prometheus.GaugeValue}] = versionInterval.Seconds()
+	sums.addServer(m.server)
+	for key, value := range sums {
+		description := prometheus.NewDesc(metricPrefix+key.name, key.help, nil, nil)
+		collected <- prometheus.MustNewConstMetric(description, key.kind, value)
+	}
+}
+
+type metricKey struct {
+	name, help string
+	kind       prometheus.ValueType
+}
+
+type metricSums map[metricKey]float64
+
+func (sums metricSums) addCounter(name, help string, value uint64) {
+	sums[metricKey{name, help, prometheus.CounterValue}] += float64(value)
+}
+
+func (sums metricSums) addGauge(name, help string, value int) {
+	sums[metricKey{name, help, prometheus.GaugeValue}] += float64(value)
+}
+
+func (sums metricSums) addServer(s *server) {
+	for _, loop := range s.loops {
+		sums.addCounter("invalid_datagrams_total", "Received datagrams that belong to no open session.",
+			loop.datagrams.invalidCount.Load())
+		sums.addCounter("sent_bytes_total", "Bytes of updates sent to hosts, without TLS, TCP and UDP.",
+			loop.sentByteCount.Load())
+	}
+	sums.addCounter("connections_rejected_total", "Connections closed before the TLS handshake.",
+		s.listener.rejectedCount.Load())
+	s.follower.RLock()
+	defer s.follower.RUnlock()
+	sums.addCounter("changes_total", "Tenant changes applied to the replica.", s.core.GetChangeCount())
+	sums.addGauge("offload_threshold_bytes_per_second", "Rate at which a flow is offloaded.", int(s.core.GetOffloadRate()))
+}
+
+func (sums metricSums) addLoop(loop loopStatistics) {
+	sums.addCounter("slice_changes_total", "Ports and direct rules of connected hosts that tenant changes altered.",
+		loop.SliceChangeCount)
+	sums.addCounter("hosts_reprogrammed_total", "Updates that changed a host's ports or direct rules.",
+		loop.SliceUpdateCount)
+	sums.addCounter("slice_replacements_total", "Updates that held a host's whole slice.", loop.ReplaceUpdateCount)
+	sums.addCounter("version_messages_total", "Coalesced updates that changed no port or direct rule.",
+		loop.VersionUpdateCount)
+	sums.addCounter("late_messages_total", "Version messages and heartbeats that overload delayed by more than 50 ms.",
+		loop.LateMessageCount)
+	sums.addCounter("datagrams_total", "Version messages sent as datagrams.", loop.DatagramCount)
+	sums.addCounter("datagram_timeouts_total", "Datagrams that were not acknowledged in time.",
+		loop.DatagramTimeoutCount)
+	sums.addCounter("heartbeats_total", "Heartbeats sent to idle hosts.", loop.HeartbeatCount)
+	sums.addCounter("reprogramming_bytes_total", "Encoded size of the updates that hosts_reprogrammed_total counts.",
+		loop.SliceUpdateByteCount)
+	sums.addCounter("reports_total", "Reports received from hosts.", loop.ReportCount)
+	sums.addCounter("sessions_opened_total", "Sessions opened.", loop.OpenedSessionCount)
+	sums.addCounter("redirects_total", "Requests that a host move to another frontend.", loop.RedirectCount)
+	sums.addCounter("flow_reports_total", "Flow measurements received from hosts.", loop.FlowReportCount)
+	sums.addCounter("flows_rejected_total", "Reported flows that were too light or met a rule cap.",
+		loop.RejectedFlowCount)
+	sums.addCounter("rules_installed_total", "Direct rules installed.", loop.InstalledRuleCount)
+	sums.addCounter("rules_withdrawn_total", "Direct rules withdrawn.", loop.WithdrawnRuleCount)
+	sums.addCounter("rule_resolutions_total", "Times that a direct rule was resolved.", loop.RuleResolutionCount)
+	sums.addGauge("sessions", "Connected hosts.", loop.SessionCount)
+	sums.addGauge("waiting_sessions", "Connected hosts that wait for the replica or for a linearizable read.",
+		loop.WaitingSessionCount)
+	sums.addGauge("direct_rules", "Direct rules on connected hosts.", loop.RuleCount)
+	sums.addCounter("rules_over_budget_total", "Direct rules withdrawn for their tenant's time or memory budget.",
+		loop.OverBudgetRuleCount)
+	sums.addGauge("throttled_tenants", "Tenants whose work waits for their budget, summed over the loops.",
+		loop.ThrottledTenantCount)
+	sums.addGauge("ports", "Ports on connected hosts.", loop.portCount)
 }

@@ -28,10 +28,10 @@ func (o observer) HandleBatchEnd(shard int) {
 
 func (o observer) HandleStatus(status model.FeedStatus) {
 	o.core.HandleStatus(status)
-	o.sender.scheduleWakeUp(o.readClock())
+	o.wakeLoops()
 }
 
 func (o observer) publishProgress() {
-	o.sender.scheduleWakeUp(o.readClock())
+	o.wakeLoops()
 	o.follower.Acknowledge(o.follower.State.Positions)
 }

@@ -4,77 +4,156 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
-	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/frontend/core"
 )
 
 const (
 	maxWaitTimeoutMs = 60_000
 	maxWaitHostCount = 65_536
-	// A wait is checked after a delay of an eighth of its age, within these bounds.
-	minWaitPollDelay = time.Millisecond
-	maxWaitPollDelay = 40 * time.Millisecond
+	// hostConfirmationTimeout is how long a HostRequest waits for the host's acknowledgement.
+	hostConfirmationTimeout = 300 * time.Millisecond
 )
 
+// queryHandler answers the controllers' queries. The loops collect their parts, and the query's goroutine merges them.
+type queryHandler struct{ server *server }
+
 // handleQuery answers an encoded queryv1.Request.
-func (s *server) handleQuery(ctx context.Context, encoded []byte) ([]byte, error) {
+func (h queryHandler) handleQuery(ctx context.Context, encoded []byte) ([]byte, error) {
 	var request queryv1.Request
 	if err := request.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("decode query: %w", err)
 	}
 	var response queryv1.Response
-	if wait := request.GetWait(); wait != nil {
-		result, err := s.waitForVersion(ctx, wait)
-		if err != nil {
-			return nil, err
-		}
-		response.Result = &queryv1.Response_Wait{Wait: result}
-	} else {
-		s.callCore(func(now time.Duration) { s.answerQuery(now, &request, &response) })
+	if err := h.answerQuery(ctx, &request, &response); err != nil {
+		return nil, err
 	}
-	if response.Result == nil {
-		return nil, fmt.Errorf("query of type %T is not supported", request.Query)
-	}
-	response.StalenessMs = uint32(min(s.follower.GetStaleness().Milliseconds(), math.MaxUint32))
+	response.StalenessMs = uint32(min(h.server.follower.GetStaleness().Milliseconds(), math.MaxUint32))
 	return response.MarshalVT()
 }
 
-func (s *server) answerQuery(now time.Duration, request *queryv1.Request, response *queryv1.Response) {
+func (h queryHandler) answerQuery(ctx context.Context, request *queryv1.Request, response *queryv1.Response) error {
 	switch query := request.Query.(type) {
+	case *queryv1.Request_Wait:
+		result, err := h.waitForVersion(ctx, query.Wait)
+		response.Result = &queryv1.Response_Wait{Wait: result}
+		return err
 	case *queryv1.Request_Host:
-		response.Result = &queryv1.Response_Host{Host: s.core.DescribeHost(now, query.Host.GetHostId())}
+		result, err := h.describeHost(ctx, query.Host.GetHostId())
+		response.Result = &queryv1.Response_Host{Host: result}
+		return err
 	case *queryv1.Request_SettledHosts:
-		response.Result = &queryv1.Response_SettledHosts{SettledHosts: s.core.ListSettledHosts()}
+		result, err := h.listSettledHosts(ctx)
+		response.Result = &queryv1.Response_SettledHosts{SettledHosts: result}
+		return err
 	case *queryv1.Request_Flows:
-		response.Result = &queryv1.Response_Flows{Flows: s.core.ListFlows(now, query.Flows)}
+		result, err := h.listFlows(ctx, query.Flows)
+		response.Result = &queryv1.Response_Flows{Flows: result}
+		return err
 	case *queryv1.Request_PacketKey:
-		response.Result = &queryv1.Response_PacketKey{PacketKey: s.core.ListKeyAcknowledgements(query.PacketKey.GetKeySetVersion())}
+		hostIDs, err := h.listHosts(ctx, func(session *core.Session) bool {
+			return session.HasPacketKeys(query.PacketKey.GetKeySetVersion())
+		})
+		response.Result = &queryv1.Response_PacketKey{PacketKey: &queryv1.PacketKeyResponse{AcknowledgedHostIds: hostIDs}}
+		return err
 	case *queryv1.Request_DropCounters:
-		response.Result = &queryv1.Response_DropCounters{DropCounters: s.core.SumDropCounters(query.DropCounters.GetTenantId())}
+		result, err := h.sumDropCounters(ctx, query.DropCounters.GetTenantId())
+		response.Result = &queryv1.Response_DropCounters{DropCounters: result}
+		return err
 	}
+	return fmt.Errorf("query of type %T is not supported", request.Query)
 }
 
-// waitForVersion polls the core, which keeps waits off the path of every report.
-func (s *server) waitForVersion(ctx context.Context, request *queryv1.WaitRequest) (*queryv1.WaitResponse, error) {
+func (h queryHandler) waitForVersion(ctx context.Context, request *queryv1.WaitRequest) (*queryv1.WaitResponse, error) {
 	if request.TimeoutMs > maxWaitTimeoutMs {
 		return nil, fmt.Errorf("timeout_ms %d: expected at most %d", request.TimeoutMs, maxWaitTimeoutMs)
 	}
 	if len(request.HostIds) > maxWaitHostCount {
 		return nil, fmt.Errorf("host_ids has %d elements: expected at most %d", len(request.HostIds), maxWaitHostCount)
 	}
-	startedAt, timeout := time.Now(), time.Duration(request.TimeoutMs)*time.Millisecond
-	for {
-		var response *queryv1.WaitResponse
-		var isFinal bool
-		s.callCore(func(now time.Duration) { response, isFinal = s.core.CheckWait(now, request) })
-		age := time.Since(startedAt)
-		if isFinal || age >= timeout {
-			return response, nil
-		}
-		if err := notify.Sleep(ctx, min(max(age/8, minWaitPollDelay), maxWaitPollDelay, timeout-age)); err != nil {
-			return nil, err
-		}
+	hostIDs := map[*core.Loop][]uint64{}
+	for _, hostID := range request.HostIds {
+		loop := h.server.core.GetLoop(hostID)
+		hostIDs[loop] = append(hostIDs[loop], hostID)
 	}
+	loops := slices.DeleteFunc(slices.Clone(h.server.loops), func(loop *eventLoop) bool {
+		return len(hostIDs) > 0 && hostIDs[loop.core] == nil
+	})
+	parts, err := callLoops(ctx, loops, func(now time.Duration, loop *core.Loop, complete func(*queryv1.WaitResponse)) {
+		loop.StartWait(now, &queryv1.WaitRequest{
+			TenantId: request.TenantId, Version: request.Version, HostIds: hostIDs[loop], TimeoutMs: request.TimeoutMs,
+		}, complete)
+	})
+	response := &queryv1.WaitResponse{}
+	for _, part := range parts {
+		response.ConfirmedHostIds = append(response.ConfirmedHostIds, part.ConfirmedHostIds...)
+		response.PendingHostIds = append(response.PendingHostIds, part.PendingHostIds...)
+	}
+	return response, err
+}
+
+func (h queryHandler) describeHost(ctx context.Context, hostID uint64) (*queryv1.HostResponse, error) {
+	loop := h.server.getLoop(hostID)
+	confirmationContext, cancel := context.WithTimeout(ctx, hostConfirmationTimeout)
+	defer cancel()
+	// A timeout only means that the host is not confirmed.
+	isConfirmed, _ := callLoop(confirmationContext, loop, func(_ time.Duration, complete func(bool)) {
+		if !loop.core.ConfirmHost(hostID, func() { complete(true) }) {
+			cancel()
+		}
+	})
+	return callLoop(ctx, loop, func(now time.Duration, complete func(*queryv1.HostResponse)) {
+		response := loop.core.DescribeHost(now, hostID)
+		response.IsConfirmed = isConfirmed
+		complete(response)
+	})
+}
+
+func (h queryHandler) listHosts(ctx context.Context, matches func(*core.Session) bool) ([]uint64, error) {
+	parts, err := callLoops(ctx, h.server.loops, func(_ time.Duration, loop *core.Loop, complete func([]uint64)) {
+		var hostIDs []uint64
+		loop.VisitSessions(ctx, 0, func(session *core.Session) {
+			if matches(session) {
+				hostIDs = append(hostIDs, session.HostID())
+			}
+		}, func() { complete(hostIDs) })
+	})
+	return slices.Concat(parts...), err
+}
+
+// listSettledHosts reads the positions first, because a host that is settled later is settled at them too.
+func (h queryHandler) listSettledHosts(ctx context.Context) (*queryv1.SettledHostsResponse, error) {
+	h.server.follower.RLock()
+	positions := h.server.follower.State.Positions.Clone()
+	h.server.follower.RUnlock()
+	hostIDs, err := h.listHosts(ctx, (*core.Session).HoldsOnlyCurrentTenants)
+	return &queryv1.SettledHostsResponse{Epoch: positions.Epoch, Indexes: positions.Indexes, HostIds: hostIDs}, err
+}
+
+func (h queryHandler) listFlows(ctx context.Context, request *queryv1.FlowsRequest) (*queryv1.FlowsResponse, error) {
+	parts, err := callLoops(ctx, h.server.loops, func(now time.Duration, loop *core.Loop, complete func(*core.FlowList)) {
+		flows := &core.FlowList{Request: request, Now: now}
+		loop.VisitSessions(ctx, request.TenantId, flows.AddSession, func() { complete(flows) })
+	})
+	flows := core.FlowList{Request: request}
+	for _, part := range parts {
+		flows.Merge(part)
+	}
+	return flows.Encode(), err
+}
+
+func (h queryHandler) sumDropCounters(ctx context.Context, tenantID uint64) (*queryv1.DropCountersResponse, error) {
+	parts, err := callLoops(ctx, h.server.loops, func(_ time.Duration, loop *core.Loop, complete func(core.DropSums)) {
+		sums := core.DropSums{}
+		addSession := func(session *core.Session) { sums.AddSession(session, tenantID) }
+		loop.VisitSessions(ctx, tenantID, addSession, func() { complete(sums) })
+	})
+	sums := core.DropSums{}
+	for _, part := range parts {
+		sums.Merge(part)
+	}
+	return &queryv1.DropCountersResponse{Counters: sums.Encode()}, err
 }

@@ -63,7 +63,8 @@ func (s *bufferingSocket) drainBacklog() {
 	for {
 		s.mutex.Lock()
 		backlog := s.backlog
-		s.backlog, s.isDraining = nil, len(backlog) > 0
+		s.backlog = nil
+		s.isDraining = len(backlog) > 0
 		s.mutex.Unlock()
 		if len(backlog) == 0 {
 			return

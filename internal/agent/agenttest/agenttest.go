@@ -49,13 +49,15 @@ func (p Port) BuildFlowKey(peer Port) *sessionv1.FlowKey {
 	}
 }
 
+// allServicesSetID names the permission set that BuildSlice defines.
+const allServicesSetID = 1
+
 // BuildRule returns a direct rule that permits all traffic between p and peer, whose host is at peerAddress.
 func (p Port) BuildRule(peer Port, peerAddress netip.AddrPort, isInitiator bool) *sessionv1.DirectRule {
 	return &sessionv1.DirectRule{
 		Key: p.BuildFlowKey(peer), TenantId: p.TenantID, Generation: p.Generation, Initiator: isInitiator,
 		PeerPortId: peer.ID, PeerGeneration: peer.Generation, PeerAddress: netipcodec.Encode(peerAddress),
-		Outbound: &sessionv1.Permissions{Forward: []uint32{0, 256 << 16}},
-		Inbound:  &sessionv1.Permissions{Forward: []uint32{0, 256 << 16}},
+		OutboundSetId: allServicesSetID, InboundSetId: allServicesSetID,
 	}
 }
 
@@ -108,5 +110,6 @@ func BuildSlice(version uint64, gateways []netip.AddrPort, ports ...Port) *sessi
 		update.Ports = append(update.Ports, port.BuildMessage())
 		update.Versions = append(update.Versions, port.TenantID, version, 0)
 	}
+	update.PermissionSets = []*sessionv1.Permissions{{Id: allServicesSetID, Forward: []uint32{0, 256 << 16}}}
 	return update
 }

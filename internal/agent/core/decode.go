@@ -1,28 +1,27 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
-	"slices"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
-
-// versionFieldCount is the number of elements of Update.versions per tenant.
-const versionFieldCount = 3
 
 // decodedUpdate holds the validated parts of an Update, so that applying it cannot fail halfway.
 type decodedUpdate struct {
-	ports        []*Port
-	newHosts     []netip.AddrPort // of each departure; invalid if the port is on no host
-	rules        []ruleSpec
-	removedRules []portFlow
-	gateways     []netip.AddrPort
-	keyRing      *geneve.KeyRing
+	ports          []*Port
+	newHosts       []netip.AddrPort // of each departure; invalid if the port is on no host
+	permissionSets permissionSets
+	rules          []ruleSpec
+	removedRules   []portFlow
+	gateways       []netip.AddrPort
+	keyRing        *geneve.KeyRing
 }
 
 // decodeAll decodes each element of a repeated field.
@@ -41,11 +40,14 @@ func decodeAll[Message, Value any](field string, messages []Message, decode func
 }
 
 func (m *Machine) decodeUpdate(update *sessionv1.Update) (decoded decodedUpdate, err error) {
-	var errs [7]error
+	var errs [8]error
 	errs[0] = m.validateVersions(update)
 	decoded.ports, errs[1] = decodeAll("ports", update.Ports, DecodePort)
 	decoded.newHosts, errs[2] = decodeAll("departures", update.Departures, decodeNewHost)
-	decoded.rules, errs[3] = decodeAll("rules", update.Rules, decodeRule)
+	decoded.permissionSets, errs[7] = decodePermissionSets(update.PermissionSets)
+	decoded.rules, errs[3] = decodeAll("rules", update.Rules, func(message *sessionv1.DirectRule) (ruleSpec, error) {
+		return decodeRule(message, decoded.permissionSets, m.permissionSets)
+	})
 	decoded.removedRules, errs[4] = decodeAll("removed_rules", update.RemovedRules, decodeFlowKey)
 	decoded.gateways, errs[5] = decodeAll("gateways.addresses", update.Gateways.GetAddresses(), netipcodec.DecodeAddrPort)
 	decoded.keyRing, errs[6] = decodeKeyRing(update.PacketKeys)
@@ -54,16 +56,13 @@ func (m *Machine) decodeUpdate(update *sessionv1.Update) (decoded decodedUpdate,
 
 // validateVersions checks that no slice version decreases, and that the tenant of each port is listed.
 func (m *Machine) validateVersions(update *sessionv1.Update) error {
-	if len(update.Versions)%versionFieldCount != 0 {
-		return fmt.Errorf("versions has %d elements: expected a multiple of %d", len(update.Versions), versionFieldCount)
+	if err := sessioncodec.ValidateVersions(update.Versions); err != nil {
+		return err
 	}
-	for fields := range slices.Chunk(update.Versions, versionFieldCount) {
-		tenantID, sliceVersion, lag := fields[0], fields[1], fields[2]
-		if lag > sliceVersion {
-			return fmt.Errorf("tenant %d has lag %d: expected at most its slice version %d", tenantID, lag, sliceVersion)
-		}
-		if t := m.tenants.Find(tenantID); t != nil && sliceVersion < t.sliceVersion {
-			return fmt.Errorf("tenant %d has slice version %d: expected at least %d", tenantID, sliceVersion, t.sliceVersion)
+	for versions := range sessioncodec.IterateVersions(update.Versions) {
+		if t := m.tenants.Find(versions.TenantID); t != nil && versions.Slice < t.sliceVersion {
+			return fmt.Errorf("tenant %d has slice version %d: expected at least %d",
+				versions.TenantID, versions.Slice, t.sliceVersion)
 		}
 	}
 	for _, message := range update.Ports {
@@ -75,8 +74,8 @@ func (m *Machine) validateVersions(update *sessionv1.Update) error {
 }
 
 func isTenantListed(update *sessionv1.Update, tenantID uint64) bool {
-	for index := 0; index < len(update.Versions); index += versionFieldCount {
-		if update.Versions[index] == tenantID {
+	for versions := range sessioncodec.IterateVersions(update.Versions) {
+		if versions.TenantID == tenantID {
 			return true
 		}
 	}
@@ -90,32 +89,50 @@ func decodeNewHost(message *sessionv1.Departure) (netip.AddrPort, error) {
 	return netipcodec.DecodeAddrPort(message.NewHostAddress)
 }
 
-func decodeRule(message *sessionv1.DirectRule) (ruleSpec, error) {
+// permissionSets holds permission sets by their IDs in one session.
+type permissionSets map[uint64]*policy.Permissions
+
+func decodePermissionSets(messages []*sessionv1.Permissions) (permissionSets, error) {
+	decoded, err := decodeAll("permission_sets", messages, sessioncodec.DecodePermissions)
+	if len(decoded) == 0 {
+		return nil, err
+	}
+	sets := permissionSets{}
+	for index, permissions := range decoded {
+		sets[messages[index].GetId()] = permissions
+	}
+	return sets, nil
+}
+
+// findPermissionSet returns nil for the ID 0.
+func findPermissionSet(id uint64, added, held permissionSets) (*policy.Permissions, error) {
+	permissions := cmp.Or(added[id], held[id])
+	if permissions == nil && id != 0 {
+		return nil, fmt.Errorf("permission set %d: the session has not sent it", id)
+	}
+	return permissions, nil
+}
+
+func decodeRule(message *sessionv1.DirectRule, added, held permissionSets) (ruleSpec, error) {
 	flow, keyErr := decodeFlowKey(message.GetKey())
 	peerAddress, addressErr := netipcodec.DecodeAddrPort(message.GetPeerAddress())
-	if err := errors.Join(keyErr, addressErr); err != nil {
+	outbound, outboundErr := findPermissionSet(message.GetOutboundSetId(), added, held)
+	inbound, inboundErr := findPermissionSet(message.GetInboundSetId(), added, held)
+	if err := errors.Join(keyErr, addressErr, outboundErr, inboundErr); err != nil {
 		return ruleSpec{}, err
 	}
 	return ruleSpec{
 		key: flow.key, peerAddress: peerAddress,
 		local:    makeBinding(flow.portID, message.Generation),
 		peer:     makeBinding(message.PeerPortId, message.PeerGeneration),
-		outbound: decodePermissions(message.Outbound), inbound: decodePermissions(message.Inbound),
+		outbound: outbound, inbound: inbound,
 		isRouted: message.OutboundRouted, isInitiator: message.Initiator,
 	}, nil
 }
 
-func decodePermissions(message *sessionv1.Permissions) *policy.Permissions {
-	if message == nil {
-		return nil
-	}
-	return &policy.Permissions{Forward: message.Forward, Reply: message.Reply, Denied: message.Denied}
-}
-
 func decodeFlowKey(message *sessionv1.FlowKey) (portFlow, error) {
-	local, localErr := netipcodec.DecodePrefix(message.GetLocalPrefix())
-	remote, remoteErr := netipcodec.DecodePrefix(message.GetRemotePrefix())
-	return portFlow{message.GetPortId(), flowKey{local, remote}}, errors.Join(localErr, remoteErr)
+	key, err := sessioncodec.DecodeFlowKey(message)
+	return portFlow{key.PortID, flowKey{key.Local, key.Remote}}, err
 }
 
 func decodeKeyRing(message *sessionv1.PacketKeys) (*geneve.KeyRing, error) {

@@ -32,9 +32,11 @@ type Machine struct {
 	codec  geneve.Codec
 
 	// The slice.
-	tenants        densemap.Map[uint64, tenant]
-	ports          densemap.Map[uint64, *port]
-	tombstones     densemap.Map[geneve.Binding, tombstone]
+	tenants    densemap.Map[uint64, tenant]
+	ports      densemap.Map[uint64, *port]
+	tombstones densemap.Map[geneve.Binding, tombstone]
+	// permissionSets holds those that the current session's rules may name.
+	permissionSets permissionSets
 	ruleCount      int
 	epoch          uint64
 	indexes        []uint64

@@ -101,14 +101,14 @@ func TestDestinationReturnsDirectPacketsThatItsRuleDoesNotPermit(t *testing.T) {
 	editRule := func(edit func(rule *sessionv1.DirectRule)) *sessionv1.Update {
 		rule := server.BuildRule(client, clientHostAddress, false)
 		edit(rule)
-		return &sessionv1.Update{Rules: []*sessionv1.DirectRule{rule}}
+		return &sessionv1.Update{Rules: []*sessionv1.DirectRule{rule}, PermissionSets: []*sessionv1.Permissions{{Id: 2}}}
 	}
 	for name, update := range map[string]*sessionv1.Update{
 		"rule removed":          {RemovedRules: []*sessionv1.FlowKey{server.BuildFlowKey(client)}},
 		"rule not in replace":   agenttest.BuildSlice(11, gateways, server),
 		"port deleted":          {Departures: []*sessionv1.Departure{{TenantId: tenantID, PortId: server.ID, Generation: 1, Version: 11}}},
-		"service denied":        editRule(func(rule *sessionv1.DirectRule) { rule.Inbound.Forward = nil }),
-		"direction removed":     editRule(func(rule *sessionv1.DirectRule) { rule.Inbound = nil }),
+		"service denied":        editRule(func(rule *sessionv1.DirectRule) { rule.InboundSetId = 2 }),
+		"direction removed":     editRule(func(rule *sessionv1.DirectRule) { rule.InboundSetId = 0 }),
 		"source moved":          editRule(func(rule *sessionv1.DirectRule) { rule.PeerGeneration++ }),
 		"source address reused": editRule(func(rule *sessionv1.DirectRule) { rule.PeerPortId = 99 }),
 	} {
@@ -137,9 +137,10 @@ func TestReplyUsesDirectPathOnlyWhileOpeningDirectionIsAllowed(t *testing.T) {
 	for _, test := range []struct {
 		opening      []uint32
 		gatewayCount int
-	}{{[]uint32{dns, dns + 1}, 0}, {nil, 1}} {
+	}{{[]uint32{dns, 1}, 0}, {nil, 1}} {
 		rule := server.BuildRule(client, clientHostAddress, false)
-		rule.Outbound = &sessionv1.Permissions{Reply: test.opening}
+		rule.OutboundSetId = uint64(2 + test.gatewayCount)
+		serverHost.apply(&sessionv1.Update{PermissionSets: []*sessionv1.Permissions{{Id: rule.OutboundSetId, Reply: test.opening}}})
 		serverHost.applyRules(rule)
 		serverHost.send(server, server.BuildUDP(53, client, 40000, 0))
 		require.Len(t, exchange(clientHost, serverHost), test.gatewayCount)

@@ -6,15 +6,15 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
-	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 const (
-	// maxFlowsPerReport is the protocol's limit. maxPendingFlows bounds the reports that wait for a session; a flow
-	// whose report is discarded is reported again in its next interval.
-	maxFlowsPerReport = 4096
-	maxPendingFlows   = 4 * maxFlowsPerReport
+	// maxPendingFlows bounds the reports that wait for a session. A flow whose report is discarded is reported again
+	// in its next interval.
+	maxPendingFlows = 4 * sessioncodec.MaxFlowsPerReport
 	// peerRequestWindow is the time in which a peer's flow is requested at most once.
 	peerRequestWindow = 100 * time.Millisecond
 	// dropReportInterval is the period of reports of changed drop counters. A host keeps maxDropCounters of them by
@@ -35,6 +35,12 @@ type pendingFlowKey struct {
 	peerPortID uint64
 }
 
+// flowMeasurement is the latest state of a reported flow.
+type flowMeasurement struct {
+	bytesPerSecond uint64
+	service        policy.Service
+}
+
 type dropKey struct {
 	tenantID uint64
 	reason   packet.DropReason
@@ -48,9 +54,8 @@ type dropCount struct {
 type pendingReport struct {
 	// hasDurableProgress is true if a save has finished since the last report.
 	hasDurableProgress bool
-	// flows maps to the latest rate in bytes per second.
-	flows       densemap.Map[pendingFlowKey, uint64]
-	attachments densemap.Map[uint64, bool]
+	flows              densemap.Map[pendingFlowKey, flowMeasurement]
+	attachments        densemap.Map[uint64, bool]
 
 	drops       densemap.Map[dropKey, dropCount]
 	dropsDueAt  Time
@@ -60,13 +65,13 @@ type pendingReport struct {
 	peerRequestWindowEnd Time
 }
 
-func (r *pendingReport) addFlow(kind sessionv1.FlowReport_Kind, portID uint64, key flowKey, bytesPerSecond uint64) {
-	r.setFlow(pendingFlowKey{portFlow: portFlow{portID, key}, kind: kind}, bytesPerSecond)
+func (r *pendingReport) addFlow(kind sessionv1.FlowReport_Kind, portID uint64, key flowKey, latest flowMeasurement) {
+	r.setFlow(pendingFlowKey{portFlow: portFlow{portID, key}, kind: kind}, latest)
 }
 
-func (r *pendingReport) setFlow(flow pendingFlowKey, bytesPerSecond uint64) {
+func (r *pendingReport) setFlow(flow pendingFlowKey, latest flowMeasurement) {
 	if r.flows.Len() < maxPendingFlows {
-		r.flows.Set(flow, bytesPerSecond)
+		r.flows.Set(flow, latest)
 	}
 }
 
@@ -75,9 +80,10 @@ func (r *pendingReport) addPeerRequest(now Time, flow portFlow, peerPortID, byte
 	if now >= r.peerRequestWindowEnd {
 		r.peerRequestWindowEnd, r.peerRequests = now+peerRequestWindow, densemap.Map[portFlow, struct{}]{}
 	}
-	if r.peerRequests.Len() < maxFlowsPerReport && r.peerRequests.Find(flow) == nil {
+	if r.peerRequests.Len() < sessioncodec.MaxFlowsPerReport && r.peerRequests.Find(flow) == nil {
 		r.peerRequests.Set(flow, struct{}{})
-		r.setFlow(pendingFlowKey{flow, sessionv1.FlowReport_KIND_PEER_REQUEST, peerPortID}, bytesPerSecond)
+		r.setFlow(pendingFlowKey{flow, sessionv1.FlowReport_KIND_PEER_REQUEST, peerPortID},
+			flowMeasurement{bytesPerSecond: bytesPerSecond})
 	}
 }
 
@@ -117,12 +123,13 @@ func (m *Machine) TakeReport(report *sessionv1.Report) bool {
 			report.Versions, version.reported = append(report.Versions, tenantID, version.durable), version.durable
 		}
 	}
-	r.flows.DeleteFunc(func(flow pendingFlowKey, bytesPerSecond *uint64) bool {
-		if len(report.Flows) == maxFlowsPerReport {
+	r.flows.DeleteFunc(func(flow pendingFlowKey, latest *flowMeasurement) bool {
+		if len(report.Flows) == sessioncodec.MaxFlowsPerReport {
 			return false
 		}
 		report.Flows = append(report.Flows, &sessionv1.FlowReport{
-			Kind: flow.kind, Key: encodeFlowKey(flow.portID, flow.key), BytesPerSecond: *bytesPerSecond, PeerPortId: flow.peerPortID,
+			Kind: flow.kind, Key: encodeFlowKey(flow.portID, flow.key), PeerPortId: flow.peerPortID,
+			BytesPerSecond: latest.bytesPerSecond, Service: sessioncodec.EncodeService(latest.service),
 		})
 		return true
 	})
@@ -166,12 +173,13 @@ func (m *Machine) repeatReport() {
 func (m *Machine) StartSession() *sessionv1.Hello {
 	hello := &sessionv1.Hello{
 		Epoch: m.epoch, Indexes: slices.Clone(m.indexes),
-		Restarted: !m.isSynchronized, Report: &sessionv1.Report{},
+		Restarted: !m.isSynchronized, Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
 	}
+	m.permissionSets = nil
 	m.sequence, m.connectionSequence = progress{}, 0
 	m.repeatReport()
 	r := &m.report
-	r.flows, r.attachments = densemap.Map[pendingFlowKey, uint64]{}, densemap.Map[uint64, bool]{}
+	r.flows, r.attachments = densemap.Map[pendingFlowKey, flowMeasurement]{}, densemap.Map[uint64, bool]{}
 	for _, total := range r.drops.All() {
 		total.reportedCount = 0
 	}
@@ -191,5 +199,5 @@ func (m *Machine) StartSession() *sessionv1.Hello {
 }
 
 func encodeFlowKey(portID uint64, key flowKey) *sessionv1.FlowKey {
-	return &sessionv1.FlowKey{PortId: portID, LocalPrefix: netipcodec.Encode(key.local), RemotePrefix: netipcodec.Encode(key.remote)}
+	return sessioncodec.FlowKey{PortID: portID, Local: key.local, Remote: key.remote}.Encode()
 }

@@ -58,6 +58,8 @@ type directRule struct {
 	meteredSince             Time
 	// bytesPerSecond is the last measured rate, which probes carry to the peer.
 	bytesPerSecond uint64
+	// service is that of the last sent packet's connection.
+	service policy.Service
 }
 
 // acceptsFrom returns true if r is a rule for direct packets from source. r may be nil.

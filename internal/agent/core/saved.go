@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // savedFormatVersion is the first byte of every saved record.
@@ -41,7 +42,9 @@ func (m *Machine) BeginSave(saver *Saver) SavedState {
 	m.sequence.saving = m.sequence.applied
 	versions := saver.update.Versions[:0]
 	for tenantID, t := range m.tenants.All() {
-		versions = append(versions, tenantID, t.sliceVersion, t.sliceVersion-t.version.applied)
+		versions = sessioncodec.AppendVersions(versions, sessioncodec.TenantVersions{
+			TenantID: tenantID, Slice: t.sliceVersion, Applied: t.version.applied,
+		})
 		if m.isSynchronized {
 			t.version.saving = t.version.applied
 		}
@@ -103,8 +106,8 @@ func (m *Machine) Restore(now Time, state SavedState) error {
 	m.applyHostSettings(&update, &decoded)
 	m.hasUnsavedSlice = false
 	m.epoch, m.indexes = update.Epoch, update.Indexes
-	for fields := range slices.Chunk(update.Versions, versionFieldCount) {
-		m.tenants.Set(fields[0], tenant{sliceVersion: fields[1], version: progress{applied: fields[1] - fields[2]}})
+	for versions := range sessioncodec.IterateVersions(update.Versions) {
+		m.tenants.Set(versions.TenantID, tenant{sliceVersion: versions.Slice, version: progress{applied: versions.Applied}})
 	}
 	for _, departure := range update.Departures {
 		m.applyDeparture(now, departure, netip.AddrPort{}, nil) // Without ports it has no output.

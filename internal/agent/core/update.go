@@ -2,11 +2,13 @@ package core
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // ApplyUpdate applies one message of the current session atomically. If it returns an error nothing has changed, and
@@ -41,7 +43,8 @@ func (m *Machine) applyNextUpdate(now Time, update *sessionv1.Update, output Out
 	}
 	havePortsChanged = update.Replace || len(update.Ports)+len(update.Departures)+len(update.RemovedTenantIds) > 0
 	m.applySlice(now, update, &decoded, output)
-	m.sequence.applied, m.isSynchronized = update.Sequence, true
+	m.sequence.applied = update.Sequence
+	m.isSynchronized = m.isSynchronized || update.Replace
 	m.hasUnsavedVersions, m.hasUnsavedSlice = true, m.hasUnsavedSlice || havePortsChanged
 	if havePortsChanged && m.holds.totalCount > 0 {
 		m.expireHolds(now, output)
@@ -69,7 +72,10 @@ func (m *Machine) validateSequence(update *sessionv1.Update) error {
 		return nil
 	case update.Sequence != m.sequence.applied+1:
 		return fmt.Errorf("update has sequence %d: expected %d", update.Sequence, m.sequence.applied+1)
-	case update.Sequence == 1 && !update.Replace:
+	case update.Replace:
+	case !m.isSynchronized && len(update.Versions)+len(update.Departures)+len(update.RemovedTenantIds) > 0:
+		return fmt.Errorf("update %d has more than direct rules: expected replace first", update.Sequence)
+	case m.isSynchronized && update.Sequence == 1:
 		return fmt.Errorf("update has sequence %d without replace", update.Sequence)
 	}
 	return nil
@@ -116,26 +122,38 @@ func (m *Machine) applySlice(now Time, update *sessionv1.Update, decoded *decode
 			m.installRule(now, p, spec, output)
 		}
 	}
-	m.indexes = append(m.indexes[:0], update.Indexes...)
+	m.applyPermissionSets(decoded.permissionSets, update.RemovedPermissionSetIds)
+	if m.isSynchronized || update.Replace {
+		m.indexes = append(m.indexes[:0], update.Indexes...)
+	}
 	if update.Replace {
 		m.epoch = update.Epoch
 	}
 }
 
+func (m *Machine) applyPermissionSets(added permissionSets, removedIDs []uint64) {
+	if m.permissionSets == nil {
+		m.permissionSets = added
+	}
+	maps.Copy(m.permissionSets, added)
+	for _, id := range removedIDs {
+		delete(m.permissionSets, id)
+	}
+}
+
 // applyVersions raises the versions of the listed tenants. A tenant that is new on the host, and every tenant after a
 // restart, starts at its slice version, which is at or above anything that the host has reported.
-func (m *Machine) applyVersions(versions []uint64) {
-	for fields := range slices.Chunk(versions, versionFieldCount) {
-		tenantID, sliceVersion, lag := fields[0], fields[1], fields[2]
-		t := m.tenants.Find(tenantID)
+func (m *Machine) applyVersions(triples []uint64) {
+	for versions := range sessioncodec.IterateVersions(triples) {
+		t := m.tenants.Find(versions.TenantID)
 		if t == nil || !m.isSynchronized {
-			lag = 0
+			versions.Applied = versions.Slice
 		}
 		if t == nil {
-			t = m.tenants.Set(tenantID, tenant{})
+			t = m.tenants.Set(versions.TenantID, tenant{})
 		}
-		t.sliceVersion = max(t.sliceVersion, sliceVersion)
-		t.version.applied = max(t.version.applied, sliceVersion-lag)
+		t.sliceVersion = max(t.sliceVersion, versions.Slice)
+		t.version.applied = max(t.version.applied, versions.Applied)
 	}
 }
 
@@ -171,7 +189,7 @@ func (m *Machine) removeObsoleteState(now Time, update *sessionv1.Update, decode
 			continue
 		}
 		for _, rule := range slices.Collect(p.rules.all()) {
-			if update.Replace && !listedRules[portFlow{p.ID, rule.key}] {
+			if update.Replace && !update.KeepsRules && !listedRules[portFlow{p.ID, rule.key}] {
 				m.removeRule(now, p, rule, output)
 			}
 		}

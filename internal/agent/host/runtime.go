@@ -16,6 +16,7 @@ import (
 	"fathom.example/fathom/internal/agent/store"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
 const (
@@ -28,12 +29,13 @@ const (
 
 // Runtime owns the pollers, timers and store that its hosts share. It is safe for concurrent use.
 type Runtime struct {
-	logger      *slog.Logger
-	store       *store.Store
-	connections *store.ConnectionFile
-	pollers     []*poller
-	dials       *rate.Limiter
-	startedAt   time.Time
+	logger          *slog.Logger
+	sessionFailures *sessionfailure.Recorder
+	store           *store.Store
+	connections     *store.ConnectionFile
+	pollers         []*poller
+	dials           *rate.Limiter
+	startedAt       time.Time
 
 	mutex sync.Mutex
 	hosts map[uint64]*Host
@@ -55,7 +57,8 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		return nil, err
 	}
 	r := &Runtime{
-		logger: config.Logger, store: savedStates, dials: rate.NewLimiter(maxDialsPerSecond, maxDialBurst),
+		sessionFailures: sessionfailure.NewRecorder("fathom_agent_session_failures_total"),
+		logger:          config.Logger, store: savedStates, dials: rate.NewLimiter(maxDialsPerSecond, maxDialBurst),
 		connections: store.OpenConnectionFile(config.DataDirectory, config.Logger),
 		startedAt:   time.Now(), hosts: map[uint64]*Host{},
 	}
@@ -122,3 +125,6 @@ func (r *Runtime) Close() error {
 	}
 	return errors.Join(append(errs, r.connections.Close(), r.store.Close())...)
 }
+
+// GetSessionFailures returns the metric of the sessions that were refused, invalid or oversized.
+func (r *Runtime) GetSessionFailures() *sessionfailure.Recorder { return r.sessionFailures }

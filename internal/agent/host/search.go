@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessiondatagram"
+	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
 const (
@@ -92,7 +93,7 @@ func (state *searchState) getOverloadDelay() time.Duration {
 }
 
 func (state *searchState) recordSessionEnd(address string, hasSlice bool, err error) {
-	var refusal refusalError
+	var refusal sessionfailure.RefusalError
 	state.isFenced = errors.As(err, &refusal) && refusal.Reason == sessionv1.Refusal_REASON_FENCED
 	if hasSlice {
 		state.lastAddress = address
@@ -296,7 +297,8 @@ func (s *session) connect(plan attempt) (*connection, time.Duration, error) {
 		err = context.Cause(ctx)
 	case err != nil:
 	case message.Refusal != nil:
-		err = refusalError{message.Refusal}
+		err = sessionfailure.RefusalError{Refusal: message.Refusal}
+		s.recordFailure(conn.Peer.Name, err)
 	case message.Greeting == nil:
 		err = fmt.Errorf("first message from %s is not a Greeting", plan.address)
 	default:

@@ -13,6 +13,7 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessiondatagram"
+	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
 var sessionProtocol = wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
@@ -112,7 +113,7 @@ func (s *session) run() {
 			startedAt := time.Now()
 			hasSlice, err := s.serve(next)
 			next.Close()
-			host.runtime.logger.Debug("session ended", "host_id", host.id, "frontend", next.address, "error", err)
+			s.recordFailure(next.address, err)
 			s.withLock(func() {
 				s.current, s.reportable = nil, nil
 				s.search.recordHandshake(time.Since(startedAt))
@@ -124,6 +125,12 @@ func (s *session) run() {
 			}
 		}
 	}
+}
+
+// recordFailure logs and counts the error that ended a session or prevented one.
+func (s *session) recordFailure(frontend string, err error) {
+	host := s.instance.host
+	host.runtime.sessionFailures.Record(host.runtime.logger, err, "host_id", host.id, "frontend", frontend)
 }
 
 // serve runs the protocol on conn until it fails or is closed. hasSlice is true if the frontend sent a slice.
@@ -140,11 +147,10 @@ func (s *session) serve(conn *connection) (hasSlice bool, err error) {
 			return hasSlice, err
 		}
 		if message.Refusal != nil {
-			return hasSlice, refusalError{message.Refusal}
+			return hasSlice, sessionfailure.RefusalError{Refusal: message.Refusal}
 		}
 		if err := s.applyUpdate(&update); err != nil {
-			s.instance.host.runtime.logger.Warn("invalid update", "host_id", s.instance.host.id, "frontend", conn.address, "error", err)
-			return hasSlice, err
+			return hasSlice, fmt.Errorf("%w: %w", sessionfailure.ErrProtocol, err)
 		}
 		if !hasSlice && update.Sequence != 0 {
 			hasSlice = true
@@ -155,10 +161,6 @@ func (s *session) serve(conn *connection) (hasSlice bool, err error) {
 		}
 	}
 }
-
-type refusalError struct{ *sessionv1.Refusal }
-
-func (e refusalError) Error() string { return fmt.Sprintf("refused with %s: %q", e.Reason, e.Detail) }
 
 func (s *session) sendHello(conn *connection) error {
 	var hello *sessionv1.Hello

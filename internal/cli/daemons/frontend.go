@@ -31,10 +31,11 @@ func newFrontendCommand() *cobra.Command {
 	flags.StringSliceVar(&config.Peers, "peers", nil, "feed addresses of other frontends, used while no controller answers")
 	flags.StringVar(&config.SessionAddress, "session-address", "", "IP:PORT on which hosts connect")
 	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT on which peers read the feed")
-	flags.DurationVar(&config.Core.VersionInterval, "version-interval", config.Core.VersionInterval, "time between two messages to one host that only advance versions")
+	flags.DurationVar(&config.Core.VersionInterval, "version-interval", config.Core.VersionInterval,
+		"longest time for which versions that nobody awaits are coalesced")
 	flags.StringVar((*string)(&config.Transport), "version-transport", string(frontend.TransportDatagram), "how those messages travel: datagram (encrypted UDP) or tls")
 	flags.IntVar(&config.Core.MaxSessionCount, "max-sessions", config.Core.MaxSessionCount, "number of connected hosts beyond which others are refused")
-	flags.StringVar((*string)(&offload.Policy), "offload-policy", string(offload.Policy), "adaptive, hysteresis, fixed or off")
+	flags.StringVar((*string)(&offload.Policy), "offload-policy", string(offload.Policy), "adaptive, hysteresis or off")
 	flags.Uint64Var(&offload.ThresholdBytesPerSecond, "offload-threshold", offload.ThresholdBytesPerSecond, "bytes per second at which a flow is offloaded while the gateways are not busy")
 	flags.DurationVar(&offload.MinHold, "offload-min-hold", offload.MinHold, "time that a flow must stay light before it returns to the gateways")
 	flags.DurationVar(&offload.MaxHold, "offload-max-hold", offload.MaxHold, "limit to which that time grows for a flow that keeps coming back")

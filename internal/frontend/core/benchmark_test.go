@@ -26,7 +26,7 @@ func newBenchmarkCluster(b *testing.B, hostCount, ruleCount, flowCount int) (c *
 	}
 	getPort := func(hostIndex int) (uint64, netip.Prefix) {
 		host := c.hosts[hostIndex%hostCount]
-		port, _ := c.frontend.findPort(sortKeys(host.ports)[0])
+		port, _ := findPort(c.state, sortKeys(host.ports)[0])
 		tenantID = port.TenantID()
 		return port.ID(), netip.PrefixFrom(port.AppendAddresses(nil)[0], 32)
 	}
@@ -43,11 +43,18 @@ func newBenchmarkCluster(b *testing.B, hostCount, ruleCount, flowCount int) (c *
 // acknowledgeDueMessages takes the due messages without the checks of testHost, and returns their number.
 func (c *testCluster) acknowledgeDueMessages() (messageCount int) {
 	var report sessionv1.Report
-	for output := c.frontend.Poll(c.now); output.Session != nil; output = c.frontend.Poll(c.now) {
+	for output, hasRun := c.loop.Poll(c.now); hasRun; output, hasRun = c.loop.Poll(c.now) {
+		c.now += time.Microsecond * tenantShareDivisor // The benchmarks measure CPU time, not the budgets.
+		if output.Session == nil {
+			continue
+		}
 		report.AcknowledgedSequence = output.Message.Update.Sequence
-		c.frontend.HandleReport(c.now, output.Session, &report)
+		c.loop.HandleReport(c.now, output.Session, &report)
 		messageCount++
-		c.frontend.scheduler.pacer.fullAt = 0 // The benchmarks measure CPU time, not the rate limit.
+		c.loop.scheduler.pacer.fullAt = 0
+		for _, queue := range c.loop.scheduler.queues {
+			queue.budget = tokenBucket{}
+		}
 	}
 	return messageCount
 }
@@ -55,7 +62,7 @@ func (c *testCluster) acknowledgeDueMessages() (messageCount int) {
 // applyMutation applies one resolved mutation, which is stable at once.
 func (c *testCluster) applyMutation(tenantID uint64, mutation *statev1.Mutation, delta *model.Delta) {
 	shard := model.ShardOfID(tenantID)
-	change := statev1.Change{TenantId: tenantID, Version: c.frontend.getTenantVersion(tenantID) + 1, Mutations: []*statev1.Mutation{mutation}}
+	change := statev1.Change{TenantId: tenantID, Version: getTenantVersion(c.state, tenantID) + 1, Mutations: []*statev1.Mutation{mutation}}
 	if err := c.state.Shards[shard].Apply(&change, delta); err != nil {
 		c.t.Fatal(err)
 	}
@@ -102,7 +109,7 @@ func BenchmarkVersionMessage(b *testing.B) {
 	var delta model.Delta
 	var messageCount int
 	for iteration := 0; b.Loop(); iteration++ {
-		c.now += TimerResolution
+		c.now += minTimerResolution
 		c.applyMutation(tenantID, newRuleMutation(iteration), &delta)
 		messageCount += c.acknowledgeDueMessages()
 	}

@@ -38,36 +38,31 @@ type datagramState struct {
 
 func (d *datagramState) isOutstanding() bool { return d.retransmitAt != 0 }
 
-func (d *datagramState) isUsable(now time.Duration) bool {
-	return d.isAccepted && now >= d.suspendedUntil && now < d.streamCheckAt
+func (d *datagramState) canSend(now time.Duration, update *sessionv1.Update) bool {
+	return d.isAccepted && now >= d.suspendedUntil && now < d.streamCheckAt &&
+		update.SizeVT() <= sessiondatagram.MaxMessageSize
 }
 
-// chooseDatagram reports whether a sequenced update goes as a datagram. If so, it keeps what a retransmission needs.
-func (s *Session) chooseDatagram(now time.Duration, update *sessionv1.Update, isEligible bool) bool {
-	d := &s.datagram
-	if !isEligible || update.SizeVT() > sessiondatagram.MaxMessageSize {
-		d.streamCheckAt = now + streamCheckInterval - time.Duration(mixHash(s.hostID, s.sentSequence)%uint64(streamCheckInterval/2))
-		return false
-	}
-	d.retransmitAt = (now + retransmissionTimeout).Truncate(TimerResolution)
-	d.versions, d.indexes = append(d.versions[:0], update.Versions...), append(d.indexes[:0], update.Indexes...)
-	return true
+// recordDatagram keeps what a retransmission of update needs.
+func (d *datagramState) recordDatagram(now time.Duration, update *sessionv1.Update) {
+	d.retransmitAt = now + retransmissionTimeout
+	d.versions = append(d.versions[:0], update.Versions...)
+	d.indexes = append(d.indexes[:0], update.Indexes...)
 }
 
-// buildRetransmission fills update with the session's outstanding datagram, if that
-// must be sent on the connection now, and reports whether it did.
-func (f *Frontend) buildRetransmission(session *Session, update *sessionv1.Update) bool {
-	datagram := &session.datagram
-	hasTimedOut := f.now >= datagram.retransmitAt
-	if !datagram.isOutstanding() || !hasTimedOut && !session.canSendSliceChange() {
-		return false
+// recordStreamUpdate schedules the next check of the connection. hash is a pseudorandom number.
+func (d *datagramState) recordStreamUpdate(now time.Duration, hash uint64) {
+	d.streamCheckAt = now + streamCheckInterval - time.Duration(hash%uint64(streamCheckInterval/2))
+}
+
+func (d *datagramState) recordAcknowledgement() {
+	if d.isOutstanding() {
+		d.retransmitAt = 0
+		d.suspension = 0
 	}
-	if hasTimedOut {
-		f.counters.DatagramTimeoutCount++
-		datagram.suspension = min(max(suspensionGrowthFactor*datagram.suspension, minDatagramSuspension), maxDatagramSuspension)
-		datagram.suspendedUntil = f.now + datagram.suspension
-	}
-	datagram.retransmitAt = 0
-	update.Sequence, update.Versions, update.Indexes = session.sentSequence, append(update.Versions, datagram.versions...), datagram.indexes
-	return true
+}
+
+func (d *datagramState) suspend(now time.Duration) {
+	d.suspension = min(max(suspensionGrowthFactor*d.suspension, minDatagramSuspension), maxDatagramSuspension)
+	d.suspendedUntil = now + d.suspension
 }

@@ -12,20 +12,20 @@ import (
 func newDatagramCluster(t *testing.T) (*testCluster, *testHost) {
 	c := newSpreadCluster(t, 1)
 	c.hosts[0].acceptsDatagrams = true
-	c.hosts[0].connect(false)
+	c.hosts[0].connect()
 	c.deliverMessages()
 	return c, c.hosts[0]
 }
 
 func TestVersionsUseDatagramsAndCheckConnectionPeriodically(t *testing.T) {
 	c, _ := newDatagramCluster(t)
-	before := c.frontend.counters.VersionUpdateCount
+	before := c.loop.counters.VersionUpdateCount
 	for end := c.now + 2*streamCheckInterval + time.Second; c.now < end; c.advanceTime(50 * time.Millisecond) {
 		c.writeUnrelatedChange()
 	}
-	streamCheckCount := c.frontend.counters.VersionUpdateCount - before - c.frontend.counters.DatagramCount
+	streamCheckCount := c.loop.counters.VersionUpdateCount - before - c.loop.counters.DatagramCount
 	require.Contains(t, []uint64{2, 3, 4}, streamCheckCount)
-	require.Zero(t, c.frontend.counters.DatagramTimeoutCount)
+	require.Zero(t, c.loop.counters.DatagramTimeoutCount)
 }
 
 func TestLostDatagramIsRepeatedOnConnection(t *testing.T) {
@@ -34,11 +34,11 @@ func TestLostDatagramIsRepeatedOnConnection(t *testing.T) {
 		host.losesUpdates, host.losesReports = losesUpdates, !losesUpdates
 		result := c.writeUnrelatedChange()
 		c.advanceTime(retransmissionTimeout)
-		c.requireWaitResult(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version}, true, []uint64{host.id}, nil)
+		c.requireWaitResult(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version}, []uint64{host.id}, nil)
 
 		result = c.writeUnrelatedChange()
 		require.Equal(t, result.Version, host.appliedVersions[result.TenantID])
-		require.EqualValues(t, 1, c.frontend.counters.DatagramCount, "datagrams are suspended")
+		require.EqualValues(t, 1, c.loop.counters.DatagramCount, "datagrams are suspended")
 	}
 }
 
@@ -61,6 +61,6 @@ func TestHostWithBlockedDatagramsStaysCurrentOnConnection(t *testing.T) {
 			reportedVersion := host.session.tenants[result.TenantID].reportedVersion
 			require.LessOrEqual(t, result.Version-reportedVersion, uint64(retransmissionTimeout/changeInterval)+1)
 		}
-		require.LessOrEqual(t, c.frontend.counters.DatagramTimeoutCount, uint64(5))
+		require.LessOrEqual(t, c.loop.counters.DatagramTimeoutCount, uint64(5))
 	}
 }

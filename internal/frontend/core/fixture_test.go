@@ -16,7 +16,9 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 const (
@@ -33,20 +35,30 @@ type testCluster struct {
 	shards   [testShardCount]*catalog.Shard
 	state    *model.State
 	frontend *Frontend
-	hosts    []*testHost
+	loop     *Loop
+	// Each reading of the stopwatch adds stopwatchIncrement to it.
+	stopwatch, stopwatchIncrement time.Duration
+	hosts                         []*testHost
 	// isStableFrozen stops the stable position from following the writes.
 	isStableFrozen bool
 }
 
 // newTestCluster returns a cluster with testTenant (10.0.0.0/16) and connected hosts named host-0, host-1, ...
 func newTestCluster(t testing.TB, hostCount int) *testCluster {
-	c := &testCluster{t: t, registry: catalog.NewRegistry(), state: model.NewState(testShardCount, model.Options{IndexHosts: true, IndexRules: true, ListDeletedPorts: true})}
+	c := &testCluster{t: t, registry: catalog.NewRegistry()}
+	c.state = model.NewState(testShardCount, model.Options{IndexHosts: true, IndexRules: true})
 	for shard := 1; shard < testShardCount; shard++ {
 		c.shards[shard] = catalog.NewShard(shard)
 	}
 	config := DefaultConfig()
-	config.Name, config.MaxSessionCount = "frontend-0", max(hostCount, config.MaxSessionCount)
+	config.Name = "frontend-0"
+	config.MaxSessionCount = max(hostCount, config.MaxSessionCount)
+	config.ReadStopwatch = func() time.Duration {
+		c.stopwatch += c.stopwatchIncrement
+		return c.stopwatch
+	}
 	c.frontend = New(config, c.state)
+	c.loop = c.frontend.loops[0]
 	c.applyRegistryChange(c.registry.AddPacketKey(make([]byte, catalog.PacketKeyLength)))
 	for index := range hostCount {
 		name := formatHostName(index)
@@ -56,7 +68,7 @@ func newTestCluster(t testing.TB, hostCount int) *testCluster {
 	}
 	c.write(testTenant, newCreateTenant())
 	for _, host := range c.hosts {
-		host.connect(false)
+		host.connect()
 	}
 	c.advanceTime(time.Second)
 	return c
@@ -112,20 +124,26 @@ func (c *testCluster) createPort(name string, hostIndex int, address string) *fa
 
 // writeUnrelatedChange advances testTenant without touching a bound port or the firewall.
 func (c *testCluster) writeUnrelatedChange() catalog.Result {
-	name := fmt.Sprintf("unbound-%d", c.frontend.counters.ChangeCount)
+	name := fmt.Sprintf("unbound-%d", c.frontend.changeCount)
 	return c.write(testTenant, newCreatePort(&fathomv1.CreatePort{Name: name}))
 }
 
 func (c *testCluster) deliverMessages() {
 	for {
-		output := c.frontend.Poll(c.now)
-		if output.Session == nil {
-			require.Greater(c.t, c.frontend.GetNextPollTime(), c.now)
+		output, hasRun := c.loop.Poll(c.now)
+		if !hasRun {
+			require.Greater(c.t, c.loop.GetNextPollTime(), c.now)
 			return
+		}
+		if output.Session == nil {
+			continue
 		}
 		host := output.Session.Transport.(*testHost)
 		if host.session != output.Session {
 			continue
+		}
+		if output.Retransmission != nil {
+			host.receiveMessage(output.Retransmission.CloneVT())
 		}
 		if output.IsDatagram {
 			host.receiveDatagram(output.Message.CloneVT())
@@ -139,7 +157,8 @@ func (c *testCluster) advanceTime(duration time.Duration) {
 	c.deliverMessages()
 	for end := c.now + duration; c.now < end; c.deliverMessages() {
 		nextTick := c.now.Truncate(TickInterval) + TickInterval
-		if c.now = min(end, nextTick, c.frontend.GetNextPollTime()); c.now == nextTick {
+		c.now = min(end, nextTick, c.loop.GetNextPollTime())
+		if c.now == nextTick {
 			c.frontend.Tick(c.now, 0)
 		}
 	}
@@ -151,9 +170,9 @@ func (c *testCluster) setMembership(membership *feedv1.Membership) {
 
 // measureCounters returns the updates and resolutions that action causes.
 func (c *testCluster) measureCounters(action func()) Counters {
-	before := c.frontend.counters
+	before := c.loop.counters
 	action()
-	after := c.frontend.counters
+	after := c.loop.counters
 	return Counters{
 		SliceUpdateCount:    after.SliceUpdateCount - before.SliceUpdateCount,
 		VersionUpdateCount:  after.VersionUpdateCount - before.VersionUpdateCount,
@@ -176,7 +195,8 @@ type testHost struct {
 	positions       model.Positions
 	sequence        uint64
 	ports           map[uint64]*sessionv1.Port
-	rules           map[offload.Key]*sessionv1.DirectRule
+	rules           map[offload.Key]*heldRule
+	sets            map[uint64]*policy.Permissions
 	appliedVersions map[uint64]uint64
 	// highestVersions survives the departure of a tenant.
 	highestVersions map[uint64]uint64
@@ -185,16 +205,33 @@ type testHost struct {
 	refusal         *sessionv1.Refusal
 }
 
+type heldRule struct {
+	*sessionv1.DirectRule
+	outbound, inbound *policy.Permissions
+}
+
 func newTestHost(cluster *testCluster, id uint64) *testHost {
 	return &testHost{
-		cluster: cluster, id: id, ports: map[uint64]*sessionv1.Port{}, rules: map[offload.Key]*sessionv1.DirectRule{},
+		cluster: cluster, id: id, ports: map[uint64]*sessionv1.Port{}, rules: map[offload.Key]*heldRule{},
 		appliedVersions: map[uint64]uint64{}, highestVersions: map[uint64]uint64{},
 	}
 }
 
-func (h *testHost) connect(isRestarted bool) {
-	h.sequence, h.lostSequence, h.refusal, h.isRestarted = 0, 0, nil, h.isRestarted || isRestarted
-	hello := &sessionv1.Hello{Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, AcceptsDatagrams: h.acceptsDatagrams, Report: h.buildReport()}
+func (h *testHost) restart() {
+	h.isRestarted = true
+	clear(h.rules)
+	h.connect()
+}
+
+func (h *testHost) connect() {
+	h.sequence = 0
+	h.lostSequence = 0
+	h.refusal = nil
+	h.sets = map[uint64]*policy.Permissions{}
+	hello := &sessionv1.Hello{
+		Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted,
+		AcceptsDatagrams: h.acceptsDatagrams, AcceptsPermissionSets: true, Report: h.buildReport(),
+	}
 	for _, portID := range sortKeys(h.ports) {
 		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: h.ports[portID].TenantId, PortId: portID, Generation: h.ports[portID].Generation})
 	}
@@ -204,7 +241,7 @@ func (h *testHost) connect(isRestarted bool) {
 	slices.SortFunc(hello.Flows, func(a, b *sessionv1.HeldFlow) int {
 		return slices.Compare(encodeKeyBytes(a.Key), encodeKeyBytes(b.Key))
 	})
-	h.session = h.cluster.frontend.OpenSession(h.cluster.now, h.id, hello, h)
+	h.session = h.cluster.loop.OpenSession(h.cluster.now, h.id, hello, h)
 }
 
 func encodeKeyBytes(key *sessionv1.FlowKey) []byte {
@@ -212,7 +249,7 @@ func encodeKeyBytes(key *sessionv1.FlowKey) []byte {
 	return encoded
 }
 
-func (h *testHost) disconnect() { h.cluster.frontend.CloseSession(h.cluster.now, h.session) }
+func (h *testHost) disconnect() { h.cluster.loop.CloseSession(h.cluster.now, h.session) }
 
 func (h *testHost) buildReport() *sessionv1.Report {
 	report := &sessionv1.Report{AcknowledgedSequence: h.sequence}
@@ -225,12 +262,12 @@ func (h *testHost) buildReport() *sessionv1.Report {
 }
 
 func (h *testHost) sendReport(report *sessionv1.Report) {
-	h.cluster.frontend.HandleReport(h.cluster.now, h.session, report)
+	h.cluster.loop.HandleReport(h.cluster.now, h.session, report)
 }
 
 // reportFlow reports a flow of a local port, and delivers the frontend's reaction.
 func (h *testHost) reportFlow(kind sessionv1.FlowReport_Kind, key offload.Key, peerPortID, rate uint64) {
-	h.sendReport(&sessionv1.Report{Flows: []*sessionv1.FlowReport{{Kind: kind, Key: encodeFlowKey(key), PeerPortId: peerPortID, BytesPerSecond: rate}}})
+	h.sendReport(&sessionv1.Report{Flows: []*sessionv1.FlowReport{{Kind: kind, Key: key.Encode(), PeerPortId: peerPortID, BytesPerSecond: rate}}})
 	h.cluster.deliverMessages()
 }
 
@@ -260,14 +297,40 @@ func (h *testHost) receiveMessage(message *sessionv1.FrontendMessage) {
 	}
 	if isRepeated := h.acceptsDatagrams && update.Sequence == h.sequence; !isRepeated {
 		require.Equal(h.cluster.t, h.sequence+1, update.Sequence)
-		require.True(h.cluster.t, update.Replace || update.Sequence > 1)
-		h.applyUpdate(update)
-		if update.Sequence != h.lostSequence {
-			h.checkSlice()
+		require.True(h.cluster.t, update.Replace || update.Sequence > 1 || h.isRestarted)
+		h.sequence = update.Sequence
+		h.applyRules(update)
+		if h.isRestarted && !update.Replace {
+			require.Zero(h.cluster.t, len(update.Ports)+len(update.Versions)+len(update.Indexes))
+		} else {
+			h.applyUpdate(update)
+		}
+		if update.Sequence != h.lostSequence && !h.isRestarted {
+			h.checkPorts()
+			h.checkRulesOfCurrentTenants()
 		}
 	}
 	if !h.isSilent {
 		h.sendReport(h.buildReport())
+	}
+}
+
+func (h *testHost) applyRules(update *sessionv1.Update) {
+	t := h.cluster.t
+	for _, key := range update.RemovedRules {
+		delete(h.rules, mustDecodeKey(t, key))
+	}
+	for _, message := range update.PermissionSets {
+		set, err := sessioncodec.DecodePermissions(message)
+		require.NoError(t, err)
+		h.sets[message.Id] = set
+	}
+	for _, rule := range update.Rules {
+		h.rules[mustDecodeKey(t, rule.Key)] = &heldRule{rule, h.sets[rule.OutboundSetId], h.sets[rule.InboundSetId]}
+	}
+	for _, id := range update.RemovedPermissionSetIds {
+		require.NotNil(t, h.sets[id])
+		delete(h.sets, id)
 	}
 }
 
@@ -281,21 +344,15 @@ func (h *testHost) applyUpdate(update *sessionv1.Update) {
 	if update.Replace {
 		positions.Epoch = update.Epoch
 		clear(h.ports)
-		clear(h.rules)
 	}
 	require.True(t, positions.Covers(h.positions))
-	h.sequence, h.positions, h.departures = update.Sequence, positions, append(h.departures, update.Departures...)
+	h.positions = positions
+	h.departures = append(h.departures, update.Departures...)
 	for _, tenantID := range update.RemovedTenantIds {
 		delete(h.appliedVersions, tenantID)
 	}
 	for _, port := range update.Ports {
 		h.ports[port.PortId] = port
-	}
-	for _, key := range update.RemovedRules {
-		delete(h.rules, mustDecodeKey(t, key))
-	}
-	for _, rule := range update.Rules {
-		h.rules[mustDecodeKey(t, rule.Key)] = rule
 	}
 	for triple := range slices.Chunk(update.Versions, 3) {
 		tenantID, version := triple[0], triple[1]
@@ -315,7 +372,7 @@ func (h *testHost) applyUpdate(update *sessionv1.Update) {
 func (h *testHost) getLastUpdate() *sessionv1.Update { return h.updates[len(h.updates)-1] }
 
 func mustDecodeKey(t testing.TB, message *sessionv1.FlowKey) offload.Key {
-	key, err := decodeFlowKey(message)
+	key, err := sessioncodec.DecodeFlowKey(message)
 	require.NoError(t, err)
 	return key
 }

@@ -1,50 +1,62 @@
-// Package core is the frontend's state machine: it turns a replica and the
-// messages of hosts into each host's updates.
+// Package core is the frontend's state machine: it turns a replica and the messages of hosts into each host's updates.
 //
-// It has no goroutines, I/O or clock, and its output does not depend on map
-// order, so a seeded simulation can drive it. The caller serializes all calls with
-// each other and with changes to the replica, and after any call takes output from
-// Poll. Times are durations since any fixed instant of a monotonic clock.
+// A Frontend follows the replica, and divides the hosts among Loops. A method of Frontend needs exclusive access to the
+// replica and to all loops, unless it only reads. A method of Loop needs exclusive access to that loop and shared
+// access to the rest, so loops run in parallel.
 //
-// Inputs only mark what is out of date; Poll builds each update from the replica's
-// current state. So a slow host or an overloaded frontend gets fewer and larger
-// updates, and no queue of messages exists.
+// The package has no goroutines or I/O, and its output does not depend on map order, so a seeded simulation can drive
+// it. Times are durations since any fixed instant of a monotonic clock.
+//
+// Inputs only mark what is out of date; Loop.Poll builds each update from the replica's current state. So a slow host
+// or a tenant beyond its budget gets fewer and larger updates, and no queue of messages exists.
 package core
 
 import (
 	"fmt"
 	"net/netip"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
-	"fathom.example/fathom/internal/model/policy"
 )
 
-// TickInterval is the period at which the caller calls Tick.
-const TickInterval = 50 * time.Millisecond
-
-// maxWaitingSessionsPerBatch is the number of waiting sessions beyond which only Tick checks
-// them, so that they do not slow the replica for which they wait.
-const maxWaitingSessionsPerBatch = 64
+const (
+	// TickInterval is the period at which the caller calls Tick.
+	TickInterval = 50 * time.Millisecond
+	// MaxLoopCount bounds the work per change, which visits every loop. That many serve a full frontend with ease.
+	MaxLoopCount = 16
+)
 
 // Config holds the parameters of a Frontend.
 type Config struct {
 	// Name is this frontend's name in the membership.
 	Name string
-	// VersionInterval is the time between two updates to one host that only advance versions.
-	// A frontend with few sessions uses a shorter one, and one with very many changes a longer one.
-	// journal/version-interval.md compares values.
+	// VersionInterval is the longest time for which a host's versions are coalesced.
 	VersionInterval time.Duration
 	// MaxSessionCount is the number of connected hosts beyond which others are refused.
 	MaxSessionCount int
 	Offload         offload.Config
+	// LoopCount is from 1 to MaxLoopCount.
+	LoopCount int
+	// ReadStopwatch returns the time by which steps are measured.
+	ReadStopwatch func() time.Duration
+	// ChargeTenant receives the cost of each step that a tenant caused. Loops call it concurrently.
+	ChargeTenant func(tenantID uint64, cpuTime time.Duration, byteCount int)
 }
 
-// DefaultConfig returns the default parameters, without a name.
+// DefaultConfig returns the default parameters, without a name, for one loop whose steps take no time.
 func DefaultConfig() Config {
-	return Config{VersionInterval: 160 * time.Millisecond, MaxSessionCount: 19_000, Offload: offload.DefaultConfig()}
+	return Config{
+		VersionInterval: 700 * time.Millisecond,
+		MaxSessionCount: 19_000,
+		Offload:         offload.DefaultConfig(),
+		LoopCount:       1,
+		ReadStopwatch:   func() time.Duration { return 0 },
+		ChargeTenant:    func(uint64, time.Duration, int) {},
+	}
 }
 
 // Validate returns an error that names the first invalid parameter by its flag.
@@ -58,177 +70,60 @@ func (c Config) Validate() error {
 	return c.Offload.Validate()
 }
 
-// Frontend holds the sessions of one frontend. Its Handle methods without a time
-// parameter make it a model.Observer.
+// Frontend holds what all loops share. Its Handle methods make it a model.Observer.
 type Frontend struct {
-	compiler policy.Compiler
-
 	config Config
 	state  *model.State
-	// now is the latest time that the caller passed.
-	now       time.Duration
-	staleness time.Duration
-	// lastBatchAt is the time at which the replica last advanced.
+	loops  []*Loop
+	// now is the time of the last Tick, and lastBatchAt its value when the replica last advanced.
+	now         time.Duration
 	lastBatchAt time.Duration
+	staleness   time.Duration
+	// Linearizable reads are numbered from 1.
+	startedBarrier   uint64
+	completedBarrier uint64
 
-	// sessions holds each host's latest session, open or closed.
-	sessions map[uint64]*Session
-	// openSessions holds the sessions that are not closed.
-	openSessions indexedList[*Session]
-	// waitingSessions holds the sessions that have not been sent a slice yet.
-	waitingSessions []*Session
-	// closedSessions is in order of closing.
-	closedSessions []*Session
-	// lastBarrierTicket counts the sessions of restarted agents; those up to
-	// completedBarrierTicket have had their linearizable read.
-	lastBarrierTicket, completedBarrierTicket uint64
-
-	tenants    map[uint64]*tenantIndex
 	stable     stableTracker
-	scheduler  scheduler
-	wakeUps    wakeUpLimiter
-	changeRate rateMeter
-	rules      ruleIndex
 	thresholds *offload.Thresholds
 	membership membership
-	overload   overloadState
+	balancer   balancer
 
-	nextMaintenanceAt time.Duration
-	scratch           updateScratch
-	counters          Counters
+	changeCount  uint64
+	sessionCount atomic.Int64
 }
 
 // New returns a frontend over state, whose shards must index hosts. config must be valid.
 func New(config Config, state *model.State) *Frontend {
-	frontend := &Frontend{
-		config:     config,
-		state:      state,
-		sessions:   map[uint64]*Session{},
-		tenants:    map[uint64]*tenantIndex{},
-		rules:      ruleIndex{byPort: map[uint64][]*directRule{}},
-		thresholds: offload.NewThresholds(config.Offload),
+	f := &Frontend{config: config, state: state, thresholds: offload.NewThresholds(config.Offload)}
+	f.balancer.frontend = f
+	f.stable.reset(state.Positions)
+	for range config.LoopCount {
+		f.loops = append(f.loops, newLoop(f))
 	}
-	frontend.stable.reset(state.Positions)
-	return frontend
+	return f
 }
 
-// HandleSnapshot is called after the replica's whole state has been replaced.
-func (f *Frontend) HandleSnapshot() {
-	f.stable.reset(f.state.Positions)
-	for _, session := range f.openSessions.snapshot() {
-		switch {
-		case f.isHostExcluded(session.hostID):
-			f.refuseFencedHost(session)
-		case session.phase == phaseActive:
-			f.markWholeSlice(session)
-		}
-	}
-	f.advanceStableVersions()
-	f.activateWaitingSessions()
+// ListLoops returns the loops, which never change.
+func (f *Frontend) ListLoops() []*Loop { return f.loops }
+
+// GetLoopIndex returns the index of the loop that serves a host. It needs no lock.
+func (f *Frontend) GetLoopIndex(hostID uint64) int {
+	return int(uint32(model.CounterOfID(hostID)) % uint32(len(f.loops)))
 }
 
-// HandleChange is called after the replica has applied the change at index of shard.
-// Its cost depends on the ports that the change names, not on the tenant's size.
-func (f *Frontend) HandleChange(shard int, index uint64, delta *model.Delta) {
-	f.counters.ChangeCount++
-	f.stable.recordChange(shard, index, delta.TenantID, delta.Version)
-	for _, port := range delta.Ports {
-		f.markPortChange(delta, port)
+// GetLoop returns the loop that serves a host.
+func (f *Frontend) GetLoop(hostID uint64) *Loop { return f.loops[f.GetLoopIndex(hostID)] }
+
+// FindOpenSession returns the host's open session, or nil. It needs access to the host's loop.
+func (f *Frontend) FindOpenSession(hostID uint64) *Session {
+	if session := f.GetLoop(hostID).sessions.byHost[hostID]; session != nil && session.phase != phaseClosed {
+		return session
 	}
-	if tenant := f.tenants[delta.TenantID]; tenant != nil && delta.SubnetsChanged {
-		for _, entry := range tenant.hosts {
-			f.markTenantPorts(entry.session, tenant.id)
-		}
-	}
-	f.markAffectedRules(delta)
+	return nil
 }
 
-func (f *Frontend) markTenantPorts(session *Session, tenantID uint64) {
-	for _, portID := range sortKeys(session.ports) {
-		if session.phase == phaseActive && session.ports[portID].tenantID == tenantID {
-			f.markPort(session, tenantID, portID, 0)
-			f.scheduleSession(session)
-		}
-	}
-}
-
-// HandleRegistryChange is called after the replica has applied change.
-func (f *Frontend) HandleRegistryChange(change *statev1.RegistryChange) {
-	for _, host := range change.PutHosts {
-		f.handleHostChange(host.Id)
-	}
-	for _, hostID := range change.DeleteHostIds {
-		f.handleHostChange(hostID)
-	}
-	f.markRulesOfChangedPeers()
-	if change.PacketKeys != nil {
-		f.broadcast(partPacketKeys)
-	}
-}
-
-func (f *Frontend) handleHostChange(hostID uint64) {
-	session := f.sessions[hostID]
-	if session == nil || !f.isHostExcluded(hostID) {
-		return
-	}
-	if session.phase != phaseClosed {
-		f.refuseFencedHost(session)
-	}
-	if f.state.Registry.IsDeleted(hostID) {
-		f.forgetSession(session)
-	}
-}
-
-// HandleBatchEnd is called after the replica's position in a shard has advanced.
-func (f *Frontend) HandleBatchEnd(int) {
-	f.lastBatchAt = f.now
-	f.advanceStableVersions()
-	if len(f.waitingSessions) <= maxWaitingSessionsPerBatch {
-		f.activateWaitingSessions()
-	}
-}
-
-// HandleStatus takes the stable positions and the membership from the feed.
-func (f *Frontend) HandleStatus(status model.FeedStatus) {
-	f.stable.positions = f.stable.positions.Advance(status.Stable)
-	f.advanceStableVersions()
-	f.updateMembership(status.Membership)
-}
-
-// Tick runs the timers. staleness is the time since the replica was last known to
-// be current with a quorum.
-func (f *Frontend) Tick(now, staleness time.Duration) {
-	f.advanceTime(now)
-	f.staleness = staleness
-	f.changeRate.observeCount(f.now, f.counters.ChangeCount)
-	f.scheduler.pacer.setRate(len(f.openSessions), f.config.VersionInterval)
-	f.activateWaitingSessions()
-	f.redirectForDrain()
-	if f.thresholds.ObserveGatewayLoad(f.now, f.membership.gatewayLoad) {
-		f.broadcast(partSettings)
-	}
-	if f.now < f.nextMaintenanceAt {
-		return
-	}
-	f.nextMaintenanceAt = f.now + offload.ReportInterval
-	for _, session := range f.openSessions.snapshot() {
-		f.expireRules(session)
-		f.checkAcknowledgementTimeout(session)
-	}
-	f.forgetOldSessions()
-	f.shedOverload()
-	f.rebalanceSessions()
-}
-
-func (f *Frontend) advanceTime(now time.Duration) { f.now = max(f.now, now) }
-
-// findPort returns the port with this ID in any shard.
-func (f *Frontend) findPort(portID uint64) (model.Port, bool) {
-	if shard := f.state.GetShard(portID); shard != nil {
-		return shard.Port(portID)
-	}
-	return model.Port{}, false
-}
+// GetSessionCount returns the number of connected hosts. It needs no lock.
+func (f *Frontend) GetSessionCount() int { return int(f.sessionCount.Load()) }
 
 // FindHostAddress returns a registered host's underlay address.
 func (f *Frontend) FindHostAddress(hostID uint64) netip.AddrPort {
@@ -236,10 +131,164 @@ func (f *Frontend) FindHostAddress(hostID uint64) netip.AddrPort {
 	return host.UnderlayAddress
 }
 
-// getTenantVersion returns the tenant's current version, or 0 if the replica has no such tenant.
-func (f *Frontend) getTenantVersion(tenantID uint64) uint64 {
-	if tenant := f.state.GetTenant(tenantID); tenant != nil {
-		return tenant.Version()
+// HandleSnapshot is called after the replica's whole state has been replaced.
+func (f *Frontend) HandleSnapshot() {
+	f.stable.reset(f.state.Positions)
+	for _, loop := range f.loops {
+		loop.sessions.handleSnapshot()
+		for _, tenantID := range sortKeys(loop.tenants) {
+			loop.rules.invalidator.invalidateTenant(loop.tenants[tenantID], 0)
+		}
+		loop.waits.handleSnapshot()
+	}
+	f.advanceStableVersions()
+}
+
+// HandleChange is called after the replica has applied the change at index of shard. It resolves and encodes nothing.
+func (f *Frontend) HandleChange(shard int, index uint64, delta *model.Delta) {
+	f.changeCount++
+	f.stable.recordChange(shard, index, delta.TenantID, delta.Version)
+	for _, change := range delta.Ports {
+		if change.BindingChanged() {
+			f.markPort(change.Before, delta.Version)
+		}
+		f.markPort(change.After, 0)
+	}
+	for _, loop := range f.loops {
+		loop.handleChange(delta)
+	}
+}
+
+// markPort sends port to its host. departureVersion is the version that ended that binding, or 0.
+func (f *Frontend) markPort(port model.Port, departureVersion uint64) {
+	if !port.Exists() {
+		return
+	}
+	if session := f.FindOpenSession(port.HostID()); session != nil && session.phase == phaseActive {
+		loop := f.GetLoop(session.hostID)
+		loop.counters.SliceChangeCount++
+		entry := loop.tenants.ensureEntry(session, port.TenantID())
+		entry.markPort(port.ID(), departureVersion)
+		loop.scheduler.enqueueEntry(entry, classPorts)
+	}
+}
+
+// HandleRegistryChange is called after the replica has applied change.
+func (f *Frontend) HandleRegistryChange(change *statev1.RegistryChange) {
+	for _, host := range change.PutHosts {
+		f.GetLoop(host.Id).sessions.handleHostChange(host.Id)
+		for port := range iteratePortsOnHost(f.state, host.Id) {
+			for _, loop := range f.loops {
+				loop.rules.invalidator.invalidatePort(port.ID(), noVersionLimit)
+			}
+		}
+	}
+	for _, hostID := range change.DeleteHostIds {
+		f.GetLoop(hostID).sessions.handleHostChange(hostID)
+	}
+	if change.PacketKeys != nil {
+		f.broadcast(partPacketKeys)
+	}
+}
+
+// HandleBatchEnd is called after the replica's position in a shard has advanced.
+func (f *Frontend) HandleBatchEnd(int) {
+	f.lastBatchAt = f.now
+	f.advanceStableVersions()
+	for _, loop := range f.loops {
+		if len(loop.sessions.waiting) <= maxWaitingSessionsPerBatch {
+			loop.sessions.activateWaiting()
+		}
+	}
+}
+
+// HandleStatus takes the stable positions and the membership from the feed.
+func (f *Frontend) HandleStatus(status model.FeedStatus) {
+	f.stable.positions = f.stable.positions.Advance(status.Stable)
+	f.advanceStableVersions()
+	f.broadcast(f.membership.update(f.now, status.Membership, f.config.Name))
+}
+
+// advanceStableVersions marks the hosts of every tenant whose stable version has risen.
+func (f *Frontend) advanceStableVersions() {
+	markTenant := func(tenantID uint64) {
+		for _, loop := range f.loops {
+			if tenant := loop.tenants[tenantID]; tenant != nil {
+				loop.versions.markAdvance(tenant)
+			}
+		}
+	}
+	hasBecomeKnown := f.stable.advance(f.state.Positions, markTenant)
+	if !hasBecomeKnown {
+		return
+	}
+	for _, loop := range f.loops {
+		for _, tenantID := range sortKeys(loop.tenants) {
+			loop.versions.markAdvance(loop.tenants[tenantID])
+		}
+	}
+}
+
+// broadcast sends parts to every connected host.
+func (f *Frontend) broadcast(parts partSet) {
+	if parts == 0 {
+		return
+	}
+	for _, loop := range f.loops {
+		for _, session := range loop.sessions.open {
+			loop.markParts(session, parts)
+		}
+	}
+}
+
+// Tick runs the timers that concern all loops. staleness is the time since the replica was last known to be current
+// with a quorum.
+func (f *Frontend) Tick(now, staleness time.Duration) {
+	f.now = max(f.now, now)
+	f.staleness = staleness
+	for _, loop := range f.loops {
+		loop.tick(now)
+	}
+	if f.thresholds.ObserveGatewayLoad(f.now, f.membership.gatewayLoad) {
+		f.broadcast(partSettings)
+	}
+	f.balancer.tick(f.now)
+}
+
+// StartBarrier returns 0 unless a session awaits a linearizable read that has not started. The caller then starts
+// one, waits for the replica to reach its positions, and passes the result of this call to CompleteBarrier.
+func (f *Frontend) StartBarrier() (sequence uint64) {
+	if !slices.ContainsFunc(f.loops, func(loop *Loop) bool { return loop.sessions.requiredBarrier > f.startedBarrier }) {
+		return 0
+	}
+	f.startedBarrier++
+	return f.startedBarrier
+}
+
+// CompleteBarrier releases the sessions that were open when StartBarrier returned sequence.
+func (f *Frontend) CompleteBarrier(sequence uint64) {
+	f.completedBarrier = max(f.completedBarrier, sequence)
+	for _, loop := range f.loops {
+		loop.sessions.activateWaiting()
+	}
+}
+
+// HasGateways reports whether a gateway has been known. From then on, a host has a pool no later than its next port.
+func (f *Frontend) HasGateways() bool { return len(f.membership.gateways) > 0 }
+
+// StartDrain makes the frontend refuse new hosts and redirect its own.
+func (f *Frontend) StartDrain() { f.balancer.isDraining = true }
+
+// IsDraining reports whether StartDrain has been called.
+func (f *Frontend) IsDraining() bool { return f.balancer.isDraining }
+
+// IsDrained reports whether no host is connected, or no other frontend could take one.
+func (f *Frontend) IsDrained() bool { return f.GetSessionCount() == 0 || len(f.membership.peers) == 0 }
+
+// GetLoad returns the load to report in the membership: 1 while peers must send no hosts here, otherwise 0.
+func (f *Frontend) GetLoad() float32 {
+	if f.balancer.isOverloaded(f.now) {
+		return 1
 	}
 	return 0
 }

@@ -14,7 +14,7 @@ func FuzzHostMessage(f *testing.F) {
 	sample := newOffloadedFlow(f)
 	report := &sessionv1.Report{
 		AcknowledgedSequence: 1, Versions: []uint64{sample.web.TenantId, 3},
-		Flows:       []*sessionv1.FlowReport{{Key: encodeFlowKey(newKey(sample.web.Id, "10.0.0.10", "10.0.0.12")), BytesPerSecond: heavyRate}},
+		Flows:       []*sessionv1.FlowReport{{Key: newKey(sample.web.Id, "10.0.0.10", "10.0.0.12").Encode(), BytesPerSecond: heavyRate}},
 		Attachments: []*sessionv1.Attachment{{PortId: sample.web.Id, Attached: true}},
 	}
 	for _, message := range []*sessionv1.HostMessage{
@@ -22,7 +22,7 @@ func FuzzHostMessage(f *testing.F) {
 		{Hello: &sessionv1.Hello{Restarted: true, Report: report}},
 		{Hello: &sessionv1.Hello{
 			Ports: []*sessionv1.HeldPort{{TenantId: 1 << 40, PortId: sample.web.Id, Generation: 1}, {PortId: 255}, {TenantId: sample.db.TenantId, PortId: sample.db.Id}},
-			Flows: []*sessionv1.HeldFlow{{Key: encodeFlowKey(sample.key), PeerPortId: sample.db.Id}, {Key: encodeFlowKey(sample.mirrorKey)}, {}},
+			Flows: []*sessionv1.HeldFlow{{Key: sample.key.Encode(), PeerPortId: sample.db.Id}, {Key: sample.mirrorKey.Encode()}, {}},
 		}},
 	} {
 		encoded, err := message.MarshalVT()
@@ -40,10 +40,10 @@ func FuzzHostMessage(f *testing.F) {
 		session := c.hosts[0].session
 		session.Transport = discarding
 		if message.Hello != nil {
-			session = c.frontend.OpenSession(c.now, c.hosts[0].id, message.Hello, discarding)
+			session = c.loop.OpenSession(c.now, c.hosts[0].id, message.Hello, discarding)
 		}
 		if message.Report != nil {
-			c.frontend.HandleReport(c.now, session, message.Report)
+			c.loop.HandleReport(c.now, session, message.Report)
 		}
 		c.advanceTime(time.Second)
 		c.write(testTenant, newMovePort("web", 2))

@@ -46,7 +46,7 @@ func TestGatewayPoolSpreadsHostsAndPutsLaggingLast(t *testing.T) {
 	gateways := newServingMembers("gateway", servingCount+2)
 	gateways[0].State, gateways[1].State = feedv1.MemberState_MEMBER_STATE_LAGGING, feedv1.MemberState_MEMBER_STATE_STARTING
 	c.setMembership(&feedv1.Membership{Gateways: gateways})
-	c.advanceTime(c.frontend.config.VersionInterval)
+	c.advanceTime(minVersionInterval)
 
 	firstChoiceCounts := map[string]int{}
 	for _, update := range c.takeUpdates(hasGateways) {
@@ -71,7 +71,7 @@ func TestLaggingGatewayIsAnnouncedFirstToItsOwnHosts(t *testing.T) {
 	const hostCount, gatewayCount = 200, 12
 	c := newTestCluster(t, hostCount)
 	c.setMembership(&feedv1.Membership{Gateways: newServingMembers("gateway", gatewayCount)})
-	c.advanceTime(c.frontend.config.VersionInterval)
+	c.advanceTime(minVersionInterval)
 	var expectedCount int
 	for _, update := range c.takeUpdates(hasGateways) {
 		for _, address := range update.Gateways.Addresses[:leadingGatewayCount] {
@@ -85,7 +85,7 @@ func TestLaggingGatewayIsAnnouncedFirstToItsOwnHosts(t *testing.T) {
 	gateways := newServingMembers("gateway", gatewayCount)
 	gateways[0].State = feedv1.MemberState_MEMBER_STATE_LAGGING
 	c.setMembership(&feedv1.Membership{Gateways: gateways})
-	c.advanceTime(c.frontend.config.VersionInterval)
+	c.advanceTime(minVersionInterval)
 	require.Len(t, c.takeUpdates(hasGateways), expectedCount)
 	c.advanceTime(heartbeatInterval)
 	require.Len(t, c.takeUpdates(hasGateways), hostCount-expectedCount)
@@ -123,9 +123,9 @@ func TestDrainRedirectsEveryHostAndKeepsServingIt(t *testing.T) {
 	c := newTestCluster(t, 2*drainBatchSize)
 	c.setMembership(&feedv1.Membership{Frontends: newServingMembers("frontend", 2)})
 	c.frontend.StartDrain()
-	c.advanceTime(2*TickInterval + c.frontend.config.VersionInterval)
+	c.advanceTime(2*TickInterval + minVersionInterval)
 	require.Len(t, c.takeUpdates(hasRedirect), len(c.hosts))
-	require.Equal(t, sessionv1.Refusal_REASON_UNAVAILABLE, c.frontend.Greet(c.hosts[0].id).Refusal.Reason)
+	require.Equal(t, sessionv1.Refusal_REASON_UNAVAILABLE, c.loop.Greet(c.hosts[0].id).Refusal.Reason)
 	port := c.createPort("web", 0, "10.0.0.10")
 	require.Contains(t, c.hosts[0].ports, port.Id)
 

@@ -1,7 +1,9 @@
 package core
 
 import (
+	"iter"
 	"net/netip"
+	"slices"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model"
@@ -19,56 +21,9 @@ type slicePort struct {
 	isAttached       bool
 }
 
-func (f *Frontend) loadHeldPorts(session *Session, ports []*sessionv1.HeldPort) {
-	for _, port := range ports {
-		if _, isDuplicate := session.ports[port.PortId]; !isDuplicate {
-			session.ports[port.PortId] = slicePort{tenantID: port.TenantId, generation: port.Generation, isHeld: true}
-			f.ensureHostTenant(session, port.TenantId).portCount++
-		}
-	}
-}
-
-// markWholeSlice makes the session's next update replace everything that the host holds.
-func (f *Frontend) markWholeSlice(session *Session) {
-	session.needsReplace = true
-	session.dirtyParts |= partPacketKeys
-	for _, portID := range sortKeys(session.ports) {
-		f.markPort(session, session.ports[portID].tenantID, portID, 0)
-	}
-	for _, shard := range f.state.Shards[model.SystemShard+1:] {
-		for port := range shard.PortsOnHost(session.hostID) {
-			f.markPort(session, port.TenantID(), port.ID(), 0)
-		}
-	}
-	f.markAllRules(session)
-	f.scheduleSession(session)
-}
-
-// markPortChange marks the hosts, at most two, whose slices a port's change affects.
-func (f *Frontend) markPortChange(delta *model.Delta, change model.PortDelta) {
-	before, after := change.Before, change.After
-	if !change.BindingChanged() {
-		if f.sessions[after.HostID()] != nil && !f.encodePort(before).EqualVT(f.encodePort(after)) {
-			f.markPortOnItsHost(after, 0)
-		}
-		return
-	}
-	f.markPortOnItsHost(before, delta.Version)
-	f.markPortOnItsHost(after, 0)
-}
-
-func (f *Frontend) markPortOnItsHost(port model.Port, departureVersion uint64) {
-	if !port.Exists() {
-		return
-	}
-	if session := f.sessions[port.HostID()]; session != nil && session.phase == phaseActive {
-		f.counters.SliceChangeCount++
-		f.markPort(session, port.TenantID(), port.ID(), departureVersion)
-		f.scheduleSession(session)
-	}
-}
-
-func (f *Frontend) markPort(session *Session, tenantID, portID, departureVersion uint64) {
+// markPort makes the session's next update cover a port of this tenant.
+func (h *hostTenant) markPort(portID, departureVersion uint64) {
+	session := h.session
 	port := session.ports[portID]
 	if !port.isDirty {
 		session.dirtyPortIDs = append(session.dirtyPortIDs, portID)
@@ -76,20 +31,65 @@ func (f *Frontend) markPort(session *Session, tenantID, portID, departureVersion
 	if port.departureVersion == 0 {
 		port.departureVersion = departureVersion
 	}
-	port.tenantID, port.isDirty = tenantID, true
+	port.tenantID = h.tenant.id
+	port.isDirty = true
 	session.ports[portID] = port
-	f.markTenantSliceChange(session, tenantID)
+	session.hasPortChange = true
+	h.markSliceChange()
+}
+
+// markAllPorts is markPort for all the tenant's ports on the host, in constant time.
+func (h *hostTenant) markAllPorts() {
+	h.areAllPortsDirty = true
+	h.session.hasPortChange = true
+	h.markSliceChange()
+}
+
+// expandMarkedPorts does the work that markAllPorts has deferred.
+func (s *Session) expandMarkedPorts() {
+	if !slices.ContainsFunc(s.dirtyTenants, func(entry *hostTenant) bool { return entry.areAllPortsDirty }) {
+		return
+	}
+	for _, portID := range sortKeys(s.ports) {
+		if entry := s.tenants[s.ports[portID].tenantID]; entry.areAllPortsDirty {
+			entry.markPort(portID, 0)
+		}
+	}
+	for _, entry := range s.dirtyTenants {
+		entry.areAllPortsDirty = false
+	}
+}
+
+func iteratePortsOnHost(state *model.State, hostID uint64) iter.Seq[model.Port] {
+	return func(yield func(model.Port) bool) {
+		for _, shard := range state.Shards[model.SystemShard+1:] {
+			for port := range shard.PortsOnHost(hostID) {
+				if !yield(port) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findPort returns the port with this ID in any shard.
+func findPort(state *model.State, portID uint64) (model.Port, bool) {
+	if shard := state.GetShard(portID); shard != nil {
+		return shard.Port(portID)
+	}
+	return model.Port{}, false
 }
 
 // appendPorts adds the difference between the session's marked ports and the replica to update.
-func (f *Frontend) appendPorts(session *Session, update *sessionv1.Update) {
+func appendPorts(state *model.State, session *Session, update *sessionv1.Update) {
+	session.expandMarkedPorts()
 	for _, portID := range session.dirtyPortIDs {
 		held := session.ports[portID]
 		entry := session.tenants[held.tenantID]
-		port, exists := f.findPort(portID)
+		port, exists := findPort(state, portID)
 		isBound := exists && port.HostID() == session.hostID
 		if held.isHeld && (!isBound || port.Generation() != held.generation) {
-			update.Departures = append(update.Departures, f.encodeDeparture(portID, held, port))
+			update.Departures = append(update.Departures, encodeDeparture(state, portID, held, port))
 			entry.portCount--
 			held.isHeld = false
 		}
@@ -100,20 +100,23 @@ func (f *Frontend) appendPorts(session *Session, update *sessionv1.Update) {
 		if !held.isHeld {
 			entry.portCount++
 		}
-		session.ports[portID] = slicePort{tenantID: held.tenantID, generation: port.Generation(), isHeld: true, isAttached: held.isAttached}
-		update.Ports = append(update.Ports, f.encodePort(port))
+		session.ports[portID] = slicePort{
+			tenantID: held.tenantID, generation: port.Generation(), isHeld: true, isAttached: held.isAttached,
+		}
+		update.Ports = append(update.Ports, encodePort(state, port))
 	}
 	session.dirtyPortIDs = nil
+	session.hasPortChange = false
 }
 
-func (f *Frontend) encodePort(port model.Port) *sessionv1.Port {
+func encodePort(state *model.State, port model.Port) *sessionv1.Port {
 	mac := port.MAC()
 	message := &sessionv1.Port{
 		TenantId: port.TenantID(), PortId: port.ID(), Generation: port.Generation(), BoundVersion: port.BoundVersion(),
-		Mac: mac[:], IpForwarding: port.IPForwarding(), UnderlayMtu: f.state.Registry.PacketKeys().UnderlayMtu,
+		Mac: mac[:], IpForwarding: port.IPForwarding(), UnderlayMtu: state.Registry.PacketKeys().UnderlayMtu,
 		MaxBitsPerSecond: port.RateLimits().BitsPerSecond, MaxPacketsPerSecond: port.RateLimits().PacketsPerSecond,
 	}
-	tenant := f.state.GetTenant(port.TenantID())
+	tenant := state.GetTenant(port.TenantID())
 	for _, address := range port.AppendAddresses(make([]netip.Addr, 0, model.MaxAddressesPerPort)) {
 		subnet, _ := tenant.MatchRoute(address) // No route lies inside a subnet.
 		message.Addresses = append(message.Addresses, &sessionv1.PortAddress{
@@ -127,14 +130,18 @@ func (f *Frontend) encodePort(port model.Port) *sessionv1.Port {
 }
 
 // encodeDeparture describes the end of the held binding of a port that is now current, if it exists.
-func (f *Frontend) encodeDeparture(portID uint64, held slicePort, current model.Port) *sessionv1.Departure {
-	departure := &sessionv1.Departure{TenantId: held.tenantID, PortId: portID, Generation: held.generation, Version: held.departureVersion}
+func encodeDeparture(state *model.State, portID uint64, held slicePort, current model.Port) *sessionv1.Departure {
+	departure := &sessionv1.Departure{
+		TenantId: held.tenantID, PortId: portID, Generation: held.generation, Version: held.departureVersion,
+	}
 	if departure.Version == 0 {
-		departure.Version = f.getTenantVersion(held.tenantID)
+		departure.Version = getTenantVersion(state, held.tenantID)
 	}
 	if current.Exists() {
-		if host, found := f.state.Registry.Host(current.HostID()); found {
-			departure.NewHostId, departure.NewHostAddress, departure.NewGeneration = host.ID, netipcodec.Encode(host.UnderlayAddress), current.Generation()
+		if host, found := state.Registry.Host(current.HostID()); found {
+			departure.NewHostId = host.ID
+			departure.NewHostAddress = netipcodec.Encode(host.UnderlayAddress)
+			departure.NewGeneration = current.Generation()
 		}
 	}
 	return departure

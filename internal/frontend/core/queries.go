@@ -2,90 +2,100 @@ package core
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 const (
-	// A wait with at most maxExpeditedHostCount pending hosts here suspends their
-	// coalescing for expediteDuration.
-	maxExpeditedHostCount = 16
-	expediteDuration      = 50 * time.Millisecond
-
 	defaultFlowLimit    = 1000
 	maxFlowLimit        = 10_000
 	maxDropCounterCount = 10_000
 )
 
-// CheckWait returns the current answer to request, and whether it is final: the
-// replica has the version and no connected host is pending. It ignores the timeout.
-func (f *Frontend) CheckWait(now time.Duration, request *queryv1.WaitRequest) (response *queryv1.WaitResponse, isFinal bool) {
-	f.advanceTime(now)
-	response = &queryv1.WaitResponse{}
-	hasVersion := f.getTenantVersion(request.TenantId) >= request.Version || f.state.IsTenantDeleted(request.TenantId)
-	var pendingSessions []*Session
-	addHost := func(session *Session, isConfirmed bool) {
-		switch {
-		case isConfirmed:
-			response.ConfirmedHostIds = append(response.ConfirmedHostIds, session.hostID)
-		case session.phase != phaseClosed:
-			pendingSessions = append(pendingSessions, session)
-			fallthrough
-		case len(request.HostIds) == 0:
-			response.PendingHostIds = append(response.PendingHostIds, session.hostID)
+// VisitSessions calls visit, from later calls of Poll, for the open and closed sessions that hold a tenant, or for all
+// if tenantID is 0. It then calls complete, unless ctx ends first. The work is done in steps, at that tenant's cost.
+func (l *Loop) VisitSessions(ctx context.Context, tenantID uint64, visit func(*Session), complete func()) {
+	queueID := max(tenantID, operatorQueueID)
+	var sessions []*Session
+	var runStep func()
+	runStep = func() {
+		if sessions == nil && ctx.Err() == nil {
+			sessions = l.listSessions(tenantID)
+		}
+		for len(sessions) > 0 && ctx.Err() == nil {
+			if session := sessions[0]; l.sessions.byHost[session.hostID] == session {
+				visit(session)
+			}
+			sessions = sessions[1:]
+			if l.scheduler.isStepOver() {
+				l.scheduler.enqueueJob(queueID, classQueries, runStep)
+				return
+			}
+		}
+		if ctx.Err() == nil {
+			complete()
 		}
 	}
-	for _, hostID := range request.HostIds {
-		if session := f.sessions[hostID]; session == nil {
-			continue
-		} else if entry := session.tenants[request.TenantId]; entry != nil {
-			addHost(session, entry.reportedVersion >= request.Version)
-		} else {
-			addHost(session, hasVersion && session.isSynchronized())
-		}
-	}
-	if tenant := f.tenants[request.TenantId]; tenant != nil && len(request.HostIds) == 0 {
-		for _, entry := range tenant.hosts {
-			addHost(entry.session, entry.reportedVersion >= request.Version)
-		}
-	}
-	if len(pendingSessions) <= maxExpeditedHostCount {
-		for _, session := range pendingSessions {
-			session.times.expeditedUntil = f.now + expediteDuration
-			f.scheduleSession(session)
-		}
-	}
-	return response, hasVersion && len(pendingSessions) == 0
+	l.scheduler.enqueueJob(queueID, classQueries, runStep)
 }
 
-// ListSettledHosts returns the connected hosts that hold no tenant that has left them.
-func (f *Frontend) ListSettledHosts() *queryv1.SettledHostsResponse {
-	response := &queryv1.SettledHostsResponse{Epoch: f.state.Positions.Epoch, Indexes: slices.Clone(f.state.Positions.Indexes)}
-	for _, session := range f.openSessions {
-		if session.isSynchronized() && len(session.dirtyPortIDs) == 0 && len(session.removedTenants) == 0 {
-			response.HostIds = append(response.HostIds, session.hostID)
+func (l *Loop) listSessions(tenantID uint64) (sessions []*Session) {
+	if tenantID == 0 {
+		return slices.Concat(l.sessions.open, l.sessions.closed)
+	}
+	if tenant := l.tenants[tenantID]; tenant != nil {
+		for _, entry := range tenant.hosts {
+			sessions = append(sessions, entry.session)
 		}
 	}
-	return response
+	return sessions
+}
+
+// HoldsOnlyCurrentTenants reports whether the host is connected, and has acknowledged the removal of every tenant that
+// has left it in the replica.
+func (s *Session) HoldsOnlyCurrentTenants() bool {
+	return s.isSynchronized() && !s.hasPortChange && len(s.removedTenants) == 0
+}
+
+// HasPacketKeys reports whether the host has acknowledged a packet key set or a later one.
+func (s *Session) HasPacketKeys(keySetVersion uint64) bool {
+	return s.acknowledgedKeySetVersion >= max(1, keySetVersion)
+}
+
+// ConfirmHost calls complete if the host acknowledges an update that is sent after this call. It returns false if the
+// host has no open session.
+func (l *Loop) ConfirmHost(hostID uint64, complete func()) bool {
+	session := l.frontend.FindOpenSession(hostID)
+	if session != nil {
+		session.startRoundTrip(l.scheduler, complete)
+	}
+	return session != nil
 }
 
 // DescribeHost returns what this frontend knows of a host.
-func (f *Frontend) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostResponse {
-	f.advanceTime(now)
-	session := f.sessions[hostID]
+func (l *Loop) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostResponse {
+	l.advanceTime(now)
+	now = l.scheduler.now
+	historyMs := uint64((now - l.sessions.historyStartedAt).Milliseconds())
+	session := l.sessions.byHost[hostID]
 	if session == nil {
-		return &queryv1.HostResponse{}
+		return &queryv1.HostResponse{HistoryMs: historyMs}
 	}
+	flows := FlowList{Request: &queryv1.FlowsRequest{Limit: maxFlowLimit}, Now: now}
+	flows.AddSession(session)
 	response := &queryv1.HostResponse{
 		Known:               true,
 		Connected:           session.phase != phaseClosed,
-		LastContactAgeMs:    uint64((f.now - session.lastContactAt).Milliseconds()),
+		HistoryMs:           historyMs,
+		LastContactAgeMs:    uint64((now - session.times.lastContactAt).Milliseconds()),
 		PacketKeySetVersion: session.acknowledgedKeySetVersion,
-		Flows:               f.ListFlows(now, &queryv1.FlowsRequest{HostId: hostID, Limit: maxFlowLimit}).Flows,
-		DropCounters:        sortDropCounters(session.dropCounters),
+		Flows:               flows.Encode().Flows,
+		DropCounters:        DropSums(session.dropCounters).Encode(),
 	}
 	for _, tenantID := range sortKeys(session.tenants) {
 		entry := session.tenants[tenantID]
@@ -102,71 +112,119 @@ func (f *Frontend) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostR
 	return response
 }
 
-// ListFlows returns the heaviest direct rules that match request.
-func (f *Frontend) ListFlows(now time.Duration, request *queryv1.FlowsRequest) *queryv1.FlowsResponse {
-	f.advanceTime(now)
-	sessions := f.openSessions
-	if request.HostId != 0 {
-		if sessions = nil; f.sessions[request.HostId] != nil {
-			sessions = append(sessions, f.sessions[request.HostId])
-		}
-	}
-	var rules []*directRule
-	for _, session := range sessions {
-		for _, flow := range session.listFlows() {
-			if matchesFilter(request.TenantId, flow.Value.tenant.id) && matchesFilter(request.PortId, flow.Key.PortID) && (flow.Initiator || !request.InitiatorsOnly) {
-				rules = append(rules, flow.Value)
-			}
-		}
-	}
-	slices.SortFunc(rules, func(a, b *directRule) int { return cmp.Compare(b.flow.Rate(f.now), a.flow.Rate(f.now)) })
-	response := &queryv1.FlowsResponse{TotalCount: uint64(len(rules))}
-	for _, rule := range rules[:min(len(rules), int(cmp.Or(request.Limit, defaultFlowLimit)), maxFlowLimit)] {
-		message := rule.message
-		response.Flows = append(response.Flows, &queryv1.Flow{
-			TenantId: message.TenantId, HostId: rule.session.hostID, PortId: message.Key.PortId,
-			LocalPrefix: message.Key.LocalPrefix, RemotePrefix: message.Key.RemotePrefix,
-			PeerPortId: message.PeerPortId, PeerHostId: message.PeerHostId, Initiator: message.Initiator,
-			BytesPerSecond: rule.flow.Rate(f.now), AgeMs: uint64((f.now - rule.flow.CreatedAt).Milliseconds()),
-		})
-	}
-	return response
+// FlowList collects the heaviest direct rules that match a request.
+type FlowList struct {
+	Request *queryv1.FlowsRequest
+	Now     time.Duration
+
+	// heaviest is keyed by rate.
+	heaviest   keyedHeap[*listedFlow]
+	totalCount uint64
 }
+
+type listedFlow struct {
+	message  *queryv1.Flow
+	position heapPosition
+}
+
+func (f *listedFlow) getHeapPosition() *heapPosition { return &f.position }
 
 func matchesFilter(filter, id uint64) bool { return filter == 0 || filter == id }
 
-// ListKeyAcknowledgements returns the hosts that have acknowledged a packet key set or a later one.
-func (f *Frontend) ListKeyAcknowledgements(keySetVersion uint64) *queryv1.PacketKeyResponse {
-	response := &queryv1.PacketKeyResponse{}
-	for _, hostID := range sortKeys(f.sessions) {
-		if f.sessions[hostID].acknowledgedKeySetVersion >= max(1, keySetVersion) {
-			response.AcknowledgedHostIds = append(response.AcknowledgedHostIds, hostID)
+// AddSession adds the matching rules of session.
+func (l *FlowList) AddSession(session *Session) {
+	if !matchesFilter(l.Request.HostId, session.hostID) {
+		return
+	}
+	for _, flow := range session.listFlows() {
+		rule := flow.Value
+		if !matchesFilter(l.Request.TenantId, rule.entry.tenant.id) || !matchesFilter(l.Request.PortId, flow.Key.PortID) ||
+			l.Request.InitiatorsOnly && !flow.Initiator {
+			continue
+		}
+		l.totalCount++
+		if !l.reserveEntry(flow.Rate(l.Now)) {
+			continue
+		}
+		l.insertFlow(&queryv1.Flow{
+			TenantId:       rule.entry.tenant.id,
+			HostId:         session.hostID,
+			PortId:         flow.Key.PortID,
+			LocalPrefix:    netipcodec.Encode(flow.Key.Local),
+			RemotePrefix:   netipcodec.Encode(flow.Key.Remote),
+			PeerPortId:     rule.peerPortID,
+			PeerHostId:     rule.sent.peerHostID,
+			Initiator:      flow.Initiator,
+			BytesPerSecond: flow.Rate(l.Now),
+			AgeMs:          uint64(max(0, l.Now-flow.CreatedAt).Milliseconds()),
+		})
+	}
+}
+
+// reserveEntry reports whether a flow with this rate belongs in the list, and evicts a lighter one if that is full.
+func (l *FlowList) reserveEntry(rate uint64) bool {
+	if len(l.heaviest.entries) < min(int(cmp.Or(l.Request.Limit, defaultFlowLimit)), maxFlowLimit) {
+		return true
+	}
+	lightest := l.heaviest.getMin()
+	if rate <= lightest.message.BytesPerSecond {
+		return false
+	}
+	l.heaviest.remove(lightest)
+	return true
+}
+
+func (l *FlowList) insertFlow(message *queryv1.Flow) {
+	l.heaviest.setKey(&listedFlow{message: message}, time.Duration(message.BytesPerSecond))
+}
+
+// Merge adds the rules of other.
+func (l *FlowList) Merge(other *FlowList) {
+	l.totalCount += other.totalCount
+	for _, entry := range other.heaviest.entries {
+		if l.reserveEntry(entry.element.message.BytesPerSecond) {
+			l.insertFlow(entry.element.message)
 		}
 	}
+}
+
+// Encode returns the rules, heaviest first.
+func (l *FlowList) Encode() *queryv1.FlowsResponse {
+	response := &queryv1.FlowsResponse{TotalCount: l.totalCount}
+	for _, entry := range l.heaviest.entries {
+		response.Flows = append(response.Flows, entry.element.message)
+	}
+	slices.SortFunc(response.Flows, func(a, b *queryv1.Flow) int { return cmp.Compare(b.BytesPerSecond, a.BytesPerSecond) })
 	return response
 }
 
-// SumDropCounters returns the sums over the connected hosts, of one tenant unless tenantID is 0.
-func (f *Frontend) SumDropCounters(tenantID uint64) *queryv1.DropCountersResponse {
-	sums := map[dropKey]uint64{}
-	for _, session := range f.openSessions {
-		for key, packetCount := range session.dropCounters {
-			if matchesFilter(tenantID, key.tenantID) {
-				sums[key] += packetCount
-			}
+// DropSums adds up the drop counters of connected hosts.
+type DropSums map[dropKey]uint64
+
+// AddSession adds the session's counters, of one tenant unless tenantID is 0.
+func (s DropSums) AddSession(session *Session, tenantID uint64) {
+	for key, packetCount := range session.dropCounters {
+		if session.phase != phaseClosed && matchesFilter(tenantID, key.tenantID) {
+			s[key] += packetCount
 		}
 	}
-	return &queryv1.DropCountersResponse{Counters: sortDropCounters(sums)}
 }
 
-// sortDropCounters returns the largest counters, in descending order.
-func sortDropCounters(counts map[dropKey]uint64) []*queryv1.DropCounter {
-	keys := slices.SortedFunc(maps.Keys(counts), func(a, b dropKey) int {
-		return cmp.Or(cmp.Compare(counts[b], counts[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason))
+// Merge adds the sums of other.
+func (s DropSums) Merge(other DropSums) {
+	for key, packetCount := range other {
+		s[key] += packetCount
+	}
+}
+
+// Encode returns the largest sums, in descending order.
+func (s DropSums) Encode() []*queryv1.DropCounter {
+	keys := slices.SortedFunc(maps.Keys(s), func(a, b dropKey) int {
+		return cmp.Or(cmp.Compare(s[b], s[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason))
 	})
 	var counters []*queryv1.DropCounter
 	for _, key := range keys[:min(len(keys), maxDropCounterCount)] {
-		counters = append(counters, &queryv1.DropCounter{TenantId: key.tenantID, Reason: key.reason, PacketCount: counts[key]})
+		counters = append(counters, &queryv1.DropCounter{TenantId: key.tenantID, Reason: key.reason, PacketCount: s[key]})
 	}
 	return counters
 }

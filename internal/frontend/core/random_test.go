@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ func (r randomHistory) reportRandomFlow(host *testHost) {
 	for range 10 {
 		key := newKey(portIDs[r.random.IntN(len(portIDs))], r.pickAddress(), r.pickAddress())
 		host.sendReport(&sessionv1.Report{Flows: []*sessionv1.FlowReport{{
-			Kind: sessionv1.FlowReport_Kind(r.random.IntN(4)), Key: encodeFlowKey(key),
+			Kind: sessionv1.FlowReport_Kind(r.random.IntN(4)), Key: key.Encode(),
 			PeerPortId: peerPortIDs[r.random.IntN(len(peerPortIDs))], BytesPerSecond: r.random.Uint64N(heavyRate),
 		}}})
 	}
@@ -83,11 +84,14 @@ func (r randomHistory) reportRandomFlow(host *testHost) {
 // checkWait requires that every confirmed host has the tenant's latest version or lacks the tenant.
 func (r randomHistory) checkWait(host *testHost) {
 	for _, tenantID := range sortKeys(host.highestVersions) {
-		version := r.frontend.getTenantVersion(tenantID)
-		response, _ := r.frontend.CheckWait(r.now, &queryv1.WaitRequest{TenantId: tenantID, Version: version, HostIds: []uint64{host.id}})
-		if applied, isHeld := host.appliedVersions[tenantID]; isHeld && len(response.ConfirmedHostIds) > 0 {
-			require.GreaterOrEqual(r.t, applied, version)
-		}
+		version := getTenantVersion(r.state, tenantID)
+		request := &queryv1.WaitRequest{TenantId: tenantID, Version: version, TimeoutMs: r.random.Uint32N(2) * 500}
+		request.HostIds = []uint64{host.id}[:r.random.IntN(2)]
+		r.loop.StartWait(r.now, request, func(response *queryv1.WaitResponse) {
+			if applied, isHeld := host.appliedVersions[tenantID]; isHeld && slices.Contains(response.ConfirmedHostIds, host.id) {
+				require.GreaterOrEqual(r.t, applied, version)
+			}
+		})
 	}
 }
 
@@ -112,7 +116,11 @@ func (r randomHistory) performStep() {
 		host.disconnect()
 	case choice < 91:
 		host.acceptsDatagrams = r.random.IntN(4) > 0
-		host.connect(r.random.IntN(3) == 0)
+		if r.random.IntN(3) == 0 {
+			host.restart()
+		} else {
+			host.connect()
+		}
 	case choice < 95:
 		r.completeBarrier()
 	case choice < 96:
@@ -123,8 +131,7 @@ func (r randomHistory) performStep() {
 }
 
 func (r randomHistory) completeBarrier() {
-	ticket, _ := r.frontend.GetBarrierTicket()
-	r.frontend.CompleteBarrier(r.now, ticket)
+	r.frontend.CompleteBarrier(r.frontend.StartBarrier())
 }
 
 func runRandomHistory(t *testing.T, seed uint64) *testCluster {
@@ -132,13 +139,15 @@ func runRandomHistory(t *testing.T, seed uint64) *testCluster {
 	r.isStableFrozen = true
 	config := offload.DefaultConfig()
 	config.MaxRulesPerPort = 2
-	r.frontend.thresholds = offload.NewThresholds(config)
+	*r.frontend.thresholds = *offload.NewThresholds(config)
+	r.stopwatchIncrement = time.Duration(seed%3) * 2 * time.Millisecond
 	for range 1500 {
 		r.performStep()
 	}
 	for _, host := range r.hosts {
-		if host.isSilent = false; host.session.phase == phaseClosed {
-			host.connect(false)
+		host.isSilent = false
+		if host.session.phase == phaseClosed {
+			host.connect()
 		}
 		host.sendReport(host.buildReport())
 	}
@@ -154,20 +163,24 @@ func TestRandomHistoriesConverge(t *testing.T) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c := runRandomHistory(t, seed)
-			installedRuleCount += c.frontend.counters.InstalledRuleCount
+			installedRuleCount += c.loop.counters.InstalledRuleCount
 			var entryCount, ruleCount int
 			for _, host := range c.hosts {
 				host.checkSlice()
 				for tenantID, version := range host.appliedVersions {
 					require.Equal(t, c.state.GetTenant(tenantID).Version(), version)
 				}
-				entryCount, ruleCount = entryCount+len(host.appliedVersions), ruleCount+len(host.rules)
+				entryCount += len(host.appliedVersions)
+				ruleCount += len(host.rules)
+				require.LessOrEqual(t, len(host.sets), 2*len(host.rules))
+				require.Empty(t, host.session.waits)
 			}
-			for _, tenant := range c.frontend.tenants {
-				entryCount, ruleCount = entryCount-len(tenant.hosts), ruleCount-len(tenant.rules)
+			for _, tenant := range c.loop.tenants {
+				entryCount -= len(tenant.hosts)
 			}
 			require.Zero(t, entryCount)
-			require.Zero(t, ruleCount)
+			require.Equal(t, ruleCount, c.loop.rules.count)
+			require.Empty(t, c.loop.waits.byMissingTenant)
 			require.Empty(t, c.frontend.stable.tenants)
 		})
 	}

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // Limits of a host's reports.
 const (
-	maxFlowsPerReport      = 4096
 	maxDropCountersPerHost = 256
 	maxDropReasonLength    = 64
 )
@@ -20,26 +20,23 @@ type dropKey struct {
 	reason   string
 }
 
-// HandleReport applies a host's report, and retains nothing of it. An invalid
+// HandleReport applies a host's report, and retains only its flows. An invalid
 // report changes nothing and ends the session with a Refusal.
-func (f *Frontend) HandleReport(now time.Duration, session *Session, report *sessionv1.Report) {
-	f.advanceTime(now)
+func (l *Loop) HandleReport(now time.Duration, session *Session, report *sessionv1.Report) {
+	l.advanceTime(now)
 	if session.phase == phaseClosed {
 		return
 	}
 	if err := validateReport(session, report); err != nil {
-		f.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_PROTOCOL, "%v", err))
+		l.sessions.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_PROTOCOL, "%v", err))
 		return
 	}
-	f.counters.ReportCount++
-	session.lastContactAt = f.now
+	l.counters.ReportCount++
+	session.times.lastContactAt = l.scheduler.now
 	for pair := range slices.Chunk(report.Versions, 2) {
 		if entry := session.tenants[pair[0]]; entry != nil {
 			entry.reportedVersion = max(entry.reportedVersion, pair[1])
 		}
-	}
-	if report.AcknowledgedSequence > session.acknowledgedSequence {
-		f.handleAcknowledgement(session, report.AcknowledgedSequence)
 	}
 	for _, attachment := range report.Attachments {
 		if port, found := session.ports[attachment.PortId]; found {
@@ -50,24 +47,31 @@ func (f *Frontend) HandleReport(now time.Duration, session *Session, report *ses
 	for _, counter := range report.DropCounters {
 		session.recordDropCounter(counter)
 	}
-	if session.phase == phaseActive {
-		for _, flow := range report.Flows {
-			f.handleFlowReport(session, flow)
-		}
+	for _, flow := range report.Flows {
+		l.rules.handleFlowReport(session, flow)
 	}
+	// The acknowledgement comes last, because a round trip relies on the flows that were reported with it.
+	if report.AcknowledgedSequence > session.acknowledgedSequence {
+		session.recordAcknowledgement(l.scheduler.now, report.AcknowledgedSequence)
+		l.tenants.deleteRemovedEntries(session)
+		l.unblockTasks(session)
+		l.versions.advanceTimer(session)
+	}
+	l.waits.handleProgress(session)
 }
 
 func validateReport(session *Session, report *sessionv1.Report) error {
 	switch {
 	case report.AcknowledgedSequence > session.sentSequence:
-		return fmt.Errorf("acknowledged_sequence %d: expected at most %d", report.AcknowledgedSequence, session.sentSequence)
+		return fmt.Errorf("acknowledged_sequence %d: expected at most %d",
+			report.AcknowledgedSequence, session.sentSequence)
 	case len(report.Versions)%2 != 0:
 		return fmt.Errorf("versions has %d elements: expected pairs", len(report.Versions))
-	case len(report.Flows) > maxFlowsPerReport:
-		return fmt.Errorf("flows has %d elements: expected at most %d", len(report.Flows), maxFlowsPerReport)
+	case len(report.Flows) > sessioncodec.MaxFlowsPerReport:
+		return fmt.Errorf("flows has %d elements: expected at most %d", len(report.Flows), sessioncodec.MaxFlowsPerReport)
 	}
 	for _, flow := range report.Flows {
-		if _, err := decodeFlowKey(flow.Key); err != nil {
+		if _, err := sessioncodec.DecodeFlowKey(flow.Key); err != nil {
 			return err
 		}
 	}
@@ -77,18 +81,6 @@ func validateReport(session *Session, report *sessionv1.Report) error {
 		}
 	}
 	return nil
-}
-
-func (f *Frontend) handleAcknowledgement(session *Session, sequence uint64) {
-	session.acknowledgedSequence, session.lastProgressAt = sequence, f.now
-	if sequence == session.sentSequence && session.datagram.isOutstanding() {
-		session.datagram.retransmitAt, session.datagram.suspension = 0, 0
-	}
-	if sequence >= session.keySetSequence {
-		session.acknowledgedKeySetVersion = session.sentKeySetVersion
-	}
-	f.deleteRemovedTenants(session)
-	f.scheduleSession(session)
 }
 
 func (s *Session) recordDropCounter(counter *sessionv1.DropCounter) {

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"fmt"
 	"net/netip"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -11,80 +10,113 @@ import (
 	"fathom.example/fathom/internal/network/netipcodec"
 )
 
-// decodeFlowKey returns an error unless message has two masked prefixes of one
-// family, of which at least one is a single address.
-func decodeFlowKey(message *sessionv1.FlowKey) (offload.Key, error) {
-	key := offload.Key{PortID: message.GetPortId()}
-	isValid := key.Local.UnmarshalBinary(message.GetLocalPrefix()) == nil && key.Remote.UnmarshalBinary(message.GetRemotePrefix()) == nil &&
-		key.Local.IsValid() && key.Remote.IsValid() && key.Local == key.Local.Masked() && key.Remote == key.Remote.Masked() &&
-		key.Local.Addr().Is4() == key.Remote.Addr().Is4() && (key.Local.IsSingleIP() || key.Remote.IsSingleIP())
-	if !isValid {
-		return key, fmt.Errorf("flow key of port %d with local_prefix %.17x and remote_prefix %.17x: expected masked prefixes of one family, one of them a single address",
-			key.PortID, message.GetLocalPrefix(), message.GetRemotePrefix())
+// ruleResult is the content of a direct rule. Equal contents compare equal.
+type ruleResult struct {
+	generation     uint32
+	peerGeneration uint32
+	peerHostID     uint64
+	peerAddress    netip.AddrPort
+	// outbound and inbound are nil if packets of that direction do not resolve to the other port.
+	outbound    *policy.Permissions
+	inbound     *policy.Permissions
+	isRouted    bool
+	isInitiator bool
+}
+
+func (r *ruleResult) listSets() [2]*policy.Permissions {
+	return [2]*policy.Permissions{r.outbound, r.inbound}
+}
+
+// encode returns the rule's message without its permission sets.
+func (r *ruleResult) encode(tenantID uint64, key offload.Key, peerPortID uint64) *sessionv1.DirectRule {
+	return &sessionv1.DirectRule{
+		Key:            key.Encode(),
+		TenantId:       tenantID,
+		Generation:     r.generation,
+		PeerPortId:     peerPortID,
+		PeerGeneration: r.peerGeneration,
+		PeerHostId:     r.peerHostID,
+		PeerAddress:    netipcodec.Encode(r.peerAddress),
+		Initiator:      r.isInitiator,
+		OutboundRouted: r.isRouted,
 	}
-	return key, nil
 }
 
-func encodeFlowKey(key offload.Key) *sessionv1.FlowKey {
-	return &sessionv1.FlowKey{PortId: key.PortID, LocalPrefix: netipcodec.Encode(key.Local), RemotePrefix: netipcodec.Encode(key.Remote)}
+// ruleResolver computes direct rules from the replica.
+type ruleResolver struct {
+	state    *model.State
+	compiler policy.Compiler
 }
 
-// findLocalPort returns a port that is bound to hostID, with its tenant; the tenant is nil if there is none.
-func (f *Frontend) findLocalPort(hostID, portID uint64) (model.Port, *model.Tenant) {
-	port, found := f.findPort(portID)
-	if !found || port.HostID() != hostID {
-		return model.Port{}, nil
+// findPeer returns the port that receives a reported flow, and the widest remote prefix that one rule can cover.
+// The port's ID is 0 if the flow cannot be offloaded.
+func (r *ruleResolver) findPeer(tenantID uint64, key offload.Key, kind sessionv1.FlowReport_Kind) (netip.Prefix, uint64) {
+	tenant := r.state.GetTenant(tenantID)
+	if tenant == nil {
+		return netip.Prefix{}, 0
 	}
-	return port, f.state.GetTenant(port.TenantID())
+	path := policy.Resolve(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr())
+	if path.Outcome != policy.Resolved || kind == sessionv1.FlowReport_KIND_ROUTED_TOTAL && path.Route.ID == 0 {
+		return netip.Prefix{}, 0
+	}
+	return path.Scope(), path.Destination.ID()
 }
 
-// resolveRule returns the direct rule for key between a port on hostID and peerPortID
-// in the current replica, or nil if none is possible or it would permit nothing.
-func (f *Frontend) resolveRule(hostID uint64, key offload.Key, peerPortID uint64) *sessionv1.DirectRule {
-	f.counters.RuleResolutionCount++
-	port, tenant := f.findLocalPort(hostID, key.PortID)
+// resolve returns the direct rule for key between a binding that the session's host holds and peerPortID. isResolved
+// is false if none is possible or it would permit nothing.
+func (r *ruleResolver) resolve(
+	session *Session, key offload.Key, peerPortID uint64,
+) (result ruleResult, dependency policy.Dependency, isResolved bool) {
+	held := session.ports[key.PortID]
+	tenant := r.state.GetTenant(held.tenantID)
 	if tenant == nil || peerPortID == key.PortID {
-		return nil
+		return result, dependency, false
 	}
-	peer, found := tenant.Port(peerPortID)
-	if !found {
-		return nil
+	port, hasPort := tenant.Port(key.PortID)
+	peer, hasPeer := tenant.Port(peerPortID)
+	if !hasPort || !hasPeer || port.HostID() != session.hostID || port.Generation() != held.generation {
+		return result, dependency, false
 	}
-	peerHost, found := f.state.Registry.Host(peer.HostID())
-	if !found || peerHost.Fenced {
-		return nil
+	peerHost, hasPeerHost := r.state.Registry.Host(peer.HostID())
+	if !hasPeerHost || peerHost.Fenced {
+		return result, dependency, false
 	}
 	outboundPath := policy.Resolve(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr())
-	// A key has one peer. A rule for inbound packets alone would keep the outbound flow from being offloaded
-	// to another port that receives it, or that may take the free address later.
-	if outboundPath.Destination.Exists() && outboundPath.Destination.ID() != peerPortID || outboundPath.Outcome == policy.NoPort {
-		return nil
+	// A key has one peer. A rule for inbound packets alone would keep the outbound flow from being offloaded to another
+	// port that receives it, or that may take the free address later.
+	hasOtherReceiver := outboundPath.Destination.Exists() && outboundPath.Destination.ID() != peerPortID
+	if hasOtherReceiver || outboundPath.Outcome == policy.NoPort {
+		return result, dependency, false
 	}
 	inboundPath := policy.Resolve(tenant, peerPortID, key.Remote.Addr(), key.Local.Addr())
-	outbound, inbound := f.encodePermissions(&outboundPath, peerPortID, key.Remote), f.encodePermissions(&inboundPath, key.PortID, key.Local)
-	// Only the direction towards a prefix shows that all its addresses have one result.
-	if outbound == nil && !key.Remote.IsSingleIP() || inbound == nil && !key.Local.IsSingleIP() {
-		return nil
+	result = ruleResult{
+		generation:     port.Generation(),
+		peerGeneration: peer.Generation(),
+		peerHostID:     peerHost.ID,
+		peerAddress:    peerHost.UnderlayAddress,
+		outbound:       r.compilePermissions(&outboundPath, peerPortID, key.Remote),
+		inbound:        r.compilePermissions(&inboundPath, key.PortID, key.Local),
 	}
-	if len(outbound.GetForward())+len(outbound.GetReply())+len(inbound.GetForward())+len(inbound.GetReply()) == 0 {
-		return nil
-	}
-	return &sessionv1.DirectRule{
-		Key: encodeFlowKey(key), TenantId: tenant.ID(), Generation: port.Generation(),
-		PeerPortId: peerPortID, PeerGeneration: peer.Generation(), PeerHostId: peerHost.ID, PeerAddress: netipcodec.Encode(peerHost.UnderlayAddress),
-		Outbound: outbound, Inbound: inbound, OutboundRouted: outbound != nil && outboundPath.Route.ID != 0,
-	}
+	result.isRouted = result.outbound != nil && outboundPath.Route.ID != 0
+	// Only the direction toward a prefix shows that all its addresses have one result.
+	isUniform := (result.outbound != nil || key.Remote.IsSingleIP()) && (result.inbound != nil || key.Local.IsSingleIP())
+	isResolved = isUniform && (permitsAnything(result.outbound) || permitsAnything(result.inbound))
+	return result, policy.NewDependency(port, key.Local, peer, key.Remote), isResolved
 }
 
-// encodePermissions returns the permissions of path, or nil unless all of destination
-// resolves to destinationPortID alike.
-func (f *Frontend) encodePermissions(path *policy.Path, destinationPortID uint64, destination netip.Prefix) *sessionv1.Permissions {
-	if path.Outcome != policy.Resolved || path.Destination.ID() != destinationPortID {
+func permitsAnything(permissions *policy.Permissions) bool {
+	return permissions != nil && !permissions.IsEmpty()
+}
+
+// compilePermissions returns the permissions of path, or nil unless all of destination resolves to receiverID alike.
+func (r *ruleResolver) compilePermissions(
+	path *policy.Path, receiverID uint64, destination netip.Prefix,
+) *policy.Permissions {
+	if path.Outcome != policy.Resolved || path.Destination.ID() != receiverID {
 		return nil
 	}
 	if !destination.IsSingleIP() && path.Scope().Bits() > destination.Bits() {
 		return nil
 	}
-	permissions := f.compiler.Compile(path)
-	return &sessionv1.Permissions{Forward: permissions.Forward, Reply: permissions.Reply, Denied: permissions.Denied}
+	return r.compiler.Compile(path)
 }

@@ -1,274 +1,370 @@
 package core
 
 import (
-	"bytes"
 	"slices"
+	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
-	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/policy"
-	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/session/sessioncodec"
+)
+
+const (
+	// maxRuleStaleness is how long a direct rule may delay its tenant's version on its host. It is then withdrawn, if
+	// the gateways have capacity, and the tenant gets no new ones for offloadSuspension.
+	maxRuleStaleness  = 1200 * time.Millisecond
+	offloadSuspension = 15 * time.Second
+	// maxRuleBytesPerUpdate is the size of permission sets after which an update takes no further rule.
+	maxRuleBytesPerUpdate = 64 << 10
+	// maxQueuedFlowCount bounds one tenant's flows that wait for a decision. Hosts report the others again.
+	maxQueuedFlowCount = 8192
 )
 
 // directRule is one offloaded flow of one session.
 type directRule struct {
-	session   *Session
-	tenant    *tenantIndex
-	listIndex int
-	flow      *offload.Flow[*directRule]
-	// message is the stored result of resolveRule. It is nil after removal.
-	message    *sessionv1.DirectRule
 	dependency policy.Dependency
-	// isStale means that message must be resolved again; isDirty, that the host has not been sent it.
-	isStale, isDirty bool
+	// service is the one that the flow last used, as far as its host has said.
+	service policy.Service
+	ruleStaleness
+
+	entry      *hostTenant
+	flow       *offload.Flow[*directRule]
+	peerPortID uint64
+	// isHeld is true if the host has a rule with this key. sent is zero until this session has sent it.
+	isHeld    bool
+	isRemoved bool
+	sent      ruleResult
+
+	listIndex int
+	portLinks [2]portLink
 }
 
 func (r *directRule) getListIndex() *int { return &r.listIndex }
 
-// ruleIndex finds the direct rules that a change may affect.
-type ruleIndex struct {
-	// byPort lists each rule under its local port and its peer port.
-	byPort map[uint64][]*directRule
-	stale  []*directRule
-	count  int
+// sessionRules holds the direct rules of one session.
+type sessionRules struct {
+	table *offload.Table[*directRule]
+	// The next sequenced update removes these.
+	removedKeys   []offload.Key
+	removedSetIDs []uint64
+	lastSetID     uint64
+	// expiryCheckAt is never while a round trip for the expiry of rules is outstanding.
+	expiryCheckAt time.Duration
 }
 
-func (x *ruleIndex) hasStaleRules() bool { return len(x.stale) > 0 }
-
-func (x *ruleIndex) markStale(rule *directRule) {
-	if !rule.isStale {
-		rule.isStale = true
-		x.stale = append(x.stale, rule)
-	}
+// tenantRules holds the direct rules of one tenant in one loop.
+type tenantRules struct {
+	all indexedList[*directRule]
+	// pendingScans holds the changes that have not been compared with all rules yet, oldest first.
+	pendingScans []*ruleScan
+	// sets counts the hosts that hold each permission set.
+	sets           permissionTable
+	suspendedUntil time.Duration
 }
 
-// markAffectedRules marks the rules whose result delta may change. A rule depends on
-// its two ports and on the firewall rules and routes that select them; a change to
-// another port cannot affect it, because tags are matched on the two ports alone.
-func (f *Frontend) markAffectedRules(delta *model.Delta) {
-	for _, port := range delta.Ports {
-		for _, rule := range f.rules.byPort[port.ID] {
-			f.rules.markStale(rule)
-		}
-	}
-	tenant := f.tenants[delta.TenantID]
-	if tenant == nil || len(tenant.rules) == 0 {
-		return
-	}
-	for _, changed := range delta.Rules {
-		selector := policy.NewRuleSelector(changed)
-		for _, rule := range tenant.rules {
-			if !rule.isStale && rule.dependency.IncludesRule(&selector) {
-				f.rules.markStale(rule)
-			}
-		}
-	}
-	for _, prefix := range delta.RoutePrefixes {
-		for _, rule := range tenant.rules {
-			if !rule.isStale && rule.dependency.IncludesRoute(prefix) {
-				f.rules.markStale(rule)
-			}
-		}
-	}
-}
-
-// markRulesOfChangedPeers marks the rules whose peer host was fenced or changed its address.
-func (f *Frontend) markRulesOfChangedPeers() {
-	if f.rules.count == 0 {
-		return
-	}
-	for _, session := range f.openSessions {
-		for _, flow := range session.listFlows() {
-			rule := flow.Value
-			host, _ := f.state.Registry.Host(rule.message.PeerHostId)
-			if host.Fenced || !bytes.Equal(netipcodec.Encode(host.UnderlayAddress), rule.message.PeerAddress) {
-				f.rules.markStale(rule)
-			}
-		}
-	}
-}
-
-// markAllRules makes the session's next update hold all its rules, resolved again.
-func (f *Frontend) markAllRules(session *Session) {
-	for _, flow := range session.listFlows() {
-		f.rules.markStale(flow.Value)
-		f.markRuleDirty(flow.Value)
-	}
-}
-
-// refreshStaleRules resolves the marked rules again. It precedes every update, so a
-// version never reaches a host before the rules that it changed.
-func (f *Frontend) refreshStaleRules() {
-	for _, rule := range f.rules.stale {
-		if rule.isStale = false; rule.message == nil {
-			continue
-		}
-		message := f.resolveRule(rule.session.hostID, rule.flow.Key, rule.message.PeerPortId)
-		if message == nil {
-			rule.session.rules.Remove(rule.flow)
-			f.withdrawRule(rule)
-			continue
-		}
-		f.updateDependency(rule)
-		if message.Initiator = rule.message.Initiator; !message.EqualVT(rule.message) {
-			rule.message = message
-			f.counters.SliceChangeCount++
-			f.markRuleDirty(rule)
-		}
-	}
-	clear(f.rules.stale)
-	f.rules.stale = f.rules.stale[:0]
-}
-
-// updateDependency is called after a rule has resolved, so both its ports exist.
-func (f *Frontend) updateDependency(rule *directRule) {
-	key := rule.flow.Key
-	port, _ := f.findPort(key.PortID)
-	peer, _ := f.findPort(rule.message.PeerPortId)
-	rule.dependency = policy.NewDependency(port, key.Local, peer, key.Remote)
+// hostTenantRules holds the direct rules of one tenant on one host.
+type hostTenantRules struct {
+	count int
+	// stale is in the order in which rules became stale.
+	stale []*directRule
+	// sets counts the uses of each permission set that the host holds.
+	sets permissionTable
 }
 
 func (s *Session) listFlows() []*offload.Flow[*directRule] {
 	if s.rules == nil {
 		return nil
 	}
-	return s.rules.Flows()
+	return s.rules.table.Flows()
 }
 
 func (s *Session) findFlow(key offload.Key) *offload.Flow[*directRule] {
 	if s.rules == nil {
 		return nil
 	}
-	return s.rules.Find(key)
+	return s.rules.table.Find(key)
 }
 
-// handleFlowReport applies a valid report of an active session.
-func (f *Frontend) handleFlowReport(session *Session, report *sessionv1.FlowReport) {
-	f.counters.FlowReportCount++
-	key, _ := decodeFlowKey(report.Key)
-	peerPortID := report.PeerPortId
-	isRequest := report.Kind == sessionv1.FlowReport_KIND_PEER_REQUEST
-	if !isRequest && report.Kind != sessionv1.FlowReport_KIND_RULE {
-		_, tenant := f.findLocalPort(session.hostID, key.PortID)
-		if tenant == nil {
-			return
-		}
-		path := policy.Resolve(tenant, key.PortID, key.Local.Addr(), key.Remote.Addr())
-		if path.Outcome != policy.Resolved || report.Kind == sessionv1.FlowReport_KIND_ROUTED_TOTAL && path.Route.ID == 0 {
-			return
-		}
-		key.Remote, peerPortID = path.Scope(), path.Destination.ID()
+// directRules installs, refreshes and withdraws the direct rules of one loop. They are a cache: a change only marks
+// them stale, and a stale rule limits its tenant's version on its host until it is resolved again or withdrawn.
+type directRules struct {
+	scheduler   *scheduler
+	thresholds  *offload.Thresholds
+	counters    *Counters
+	resolver    ruleResolver
+	invalidator ruleInvalidator
+	// maxTenantSetBytes is this loop's part of maxSetBytesPerTenant.
+	maxTenantSetBytes int
+	count             int
+}
+
+func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters) directRules {
+	return directRules{
+		scheduler:         scheduler,
+		thresholds:        f.thresholds,
+		counters:          counters,
+		resolver:          ruleResolver{state: f.state},
+		invalidator:       ruleInvalidator{scheduler: scheduler, byPort: map[uint64]indexedList[*portLink]{}},
+		maxTenantSetBytes: maxSetBytesPerTenant / f.config.LoopCount,
 	}
-	flow := session.findFlow(key)
+}
+
+// handleFlowReport applies a valid report. Only the rate of an existing rule is cheap enough to be applied at once.
+func (d *directRules) handleFlowReport(session *Session, report *sessionv1.FlowReport) {
+	d.counters.FlowReportCount++
+	key, _ := sessioncodec.DecodeFlowKey(report.Key)
+	port := session.ports[key.PortID]
 	switch {
-	case flow != nil && !isRequest:
-		if session.rules.ObserveRate(f.now, flow, report.BytesPerSecond) {
-			flow.Value.message.Initiator = true
-			f.markRuleDirty(flow.Value)
-		}
-	case flow == nil && report.Kind != sessionv1.FlowReport_KIND_RULE:
-		f.installRule(session, key, peerPortID, report.BytesPerSecond, !isRequest)
+	case report.Kind == sessionv1.FlowReport_KIND_RULE:
+		d.observeFlow(session.findFlow(key), report)
+	case !port.isHeld || !session.acceptsRules || session.phase == phaseCatchingUp:
+	case d.scheduler.countTasks(port.tenantID, classFlows) >= maxQueuedFlowCount:
+		d.counters.RejectedFlowCount++
+	default:
+		d.scheduler.enqueueJob(port.tenantID, classFlows, func() { d.offloadFlow(session, key, report) })
 	}
 }
 
-// adoptHeldFlows keeps the rules that a host brings from its previous session.
-func (f *Frontend) adoptHeldFlows(session *Session, flows []*sessionv1.HeldFlow) {
-	for _, flow := range flows[:min(len(flows), offload.MaxRulesPerHostLimit)] {
-		if key, err := decodeFlowKey(flow.Key); err == nil && session.findFlow(key) == nil {
-			f.installRule(session, key, flow.PeerPortId, f.thresholds.OffloadRate(), flow.Initiator)
-		}
-	}
-}
-
-// installRule adds a direct rule for a key that has none, if it resolves and the policy admits it.
-func (f *Frontend) installRule(session *Session, key offload.Key, peerPortID, rate uint64, isInitiator bool) {
-	if session.rules == nil {
-		session.rules = offload.NewTable[*directRule](f.thresholds)
-	}
-	if !session.rules.CanAdmit(f.now, key, rate, isInitiator) {
-		f.counters.RejectedFlowCount++
+func (d *directRules) observeFlow(flow *offload.Flow[*directRule], report *sessionv1.FlowReport) {
+	if flow == nil {
 		return
 	}
-	message := f.resolveRule(session.hostID, key, peerPortID)
-	if message == nil {
+	rule := flow.Value
+	if report.Service != 0 {
+		rule.service = sessioncodec.DecodeService(report.Service)
+	}
+	hasBecomeInitiator := rule.entry.session.rules.table.ObserveRate(d.scheduler.now, flow, report.BytesPerSecond)
+	if hasBecomeInitiator {
+		d.invalidator.markStale(rule, classFlows, noVersionLimit)
+	}
+}
+
+// offloadFlow adds a direct rule for a reported flow that has none, if it resolves and the policy admits it.
+func (d *directRules) offloadFlow(session *Session, key offload.Key, report *sessionv1.FlowReport) {
+	port := session.ports[key.PortID]
+	if session.phase == phaseClosed || !port.isHeld {
 		return
 	}
-	flow, evicted := session.rules.Admit(f.now, key, rate, isInitiator)
-	if evicted != nil {
-		f.withdrawRule(evicted.Value)
+	candidate := offload.Candidate{Key: key, Rate: report.BytesPerSecond}
+	peerPortID := report.PeerPortId
+	if report.Kind != sessionv1.FlowReport_KIND_PEER_REQUEST {
+		candidate.IsInitiator = true
+		candidate.Key.Remote, peerPortID = d.resolver.findPeer(port.tenantID, key, report.Kind)
+		d.observeFlow(session.findFlow(candidate.Key), report)
 	}
-	message.Initiator = isInitiator
-	rule := &directRule{session: session, tenant: f.ensureHostTenant(session, message.TenantId).tenant, flow: flow, message: message}
-	flow.Value = rule
-	f.updateDependency(rule)
-	rule.tenant.rules.add(rule)
-	for _, portID := range []uint64{key.PortID, peerPortID} {
-		f.rules.byPort[portID] = append(f.rules.byPort[portID], rule)
+	if peerPortID == 0 || session.findFlow(candidate.Key) != nil {
+		return
 	}
-	f.rules.count++
-	f.counters.InstalledRuleCount++
-	f.markRuleDirty(rule)
+	entry := session.tenants[port.tenantID]
+	d.ensureTables(entry)
+	now := d.scheduler.now
+	if now < entry.tenant.rules.suspendedUntil || !session.rules.table.CanAdmit(now, candidate) {
+		d.counters.RejectedFlowCount++
+		return
+	}
+	if _, _, isResolved := d.resolver.resolve(session, candidate.Key, peerPortID); isResolved {
+		rule := d.addRule(entry, candidate, peerPortID)
+		rule.service = sessioncodec.DecodeService(report.Service)
+		d.invalidator.markStale(rule, classRules, noVersionLimit)
+	}
 }
 
-// withdrawRule tells the host to remove a rule that has left its table.
-func (f *Frontend) withdrawRule(rule *directRule) {
-	f.counters.WithdrawnRuleCount++
-	f.markRuleDirty(rule)
-	f.unindexRule(rule)
+// adoptHeldFlows keeps the rules that a host brings from its previous session. Their versions are unknown.
+func (d *directRules) adoptHeldFlows(session *Session, flows []*sessionv1.HeldFlow) {
+	for _, flow := range flows {
+		key, err := sessioncodec.DecodeFlowKey(flow.Key)
+		port := session.ports[key.PortID]
+		if err != nil || !session.acceptsRules || !port.isHeld || session.findFlow(key) != nil {
+			continue
+		}
+		entry := session.tenants[port.tenantID]
+		d.ensureTables(entry)
+		candidate := offload.Candidate{Key: key, Rate: d.thresholds.OffloadRate(), IsInitiator: flow.Initiator}
+		if !session.rules.table.CanAdmit(d.scheduler.now, candidate) {
+			session.rules.removedKeys = append(session.rules.removedKeys, key)
+			continue
+		}
+		rule := d.addRule(entry, candidate, flow.PeerPortId)
+		rule.isHeld = true
+		d.invalidator.markStale(rule, classFlows, 0)
+	}
 }
 
-func (f *Frontend) unindexRule(rule *directRule) {
-	rule.tenant.rules.remove(rule)
-	for _, portID := range []uint64{rule.flow.Key.PortID, rule.message.PeerPortId} {
-		if rules := slices.DeleteFunc(f.rules.byPort[portID], func(other *directRule) bool { return other == rule }); len(rules) > 0 {
-			f.rules.byPort[portID] = rules
-		} else {
-			delete(f.rules.byPort, portID)
+func (d *directRules) ensureTables(entry *hostTenant) {
+	if entry.rules == nil {
+		entry.rules = &hostTenantRules{}
+	}
+	if entry.tenant.rules == nil {
+		entry.tenant.rules = &tenantRules{}
+	}
+	if entry.session.rules == nil {
+		entry.session.rules = &sessionRules{table: offload.NewTable[*directRule](d.thresholds)}
+	}
+}
+
+func (d *directRules) addRule(entry *hostTenant, candidate offload.Candidate, peerPortID uint64) *directRule {
+	table := entry.session.rules.table
+	if victim := table.FindVictim(d.scheduler.now, candidate.Key.PortID); victim != nil {
+		d.withdrawRule(victim.Value)
+	}
+	rule := &directRule{entry: entry, flow: table.Admit(d.scheduler.now, candidate), peerPortID: peerPortID}
+	rule.flow.Value = rule
+	d.invalidator.addRule(rule)
+	d.count++
+	d.counters.InstalledRuleCount++
+	return rule
+}
+
+// withdrawRule removes a rule, from the host too. That needs no resolution.
+func (d *directRules) withdrawRule(rule *directRule) {
+	d.counters.WithdrawnRuleCount++
+	rules := rule.entry.session.rules
+	rules.table.Remove(rule.flow)
+	d.forgetRule(rule)
+	if rule.isHeld {
+		rules.removedKeys = append(rules.removedKeys, rule.flow.Key)
+		d.scheduler.enqueueEntry(rule.entry, classRules)
+	}
+}
+
+func (d *directRules) forgetRule(rule *directRule) {
+	rule.isRemoved = true
+	rule.entry.releaseSets(rule.sent)
+	d.invalidator.removeRule(rule)
+	d.count--
+}
+
+func (d *directRules) withdrawRules(session *Session, matches func(*directRule) bool) {
+	for _, flow := range slices.Clone(session.listFlows()) {
+		if matches(flow.Value) {
+			d.withdrawRule(flow.Value)
 		}
 	}
-	f.rules.count--
-	rule.message = nil
 }
 
-func (f *Frontend) expireRules(session *Session) {
-	if session.rules == nil {
-		return
-	}
-	for _, flow := range session.rules.Expire(f.now) {
-		f.withdrawRule(flow.Value)
-	}
-	if session.rules.IsEmpty() {
-		session.rules = nil
-	}
+// withdrawStaleRules leaves the session only rules that are exact at the replica's positions.
+func (d *directRules) withdrawStaleRules(session *Session) {
+	d.withdrawRules(session, func(rule *directRule) bool {
+		return rule.isHeld && (rule.isStale || len(rule.entry.tenant.rules.pendingScans) > 0)
+	})
 }
 
 // dropAllRules forgets the rules of a session that closes. The host keeps them.
-func (f *Frontend) dropAllRules(session *Session) {
+func (d *directRules) dropAllRules(session *Session) {
 	for _, flow := range session.listFlows() {
-		f.unindexRule(flow.Value)
+		d.forgetRule(flow.Value)
+		flow.Value.entry.rules.stale = nil
 	}
 	session.rules = nil
 }
 
-func (f *Frontend) markRuleDirty(rule *directRule) {
-	if !rule.isDirty {
-		rule.isDirty = true
-		rule.session.dirtyRuleKeys = append(rule.session.dirtyRuleKeys, rule.flow.Key)
+// checkExpiry withdraws the rules whose flows have become light. Hosts do not report idle flows, so a missing report
+// counts only after a round trip has shown that none is delayed.
+func (d *directRules) checkExpiry(session *Session) {
+	rules := session.rules
+	checkedAt := d.scheduler.now
+	if rules == nil || checkedAt < rules.expiryCheckAt {
+		return
 	}
-	f.markTenantSliceChange(rule.session, rule.tenant.id)
-	f.scheduleSession(rule.session)
+	rules.expiryCheckAt = checkedAt + offload.ReportInterval/2
+	if !rules.table.HasExpiredFlow(checkedAt) {
+		return
+	}
+	rules.expiryCheckAt = never
+	session.startRoundTrip(d.scheduler, func() {
+		rules.expiryCheckAt = d.scheduler.now + offload.ReportInterval/2
+		for _, flow := range rules.table.Expire(checkedAt) {
+			d.withdrawRule(flow.Value)
+		}
+	})
 }
 
-// appendRules adds the session's marked rules, and the removal of those that are gone, to update.
-func (f *Frontend) appendRules(session *Session, update *sessionv1.Update) {
-	for _, key := range session.dirtyRuleKeys {
-		if flow := session.findFlow(key); flow == nil {
-			update.RemovedRules = append(update.RemovedRules, encodeFlowKey(key))
-		} else if rule := flow.Value; rule.isDirty {
-			rule.isDirty = false
-			update.Rules = append(update.Rules, rule.message)
+// appendRules adds the stale rules that next selects, and all the session's removals, to update, whose ports are
+// complete.
+func (d *directRules) appendRules(next task, update *sessionv1.Update) {
+	rules := next.session.rules
+	if rules == nil {
+		return
+	}
+	if len(update.Departures) > 0 {
+		departedPorts := map[uint64]bool{}
+		for _, departure := range update.Departures {
+			departedPorts[departure.PortId] = true
+		}
+		d.withdrawRules(next.session, func(rule *directRule) bool { return departedPorts[rule.flow.Key.PortID] })
+	}
+	if next.entry != nil && next.entry.rules != nil && next.class != classPorts {
+		d.refreshRules(next.entry, next.class, update)
+	}
+	for _, key := range rules.removedKeys {
+		update.RemovedRules = append(update.RemovedRules, key.Encode())
+	}
+	update.RemovedPermissionSetIds = rules.removedSetIDs
+	rules.removedKeys = nil
+	rules.removedSetIDs = nil
+}
+
+// refreshRules resolves the stale rules of entry that have at least the given priority, until the step is over.
+func (d *directRules) refreshRules(entry *hostTenant, priority class, update *sessionv1.Update) {
+	var byteCount int
+	var isStepOver bool
+	previousCount := len(entry.rules.stale)
+	entry.rules.stale = slices.DeleteFunc(entry.rules.stale, func(rule *directRule) bool {
+		switch {
+		case rule.isRemoved:
+		case rule.class > priority:
+			return false
+		case rule.class == classIdleRules && max(rule.staleAt, entry.session.times.unblockedAt) < d.scheduler.overdueBefore:
+			entry.tenant.rules.suspendedUntil = d.scheduler.now + offloadSuspension
+			d.counters.OverBudgetRuleCount++
+			d.withdrawRule(rule)
+		case isStepOver:
+			d.scheduler.enqueueEntry(entry, rule.class)
+			return false
+		default:
+			byteCount += d.refreshRule(rule, update)
+			isStepOver = byteCount >= maxRuleBytesPerUpdate || d.scheduler.isStepOver()
+		}
+		return true
+	})
+	if len(entry.rules.stale) < previousCount && entry.needsPromptVersion() {
+		d.scheduler.enqueueEntry(entry, classVersions)
+	}
+}
+
+// refreshRule resolves rule, and adds it to update if it has changed. It returns the bytes of added permission sets.
+func (d *directRules) refreshRule(rule *directRule, update *sessionv1.Update) (byteCount int) {
+	d.counters.RuleResolutionCount++
+	entry := rule.entry
+	result, dependency, isResolved := d.resolver.resolve(entry.session, rule.flow.Key, rule.peerPortID)
+	result.isInitiator = rule.flow.Initiator
+	rule.dependency = dependency
+	rule.isStale = false
+	switch {
+	case !isResolved:
+		d.withdrawRule(rule)
+	case result == rule.sent:
+	case !entry.hasCapacityForSets(result, d.maxTenantSetBytes):
+		entry.tenant.rules.suspendedUntil = d.scheduler.now + offloadSuspension
+		d.counters.OverBudgetRuleCount++
+		d.withdrawRule(rule)
+	default:
+		previousSetCount := len(update.PermissionSets)
+		message := result.encode(entry.tenant.id, rule.flow.Key, rule.peerPortID)
+		message.OutboundSetId = entry.retainSet(result.outbound, update)
+		message.InboundSetId = entry.retainSet(result.inbound, update)
+		entry.releaseSets(rule.sent)
+		update.Rules = append(update.Rules, message)
+		if rule.isHeld {
+			d.counters.SliceChangeCount++
+		}
+		rule.sent = result
+		rule.isHeld = true
+		entry.markSliceChange()
+		for _, set := range update.PermissionSets[previousSetCount:] {
+			byteCount += set.SizeVT()
 		}
 	}
-	session.dirtyRuleKeys = nil
+	return byteCount
 }

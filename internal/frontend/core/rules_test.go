@@ -47,9 +47,9 @@ func TestHeavyFlowGetsMirroredRules(t *testing.T) {
 	require.Equal(t, f.hosts[1].id, rule.PeerHostId)
 	require.True(t, rule.Initiator)
 	require.False(t, mirror.Initiator)
-	require.True(t, policy.ServiceSet(rule.Outbound.Forward).Contains(serviceSSH))
-	require.True(t, rule.Outbound.EqualVT(mirror.Inbound))
-	require.True(t, rule.Inbound.EqualVT(mirror.Outbound))
+	require.True(t, rule.outbound.Forward.Contains(serviceSSH))
+	require.True(t, rule.outbound.Equal(mirror.inbound))
+	require.True(t, rule.inbound.Equal(mirror.outbound))
 	require.Empty(t, f.hosts[2].rules)
 }
 
@@ -77,7 +77,7 @@ func TestFirewallChangeReprogramsOnlyAffectedHosts(t *testing.T) {
 	require.EqualValues(t, 2, counters.SliceUpdateCount)
 	update := f.hosts[0].getLastUpdate()
 	require.Equal(t, result.Version, update.Versions[1])
-	require.False(t, policy.ServiceSet(update.Rules[0].Outbound.Forward).Contains(serviceSSH))
+	require.False(t, f.hosts[0].sets[update.Rules[0].OutboundSetId].Forward.Contains(serviceSSH))
 
 	counters = f.measureCounters(func() {
 		f.write(testTenant, newDenyRule(&fathomv1.FirewallRule{Name: "unrelated", TargetTags: []string{"cache"}}))
@@ -129,8 +129,8 @@ func TestRoutedFlowIsOffloadedByPrefixUntilRouteSplitsIt(t *testing.T) {
 	f.hosts[0].reportFlow(kindRouted, newKey(f.web.Id, "10.0.0.10", "172.20.1.1"), 0, heavyRate)
 	f.hosts[1].reportFlow(kindPeer, mirrorKey, f.web.Id, heavyRate)
 	require.True(t, f.hosts[0].rules[key].OutboundRouted)
-	require.Nil(t, f.hosts[0].rules[key].Inbound, "db may not send from routed addresses")
-	require.Nil(t, f.hosts[1].rules[mirrorKey].Outbound)
+	require.Nil(t, f.hosts[0].rules[key].inbound, "db may not send from routed addresses")
+	require.Nil(t, f.hosts[1].rules[mirrorKey].outbound)
 
 	f.write(testTenant, newCreateRoute("blackhole", "172.20.0.0/16", "drop"))
 	require.NotContains(t, f.hosts[0].rules, key)
@@ -151,9 +151,9 @@ func TestRuleWithPreviousNextHopIsWithdrawn(t *testing.T) {
 
 func TestRulesSurviveReconnect(t *testing.T) {
 	f := newOffloadedFlow(t)
-	f.hosts[0].connect(false)
+	f.hosts[0].connect()
 	f.deliverMessages()
-	require.True(t, f.hosts[0].getLastUpdate().Replace)
+	require.Len(t, f.hosts[0].getLastUpdate().Rules, 1)
 	require.True(t, f.hosts[0].rules[f.key].Initiator)
 }
 
@@ -176,5 +176,40 @@ func TestLightFlowIsWithdrawnAtSourceBeforePeer(t *testing.T) {
 		reportRate(100)
 	}
 	require.Empty(t, f.hosts[1].rules)
-	require.Empty(t, f.frontend.rules.byPort)
+	require.Empty(t, f.loop.rules.invalidator.byPort)
+}
+
+func TestRulesOutliveDelayedReports(t *testing.T) {
+	f := newOffloadedFlow(t)
+	host := f.hosts[0]
+	host.isSilent = true
+	f.advanceTime(10 * time.Second)
+	host.reportFlow(kindRule, f.key, 0, heavyRate)
+	host.isSilent = false
+	host.sendReport(host.buildReport())
+	f.advanceTime(2 * time.Second)
+	require.Contains(t, host.rules, f.key)
+}
+
+func TestRestartedHostOffloadsBeforeItsBarrier(t *testing.T) {
+	f := newOffloadedFlow(t)
+	host := f.hosts[0]
+	host.restart()
+	host.reportFlow(kindFlow, f.key, 0, heavyRate)
+	require.True(t, host.isRestarted)
+	require.Contains(t, host.rules, f.key)
+
+	f.frontend.CompleteBarrier(f.frontend.StartBarrier())
+	f.deliverMessages()
+	require.False(t, host.isRestarted)
+	require.Contains(t, host.rules, f.key)
+}
+
+func TestEnrollmentResolvesNoRule(t *testing.T) {
+	f := newOffloadedFlow(t)
+	counters := f.measureCounters(func() {
+		f.applyRegistryChange(f.registry.EnrollHosts([]*fathomv1.Host{{Name: "new", UnderlayAddress: "192.0.2.7:7"}}))
+		f.deliverMessages()
+	})
+	require.Zero(t, counters.RuleResolutionCount)
 }

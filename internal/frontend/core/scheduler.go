@@ -1,142 +1,240 @@
 package core
 
 import (
-	"container/heap"
-	"math"
+	"maps"
 	"time"
 )
 
-const (
-	// TimerResolution groups due times, so that one wake-up serves many sessions.
-	TimerResolution = 2 * time.Millisecond
-	// maxTimedDelay is the delay beyond which timed messages alternate with slice changes,
-	// so that no host reaches its silence timeout.
-	maxTimedDelay = 400 * time.Millisecond
-	// lateMessageDelay is the delay beyond which a timed message is counted as late.
-	lateMessageDelay = 50 * time.Millisecond
+// class is the priority of a task among those of its tenant. A lower value runs first.
+type class uint8
 
-	never     = time.Duration(math.MaxInt64)
-	notInHeap = -1
+const (
+	// classPorts sends changed ports.
+	classPorts class = iota
+	// classRules finds the direct rules that a change affects, and resolves them again if they are few.
+	classRules
+	// classFlows offloads flows, and resolves the direct rules whose traffic a change concerns.
+	classFlows
+	// classVersions sends versions that are awaited or belong to a small tenant.
+	classVersions
+	classQueries
+	// classIdleRules resolves direct rules after a change to services that they are not known to carry.
+	classIdleRules
+	classCount
 )
 
-// schedulerPosition is a session's position in the scheduler.
-type schedulerPosition struct {
-	heapIndex int
-	isUrgent  bool
+// Work that belongs to no tenant is queued under these IDs, which no tenant has.
+const (
+	// sessionQueueID holds whole slices, refusals and round trips. It has no budget.
+	sessionQueueID = iota
+	// timerQueueID stands for the sessions whose timer is due. It has no budget.
+	timerQueueID
+	// operatorQueueID holds the queries about all tenants.
+	operatorQueueID
+)
+
+// task is one step of work: a job, or else the next update of a session.
+type task struct {
+	class    class
+	queuedAt time.Duration
+	job      func()
+	session  *Session
+	// entry is the tenant for whose sake session is served, or nil.
+	entry *hostTenant
 }
 
-// scheduler orders sessions: first those with a slice change, in order of arrival,
-// then the others by due time. So overload lengthens the interval of version
-// advances before it delays a slice change.
+// workQueue holds the tasks of one tenant.
+type workQueue struct {
+	id     uint64
+	tasks  [classCount][]task
+	budget tokenBucket
+	// virtualTime is the scheduler's virtual time at which the queue has its next turn.
+	virtualTime time.Duration
+	// position is in scheduler.throttled if isThrottled, and otherwise in scheduler.runnable.
+	position    heapPosition
+	isThrottled bool
+}
+
+func (q *workQueue) getHeapPosition() *heapPosition { return &q.position }
+
+// selectClass returns the class of the next task, or classCount if there is none, and the time at which it may run.
+func (q *workQueue) selectClass(overdueBefore time.Duration) (selected class, readyAt time.Duration) {
+	for selected < classCount && len(q.tasks[selected]) == 0 {
+		selected++
+	}
+	idleTasks := q.tasks[classIdleRules]
+	switch {
+	case selected > classRules && len(idleTasks) > 0 && idleTasks[0].queuedAt < overdueBefore:
+		return classIdleRules, q.budget.getReadyTime(tenantBurst)
+	case selected == classIdleRules:
+		return selected, q.budget.getReadyTime(tenantIdleBurst)
+	}
+	return selected, q.budget.getReadyTime(tenantBurst)
+}
+
+// scheduler decides what a loop does next. Tenants take turns by start-time fair queueing over the time that their
+// steps take, so a tenant with little work waits for one step of the others at most. A tenant that has spent its
+// budget waits even if the loop is idle.
 type scheduler struct {
-	urgent []*Session
-	timed  sessionHeap
-	pacer  pacer
-	// wasLastUrgent is true if the last session was taken from urgent.
-	wasLastUrgent bool
-	lateCount     uint64
+	// now is the latest time that the loop's caller passed.
+	now time.Duration
+	// overdueBefore is the time before which a direct rule must have become stale to be withdrawn unresolved.
+	overdueBefore time.Duration
+
+	queues map[uint64]*workQueue
+	// runnable is keyed by virtual time, and throttled by the time at which the budget allows the next task.
+	runnable    keyedHeap[*workQueue]
+	throttled   keyedHeap[*workQueue]
+	virtualTime time.Duration
+
+	// timers holds each open session's next heartbeat, retransmission or coalesced version.
+	timers     keyedHeap[*Session]
+	timerQueue workQueue
+	pacer      pacer
+
+	readStopwatch func() time.Duration
+	stepStartedAt time.Duration
 }
 
-func (s *scheduler) enqueueUrgent(session *Session) {
-	if !session.position.isUrgent {
-		session.position.isUrgent = true
-		s.urgent = append(s.urgent, session)
+func newScheduler(config Config) *scheduler {
+	return &scheduler{
+		queues:        map[uint64]*workQueue{},
+		timerQueue:    workQueue{id: timerQueueID},
+		pacer:         newPacer(config.LoopCount),
+		readStopwatch: config.ReadStopwatch,
 	}
 }
 
-// getDueTime returns the time at which the session is taken, or never.
-func (s *scheduler) getDueTime(session *Session) time.Duration {
-	if session.position.heapIndex == notInHeap {
-		return never
+func (s *scheduler) enqueueTask(queueID uint64, added task) {
+	queue := s.queues[queueID]
+	if queue == nil {
+		queue = &workQueue{id: queueID}
+		s.queues[queueID] = queue
 	}
-	return s.timed[session.position.heapIndex].dueAt
+	added.queuedAt = s.now
+	queue.tasks[added.class] = append(queue.tasks[added.class], added)
+	if len(queue.tasks[added.class]) == 1 {
+		s.updateQueue(queue)
+	}
 }
 
-func (s *scheduler) setDueTime(session *Session, dueAt time.Duration) {
-	if index := session.position.heapIndex; index == notInHeap {
-		heap.Push(&s.timed, timedSession{dueAt, session})
+func (s *scheduler) enqueueJob(queueID uint64, priority class, job func()) {
+	s.enqueueTask(queueID, task{class: priority, job: job})
+}
+
+// enqueueEntry serves the session of entry in a turn of its tenant.
+func (s *scheduler) enqueueEntry(entry *hostTenant, priority class) {
+	if !entry.isQueued[priority] {
+		entry.isQueued[priority] = true
+		s.enqueueTask(entry.tenant.id, task{class: priority, session: entry.session, entry: entry})
+	}
+}
+
+// enqueueSession serves session at no tenant's cost.
+func (s *scheduler) enqueueSession(session *Session) {
+	if !session.isQueued {
+		session.isQueued = true
+		s.enqueueTask(sessionQueueID, task{class: classPorts, session: session})
+	}
+}
+
+func (s *scheduler) countTasks(queueID uint64, priority class) int {
+	if queue := s.queues[queueID]; queue != nil {
+		return len(queue.tasks[priority])
+	}
+	return 0
+}
+
+// updateQueue puts queue into the heap that its next task and its budget call for.
+func (s *scheduler) updateQueue(queue *workQueue) {
+	if queue.isThrottled {
+		s.throttled.remove(queue)
 	} else {
-		s.timed[index].dueAt = dueAt
-		heap.Fix(&s.timed, index)
+		s.runnable.remove(queue)
+	}
+	next, readyAt := queue.selectClass(s.overdueBefore)
+	queue.isThrottled = readyAt > s.now
+	switch {
+	case next == classCount:
+	case queue.isThrottled:
+		s.throttled.setKey(queue, readyAt)
+	default:
+		s.makeRunnable(queue, next)
 	}
 }
 
-func (s *scheduler) cancel(session *Session) {
-	if session.position.heapIndex != notInHeap {
-		heap.Remove(&s.timed, session.position.heapIndex)
+// makeRunnable gives queue its next turn. Queues that were idle have the same virtual time, so priority orders them.
+func (s *scheduler) makeRunnable(queue *workQueue, priority class) {
+	queue.virtualTime = max(queue.virtualTime, s.virtualTime)
+	s.runnable.setKey(queue, queue.virtualTime+time.Duration(priority))
+}
+
+// startStep returns the next task and its queue, which is nil if nothing is due. The caller must call finishStep.
+func (s *scheduler) startStep() (*workQueue, task) {
+	for s.throttled.getMinKey() <= s.now {
+		s.updateQueue(s.throttled.getMin())
 	}
-}
-
-// getNextTimes returns the times at which the next urgent and the next timed session may be taken.
-func (s *scheduler) getNextTimes() (urgentAt, timedAt time.Duration) {
-	urgentAt, timedAt = never, never
-	if len(s.urgent) > 0 {
-		urgentAt = s.pacer.getSendTime(urgentBurstSize)
+	if s.getTimerTime() > s.now {
+		s.runnable.remove(&s.timerQueue)
+	} else if s.timerQueue.position == 0 {
+		s.makeRunnable(&s.timerQueue, classQueries)
 	}
-	if len(s.timed) > 0 {
-		timedAt = max(s.timed[0].dueAt, s.pacer.getSendTime(timedBurstSize))
+	if s.runnable.getMinKey() == never || s.pacer.getReadyTime(s.pacer.burst) > s.now {
+		return nil, task{}
 	}
-	return urgentAt, timedAt
-}
-
-// takeDueSession returns the next session that is due, or nil. A timed session
-// stays in the heap until the caller schedules it again.
-func (s *scheduler) takeDueSession(now time.Duration) *Session {
-	urgentAt, timedAt := s.getNextTimes()
-	if min(urgentAt, timedAt) > now {
-		return nil
+	queue := s.runnable.getMin()
+	s.virtualTime = max(s.virtualTime, queue.virtualTime)
+	s.stepStartedAt = s.readStopwatch()
+	if queue == &s.timerQueue {
+		return queue, task{session: s.timers.getMin(), queuedAt: s.timers.getMinKey()}
 	}
-	isTimedStarved := s.wasLastUrgent && len(s.timed) > 0 && now-s.timed[0].dueAt > maxTimedDelay
-	if s.wasLastUrgent = urgentAt <= now && !isTimedStarved; !s.wasLastUrgent {
-		if now-s.timed[0].dueAt > lateMessageDelay {
-			s.lateCount++
-		}
-		return s.timed[0].session
+	selected, _ := queue.selectClass(s.overdueBefore)
+	next := queue.tasks[selected][0]
+	queue.tasks[selected][0] = task{}
+	queue.tasks[selected] = queue.tasks[selected][1:]
+	return queue, next
+}
+
+// isStepOver reports whether the current step must leave its remaining work to a later one.
+func (s *scheduler) isStepOver() bool { return s.readStopwatch()-s.stepStartedAt >= MaxStepDuration }
+
+// finishStep charges queue for the step's duration and for sendCost, which is 0 if the step made no message.
+// It returns the sum.
+func (s *scheduler) finishStep(queue *workQueue, sendCost time.Duration) time.Duration {
+	cost := max(s.readStopwatch()-s.stepStartedAt, time.Microsecond) + sendCost
+	if sendCost > 0 {
+		s.pacer.charge(s.now, s.pacer.messageCost)
 	}
-	session := s.urgent[0]
-	s.urgent[0], s.urgent = nil, s.urgent[1:]
-	session.position.isUrgent = false
-	return session
-}
-
-// GetNextPollTime returns the earliest time at which Poll may have output, unless
-// another call comes first. A time in the past means at once.
-func (f *Frontend) GetNextPollTime() time.Duration {
-	urgentAt, timedAt := f.scheduler.getNextTimes()
-	dueAt := min(urgentAt, timedAt, f.now+heartbeatInterval)
-	if dueAt <= f.now || f.rules.hasStaleRules() {
-		return 0
+	if queue.id >= operatorQueueID {
+		// A longer step was preempted, which is not the tenant's doing.
+		queue.budget.charge(s.now, min(cost, sendCost+10*MaxStepDuration)*tenantShareDivisor)
 	}
-	return (dueAt + TimerResolution - 1).Truncate(TimerResolution)
+	queue.virtualTime += cost
+	s.updateQueue(queue)
+	return cost
 }
 
-// timedSession holds its due time itself, so that comparisons read no Session.
-type timedSession struct {
-	dueAt   time.Duration
-	session *Session
+// getTimerTime returns the time of the next timer. Until it is late, it leaves half of the pacer's burst to tasks.
+func (s *scheduler) getTimerTime() time.Duration {
+	dueAt := s.timers.getMinKey()
+	if readyAt := s.pacer.getReadyTime(s.pacer.burst / 2); readyAt > dueAt {
+		return max(min(readyAt, dueAt+lateMessageDelay), s.pacer.getReadyTime(s.pacer.burst))
+	}
+	return dueAt
 }
 
-// sessionHeap implements heap.Interface, by due time.
-type sessionHeap []timedSession
-
-func (h sessionHeap) Len() int           { return len(h) }
-func (h sessionHeap) Less(i, j int) bool { return h[i].dueAt < h[j].dueAt }
-
-func (h sessionHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].session.position.heapIndex, h[j].session.position.heapIndex = i, j
+// getTaskTime returns the time at which a task can run, or never.
+func (s *scheduler) getTaskTime() time.Duration {
+	readyAt := s.pacer.getReadyTime(s.pacer.burst)
+	if s.runnable.getMinKey() == never {
+		return max(readyAt, s.throttled.getMinKey())
+	}
+	return readyAt
 }
 
-func (h *sessionHeap) Push(value any) {
-	entry := value.(timedSession)
-	entry.session.position.heapIndex = len(*h)
-	*h = append(*h, entry)
-}
-
-func (h *sessionHeap) Pop() any {
-	lastIndex := len(*h) - 1
-	entry := (*h)[lastIndex]
-	(*h)[lastIndex], *h = timedSession{}, (*h)[:lastIndex]
-	entry.session.position.heapIndex = notInHeap
-	return entry
+// deleteIdleQueues frees the queues that have no task and a full budget.
+func (s *scheduler) deleteIdleQueues() {
+	maps.DeleteFunc(s.queues, func(_ uint64, queue *workQueue) bool {
+		return queue.position == 0 && queue.budget.fullAt <= s.now
+	})
 }

@@ -1,26 +1,17 @@
 package core
 
 import (
-	"fmt"
-	"slices"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
 )
 
 const (
-	// catchUpTimeout is how long a host waits for this replica to reach its positions. While
-	// the replica advances it waits up to maxCatchUpDuration, because a refusal costs another handshake.
-	catchUpTimeout     = time.Second
-	maxCatchUpDuration = 10 * time.Second
-	// acknowledgementTimeout ends the session of a host that makes no progress.
-	acknowledgementTimeout = 15 * time.Second
-	// A closed session is kept, so that queries can name a host that is cut off,
-	// for closedSessionRetention or until maxClosedSessionCount newer ones exist.
-	closedSessionRetention = time.Hour
-	maxClosedSessionCount  = 20_000
+	// A host is sent no sequenced update while sliceWindow updates are unacknowledged. Direct rules, which can be
+	// large, get only ruleWindow of that, so that ports never wait for them.
+	sliceWindow = 64
+	ruleWindow  = 16
 )
 
 type phase uint8
@@ -28,7 +19,7 @@ type phase uint8
 const (
 	// phaseCatchingUp: the replica is behind the host, which is sent only empty heartbeats.
 	phaseCatchingUp phase = iota
-	// phaseAwaitingBarrier: the host is sent heartbeats until its linearizable read completes.
+	// phaseAwaitingBarrier: the host is sent no port or version until its linearizable read completes.
 	phaseAwaitingBarrier
 	// phaseActive: the host is sent its slice.
 	phaseActive
@@ -41,51 +32,77 @@ type Session struct {
 	// Transport belongs to the caller, which finds the connection through it.
 	Transport any
 
-	hostID    uint64
-	phase     phase
-	listIndex int
-	position  schedulerPosition
-	times     sessionTimes
-	datagram  datagramState
-	// hello is kept until the session becomes active.
-	hello         *sessionv1.Hello
-	barrierTicket uint64
-	// refusal is the last message of a closed session, until Poll returns it.
-	refusal *sessionv1.Refusal
+	hostID        uint64
+	listIndex     int
+	timerPosition heapPosition
+	times         sessionTimes
+	datagram      datagramState
+	phase         phase
+	// isQueued is true while the session has a task of no tenant.
+	isQueued bool
+	// acceptsRules is Hello.accepts_permission_sets.
+	acceptsRules bool
 
-	// phaseChangedAt is the time of opening or of closing.
-	phaseChangedAt time.Duration
-	lastContactAt  time.Duration
-	// lastProgressAt is the time of the last acknowledgement, or of the last update
-	// that was sent while none was outstanding.
-	lastProgressAt time.Duration
+	// What the next sequenced update must cover.
+	needsReplace  bool
+	hasPortChange bool
+	dirtyParts    partSet
+	dirtyPortIDs  []uint64
+	dirtyTenants  []*hostTenant
 
-	sentSequence, acknowledgedSequence uint64
+	sentSequence         uint64
+	acknowledgedSequence uint64
 	// replaceSequence is that of the last update with the whole slice.
 	replaceSequence uint64
 	// sentKeySetVersion went out in the update with keySetSequence.
-	keySetSequence, sentKeySetVersion, acknowledgedKeySetVersion uint64
+	keySetSequence            uint64
+	sentKeySetVersion         uint64
+	acknowledgedKeySetVersion uint64
 
 	// What the host holds once it has applied every update that was sent.
 	ports   map[uint64]slicePort
 	tenants map[uint64]*hostTenant
-	// rules is nil while the host has no direct rule.
-	rules *offload.Table[*directRule]
+	// rules is nil until the host has a direct rule.
+	rules *sessionRules
 	// leadingGatewaysHash is that of the host's gateway pool; see orderGateways.
 	leadingGatewaysHash uint64
 
-	// What the next update must cover.
-	needsReplace    bool
-	dirtyPortIDs    []uint64
-	dirtyRuleKeys   []offload.Key
-	dirtyTenants    []*hostTenant
-	dirtyParts      partSet
-	redirectAddress string
-	redirectedAt    time.Duration
-	// removedTenants await the acknowledgement of their removal.
+	// What waits for the host's reports.
 	removedTenants []*hostTenant
+	blockedTasks   []task
+	roundTrips     []roundTrip
+	waits          []*wait
 
-	dropCounters map[dropKey]uint64
+	// The session becomes active once the replica covers helloPositions and requiredBarrier has completed.
+	helloPositions  model.Positions
+	requiredBarrier uint64
+	// refusal is the last message of a closed session, until Poll returns it.
+	refusal         *sessionv1.Refusal
+	redirectAddress string
+	dropCounters    map[dropKey]uint64
+}
+
+type sessionTimes struct {
+	// heartbeatAt is the latest time of the next message.
+	heartbeatAt time.Duration
+	// versionAt is the earliest time of the next message that only has versions which nobody awaits.
+	versionAt time.Duration
+	// phaseChangedAt is the time of opening or of closing.
+	phaseChangedAt time.Duration
+	lastContactAt  time.Duration
+	// lastProgressAt is the time of the last acknowledgement, or of the last update that was sent while none was
+	// outstanding.
+	lastProgressAt time.Duration
+	// unblockedAt is the last time until which the host itself delayed its direct rules.
+	unblockedAt  time.Duration
+	redirectedAt time.Duration
+}
+
+// roundTrip is a request for the acknowledgement of a new update on the connection.
+type roundTrip struct {
+	// sequence is 0 until that update is sent.
+	sequence uint64
+	complete func()
 }
 
 // HostID returns the ID of the session's host.
@@ -93,192 +110,76 @@ func (s *Session) HostID() uint64 { return s.hostID }
 
 func (s *Session) getListIndex() *int { return &s.listIndex }
 
+func (s *Session) getHeapPosition() *heapPosition { return &s.timerPosition }
+
 // isSynchronized reports whether the host has acknowledged a whole slice of the current replica.
 func (s *Session) isSynchronized() bool {
 	return s.phase == phaseActive && !s.needsReplace && s.acknowledgedSequence >= s.replaceSequence
 }
 
-// Greet returns the first message for an authenticated host: a Greeting, or a
-// Refusal after which the caller closes the connection. The replica must be loaded.
-func (f *Frontend) Greet(hostID uint64) *sessionv1.FrontendMessage {
-	if refusal := f.checkAdmission(hostID); refusal != nil {
-		f.counters.RefusalCount++
-		return &sessionv1.FrontendMessage{Refusal: refusal}
+// canServe reports whether the session's phase and unacknowledged updates allow an update of this class.
+func (s *Session) canServe(priority class) bool {
+	if s.phase != phaseActive && (s.phase != phaseAwaitingBarrier || !s.acceptsRules) {
+		return false
 	}
-	return &sessionv1.FrontendMessage{Greeting: &sessionv1.Greeting{StalenessMs: f.encodeStaleness()}}
+	unacknowledgedCount := s.sentSequence - s.acknowledgedSequence
+	switch priority {
+	case classPorts:
+		return unacknowledgedCount < sliceWindow
+	case classVersions:
+		// Sending earlier would need the connection, whose cost delays acknowledgements further.
+		return unacknowledgedCount == 0
+	default:
+		return unacknowledgedCount < ruleWindow
+	}
 }
 
-func (f *Frontend) checkAdmission(hostID uint64) *sessionv1.Refusal {
+// getCoalescedWorkTime returns the time at which the session's versions and parts are due, or never.
+func (s *Session) getCoalescedWorkTime() time.Duration {
 	switch {
-	case f.isHostExcluded(hostID):
-		return newFencedRefusal(hostID)
-	case f.membership.isDraining:
-		return newRefusal(sessionv1.Refusal_REASON_UNAVAILABLE, "frontend %s is draining", f.config.Name)
-	case len(f.openSessions) >= f.config.MaxSessionCount:
-		return newRefusal(sessionv1.Refusal_REASON_UNAVAILABLE, "frontend %s has reached max-sessions %d", f.config.Name, f.config.MaxSessionCount)
+	case s.phase != phaseActive || !s.canServe(classVersions):
+		return never
+	case s.dirtyParts&urgentParts != 0:
+		return 0
+	case len(s.dirtyTenants) > 0:
+		return s.times.versionAt
 	}
-	return nil
+	return never
 }
 
-func (f *Frontend) isHostExcluded(hostID uint64) bool {
-	host, found := f.state.Registry.Host(hostID)
-	return found && host.Fenced || f.state.Registry.IsDeleted(hostID)
+// startRoundTrip calls complete once the host has acknowledged an update that is sent after this call. That update
+// uses the connection, so every report that the host has made until now arrives first.
+func (s *Session) startRoundTrip(scheduler *scheduler, complete func()) {
+	s.roundTrips = append(s.roundTrips, roundTrip{complete: complete})
+	scheduler.enqueueSession(s)
 }
 
-func newRefusal(reason sessionv1.Refusal_Reason, format string, arguments ...any) *sessionv1.Refusal {
-	return &sessionv1.Refusal{Reason: reason, Detail: fmt.Sprintf(format, arguments...)}
+func (s *Session) needsRoundTrip() bool {
+	return len(s.roundTrips) > 0 && s.roundTrips[len(s.roundTrips)-1].sequence == 0
 }
 
-func newFencedRefusal(hostID uint64) *sessionv1.Refusal {
-	return newRefusal(sessionv1.Refusal_REASON_FENCED, "host %d is fenced or deleted", hostID)
-}
-
-// OpenSession starts the session of a greeted host, and ends its previous one. It
-// retains hello. Poll returns the session's messages, a Refusal included.
-func (f *Frontend) OpenSession(now time.Duration, hostID uint64, hello *sessionv1.Hello, transport any) *Session {
-	f.advanceTime(now)
-	if previous := f.sessions[hostID]; previous != nil {
-		f.refuseSession(previous, newRefusal(sessionv1.Refusal_REASON_SUPERSEDED, "host %d opened another session", hostID))
-		f.forgetSession(previous)
+func (s *Session) recordSentUpdate(now time.Duration, sequence uint64) {
+	if s.acknowledgedSequence == s.sentSequence {
+		s.times.lastProgressAt = now
 	}
-	refusal := f.checkAdmission(hostID)
-	session := &Session{
-		Transport: transport, hostID: hostID, hello: hello, phaseChangedAt: f.now, dirtyParts: allParts,
-		ports: map[uint64]slicePort{}, tenants: map[uint64]*hostTenant{},
-		position: schedulerPosition{heapIndex: notInHeap}, times: sessionTimes{versionAt: never, heartbeatAt: f.now + catchUpTimeout + 2*TickInterval},
-	}
-	session.datagram.isAccepted = hello.AcceptsDatagrams
-	f.counters.OpenedSessionCount++
-	f.sessions[hostID] = session
-	f.openSessions.add(session)
-	f.loadHeldPorts(session, hello.Ports)
-	if hello.Report != nil {
-		f.HandleReport(now, session, hello.Report)
-	}
-	session.lastContactAt = f.now
-	if hello.Restarted {
-		f.lastBarrierTicket++
-		session.barrierTicket = f.lastBarrierTicket
-	}
-	if refusal != nil {
-		f.refuseSession(session, refusal)
-	}
-	if !f.tryActivateSession(session) {
-		f.waitingSessions = append(f.waitingSessions, session)
-		f.scheduleSession(session)
-	}
-	return session
-}
-
-// FindOpenSession returns the host's open session, or nil.
-func (f *Frontend) FindOpenSession(hostID uint64) *Session {
-	if session := f.sessions[hostID]; session != nil && session.phase != phaseClosed {
-		return session
-	}
-	return nil
-}
-
-// GetBarrierTicket returns a ticket, and whether a session awaits a linearizable
-// read. If so, the caller starts one after this call, waits for the replica to reach
-// its positions, and passes the ticket to CompleteBarrier.
-func (f *Frontend) GetBarrierTicket() (ticket uint64, isRequired bool) {
-	return f.lastBarrierTicket, f.lastBarrierTicket > f.completedBarrierTicket
-}
-
-// CompleteBarrier releases the sessions that were open when ticket was issued.
-func (f *Frontend) CompleteBarrier(now time.Duration, ticket uint64) {
-	f.advanceTime(now)
-	f.completedBarrierTicket = max(f.completedBarrierTicket, ticket)
-	f.activateWaitingSessions()
-}
-
-func (f *Frontend) activateWaitingSessions() {
-	f.waitingSessions = slices.DeleteFunc(f.waitingSessions, f.tryActivateSession)
-}
-
-// tryActivateSession advances a waiting session, and reports whether it has stopped waiting.
-func (f *Frontend) tryActivateSession(session *Session) bool {
-	if session.phase == phaseCatchingUp {
-		_, isRegistered := f.state.Registry.Host(session.hostID)
-		held := model.Positions{Epoch: session.hello.Epoch, Indexes: session.hello.Indexes}
-		switch {
-		case isRegistered && f.state.Positions.Covers(held):
-			session.phase, session.times.heartbeatAt = phaseAwaitingBarrier, f.now
-			f.scheduleSession(session)
-		case f.now-max(session.phaseChangedAt, f.lastBatchAt) >= catchUpTimeout || f.now-session.phaseChangedAt >= maxCatchUpDuration:
-			f.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_BEHIND,
-				"frontend %s is at %v, host %d is at %v (registered here: %t)", f.config.Name, f.state.Positions, session.hostID, held, isRegistered))
-		}
-	}
-	if session.phase == phaseAwaitingBarrier && session.barrierTicket <= f.completedBarrierTicket {
-		session.phase = phaseActive
-		f.markWholeSlice(session)
-		f.adoptHeldFlows(session, session.hello.Flows)
-		session.hello = nil
-	}
-	return session.phase >= phaseActive
-}
-
-// CloseSession is called when the session's connection has ended. Repeated calls have no effect.
-func (f *Frontend) CloseSession(now time.Duration, session *Session) {
-	f.advanceTime(now)
-	f.closeSession(session)
-	session.refusal, session.Transport = nil, nil
-}
-
-func (f *Frontend) closeSession(session *Session) {
-	if session.phase == phaseClosed {
-		return
-	}
-	f.dropAllRules(session)
-	session.phase, session.phaseChangedAt = phaseClosed, f.now
-	session.hello, session.dirtyPortIDs, session.dirtyRuleKeys, session.dirtyTenants = nil, nil, nil, nil
-	session.datagram = datagramState{}
-	f.scheduler.cancel(session)
-	f.openSessions.remove(session)
-	f.closedSessions = append(f.closedSessions, session)
-}
-
-// refuseSession closes an open session and makes refusal its last message.
-func (f *Frontend) refuseSession(session *Session, refusal *sessionv1.Refusal) {
-	if session.phase != phaseClosed {
-		f.counters.RefusalCount++
-		f.closeSession(session)
-		session.refusal = refusal
-		f.scheduler.enqueueUrgent(session)
+	s.sentSequence = sequence
+	for index := len(s.roundTrips) - 1; index >= 0 && s.roundTrips[index].sequence == 0; index-- {
+		s.roundTrips[index].sequence = sequence
 	}
 }
 
-func (f *Frontend) refuseFencedHost(session *Session) {
-	f.refuseSession(session, newFencedRefusal(session.hostID))
-}
-
-func (f *Frontend) checkAcknowledgementTimeout(session *Session) {
-	if session.acknowledgedSequence < session.sentSequence && f.now-session.lastProgressAt >= acknowledgementTimeout {
-		f.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
-			"update %d was not acknowledged within %v", session.acknowledgedSequence+1, acknowledgementTimeout))
+func (s *Session) recordAcknowledgement(now time.Duration, sequence uint64) {
+	s.acknowledgedSequence = sequence
+	s.times.lastProgressAt = now
+	if sequence == s.sentSequence {
+		s.datagram.recordAcknowledgement()
 	}
-}
-
-func (f *Frontend) forgetOldSessions() {
-	for len(f.closedSessions) > 0 {
-		oldest := f.closedSessions[0]
-		if len(f.closedSessions) <= maxClosedSessionCount && f.now-oldest.phaseChangedAt < closedSessionRetention {
-			return
-		}
-		f.forgetSession(oldest)
-		f.closedSessions[0], f.closedSessions = nil, f.closedSessions[1:]
+	if sequence >= s.keySetSequence {
+		s.acknowledgedKeySetVersion = s.sentKeySetVersion
 	}
-}
-
-// forgetSession removes a closed session from every index. Repeated calls have no effect.
-func (f *Frontend) forgetSession(session *Session) {
-	if f.sessions[session.hostID] != session {
-		return
+	for len(s.roundTrips) > 0 && s.roundTrips[0].sequence != 0 && s.roundTrips[0].sequence <= sequence {
+		complete := s.roundTrips[0].complete
+		s.roundTrips = s.roundTrips[1:]
+		complete()
 	}
-	for _, tenantID := range sortKeys(session.tenants) {
-		f.deleteHostTenant(session.tenants[tenantID])
-	}
-	session.ports, session.tenants, session.removedTenants, session.dropCounters = nil, nil, nil, nil
-	delete(f.sessions, session.hostID)
 }

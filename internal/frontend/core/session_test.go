@@ -11,6 +11,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 func TestBootProgramsOneHostAtOnce(t *testing.T) {
@@ -49,7 +50,7 @@ func TestReconnectReplacesWhatChangedDuringAbsence(t *testing.T) {
 	host.disconnect()
 	c.write(testTenant, newDeletePort("deleted"))
 	created := c.createPort("created", 0, "10.0.0.10")
-	host.connect(false)
+	host.connect()
 	c.deliverMessages()
 
 	require.True(t, host.getLastUpdate().Replace)
@@ -63,12 +64,12 @@ func TestFrontendBehindHostSendsNothing(t *testing.T) {
 	host := c.hosts[0]
 	host.positions.Indexes[0]++
 	host.updates = nil
-	host.connect(false)
+	host.connect()
 	c.advanceTime(catchUpTimeout + TickInterval)
 	require.Empty(t, host.updates)
 	require.Equal(t, sessionv1.Refusal_REASON_BEHIND, host.refusal.Reason)
 
-	host.connect(false)
+	host.connect()
 	c.applyRegistryChange(c.registry.AddPacketKey(make([]byte, catalog.PacketKeyLength)))
 	c.deliverMessages()
 	require.True(t, host.getLastUpdate().Replace)
@@ -79,7 +80,7 @@ func TestHostWaitsLongerForAdvancingReplica(t *testing.T) {
 	host := c.hosts[0]
 	host.positions.Indexes[0]++
 	host.updates = nil
-	host.connect(false)
+	host.connect()
 	for end := c.now + maxCatchUpDuration; c.now < end; c.advanceTime(catchUpTimeout / 2) {
 		require.Nil(t, host.refusal)
 		c.writeUnrelatedChange()
@@ -94,23 +95,20 @@ func TestHostWaitsLongerForAdvancingReplica(t *testing.T) {
 func TestRestartedHostWaitsForBarrierStartedAfterItsHello(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.createPort("web", 1, "10.0.0.10")
-	c.hosts[0].connect(true)
-	earlyTicket, isRequired := c.frontend.GetBarrierTicket()
-	require.True(t, isRequired)
+	c.hosts[0].restart()
+	earlyBarrier := c.frontend.StartBarrier()
 	host := c.hosts[1]
-	host.connect(true)
-	c.frontend.CompleteBarrier(c.now, earlyTicket)
+	host.restart()
+	c.frontend.CompleteBarrier(earlyBarrier)
 	c.advanceTime(time.Minute)
 	require.NotZero(t, c.hosts[0].sequence)
 	require.Zero(t, host.sequence)
 	require.Nil(t, host.refusal)
 
-	ticket, _ := c.frontend.GetBarrierTicket()
-	c.frontend.CompleteBarrier(c.now, ticket)
+	c.frontend.CompleteBarrier(c.frontend.StartBarrier())
 	c.deliverMessages()
 	require.True(t, host.getLastUpdate().Replace)
-	_, isRequired = c.frontend.GetBarrierTicket()
-	require.False(t, isRequired)
+	require.Zero(t, c.frontend.StartBarrier())
 }
 
 func TestNewEpochReplacesEverySlice(t *testing.T) {
@@ -136,15 +134,15 @@ func TestNewEpochReplacesEverySlice(t *testing.T) {
 func TestFencedHostIsRefused(t *testing.T) {
 	c := newTestCluster(t, 1)
 	host := c.hosts[0]
-	require.NotNil(t, c.frontend.Greet(host.id).Greeting)
+	require.NotNil(t, c.loop.Greet(host.id).Greeting)
 	c.applyRegistryChange(c.registry.UpdateHost(formatHostName(0), catalog.HostUpdate{Fence: true}))
 	c.applyRegistryChange(c.registry.AddPacketKey(make([]byte, catalog.PacketKeyLength)))
 	host.updates = nil
 	c.deliverMessages()
 	require.Equal(t, sessionv1.Refusal_REASON_FENCED, host.refusal.Reason)
-	require.Equal(t, sessionv1.Refusal_REASON_FENCED, c.frontend.Greet(host.id).Refusal.Reason)
+	require.Equal(t, sessionv1.Refusal_REASON_FENCED, c.loop.Greet(host.id).Refusal.Reason)
 
-	host.connect(false)
+	host.connect()
 	c.deliverMessages()
 	require.Equal(t, sessionv1.Refusal_REASON_FENCED, host.refusal.Reason)
 	require.Empty(t, host.updates)
@@ -154,7 +152,7 @@ func TestSessionLimitRefusesFurtherHosts(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.frontend.config.MaxSessionCount = 1
 	c.hosts[1].disconnect()
-	refusal := c.frontend.Greet(c.hosts[1].id).Refusal
+	refusal := c.loop.Greet(c.hosts[1].id).Refusal
 	require.Equal(t, sessionv1.Refusal_REASON_UNAVAILABLE, refusal.Reason)
 	require.Contains(t, refusal.Detail, "max-sessions 1")
 }
@@ -181,8 +179,8 @@ func TestInvalidReportEndsSessionAndChangesNothing(t *testing.T) {
 	reports := map[string]*sessionv1.Report{
 		"acknowledged_sequence 99": {AcknowledgedSequence: 99},
 		"versions has 1 elements":  {Versions: []uint64{1}},
-		"flows has 4097 elements":  {Flows: make([]*sessionv1.FlowReport, maxFlowsPerReport+1)},
-		"flow key of port 7":       {Flows: []*sessionv1.FlowReport{{Key: encodeFlowKey(newKey(7, "10.0.0.0/8", "11.0.0.0/8"))}}},
+		"flows has 4097 elements":  {Flows: make([]*sessionv1.FlowReport, sessioncodec.MaxFlowsPerReport+1)},
+		"flow key of port 7":       {Flows: []*sessionv1.FlowReport{{Key: newKey(7, "10.0.0.0/8", "11.0.0.0/8").Encode()}}},
 		"reason of 65 bytes":       {DropCounters: []*sessionv1.DropCounter{{Reason: string(make([]byte, 65))}}},
 	}
 	for expectedDetail, report := range reports {
@@ -191,7 +189,7 @@ func TestInvalidReportEndsSessionAndChangesNothing(t *testing.T) {
 		c.hosts[0].sendReport(report)
 		c.deliverMessages()
 		require.Contains(t, c.hosts[0].refusal.GetDetail(), expectedDetail)
-		require.Empty(t, c.frontend.DescribeHost(c.now, c.hosts[0].id).DropCounters)
+		require.Empty(t, c.loop.DescribeHost(c.now, c.hosts[0].id).DropCounters)
 	}
 }
 
@@ -200,8 +198,8 @@ func TestClosedSessionIsForgottenAfterRetention(t *testing.T) {
 	port := c.createPort("web", 0, "10.0.0.10")
 	c.hosts[0].disconnect()
 	c.frontend.Tick(c.now+closedSessionRetention, 0)
-	response, _ := c.frontend.CheckWait(c.now, &queryv1.WaitRequest{TenantId: port.TenantId, Version: port.BoundVersion})
+	response := <-c.startWait(&queryv1.WaitRequest{TenantId: port.TenantId, Version: port.BoundVersion})
 	require.Empty(t, response.ConfirmedHostIds)
-	require.Empty(t, c.frontend.sessions)
-	require.Empty(t, c.frontend.tenants)
+	require.Empty(t, c.loop.sessions.byHost)
+	require.Empty(t, c.loop.tenants)
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"net"
 	"net/netip"
 	"slices"
@@ -73,6 +74,13 @@ func (c *testCluster) computeExpectedPort(portID uint64) *sessionv1.Port {
 
 // checkSlice requires that the host holds what a computation from scratch gives.
 func (h *testHost) checkSlice() {
+	h.checkPorts()
+	for key, rule := range h.rules {
+		h.checkRule(key, rule)
+	}
+}
+
+func (h *testHost) checkPorts() {
 	t := h.cluster.t
 	expectedTenants := map[uint64]bool{}
 	var expectedPortCount int
@@ -86,32 +94,39 @@ func (h *testHost) checkSlice() {
 	}
 	require.Len(t, h.ports, expectedPortCount)
 	require.Equal(t, sortKeys(expectedTenants), sortKeys(h.appliedVersions))
+}
+
+// checkRulesOfCurrentTenants requires that no version has reached the host before the direct rules that it changed.
+func (h *testHost) checkRulesOfCurrentTenants() {
 	for key, rule := range h.rules {
-		h.checkRule(key, rule)
+		if h.appliedVersions[rule.TenantId] == h.cluster.state.GetTenant(rule.TenantId).Version() {
+			h.checkRule(key, rule)
+		}
 	}
 }
 
-func (h *testHost) checkRule(key offload.Key, rule *sessionv1.DirectRule) {
+func (h *testHost) checkRule(key offload.Key, rule *heldRule) {
 	c := h.cluster
 	port := c.getPort(key.PortID)
 	peer := c.getPort(rule.PeerPortId)
 	require.Equal(c.t,
 		[]any{port.GetTenantId(), port.GetHostId(), port.GetGeneration(), peer.GetHostId(), peer.GetGeneration()},
 		[]any{rule.TenantId, h.id, rule.Generation, rule.PeerHostId, rule.PeerGeneration}, "rule %v", key)
-	peerHost, err := c.registry.GetHost(formatHostName(int(model.CounterOfID(peer.HostId) - model.CounterOfID(c.hosts[0].id))))
+	peerIndex := slices.IndexFunc(c.hosts, func(host *testHost) bool { return host.id == peer.HostId })
+	peerHost, err := c.registry.GetHost(formatHostName(peerIndex))
 	require.NoError(c.t, err)
 	var peerAddress netip.AddrPort
 	require.NoError(c.t, peerAddress.UnmarshalBinary(rule.PeerAddress))
 	require.Equal(c.t, peerHost.UnderlayAddress, peerAddress.String())
 
 	tenant := c.shards[model.ShardOfID(rule.TenantId)].Replica().Tenant(rule.TenantId)
-	c.checkPermissions(rule.Outbound, policy.Resolve(tenant, port.Id, key.Local.Addr(), key.Remote.Addr()), peer.Id)
-	c.checkPermissions(rule.Inbound, policy.Resolve(tenant, peer.Id, key.Remote.Addr(), key.Local.Addr()), port.Id)
+	c.checkPermissions(rule.outbound, policy.Resolve(tenant, port.Id, key.Local.Addr(), key.Remote.Addr()), peer.Id)
+	c.checkPermissions(rule.inbound, policy.Resolve(tenant, peer.Id, key.Remote.Addr(), key.Local.Addr()), port.Id)
 }
 
-// checkPermissions requires that message permits exactly the sampled packets that a gateway delivers to receiverID.
-func (c *testCluster) checkPermissions(message *sessionv1.Permissions, path policy.Path, receiverID uint64) {
-	permissions := policy.Permissions{Forward: message.GetForward(), Reply: message.GetReply()}
+// checkPermissions requires that permissions has exactly the sampled packets that a gateway delivers to receiverID.
+func (c *testCluster) checkPermissions(permissions *policy.Permissions, path policy.Path, receiverID uint64) {
+	permissions = cmp.Or(permissions, &policy.Permissions{})
 	for _, service := range sampledServices {
 		reply := policy.Traffic{Service: sampledServices[1], Reply: true, OpenerPortID: receiverID, Opening: service}
 		for _, traffic := range []policy.Traffic{{Service: service}, reply} {
@@ -132,6 +147,8 @@ func TestEveryOperationReachesTheSlice(t *testing.T) {
 		`create_port: {name: "new", host: "host-0", addresses: "192.168.0.5"}`,
 		`update_subnet: {name: "second", prefix: "192.168.0.0/23"}`,
 		`update_subnet: {name: "subnet-1", prefix: "10.0.0.0/15"}`,
+		`update_subnet: {name: "second", dns_servers: "192.168.0.53", search_domain: "corp.example"}`,
+		`update_port: {name: "new", max_bits_per_second: 1000000, max_packets_per_second: 1000}`,
 		`update_subnet: {name: "second", new_name: "renamed"}`,
 		`update_port: {name: "new", addresses: ["192.168.1.5", "10.1.0.5"]}`,
 		`update_port: {name: "new", mac: "02:00:00:00:00:09"}`,
@@ -151,9 +168,6 @@ func TestEveryOperationReachesTheSlice(t *testing.T) {
 		`create_tenant: {}`,
 	} {
 		operation := parseOperation("%s", text)
-		if operation.GetDeleteTenant() != nil {
-			operation = newDeleteTenant()
-		}
 		f.write(testTenant, operation)
 		f.hosts[0].reportFlow(kindRouted, newKey(f.web.Id, "10.0.0.10", "172.20.1.1"), 0, heavyRate)
 		f.advanceTime(100 * time.Millisecond)

@@ -1,6 +1,10 @@
 package core
 
-import "fathom.example/fathom/internal/model"
+import (
+	"slices"
+
+	"fathom.example/fathom/internal/model"
+)
 
 // maxUnstableChangeCount bounds one shard's queue while no gateway acknowledges.
 const maxUnstableChangeCount = 1 << 18
@@ -29,8 +33,10 @@ type stableTracker struct {
 
 // reset discards the history before floor.
 func (t *stableTracker) reset(floor model.Positions) {
-	t.floor, t.isKnown = floor.Clone(), false
-	t.queues, t.tenants = make([][]unstableChange, len(floor.Indexes)), map[uint64]unstableTenant{}
+	t.floor = floor.Clone()
+	t.isKnown = false
+	t.queues = make([][]unstableChange, len(floor.Indexes))
+	t.tenants = map[uint64]unstableTenant{}
 }
 
 func (t *stableTracker) recordChange(shard int, index, tenantID, version uint64) {
@@ -69,25 +75,19 @@ func (t *stableTracker) advanceShard(shard int, visit func(tenantID uint64)) {
 	t.queues[shard] = queue
 }
 
-// advanceStableVersions marks the hosts of every tenant whose stable version has risen.
-func (f *Frontend) advanceStableVersions() {
-	tracker := &f.stable
-	for _, queue := range tracker.queues {
-		if len(queue) > maxUnstableChangeCount {
-			tracker.reset(f.state.Positions)
-			break
-		}
+// advance calls visit with the tenant of each change that has become stable. current is the replica's position. If
+// hasBecomeKnown is true, the stable version of every tenant has risen.
+func (t *stableTracker) advance(current model.Positions, visit func(tenantID uint64)) (hasBecomeKnown bool) {
+	if slices.ContainsFunc(t.queues, func(queue []unstableChange) bool { return len(queue) > maxUnstableChangeCount }) {
+		t.reset(current)
 	}
-	if len(tracker.floor.Indexes) == 0 || tracker.positions.Epoch != tracker.floor.Epoch || !tracker.positions.Covers(tracker.floor) {
-		return
+	if len(t.floor.Indexes) == 0 || t.positions.Epoch != t.floor.Epoch || !t.positions.Covers(t.floor) {
+		return false
 	}
-	if !tracker.isKnown {
-		tracker.isKnown = true
-		for _, tenantID := range sortKeys(f.tenants) {
-			f.markTenantAdvance(tenantID)
-		}
+	hasBecomeKnown = !t.isKnown
+	t.isKnown = true
+	for shard := range t.queues {
+		t.advanceShard(shard, visit)
 	}
-	for shard := range tracker.queues {
-		tracker.advanceShard(shard, f.markTenantAdvance)
-	}
+	return hasBecomeKnown
 }

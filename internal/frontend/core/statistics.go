@@ -1,10 +1,11 @@
 package core
 
-// Counters count events since the frontend's start.
+import "time"
+
+// Counters count a loop's events since its start.
 type Counters struct {
-	// ChangeCount counts the tenant changes applied to the replica, and
-	// SliceChangeCount the ports and changed direct rules that they marked on hosts.
-	ChangeCount, SliceChangeCount uint64
+	// SliceChangeCount counts the ports and direct rules of connected hosts that changes altered.
+	SliceChangeCount uint64
 	// Updates by content: a whole slice, a difference in ports or rules (one host
 	// reprogrammed), coalesced versions, and unacknowledged heartbeats.
 	ReplaceUpdateCount, SliceUpdateCount, VersionUpdateCount, HeartbeatCount uint64
@@ -14,39 +15,51 @@ type Counters struct {
 	// DatagramTimeoutCount those that were not acknowledged in time.
 	DatagramCount, DatagramTimeoutCount uint64
 
-	OpenedSessionCount, RefusalCount, RedirectCount uint64
+	// LateMessageCount counts the version messages and heartbeats that overload delayed.
+	LateMessageCount uint64
+
+	OpenedSessionCount, RedirectCount uint64
 
 	// RejectedFlowCount counts reported flows that were too light or met a cap.
 	FlowReportCount, RejectedFlowCount                          uint64
 	InstalledRuleCount, WithdrawnRuleCount, RuleResolutionCount uint64
+	// OverBudgetRuleCount counts the rules that were withdrawn for their tenant's time or memory budget.
+	OverBudgetRuleCount uint64
 }
 
-// Statistics describes the frontend's present state.
+// Statistics describes a loop's present state.
 type Statistics struct {
 	Counters
 	SessionCount, WaitingSessionCount int
-	// LateMessageCount counts the version messages and heartbeats that overload delayed.
-	LateMessageCount uint64
-	// PortCount and RuleCount are sums over the connected hosts.
-	PortCount, RuleCount int
-	// MaxEntryCount is the largest number of ports and rules on one connected host.
-	MaxEntryCount int
-	// OffloadRate is the current offload threshold in bytes per second.
-	OffloadRate uint64
+	RuleCount                         int
+	// ThrottledTenantCount counts the tenants whose work waits for their budget.
+	ThrottledTenantCount int
+	// VersionInterval is the time for which versions that nobody awaits are coalesced.
+	VersionInterval time.Duration
 }
 
-// GetSessionCount returns the number of connected hosts.
-func (f *Frontend) GetSessionCount() int { return len(f.openSessions) }
-
-// CollectStatistics visits every session.
-func (f *Frontend) CollectStatistics() Statistics {
-	statistics := Statistics{
-		Counters: f.counters, SessionCount: len(f.openSessions), WaitingSessionCount: len(f.waitingSessions),
-		LateMessageCount: f.scheduler.lateCount, RuleCount: f.rules.count, OffloadRate: f.thresholds.OffloadRate(),
+// GetStatistics takes constant time.
+func (l *Loop) GetStatistics() Statistics {
+	return Statistics{
+		Counters:             l.counters,
+		SessionCount:         len(l.sessions.open),
+		WaitingSessionCount:  len(l.sessions.waiting),
+		RuleCount:            l.rules.count,
+		ThrottledTenantCount: len(l.scheduler.throttled.entries),
+		VersionInterval:      l.versions.interval,
 	}
-	for _, session := range f.openSessions {
-		statistics.PortCount += len(session.ports)
-		statistics.MaxEntryCount = max(statistics.MaxEntryCount, len(session.ports)+len(session.listFlows()))
-	}
-	return statistics
 }
+
+// CountEntries returns the size of a connected host's slice.
+func (s *Session) CountEntries() (portCount, ruleCount int) {
+	if s.phase == phaseClosed {
+		return 0, 0
+	}
+	return len(s.ports), len(s.listFlows())
+}
+
+// GetChangeCount returns the number of tenant changes that the replica has applied.
+func (f *Frontend) GetChangeCount() uint64 { return f.changeCount }
+
+// GetOffloadRate returns the current offload threshold in bytes per second.
+func (f *Frontend) GetOffloadRate() uint64 { return f.thresholds.OffloadRate() }

@@ -5,36 +5,47 @@ import (
 	"slices"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/model"
 )
 
-// tenantIndex lists what this frontend's sessions hold of one tenant.
+// tenantIndex lists what a loop's sessions hold of one tenant.
 type tenantIndex struct {
 	id    uint64
 	hosts indexedList[*hostTenant]
-	// currentHosts have been sent the tenant's stable version; the others are marked already.
-	// A version advance visits only these, so each visit is paid for by one earlier
-	// message, and a change costs the same in a tenant of any size.
+	// currentHosts have been sent the tenant's stable version; the others are marked already. A version advance visits
+	// only these, so each visit is paid for by one earlier message, and a change costs the same in a tenant of any size.
 	currentHosts indexedList[*currentHost]
-	rules        indexedList[*directRule]
+	round        versionRound
+	// rules is nil until the tenant has a direct rule.
+	rules *tenantRules
 }
 
-// hostTenant is the state of one tenant on one host. It exists from the moment a
-// port of the tenant is bound to the host until the host acknowledges its removal.
+// hostTenant is the state of one tenant on one host. It exists from the moment a port of the tenant is bound to the
+// host until the host acknowledges its removal.
 type hostTenant struct {
 	session   *Session
 	tenant    *tenantIndex
 	listIndex int
 	// currentIndex is the index in tenant.currentHosts, if isCurrent.
 	currentIndex int
-	isCurrent    bool
 	// portCount counts the ports that the host has been sent.
-	portCount int
+	portCount int32
+	isCurrent bool
 	// isSliceChanged makes the next update list the tenant, even if its applied version stays.
 	isSliceChanged bool
+	// areAllPortsDirty makes the next update cover all the tenant's ports on the host.
+	areAllPortsDirty bool
+	isQueued         [classCount]bool
 	// removalSequence is that of the update that removed the tenant, or 0.
 	removalSequence uint64
 
-	sentSliceVersion, sentStableVersion, reportedVersion uint64
+	sentSliceVersion   uint64
+	sentAppliedVersion uint64
+	reportedVersion    uint64
+	// awaitedVersion is the highest version of a wait that names this host.
+	awaitedVersion uint64
+	// rules is nil until the host has a direct rule of the tenant.
+	rules *hostTenantRules
 }
 
 func (h *hostTenant) getListIndex() *int { return &h.listIndex }
@@ -44,109 +55,87 @@ type currentHost hostTenant
 
 func (h *currentHost) getListIndex() *int { return &h.currentIndex }
 
-func (h *hostTenant) setCurrent(isCurrent bool) {
-	switch {
-	case isCurrent == h.isCurrent:
-	case isCurrent:
-		h.tenant.currentHosts.add((*currentHost)(h))
-	default:
-		h.tenant.currentHosts.remove((*currentHost)(h))
-	}
-	h.isCurrent = isCurrent
+func (h *hostTenant) addToCurrentHosts() {
+	h.isCurrent = true
+	h.tenant.currentHosts.add((*currentHost)(h))
 }
 
-func sortKeys[V any](values map[uint64]V) []uint64 { return slices.Sorted(maps.Keys(values)) }
+func (h *hostTenant) removeFromCurrentHosts() {
+	if h.isCurrent {
+		h.isCurrent = false
+		h.tenant.currentHosts.remove((*currentHost)(h))
+	}
+}
 
-// ensureHostTenant returns the session's entry for a tenant, which it creates if necessary.
-func (f *Frontend) ensureHostTenant(session *Session, tenantID uint64) *hostTenant {
+// markSliceChange makes the session's next update list the tenant.
+func (h *hostTenant) markSliceChange() {
+	if h.isCurrent || h.removalSequence != 0 {
+		h.removeFromCurrentHosts()
+		h.session.dirtyTenants = append(h.session.dirtyTenants, h)
+	}
+	h.isSliceChanged = true
+	h.removalSequence = 0
+}
+
+// tenantTable holds the tenants that have a host in one loop, by ID.
+type tenantTable map[uint64]*tenantIndex
+
+// ensureEntry returns the session's entry for a tenant, which it creates if necessary.
+func (t tenantTable) ensureEntry(session *Session, tenantID uint64) *hostTenant {
 	if entry := session.tenants[tenantID]; entry != nil {
 		return entry
 	}
-	tenant := f.tenants[tenantID]
+	tenant := t[tenantID]
 	if tenant == nil {
 		tenant = &tenantIndex{id: tenantID}
-		f.tenants[tenantID] = tenant
+		t[tenantID] = tenant
 	}
 	entry := &hostTenant{session: session, tenant: tenant}
 	tenant.hosts.add(entry)
-	entry.setCurrent(true)
+	entry.addToCurrentHosts()
 	session.tenants[tenantID] = entry
 	return entry
 }
 
-func (f *Frontend) deleteHostTenant(entry *hostTenant) {
+func (t tenantTable) deleteEntry(entry *hostTenant) {
 	tenant := entry.tenant
-	entry.setCurrent(false)
+	entry.removeFromCurrentHosts()
 	tenant.hosts.remove(entry)
 	delete(entry.session.tenants, tenant.id)
 	if len(tenant.hosts) == 0 {
-		delete(f.tenants, tenant.id)
+		delete(t, tenant.id)
 	}
 }
 
-// markTenantAdvance marks the hosts that do not know of the tenant's new stable version.
-func (f *Frontend) markTenantAdvance(tenantID uint64) {
-	tenant := f.tenants[tenantID]
-	if tenant == nil {
-		return
-	}
-	for _, current := range tenant.currentHosts {
-		entry := (*hostTenant)(current)
-		entry.isCurrent = false
-		if session := entry.session; session.phase != phaseClosed {
-			session.dirtyTenants = append(session.dirtyTenants, entry)
-			if len(session.dirtyTenants) == 1 {
-				f.scheduleSession(session)
-			}
+func (t tenantTable) loadHeldPorts(session *Session, ports []*sessionv1.HeldPort) {
+	for _, port := range ports {
+		if _, isDuplicate := session.ports[port.PortId]; !isDuplicate {
+			session.ports[port.PortId] = slicePort{tenantID: port.TenantId, generation: port.Generation, isHeld: true}
+			t.ensureEntry(session, port.TenantId).portCount++
 		}
 	}
-	clear(tenant.currentHosts)
-	tenant.currentHosts = tenant.currentHosts[:0]
 }
 
-// markTenantSliceChange makes the session's next update list the tenant.
-func (f *Frontend) markTenantSliceChange(session *Session, tenantID uint64) {
-	entry := f.ensureHostTenant(session, tenantID)
-	if entry.isCurrent || entry.removalSequence != 0 {
-		entry.setCurrent(false)
-		session.dirtyTenants = append(session.dirtyTenants, entry)
-	}
-	entry.isSliceChanged, entry.removalSequence = true, 0
-}
-
-// appendVersions adds the numbers of the session's marked tenants to update, whose
-// ports are complete, and removes the tenants that have no port left.
-func (f *Frontend) appendVersions(session *Session, update *sessionv1.Update) {
-	for _, entry := range session.dirtyTenants {
-		tenantID := entry.tenant.id
-		if entry.portCount == 0 {
-			update.RemovedTenantIds = append(update.RemovedTenantIds, tenantID)
-			entry.removalSequence, entry.isSliceChanged = update.Sequence, false
-			session.removedTenants = append(session.removedTenants, entry)
-			continue
-		}
-		sliceVersion := f.getTenantVersion(tenantID)
-		stableVersion := f.stable.getStableVersion(tenantID, sliceVersion)
-		if entry.isSliceChanged || stableVersion > max(entry.sentStableVersion, entry.reportedVersion) {
-			update.Versions = append(update.Versions, tenantID, sliceVersion, sliceVersion-stableVersion)
-			entry.sentSliceVersion, entry.sentStableVersion, entry.isSliceChanged = sliceVersion, stableVersion, false
-		}
-		entry.setCurrent(true)
-	}
-	clear(session.dirtyTenants)
-	session.dirtyTenants = session.dirtyTenants[:0]
-}
-
-// deleteRemovedTenants deletes the entries whose removal the host has acknowledged.
-func (f *Frontend) deleteRemovedTenants(session *Session) {
+// deleteRemovedEntries deletes the entries whose removal the host has acknowledged.
+func (t tenantTable) deleteRemovedEntries(session *Session) {
 	session.removedTenants = slices.DeleteFunc(session.removedTenants, func(entry *hostTenant) bool {
 		if entry.removalSequence > session.acknowledgedSequence {
 			return false
 		}
 		if entry.removalSequence != 0 {
 			entry.removalSequence = 0
-			f.deleteHostTenant(entry)
+			t.deleteEntry(entry)
 		}
 		return true
 	})
+}
+
+func sortKeys[V any](values map[uint64]V) []uint64 { return slices.Sorted(maps.Keys(values)) }
+
+// getTenantVersion returns the tenant's current version, or 0 if state has no such tenant.
+func getTenantVersion(state *model.State, tenantID uint64) uint64 {
+	if tenant := state.GetTenant(tenantID); tenant != nil {
+		return tenant.Version()
+	}
+	return 0
 }

@@ -9,6 +9,10 @@ import (
 )
 
 const (
+	// heartbeatInterval is the longest time between two messages to a host.
+	heartbeatInterval = time.Second
+	// livenessInterval is the silence after which a heartbeat asks for an acknowledgement.
+	livenessInterval = 5 * time.Second
 	// silenceTimeout is the silence after which a host looks for another frontend.
 	silenceTimeout = heartbeatInterval + 750*time.Millisecond
 	// minReportedStaleness is the staleness below which hosts are told 0.
@@ -30,144 +34,199 @@ const (
 	partRedirect
 
 	allParts = partGateways | partFrontends | partPacketKeys | partSettings
-	// promptParts are sent within the version interval; the others wait for the next message on the connection.
-	promptParts = partGateways | partPacketKeys | partSettings | partRedirect
+	// urgentParts cause a message; the others wait for the next one on the connection.
+	urgentParts = partGateways | partPacketKeys | partSettings | partRedirect
 )
 
-// updateScratch is the storage of the message that Poll returns.
-type updateScratch struct {
-	message sessionv1.FrontendMessage
-	update  sessionv1.Update
+// updateBuilder assembles a loop's updates, in storage that each one reuses.
+type updateBuilder struct {
+	frontend *Frontend
+	loop     *Loop
+
+	message               sessionv1.FrontendMessage
+	update                sessionv1.Update
+	retransmissionMessage sessionv1.FrontendMessage
+	retransmission        sessionv1.Update
 }
 
-// Output is one message for a host.
-type Output struct {
-	Session *Session
-	// Message is valid until the next call of any method or change to the replica.
-	Message *sessionv1.FrontendMessage
-	// IsDatagram is true if Message.Update is to be sent as a datagram, which may be
-	// lost, repeated or late. It is only set if the host's Hello accepts datagrams.
-	IsDatagram bool
-}
-
-// Poll returns the next message that is due; its Session is nil if there is none. The
-// caller writes a session's other messages to its connection in order, and closes that
-// after a Refusal.
-func (f *Frontend) Poll(now time.Duration) Output {
-	f.advanceTime(now)
-	f.refreshStaleRules()
-	for {
-		session := f.scheduler.takeDueSession(f.now)
-		if session == nil {
-			return Output{}
-		}
-		if refusal := session.refusal; refusal != nil {
-			session.refusal = nil
-			return Output{Session: session, Message: &sessionv1.FrontendMessage{Refusal: refusal}}
-		}
-		if session.phase == phaseClosed {
-			continue
-		}
-		update, isDatagram := f.buildUpdate(session)
-		if update != nil {
-			session.times.heartbeatAt = (f.now + heartbeatInterval).Truncate(TimerResolution)
-			f.scheduler.pacer.recordMessage(f.now)
-		}
-		f.scheduler.setDueTime(session, f.computeDueTime(session))
-		if session.canSendSliceChange() { // The update was a retransmission.
-			f.scheduler.enqueueUrgent(session)
-		}
-		if update != nil {
-			f.scratch.message.Update = update
-			return Output{Session: session, Message: &f.scratch.message, IsDatagram: isDatagram}
-		}
-	}
-}
-
-// buildUpdate returns what is due for an open session, or nil if that is nothing.
-func (f *Frontend) buildUpdate(session *Session) (update *sessionv1.Update, isDatagram bool) {
-	update = &f.scratch.update
-	*update = sessionv1.Update{Versions: update.Versions[:0], StalenessMs: f.encodeStaleness()}
-	isHeartbeatDue := f.now >= session.times.heartbeatAt
-	isLivenessDue := isHeartbeatDue && session.isSynchronized() &&
-		session.acknowledgedSequence == session.sentSequence && f.now-session.lastContactAt >= livenessInterval
-	var canUseDatagram bool
+// buildOutput returns what is due for the open session of next, if anything, and sets the session's timer.
+func (b *updateBuilder) buildOutput(next task) (output Output) {
+	session := next.session
+	now := b.loop.scheduler.now
+	b.loop.rules.checkExpiry(session)
+	b.update = sessionv1.Update{Versions: b.update.Versions[:0], StalenessMs: encodeStaleness(b.frontend.staleness)}
+	b.message.Update = &b.update
 	switch {
-	case f.buildRetransmission(session, update):
-		return update, false
-	case session.canSendSliceChange():
-		f.appendSlice(session, update)
-		f.appendUnsequencedParts(session, update)
-		if update.Replace {
-			f.counters.ReplaceUpdateCount++
-		} else {
-			f.counters.SliceUpdateCount++
-			f.counters.SliceUpdateByteCount += uint64(update.SizeVT())
+	case b.appendSliceChange(next):
+		output = Output{Session: session, Retransmission: b.takeRetransmission(session), Message: &b.message}
+		b.finishOnConnection(session)
+	case b.appendCoalescedWork(next):
+		output = Output{Session: session, Message: &b.message, IsDatagram: b.finishAsDatagram(session)}
+		if !output.IsDatagram {
+			b.finishOnConnection(session)
 		}
-	case isLivenessDue || session.canSendCoalescedWork() && (isHeartbeatDue || f.now >= session.times.versionAt):
-		f.deferStandbyGateways(session)
-		hasOnlyVersions := session.dirtyParts&promptParts == 0
-		f.appendSlice(session, update)
-		if len(update.Versions) == 0 && hasOnlyVersions && !isHeartbeatDue {
-			return nil, false
-		}
-		if canUseDatagram = hasOnlyVersions && session.datagram.isUsable(f.now); !canUseDatagram {
-			f.appendUnsequencedParts(session, update)
-		}
-		session.times.idleAt = f.now + idleIntervalCount*f.getVersionInterval()
-		f.counters.VersionUpdateCount++
-	case isHeartbeatDue:
+	case session.datagram.isOutstanding() && now >= session.datagram.retransmitAt:
+		b.loop.counters.DatagramTimeoutCount++
+		session.datagram.suspend(now)
+		output = Output{Session: session, Message: b.takeRetransmission(session)}
+	case now >= session.times.heartbeatAt:
 		if session.phase != phaseCatchingUp {
-			f.appendUnsequencedParts(session, update)
+			b.appendUnsequencedParts(session)
 		}
-		f.counters.HeartbeatCount++
-		return update, false
-	default:
-		return nil, false
+		b.loop.counters.HeartbeatCount++
+		output = Output{Session: session, Message: &b.message}
 	}
-	if session.acknowledgedSequence == session.sentSequence {
-		session.lastProgressAt = f.now
+	if output.Session != nil {
+		session.times.heartbeatAt = now + heartbeatInterval
 	}
-	session.sentSequence = update.Sequence
-	if isDatagram = session.chooseDatagram(f.now, update, canUseDatagram); isDatagram {
-		f.counters.DatagramCount++
-	}
-	return update, isDatagram
+	b.loop.scheduler.timers.setKey(session, b.loop.versions.computeTimer(session))
+	return output
 }
 
-// appendSlice makes update the session's next sequenced update, with its marked slice, versions and packet keys.
-func (f *Frontend) appendSlice(session *Session, update *sessionv1.Update) {
-	update.Sequence, update.Indexes = session.sentSequence+1, f.state.Positions.Indexes
+// appendSliceChange starts a sequenced update and returns true if ports, direct rules or a round trip call for one.
+// Every sequenced update has all changed ports, because it claims that they are exact at its positions.
+func (b *updateBuilder) appendSliceChange(next task) bool {
+	session := next.session
+	if !session.canServe(classPorts) {
+		return false
+	}
+	update := &b.update
+	hasPortChange := session.hasPortChange
 	if session.needsReplace {
-		update.Replace, update.Epoch = true, f.state.Positions.Epoch
-		session.needsReplace, session.replaceSequence = false, update.Sequence
+		b.startReplace(session)
 	}
-	f.appendPorts(session, update)
-	f.appendRules(session, update)
-	f.appendVersions(session, update)
-	if session.dirtyParts&partPacketKeys != 0 {
-		session.dirtyParts &^= partPacketKeys
-		f.appendPacketKeys(session, update)
+	if hasPortChange {
+		appendPorts(b.frontend.state, session, update)
 	}
+	b.loop.rules.appendRules(next, update)
+	hasChange := hasPortChange || len(update.Rules)+len(update.RemovedRules) > 0
+	if !hasChange && !session.needsRoundTrip() {
+		return false
+	}
+	if session.phase == phaseActive {
+		b.loop.versions.appendVersions(session, update)
+	}
+	b.assignSequence(session)
+	if counters := &b.loop.counters; update.Replace {
+		counters.ReplaceUpdateCount++
+	} else if hasChange {
+		counters.SliceUpdateCount++
+		counters.SliceUpdateByteCount += uint64(update.SizeVT())
+	}
+	return true
+}
+
+func (b *updateBuilder) startReplace(session *Session) {
+	if session.requiredBarrier != 0 && session.replaceSequence == 0 {
+		b.loop.rules.withdrawStaleRules(session) // A restarted host starts at its slice versions, whatever the lag.
+	}
+	b.update.Replace = true
+	b.update.KeepsRules = session.acceptsRules
+	b.update.Epoch = b.frontend.state.Positions.Epoch
+	session.needsReplace = false
+	session.replaceSequence = session.sentSequence + 1
+	for _, tenantID := range sortKeys(session.tenants) {
+		session.tenants[tenantID].markAllPorts()
+	}
+	for port := range iteratePortsOnHost(b.frontend.state, session.hostID) {
+		b.loop.tenants.ensureEntry(session, port.TenantID()).markPort(port.ID(), 0)
+	}
+}
+
+// appendCoalescedWork starts a sequenced update and returns true if versions, parts or a liveness check are due.
+func (b *updateBuilder) appendCoalescedWork(next task) bool {
+	session := next.session
+	if session.phase != phaseActive || !session.canServe(classVersions) {
+		return false
+	}
+	now := b.loop.scheduler.now
+	isHeartbeatDue := now >= session.times.heartbeatAt
+	isPrompt := next.class == classVersions && next.entry.needsPromptVersion()
+	if !isPrompt && !isHeartbeatDue && now < session.getCoalescedWorkTime() {
+		return false
+	}
+	b.deferStandbyGateways(session)
+	if len(session.dirtyTenants) > 0 {
+		b.loop.versions.appendVersions(session, &b.update)
+	}
+	isLivenessDue := isHeartbeatDue && now-session.times.lastContactAt >= livenessInterval
+	if len(b.update.Versions) == 0 && session.dirtyParts&urgentParts == 0 && !isLivenessDue {
+		return false
+	}
+	b.assignSequence(session)
+	b.loop.counters.VersionUpdateCount++
+	return true
+}
+
+func (b *updateBuilder) assignSequence(session *Session) {
+	b.update.Sequence = session.sentSequence + 1
+	if session.phase == phaseActive {
+		b.update.Indexes = b.frontend.state.Positions.Indexes
+	}
+}
+
+// finishAsDatagram records the sequenced update as sent and returns true, if it can be a datagram.
+func (b *updateBuilder) finishAsDatagram(session *Session) bool {
+	now := b.loop.scheduler.now
+	if session.dirtyParts&urgentParts != 0 || !session.datagram.canSend(now, &b.update) {
+		return false
+	}
+	b.loop.counters.DatagramCount++
+	session.datagram.recordDatagram(now, &b.update)
+	session.recordSentUpdate(now, b.update.Sequence)
+	if len(session.waits) > 0 {
+		b.loop.versions.expectReport(session)
+	}
+	return true
+}
+
+// finishOnConnection adds the marked parts to the sequenced update, and records it as sent.
+func (b *updateBuilder) finishOnConnection(session *Session) {
+	now := b.loop.scheduler.now
+	b.appendUnsequencedParts(session)
+	if session.phase == phaseActive && session.dirtyParts&partPacketKeys != 0 {
+		b.appendPacketKeys(session)
+	}
+	session.datagram.recordStreamUpdate(now, mixHash(session.hostID, b.update.Sequence))
+	session.recordSentUpdate(now, b.update.Sequence)
+}
+
+// takeRetransmission returns the session's outstanding datagram as a message for the connection, or nil.
+func (b *updateBuilder) takeRetransmission(session *Session) *sessionv1.FrontendMessage {
+	datagram := &session.datagram
+	if !datagram.isOutstanding() {
+		return nil
+	}
+	datagram.retransmitAt = 0
+	b.retransmission = sessionv1.Update{
+		Sequence:    session.sentSequence,
+		Versions:    datagram.versions,
+		Indexes:     datagram.indexes,
+		StalenessMs: b.update.StalenessMs,
+	}
+	b.retransmissionMessage.Update = &b.retransmission
+	return &b.retransmissionMessage
 }
 
 // deferStandbyGateways takes the urgency from a change to the pool that does not affect the host's traffic.
-func (f *Frontend) deferStandbyGateways(session *Session) {
+func (b *updateBuilder) deferStandbyGateways(session *Session) {
 	if session.dirtyParts&partGateways == 0 {
 		return
 	}
-	if _, leadingHash := f.membership.orderGateways(session.hostID); leadingHash == session.leadingGatewaysHash {
+	_, leadingHash := b.frontend.membership.orderGateways(session.hostID)
+	if leadingHash == session.leadingGatewaysHash {
 		session.dirtyParts = session.dirtyParts&^partGateways | partStandbyGateways
 	}
 }
 
 // appendUnsequencedParts adds the marked parts that a heartbeat may carry.
-func (f *Frontend) appendUnsequencedParts(session *Session, update *sessionv1.Update) {
+func (b *updateBuilder) appendUnsequencedParts(session *Session) {
+	update := &b.update
 	if session.dirtyParts&(partGateways|partStandbyGateways) != 0 {
-		update.Gateways, session.leadingGatewaysHash = f.membership.orderGateways(session.hostID)
+		update.Gateways, session.leadingGatewaysHash = b.frontend.membership.orderGateways(session.hostID)
 	}
 	if session.dirtyParts&partFrontends != 0 {
-		update.Frontends = f.membership.frontendList
+		update.Frontends = b.frontend.membership.frontendList
 	}
 	if session.dirtyParts&partRedirect != 0 {
 		update.RedirectAddress = session.redirectAddress
@@ -176,39 +235,34 @@ func (f *Frontend) appendUnsequencedParts(session *Session, update *sessionv1.Up
 		update.Settings = &sessionv1.Settings{
 			SilenceTimeoutMs:     encodeMilliseconds(silenceTimeout),
 			MaxStalenessMs:       encodeMilliseconds(maxStaleness),
-			ReportBytesPerSecond: f.thresholds.OffloadRate(),
-			ReportBurstBytes:     f.thresholds.BurstBytes(),
+			ReportBytesPerSecond: b.frontend.thresholds.OffloadRate(),
+			ReportBurstBytes:     b.frontend.thresholds.BurstBytes(),
 			FlowReportIntervalMs: encodeMilliseconds(offload.ReportInterval),
 		}
 	}
 	session.dirtyParts &= partPacketKeys
 }
 
-func (f *Frontend) appendPacketKeys(session *Session, update *sessionv1.Update) {
-	keySet := f.state.Registry.PacketKeys()
+func (b *updateBuilder) appendPacketKeys(session *Session) {
+	session.dirtyParts &^= partPacketKeys
+	keySet := b.frontend.state.Registry.PacketKeys()
 	if len(keySet.Keys) == 0 {
 		return
 	}
-	update.PacketKeys = &sessionv1.PacketKeys{SendKeyId: keySet.SendingKeyId}
+	keys := &sessionv1.PacketKeys{SendKeyId: keySet.SendingKeyId}
 	for _, key := range keySet.Keys {
-		update.PacketKeys.Keys = append(update.PacketKeys.Keys, &sessionv1.PacketKey{Id: key.Id, Secret: key.Secret})
+		keys.Keys = append(keys.Keys, &sessionv1.PacketKey{Id: key.Id, Secret: key.Secret})
 	}
-	session.keySetSequence, session.sentKeySetVersion = update.Sequence, keySet.Version
+	b.update.PacketKeys = keys
+	session.keySetSequence = b.update.Sequence
+	session.sentKeySetVersion = keySet.Version
 }
 
-// broadcast marks parts on every open session.
-func (f *Frontend) broadcast(parts partSet) {
-	for _, session := range f.openSessions {
-		session.dirtyParts |= parts
-		f.scheduleSession(session)
-	}
-}
-
-func (f *Frontend) encodeStaleness() uint32 {
-	if f.staleness < minReportedStaleness {
+func encodeStaleness(staleness time.Duration) uint32 {
+	if staleness < minReportedStaleness {
 		return 0
 	}
-	return encodeMilliseconds(f.staleness)
+	return encodeMilliseconds(staleness)
 }
 
 func encodeMilliseconds(duration time.Duration) uint32 {

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -49,9 +51,9 @@ func TestAppliedVersionFollowsStablePosition(t *testing.T) {
 }
 
 func TestVersionsAreCoalescedAndStaggered(t *testing.T) {
-	const hostCount, intervalCount, changesPerInterval = 100, 10, 20
+	const hostCount, intervalCount, changesPerInterval = 400, 10, 20
 	c := newSpreadCluster(t, hostCount)
-	interval := c.frontend.getVersionInterval()
+	interval := c.loop.versions.interval
 	var versions []uint64
 	var messageCount uint64
 	for step := range intervalCount * changesPerInterval {
@@ -60,27 +62,84 @@ func TestVersionsAreCoalescedAndStaggered(t *testing.T) {
 			versions = append(versions, result.Version)
 			c.advanceTime(interval / changesPerInterval)
 			for _, host := range c.hosts {
-				require.GreaterOrEqual(t, host.appliedVersions[result.TenantID], versions[max(0, step-changesPerInterval)])
+				require.GreaterOrEqual(t, host.appliedVersions[result.TenantID], versions[max(0, step-changesPerInterval-1)])
 			}
 		})
 		require.Zero(t, counters.SliceUpdateCount)
-		if messageCount += counters.VersionUpdateCount; step > 0 {
-			require.Less(t, counters.VersionUpdateCount, uint64(hostCount/4))
+		messageCount += counters.VersionUpdateCount
+		if step > intervalCount*changesPerInterval/2 {
+			require.Less(t, counters.VersionUpdateCount, uint64(hostCount/3))
 		}
 	}
-	require.LessOrEqual(t, messageCount, uint64(hostCount*(intervalCount+1)))
+	require.LessOrEqual(t, messageCount, uint64(hostCount*(intervalCount+2)))
 }
 
-func TestHighChangeRateLengthensIntervalUntilItEnds(t *testing.T) {
-	c := newTestCluster(t, 1)
-	interval := c.frontend.getVersionInterval()
-	for _, step := range []struct{ changeRate, expectedFactor int }{{5000, 1}, {30_000, 2}, {500_000, maxIntervalFactor}, {0, 1}} {
-		for range 2 * changeRateWindow / TickInterval {
-			c.frontend.counters.ChangeCount += uint64(float64(step.changeRate) * TickInterval.Seconds())
-			c.advanceTime(TickInterval)
-		}
-		require.Equal(t, time.Duration(step.expectedFactor)*interval, c.frontend.getVersionInterval())
+func TestIntervalFollowsSessionsPerLoop(t *testing.T) {
+	versions := versionScheduler{maxInterval: DefaultConfig().VersionInterval}
+	for _, layout := range []struct{ sessionCount, loopCount, expectedMs int }{
+		{100, 4, 25}, {4400, 4, 140}, {11_200, 2, 700}, {19_000, 1, 700},
+	} {
+		versions.setSessionCounts(layout.sessionCount/layout.loopCount, layout.sessionCount)
+		require.EqualValues(t, layout.expectedMs, versions.interval.Milliseconds())
 	}
+}
+
+func (c *testCluster) countCurrentHosts(result catalog.Result) (count int) {
+	for _, host := range c.hosts {
+		if host.appliedVersions[result.TenantID] >= result.Version {
+			count++
+		}
+	}
+	return count
+}
+
+// newBusyCluster returns a cluster whose hosts have all just been sent a version of the large testTenant.
+func newBusyCluster(t *testing.T) *testCluster {
+	c := newSpreadCluster(t, maxSmallTenantPortCount+1)
+	c.writeUnrelatedChange()
+	c.advanceTime(5 * time.Millisecond)
+	return c
+}
+
+func TestSmallTenantIsToldAtOnceOnBusyHosts(t *testing.T) {
+	c := newBusyCluster(t)
+	c.write("small", newCreateTenant(), parseOperation(`create_port: {name: "web", host: "host-0"}`))
+	c.advanceTime(time.Millisecond)
+	require.Equal(t, 1, c.countCurrentHosts(c.write("small", parseOperation(`create_port: {name: "unbound"}`))))
+	require.Zero(t, c.countCurrentHosts(c.writeUnrelatedChange()))
+}
+
+func TestAwaitedVersionGoesOnlyToAwaitedHosts(t *testing.T) {
+	c := newBusyCluster(t)
+	c.isStableFrozen = true
+	result := c.writeUnrelatedChange()
+	request := &queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version, TimeoutMs: 1000}
+	request.HostIds = []uint64{c.hosts[7].id}
+	responses := c.startWait(request)
+	c.advanceStablePosition()
+	c.deliverMessages()
+	require.Len(t, responses, 1)
+	require.Equal(t, 1, c.countCurrentHosts(result))
+
+	request.HostIds = nil
+	require.Len(t, c.startWait(request), 1)
+	require.Equal(t, len(c.hosts), c.countCurrentHosts(result))
+}
+
+func TestContinualWaitsShareRounds(t *testing.T) {
+	const waitCount = 50
+	c := newBusyCluster(t)
+	var responses <-chan *queryv1.WaitResponse
+	counters := c.measureCounters(func() {
+		for range waitCount {
+			result := c.writeUnrelatedChange()
+			responses = c.startWait(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version, TimeoutMs: 1000})
+			c.advanceTime(time.Millisecond / 2)
+		}
+		c.advanceTime(30 * time.Millisecond)
+	})
+	require.Len(t, responses, 1)
+	require.Less(t, counters.VersionUpdateCount, uint64(len(c.hosts)*waitCount/5))
 }
 
 func TestSliceChangePrecedesOverdueVersions(t *testing.T) {
@@ -90,7 +149,7 @@ func TestSliceChangePrecedesOverdueVersions(t *testing.T) {
 	c.now += time.Minute
 	_, err = c.tryWrite(testTenant, newCreatePort(&fathomv1.CreatePort{Name: "web", Host: formatHostName(25)}))
 	require.NoError(t, err)
-	output := c.frontend.Poll(c.now)
+	output, _ := c.loop.Poll(c.now)
 	require.Equal(t, c.hosts[25].id, output.Session.HostID())
 	require.Len(t, output.Message.Update.Ports, 1)
 }

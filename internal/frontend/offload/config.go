@@ -34,10 +34,6 @@ const (
 	// the number of rules independent of gateway load, but does not relieve
 	// gateways that many medium flows fill. Use it if the load signal is wrong.
 	PolicyHysteresis Policy = "hysteresis"
-	// PolicyFixed withdraws a flow at its first report below the threshold. It
-	// holds the fewest rules, but flows near the threshold change path every few
-	// seconds. Use it only as a reference in measurements.
-	PolicyFixed Policy = "fixed"
 	// PolicyOff offloads nothing, so all traffic crosses the gateways. Use it to
 	// measure gateways, or where hosts cannot reach each other.
 	PolicyOff Policy = "off"
@@ -73,8 +69,8 @@ func DefaultConfig() Config {
 func (c Config) Validate() error {
 	const minThreshold, maxThreshold, maxHold = 1000, 1 << 40, time.Hour
 	switch {
-	case c.Policy != PolicyAdaptive && c.Policy != PolicyHysteresis && c.Policy != PolicyFixed && c.Policy != PolicyOff:
-		return fmt.Errorf("offload-policy %q: expected adaptive, hysteresis, fixed or off", c.Policy)
+	case c.Policy != PolicyAdaptive && c.Policy != PolicyHysteresis && c.Policy != PolicyOff:
+		return fmt.Errorf("offload-policy %q: expected adaptive, hysteresis or off", c.Policy)
 	case c.ThresholdBytesPerSecond < minThreshold || c.ThresholdBytesPerSecond > maxThreshold:
 		return fmt.Errorf("offload-threshold %d: expected %d to %d bytes per second", c.ThresholdBytesPerSecond, minThreshold, maxThreshold)
 	case c.MinHold < staleRateAge || c.MinHold > maxHold:

@@ -1,9 +1,10 @@
 package offload
 
 import (
-	"net/netip"
 	"slices"
 	"time"
+
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 const (
@@ -22,9 +23,15 @@ const (
 )
 
 // Key names the traffic between a local port and a remote address range.
-type Key struct {
-	PortID        uint64
-	Local, Remote netip.Prefix
+type Key = sessioncodec.FlowKey
+
+// Candidate is a flow that a host has reported.
+type Candidate struct {
+	Key Key
+	// Rate is in bytes per second.
+	Rate uint64
+	// IsInitiator is false if a peer requests the flow. It then counts as at least at the threshold.
+	IsInitiator bool
 }
 
 // Flow is an offloaded flow. Value belongs to the caller.
@@ -37,6 +44,7 @@ type Flow[V any] struct {
 	CreatedAt time.Duration
 	Value     V
 
+	index      int
 	rate       uint64
 	reportedAt time.Duration
 	// heavyAt is the time of the last report at or above the withdrawal rate.
@@ -64,7 +72,7 @@ type withdrawal struct {
 // Table holds the offloaded flows of one host.
 type Table[V any] struct {
 	thresholds *Thresholds
-	// flows is in order of admission, which makes every result deterministic.
+	// flows has a deterministic order, unlike flowsByKey.
 	flows       []*Flow[V]
 	flowsByKey  map[Key]*Flow[V]
 	portCounts  map[uint64]int
@@ -76,29 +84,24 @@ func NewTable[V any](thresholds *Thresholds) *Table[V] {
 	return &Table[V]{thresholds: thresholds, flowsByKey: map[Key]*Flow[V]{}, portCounts: map[uint64]int{}}
 }
 
-// Flows returns the flows in order of admission, valid until the table changes.
+// Flows returns the flows, valid until the table changes.
 func (t *Table[V]) Flows() []*Flow[V] { return t.flows }
 
 // Find returns the flow with this key, or nil.
 func (t *Table[V]) Find(key Key) *Flow[V] { return t.flowsByKey[key] }
 
-// IsEmpty reports whether the table has no flow and remembers none.
-func (t *Table[V]) IsEmpty() bool { return len(t.flows) == 0 && len(t.withdrawals) == 0 }
-
-// CanAdmit reports whether a flow is heavy enough to be offloaded, and the caps leave
-// room for it or it may evict another. A flow that a peer requests (isInitiator
-// false) counts as at least at the threshold.
-func (t *Table[V]) CanAdmit(now time.Duration, key Key, rate uint64, isInitiator bool) bool {
+// CanAdmit reports whether a flow is heavy enough to be offloaded, and is within the caps or may evict another.
+func (t *Table[V]) CanAdmit(now time.Duration, candidate Candidate) bool {
 	threshold := t.thresholds.OffloadRate()
-	if threshold == 0 || isInitiator && rate < threshold {
+	if threshold == 0 || candidate.IsInitiator && candidate.Rate < threshold {
 		return false
 	}
-	victim := t.findVictim(now, key.PortID)
-	return victim == nil || victim.Rate(now) <= max(rate, threshold)/evictionFactor
+	victim := t.FindVictim(now, candidate.Key.PortID)
+	return victim == nil || victim.Rate(now) <= max(candidate.Rate, threshold)/evictionFactor
 }
 
-// findVictim returns the lightest flow whose removal makes room for one of portID, or nil if there is room.
-func (t *Table[V]) findVictim(now time.Duration, portID uint64) (victim *Flow[V]) {
+// FindVictim returns the lightest flow whose removal lets the caps allow one of portID, or nil if they do already.
+func (t *Table[V]) FindVictim(now time.Duration, portID uint64) (victim *Flow[V]) {
 	config := &t.thresholds.config
 	isPortFull := t.portCounts[portID] >= config.MaxRulesPerPort
 	if !isPortFull && len(t.flows) < config.MaxRulesPerHost {
@@ -112,20 +115,19 @@ func (t *Table[V]) findVictim(now time.Duration, portID uint64) (victim *Flow[V]
 	return victim
 }
 
-// Admit adds a flow that is not in the table and for which CanAdmit is true.
-// evicted is the flow that it replaced, or nil.
-func (t *Table[V]) Admit(now time.Duration, key Key, rate uint64, isInitiator bool) (admitted, evicted *Flow[V]) {
-	if evicted = t.findVictim(now, key.PortID); evicted != nil {
-		t.Remove(evicted)
-	}
-	admitted = &Flow[V]{
-		Key: key, Initiator: isInitiator, CreatedAt: now, isMirror: !isInitiator,
-		rate: max(rate, t.thresholds.OffloadRate()), reportedAt: now, heavyAt: now, hold: t.takeHold(key),
+// Admit adds a flow that is not in the table. The caller has checked CanAdmit, and removed any victim.
+func (t *Table[V]) Admit(now time.Duration, candidate Candidate) *Flow[V] {
+	t.forgetOldWithdrawals(now)
+	key := candidate.Key
+	admitted := &Flow[V]{
+		Key: key, Initiator: candidate.IsInitiator, CreatedAt: now, isMirror: !candidate.IsInitiator,
+		rate: max(candidate.Rate, t.thresholds.OffloadRate()), reportedAt: now, heavyAt: now, hold: t.takeHold(key),
+		index: len(t.flows),
 	}
 	t.flows = append(t.flows, admitted)
 	t.flowsByKey[key] = admitted
 	t.portCounts[key.PortID]++
-	return admitted, evicted
+	return admitted
 }
 
 // takeHold returns the hold time for a new flow, and forgets its withdrawal.
@@ -155,49 +157,46 @@ func (t *Table[V]) ObserveRate(now time.Duration, flow *Flow[V], rate uint64) bo
 
 // Remove deletes a flow of this table.
 func (t *Table[V]) Remove(flow *Flow[V]) {
-	index := slices.Index(t.flows, flow)
-	t.flows = slices.Delete(t.flows, index, index+1)
-	t.unindexFlow(flow)
-}
-
-func (t *Table[V]) unindexFlow(flow *Flow[V]) {
+	lastIndex := len(t.flows) - 1
+	last := t.flows[lastIndex]
+	last.index = flow.index
+	t.flows[flow.index] = last
+	t.flows = slices.Delete(t.flows, lastIndex, lastIndex+1)
 	delete(t.flowsByKey, flow.Key)
-	if t.portCounts[flow.Key.PortID]--; t.portCounts[flow.Key.PortID] == 0 {
+	t.portCounts[flow.Key.PortID]--
+	if t.portCounts[flow.Key.PortID] == 0 {
 		delete(t.portCounts, flow.Key.PortID)
 	}
 }
 
-// Expire removes and returns the flows that are due for withdrawal. Call it about
-// once per ReportInterval.
-func (t *Table[V]) Expire(now time.Duration) []*Flow[V] {
-	config := &t.thresholds.config
-	var expired []*Flow[V]
-	t.flows = slices.DeleteFunc(t.flows, func(flow *Flow[V]) bool {
-		if !t.isExpired(now, flow) {
-			return false
-		}
-		expired = append(expired, flow)
-		t.unindexFlow(flow)
-		if config.Policy != PolicyFixed {
+// HasExpiredFlow reports whether Expire would return a flow.
+func (t *Table[V]) HasExpiredFlow(now time.Duration) bool {
+	return slices.ContainsFunc(t.flows, func(flow *Flow[V]) bool { return flow.isExpired(now) })
+}
+
+// Expire returns the flows that are due for withdrawal, and remembers their hold times. The caller must remove them.
+func (t *Table[V]) Expire(now time.Duration) (expired []*Flow[V]) {
+	for _, flow := range t.flows {
+		if flow.isExpired(now) {
+			expired = append(expired, flow)
 			t.withdrawals = append(t.withdrawals, withdrawal{key: flow.Key, at: now, hold: flow.hold})
 		}
-		return true
-	})
-	forgottenCount := max(0, len(t.withdrawals)-maxRememberedFlows)
-	for forgottenCount < len(t.withdrawals) && now-t.withdrawals[forgottenCount].at > config.MaxHold {
-		forgottenCount++
 	}
-	t.withdrawals = slices.Delete(t.withdrawals, 0, forgottenCount)
+	t.forgetOldWithdrawals(now)
 	return expired
 }
 
-func (t *Table[V]) isExpired(now time.Duration, flow *Flow[V]) bool {
-	switch {
-	case flow.isMirror:
-		return now-flow.heavyAt >= flow.hold+mirrorHoldMargin
-	case t.thresholds.config.Policy == PolicyFixed:
-		return flow.Rate(now) < t.thresholds.OffloadRate()
-	default:
-		return now-flow.heavyAt >= flow.hold
+func (t *Table[V]) forgetOldWithdrawals(now time.Duration) {
+	forgottenCount := max(0, len(t.withdrawals)-maxRememberedFlows)
+	for forgottenCount < len(t.withdrawals) && now-t.withdrawals[forgottenCount].at > t.thresholds.config.MaxHold {
+		forgottenCount++
 	}
+	t.withdrawals = slices.Delete(t.withdrawals, 0, forgottenCount)
+}
+
+func (f *Flow[V]) isExpired(now time.Duration) bool {
+	if f.isMirror {
+		return now-f.heavyAt >= f.hold+mirrorHoldMargin
+	}
+	return now-f.heavyAt >= f.hold
 }

@@ -2,6 +2,9 @@ package offload
 
 import "time"
 
+// LowGatewayLoad is the utilization below which the gateways have capacity for more traffic.
+const LowGatewayLoad = 0.3
+
 const (
 	// burstDuration sizes the hosts' leaky buckets: a flow is reported once it has
 	// sent this much of the threshold rate in excess. At 10 times the threshold
@@ -11,11 +14,10 @@ const (
 	withdrawDivisor = 4
 
 	// The threshold halves while the gateways' utilization is above highLoad, and doubles
-	// every doublingInterval while it is below lowLoad. Between the two it stays, so the
+	// every doublingInterval while it is below LowGatewayLoad. Between the two it stays, so the
 	// loop does not oscillate. Above saturatedLoad it halves every halvingInterval.
 	saturatedLoad    = 0.9
 	highLoad         = 0.6
-	lowLoad          = 0.3
 	halvingInterval  = 250 * time.Millisecond
 	doublingInterval = 30 * time.Second
 	maxHalvings      = 4
@@ -41,7 +43,7 @@ func (t *Thresholds) ObserveGatewayLoad(now time.Duration, load float64) bool {
 	if t.config.Policy != PolicyAdaptive {
 		return false
 	}
-	if load >= lowLoad {
+	if load >= LowGatewayLoad {
 		t.lowLoadSince = now
 	}
 	switch {
@@ -84,9 +86,4 @@ func (t *Thresholds) BurstBytes() uint64 {
 }
 
 // computeWithdrawRate returns the rate below which an offloaded flow counts as light.
-func (t *Thresholds) computeWithdrawRate() uint64 {
-	if t.config.Policy == PolicyFixed {
-		return t.OffloadRate()
-	}
-	return t.OffloadRate() / withdrawDivisor
-}
+func (t *Thresholds) computeWithdrawRate() uint64 { return t.OffloadRate() / withdrawDivisor }

@@ -63,15 +63,15 @@ func (c *connection) sendToFrontend(action func()) {
 }
 
 func (c *connection) sendHello(hello *sessionv1.Hello) {
-	c.sendToFrontend(func() { c.session = c.core.OpenSession(c.now, c.host.id, hello, c) })
+	c.sendToFrontend(func() { c.session = c.core.GetLoop(c.host.id).OpenSession(c.now, c.host.id, hello, c) })
 }
 
 func (c *connection) close() {
-	c.sendToFrontend(func() { c.core.CloseSession(c.now, c.session) })
+	c.sendToFrontend(func() { c.core.GetLoop(c.host.id).CloseSession(c.now, c.session) })
 }
 
 func (c *connection) sendReport(report *sessionv1.Report, isDatagram bool) {
-	receiveReport := func() { c.core.HandleReport(c.now, c.session, report) }
+	receiveReport := func() { c.core.GetLoop(c.host.id).HandleReport(c.now, c.session, report) }
 	if isDatagram {
 		c.scheduleDatagram(func() {
 			if c.core.FindOpenSession(c.host.id) == c.session {
@@ -83,9 +83,13 @@ func (c *connection) sendReport(report *sessionv1.Report, isDatagram bool) {
 	}
 }
 
-func (c *connection) sendMessage(message *sessionv1.FrontendMessage, isDatagram bool) {
-	receiveMessage := func() { c.host.receiveMessage(message, isDatagram) }
-	if isDatagram {
+func (c *connection) sendOutput(output core.Output) {
+	if output.Retransmission != nil {
+		c.sendOutput(core.Output{Message: output.Retransmission})
+	}
+	message := output.Message.CloneVT()
+	receiveMessage := func() { c.host.receiveMessage(message, output.IsDatagram) }
+	if output.IsDatagram {
 		c.scheduleDatagram(func() { c.runOnHost(receiveMessage) })
 	} else {
 		c.sendToHost(receiveMessage)

@@ -16,8 +16,8 @@ type frontend struct {
 	// core is nil while the process is down.
 	core   *core.Frontend
 	pollAt time.Duration
-	// The linearizable read for barrierTicket returned barrierPositions. The ticket is 0 if none is pending.
-	barrierTicket    uint64
+	// The linearizable read for barrierSequence returned barrierPositions. The sequence is 0 if none is pending.
+	barrierSequence  uint64
 	barrierPositions model.Positions
 }
 
@@ -25,7 +25,15 @@ type frontend struct {
 func (s *simulation) drawFrontendConfig() core.Config {
 	config := core.DefaultConfig()
 	config.VersionInterval = drawElement(s, 0, 20*time.Millisecond, config.VersionInterval)
-	config.Offload.Policy = drawElement(s, config.Offload.Policy, config.Offload.Policy, offload.PolicyFixed, offload.PolicyOff)
+	config.LoopCount = drawElement(s, 1, 2)
+	// With slow steps, tenants exceed their budgets, and direct rules stay stale across other events.
+	var stopwatch time.Duration
+	stepDuration := drawElement(s, 0, 3*time.Millisecond)
+	config.ReadStopwatch = func() time.Duration {
+		stopwatch += stepDuration
+		return stopwatch
+	}
+	config.Offload.Policy = drawElement(s, config.Offload.Policy, config.Offload.Policy, offload.PolicyHysteresis, offload.PolicyOff)
 	config.Offload.ThresholdBytesPerSecond = 1000
 	config.Offload.MinHold = 3 * time.Second
 	config.Offload.MaxRulesPerHost = drawElement(s, 3, config.Offload.MaxRulesPerHost, config.Offload.MaxRulesPerHost)
@@ -45,7 +53,7 @@ func newFrontend(s *simulation, index int, config core.Config) *frontend {
 func (f *frontend) start() {
 	f.state = f.buildSnapshot(maxSnapshotLag)
 	f.core = core.New(f.config, f.state)
-	f.observer, f.barrierTicket = f.core, 0
+	f.observer, f.barrierSequence = f.core, 0
 	f.receiveStatus()
 }
 
@@ -79,18 +87,23 @@ func (f *frontend) poll() {
 		return
 	}
 	f.advanceBarrier()
-	for output := f.core.Poll(f.now); output.Session != nil; output = f.core.Poll(f.now) {
-		output.Session.Transport.(*connection).sendMessage(output.Message.CloneVT(), output.IsDatagram)
+	for _, loop := range f.core.ListLoops() {
+		for output, hasRun := loop.Poll(f.now); hasRun; output, hasRun = loop.Poll(f.now) {
+			if output.Session != nil {
+				output.Session.Transport.(*connection).sendOutput(output)
+			}
+		}
+		f.armTimer(&f.pollAt, loop.GetNextPollTime(), f.poll)
 	}
-	f.armTimer(&f.pollAt, f.core.GetNextPollTime(), f.poll)
 }
 
 func (f *frontend) advanceBarrier() {
-	if ticket, isRequired := f.core.GetBarrierTicket(); isRequired && f.barrierTicket == 0 {
-		f.barrierTicket, f.barrierPositions = ticket, f.controller.getHead()
+	if f.barrierSequence == 0 {
+		f.barrierSequence = f.core.StartBarrier()
+		f.barrierPositions = f.controller.getHead()
 	}
-	if f.barrierTicket != 0 && f.state.Positions.Covers(f.barrierPositions) {
-		f.core.CompleteBarrier(f.now, f.barrierTicket)
-		f.barrierTicket = 0
+	if f.barrierSequence != 0 && f.state.Positions.Covers(f.barrierPositions) {
+		f.core.CompleteBarrier(f.barrierSequence)
+		f.barrierSequence = 0
 	}
 }

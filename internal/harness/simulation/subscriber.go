@@ -60,7 +60,7 @@ func (s *subscriber) applyRecords(state *model.State, shard int, index uint64, o
 
 // buildSnapshot returns a state that is up to maxLag records behind in each shard, and schedules those records.
 func (s *subscriber) buildSnapshot(maxLag int) *model.State {
-	state := model.NewState(shardCount, model.Options{IndexHosts: true, IndexRules: true, ListDeletedPorts: true})
+	state := model.NewState(shardCount, model.Options{IndexHosts: true, IndexRules: true})
 	for shard, log := range s.controller.logs {
 		s.applyRecords(state, shard, uint64(max(0, len(log)-s.random.IntN(maxLag+1))), nopObserver{})
 		s.scheduleRecord(shard, uint64(len(log)))

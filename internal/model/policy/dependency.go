@@ -2,9 +2,11 @@ package policy
 
 import (
 	"net/netip"
+	"slices"
 	"sort"
 
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/ruleset"
 )
 
 // tagMask has bit tag%64 set for each tag of a set, so sets with disjoint masks are disjoint.
@@ -42,17 +44,21 @@ func (d *Dependency) IncludesRoute(prefix netip.Prefix) bool {
 	return prefix.Overlaps(d.addresses[0]) || prefix.Overlaps(d.addresses[1])
 }
 
-// RuleSelector is the part of a firewall rule that selects ports and addresses.
+// RuleSelector is the part of a firewall rule that selects ports, addresses and services.
 type RuleSelector struct {
 	// A mask is allTags if the rule does not restrict that end.
 	targetTags, remoteTags tagMask
 	// remotePrefixes are disjoint and in ascending order.
 	remotePrefixes []netip.Prefix
+	protocol       uint8
+	portRanges     []uint32
 }
 
 // NewRuleSelector returns the selector of rule.
 func NewRuleSelector(rule model.Rule) RuleSelector {
 	selector := RuleSelector{targetTags: makeTagMask(rule.TargetTags()), remoteTags: makeTagMask(rule.RemoteTags())}
+	selector.protocol = rule.Protocol()
+	selector.portRanges = rule.PortRanges()
 	if len(rule.TargetTags()) == 0 {
 		selector.targetTags = allTags
 	}
@@ -67,6 +73,16 @@ func NewRuleSelector(rule model.Rule) RuleSelector {
 		}
 	}
 	return selector
+}
+
+// IncludesService reports whether the rule's protocol and ports contain service.
+func (s *RuleSelector) IncludesService(service Service) bool {
+	containsPort := func(packed uint32) bool {
+		first, last := ruleset.UnpackPortRange(packed)
+		return first <= service.Port && service.Port <= last
+	}
+	return (s.protocol == 0 || s.protocol == service.Protocol) &&
+		(len(s.portRanges) == 0 || slices.ContainsFunc(s.portRanges, containsPort))
 }
 
 func (s *RuleSelector) overlapsRemotePrefix(addresses netip.Prefix) bool {

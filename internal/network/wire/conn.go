@@ -5,6 +5,7 @@ package wire
 import (
 	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -21,6 +22,9 @@ const (
 	// minRetainedBufferSize is the read buffer that any connection may keep between frames.
 	minRetainedBufferSize = 2048
 )
+
+// ErrFrameTooLarge marks the error of a frame beyond Protocol.MaxFrameSize, at its sender or its receiver.
+var ErrFrameTooLarge = errors.New("frame too large")
 
 // Message is a protobuf message with vtprotobuf methods.
 type Message interface {
@@ -74,7 +78,17 @@ func (c *Conn) WriteMessage(message Message) error {
 	buffer := writeBuffers.Get().(*[]byte)
 	defer writeBuffers.Put(buffer)
 	*buffer = AppendFrame((*buffer)[:0], message)
+	if err := c.checkFrameSize(len(*buffer) - LengthSize); err != nil {
+		return err
+	}
 	return c.WriteFrames(*buffer)
+}
+
+func (c *Conn) checkFrameSize(size int) error {
+	if size > c.maxFrameSize {
+		return fmt.Errorf("%w: %d bytes with peer %s: the limit is %d", ErrFrameTooLarge, size, c.Peer, c.maxFrameSize)
+	}
+	return nil
 }
 
 // ReadFrame returns the content of the next frame, valid until the next read.
@@ -86,8 +100,8 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 		return nil, err
 	}
 	size := int(binary.BigEndian.Uint32(c.length[:]))
-	if size > c.maxFrameSize {
-		return nil, fmt.Errorf("frame of %d bytes from %s exceeds the limit of %d", size, c.Peer, c.maxFrameSize)
+	if err := c.checkFrameSize(size); err != nil {
+		return nil, err
 	}
 	c.readBuffer = slices.Grow(c.readBuffer[:0], size)[:size]
 	_, err := io.ReadFull(c.stream, c.readBuffer)

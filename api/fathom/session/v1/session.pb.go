@@ -73,6 +73,8 @@ const (
 	Refusal_REASON_SUPERSEDED Refusal_Reason = 4
 	// The host broke the protocol or a limit, or stopped acknowledging.
 	Refusal_REASON_PROTOCOL Refusal_Reason = 5
+	// An Update would exceed the frame size limit.
+	Refusal_REASON_OVERSIZED Refusal_Reason = 6
 )
 
 // Enum value maps for Refusal_Reason.
@@ -84,6 +86,7 @@ var (
 		3: "REASON_FENCED",
 		4: "REASON_SUPERSEDED",
 		5: "REASON_PROTOCOL",
+		6: "REASON_OVERSIZED",
 	}
 	Refusal_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -92,6 +95,7 @@ var (
 		"REASON_FENCED":      3,
 		"REASON_SUPERSEDED":  4,
 		"REASON_PROTOCOL":    5,
+		"REASON_OVERSIZED":   6,
 	}
 )
 
@@ -190,10 +194,12 @@ func (FlowReport_Kind) EnumDescriptor() ([]byte, []int) {
 
 // FrontendMessage is one frame from the frontend. Exactly one field is set.
 type FrontendMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Update        *Update                `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
-	Greeting      *Greeting              `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
-	Refusal       *Refusal               `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Update   *Update                `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
+	Greeting *Greeting              `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	Refusal  *Refusal               `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// Answers is_probe. Sent only while the frontend receives the feed.
+	IsProbeAnswer bool `protobuf:"varint,4,opt,name=is_probe_answer,json=isProbeAnswer,proto3" json:"is_probe_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,11 +255,20 @@ func (x *FrontendMessage) GetRefusal() *Refusal {
 	return nil
 }
 
+func (x *FrontendMessage) GetIsProbeAnswer() bool {
+	if x != nil {
+		return x.IsProbeAnswer
+	}
+	return false
+}
+
 // HostMessage is one frame from the host. Exactly one field is set.
 type HostMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Report        *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
-	Hello         *Hello                 `protobuf:"bytes,2,opt,name=hello,proto3" json:"hello,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
+	Hello  *Hello                 `protobuf:"bytes,2,opt,name=hello,proto3" json:"hello,omitempty"`
+	// See call.proto.
+	IsProbe       bool `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +315,13 @@ func (x *HostMessage) GetHello() *Hello {
 		return x.Hello
 	}
 	return nil
+}
+
+func (x *HostMessage) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
 }
 
 // Greeting lets a host judge a frontend before it leaves its current one.
@@ -420,8 +442,8 @@ type Hello struct {
 	Indexes []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// True until this agent process has applied an Update with replace set. The
 	// frontend then reads a position linearizably, after receiving this Hello,
-	// and sends no slice before reaching it. Until then the host gets heartbeats
-	// only, reports no version, and forwards through gateways only.
+	// and sends no slice before reaching it. Until then the host reports no
+	// version, and its Updates have no ports, versions or indexes, only direct rules.
 	Restarted bool `protobuf:"varint,3,opt,name=restarted,proto3" json:"restarted,omitempty"`
 	// The ports in the host's slice. The first Update has a Departure for each
 	// that is no longer bound here with this generation.
@@ -435,8 +457,10 @@ type Hello struct {
 	Report *Report `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// True if Greeting had a datagram_key and the host will use it.
 	AcceptsDatagrams bool `protobuf:"varint,7,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// True if the host knows Update.permission_sets. Otherwise it gets no direct rule.
+	AcceptsPermissionSets bool `protobuf:"varint,8,opt,name=accepts_permission_sets,json=acceptsPermissionSets,proto3" json:"accepts_permission_sets,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -514,6 +538,13 @@ func (x *Hello) GetReport() *Report {
 func (x *Hello) GetAcceptsDatagrams() bool {
 	if x != nil {
 		return x.AcceptsDatagrams
+	}
+	return false
+}
+
+func (x *Hello) GetAcceptsPermissionSets() bool {
+	if x != nil {
+		return x.AcceptsPermissionSets
 	}
 	return false
 }
@@ -642,7 +673,8 @@ func (x *HeldFlow) GetPeerPortId() uint64 {
 }
 
 // Update is applied atomically: no packet sees a part of it. Order of effect:
-// departures, removed_tenant_ids, ports, removed_rules, rules, versions.
+// departures, removed_tenant_ids, ports, removed_rules, permission_sets, rules,
+// removed_permission_set_ids, versions.
 //
 // Fields 1 to 4 alone make up the common message, of about 40 bytes.
 type Update struct {
@@ -653,8 +685,8 @@ type Update struct {
 	// at most staleness_ms, settings, gateways, frontends and redirect_address.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Triples (tenant ID, slice_version, lag), for tenants that have a port here
-	// after this Update. The slice is exact at slice_version. The tenant's
-	// version at the stable position is slice_version - lag. The host sets
+	// after this Update. The ports are exact at slice_version. The gateways and the
+	// host's direct rules enforce slice_version - lag. The host sets
 	//
 	//	applied_version = max(applied_version, slice_version - lag)
 	//
@@ -665,15 +697,15 @@ type Update struct {
 	// A tenant is listed whenever this Update changes its ports or rules. Tenants
 	// that are not listed keep their numbers.
 	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	// The Raft index of every shard at which the slice is exact. Set whenever
-	// sequence is nonzero. The host saves it with its ports, for Hello.
+	// The Raft index of every shard at which the ports are exact. Set in each
+	// sequenced Update from the first with replace on. The host saves it with its ports, for Hello.
 	Indexes []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// The time since the frontend last heard, for every shard, from a source in
 	// touch with a quorum. Values under 1000 are sent as 0. Above
 	// Settings.max_staleness_ms the host looks for a fresher frontend, with jitter.
 	StalenessMs uint32 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// True if ports, rules and versions are the whole slice, so that everything
-	// not listed is removed. Set on the first Update with a nonzero sequence, and
+	// not listed is removed. Set on the first Update that may have ports, and
 	// again when the frontend loads a snapshot. The host keeps the connections and
 	// the confirmation of unchanged bindings and rules.
 	Replace bool `protobuf:"varint,5,opt,name=replace,proto3" json:"replace,omitempty"`
@@ -699,8 +731,15 @@ type Update struct {
 	// one is draining or has more than its share. Updates continue until the host
 	// closes the session, so a host that cannot connect there stays.
 	RedirectAddress string `protobuf:"bytes,16,opt,name=redirect_address,json=redirectAddress,proto3" json:"redirect_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Permission sets that rules name and that this session has not sent before.
+	PermissionSets []*Permissions `protobuf:"bytes,17,rep,name=permission_sets,json=permissionSets,proto3" json:"permission_sets,omitempty"`
+	// Permission sets that no later rule will name.
+	RemovedPermissionSetIds []uint64 `protobuf:"varint,18,rep,packed,name=removed_permission_set_ids,json=removedPermissionSetIds,proto3" json:"removed_permission_set_ids,omitempty"`
+	// With replace: the rules that are not listed stay. The frontend resolves them
+	// again later, and holds their tenants' versions back until then.
+	KeepsRules    bool `protobuf:"varint,19,opt,name=keeps_rules,json=keepsRules,proto3" json:"keeps_rules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -843,6 +882,27 @@ func (x *Update) GetRedirectAddress() string {
 		return x.RedirectAddress
 	}
 	return ""
+}
+
+func (x *Update) GetPermissionSets() []*Permissions {
+	if x != nil {
+		return x.PermissionSets
+	}
+	return nil
+}
+
+func (x *Update) GetRemovedPermissionSetIds() []uint64 {
+	if x != nil {
+		return x.RemovedPermissionSetIds
+	}
+	return nil
+}
+
+func (x *Update) GetKeepsRules() bool {
+	if x != nil {
+		return x.KeepsRules
+	}
+	return false
 }
 
 // Settings are the frontend's parameters for the host.
@@ -1025,7 +1085,10 @@ type FlowReport struct {
 	BytesPerSecond uint64 `protobuf:"varint,3,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
 	// For KIND_PEER_REQUEST, the probe's source port. A forwarding port sends from
 	// addresses that do not identify it.
-	PeerPortId    uint64 `protobuf:"varint,4,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
+	PeerPortId uint64 `protobuf:"varint,4,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
+	// Protocol << 16 | server port of a recent packet, or 0. A rule change that
+	// names this service is applied to the flow's direct rule first.
+	Service       uint32 `protobuf:"varint,5,opt,name=service,proto3" json:"service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1147,13 @@ func (x *FlowReport) GetBytesPerSecond() uint64 {
 func (x *FlowReport) GetPeerPortId() uint64 {
 	if x != nil {
 		return x.PeerPortId
+	}
+	return 0
+}
+
+func (x *FlowReport) GetService() uint32 {
+	if x != nil {
+		return x.Service
 	}
 	return 0
 }
@@ -1209,27 +1279,30 @@ var File_fathom_session_v1_session_proto protoreflect.FileDescriptor
 
 const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/session/v1/session.proto\x12\x11fathom.session.v1\x1a\x1dfathom/session/v1/slice.proto\"\xb3\x01\n" +
+	"\x1ffathom/session/v1/session.proto\x12\x11fathom.session.v1\x1a\x1dfathom/session/v1/slice.proto\"\xdb\x01\n" +
 	"\x0fFrontendMessage\x121\n" +
 	"\x06update\x18\x01 \x01(\v2\x19.fathom.session.v1.UpdateR\x06update\x127\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x1b.fathom.session.v1.GreetingR\bgreeting\x124\n" +
-	"\arefusal\x18\x03 \x01(\v2\x1a.fathom.session.v1.RefusalR\arefusal\"p\n" +
+	"\arefusal\x18\x03 \x01(\v2\x1a.fathom.session.v1.RefusalR\arefusal\x12&\n" +
+	"\x0fis_probe_answer\x18\x04 \x01(\bR\risProbeAnswer\"\x8b\x01\n" +
 	"\vHostMessage\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12.\n" +
-	"\x05hello\x18\x02 \x01(\v2\x18.fathom.session.v1.HelloR\x05hello\"P\n" +
+	"\x05hello\x18\x02 \x01(\v2\x18.fathom.session.v1.HelloR\x05hello\x12\x19\n" +
+	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"P\n" +
 	"\bGreeting\x12!\n" +
 	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\x12!\n" +
-	"\fdatagram_key\x18\x02 \x01(\fR\vdatagramKey\"\xe9\x01\n" +
+	"\fdatagram_key\x18\x02 \x01(\fR\vdatagramKey\"\xff\x01\n" +
 	"\aRefusal\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.fathom.session.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
-	"\x06detail\x18\x02 \x01(\tR\x06detail\"\x8a\x01\n" +
+	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xa0\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12REASON_UNAVAILABLE\x10\x01\x12\x11\n" +
 	"\rREASON_BEHIND\x10\x02\x12\x11\n" +
 	"\rREASON_FENCED\x10\x03\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x04\x12\x13\n" +
-	"\x0fREASON_PROTOCOL\x10\x05\"\x9b\x02\n" +
+	"\x0fREASON_PROTOCOL\x10\x05\x12\x14\n" +
+	"\x10REASON_OVERSIZED\x10\x06\"\xd3\x02\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
@@ -1237,7 +1310,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x05ports\x18\x04 \x03(\v2\x1b.fathom.session.v1.HeldPortR\x05ports\x121\n" +
 	"\x05flows\x18\x05 \x03(\v2\x1b.fathom.session.v1.HeldFlowR\x05flows\x121\n" +
 	"\x06report\x18\x06 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12+\n" +
-	"\x11accepts_datagrams\x18\a \x01(\bR\x10acceptsDatagrams\"`\n" +
+	"\x11accepts_datagrams\x18\a \x01(\bR\x10acceptsDatagrams\x126\n" +
+	"\x17accepts_permission_sets\x18\b \x01(\bR\x15acceptsPermissionSets\"`\n" +
 	"\bHeldPort\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
@@ -1248,7 +1322,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1c\n" +
 	"\tinitiator\x18\x02 \x01(\bR\tinitiator\x12 \n" +
 	"\fpeer_port_id\x18\x03 \x01(\x04R\n" +
-	"peerPortId\"\xdd\x05\n" +
+	"peerPortId\"\x84\a\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x18\n" +
@@ -1269,7 +1343,11 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\vpacket_keys\x18\x0e \x01(\v2\x1d.fathom.session.v1.PacketKeysR\n" +
 	"packetKeys\x127\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1b.fathom.session.v1.SettingsR\bsettings\x12)\n" +
-	"\x10redirect_address\x18\x10 \x01(\tR\x0fredirectAddress\"\xfe\x01\n" +
+	"\x10redirect_address\x18\x10 \x01(\tR\x0fredirectAddress\x12G\n" +
+	"\x0fpermission_sets\x18\x11 \x03(\v2\x1e.fathom.session.v1.PermissionsR\x0epermissionSets\x12;\n" +
+	"\x1aremoved_permission_set_ids\x18\x12 \x03(\x04R\x17removedPermissionSetIds\x12\x1f\n" +
+	"\vkeeps_rules\x18\x13 \x01(\bR\n" +
+	"keepsRules\"\xfe\x01\n" +
 	"\bSettings\x12,\n" +
 	"\x12silence_timeout_ms\x18\x01 \x01(\rR\x10silenceTimeoutMs\x12(\n" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x125\n" +
@@ -1281,14 +1359,15 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x123\n" +
 	"\x05flows\x18\x03 \x03(\v2\x1d.fathom.session.v1.FlowReportR\x05flows\x12?\n" +
 	"\vattachments\x18\x04 \x03(\v2\x1d.fathom.session.v1.AttachmentR\vattachments\x12C\n" +
-	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\"\x99\x02\n" +
+	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\"\xb3\x02\n" +
 	"\n" +
 	"FlowReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".fathom.session.v1.FlowReport.KindR\x04kind\x12,\n" +
 	"\x03key\x18\x02 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x12 \n" +
 	"\fpeer_port_id\x18\x04 \x01(\x04R\n" +
-	"peerPortId\"Y\n" +
+	"peerPortId\x12\x18\n" +
+	"\aservice\x18\x05 \x01(\rR\aservice\"Y\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RULE\x10\x01\x12\x15\n" +
@@ -1341,6 +1420,7 @@ var file_fathom_session_v1_session_proto_goTypes = []any{
 	(*GatewayPool)(nil),     // 19: fathom.session.v1.GatewayPool
 	(*FrontendList)(nil),    // 20: fathom.session.v1.FrontendList
 	(*PacketKeys)(nil),      // 21: fathom.session.v1.PacketKeys
+	(*Permissions)(nil),     // 22: fathom.session.v1.Permissions
 }
 var file_fathom_session_v1_session_proto_depIdxs = []int32{
 	9,  // 0: fathom.session.v1.FrontendMessage.update:type_name -> fathom.session.v1.Update
@@ -1361,16 +1441,17 @@ var file_fathom_session_v1_session_proto_depIdxs = []int32{
 	20, // 15: fathom.session.v1.Update.frontends:type_name -> fathom.session.v1.FrontendList
 	21, // 16: fathom.session.v1.Update.packet_keys:type_name -> fathom.session.v1.PacketKeys
 	10, // 17: fathom.session.v1.Update.settings:type_name -> fathom.session.v1.Settings
-	12, // 18: fathom.session.v1.Report.flows:type_name -> fathom.session.v1.FlowReport
-	13, // 19: fathom.session.v1.Report.attachments:type_name -> fathom.session.v1.Attachment
-	14, // 20: fathom.session.v1.Report.drop_counters:type_name -> fathom.session.v1.DropCounter
-	1,  // 21: fathom.session.v1.FlowReport.kind:type_name -> fathom.session.v1.FlowReport.Kind
-	15, // 22: fathom.session.v1.FlowReport.key:type_name -> fathom.session.v1.FlowKey
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	22, // 18: fathom.session.v1.Update.permission_sets:type_name -> fathom.session.v1.Permissions
+	12, // 19: fathom.session.v1.Report.flows:type_name -> fathom.session.v1.FlowReport
+	13, // 20: fathom.session.v1.Report.attachments:type_name -> fathom.session.v1.Attachment
+	14, // 21: fathom.session.v1.Report.drop_counters:type_name -> fathom.session.v1.DropCounter
+	1,  // 22: fathom.session.v1.FlowReport.kind:type_name -> fathom.session.v1.FlowReport.Kind
+	15, // 23: fathom.session.v1.FlowReport.key:type_name -> fathom.session.v1.FlowKey
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_fathom_session_v1_session_proto_init() }

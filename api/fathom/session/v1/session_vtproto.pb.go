@@ -27,6 +27,7 @@ func (m *FrontendMessage) CloneVT() *FrontendMessage {
 	r.Update = m.Update.CloneVT()
 	r.Greeting = m.Greeting.CloneVT()
 	r.Refusal = m.Refusal.CloneVT()
+	r.IsProbeAnswer = m.IsProbeAnswer
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -45,6 +46,7 @@ func (m *HostMessage) CloneVT() *HostMessage {
 	r := new(HostMessage)
 	r.Report = m.Report.CloneVT()
 	r.Hello = m.Hello.CloneVT()
+	r.IsProbe = m.IsProbe
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -105,6 +107,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Restarted = m.Restarted
 	r.Report = m.Report.CloneVT()
 	r.AcceptsDatagrams = m.AcceptsDatagrams
+	r.AcceptsPermissionSets = m.AcceptsPermissionSets
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -187,6 +190,7 @@ func (m *Update) CloneVT() *Update {
 	r.PacketKeys = m.PacketKeys.CloneVT()
 	r.Settings = m.Settings.CloneVT()
 	r.RedirectAddress = m.RedirectAddress
+	r.KeepsRules = m.KeepsRules
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -229,6 +233,18 @@ func (m *Update) CloneVT() *Update {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.RemovedRules = tmpContainer
+	}
+	if rhs := m.PermissionSets; rhs != nil {
+		tmpContainer := make([]*Permissions, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.PermissionSets = tmpContainer
+	}
+	if rhs := m.RemovedPermissionSetIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RemovedPermissionSetIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -314,6 +330,7 @@ func (m *FlowReport) CloneVT() *FlowReport {
 	r.Key = m.Key.CloneVT()
 	r.BytesPerSecond = m.BytesPerSecond
 	r.PeerPortId = m.PeerPortId
+	r.Service = m.Service
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -377,6 +394,9 @@ func (this *FrontendMessage) EqualVT(that *FrontendMessage) bool {
 	if !this.Refusal.EqualVT(that.Refusal) {
 		return false
 	}
+	if this.IsProbeAnswer != that.IsProbeAnswer {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -397,6 +417,9 @@ func (this *HostMessage) EqualVT(that *HostMessage) bool {
 		return false
 	}
 	if !this.Hello.EqualVT(that.Hello) {
+		return false
+	}
+	if this.IsProbe != that.IsProbe {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -512,6 +535,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.AcceptsDatagrams != that.AcceptsDatagrams {
+		return false
+	}
+	if this.AcceptsPermissionSets != that.AcceptsPermissionSets {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -702,6 +728,35 @@ func (this *Update) EqualVT(that *Update) bool {
 	if this.RedirectAddress != that.RedirectAddress {
 		return false
 	}
+	if len(this.PermissionSets) != len(that.PermissionSets) {
+		return false
+	}
+	for i, vx := range this.PermissionSets {
+		vy := that.PermissionSets[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Permissions{}
+			}
+			if q == nil {
+				q = &Permissions{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.RemovedPermissionSetIds) != len(that.RemovedPermissionSetIds) {
+		return false
+	}
+	for i, vx := range this.RemovedPermissionSetIds {
+		vy := that.RemovedPermissionSetIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.KeepsRules != that.KeepsRules {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -840,6 +895,9 @@ func (this *FlowReport) EqualVT(that *FlowReport) bool {
 	if this.PeerPortId != that.PeerPortId {
 		return false
 	}
+	if this.Service != that.Service {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -927,6 +985,16 @@ func (m *FrontendMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsProbeAnswer {
+		i--
+		if m.IsProbeAnswer {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Refusal != nil {
 		size, err := m.Refusal.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -989,6 +1057,16 @@ func (m *HostMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsProbe {
+		i--
+		if m.IsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Hello != nil {
 		size, err := m.Hello.MarshalToSizedBufferVT(dAtA[:i])
@@ -1132,6 +1210,16 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsPermissionSets {
+		i--
+		if m.AcceptsPermissionSets {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.AcceptsDatagrams {
 		i--
@@ -1351,6 +1439,54 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsRules {
+		i--
+		if m.KeepsRules {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
+	if len(m.RemovedPermissionSetIds) > 0 {
+		var pksize2 int
+		for _, num := range m.RemovedPermissionSetIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.RemovedPermissionSetIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
+	if len(m.PermissionSets) > 0 {
+		for iNdEx := len(m.PermissionSets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.PermissionSets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
 	if len(m.RedirectAddress) > 0 {
 		i -= len(m.RedirectAddress)
 		copy(dAtA[i:], m.RedirectAddress)
@@ -1425,22 +1561,22 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 	}
 	if len(m.RemovedTenantIds) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.RemovedTenantIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.RemovedTenantIds {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x4a
 	}
@@ -1489,33 +1625,13 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x20
 	}
 	if len(m.Indexes) > 0 {
-		var pksize4 int
-		for _, num := range m.Indexes {
-			pksize4 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize4
-		j3 := i
-		for _, num := range m.Indexes {
-			for num >= 1<<7 {
-				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j3++
-			}
-			dAtA[j3] = uint8(num)
-			j3++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if len(m.Versions) > 0 {
 		var pksize6 int
-		for _, num := range m.Versions {
+		for _, num := range m.Indexes {
 			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize6
 		j5 := i
-		for _, num := range m.Versions {
+		for _, num := range m.Indexes {
 			for num >= 1<<7 {
 				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1525,6 +1641,26 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j5++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i--
+		dAtA[i] = 0x1a
+	}
+	if len(m.Versions) > 0 {
+		var pksize8 int
+		for _, num := range m.Versions {
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize8
+		j7 := i
+		for _, num := range m.Versions {
+			for num >= 1<<7 {
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j7++
+			}
+			dAtA[j7] = uint8(num)
+			j7++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0x12
 	}
@@ -1718,6 +1854,11 @@ func (m *FlowReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Service != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Service))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.PeerPortId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeerPortId))
 		i--
@@ -1862,6 +2003,9 @@ func (m *FrontendMessage) SizeVT() (n int) {
 		l = m.Refusal.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsProbeAnswer {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1879,6 +2023,9 @@ func (m *HostMessage) SizeVT() (n int) {
 	if m.Hello != nil {
 		l = m.Hello.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsProbe {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1954,6 +2101,9 @@ func (m *Hello) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.AcceptsDatagrams {
+		n += 2
+	}
+	if m.AcceptsPermissionSets {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2082,6 +2232,22 @@ func (m *Update) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.PermissionSets) > 0 {
+		for _, e := range m.PermissionSets {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RemovedPermissionSetIds) > 0 {
+		l = 0
+		for _, e := range m.RemovedPermissionSetIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.KeepsRules {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2167,6 +2333,9 @@ func (m *FlowReport) SizeVT() (n int) {
 	}
 	if m.PeerPortId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeerPortId))
+	}
+	if m.Service != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Service))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2353,6 +2522,26 @@ func (m *FrontendMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbeAnswer", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbeAnswer = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2484,6 +2673,26 @@ func (m *HostMessage) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3004,6 +3213,26 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.AcceptsDatagrams = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPermissionSets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPermissionSets = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3930,6 +4159,136 @@ func (m *Update) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.RedirectAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PermissionSets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PermissionSets = append(m.PermissionSets, &Permissions{})
+			if err := m.PermissionSets[len(m.PermissionSets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RemovedPermissionSetIds = append(m.RemovedPermissionSetIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RemovedPermissionSetIds) == 0 {
+					m.RemovedPermissionSetIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RemovedPermissionSetIds = append(m.RemovedPermissionSetIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedPermissionSetIds", wireType)
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRules", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsRules = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4488,6 +4847,25 @@ func (m *FlowReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeerPortId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Service", wireType)
+			}
+			m.Service = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Service |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

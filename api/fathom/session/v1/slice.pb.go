@@ -386,7 +386,8 @@ func (x *FlowKey) GetRemotePrefix() []byte {
 }
 
 // DirectRule holds the stored results of policy.Resolve for both directions
-// between a local port and one peer port, exact at the tenant's slice_version.
+// between a local port and one peer port, exact at a version at or above the host's
+// applied_version.
 // The two hosts hold mirror images of it; two ports on one host have one each.
 //
 // A sent packet may go direct if outbound permits it, with the peer port as its
@@ -406,10 +407,10 @@ type DirectRule struct {
 	PeerHostId     uint64 `protobuf:"varint,6,opt,name=peer_host_id,json=peerHostId,proto3" json:"peer_host_id,omitempty"`
 	// AddrPort: the underlay address of the peer's host.
 	PeerAddress []byte `protobuf:"bytes,7,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	// Present if packets from the local port resolve to the peer port.
-	Outbound *Permissions `protobuf:"bytes,8,opt,name=outbound,proto3" json:"outbound,omitempty"`
-	// Present if packets from the peer port resolve to the local port.
-	Inbound *Permissions `protobuf:"bytes,9,opt,name=inbound,proto3" json:"inbound,omitempty"`
+	// The outbound Permissions, or 0 unless packets from the local port resolve to the peer port.
+	OutboundSetId uint64 `protobuf:"varint,12,opt,name=outbound_set_id,json=outboundSetId,proto3" json:"outbound_set_id,omitempty"`
+	// The inbound Permissions, or 0 unless packets from the peer port resolve to the local port.
+	InboundSetId uint64 `protobuf:"varint,13,opt,name=inbound_set_id,json=inboundSetId,proto3" json:"inbound_set_id,omitempty"`
 	// True if the rule exists because of this host's own measurements. Only the
 	// probes of such a rule solicit: a peer that has no matching rule reports a
 	// soliciting probe (KIND_PEER_REQUEST) and ignores any other. Thus the two
@@ -500,18 +501,18 @@ func (x *DirectRule) GetPeerAddress() []byte {
 	return nil
 }
 
-func (x *DirectRule) GetOutbound() *Permissions {
+func (x *DirectRule) GetOutboundSetId() uint64 {
 	if x != nil {
-		return x.Outbound
+		return x.OutboundSetId
 	}
-	return nil
+	return 0
 }
 
-func (x *DirectRule) GetInbound() *Permissions {
+func (x *DirectRule) GetInboundSetId() uint64 {
 	if x != nil {
-		return x.Inbound
+		return x.InboundSetId
 	}
-	return nil
+	return 0
 }
 
 func (x *DirectRule) GetInitiator() bool {
@@ -528,12 +529,15 @@ func (x *DirectRule) GetOutboundRouted() bool {
 	return false
 }
 
-// Permissions is a policy.Permissions, which is what evaluates it.
+// Permissions is a policy.Permissions, which is what evaluates it. Each list
+// holds the differences between successive elements of a policy.ServiceSet.
 type Permissions struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Forward       []uint32               `protobuf:"varint,1,rep,packed,name=forward,proto3" json:"forward,omitempty"`
-	Reply         []uint32               `protobuf:"varint,2,rep,packed,name=reply,proto3" json:"reply,omitempty"`
-	Denied        []uint32               `protobuf:"varint,3,rep,packed,name=denied,proto3" json:"denied,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The name by which direct rules refer to it. A session never reuses one.
+	Id            uint64   `protobuf:"varint,4,opt,name=id,proto3" json:"id,omitempty"`
+	Forward       []uint32 `protobuf:"varint,1,rep,packed,name=forward,proto3" json:"forward,omitempty"`
+	Reply         []uint32 `protobuf:"varint,2,rep,packed,name=reply,proto3" json:"reply,omitempty"`
+	Denied        []uint32 `protobuf:"varint,3,rep,packed,name=denied,proto3" json:"denied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +570,13 @@ func (x *Permissions) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Permissions.ProtoReflect.Descriptor instead.
 func (*Permissions) Descriptor() ([]byte, []int) {
 	return file_fathom_session_v1_slice_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Permissions) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 func (x *Permissions) GetForward() []uint32 {
@@ -649,8 +660,10 @@ func (x *GatewayPool) GetPreferredCount() uint32 {
 // FrontendList has the session addresses (host:port) of the frontends that
 // accept hosts. The host saves it and uses it beside its configured addresses.
 type FrontendList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// The zone of each address.
+	Zones         []string `protobuf:"bytes,2,rep,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +701,13 @@ func (*FrontendList) Descriptor() ([]byte, []int) {
 func (x *FrontendList) GetAddresses() []string {
 	if x != nil {
 		return x.Addresses
+	}
+	return nil
+}
+
+func (x *FrontendList) GetZones() []string {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -838,7 +858,7 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\aFlowKey\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12!\n" +
 	"\flocal_prefix\x18\x02 \x01(\fR\vlocalPrefix\x12#\n" +
-	"\rremote_prefix\x18\x03 \x01(\fR\fremotePrefix\"\xc4\x03\n" +
+	"\rremote_prefix\x18\x03 \x01(\fR\fremotePrefix\"\xa8\x03\n" +
 	"\n" +
 	"DirectRule\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1b\n" +
@@ -851,21 +871,24 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x0fpeer_generation\x18\x05 \x01(\rR\x0epeerGeneration\x12 \n" +
 	"\fpeer_host_id\x18\x06 \x01(\x04R\n" +
 	"peerHostId\x12!\n" +
-	"\fpeer_address\x18\a \x01(\fR\vpeerAddress\x12:\n" +
-	"\boutbound\x18\b \x01(\v2\x1e.fathom.session.v1.PermissionsR\boutbound\x128\n" +
-	"\ainbound\x18\t \x01(\v2\x1e.fathom.session.v1.PermissionsR\ainbound\x12\x1c\n" +
+	"\fpeer_address\x18\a \x01(\fR\vpeerAddress\x12&\n" +
+	"\x0foutbound_set_id\x18\f \x01(\x04R\routboundSetId\x12$\n" +
+	"\x0einbound_set_id\x18\r \x01(\x04R\finboundSetId\x12\x1c\n" +
 	"\tinitiator\x18\n" +
 	" \x01(\bR\tinitiator\x12'\n" +
-	"\x0foutbound_routed\x18\v \x01(\bR\x0eoutboundRouted\"U\n" +
-	"\vPermissions\x12\x18\n" +
+	"\x0foutbound_routed\x18\v \x01(\bR\x0eoutboundRoutedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\"e\n" +
+	"\vPermissions\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +
 	"\aforward\x18\x01 \x03(\rR\aforward\x12\x14\n" +
 	"\x05reply\x18\x02 \x03(\rR\x05reply\x12\x16\n" +
 	"\x06denied\x18\x03 \x03(\rR\x06denied\"T\n" +
 	"\vGatewayPool\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\fR\taddresses\x12'\n" +
-	"\x0fpreferred_count\x18\x02 \x01(\rR\x0epreferredCount\",\n" +
+	"\x0fpreferred_count\x18\x02 \x01(\rR\x0epreferredCount\"B\n" +
 	"\fFrontendList\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"^\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
+	"\x05zones\x18\x02 \x03(\tR\x05zones\"^\n" +
 	"\n" +
 	"PacketKeys\x120\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1c.fathom.session.v1.PacketKeyR\x04keys\x12\x1e\n" +
@@ -904,14 +927,12 @@ var file_fathom_session_v1_slice_proto_goTypes = []any{
 var file_fathom_session_v1_slice_proto_depIdxs = []int32{
 	1, // 0: fathom.session.v1.Port.addresses:type_name -> fathom.session.v1.PortAddress
 	3, // 1: fathom.session.v1.DirectRule.key:type_name -> fathom.session.v1.FlowKey
-	5, // 2: fathom.session.v1.DirectRule.outbound:type_name -> fathom.session.v1.Permissions
-	5, // 3: fathom.session.v1.DirectRule.inbound:type_name -> fathom.session.v1.Permissions
-	9, // 4: fathom.session.v1.PacketKeys.keys:type_name -> fathom.session.v1.PacketKey
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 2: fathom.session.v1.PacketKeys.keys:type_name -> fathom.session.v1.PacketKey
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_fathom_session_v1_slice_proto_init() }

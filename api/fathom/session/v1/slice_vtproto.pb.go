@@ -156,8 +156,8 @@ func (m *DirectRule) CloneVT() *DirectRule {
 	r.PeerPortId = m.PeerPortId
 	r.PeerGeneration = m.PeerGeneration
 	r.PeerHostId = m.PeerHostId
-	r.Outbound = m.Outbound.CloneVT()
-	r.Inbound = m.Inbound.CloneVT()
+	r.OutboundSetId = m.OutboundSetId
+	r.InboundSetId = m.InboundSetId
 	r.Initiator = m.Initiator
 	r.OutboundRouted = m.OutboundRouted
 	if rhs := m.PeerAddress; rhs != nil {
@@ -181,6 +181,7 @@ func (m *Permissions) CloneVT() *Permissions {
 		return (*Permissions)(nil)
 	}
 	r := new(Permissions)
+	r.Id = m.Id
 	if rhs := m.Forward; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -242,6 +243,11 @@ func (m *FrontendList) CloneVT() *FrontendList {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Addresses = tmpContainer
+	}
+	if rhs := m.Zones; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Zones = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -483,16 +489,16 @@ func (this *DirectRule) EqualVT(that *DirectRule) bool {
 	if string(this.PeerAddress) != string(that.PeerAddress) {
 		return false
 	}
-	if !this.Outbound.EqualVT(that.Outbound) {
-		return false
-	}
-	if !this.Inbound.EqualVT(that.Inbound) {
-		return false
-	}
 	if this.Initiator != that.Initiator {
 		return false
 	}
 	if this.OutboundRouted != that.OutboundRouted {
+		return false
+	}
+	if this.OutboundSetId != that.OutboundSetId {
+		return false
+	}
+	if this.InboundSetId != that.InboundSetId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -537,6 +543,9 @@ func (this *Permissions) EqualVT(that *Permissions) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Id != that.Id {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -587,6 +596,15 @@ func (this *FrontendList) EqualVT(that *FrontendList) bool {
 	}
 	for i, vx := range this.Addresses {
 		vy := that.Addresses[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.Zones) != len(that.Zones) {
+		return false
+	}
+	for i, vx := range this.Zones {
+		vy := that.Zones[i]
 		if vx != vy {
 			return false
 		}
@@ -971,6 +989,16 @@ func (m *DirectRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InboundSetId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboundSetId))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.OutboundSetId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutboundSetId))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.OutboundRouted {
 		i--
 		if m.OutboundRouted {
@@ -990,26 +1018,6 @@ func (m *DirectRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x50
-	}
-	if m.Inbound != nil {
-		size, err := m.Inbound.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x4a
-	}
-	if m.Outbound != nil {
-		size, err := m.Outbound.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x42
 	}
 	if len(m.PeerAddress) > 0 {
 		i -= len(m.PeerAddress)
@@ -1085,6 +1093,11 @@ func (m *Permissions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Id != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Denied) > 0 {
 		var pksize2 int
@@ -1225,6 +1238,15 @@ func (m *FrontendList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Zones) > 0 {
+		for iNdEx := len(m.Zones) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Zones[iNdEx])
+			copy(dAtA[i:], m.Zones[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Zones[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
 	}
 	if len(m.Addresses) > 0 {
 		for iNdEx := len(m.Addresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -1487,19 +1509,17 @@ func (m *DirectRule) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Outbound != nil {
-		l = m.Outbound.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Inbound != nil {
-		l = m.Inbound.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.Initiator {
 		n += 2
 	}
 	if m.OutboundRouted {
 		n += 2
+	}
+	if m.OutboundSetId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutboundSetId))
+	}
+	if m.InboundSetId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InboundSetId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1532,6 +1552,9 @@ func (m *Permissions) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Id != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1563,6 +1586,12 @@ func (m *FrontendList) SizeVT() (n int) {
 	_ = l
 	if len(m.Addresses) > 0 {
 		for _, s := range m.Addresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Zones) > 0 {
+		for _, s := range m.Zones {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2633,78 +2662,6 @@ func (m *DirectRule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.PeerAddress = []byte{}
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Outbound", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Outbound == nil {
-				m.Outbound = &Permissions{}
-			}
-			if err := m.Outbound.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 9:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Inbound", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Inbound == nil {
-				m.Inbound = &Permissions{}
-			}
-			if err := m.Inbound.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Initiator", wireType)
@@ -2745,6 +2702,44 @@ func (m *DirectRule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.OutboundRouted = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutboundSetId", wireType)
+			}
+			m.OutboundSetId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutboundSetId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboundSetId", wireType)
+			}
+			m.InboundSetId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InboundSetId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3032,6 +3027,25 @@ func (m *Permissions) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Denied", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3232,6 +3246,38 @@ func (m *FrontendList) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Addresses = append(m.Addresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zones", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Zones = append(m.Zones, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

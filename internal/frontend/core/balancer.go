@@ -1,0 +1,159 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+)
+
+const (
+	balanceInterval = time.Second
+	// A frontend is balanced within imbalancePercent, plus imbalanceSlack, of the mean session count.
+	imbalancePercent = 10
+	imbalanceSlack   = 8
+	// rebalanceRate is the number of hosts per second that all frontends together redirect to one underloaded
+	// frontend; it limits that one's TLS handshakes.
+	rebalanceRate = 500
+	// minPeerServingTime is how long a peer must have served without lagging to be sent hosts for balance. A peer that
+	// its hosts left because it is slow is thus not refilled.
+	minPeerServingTime = 3 * time.Second
+	// drainBatchSize is the number of hosts that a draining frontend redirects per tick.
+	drainBatchSize = 250
+	// redirectRetryDelay is the time after which a host that has not left may be redirected again.
+	redirectRetryDelay = time.Second
+
+	// A second is slow if the controllers see this frontend lag, or if slowPercent of its timed messages, and at least
+	// minSlowMessageCount, were late or timed out.
+	slowPercent         = 10
+	minSlowMessageCount = 200
+	// A frontend is overloaded after overloadSecondCount consecutive slow seconds. It then redirects shedPercent of its
+	// hosts per second, if healthyPercent of all frontends can take them.
+	overloadSecondCount = 2
+	shedPercent         = 30
+	healthyPercent      = 75
+	// refillDelay is the time after shedding in which peers send no hosts back.
+	refillDelay = time.Minute
+)
+
+// balancer moves hosts to other frontends: all of them for a drain, the excess over the mean, and those of a frontend
+// that is much slower than its peers, such as one on a failing machine.
+type balancer struct {
+	frontend   *Frontend
+	isDraining bool
+	nextAt     time.Duration
+
+	// slowCount and timedCount are the totals at the last check.
+	slowCount       uint64
+	timedCount      uint64
+	slowSecondCount int
+	refillAt        time.Duration
+}
+
+func (b *balancer) tick(now time.Duration) {
+	if b.isDraining {
+		b.redirectSessions(now, drainBatchSize, b.frontend.membership.peers)
+	}
+	if now >= b.nextAt {
+		b.nextAt = now + balanceInterval
+		b.countSlowSecond()
+		b.shedOverload(now)
+		b.rebalanceSessions(now)
+	}
+}
+
+func (b *balancer) isOverloaded(now time.Duration) bool {
+	return b.slowSecondCount >= overloadSecondCount || now < b.refillAt
+}
+
+func (b *balancer) countSlowSecond() {
+	var slowCount, timedCount uint64
+	for _, loop := range b.frontend.loops {
+		slowCount += loop.counters.LateMessageCount + loop.counters.DatagramTimeoutCount
+		timedCount += loop.counters.VersionUpdateCount + loop.counters.HeartbeatCount
+	}
+	isLagging := slices.ContainsFunc(b.frontend.membership.latest.GetFrontends(), func(member *feedv1.Member) bool {
+		return member.Name == b.frontend.config.Name && member.State == feedv1.MemberState_MEMBER_STATE_LAGGING
+	})
+	b.slowSecondCount++
+	if !isLagging && slowCount-b.slowCount < max(minSlowMessageCount, (timedCount-b.timedCount)*slowPercent/100) {
+		b.slowSecondCount = 0
+	}
+	b.slowCount = slowCount
+	b.timedCount = timedCount
+}
+
+// listTargets returns the peers that can take hosts and have fewer than maxSessionCount.
+func (b *balancer) listTargets(now time.Duration, maxSessionCount int) []peer {
+	return slices.DeleteFunc(slices.Clone(b.frontend.membership.peers), func(p peer) bool {
+		return int(p.GetSessionCount()) >= maxSessionCount || p.GetLoad() != 0 || now-p.servingSince < minPeerServingTime
+	})
+}
+
+// shedOverload starts a second after the overload is reported, so that frontends that are all overloaded learn of each
+// other and keep their hosts.
+func (b *balancer) shedOverload(now time.Duration) {
+	if b.slowSecondCount <= overloadSecondCount {
+		return
+	}
+	targets := b.listTargets(now, b.frontend.config.MaxSessionCount)
+	if len(targets) > 0 && len(targets)*100 >= len(b.frontend.membership.latest.GetFrontends())*healthyPercent {
+		b.refillAt = now + refillDelay
+		b.redirectSessions(now, 1+b.frontend.GetSessionCount()*shedPercent/100, targets)
+	}
+}
+
+// rebalanceSessions moves part of this frontend's excess to underloaded peers, such as one that has just started. A
+// frontend far above the mean, such as the first one that was ready after a restart of all, uses every peer below it.
+func (b *balancer) rebalanceSessions(now time.Duration) {
+	peers := b.frontend.membership.peers
+	totalCount := b.frontend.GetSessionCount()
+	for _, p := range peers {
+		totalCount += int(p.GetSessionCount())
+	}
+	meanCount := totalCount / (len(peers) + 1)
+	excessCount := b.frontend.GetSessionCount() - meanCount
+	// Without a quorum the session counts in the membership may be old.
+	if excessCount <= 0 || b.frontend.staleness >= maxStaleness {
+		return
+	}
+	tolerance := meanCount*imbalancePercent/100 + imbalanceSlack
+	targets := b.listTargets(now, meanCount-tolerance)
+	if len(targets) == 0 && excessCount > tolerance {
+		targets = b.listTargets(now, meanCount)
+	}
+	// Each frontend above the mean fills its share of the targets' capacity.
+	totalExcessCount := excessCount
+	for _, p := range peers {
+		totalExcessCount += max(0, int(p.GetSessionCount())-meanCount)
+	}
+	var capacity int
+	for _, target := range targets {
+		capacity += min(rebalanceRate, (meanCount-int(target.GetSessionCount())+1)/2)
+	}
+	b.redirectSessions(now, max(1, capacity*excessCount/totalExcessCount), targets)
+}
+
+// redirectSessions asks up to limit hosts to move to one of targets. It takes them from all loops in turn.
+func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer) {
+	if len(targets) == 0 {
+		return
+	}
+	for index := 0; limit > 0 && index < b.frontend.GetSessionCount(); index++ {
+		for _, loop := range b.frontend.loops {
+			if limit == 0 || index >= len(loop.sessions.open) {
+				continue
+			}
+			session := loop.sessions.open[index]
+			if session.redirectAddress != "" && now-session.times.redirectedAt < redirectRetryDelay {
+				continue
+			}
+			limit--
+			loop.counters.RedirectCount++
+			target := targets[mixHash(session.hostID, uint64(now/time.Second))%uint64(len(targets))]
+			session.redirectAddress = target.GetAddress()
+			session.times.redirectedAt = now
+			loop.markParts(session, partRedirect)
+		}
+	}
+}

@@ -1,0 +1,59 @@
+package core
+
+import "time"
+
+// tokenBucket limits a rate. Costs and burst sizes are the times in which the bucket earns them.
+type tokenBucket struct {
+	// fullAt is the time at which the bucket is full again.
+	fullAt time.Duration
+}
+
+func (b *tokenBucket) charge(now, cost time.Duration) { b.fullAt = max(b.fullAt, now) + cost }
+
+// getReadyTime returns the time from which a bucket of size burst is not empty.
+func (b *tokenBucket) getReadyTime(burst time.Duration) time.Duration { return b.fullAt - burst }
+
+// The budgets of one loop. journal/frontend-loops.md has the measurements behind them.
+const (
+	// MaxStepDuration is the time after which a step starts no further unit of work.
+	MaxStepDuration = 300 * time.Microsecond
+
+	// A tenant gets at most 1/tenantShareDivisor of a loop's time, which leaves processors to the feed, the
+	// connections' readers and the garbage collector.
+	tenantShareDivisor = 3
+	// Work of classIdleRules may use only part of the burst, so that the tenant's other work never waits for it.
+	tenantBurst     = 150 * time.Millisecond
+	tenantIdleBurst = 30 * time.Millisecond
+
+	// Messages are written after their step has been timed, so their costs are estimates. They include the report.
+	frameCost    = 25 * time.Microsecond
+	datagramCost = 10 * time.Microsecond
+	// byteCost limits a tenant to 33 MB/s.
+	byteCost = 10 * time.Nanosecond
+
+	// Versions that nobody awaits cause one message per sharedVersionPeriod, which takes an eighth of a core, and
+	// those of small tenants one more per promptVersionPeriod.
+	sharedVersionPeriod = 125 * time.Microsecond
+	promptVersionPeriod = 200 * time.Microsecond
+	promptVersionBurst  = 200 * time.Millisecond
+)
+
+// The limits of all loops together. A burst fits in a network device's queue.
+const (
+	minMessageRate        = 50_000
+	minMessageRatePerLoop = 20_000
+	maxBurstMessageCount  = 900
+)
+
+// pacer spreads the messages that become due together: the backlog after a stall, the slices after a snapshot, or a
+// version of a large tenant.
+type pacer struct {
+	tokenBucket
+	messageCost time.Duration
+	burst       time.Duration
+}
+
+func newPacer(loopCount int) pacer {
+	messageCost := time.Second / time.Duration(max(minMessageRatePerLoop, minMessageRate/loopCount))
+	return pacer{messageCost: messageCost, burst: messageCost * time.Duration(maxBurstMessageCount/loopCount-1)}
+}

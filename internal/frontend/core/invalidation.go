@@ -1,0 +1,232 @@
+package core
+
+import (
+	"math"
+	"time"
+
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/policy"
+)
+
+const (
+	// noVersionLimit is the exactVersion of a stale rule that permits nothing that the tenant has revoked.
+	noVersionLimit = math.MaxUint64
+	// A change that affects at most maxUrgentRuleCount of a loop's rules gives them classRules. Short jobs thus do not
+	// wait for long ones.
+	maxUrgentRuleCount = 32
+	// maxPendingScanCount is the number of waiting changes beyond which resolving all rules is cheaper than scans.
+	maxPendingScanCount = 256
+	// scanBatchSize is the number of rules that a scan visits between two readings of the stopwatch.
+	scanBatchSize = 256
+)
+
+// ruleStaleness says that a direct rule must be resolved again. The other fields are valid while isStale is true.
+type ruleStaleness struct {
+	isStale bool
+	class   class
+	staleAt time.Duration
+	// exactVersion is a tenant version at which the rule that the host holds was still exact.
+	exactVersion uint64
+}
+
+// portLink is a rule as an element of the list of its local port or its peer port.
+type portLink struct {
+	rule      *directRule
+	listIndex int
+}
+
+func (l *portLink) getListIndex() *int { return &l.listIndex }
+
+// ruleScan is the search, in steps, for the direct rules that one change affects.
+type ruleScan struct {
+	// classify returns the priority with which the rule must be resolved again, or classCount if it is unaffected.
+	classify func(*directRule) class
+	// exactVersion is the version before the change.
+	exactVersion uint64
+	// The scan has visited the indexes from unvisitedCount on. A removal only moves the last rule to a lower index, and
+	// a rule that is added later is resolved later, so going downward misses none.
+	unvisitedCount int
+	// affected holds up to maxUrgentRuleCount+1 rules.
+	affected []*directRule
+}
+
+// getRuleVersionLimit returns the highest version of the tenant that the host's direct rules enforce.
+func (h *hostTenant) getRuleVersionLimit() uint64 {
+	limit := uint64(noVersionLimit)
+	if h.rules == nil || h.rules.count == 0 {
+		return limit
+	}
+	for _, scan := range h.tenant.rules.pendingScans {
+		limit = min(limit, scan.exactVersion)
+	}
+	for _, rule := range h.rules.stale {
+		if !rule.isRemoved {
+			limit = min(limit, rule.exactVersion)
+		}
+	}
+	return limit
+}
+
+// ruleInvalidator finds the direct rules whose result a change may alter. A rule depends on its two ports and on the
+// firewall rules and routes that select them. A change to another port cannot affect it, because tags are matched on
+// the two ports alone.
+type ruleInvalidator struct {
+	scheduler *scheduler
+	// byPort lists each rule under its local port and its peer port.
+	byPort map[uint64]indexedList[*portLink]
+}
+
+func (r *directRule) listPortIDs() [2]uint64 { return [2]uint64{r.flow.Key.PortID, r.peerPortID} }
+
+func (v *ruleInvalidator) addRule(rule *directRule) {
+	rule.entry.rules.count++
+	rule.entry.tenant.rules.all.add(rule)
+	for index, portID := range rule.listPortIDs() {
+		rule.portLinks[index].rule = rule
+		links := v.byPort[portID]
+		links.add(&rule.portLinks[index])
+		v.byPort[portID] = links
+	}
+}
+
+func (v *ruleInvalidator) removeRule(rule *directRule) {
+	rule.entry.rules.count--
+	rule.entry.tenant.rules.all.remove(rule)
+	for index, portID := range rule.listPortIDs() {
+		links := v.byPort[portID]
+		links.remove(&rule.portLinks[index])
+		v.byPort[portID] = links
+		if len(links) == 0 {
+			delete(v.byPort, portID)
+		}
+	}
+}
+
+// markStale has rule resolved again with at least the given priority.
+func (v *ruleInvalidator) markStale(rule *directRule, priority class, exactVersion uint64) {
+	if !rule.isStale {
+		rule.ruleStaleness = ruleStaleness{isStale: true, class: classCount, staleAt: v.scheduler.now, exactVersion: exactVersion}
+		rule.entry.rules.stale = append(rule.entry.rules.stale, rule)
+	}
+	rule.exactVersion = min(rule.exactVersion, exactVersion)
+	if priority < rule.class {
+		rule.class = priority
+		v.scheduler.enqueueEntry(rule.entry, priority)
+	}
+}
+
+func (v *ruleInvalidator) handleChange(tenant *tenantIndex, delta *model.Delta) {
+	if tenant.rules == nil || len(tenant.rules.all) == 0 {
+		return
+	}
+	exactVersion := delta.Version - 1
+	if delta.TenantDeleted || len(delta.Rules)+len(delta.RoutePrefixes) > maxPendingScanCount {
+		v.invalidateTenant(tenant, exactVersion)
+		return
+	}
+	for _, port := range delta.Ports {
+		v.invalidatePort(port.ID, exactVersion)
+	}
+	for _, changed := range delta.Rules {
+		selector := policy.NewRuleSelector(changed)
+		v.startScan(tenant, exactVersion, func(rule *directRule) class {
+			switch {
+			case !rule.dependency.IncludesRule(&selector):
+				return classCount
+			case selector.IncludesService(rule.service):
+				return classFlows
+			}
+			return classIdleRules
+		})
+	}
+	for _, prefix := range delta.RoutePrefixes {
+		v.startScan(tenant, exactVersion, func(rule *directRule) class {
+			if rule.dependency.IncludesRoute(prefix) {
+				return classFlows
+			}
+			return classCount
+		})
+	}
+}
+
+// invalidatePort marks the rules of a port. Those of a port with very many, such as a router's, are found in steps.
+func (v *ruleInvalidator) invalidatePort(portID, exactVersion uint64) {
+	links := v.byPort[portID]
+	if len(links) <= scanBatchSize {
+		for _, link := range links {
+			v.markStale(link.rule, classRules, exactVersion)
+		}
+		return
+	}
+	// An adopted rule may name another tenant's port, but it is stale until that is found out.
+	for _, link := range links {
+		if link.rule.sent.peerHostID != 0 {
+			v.startScan(link.rule.entry.tenant, exactVersion, func(rule *directRule) class {
+				if rule.peerPortID == portID || rule.flow.Key.PortID == portID {
+					return classFlows
+				}
+				return classCount
+			})
+			return
+		}
+	}
+}
+
+// invalidateTenant marks all the tenant's rules.
+func (v *ruleInvalidator) invalidateTenant(tenant *tenantIndex, exactVersion uint64) {
+	if tenant.rules != nil {
+		v.startScan(tenant, exactVersion, classifyAsIdle)
+	}
+}
+
+func classifyAsIdle(*directRule) class { return classIdleRules }
+
+func (v *ruleInvalidator) startScan(tenant *tenantIndex, exactVersion uint64, classify func(*directRule) class) {
+	rules := tenant.rules
+	if len(rules.pendingScans) == maxPendingScanCount {
+		last := rules.pendingScans[maxPendingScanCount-1]
+		last.classify = classifyAsIdle
+		last.exactVersion = min(last.exactVersion, exactVersion)
+		return
+	}
+	scan := &ruleScan{classify: classify, exactVersion: exactVersion, unvisitedCount: math.MaxInt}
+	rules.pendingScans = append(rules.pendingScans, scan)
+	if len(rules.pendingScans) == 1 {
+		v.scheduleScan(tenant)
+	}
+}
+
+func (v *ruleInvalidator) scheduleScan(tenant *tenantIndex) {
+	v.scheduler.enqueueJob(tenant.id, classRules, func() {
+		v.continueScan(tenant.rules)
+		if len(tenant.rules.pendingScans) > 0 {
+			v.scheduleScan(tenant)
+		}
+	})
+}
+
+// continueScan runs the oldest pending scan until it is complete or the step is over.
+func (v *ruleInvalidator) continueScan(rules *tenantRules) {
+	scan := rules.pendingScans[0]
+	scan.unvisitedCount = min(scan.unvisitedCount, len(rules.all))
+	for scan.unvisitedCount > 0 {
+		scan.unvisitedCount--
+		rule := rules.all[scan.unvisitedCount]
+		if priority := scan.classify(rule); priority != classCount {
+			v.markStale(rule, priority, scan.exactVersion)
+			if len(scan.affected) <= maxUrgentRuleCount {
+				scan.affected = append(scan.affected, rule)
+			}
+		}
+		if scan.unvisitedCount%scanBatchSize == scanBatchSize-1 && v.scheduler.isStepOver() {
+			return
+		}
+	}
+	for _, rule := range scan.affected {
+		if len(scan.affected) <= maxUrgentRuleCount && rule.isStale && !rule.isRemoved {
+			v.markStale(rule, classRules, scan.exactVersion)
+		}
+	}
+	rules.pendingScans[0] = nil
+	rules.pendingScans = rules.pendingScans[1:]
+}

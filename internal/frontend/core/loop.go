@@ -1,0 +1,214 @@
+package core
+
+import (
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/model"
+)
+
+// lateMessageDelay is the delay beyond which a timed message is counted as late.
+const lateMessageDelay = 100 * time.Millisecond
+
+// Loop serves a fixed share of the hosts. After any call of its methods or the Frontend's, the caller calls Poll no
+// later than GetNextPollTime.
+type Loop struct {
+	frontend  *Frontend
+	scheduler *scheduler
+	tenants   tenantTable
+	sessions  sessionTable
+	rules     directRules
+	versions  versionScheduler
+	builder   updateBuilder
+	waits     waitTable
+	counters  Counters
+}
+
+func newLoop(f *Frontend) *Loop {
+	l := &Loop{frontend: f, scheduler: newScheduler(f.config), tenants: tenantTable{}}
+	l.sessions = sessionTable{frontend: f, loop: l, byHost: map[uint64]*Session{}}
+	l.rules = newDirectRules(f, l.scheduler, &l.counters)
+	l.versions = versionScheduler{
+		state: f.state, stable: &f.stable, scheduler: l.scheduler, maxInterval: f.config.VersionInterval,
+	}
+	l.builder = updateBuilder{frontend: f, loop: l}
+	l.waits = waitTable{state: f.state, loop: l, byMissingTenant: map[uint64][]*wait{}}
+	return l
+}
+
+func (l *Loop) advanceTime(now time.Duration) { l.scheduler.now = max(l.scheduler.now, now) }
+
+// Greet returns the first message for an authenticated host: a Greeting, or a Refusal after which the caller closes
+// the connection. The replica must be loaded.
+func (l *Loop) Greet(hostID uint64) *sessionv1.FrontendMessage {
+	if refusal := l.sessions.checkAdmission(hostID); refusal != nil {
+		return &sessionv1.FrontendMessage{Refusal: refusal}
+	}
+	return &sessionv1.FrontendMessage{Greeting: &sessionv1.Greeting{StalenessMs: encodeStaleness(l.frontend.staleness)}}
+}
+
+// OpenSession starts the session of a greeted host, and ends its previous one. Poll returns the session's messages, a
+// Refusal included.
+func (l *Loop) OpenSession(now time.Duration, hostID uint64, hello *sessionv1.Hello, transport any) *Session {
+	l.advanceTime(now)
+	session := l.sessions.openSession(hostID, hello, transport)
+	if hello.Report != nil {
+		l.HandleReport(now, session, hello.Report)
+	}
+	return session
+}
+
+// CloseSession is called when the session's connection has ended. Repeated calls have no effect.
+func (l *Loop) CloseSession(now time.Duration, session *Session) {
+	l.advanceTime(now)
+	l.sessions.closeSession(session)
+	session.refusal = nil
+	session.Transport = nil
+}
+
+func (l *Loop) handleChange(delta *model.Delta) {
+	l.waits.handleTenantChange(delta.TenantID)
+	tenant := l.tenants[delta.TenantID]
+	if tenant == nil {
+		return
+	}
+	l.rules.invalidator.handleChange(tenant, delta)
+	if !delta.SubnetsChanged && !delta.TenantDeleted {
+		return
+	}
+	for _, entry := range tenant.hosts {
+		if entry.session.phase == phaseActive {
+			entry.markAllPorts()
+			l.scheduler.enqueueEntry(entry, classPorts)
+		}
+	}
+}
+
+func (l *Loop) markParts(session *Session, parts partSet) {
+	session.dirtyParts |= parts
+	l.versions.advanceTimer(session)
+}
+
+func (l *Loop) tick(now time.Duration) {
+	l.advanceTime(now)
+	l.versions.setSessionCounts(len(l.sessions.open), l.frontend.GetSessionCount())
+	l.sessions.activateWaiting()
+	l.sessions.forgetOldSessions()
+	l.scheduler.deleteIdleQueues()
+	l.scheduler.overdueBefore = 0
+	if l.frontend.membership.hasGatewayCapacity() {
+		l.scheduler.overdueBefore = now - maxRuleStaleness
+	}
+}
+
+// Output is what one step sends to a host. Its messages are valid until the next call of any method of the Loop, or
+// change to the replica.
+type Output struct {
+	Session *Session
+	// Retransmission, if set, precedes Message on the connection.
+	Retransmission *sessionv1.FrontendMessage
+	Message        *sessionv1.FrontendMessage
+	// IsDatagram is true if Message.Update is to be sent as a datagram, which may be lost, repeated or late. It is
+	// only set if the host's Hello accepts datagrams.
+	IsDatagram bool
+}
+
+// Poll runs one step, and returns false if none is due. The output's Session is nil if the step made no message. The
+// caller writes a session's messages to its connection in order, and closes that after a Refusal.
+func (l *Loop) Poll(now time.Duration) (output Output, hasRun bool) {
+	l.advanceTime(now)
+	l.versions.startDueRounds()
+	l.waits.expireWaits()
+	queue, next := l.scheduler.startStep()
+	switch {
+	case queue == nil:
+		return Output{}, false
+	case next.job != nil:
+		next.job()
+	case queue.id == timerQueueID:
+		output = l.serveTimer(next.session, next.queuedAt)
+	default:
+		output = l.serveTask(next)
+	}
+	l.chargeStep(queue, output)
+	return output, true
+}
+
+func (l *Loop) chargeStep(queue *workQueue, output Output) {
+	byteCount := output.Message.SizeVT()
+	sendCost := time.Duration(byteCount) * byteCost
+	if output.IsDatagram {
+		sendCost += datagramCost
+	} else if output.Session != nil {
+		sendCost += frameCost
+	}
+	cost := l.scheduler.finishStep(queue, sendCost)
+	if queue.id > operatorQueueID {
+		l.frontend.config.ChargeTenant(queue.id, cost, byteCount)
+	}
+}
+
+func (l *Loop) serveTimer(session *Session, dueAt time.Duration) Output {
+	if l.scheduler.now-dueAt > lateMessageDelay {
+		l.counters.LateMessageCount++
+	}
+	l.sessions.checkAcknowledgementTimeout(session)
+	if session.phase == phaseClosed {
+		return Output{}
+	}
+	return l.builder.buildOutput(task{session: session})
+}
+
+func (l *Loop) serveTask(next task) Output {
+	session := next.session
+	if session.phase != phaseClosed && !session.canServe(next.class) {
+		session.blockedTasks = append(session.blockedTasks, next)
+		l.versions.expectReport(session)
+		return Output{}
+	}
+	if next.entry != nil {
+		next.entry.isQueued[next.class] = false
+	} else {
+		session.isQueued = false
+	}
+	if session.phase != phaseClosed {
+		return l.builder.buildOutput(next)
+	}
+	if refusal := session.refusal; refusal != nil {
+		session.refusal = nil
+		return Output{Session: session, Message: &sessionv1.FrontendMessage{Refusal: refusal}}
+	}
+	return Output{}
+}
+
+// unblockTasks queues the tasks again that waited for an acknowledgement or for the session's next phase.
+func (l *Loop) unblockTasks(session *Session) {
+	for _, blocked := range session.blockedTasks {
+		if blocked.entry == nil {
+			l.scheduler.enqueueTask(sessionQueueID, blocked)
+			continue
+		}
+		if blocked.class == classIdleRules {
+			session.times.unblockedAt = l.scheduler.now
+		}
+		l.scheduler.enqueueTask(blocked.entry.tenant.id, blocked)
+	}
+	session.blockedTasks = nil
+}
+
+// GetNextPollTime returns the earliest time at which Poll may run a step, unless another call comes first. A time in
+// the past means at once.
+func (l *Loop) GetNextPollTime() time.Duration {
+	// Timers are rounded up, so that one wake-up serves many sessions.
+	resolution := l.versions.getTimerResolution()
+	timerAt := min(l.scheduler.getTimerTime(), l.scheduler.now+heartbeatInterval)
+	return min(
+		(timerAt + resolution - 1).Truncate(resolution),
+		l.scheduler.getTaskTime(),
+		l.versions.rounds.getMinKey(),
+		l.waits.deadlines.getMinKey(),
+	)
+}
+
+// IsReportAwaited reports whether the caller should read the hosts' datagrams promptly, because work waits for one.
+func (l *Loop) IsReportAwaited() bool { return l.versions.isReportAwaited() }

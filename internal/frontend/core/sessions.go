@@ -1,0 +1,251 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/frontend/offload"
+	"fathom.example/fathom/internal/model"
+)
+
+const (
+	// catchUpTimeout is how long a host waits for this replica to reach its positions. While the replica advances it
+	// waits up to maxCatchUpDuration, because a refusal costs another handshake.
+	catchUpTimeout     = time.Second
+	maxCatchUpDuration = 10 * time.Second
+	// maxWaitingSessionsPerBatch is the number of waiting sessions beyond which only Tick checks them, so that they do
+	// not slow the replica for which they wait.
+	maxWaitingSessionsPerBatch = 32
+	// acknowledgementTimeout ends the session of a host that makes no progress.
+	acknowledgementTimeout = 15 * time.Second
+	// A closed session is kept, so that queries can name a host that is cut off, for closedSessionRetention or until
+	// the frontend has about maxClosedSessionCount newer ones.
+	closedSessionRetention = time.Hour
+	maxClosedSessionCount  = 20_000
+	// maxForgottenSessionsPerTick bounds the duration of a tick.
+	maxForgottenSessionsPerTick = 200
+)
+
+// sessionTable takes a loop's sessions through their phases.
+type sessionTable struct {
+	frontend *Frontend
+	loop     *Loop
+	// byHost holds each host's latest session, open or closed.
+	byHost map[uint64]*Session
+	open   indexedList[*Session]
+	// waiting holds the open sessions that are not active yet.
+	waiting []*Session
+	// closed is in order of closing.
+	closed []*Session
+	// requiredBarrier is the highest of any session.
+	requiredBarrier uint64
+	// historyStartedAt is the closing time of the newest session that was forgotten for its age.
+	historyStartedAt time.Duration
+}
+
+func newRefusal(reason sessionv1.Refusal_Reason, format string, arguments ...any) *sessionv1.Refusal {
+	return &sessionv1.Refusal{Reason: reason, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+// checkFencing returns the refusal of a host that is fenced or deleted, or nil.
+func (t *sessionTable) checkFencing(hostID uint64) *sessionv1.Refusal {
+	registry := t.frontend.state.Registry
+	if host, _ := registry.Host(hostID); host.Fenced || registry.IsDeleted(hostID) {
+		return newRefusal(sessionv1.Refusal_REASON_FENCED, "host %d is fenced or deleted", hostID)
+	}
+	return nil
+}
+
+func (t *sessionTable) checkAdmission(hostID uint64) *sessionv1.Refusal {
+	config := &t.frontend.config
+	switch refusal := t.checkFencing(hostID); {
+	case refusal != nil:
+		return refusal
+	case t.frontend.IsDraining():
+		return newRefusal(sessionv1.Refusal_REASON_UNAVAILABLE, "frontend %s is draining", config.Name)
+	case t.frontend.GetSessionCount() >= config.MaxSessionCount:
+		return newRefusal(sessionv1.Refusal_REASON_UNAVAILABLE,
+			"frontend %s has reached max-sessions %d", config.Name, config.MaxSessionCount)
+	}
+	return nil
+}
+
+func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, transport any) *Session {
+	if previous := t.byHost[hostID]; previous != nil {
+		t.refuseSession(previous, newRefusal(sessionv1.Refusal_REASON_SUPERSEDED, "host %d opened another session", hostID))
+		t.forgetSession(previous)
+	}
+	refusal := t.checkAdmission(hostID)
+	if len(hello.Flows) > offload.MaxRulesPerHostLimit {
+		refusal = newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
+			"flows has %d elements: expected at most %d", len(hello.Flows), offload.MaxRulesPerHostLimit)
+	}
+	now := t.loop.scheduler.now
+	session := &Session{
+		Transport:      transport,
+		hostID:         hostID,
+		times:          sessionTimes{phaseChangedAt: now, lastContactAt: now, heartbeatAt: now + catchUpTimeout + 2*TickInterval},
+		datagram:       datagramState{isAccepted: hello.AcceptsDatagrams},
+		acceptsRules:   hello.AcceptsPermissionSets,
+		dirtyParts:     allParts,
+		ports:          map[uint64]slicePort{},
+		tenants:        map[uint64]*hostTenant{},
+		helloPositions: model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes},
+	}
+	if hello.Restarted {
+		session.requiredBarrier = t.frontend.startedBarrier + 1
+		t.requiredBarrier = session.requiredBarrier
+	}
+	t.loop.counters.OpenedSessionCount++
+	t.frontend.sessionCount.Add(1)
+	t.byHost[hostID] = session
+	t.open.add(session)
+	t.loop.tenants.loadHeldPorts(session, hello.Ports)
+	if refusal != nil {
+		t.refuseSession(session, refusal)
+		return session
+	}
+	t.loop.rules.adoptHeldFlows(session, hello.Flows)
+	if !t.tryActivateSession(session) {
+		t.waiting = append(t.waiting, session)
+		t.loop.versions.advanceTimer(session)
+	}
+	return session
+}
+
+func (t *sessionTable) activateWaiting() {
+	t.waiting = slices.DeleteFunc(t.waiting, t.tryActivateSession)
+}
+
+// tryActivateSession advances a waiting session, and reports whether it has stopped waiting.
+func (t *sessionTable) tryActivateSession(session *Session) bool {
+	previousPhase := session.phase
+	if session.phase == phaseCatchingUp {
+		t.checkPositions(session)
+	}
+	if session.phase == phaseAwaitingBarrier && session.requiredBarrier <= t.frontend.completedBarrier {
+		session.phase = phaseActive
+		t.markWholeSlice(session)
+	}
+	if session.phase != previousPhase {
+		t.loop.unblockTasks(session)
+		t.loop.versions.advanceTimer(session)
+	}
+	return session.phase >= phaseActive
+}
+
+// checkPositions ends phaseCatchingUp, with a refusal if the replica takes too long.
+func (t *sessionTable) checkPositions(session *Session) {
+	state := t.frontend.state
+	now := t.loop.scheduler.now
+	openedAt := session.times.phaseChangedAt
+	_, isRegistered := state.Registry.Host(session.hostID)
+	switch {
+	case isRegistered && state.Positions.Covers(session.helloPositions):
+		session.phase = phaseAwaitingBarrier
+		session.times.heartbeatAt = now
+		session.helloPositions = model.Positions{}
+	case now-max(openedAt, t.frontend.lastBatchAt) >= catchUpTimeout || now-openedAt >= maxCatchUpDuration:
+		t.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_BEHIND,
+			"frontend %s is at %v, host %d is at %v (registered here: %t)",
+			t.frontend.config.Name, state.Positions, session.hostID, session.helloPositions, isRegistered))
+	}
+}
+
+// markWholeSlice makes the session's next update replace the host's ports and versions.
+func (t *sessionTable) markWholeSlice(session *Session) {
+	session.needsReplace = true
+	session.hasPortChange = true
+	session.dirtyParts |= partPacketKeys
+	t.loop.scheduler.enqueueSession(session)
+}
+
+func (t *sessionTable) handleSnapshot() {
+	for _, session := range t.open.snapshot() {
+		t.handleHostChange(session.hostID)
+		if session.phase == phaseActive {
+			t.markWholeSlice(session)
+		}
+	}
+	t.activateWaiting()
+}
+
+func (t *sessionTable) handleHostChange(hostID uint64) {
+	session := t.byHost[hostID]
+	if session == nil {
+		return
+	}
+	if refusal := t.checkFencing(hostID); refusal != nil {
+		t.refuseSession(session, refusal)
+	}
+	if t.frontend.state.Registry.IsDeleted(hostID) {
+		t.forgetSession(session)
+	}
+}
+
+func (t *sessionTable) closeSession(session *Session) {
+	if session.phase == phaseClosed {
+		return
+	}
+	t.loop.rules.dropAllRules(session)
+	session.phase = phaseClosed
+	session.times.phaseChangedAt = t.loop.scheduler.now
+	session.dirtyPortIDs = nil
+	session.dirtyTenants = nil
+	session.blockedTasks = nil
+	session.roundTrips = nil
+	session.datagram = datagramState{}
+	t.loop.scheduler.timers.remove(session)
+	t.open.remove(session)
+	t.closed = append(t.closed, session)
+	t.frontend.sessionCount.Add(-1)
+	t.loop.waits.handleProgress(session)
+}
+
+// refuseSession closes an open session and makes refusal its last message.
+func (t *sessionTable) refuseSession(session *Session, refusal *sessionv1.Refusal) {
+	if session.phase != phaseClosed {
+		t.closeSession(session)
+		session.refusal = refusal
+		t.loop.scheduler.enqueueTask(sessionQueueID, task{session: session})
+	}
+}
+
+func (t *sessionTable) checkAcknowledgementTimeout(session *Session) {
+	hasTimedOut := t.loop.scheduler.now-session.times.lastProgressAt >= acknowledgementTimeout
+	if hasTimedOut && session.acknowledgedSequence < session.sentSequence {
+		t.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
+			"update %d was not acknowledged within %v", session.acknowledgedSequence+1, acknowledgementTimeout))
+	}
+}
+
+func (t *sessionTable) forgetOldSessions() {
+	maxCount := maxClosedSessionCount / t.frontend.config.LoopCount
+	for range min(len(t.closed), maxForgottenSessionsPerTick) {
+		oldest := t.closed[0]
+		if len(t.closed) <= maxCount && t.loop.scheduler.now-oldest.times.phaseChangedAt < closedSessionRetention {
+			return
+		}
+		t.forgetSession(oldest)
+		t.historyStartedAt = oldest.times.phaseChangedAt
+		t.closed[0] = nil
+		t.closed = t.closed[1:]
+	}
+}
+
+// forgetSession removes a closed session from every index. Repeated calls have no effect.
+func (t *sessionTable) forgetSession(session *Session) {
+	if t.byHost[session.hostID] != session {
+		return
+	}
+	for _, tenantID := range sortKeys(session.tenants) {
+		t.loop.tenants.deleteEntry(session.tenants[tenantID])
+	}
+	session.ports = nil
+	session.tenants = nil
+	session.removedTenants = nil
+	session.dropCounters = nil
+	delete(t.byHost, session.hostID)
+}
