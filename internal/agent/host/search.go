@@ -298,7 +298,7 @@ func (s *session) connect(plan attempt) (*connection, time.Duration, error) {
 	case err != nil:
 	case message.Refusal != nil:
 		err = sessionfailure.RefusalError{Refusal: message.Refusal}
-		s.recordFailure(conn.Peer.Name, err)
+		s.recordFailure(plan.address, err)
 	case message.Greeting == nil:
 		err = fmt.Errorf("first message from %s is not a Greeting", plan.address)
 	default:
