@@ -207,11 +207,13 @@ func (e *engine) tick() {
 		p.isFlushDue = p.isFlushDue || isPollTick
 		if p.isSendingFragments {
 			p.isSendingFragments = false
+			p.health.fragmentTime = now
 			for g := range e.listGroups() {
 				g.substituteHeartbeat(id)
 			}
 		}
 	}
+	e.excludeLaggingPeers(now)
 	isReady := !e.isDraining
 	for g := range e.listGroups() {
 		g.tick(now)

@@ -201,6 +201,10 @@ func (g *group) receive(senderID uint64, message peerMessage) {
 }
 
 func (g *group) stepPeerMessage(message *raftpb.Message) {
+	isFromLeader := message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat
+	if p := g.engine.peers[getMemberID(message.GetFrom())]; isFromLeader && p != nil && p.health.isExcluded {
+		return
+	}
 	if message.GetTo() == g.replicaID && g.permitsMessage(message) && !g.holdProbe(message) {
 		g.step(message)
 	}

@@ -22,7 +22,7 @@ const (
 	// syncSampleLifetime is how long the duration of the last fsync stands for an idle disk.
 	syncSampleLifetime = 10 * time.Second
 	// minIsolatedPolls outlasts the difference between the times at which nodes notice the same failure.
-	minIsolatedPolls = 4
+	minIsolatedPolls = 8
 	// impairmentHoldTime is how long a node receives no leader for balance after it was impaired.
 	impairmentHoldTime = 5 * time.Second
 )
@@ -43,6 +43,10 @@ type peerHealth struct {
 	echoTime     time.Time
 	impairedTime time.Time
 	roundTrip    movingAverage
+	// exclusionTime is when this node last began to ignore the peer as a leader. See excludeLaggingPeers.
+	exclusionTime time.Time
+	isExcluded    bool
+	fragmentTime  time.Time
 }
 
 // nodeHealth is this node's own condition. Only the event loop uses it.
@@ -51,7 +55,9 @@ type nodeHealth struct {
 	commitDelay       time.Duration
 	responsiveCount   int
 	isolatedPollCount int
-	isImpaired        bool
+	// promptTickCount is the number of consecutive ticks in which a majority of the members answered promptly.
+	promptTickCount int
+	isImpaired      bool
 }
 
 // getClock returns Unix microseconds that are monotonic during the engine's life.
@@ -134,6 +140,39 @@ func (e *engine) updateHealth(now time.Time) {
 			"median_commit_delay", medianDelay.String(), "responsive_peer_count", health.responsiveCount)
 	}
 	health.isImpaired = isImpaired
+}
+
+// excludeLaggingPeers treats a peer whose echoes are an election timeout late, while those of a majority are prompt,
+// as silent for one election timeout. Its followers then replace it, which is quicker than waiting for a slow node to
+// notice and to transfer its shards. Pre-vote keeps it as the leader unless a quorum agrees.
+func (e *engine) excludeLaggingPeers(now time.Time) {
+	timeout := e.node.config.ElectionTimeout
+	getEchoAge := func(p *peer) time.Duration {
+		return time.Duration(e.getClock(now)-p.health.report.GetEchoedTimeUs()) * time.Microsecond
+	}
+	promptCount := 1
+	for _, p := range e.peers {
+		if getEchoAge(p) < timeout/2 {
+			promptCount++
+		}
+	}
+	e.health.promptTickCount++
+	if promptCount < getQuorumSize(len(e.peers)+1) {
+		e.health.promptTickCount = 0
+	}
+	for id, p := range e.peers {
+		health := &p.health
+		// Echoes that are queued behind bulk data show a busy link, which another leader would fill too.
+		isLagging := health.report.GetEchoedTimeUs() != 0 && getEchoAge(p) > timeout && now.Sub(health.fragmentTime) > timeout
+		if isLagging && e.health.promptTickCount > 2*pollTicks && now.Sub(health.exclusionTime) > impairmentHoldTime {
+			health.exclusionTime = now
+			health.impairedTime = now
+			for g := range e.listGroups() {
+				g.handlePeerLoss(id)
+			}
+		}
+		health.isExcluded = isLagging && now.Sub(health.exclusionTime) < timeout
+	}
 }
 
 // getLowerMedian sorts delays, and returns 0 if there are none.
