@@ -150,10 +150,6 @@ func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *ref
 	if answered.isGuess() && isExplicitlyDenied {
 		return nil
 	}
-	// An ICMP error of a guessed connection is no reply. It is judged as the packet that it quotes, which needs a route.
-	if p.kind == kindICMPError && answered.isGuess() && v.findDestination(p.source) != source {
-		return nil
-	}
 	for _, openerPortID := range openerPortIDs {
 		opener := v.ports[openerPortID]
 		isOtherNextHop := opener != nil && opener.IpForwarding && !isInSubnet(p.destination) && ingressRule.GetAction() == "allow"
