@@ -192,7 +192,8 @@ var ruleKind = &resourceKind{
 	buildUpdate: func(planned, prior attributes) []*fathomv1.Operation {
 		changed := planned.selectChanged(prior, planned.listNames()...)
 		rule := fillMessage(&fathomv1.FirewallRule{Name: planned.getString("name")}, changed)
-		update := &fathomv1.UpdateRule{Rule: rule, UpdateFields: changed.listNames()}
+		// The schema refuses an empty set, so a cleared match list is one that the configuration omits.
+		update := &fathomv1.UpdateRule{Rule: rule, UpdateFields: changed.listNames(), AllowMatchAll: true}
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}}
 	},
 	buildDeletion: func(name string) *fathomv1.Operation {

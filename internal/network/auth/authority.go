@@ -1,6 +1,8 @@
 package auth
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -8,14 +10,20 @@ import (
 	"crypto/x509/pkix"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"net/url"
+	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
+
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 )
 
 const (
-	// CertificateLifetime is the validity period of an issued certificate.
+	// CertificateLifetime is the default and longest validity period of an issued certificate.
 	CertificateLifetime = 365 * 24 * time.Hour
 	// APIServerName is a DNS name in every controller certificate, for clients that dial an address outside the certificate.
 	APIServerName = "controller.fathom.internal"
@@ -28,8 +36,14 @@ const (
 // Authority signs the certificates of one cluster. It is safe for concurrent use.
 type Authority struct {
 	*Trust
-	keyDER []byte
-	key    any
+	// Lifetime is the validity period of the certificates that it issues; 0 means CertificateLifetime.
+	Lifetime time.Duration
+
+	// directory is empty unless the authority was loaded.
+	directory string
+	mutex     sync.Mutex
+	// keys holds the private keys of the trusted authorities, in PKCS #8 form.
+	keys [][]byte
 }
 
 // GenerateKey returns a new P-256 private key in PKCS #8 form and its public key in PKIX form.
@@ -45,12 +59,23 @@ func GenerateKey() (keyDER, publicKeyDER []byte, err error) {
 
 // NewAuthority creates the authority of a new cluster, with a random cluster ID.
 func NewAuthority() (*Authority, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	certificateDER, keyDER, err := GenerateAuthority(strings.ToLower(rand.Text()))
 	if err != nil {
 		return nil, err
 	}
+	trust, err := newTrust(&certificatev1.Policy{Authorities: [][]byte{certificateDER}})
+	return &Authority{Trust: trust, keys: [][]byte{keyDER}}, err
+}
+
+// GenerateAuthority returns a self-signed CA certificate for the cluster, and its key in PKCS #8 form.
+func GenerateAuthority(clusterID string) (certificateDER, keyDER []byte, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	name := "Fathom cluster authority " + time.Now().UTC().Format(time.RFC3339Nano)
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Fathom cluster authority", SerialNumber: strings.ToLower(rand.Text())},
+		Subject:               pkix.Name{CommonName: name, SerialNumber: clusterID},
 		NotBefore:             time.Now().Add(-clockSkewAllowance),
 		NotAfter:              time.Now().Add(authorityLifetime),
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -58,13 +83,9 @@ func NewAuthority() (*Authority, error) {
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
 	}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, err
-	}
-	trust, trustErr := newTrust(der)
+	certificateDER, certificateErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
-	return &Authority{Trust: trust, keyDER: keyDER, key: key}, errors.Join(trustErr, keyErr)
+	return certificateDER, keyDER, errors.Join(certificateErr, keyErr)
 }
 
 // LoadAuthority reads AuthorityCertificateFile and AuthorityKeyFile in directory.
@@ -73,51 +94,106 @@ func LoadAuthority(directory string) (*Authority, error) {
 	if err != nil {
 		return nil, err
 	}
-	keyDER, err := readPEMFile(directory, AuthorityKeyFile)
+	return loadAuthority(directory, trust)
+}
+
+// LoadAuthority reads the authority in a controller's credentials directory. It follows the same policy as c.
+func (c *Credentials) LoadAuthority() (*Authority, error) { return loadAuthority(c.directory, c.trust) }
+
+func loadAuthority(directory string, trust *Trust) (*Authority, error) {
+	keys, err := readPEMFile(directory, AuthorityKeyFile, keyBlockType)
 	if err != nil {
 		return nil, err
 	}
-	key, err := x509.ParsePKCS8PrivateKey(keyDER)
-	if err != nil {
-		return nil, fmt.Errorf("parse %s in %q: %w", AuthorityKeyFile, directory, err)
-	}
-	return &Authority{Trust: trust, keyDER: keyDER, key: key}, nil
+	return &Authority{Trust: trust, directory: directory, keys: keys}, nil
 }
 
 // Save writes AuthorityCertificateFile and AuthorityKeyFile in directory.
 func (a *Authority) Save(directory string) error {
-	return errors.Join(
-		writePEMFile(directory, AuthorityCertificateFile, certificateBlockType, a.certificate.Raw),
-		writePEMFile(directory, AuthorityKeyFile, keyBlockType, a.keyDER))
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return errors.Join(a.save(directory), writeFile(directory, AuthorityKeyFile, encodePEMBlocks(keyBlockType, a.keys...)))
+}
+
+// AddKey adds the key of a new authority, also to the directory from which a was loaded. It ignores an empty or known key.
+func (a *Authority) AddKey(keyDER []byte) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if len(keyDER) == 0 || slices.ContainsFunc(a.keys, func(known []byte) bool { return bytes.Equal(known, keyDER) }) {
+		return nil
+	}
+	a.keys = append(a.keys, keyDER)
+	if a.directory == "" {
+		return nil
+	}
+	return writeFile(a.directory, AuthorityKeyFile, encodePEMBlocks(keyBlockType, a.keys...))
+}
+
+// findKey returns the private key of issuer.
+func (a *Authority) findKey(issuer *x509.Certificate) (*ecdsa.PrivateKey, error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, der := range slices.Backward(a.keys) {
+		parsed, err := x509.ParsePKCS8PrivateKey(der)
+		if err != nil {
+			return nil, fmt.Errorf("parse %s: %w", AuthorityKeyFile, err)
+		}
+		if key, isECDSA := parsed.(*ecdsa.PrivateKey); isECDSA && key.PublicKey.Equal(issuer.PublicKey) {
+			return key, nil
+		}
+	}
+	return nil, fmt.Errorf("%s lacks the key of %q", AuthorityKeyFile, issuer.Subject.CommonName)
 }
 
 // IssueCertificate returns a DER certificate for publicKeyDER (PKIX form).
-// A controller's certificate also serves the API, at addresses and APIServerName.
+// A controller's certificate also serves the API, at addresses, APIServerName and the policy's names.
 func (a *Authority) IssueCertificate(role Role, name string, publicKeyDER []byte, addresses ...netip.Addr) ([]byte, error) {
 	identity := Identity{ClusterID: a.ClusterID(), Role: role, Name: name}
-	if err := identity.validate(); err != nil {
+	if err := identity.Validate(); err != nil {
 		return nil, err
 	}
 	publicKey, err := x509.ParsePKIXPublicKey(publicKeyDER)
 	if err != nil {
 		return nil, fmt.Errorf("public_key of %s: %w", identity, err)
 	}
+	var ipAddresses []net.IP
+	for _, address := range addresses {
+		ipAddresses = append(ipAddresses, address.AsSlice())
+	}
+	return a.signCertificate(identity, a.GetPolicy().Version, publicKey, ipAddresses)
+}
+
+// RenewCertificate returns a DER certificate that differs from current in its validity period, and follows the
+// policy. It does not verify current. A revocation of current also covers the result, even one not yet known here.
+func (a *Authority) RenewCertificate(current *x509.Certificate) ([]byte, error) {
+	identity, err := ParseIdentity(current)
+	if err != nil {
+		return nil, err
+	}
+	return a.signCertificate(identity, getPolicyVersion(current), current.PublicKey, current.IPAddresses)
+}
+
+func (a *Authority) signCertificate(identity Identity, policyVersion uint64, publicKey any, addresses []net.IP) ([]byte, error) {
+	policy := a.current.Load()
+	issuer := policy.authorities[policy.SigningIndex]
+	key, err := a.findKey(issuer)
+	if err != nil {
+		return nil, err
+	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: identity.String()},
+		Subject:     pkix.Name{CommonName: identity.String(), SerialNumber: strconv.FormatUint(policyVersion, 10)},
 		URIs:        []*url.URL{identity.buildURI()},
+		DNSNames:    policy.listDNSNames(identity.Role),
 		NotBefore:   time.Now().Add(-clockSkewAllowance),
-		NotAfter:    time.Now().Add(CertificateLifetime),
+		NotAfter:    time.Now().Add(cmp.Or(a.Lifetime, CertificateLifetime)),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
-	if role == RoleController {
+	if identity.Role == RoleController {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
-		template.DNSNames = []string{APIServerName}
-		for _, address := range addresses {
-			template.IPAddresses = append(template.IPAddresses, address.AsSlice())
-		}
+		template.IPAddresses = addresses
 	}
-	return x509.CreateCertificate(rand.Reader, template, a.certificate, publicKey, a.key)
+	return x509.CreateCertificate(rand.Reader, template, issuer, publicKey, key)
 }
 
 // IssueCredentials generates a key and issues a certificate for it.

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/tls"
 	"crypto/x509"
@@ -51,12 +52,12 @@ func NewCredentials(trust *Trust, certificateDER, keyDER []byte) (*Credentials, 
 // LoadCredentials reads a credentials directory whose certificate must have role.
 func LoadCredentials(directory string, role Role) (*Credentials, error) {
 	trust, trustErr := LoadTrust(directory)
-	certificateDER, certificateErr := readPEMFile(directory, CertificateFile)
-	keyDER, keyErr := readPEMFile(directory, KeyFile)
+	certificates, certificateErr := readPEMFile(directory, CertificateFile, certificateBlockType)
+	keys, keyErr := readPEMFile(directory, KeyFile, keyBlockType)
 	if err := errors.Join(trustErr, certificateErr, keyErr); err != nil {
 		return nil, fmt.Errorf("credentials %q: %w", directory, err)
 	}
-	credentials, err := NewCredentials(trust, certificateDER, keyDER)
+	credentials, err := NewCredentials(trust, certificates[0], keys[0])
 	if err != nil {
 		return nil, fmt.Errorf("credentials %q: %w", directory, err)
 	}
@@ -75,9 +76,41 @@ func (c *Credentials) Save(directory string) error {
 		return err
 	}
 	return errors.Join(
-		writePEMFile(directory, AuthorityCertificateFile, certificateBlockType, c.trust.certificate.Raw),
-		writePEMFile(directory, KeyFile, keyBlockType, keyDER),
-		writePEMFile(directory, CertificateFile, certificateBlockType, current.Certificate[0]))
+		c.trust.save(directory),
+		writeFile(directory, KeyFile, encodePEMBlocks(keyBlockType, keyDER)),
+		writeFile(directory, CertificateFile, encodePEMBlocks(certificateBlockType, current.Certificate[0])))
+}
+
+// SavePolicy writes the certificate policy to the directory from which c was loaded, if any.
+func (c *Credentials) SavePolicy() error {
+	if c.directory == "" {
+		return nil
+	}
+	return c.trust.save(c.directory)
+}
+
+// ReplaceCertificate verifies a renewed certificate, saves it in the directory from which c was loaded, and then uses it.
+func (c *Credentials) ReplaceCertificate(der []byte) error {
+	leaf, err := x509.ParseCertificate(der)
+	if err != nil {
+		return err
+	}
+	identity, err := c.trust.VerifyCertificate(leaf, c.identity.Role)
+	if err != nil {
+		return err
+	}
+	if identity != c.identity || !bytes.Equal(leaf.RawSubjectPublicKeyInfo, c.Certificate().RawSubjectPublicKeyInfo) {
+		return fmt.Errorf("certificate of %s: expected the identity and key of %s", identity, c.identity)
+	}
+	if c.directory != "" {
+		if err := writeFile(c.directory, CertificateFile, encodePEMBlocks(certificateBlockType, der)); err != nil {
+			return err
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current = &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: c.current.PrivateKey, Leaf: leaf}
+	return nil
 }
 
 // Identity returns the identity in the certificate.
@@ -99,6 +132,9 @@ func (c *Credentials) getCertificate() *tls.Certificate {
 	reloaded, err := LoadCredentials(c.directory, c.identity.Role)
 	if err == nil && reloaded.identity != c.identity {
 		err = fmt.Errorf("certificate names %s: expected %s", reloaded.identity, c.identity)
+	}
+	if err == nil {
+		err = c.trust.UpdatePolicy(reloaded.trust.GetPolicy())
 	}
 	if err != nil {
 		slog.Warn("keeping the loaded certificate", "directory", c.directory, "error", err)

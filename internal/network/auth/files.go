@@ -20,24 +20,46 @@ const (
 const (
 	certificateBlockType = "CERTIFICATE"
 	keyBlockType         = "PRIVATE KEY"
+	policyBlockType      = "FATHOM CERTIFICATE POLICY"
 )
 
-func writePEMFile(directory, name, blockType string, der []byte) error {
+func writeFile(directory, name string, content []byte) error {
 	if err := durable.CreateDirectory(directory); err != nil {
 		return err
 	}
-	return durable.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: der}), 0o600)
+	mode := os.FileMode(0o644)
+	if name == KeyFile || name == AuthorityKeyFile {
+		mode = 0o600
+	}
+	return durable.WriteFile(filepath.Join(directory, name), content, mode)
 }
 
-func readPEMFile(directory, name string) ([]byte, error) {
+func encodePEMBlocks(blockType string, blocks ...[]byte) (content []byte) {
+	for _, block := range blocks {
+		content = append(content, pem.EncodeToMemory(&pem.Block{Type: blockType, Bytes: block})...)
+	}
+	return content
+}
+
+func decodePEMBlocks(content []byte, blockType string) (blocks [][]byte) {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == blockType {
+			blocks = append(blocks, block.Bytes)
+		}
+	}
+	return blocks
+}
+
+// readPEMFile returns at least one block.
+func readPEMFile(directory, name, blockType string) ([][]byte, error) {
 	path := filepath.Join(directory, name)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	block, _ := pem.Decode(content)
-	if block == nil {
-		return nil, fmt.Errorf("file %q: no PEM block", path)
+	blocks := decodePEMBlocks(content, blockType)
+	if len(blocks) == 0 {
+		return nil, fmt.Errorf("file %q: no PEM block of type %s", path, blockType)
 	}
-	return block.Bytes, nil
+	return blocks, nil
 }

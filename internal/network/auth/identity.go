@@ -26,7 +26,8 @@ const (
 const identityScheme = "fathom"
 
 var (
-	allRoles    = []Role{RoleController, RoleFrontend, RoleGateway, RoleHost}
+	// AllRoles lists every role.
+	AllRoles    = []Role{RoleController, RoleFrontend, RoleGateway, RoleHost}
 	namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`)
 )
 
@@ -40,9 +41,10 @@ type Identity struct {
 // String returns ROLE/NAME.
 func (i Identity) String() string { return string(i.Role) + "/" + i.Name }
 
-func (i Identity) validate() error {
-	if !slices.Contains(allRoles, i.Role) {
-		return fmt.Errorf("role %q: expected one of %v", i.Role, allRoles)
+// Validate returns an error unless a certificate can name i.
+func (i Identity) Validate() error {
+	if !slices.Contains(AllRoles, i.Role) {
+		return fmt.Errorf("role %q: expected one of %v", i.Role, AllRoles)
 	}
 	if !namePattern.MatchString(i.Name) {
 		return fmt.Errorf("name %q: expected 1 to 63 lower-case letters, digits, dots or hyphens", i.Name)
@@ -62,5 +64,5 @@ func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	uri := certificate.URIs[0]
 	role, name, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")
 	identity := Identity{ClusterID: uri.Host, Role: Role(role), Name: name}
-	return identity, identity.validate()
+	return identity, identity.Validate()
 }

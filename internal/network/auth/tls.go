@@ -3,7 +3,14 @@ package auth
 import (
 	"crypto/tls"
 	"fmt"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
 )
+
+// refusalLog limits the log entries about peers that keep retrying with an invalid certificate.
+var refusalLog = rate.Sometimes{First: 10, Interval: 10 * time.Second}
 
 // NewMutualConfig returns a configuration for either end of a connection between
 // processes. The handshake fails unless the peer belongs to the same cluster, has
@@ -26,6 +33,9 @@ func (c *Credentials) NewMutualConfig(protocol string, peerRoles ...Role) *tls.C
 				return fmt.Errorf("peer negotiated protocol %q: expected %q", state.NegotiatedProtocol, protocol)
 			}
 			_, err := c.trust.VerifyCertificate(state.PeerCertificates[0], peerRoles...)
+			if err != nil {
+				refusalLog.Do(func() { slog.Warn("refused a peer's certificate", "error", err) })
+			}
 			return err
 		},
 	}
@@ -42,5 +52,5 @@ func (c *Credentials) NewAPIServerConfig() *tls.Config {
 
 // NewAPIClientConfig returns the configuration of an HTTPS client that accepts any controller of the cluster.
 func (t *Trust) NewAPIClientConfig() *tls.Config {
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: t.pool, ServerName: APIServerName}
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: t.current.Load().pool, ServerName: APIServerName}
 }

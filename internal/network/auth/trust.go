@@ -1,70 +1,164 @@
 package auth
 
 import (
+	"bytes"
 	"crypto/x509"
-	"encoding/pem"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 )
 
-// Trust is the parsed certificate of a cluster's authority. It is immutable and may be shared.
+// Trust decides which certificates belong to a cluster. It follows the cluster's
+// certificate policy, and is safe for concurrent use.
 type Trust struct {
-	certificate *x509.Certificate
-	pool        *x509.CertPool
+	current atomic.Pointer[parsedPolicy]
+	// mutex serializes updates, and guards peers.
+	mutex sync.Mutex
+	peers map[*Peer]struct{}
 }
 
-// ParseTrust parses the PEM certificate of a cluster's authority.
-func ParseTrust(certificatePEM []byte) (*Trust, error) {
-	block, _ := pem.Decode(certificatePEM)
-	if block == nil {
-		return nil, fmt.Errorf("CA certificate of %d bytes: no PEM block", len(certificatePEM))
+// parsedPolicy is immutable.
+type parsedPolicy struct {
+	*certificatev1.Policy
+	authorities []*x509.Certificate
+	pool        *x509.CertPool
+	// revocationVersions is indexed by identity.
+	revocationVersions map[string]uint64
+}
+
+func parsePolicy(policy *certificatev1.Policy) (*parsedPolicy, error) {
+	if int(policy.SigningIndex) >= len(policy.Authorities) {
+		return nil, fmt.Errorf("%d CA certificates: expected at least %d", len(policy.Authorities), policy.SigningIndex+1)
 	}
-	return newTrust(block.Bytes)
+	parsed := &parsedPolicy{Policy: policy, pool: x509.NewCertPool(), revocationVersions: map[string]uint64{}}
+	for _, der := range policy.Authorities {
+		certificate, err := x509.ParseCertificate(der)
+		if err != nil {
+			return nil, fmt.Errorf("parse CA certificate: %w", err)
+		}
+		parsed.authorities = append(parsed.authorities, certificate)
+		parsed.pool.AddCert(certificate)
+	}
+	for _, revocation := range policy.Revocations {
+		parsed.revocationVersions[revocation.Identity] = revocation.Version
+	}
+	return parsed, nil
+}
+
+// ParseTrust parses the PEM certificates of a cluster's authorities, or the content of AuthorityCertificateFile.
+func ParseTrust(content []byte) (*Trust, error) {
+	policy := &certificatev1.Policy{}
+	for _, encoded := range decodePEMBlocks(content, policyBlockType) {
+		if err := policy.UnmarshalVT(encoded); err != nil {
+			return nil, fmt.Errorf("parse certificate policy: %w", err)
+		}
+	}
+	policy.Authorities = decodePEMBlocks(content, certificateBlockType)
+	if len(policy.Authorities) == 0 {
+		return nil, fmt.Errorf("CA certificate of %d bytes: no PEM block", len(content))
+	}
+	return newTrust(policy)
 }
 
 // LoadTrust reads AuthorityCertificateFile in directory.
 func LoadTrust(directory string) (*Trust, error) {
-	der, err := readPEMFile(directory, AuthorityCertificateFile)
+	content, err := os.ReadFile(filepath.Join(directory, AuthorityCertificateFile))
 	if err != nil {
 		return nil, err
 	}
-	return newTrust(der)
+	return ParseTrust(content)
 }
 
-func newTrust(der []byte) (*Trust, error) {
-	certificate, err := x509.ParseCertificate(der)
+func newTrust(policy *certificatev1.Policy) (*Trust, error) {
+	parsed, err := parsePolicy(policy)
 	if err != nil {
-		return nil, fmt.Errorf("parse CA certificate: %w", err)
+		return nil, err
 	}
-	pool := x509.NewCertPool()
-	pool.AddCert(certificate)
-	return &Trust{certificate: certificate, pool: pool}, nil
+	trust := &Trust{peers: map[*Peer]struct{}{}}
+	trust.current.Store(parsed)
+	return trust, nil
+}
+
+// save writes AuthorityCertificateFile. The policy is in the same file, so that both change atomically.
+func (t *Trust) save(directory string) error {
+	policy := t.GetPolicy().CloneVT()
+	content := encodePEMBlocks(certificateBlockType, policy.Authorities...)
+	policy.Authorities = nil
+	encoded, err := policy.MarshalVT()
+	if len(encoded) > 0 {
+		content = append(content, encodePEMBlocks(policyBlockType, encoded)...)
+	}
+	return errors.Join(err, writeFile(directory, AuthorityCertificateFile, content))
+}
+
+// GetPolicy returns the policy in force. The caller must not modify it.
+func (t *Trust) GetPolicy() *certificatev1.Policy { return t.current.Load().Policy }
+
+// UpdatePolicy adopts policy if it is newer, and closes the connections of peers that it makes invalid.
+func (t *Trust) UpdatePolicy(policy *certificatev1.Policy) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if policy.GetVersion() <= t.GetPolicy().Version {
+		return nil
+	}
+	parsed, err := parsePolicy(policy)
+	if err != nil {
+		return err
+	}
+	t.current.Store(parsed)
+	for peer := range t.peers {
+		peer.closeIfInvalid(parsed)
+	}
+	return nil
+}
+
+// findIssuer returns the index of the authority whose key has keyID, or -1.
+func (p *parsedPolicy) findIssuer(keyID []byte) int {
+	return slices.IndexFunc(p.authorities, func(authority *x509.Certificate) bool { return bytes.Equal(authority.SubjectKeyId, keyID) })
+}
+
+func (p *parsedPolicy) isRevoked(identity Identity, policyVersion uint64) bool {
+	return policyVersion < p.revocationVersions[identity.String()]
 }
 
 // ClusterID returns the random identifier that the cluster received at creation.
-func (t *Trust) ClusterID() string { return t.certificate.Subject.SerialNumber }
+func (t *Trust) ClusterID() string { return t.current.Load().authorities[0].Subject.SerialNumber }
 
-// Pool returns a pool that holds the authority's certificate. The caller must not modify it.
-func (t *Trust) Pool() *x509.CertPool { return t.pool }
-
-// EncodePEM returns the authority's certificate in PEM form.
+// EncodePEM returns the authorities' certificates in PEM form.
 func (t *Trust) EncodePEM() []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: t.certificate.Raw})
+	return encodePEMBlocks(certificateBlockType, t.GetPolicy().Authorities...)
 }
 
-// VerifyCertificate returns the identity in certificate if this cluster's
-// authority signed it, it is within its validity period and it has one of roles.
+// VerifyCertificate returns the identity in certificate if an authority of this cluster signed it,
+// it is within its validity period, it is not revoked, and it has one of roles.
 func (t *Trust) VerifyCertificate(certificate *x509.Certificate, roles ...Role) (Identity, error) {
-	options := x509.VerifyOptions{Roots: t.pool, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	policy := t.current.Load()
+	options := x509.VerifyOptions{Roots: policy.pool, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if _, err := certificate.Verify(options); err != nil {
-		return Identity{}, fmt.Errorf("certificate %q is not valid in cluster %s: %w", certificate.Subject, t.ClusterID(), err)
+		return Identity{}, fmt.Errorf("certificate of %q is not valid in cluster %s: %w", certificate.Subject.CommonName, t.ClusterID(), err)
 	}
 	identity, err := ParseIdentity(certificate)
-	if err != nil {
+	switch {
+	case err != nil:
 		return Identity{}, err
-	}
-	if !slices.Contains(roles, identity.Role) {
+	case policy.isRevoked(identity, getPolicyVersion(certificate)):
+		return Identity{}, fmt.Errorf("the certificate of %s is revoked", identity)
+	case !slices.Contains(roles, identity.Role):
 		return Identity{}, fmt.Errorf("peer %s: expected one of the roles %v", identity, roles)
 	}
 	return identity, nil
+}
+
+// getPolicyVersion returns the version of the policy under which certificate, or the one that it renews, was issued.
+func getPolicyVersion(certificate *x509.Certificate) uint64 {
+	// A certificate without a serial number is from version 0.
+	version, _ := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 64)
+	return version
 }

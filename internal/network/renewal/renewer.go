@@ -1,0 +1,126 @@
+package renewal
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
+	"fathom.example/fathom/internal/base/backoff"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+const (
+	// CheckInterval is the longest time for which a process has a policy and does not apply it.
+	CheckInterval = time.Second
+	// A certificate is renewed at a random time between these shares of its lifetime.
+	earliestRenewalShare = 0.4
+	latestRenewalShare   = 0.6
+	// minHostDelay lets the frontends change their authority first, so that a host reconnects only once.
+	minHostDelay          = 2 * CheckInterval
+	maxConcurrentRenewals = 16
+)
+
+var retryDelays = backoff.Exponential{Min: time.Second, Max: 5 * time.Minute}
+
+// Renewer maintains the credentials of one process or simulated host.
+type Renewer struct {
+	Credentials *auth.Credentials
+	// GetPolicy returns the newest certificate policy that the process has received, or nil.
+	GetPolicy func() *certificatev1.Policy
+	Renew     RenewFunc
+
+	// jitter is from 0 to 1, and is this process's position in each renewal window.
+	jitter float64
+	// policyTime is when the policy with policyVersion was first seen.
+	policyVersion uint64
+	policyTime    time.Time
+	retryDelay    time.Duration
+	retryTime     time.Time
+}
+
+// Run maintains the credentials of renewers until ctx ends.
+func Run(ctx context.Context, renewers ...*Renewer) {
+	for _, r := range renewers {
+		r.jitter = rand.Float64()
+		r.policyVersion = r.Credentials.Trust().GetPolicy().Version
+	}
+	for {
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentRenewals)
+		for _, r := range renewers {
+			r.applyPolicy()
+			if r.isRenewalDue(time.Now()) {
+				group.Go(func() error { return r.renewCertificate(ctx) })
+			}
+		}
+		// Each renewer logs and retries its own failure.
+		_ = group.Wait()
+		if notify.Sleep(ctx, CheckInterval) != nil {
+			return
+		}
+	}
+}
+
+func (r *Renewer) applyPolicy() {
+	trust := r.Credentials.Trust()
+	if err := trust.UpdatePolicy(r.GetPolicy()); err != nil {
+		slog.Error("the certificate policy is invalid", "error", err)
+	}
+	version := trust.GetPolicy().Version
+	if version == r.policyVersion {
+		return
+	}
+	r.policyVersion = version
+	r.policyTime = time.Now()
+	r.retryTime = time.Time{}
+	if err := r.Credentials.SavePolicy(); err != nil {
+		slog.Error("cannot save the certificate policy in the credentials directory", "error", err)
+	}
+	if err := r.Credentials.CheckValidity(); err != nil {
+		slog.Error("peers refuse this process's certificate", "error", err)
+	}
+}
+
+func (r *Renewer) isRenewalDue(now time.Time) bool {
+	if now.Before(r.retryTime) {
+		return false
+	}
+	var delay time.Duration
+	if r.Credentials.Identity().Role == auth.RoleHost {
+		window := time.Duration(r.Credentials.Trust().GetPolicy().HostRenewalWindowSeconds) * time.Second
+		delay = minHostDelay + time.Duration(r.jitter*float64(window))
+	}
+	share := earliestRenewalShare + r.jitter*(latestRenewalShare-earliestRenewalShare)
+	return now.After(auth.GetLifetimePoint(r.Credentials.Certificate(), share)) ||
+		now.Sub(r.policyTime) >= delay && r.Credentials.IsOutdated()
+}
+
+func (r *Renewer) renewCertificate(ctx context.Context) error {
+	renewed, err := r.Renew(ctx, r.Credentials.Certificate())
+	if err == nil {
+		err = r.Credentials.ReplaceCertificate(renewed)
+	}
+	logger := slog.With("identity", r.Credentials.Identity().String(), "expire_time", r.Credentials.Certificate().NotAfter)
+	if err != nil {
+		r.retryDelay = retryDelays.GetNextDelay(r.retryDelay)
+		r.retryTime = time.Now().Add(r.retryDelay)
+		if validityErr := r.Credentials.CheckValidity(); validityErr != nil {
+			logger.Error("peers refuse this process's certificate; see 'fathom certificate --help'", "error", validityErr)
+		} else {
+			logger.Warn("certificate renewal failed and will be retried", "error", err)
+		}
+		return err
+	}
+	r.retryDelay = 0
+	logger.Info("renewed the certificate")
+	if r.Credentials.Identity().Role == auth.RoleHost {
+		// A frontend reports the certificate with which a host opened its session.
+		r.Credentials.CloseConnections()
+	}
+	return nil
+}
