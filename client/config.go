@@ -53,16 +53,34 @@ type configFile struct {
 	Config        `yaml:",inline"`
 }
 
-// LoadConfig reads the file at path, or at $FATHOM_CONFIG if path is empty.
-func LoadConfig(path string) (Config, error) {
+// readConfigFile reads the file at path, or at $FATHOM_CONFIG if path is empty, and returns which.
+func readConfigFile(path string) (file configFile, resolvedPath string, err error) {
 	path = cmp.Or(path, os.Getenv(ConfigVariable))
 	if path == "" {
-		return Config{}, fmt.Errorf("no client configuration: set %s to the path of client.yaml", ConfigVariable)
+		return file, "", fmt.Errorf("no client configuration: set %s to the path of client.yaml", ConfigVariable)
 	}
-	var file configFile
 	format := yamlfile.Format{Version: configFormatVersion, MaxSize: 1 << 20}
 	if err := format.DecodeFile(path, &file); err != nil {
-		return Config{}, fmt.Errorf("read client configuration: %w", err)
+		return file, "", fmt.Errorf("read client configuration: %w", err)
+	}
+	return file, path, nil
+}
+
+// ReplaceCACertificate changes ca_certificate in the file at path, or at $FATHOM_CONFIG if path is empty.
+func ReplaceCACertificate(path, certificatePEM string) error {
+	file, path, err := readConfigFile(path)
+	if err != nil {
+		return err
+	}
+	file.CACertificate = certificatePEM
+	return file.Save(path)
+}
+
+// LoadConfig reads the file at path, or at $FATHOM_CONFIG if path is empty.
+func LoadConfig(path string) (Config, error) {
+	file, path, err := readConfigFile(path)
+	if err != nil {
+		return Config{}, err
 	}
 	config := file.Config
 	config.Token = strings.TrimSpace(cmp.Or(os.Getenv(TokenVariable), config.Token))

@@ -5,10 +5,8 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
-	"net/netip"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,7 +19,9 @@ import (
 func init() { register(newCertificateCommand) }
 
 func newCertificateCommand() *cobra.Command {
-	return newGroupCommand("certificate", "Issue and renew the certificates of daemons (operators only)", newCertificateIssueCommand(), newCertificateRenewCommand())
+	return newGroupCommand("certificate", "Issue, renew and revoke the certificates of daemons (operators only)",
+		newCertificateStatusCommand(), newCertificateRevokeCommand(), newCertificateUpdateCommand(), newAuthorityCommand(),
+		newCertificateIssueCommand(), newCertificateRenewCommand())
 }
 
 func newCertificateIssueCommand() *cobra.Command {
@@ -56,11 +56,10 @@ func newCertificateIssueCommand() *cobra.Command {
 func newCertificateRenewCommand() *cobra.Command {
 	s := &session{}
 	var directory string
-	command := s.newOfflineCommand("renew", "Replace a daemon's certificate with one valid for another year", func(ctx context.Context, _ []string) error {
+	command := s.newOfflineCommand("renew", "Renew a certificate that a daemon could not renew by itself", func(ctx context.Context, _ []string) error {
 		return s.renewCertificate(ctx, directory)
 	})
-	command.Long = command.Short + ".\n\nThe key stays the same, and a running daemon uses the new certificate from its next handshake.\n" +
-		"A controller's certificate is signed locally, so it can be renewed while the cluster is down."
+	command.Long = command.Short + ".\n\nThe key stays the same, and a running daemon uses the new certificate from its next handshake."
 	s.flags.StringVar(&s.configPath, "config", "", "client configuration `file`; not needed for a controller")
 	s.flags.StringVar(&directory, "credentials", "", "the daemon's credentials `directory`")
 	requireFlags(command, "credentials")
@@ -86,9 +85,9 @@ func (s *session) renewCertificate(ctx context.Context, directory string) error 
 	}
 	var certificateDER []byte
 	if identity.Role == auth.RoleController {
-		certificateDER, err = signControllerCertificate(directory, identity, pair.Leaf)
+		certificateDER, err = signControllerCertificate(directory, pair.Leaf)
 	} else {
-		certificateDER, err = s.requestRenewal(ctx, identity, pair.Leaf)
+		certificateDER, err = s.requestRenewal(ctx, pair.Leaf)
 	}
 	if err != nil {
 		return err
@@ -96,31 +95,21 @@ func (s *session) renewCertificate(ctx context.Context, directory string) error 
 	return s.saveCredentials(directory, trust, certificateDER, keyDER)
 }
 
-func signControllerCertificate(directory string, identity auth.Identity, current *x509.Certificate) ([]byte, error) {
+func signControllerCertificate(directory string, current *x509.Certificate) ([]byte, error) {
 	authority, err := auth.LoadAuthority(directory)
 	if err != nil {
 		return nil, err
 	}
-	var addresses []netip.Addr
-	for _, ip := range current.IPAddresses {
-		address, _ := netip.AddrFromSlice(ip)
-		addresses = append(addresses, address.Unmap())
-	}
-	return authority.IssueCertificate(identity.Role, identity.Name, current.RawSubjectPublicKeyInfo, addresses...)
+	return authority.RenewCertificate(current)
 }
 
-func (s *session) requestRenewal(ctx context.Context, identity auth.Identity, current *x509.Certificate) ([]byte, error) {
+func (s *session) requestRenewal(ctx context.Context, current *x509.Certificate) ([]byte, error) {
 	err := s.connect()
 	if err != nil {
 		return nil, err
 	}
 	defer s.client.Close()
-	request := &fathomv1.IssueCertificateRequest{Role: string(identity.Role), PublicKey: current.RawSubjectPublicKeyInfo}
-	if identity.Role != auth.RoleHost {
-		request.Name = identity.Name
-	} else if request.HostId, err = strconv.ParseUint(identity.Name, 10, 64); err != nil {
-		return nil, fmt.Errorf("certificate of %s: the name is not a host ID", identity)
-	}
+	request := &fathomv1.IssueCertificateRequest{Certificate: current.Raw}
 	response, err := s.client.IssueCertificate(ctx, request)
 	return response.GetCertificate(), err
 }

@@ -82,13 +82,15 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	issuer := &server.Issuer{Shards: shards, Authority: config.Authority, Credentials: config.Credentials}
 	hub := link.NewHub(link.HubConfig{
-		Credentials:     config.Credentials,
-		Source:          source,
-		ListControllers: func() []string { return server.ListFeedAddresses(node.Members()) },
+		RenewCertificate: issuer.RenewCertificate,
+		Credentials:      config.Credentials,
+		Source:           source,
+		ListControllers:  func() []string { return server.ListFeedAddresses(node.Members()) },
 	})
 	api := server.New(server.Config{
-		Credentials: config.Credentials, Authority: config.Authority, TokenKey: config.Bootstrap.TokenKey,
+		Credentials: config.Credentials, Issuer: issuer, TokenKey: config.Bootstrap.TokenKey,
 		Shards: shards, Hub: hub, Registerer: config.Monitor.Registry, Usage: config.Monitor.Usage,
 	})
 	config.Monitor.SetReadinessCheck(shards.CheckReadiness)

@@ -407,7 +407,9 @@ type IssueCertificateRequest struct {
 	// Controllers only: the IP addresses at which clients reach the API.
 	Addresses []string `protobuf:"bytes,4,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Hosts only, instead of name: the ID in the certificate to renew.
-	HostId        uint64 `protobuf:"varint,5,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	HostId uint64 `protobuf:"varint,5,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	// Instead of all other fields: a certificate to renew, in X.509 DER. It may have expired, but not be revoked.
+	Certificate   []byte `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -477,6 +479,13 @@ func (x *IssueCertificateRequest) GetHostId() uint64 {
 	return 0
 }
 
+func (x *IssueCertificateRequest) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type IssueCertificateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// X.509 DER.
@@ -522,6 +531,409 @@ func (x *IssueCertificateResponse) GetCertificate() []byte {
 	return nil
 }
 
+type GetCertificateStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetCertificateStatusRequest) Reset() {
+	*x = GetCertificateStatusRequest{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetCertificateStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetCertificateStatusRequest) ProtoMessage() {}
+
+func (x *GetCertificateStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetCertificateStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetCertificateStatusRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{8}
+}
+
+// Processes are named ROLE/NAME. Each list holds at most 1,000.
+type CertificateStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the certificate policy.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The authorities that clients must trust, in PEM form.
+	CaCertificate string `protobuf:"bytes,2,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	// RFC 3339: the earliest expiry among the running servers and the connected hosts.
+	ExpireTime string `protobuf:"bytes,3,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	// The processes that have failed to renew their certificate in time.
+	Overdue  []string `protobuf:"bytes,4,rep,name=overdue,proto3" json:"overdue,omitempty"`
+	Revoked  []string `protobuf:"bytes,5,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	ApiNames []string `protobuf:"bytes,6,rep,name=api_names,json=apiNames,proto3" json:"api_names,omitempty"`
+	// "add" (no replacement of the authority is in progress), "activate" or "retire".
+	NextStep string `protobuf:"bytes,7,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`
+	// The processes that have not completed the step before next_step.
+	Blocking      []string `protobuf:"bytes,8,rep,name=blocking,proto3" json:"blocking,omitempty"`
+	BlockingCount uint32   `protobuf:"varint,9,opt,name=blocking_count,json=blockingCount,proto3" json:"blocking_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateStatus) Reset() {
+	*x = CertificateStatus{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateStatus) ProtoMessage() {}
+
+func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
+func (*CertificateStatus) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CertificateStatus) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *CertificateStatus) GetCaCertificate() string {
+	if x != nil {
+		return x.CaCertificate
+	}
+	return ""
+}
+
+func (x *CertificateStatus) GetExpireTime() string {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return ""
+}
+
+func (x *CertificateStatus) GetOverdue() []string {
+	if x != nil {
+		return x.Overdue
+	}
+	return nil
+}
+
+func (x *CertificateStatus) GetRevoked() []string {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+func (x *CertificateStatus) GetApiNames() []string {
+	if x != nil {
+		return x.ApiNames
+	}
+	return nil
+}
+
+func (x *CertificateStatus) GetNextStep() string {
+	if x != nil {
+		return x.NextStep
+	}
+	return ""
+}
+
+func (x *CertificateStatus) GetBlocking() []string {
+	if x != nil {
+		return x.Blocking
+	}
+	return nil
+}
+
+func (x *CertificateStatus) GetBlockingCount() uint32 {
+	if x != nil {
+		return x.BlockingCount
+	}
+	return 0
+}
+
+type UpdateCertificatePolicyRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*UpdateCertificatePolicyRequest_Revoke
+	//	*UpdateCertificatePolicyRequest_AuthorityStep
+	//	*UpdateCertificatePolicyRequest_ApiNames
+	Change        isUpdateCertificatePolicyRequest_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateCertificatePolicyRequest) Reset() {
+	*x = UpdateCertificatePolicyRequest{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateCertificatePolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateCertificatePolicyRequest) ProtoMessage() {}
+
+func (x *UpdateCertificatePolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateCertificatePolicyRequest.ProtoReflect.Descriptor instead.
+func (*UpdateCertificatePolicyRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UpdateCertificatePolicyRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *UpdateCertificatePolicyRequest) GetChange() isUpdateCertificatePolicyRequest_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *UpdateCertificatePolicyRequest) GetRevoke() *CertificateOwner {
+	if x != nil {
+		if x, ok := x.Change.(*UpdateCertificatePolicyRequest_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
+func (x *UpdateCertificatePolicyRequest) GetAuthorityStep() string {
+	if x != nil {
+		if x, ok := x.Change.(*UpdateCertificatePolicyRequest_AuthorityStep); ok {
+			return x.AuthorityStep
+		}
+	}
+	return ""
+}
+
+func (x *UpdateCertificatePolicyRequest) GetApiNames() *DNSNames {
+	if x != nil {
+		if x, ok := x.Change.(*UpdateCertificatePolicyRequest_ApiNames); ok {
+			return x.ApiNames
+		}
+	}
+	return nil
+}
+
+type isUpdateCertificatePolicyRequest_Change interface {
+	isUpdateCertificatePolicyRequest_Change()
+}
+
+type UpdateCertificatePolicyRequest_Revoke struct {
+	// Revokes every certificate that was issued to this process before the call.
+	Revoke *CertificateOwner `protobuf:"bytes,2,opt,name=revoke,proto3,oneof"`
+}
+
+type UpdateCertificatePolicyRequest_AuthorityStep struct {
+	// Must equal CertificateStatus.next_step. "add" distributes a new authority, "activate"
+	// makes every process renew its certificate under it, and "retire" removes the previous one.
+	AuthorityStep string `protobuf:"bytes,3,opt,name=authority_step,json=authorityStep,proto3,oneof"`
+}
+
+type UpdateCertificatePolicyRequest_ApiNames struct {
+	// Replaces the DNS names in the controllers' certificates.
+	ApiNames *DNSNames `protobuf:"bytes,4,opt,name=api_names,json=apiNames,proto3,oneof"`
+}
+
+func (*UpdateCertificatePolicyRequest_Revoke) isUpdateCertificatePolicyRequest_Change() {}
+
+func (*UpdateCertificatePolicyRequest_AuthorityStep) isUpdateCertificatePolicyRequest_Change() {}
+
+func (*UpdateCertificatePolicyRequest_ApiNames) isUpdateCertificatePolicyRequest_Change() {}
+
+type CertificateOwner struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "controller", "frontend", "gateway" or "host".
+	Role          string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CertificateOwner) Reset() {
+	*x = CertificateOwner{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CertificateOwner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CertificateOwner) ProtoMessage() {}
+
+func (x *CertificateOwner) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CertificateOwner.ProtoReflect.Descriptor instead.
+func (*CertificateOwner) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CertificateOwner) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *CertificateOwner) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DNSNames struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DNSNames) Reset() {
+	*x = DNSNames{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DNSNames) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DNSNames) ProtoMessage() {}
+
+func (x *DNSNames) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DNSNames.ProtoReflect.Descriptor instead.
+func (*DNSNames) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DNSNames) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type UpdateCertificatePolicyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the certificate policy.
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateCertificatePolicyResponse) Reset() {
+	*x = UpdateCertificatePolicyResponse{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateCertificatePolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateCertificatePolicyResponse) ProtoMessage() {}
+
+func (x *UpdateCertificatePolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateCertificatePolicyResponse.ProtoReflect.Descriptor instead.
+func (*UpdateCertificatePolicyResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UpdateCertificatePolicyResponse) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type GetPacketKeyStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -530,7 +942,7 @@ type GetPacketKeyStatusRequest struct {
 
 func (x *GetPacketKeyStatusRequest) Reset() {
 	*x = GetPacketKeyStatusRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +954,7 @@ func (x *GetPacketKeyStatusRequest) String() string {
 func (*GetPacketKeyStatusRequest) ProtoMessage() {}
 
 func (x *GetPacketKeyStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +967,7 @@ func (x *GetPacketKeyStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPacketKeyStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetPacketKeyStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{8}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{14}
 }
 
 // A rotation has three steps: "add" distributes a new key, "activate" makes it
@@ -578,7 +990,7 @@ type PacketKeyStatus struct {
 
 func (x *PacketKeyStatus) Reset() {
 	*x = PacketKeyStatus{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +1002,7 @@ func (x *PacketKeyStatus) String() string {
 func (*PacketKeyStatus) ProtoMessage() {}
 
 func (x *PacketKeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +1015,7 @@ func (x *PacketKeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyStatus.ProtoReflect.Descriptor instead.
 func (*PacketKeyStatus) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{9}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PacketKeyStatus) GetVersion() uint64 {
@@ -666,7 +1078,7 @@ type AdvancePacketKeyRotationRequest struct {
 
 func (x *AdvancePacketKeyRotationRequest) Reset() {
 	*x = AdvancePacketKeyRotationRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +1090,7 @@ func (x *AdvancePacketKeyRotationRequest) String() string {
 func (*AdvancePacketKeyRotationRequest) ProtoMessage() {}
 
 func (x *AdvancePacketKeyRotationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +1103,7 @@ func (x *AdvancePacketKeyRotationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvancePacketKeyRotationRequest.ProtoReflect.Descriptor instead.
 func (*AdvancePacketKeyRotationRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{10}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdvancePacketKeyRotationRequest) GetRequestId() string {
@@ -718,7 +1130,7 @@ type AdvancePacketKeyRotationResponse struct {
 
 func (x *AdvancePacketKeyRotationResponse) Reset() {
 	*x = AdvancePacketKeyRotationResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +1142,7 @@ func (x *AdvancePacketKeyRotationResponse) String() string {
 func (*AdvancePacketKeyRotationResponse) ProtoMessage() {}
 
 func (x *AdvancePacketKeyRotationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +1155,7 @@ func (x *AdvancePacketKeyRotationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvancePacketKeyRotationResponse.ProtoReflect.Descriptor instead.
 func (*AdvancePacketKeyRotationResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{11}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdvancePacketKeyRotationResponse) GetVersion() uint64 {
@@ -763,7 +1175,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +1187,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +1200,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{12}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -813,7 +1225,7 @@ type AddControllerResponse struct {
 
 func (x *AddControllerResponse) Reset() {
 	*x = AddControllerResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +1237,7 @@ func (x *AddControllerResponse) String() string {
 func (*AddControllerResponse) ProtoMessage() {}
 
 func (x *AddControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +1250,7 @@ func (x *AddControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerResponse.ProtoReflect.Descriptor instead.
 func (*AddControllerResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{13}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{19}
 }
 
 type RemoveControllerRequest struct {
@@ -850,7 +1262,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -862,7 +1274,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -875,7 +1287,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{14}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -893,7 +1305,7 @@ type RemoveControllerResponse struct {
 
 func (x *RemoveControllerResponse) Reset() {
 	*x = RemoveControllerResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +1317,7 @@ func (x *RemoveControllerResponse) String() string {
 func (*RemoveControllerResponse) ProtoMessage() {}
 
 func (x *RemoveControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +1330,7 @@ func (x *RemoveControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveControllerResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{15}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{21}
 }
 
 type BackupRequest struct {
@@ -929,7 +1341,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1353,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1366,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{16}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{22}
 }
 
 type BackupResponse struct {
@@ -966,7 +1378,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1390,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1403,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{17}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -1011,7 +1423,7 @@ type ListTenantUsageRequest struct {
 
 func (x *ListTenantUsageRequest) Reset() {
 	*x = ListTenantUsageRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1435,7 @@ func (x *ListTenantUsageRequest) String() string {
 func (*ListTenantUsageRequest) ProtoMessage() {}
 
 func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1448,7 @@ func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{18}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListTenantUsageRequest) GetLimit() uint32 {
@@ -1058,7 +1470,7 @@ type ListTenantUsageResponse struct {
 
 func (x *ListTenantUsageResponse) Reset() {
 	*x = ListTenantUsageResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1482,7 @@ func (x *ListTenantUsageResponse) String() string {
 func (*ListTenantUsageResponse) ProtoMessage() {}
 
 func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1495,7 @@ func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{19}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListTenantUsageResponse) GetTenants() []*TenantUsage {
@@ -1118,7 +1530,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1542,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1555,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{20}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TenantUsage) GetRole() string {
@@ -1221,16 +1633,43 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\tR\tpageToken\"f\n" +
 	"\x12ListTokensResponse\x12(\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\x97\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\"\xb9\x01\n" +
 	"\x17IssueCertificateRequest\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12\x1c\n" +
 	"\taddresses\x18\x04 \x03(\tR\taddresses\x12\x17\n" +
-	"\ahost_id\x18\x05 \x01(\x04R\x06hostId\"<\n" +
+	"\ahost_id\x18\x05 \x01(\x04R\x06hostId\x12 \n" +
+	"\vcertificate\x18\x06 \x01(\fR\vcertificate\"<\n" +
 	"\x18IssueCertificateResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x1b\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"\x1d\n" +
+	"\x1bGetCertificateStatusRequest\"\xa6\x02\n" +
+	"\x11CertificateStatus\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
+	"\x0eca_certificate\x18\x02 \x01(\tR\rcaCertificate\x12\x1f\n" +
+	"\vexpire_time\x18\x03 \x01(\tR\n" +
+	"expireTime\x12\x18\n" +
+	"\aoverdue\x18\x04 \x03(\tR\aoverdue\x12\x18\n" +
+	"\arevoked\x18\x05 \x03(\tR\arevoked\x12\x1b\n" +
+	"\tapi_names\x18\x06 \x03(\tR\bapiNames\x12\x1b\n" +
+	"\tnext_step\x18\a \x01(\tR\bnextStep\x12\x1a\n" +
+	"\bblocking\x18\b \x03(\tR\bblocking\x12%\n" +
+	"\x0eblocking_count\x18\t \x01(\rR\rblockingCount\"\xdd\x01\n" +
+	"\x1eUpdateCertificatePolicyRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x125\n" +
+	"\x06revoke\x18\x02 \x01(\v2\x1b.fathom.v1.CertificateOwnerH\x00R\x06revoke\x12'\n" +
+	"\x0eauthority_step\x18\x03 \x01(\tH\x00R\rauthorityStep\x122\n" +
+	"\tapi_names\x18\x04 \x01(\v2\x13.fathom.v1.DNSNamesH\x00R\bapiNamesB\b\n" +
+	"\x06change\":\n" +
+	"\x10CertificateOwner\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\" \n" +
+	"\bDNSNames\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\";\n" +
+	"\x1fUpdateCertificatePolicyResponse\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x1b\n" +
 	"\x19GetPacketKeyStatusRequest\"\x8b\x02\n" +
 	"\x0fPacketKeyStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +
@@ -1267,13 +1706,15 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tcpu_cores\x18\x04 \x01(\x01R\bcpuCores\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
-	"\x0fbusiest_process\x18\x06 \x01(\tR\x0ebusiestProcess2\x98\a\n" +
+	"\x0fbusiest_process\x18\x06 \x01(\tR\x0ebusiestProcess2\xf2\b\n" +
 	"\x0eClusterService\x12P\n" +
 	"\vCreateToken\x12\x1d.fathom.v1.CreateTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vRevokeToken\x12\x1d.fathom.v1.RevokeTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12N\n" +
 	"\n" +
 	"ListTokens\x12\x1c.fathom.v1.ListTokensRequest\x1a\x1d.fathom.v1.ListTokensResponse\"\x03\x90\x02\x01\x12`\n" +
-	"\x10IssueCertificate\x12\".fathom.v1.IssueCertificateRequest\x1a#.fathom.v1.IssueCertificateResponse\"\x03\x90\x02\x01\x12[\n" +
+	"\x10IssueCertificate\x12\".fathom.v1.IssueCertificateRequest\x1a#.fathom.v1.IssueCertificateResponse\"\x03\x90\x02\x01\x12a\n" +
+	"\x14GetCertificateStatus\x12&.fathom.v1.GetCertificateStatusRequest\x1a\x1c.fathom.v1.CertificateStatus\"\x03\x90\x02\x01\x12u\n" +
+	"\x17UpdateCertificatePolicy\x12).fathom.v1.UpdateCertificatePolicyRequest\x1a*.fathom.v1.UpdateCertificatePolicyResponse\"\x03\x90\x02\x02\x12[\n" +
 	"\x12GetPacketKeyStatus\x12$.fathom.v1.GetPacketKeyStatusRequest\x1a\x1a.fathom.v1.PacketKeyStatus\"\x03\x90\x02\x01\x12x\n" +
 	"\x18AdvancePacketKeyRotation\x12*.fathom.v1.AdvancePacketKeyRotationRequest\x1a+.fathom.v1.AdvancePacketKeyRotationResponse\"\x03\x90\x02\x02\x12W\n" +
 	"\rAddController\x12\x1f.fathom.v1.AddControllerRequest\x1a .fathom.v1.AddControllerResponse\"\x03\x90\x02\x02\x12`\n" +
@@ -1295,7 +1736,7 @@ func file_fathom_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_cluster_service_proto_rawDescData
 }
 
-var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*Token)(nil),                            // 0: fathom.v1.Token
 	(*CreateTokenRequest)(nil),               // 1: fathom.v1.CreateTokenRequest
@@ -1305,49 +1746,61 @@ var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*ListTokensResponse)(nil),               // 5: fathom.v1.ListTokensResponse
 	(*IssueCertificateRequest)(nil),          // 6: fathom.v1.IssueCertificateRequest
 	(*IssueCertificateResponse)(nil),         // 7: fathom.v1.IssueCertificateResponse
-	(*GetPacketKeyStatusRequest)(nil),        // 8: fathom.v1.GetPacketKeyStatusRequest
-	(*PacketKeyStatus)(nil),                  // 9: fathom.v1.PacketKeyStatus
-	(*AdvancePacketKeyRotationRequest)(nil),  // 10: fathom.v1.AdvancePacketKeyRotationRequest
-	(*AdvancePacketKeyRotationResponse)(nil), // 11: fathom.v1.AdvancePacketKeyRotationResponse
-	(*AddControllerRequest)(nil),             // 12: fathom.v1.AddControllerRequest
-	(*AddControllerResponse)(nil),            // 13: fathom.v1.AddControllerResponse
-	(*RemoveControllerRequest)(nil),          // 14: fathom.v1.RemoveControllerRequest
-	(*RemoveControllerResponse)(nil),         // 15: fathom.v1.RemoveControllerResponse
-	(*BackupRequest)(nil),                    // 16: fathom.v1.BackupRequest
-	(*BackupResponse)(nil),                   // 17: fathom.v1.BackupResponse
-	(*ListTenantUsageRequest)(nil),           // 18: fathom.v1.ListTenantUsageRequest
-	(*ListTenantUsageResponse)(nil),          // 19: fathom.v1.ListTenantUsageResponse
-	(*TenantUsage)(nil),                      // 20: fathom.v1.TenantUsage
+	(*GetCertificateStatusRequest)(nil),      // 8: fathom.v1.GetCertificateStatusRequest
+	(*CertificateStatus)(nil),                // 9: fathom.v1.CertificateStatus
+	(*UpdateCertificatePolicyRequest)(nil),   // 10: fathom.v1.UpdateCertificatePolicyRequest
+	(*CertificateOwner)(nil),                 // 11: fathom.v1.CertificateOwner
+	(*DNSNames)(nil),                         // 12: fathom.v1.DNSNames
+	(*UpdateCertificatePolicyResponse)(nil),  // 13: fathom.v1.UpdateCertificatePolicyResponse
+	(*GetPacketKeyStatusRequest)(nil),        // 14: fathom.v1.GetPacketKeyStatusRequest
+	(*PacketKeyStatus)(nil),                  // 15: fathom.v1.PacketKeyStatus
+	(*AdvancePacketKeyRotationRequest)(nil),  // 16: fathom.v1.AdvancePacketKeyRotationRequest
+	(*AdvancePacketKeyRotationResponse)(nil), // 17: fathom.v1.AdvancePacketKeyRotationResponse
+	(*AddControllerRequest)(nil),             // 18: fathom.v1.AddControllerRequest
+	(*AddControllerResponse)(nil),            // 19: fathom.v1.AddControllerResponse
+	(*RemoveControllerRequest)(nil),          // 20: fathom.v1.RemoveControllerRequest
+	(*RemoveControllerResponse)(nil),         // 21: fathom.v1.RemoveControllerResponse
+	(*BackupRequest)(nil),                    // 22: fathom.v1.BackupRequest
+	(*BackupResponse)(nil),                   // 23: fathom.v1.BackupResponse
+	(*ListTenantUsageRequest)(nil),           // 24: fathom.v1.ListTenantUsageRequest
+	(*ListTenantUsageResponse)(nil),          // 25: fathom.v1.ListTenantUsageResponse
+	(*TenantUsage)(nil),                      // 26: fathom.v1.TenantUsage
 }
 var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	0,  // 0: fathom.v1.TokenWriteResponse.token:type_name -> fathom.v1.Token
 	0,  // 1: fathom.v1.ListTokensResponse.tokens:type_name -> fathom.v1.Token
-	20, // 2: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
-	1,  // 3: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
-	2,  // 4: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
-	4,  // 5: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
-	6,  // 6: fathom.v1.ClusterService.IssueCertificate:input_type -> fathom.v1.IssueCertificateRequest
-	8,  // 7: fathom.v1.ClusterService.GetPacketKeyStatus:input_type -> fathom.v1.GetPacketKeyStatusRequest
-	10, // 8: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
-	12, // 9: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
-	14, // 10: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
-	16, // 11: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
-	18, // 12: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
-	3,  // 13: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
-	3,  // 14: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
-	5,  // 15: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
-	7,  // 16: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
-	9,  // 17: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
-	11, // 18: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
-	13, // 19: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
-	15, // 20: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
-	17, // 21: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
-	19, // 22: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
-	13, // [13:23] is the sub-list for method output_type
-	3,  // [3:13] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	11, // 2: fathom.v1.UpdateCertificatePolicyRequest.revoke:type_name -> fathom.v1.CertificateOwner
+	12, // 3: fathom.v1.UpdateCertificatePolicyRequest.api_names:type_name -> fathom.v1.DNSNames
+	26, // 4: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
+	1,  // 5: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
+	2,  // 6: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
+	4,  // 7: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
+	6,  // 8: fathom.v1.ClusterService.IssueCertificate:input_type -> fathom.v1.IssueCertificateRequest
+	8,  // 9: fathom.v1.ClusterService.GetCertificateStatus:input_type -> fathom.v1.GetCertificateStatusRequest
+	10, // 10: fathom.v1.ClusterService.UpdateCertificatePolicy:input_type -> fathom.v1.UpdateCertificatePolicyRequest
+	14, // 11: fathom.v1.ClusterService.GetPacketKeyStatus:input_type -> fathom.v1.GetPacketKeyStatusRequest
+	16, // 12: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
+	18, // 13: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
+	20, // 14: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
+	22, // 15: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
+	24, // 16: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
+	3,  // 17: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
+	3,  // 18: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
+	5,  // 19: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
+	7,  // 20: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
+	9,  // 21: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
+	13, // 22: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
+	15, // 23: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
+	17, // 24: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
+	19, // 25: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
+	21, // 26: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
+	23, // 27: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
+	25, // 28: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
+	17, // [17:29] is the sub-list for method output_type
+	5,  // [5:17] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_cluster_service_proto_init() }
@@ -1355,13 +1808,18 @@ func file_fathom_v1_cluster_service_proto_init() {
 	if File_fathom_v1_cluster_service_proto != nil {
 		return
 	}
+	file_fathom_v1_cluster_service_proto_msgTypes[10].OneofWrappers = []any{
+		(*UpdateCertificatePolicyRequest_Revoke)(nil),
+		(*UpdateCertificatePolicyRequest_AuthorityStep)(nil),
+		(*UpdateCertificatePolicyRequest_ApiNames)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_cluster_service_proto_rawDesc), len(file_fathom_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

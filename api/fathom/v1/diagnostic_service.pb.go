@@ -74,8 +74,10 @@ type GetStatusResponse struct {
 	StalenessMs uint64           `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// Selects the semantics of writes. It rises when every controller, frontend and gateway supports a higher one.
 	FeatureVersion uint32 `protobuf:"varint,11,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// RFC 3339: the earliest expiry of a certificate in use, as of the last minute.
+	CertificateExpireTime string `protobuf:"bytes,20,opt,name=certificate_expire_time,json=certificateExpireTime,proto3" json:"certificate_expire_time,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -183,6 +185,13 @@ func (x *GetStatusResponse) GetFeatureVersion() uint32 {
 		return x.FeatureVersion
 	}
 	return 0
+}
+
+func (x *GetStatusResponse) GetCertificateExpireTime() string {
+	if x != nil {
+		return x.CertificateExpireTime
+	}
+	return ""
 }
 
 type Controller struct {
@@ -1312,7 +1321,7 @@ var File_fathom_v1_diagnostic_service_proto protoreflect.FileDescriptor
 const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fathom/v1/diagnostic_service.proto\x12\tfathom.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xc6\x03\n" +
+	"\x10GetStatusRequest\"\xfe\x03\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1329,7 +1338,8 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"host_count\x18\t \x01(\x04R\thostCount\x12!\n" +
 	"\fstaleness_ms\x18\n" +
 	" \x01(\x04R\vstalenessMs\x12'\n" +
-	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\"\xd1\x02\n" +
+	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\x126\n" +
+	"\x17certificate_expire_time\x18\x14 \x01(\tR\x15certificateExpireTime\"\xd1\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +

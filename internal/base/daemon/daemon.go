@@ -32,6 +32,8 @@ type Monitor struct {
 	Usage *usage.Meter
 
 	checkReadiness atomic.Pointer[func() error]
+	// credentials is nil in a process without a certificate of its own.
+	credentials *auth.Credentials
 }
 
 // NewMonitor returns a monitor that is not ready until SetReadinessCheck is called.
@@ -47,10 +49,18 @@ func NewMonitor() *Monitor {
 func (m *Monitor) SetReadinessCheck(check func() error) { m.checkReadiness.Store(&check) }
 
 // CheckReadiness returns nil if the process is ready.
-func (m *Monitor) CheckReadiness() error { return (*m.checkReadiness.Load())() }
+func (m *Monitor) CheckReadiness() error {
+	if m.credentials != nil {
+		if err := m.credentials.CheckValidity(); err != nil {
+			return err
+		}
+	}
+	return (*m.checkReadiness.Load())()
+}
 
-// ExportCertificateExpiry adds the expiry time of the certificate in use to the metrics.
+// ExportCertificateExpiry adds the expiry time of the certificate in use to the metrics and to /readyz. It must precede Serve.
 func (m *Monitor) ExportCertificateExpiry(credentials *auth.Credentials) {
+	m.credentials = credentials
 	m.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "fathom_certificate_expiry_timestamp_seconds",
 		Help: "Unix time at which the process's certificate expires.",
@@ -67,6 +77,11 @@ func (m *Monitor) Serve(ctx context.Context, listener net.Listener) error {
 			return
 		}
 		fmt.Fprintln(w, "ok")
+		if m.credentials != nil {
+			if err := m.credentials.CheckRenewal(); err != nil {
+				fmt.Fprintln(w, "warning:", err)
+			}
+		}
 	})
 	mux.Handle("/metrics", promhttp.HandlerFor(m.Registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("/debug/pprof/", pprof.Index)

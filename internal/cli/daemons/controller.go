@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +15,10 @@ import (
 	"fathom.example/fathom/internal/controller"
 	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/renewal"
 )
+
+const minCertificateLifetime = 10 * renewal.CheckInterval
 
 // controllerGCPercent is low because most of a controller's heap has no pointers to scan.
 const controllerGCPercent = 50
@@ -24,6 +28,7 @@ func init() { register(newControllerCommand) }
 func newControllerCommand() *cobra.Command {
 	var config controller.Config
 	var bootstrapPath string
+	var certificateLifetime time.Duration
 	command := newDaemonCommand("controller", "Run one controller node", auth.RoleController, func(ctx context.Context, shared process) (err error) {
 		for flagName, address := range map[string]string{"api-address": config.APIAddress, "peer-address": config.PeerAddress, "feed-address": config.FeedAddress} {
 			if parsed, err := netip.ParseAddrPort(address); err != nil || parsed.Port() == 0 || parsed.Addr().IsUnspecified() {
@@ -34,9 +39,13 @@ func newControllerCommand() *cobra.Command {
 		config.Credentials = shared.Credentials
 		config.Monitor = shared.Monitor
 		config.Zone = shared.Zone
-		if config.Authority, err = auth.LoadAuthority(shared.CredentialsDirectory); err != nil {
+		if config.Authority, err = shared.Credentials.LoadAuthority(); err != nil {
 			return err
 		}
+		if certificateLifetime < minCertificateLifetime || certificateLifetime > auth.CertificateLifetime {
+			return fmt.Errorf("certificate-lifetime %s: expected %s to %s", certificateLifetime, minCertificateLifetime, auth.CertificateLifetime)
+		}
+		config.Authority.Lifetime = certificateLifetime
 		bootstrapPath = cmp.Or(bootstrapPath, filepath.Join(shared.CredentialsDirectory, bootstrap.FileName))
 		config.UsageMarker = bootstrap.NewUsageMarker(bootstrapPath)
 		if config.Bootstrap, err = bootstrap.LoadFile(bootstrapPath); err != nil {
@@ -50,6 +59,7 @@ func newControllerCommand() *cobra.Command {
 	flags.StringVar(&config.PeerAddress, "peer-address", "", "IP:PORT for other controllers")
 	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT for frontends and gateways")
 	flags.StringVar(&bootstrapPath, "bootstrap", "", "bootstrap file written by 'fathom cluster init' (default: "+bootstrap.FileName+" in the credentials directory)")
+	flags.DurationVar(&certificateLifetime, "certificate-lifetime", auth.CertificateLifetime, "validity period of the certificates that this controller issues")
 	cliflag.MarkRequired(command, "data-dir", "api-address", "peer-address", "feed-address")
 	return command
 }

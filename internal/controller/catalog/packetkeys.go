@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
+
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model/input"
 )
@@ -74,4 +76,11 @@ func (r *Registry) changeKeys(required KeyPhase, modify func(*statev1.PacketKeyS
 // ReplacePacketKeys adopts the key set of a history that a restore discards.
 func (r *Registry) ReplacePacketKeys(set *statev1.PacketKeySet) {
 	r.commit(&statev1.RegistryChange{PacketKeys: set.CloneVT()})
+}
+
+// SetCertificatePolicy replaces the certificate policy in the key set.
+func (r *Registry) SetCertificatePolicy(policy *certificatev1.Policy) *statev1.RegistryChange {
+	set := r.replica.PacketKeys().CloneVT()
+	set.CertificatePolicy = policy
+	return r.commit(&statev1.RegistryChange{PacketKeys: set})
 }

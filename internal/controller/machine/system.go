@@ -43,6 +43,8 @@ type SystemState struct {
 	Registry *catalog.Registry
 	Tokens   *token.Table
 	Position raftnode.Position
+	// AuthorityKey is the private key of the newest certificate authority, or nil if that is the first one.
+	AuthorityKey []byte
 }
 
 // System is the raftnode.StateMachine of the system shard: hosts, packet keys and tokens.
@@ -51,6 +53,7 @@ type System struct {
 	base
 	registry           *catalog.Registry
 	tokens             *token.Table
+	authorityKey       []byte
 	lastUncordonIndex  uint64
 	previousEpochHosts previousEpochHosts
 }
@@ -70,7 +73,8 @@ func NewSystem(shardCount int, publisher Publisher) *System {
 func (s *System) Read(read func(SystemState)) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	read(SystemState{Registry: s.registry, Tokens: s.tokens, Position: s.position})
+	read(SystemState{AuthorityKey: s.authorityKey,
+		Registry: s.registry, Tokens: s.tokens, Position: s.position})
 }
 
 // Apply implements raftnode.StateMachine.
@@ -100,6 +104,9 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 			}
 			return result, err
 		})
+	} else if restored := command.GetSetCertificatePolicy(); restored != nil {
+		// It fails, and changes nothing, if another controller has restored its policy first.
+		_, change, _ = s.setCertificatePolicy(restored)
 	} else if secret := command.GetInitialPacketKey(); secret != nil && len(s.registry.Replica().PacketKeys().GetKeys()) == 0 {
 		var err error
 		change, err = s.registry.AddPacketKey(secret)
@@ -126,6 +133,8 @@ func (s *System) execute(entry *raftnode.Entry, command *commandv1.SystemCommand
 	case *commandv1.SystemCommand_PacketKeyStep:
 		change, err := s.advancePacketKeys(kind.PacketKeyStep)
 		return &commandv1.Result{PacketKey: &fathomv1.AdvancePacketKeyRotationResponse{Version: change.GetVersion()}}, change, err
+	case *commandv1.SystemCommand_SetCertificatePolicy:
+		return s.setCertificatePolicy(kind.SetCertificatePolicy)
 	case *commandv1.SystemCommand_CreateToken:
 		response, err := s.tokens.Create(kind.CreateToken.GetName(), kind.CreateToken.GetTenant(), kind.CreateToken.GetTenantId(), entry.Time)
 		return &commandv1.Result{Token: response}, nil, err
@@ -220,6 +229,7 @@ func (s *System) Snapshot() raftnode.SnapshotFunc {
 	}
 	header := &commandv1.SnapshotHeader{LastUncordonIndex: s.lastUncordonIndex, TokenVersion: tokenVersion}
 	header.PreviousEpochHosts = s.previousEpochHosts.encode(s.position.Epoch)
+	header.AuthorityKey = s.authorityKey
 	return s.newSnapshotFunc(header, s.registry.Capture().Chunks(), listChunks)
 }
 
@@ -238,6 +248,7 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	defer s.mutex.Unlock()
 	s.registry = registry
 	s.tokens = token.LoadTable(loaded.GetHeader().GetTokenVersion(), loaded.GetTokens())
+	s.authorityKey = loaded.GetHeader().GetAuthorityKey()
 	s.lastUncordonIndex = loaded.GetHeader().GetLastUncordonIndex()
 	s.previousEpochHosts = loadPreviousEpochHosts(
 		registry.Replica(), position.Epoch, loaded.GetHeader().GetPreviousEpochHosts())

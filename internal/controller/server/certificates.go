@@ -22,9 +22,56 @@ const maxCertificateAddresses = 16
 
 // IssueCertificate implements ClusterService.
 func (s *clusterService) IssueCertificate(ctx context.Context, request *fathomv1.IssueCertificateRequest) (*fathomv1.IssueCertificateResponse, error) {
+	if len(request.GetCertificate()) > 0 {
+		return s.renewCertificate(ctx, request)
+	}
 	if err := checkPublicKey("public_key", request.GetPublicKey()); err != nil {
 		return nil, err
 	}
+	// The certificate states the policy's version, which must include an earlier revocation of its name.
+	if _, err := s.issuer.readPolicy(ctx); err != nil {
+		return nil, err
+	}
+	identity, err := s.resolveIdentity(ctx, request)
+	role := identity.Role
+	if err != nil {
+		return nil, err
+	}
+	if count := len(request.GetAddresses()); count > maxCertificateAddresses || count > 0 && role != auth.RoleController {
+		return nil, newError(connect.CodeInvalidArgument, "addresses: has %d elements; a controller may have %d, other roles none", count, maxCertificateAddresses)
+	}
+	addresses := make([]netip.Addr, len(request.GetAddresses()))
+	for index, address := range request.GetAddresses() {
+		if addresses[index], err = input.ParseAddress("addresses", address); err != nil {
+			return nil, err
+		}
+	}
+	certificate, err := s.issuer.Authority.IssueCertificate(role, identity.Name, request.GetPublicKey(), addresses...)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	slog.Info("audit", "action", "IssueCertificateRequest", "target", identity.String(), "token", getCaller(ctx).GetName())
+	return &fathomv1.IssueCertificateResponse{Certificate: certificate}, nil
+}
+
+func (s *clusterService) renewCertificate(ctx context.Context, request *fathomv1.IssueCertificateRequest) (*fathomv1.IssueCertificateResponse, error) {
+	if _, err := s.issuer.readPolicy(ctx); err != nil {
+		return nil, err
+	}
+	current, err := x509.ParseCertificate(request.Certificate)
+	if err != nil || !request.EqualVT(&fathomv1.IssueCertificateRequest{Certificate: request.Certificate}) {
+		return nil, newError(connect.CodeInvalidArgument, "certificate of %d bytes: expected X.509 DER, and no other field", len(request.Certificate))
+	}
+	renewed, err := s.issuer.renewIfValidAt(current, current.NotAfter)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	slog.Info("audit", "action", "IssueCertificateRequest", "target", current.Subject.CommonName, "token", getCaller(ctx).GetName())
+	return &fathomv1.IssueCertificateResponse{Certificate: renewed}, nil
+}
+
+// resolveIdentity returns the identity of the process that request names.
+func (s *clusterService) resolveIdentity(ctx context.Context, request *fathomv1.IssueCertificateRequest) (auth.Identity, error) {
 	role := auth.Role(strings.ToLower(strings.TrimSpace(request.GetRole())))
 	var name string
 	var err error
@@ -38,24 +85,11 @@ func (s *clusterService) IssueCertificate(ctx context.Context, request *fathomv1
 	default:
 		name, err = input.NormalizeName("name", request.GetName())
 	}
-	if err != nil {
-		return nil, err
+	identity := auth.Identity{Role: role, Name: name}
+	if invalid := identity.Validate(); err == nil && invalid != nil {
+		err = connect.NewError(connect.CodeInvalidArgument, invalid)
 	}
-	if count := len(request.GetAddresses()); count > maxCertificateAddresses || count > 0 && role != auth.RoleController {
-		return nil, newError(connect.CodeInvalidArgument, "addresses: has %d elements; a controller may have %d, other roles none", count, maxCertificateAddresses)
-	}
-	addresses := make([]netip.Addr, len(request.GetAddresses()))
-	for index, address := range request.GetAddresses() {
-		if addresses[index], err = input.ParseAddress("addresses", address); err != nil {
-			return nil, err
-		}
-	}
-	certificate, err := s.authority.IssueCertificate(role, name, request.GetPublicKey(), addresses...)
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	slog.Info("audit", "action", "IssueCertificateRequest", "target", string(role)+"/"+name, "token", getCaller(ctx).GetName())
-	return &fathomv1.IssueCertificateResponse{Certificate: certificate}, nil
+	return identity, err
 }
 
 // getHostIdentityName returns the decimal ID of the requested host, which must be enrolled and not fenced.

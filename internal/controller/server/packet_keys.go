@@ -32,7 +32,6 @@ func (s *clusterService) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.Get
 		return nil, err
 	}
 	status := &fathomv1.PacketKeyStatus{}
-	blockingHosts := hostSet{}
 	var position raftnode.Position
 	s.shards.system.Read(func(state machine.SystemState) {
 		keys := state.Registry.Replica().PacketKeys()
@@ -40,23 +39,12 @@ func (s *clusterService) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.Get
 		for _, key := range keys.GetKeys() {
 			status.KeyIds = append(status.KeyIds, key.GetId())
 		}
-		if status.GetNextStep() == machine.KeyStepAdd {
-			return
-		}
 		position = state.Position
-		for host := range state.Registry.Replica().Hosts() {
-			if !host.Fenced {
-				blockingHosts.add(host.ID)
-			}
-		}
 	})
 	if status.GetNextStep() == machine.KeyStepAdd {
 		return status, nil
 	}
-	request := &queryv1.Request{Query: &queryv1.Request_PacketKey{PacketKey: &queryv1.PacketKeyRequest{KeySetVersion: status.GetVersion()}}}
-	for answer := range s.members.queryMembers(ctx, auth.RoleFrontend, request) {
-		blockingHosts.remove(answer.response.GetPacketKey().GetAcknowledgedHostIds()...)
-	}
+	blockingHosts := s.findHostsWithoutKeySet(ctx)
 	status.BlockingHosts, status.BlockingHostCount = s.shards.listHostNames(getCaller(ctx), blockingHosts), uint32(len(blockingHosts))
 	// A gateway that is cut off from the controllers may still forward packets, so it blocks too.
 	gatewayContext, cancel := context.WithTimeout(ctx, queryTimeout)
@@ -68,6 +56,25 @@ func (s *clusterService) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.Get
 		status.BlockingGateways = []string{"(no gateway is connected)"}
 	}
 	return status, nil
+}
+
+// findHostsWithoutKeySet returns the hosts, other than fenced ones, that have not acknowledged the current key set.
+func (s *clusterService) findHostsWithoutKeySet(ctx context.Context) hostSet {
+	hosts := hostSet{}
+	query := &queryv1.PacketKeyRequest{}
+	s.shards.system.Read(func(state machine.SystemState) {
+		query.KeySetVersion = state.Registry.Replica().PacketKeys().GetVersion()
+		for host := range state.Registry.Replica().Hosts() {
+			if !host.Fenced {
+				hosts.add(host.ID)
+			}
+		}
+	})
+	request := &queryv1.Request{Query: &queryv1.Request_PacketKey{PacketKey: query}}
+	for answer := range s.members.queryMembers(ctx, auth.RoleFrontend, request) {
+		hosts.remove(answer.response.GetPacketKey().GetAcknowledgedHostIds()...)
+	}
+	return hosts
 }
 
 // AdvancePacketKeyRotation implements ClusterService.

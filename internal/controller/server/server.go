@@ -19,9 +19,8 @@ import (
 // Config holds what a Server depends on.
 type Config struct {
 	Credentials *auth.Credentials
-	// Authority issues certificates.
-	Authority *auth.Authority
-	TokenKey  token.Key
+	Issuer      *Issuer
+	TokenKey    token.Key
 	// Shards must be open, and its node must not be running yet.
 	Shards     *Shards
 	Hub        *link.Hub
@@ -52,16 +51,18 @@ type clusterService struct {
 	shards    *Shards
 	members   *memberQuerier
 	writes    *writePipeline
-	authority *auth.Authority
+	issuer    *Issuer
+	inspector *certificateInspector
 	tokenKey  token.Key
 	usage     *usage.Meter
 }
 
 // diagnosticService implements fathomv1connect.DiagnosticServiceHandler.
 type diagnosticService struct {
-	shards   *Shards
-	members  *memberQuerier
-	upgrader *featureUpgrader
+	shards    *Shards
+	members   *memberQuerier
+	upgrader  *featureUpgrader
+	inspector *certificateInspector
 }
 
 // Server serves the API of one controller.
@@ -84,19 +85,23 @@ func New(config Config) *Server {
 	s := &Server{config: config, metrics: newMetrics(config.Registerer, shards)}
 	writes := newWritePipeline(shards, members, s.metrics)
 	waiter := &versionWaiter{shards: shards, members: members}
+	inspector := &certificateInspector{issuer: config.Issuer, members: members}
 	upgrader := &featureUpgrader{shards: shards, members: members}
 	s.authenticator = &authenticator{shards: shards, tokenKey: config.TokenKey, metrics: s.metrics}
 	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
 	s.network.forwarder = newForwarder(config)
-	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Authority}
+	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Issuer.Authority}
 	s.cluster = &clusterService{
-		shards: shards, members: members, writes: writes, authority: config.Authority, tokenKey: config.TokenKey,
-		usage: config.Usage,
+		shards: shards, members: members, writes: writes, issuer: config.Issuer, inspector: inspector,
+		tokenKey: config.TokenKey,
+		usage:    config.Usage,
 	}
-	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader}
+	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader, inspector: inspector}
 	s.tasks = []func(context.Context){
 		shards.createInitialPacketKey,
 		upgrader.raiseFeatureVersion,
+		config.Issuer.maintainOwnCertificate,
+		inspector.inspectPeriodically,
 		writes.runProposers,
 		writes.watchReplicaLag,
 		waiter.pruneDepartures,

@@ -39,6 +39,7 @@ func (s *diagnosticService) GetStatus(ctx context.Context, _ *fathomv1.GetStatus
 	if outdated := s.upgrader.listOutdatedProcesses(); len(outdated) > 0 && s.shards.system.GetFeatureVersion() < feature.Latest {
 		addProblem("feature version %d waits for the upgrade of %s", feature.Latest, strings.Join(outdated, ", "))
 	}
+	s.inspector.addToStatus(response)
 	response.Frontends = s.describeReplicas(auth.RoleFrontend, addProblem)
 	response.Gateways = s.describeReplicas(auth.RoleGateway, addProblem)
 	return response, nil

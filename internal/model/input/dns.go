@@ -41,10 +41,18 @@ func ParseDNSServers(subnet netip.Prefix, values []string) ([]netip.Addr, error)
 
 // NormalizeSearchDomain returns a domain name in lowercase and without a final dot. An empty value means none.
 func NormalizeSearchDomain(value string) (string, error) {
+	if strings.TrimSpace(value) == "" {
+		return "", nil
+	}
+	return ParseDomain("search_domain", value)
+}
+
+// ParseDomain returns a domain name in lower case and without a trailing dot.
+func ParseDomain(field, value string) (string, error) {
 	trimmed := strings.TrimSpace(value)
 	domain := strings.ToLower(strings.TrimSuffix(trimmed, "."))
-	if trimmed != "" && (len(domain) > maxDomainLength || !domainPattern.MatchString(trimmed)) {
-		return "", NewInvalidError("search_domain", value, "must be one domain name of at most %d characters, "+
+	if len(domain) > maxDomainLength || !domainPattern.MatchString(trimmed) {
+		return "", NewInvalidError(field, value, "must be one domain name of at most %d characters, "+
 			"such as corp.example, with labels of 1 to 63 ASCII letters, digits or inner hyphens", maxDomainLength)
 	}
 	return domain, nil

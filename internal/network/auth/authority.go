@@ -129,6 +129,9 @@ func (a *Authority) AddKey(keyDER []byte) error {
 	return writeFile(a.directory, AuthorityKeyFile, encodePEMBlocks(keyBlockType, a.keys...))
 }
 
+// GetLifetime returns the validity period of the certificates that a issues.
+func (a *Authority) GetLifetime() time.Duration { return cmp.Or(a.Lifetime, CertificateLifetime) }
+
 // findKey returns the private key of issuer.
 func (a *Authority) findKey(issuer *x509.Certificate) (*ecdsa.PrivateKey, error) {
 	a.mutex.Lock()
@@ -185,7 +188,7 @@ func (a *Authority) signCertificate(identity Identity, policyVersion uint64, pub
 		URIs:        []*url.URL{identity.buildURI()},
 		DNSNames:    policy.listDNSNames(identity.Role),
 		NotBefore:   time.Now().Add(-clockSkewAllowance),
-		NotAfter:    time.Now().Add(cmp.Or(a.Lifetime, CertificateLifetime)),
+		NotAfter:    time.Now().Add(a.GetLifetime()),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}

@@ -47,7 +47,7 @@ func (c *Credentials) RegisterPeer(identity Identity, certificate *x509.Certific
 
 func (p *Peer) closeIfInvalid(policy *parsedPolicy) {
 	if policy.findIssuer(p.issuerKeyID) < 0 || policy.isRevoked(p.identity, p.policyVersion) {
-		p.connection.Close()
+		go p.connection.Close()
 	}
 }
 
@@ -68,7 +68,7 @@ func (c *Credentials) CloseConnections() {
 	defer c.trust.mutex.Unlock()
 	for peer := range c.trust.peers {
 		if peer.local == c {
-			peer.connection.Close()
+			go peer.connection.Close()
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 )
@@ -139,8 +140,13 @@ func (t *Trust) EncodePEM() []byte {
 // VerifyCertificate returns the identity in certificate if an authority of this cluster signed it,
 // it is within its validity period, it is not revoked, and it has one of roles.
 func (t *Trust) VerifyCertificate(certificate *x509.Certificate, roles ...Role) (Identity, error) {
+	return t.VerifyCertificateAt(certificate, time.Now(), roles...)
+}
+
+// VerifyCertificateAt is VerifyCertificate with validTime instead of the current time.
+func (t *Trust) VerifyCertificateAt(certificate *x509.Certificate, validTime time.Time, roles ...Role) (Identity, error) {
 	policy := t.current.Load()
-	options := x509.VerifyOptions{Roots: policy.pool, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{CurrentTime: validTime, Roots: policy.pool, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if _, err := certificate.Verify(options); err != nil {
 		return Identity{}, fmt.Errorf("certificate of %q is not valid in cluster %s: %w", certificate.Subject.CommonName, t.ClusterID(), err)
 	}

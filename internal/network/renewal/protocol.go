@@ -53,13 +53,10 @@ type Client struct {
 	Credentials *auth.Credentials
 	// LocalAddress, if valid, is the source address of its connections.
 	LocalAddress netip.Addr
-	// ListServers returns the addresses at which a certificate can be renewed.
-	ListServers func() []string
 }
 
-// RenewCertificate is a RenewFunc that asks one server at random.
-func (c Client) RenewCertificate(ctx context.Context, certificate *x509.Certificate) ([]byte, error) {
-	addresses := c.ListServers()
+// RenewCertificate asks the server at one of addresses, chosen at random.
+func (c Client) RenewCertificate(ctx context.Context, addresses []string, certificate *x509.Certificate) ([]byte, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no server that renews certificates is known")
 	}

@@ -47,6 +47,7 @@ type Conn struct {
 	Peer auth.Identity
 
 	stream       *tls.Conn
+	registration *auth.Peer
 	maxFrameSize int
 	length       [LengthSize]byte
 	readBuffer   []byte
@@ -151,4 +152,7 @@ type byteStream struct{ *tls.Conn }
 func (s byteStream) Close() error { return s.NetConn().Close() }
 
 // Close closes the socket without a TLS alert, so it never blocks on a silent peer.
-func (c *Conn) Close() error { return c.stream.NetConn().Close() }
+func (c *Conn) Close() error {
+	c.registration.Unregister()
+	return c.stream.NetConn().Close()
+}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -27,15 +28,33 @@ type Endpoint struct {
 	// LocalAddress, if valid, is the source address of dialed connections.
 	LocalAddress netip.Addr
 
-	protocol Protocol
-	config   *tls.Config
+	protocol    Protocol
+	config      *tls.Config
+	credentials *auth.Credentials
+	// other, if set, accepts the clients that ask for its protocol, and handleOther serves them.
+	other       *Endpoint
+	handleOther func(context.Context, *Conn)
 }
 
 // NewEndpoint returns an endpoint that connects only with peers that have one of peerRoles.
 func NewEndpoint(credentials *auth.Credentials, protocol Protocol, peerRoles ...auth.Role) *Endpoint {
-	config := credentials.NewMutualConfig(protocol.Name, peerRoles...)
-	config.GetConfigForClient = recordClientHello
-	return &Endpoint{protocol: protocol, config: config}
+	e := &Endpoint{protocol: protocol, config: credentials.NewMutualConfig(protocol.Name, peerRoles...), credentials: credentials}
+	e.config.GetConfigForClient = e.selectConfig
+	return e
+}
+
+// AddProtocol makes Serve also accept a second protocol, from peers with one of peerRoles. It must precede Serve.
+func (e *Endpoint) AddProtocol(protocol Protocol, peerRoles []auth.Role, handle func(context.Context, *Conn)) {
+	e.other = NewEndpoint(e.credentials, protocol, peerRoles...)
+	e.handleOther = handle
+}
+
+func (e *Endpoint) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	recordClientHello(hello)
+	if e.other != nil && slices.Contains(hello.SupportedProtos, e.other.protocol.Name) {
+		return e.other.config, nil
+	}
+	return nil, nil
 }
 
 // NewDialer returns a TCP dialer whose source address is localAddress, if that is valid and specified.
@@ -88,7 +107,9 @@ func (e *Endpoint) completeHandshake(ctx context.Context, stream *tls.Conn) (*Co
 	conn := &Conn{stream: stream, maxFrameSize: e.protocol.MaxFrameSize}
 	err := stream.HandshakeContext(ctx)
 	if err == nil {
-		conn.Peer, err = auth.ParseIdentity(stream.ConnectionState().PeerCertificates[0])
+		certificate := stream.ConnectionState().PeerCertificates[0]
+		conn.Peer, err = auth.ParseIdentity(certificate)
+		conn.registration = e.credentials.RegisterPeer(conn.Peer, certificate, stream.NetConn())
 	}
 	if err != nil {
 		conn.Close()
@@ -134,7 +155,12 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 			handlers.Go(func() {
 				defer conn.Close()
 				defer context.AfterFunc(ctx, func() { conn.Close() })()
-				handle(ctx, conn)
+				if conn.stream.ConnectionState().NegotiatedProtocol == e.protocol.Name {
+					handle(ctx, conn)
+					return
+				}
+				conn.maxFrameSize = e.other.protocol.MaxFrameSize
+				e.handleOther(ctx, conn)
 			})
 		})
 	}

@@ -78,11 +78,10 @@ func (l *handshakeLimiter) startHandshake(ctx context.Context) (handshakeContext
 }
 
 // recordClientHello is a tls.Config.GetConfigForClient that exempts the handshake from eviction.
-func recordClientHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func recordClientHello(hello *tls.ClientHelloInfo) {
 	if preventEviction, ok := hello.Context().Value(preventEvictionKey{}).(context.CancelFunc); ok {
 		preventEviction()
 	}
-	return nil, nil
 }
 
 // limitedSocket holds a processor from each read of its handshake until the next read, write or finishHandshake.

@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/renewal"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
 )
@@ -58,6 +59,7 @@ func NewClient(config ClientConfig) *Client {
 		routes:             map[string]*route{},
 	}
 	c.peerEndpoint.LocalAddress = config.LocalAddress
+	renewal.AddService(c.peerEndpoint, config.Credentials, c.RenewCertificate)
 	c.acknowledged.Store(&model.Positions{})
 	return c
 }

@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/renewal"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
 )
@@ -40,6 +41,8 @@ type HubConfig struct {
 	Source      *feed.Source
 	// ListControllers returns the feed addresses of the cluster's controllers.
 	ListControllers func() []string
+	// RenewCertificate serves the members and their hosts.
+	RenewCertificate renewal.RenewFunc
 }
 
 // Hub is a controller's end of the links. Its methods are safe for concurrent use.
@@ -81,6 +84,7 @@ func (h *Hub) Run(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { h.runUpdates(ctx) })
 	tasks.Go(func() { _ = h.stableAdvanced.RunCoalesced(ctx, stableInterval, time.Hour, h.sendStable) })
 	endpoint := wire.NewEndpoint(h.config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway)
+	renewal.AddService(endpoint, h.config.Credentials, h.config.RenewCertificate)
 	return endpoint.Serve(ctx, listener, h.serveLink)
 }
 

@@ -10,6 +10,7 @@
 package commandv1
 
 import (
+	v11 "fathom.example/fathom/api/fathom/certificate/v1"
 	v1 "fathom.example/fathom/api/fathom/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -390,6 +391,7 @@ type SystemCommand struct {
 	//	*SystemCommand_RevokeTokenName
 	//	*SystemCommand_InitialPacketKey
 	//	*SystemCommand_PacketKeyStep
+	//	*SystemCommand_SetCertificatePolicy
 	Kind          isSystemCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -523,6 +525,15 @@ func (x *SystemCommand) GetPacketKeyStep() *PacketKeyStep {
 	return nil
 }
 
+func (x *SystemCommand) GetSetCertificatePolicy() *SetCertificatePolicy {
+	if x != nil {
+		if x, ok := x.Kind.(*SystemCommand_SetCertificatePolicy); ok {
+			return x.SetCertificatePolicy
+		}
+	}
+	return nil
+}
+
 type isSystemCommand_Kind interface {
 	isSystemCommand_Kind()
 }
@@ -556,6 +567,10 @@ type SystemCommand_PacketKeyStep struct {
 	PacketKeyStep *PacketKeyStep `protobuf:"bytes,9,opt,name=packet_key_step,json=packetKeyStep,proto3,oneof"`
 }
 
+type SystemCommand_SetCertificatePolicy struct {
+	SetCertificatePolicy *SetCertificatePolicy `protobuf:"bytes,50,opt,name=set_certificate_policy,json=setCertificatePolicy,proto3,oneof"`
+}
+
 func (*SystemCommand_EnrollHosts) isSystemCommand_Kind() {}
 
 func (*SystemCommand_UpdateHost) isSystemCommand_Kind() {}
@@ -569,6 +584,8 @@ func (*SystemCommand_RevokeTokenName) isSystemCommand_Kind() {}
 func (*SystemCommand_InitialPacketKey) isSystemCommand_Kind() {}
 
 func (*SystemCommand_PacketKeyStep) isSystemCommand_Kind() {}
+
+func (*SystemCommand_SetCertificatePolicy) isSystemCommand_Kind() {}
 
 type EpochHosts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -622,6 +639,68 @@ func (x *EpochHosts) GetHostIds() []uint64 {
 	return nil
 }
 
+type SetCertificatePolicy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Policy *v11.Policy            `protobuf:"bytes,1,opt,name=policy,proto3" json:"policy,omitempty"`
+	// The command fails if the current policy is newer than this version.
+	BaseVersion uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// The private key of an authority that the policy adds, in PKCS #8 form.
+	AuthorityKey  []byte `protobuf:"bytes,3,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetCertificatePolicy) Reset() {
+	*x = SetCertificatePolicy{}
+	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCertificatePolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCertificatePolicy) ProtoMessage() {}
+
+func (x *SetCertificatePolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCertificatePolicy.ProtoReflect.Descriptor instead.
+func (*SetCertificatePolicy) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SetCertificatePolicy) GetPolicy() *v11.Policy {
+	if x != nil {
+		return x.Policy
+	}
+	return nil
+}
+
+func (x *SetCertificatePolicy) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *SetCertificatePolicy) GetAuthorityKey() []byte {
+	if x != nil {
+		return x.AuthorityKey
+	}
+	return nil
+}
+
 type DeleteHost struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -634,7 +713,7 @@ type DeleteHost struct {
 
 func (x *DeleteHost) Reset() {
 	*x = DeleteHost{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +725,7 @@ func (x *DeleteHost) String() string {
 func (*DeleteHost) ProtoMessage() {}
 
 func (x *DeleteHost) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[7]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +738,7 @@ func (x *DeleteHost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteHost.ProtoReflect.Descriptor instead.
 func (*DeleteHost) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{7}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteHost) GetName() string {
@@ -694,7 +773,7 @@ type CreateToken struct {
 
 func (x *CreateToken) Reset() {
 	*x = CreateToken{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +785,7 @@ func (x *CreateToken) String() string {
 func (*CreateToken) ProtoMessage() {}
 
 func (x *CreateToken) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[8]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +798,7 @@ func (x *CreateToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateToken.ProtoReflect.Descriptor instead.
 func (*CreateToken) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{8}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CreateToken) GetName() string {
@@ -757,7 +836,7 @@ type PacketKeyStep struct {
 
 func (x *PacketKeyStep) Reset() {
 	*x = PacketKeyStep{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +848,7 @@ func (x *PacketKeyStep) String() string {
 func (*PacketKeyStep) ProtoMessage() {}
 
 func (x *PacketKeyStep) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[9]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +861,7 @@ func (x *PacketKeyStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyStep.ProtoReflect.Descriptor instead.
 func (*PacketKeyStep) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{9}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PacketKeyStep) GetStep() string {
@@ -806,7 +885,7 @@ func (x *PacketKeyStep) GetSecret() []byte {
 	return nil
 }
 
-// Result is retained for the retries of a request. One of fields 1 to 6 is set.
+// Result is retained for the retries of a request. It holds an error or one response.
 type Result struct {
 	state      protoimpl.MessageState               `protogen:"open.v1"`
 	Error      *v1.WriteError                       `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
@@ -816,14 +895,15 @@ type Result struct {
 	Token      *v1.TokenWriteResponse               `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
 	PacketKey  *v1.AdvancePacketKeyRotationResponse `protobuf:"bytes,6,opt,name=packet_key,json=packetKey,proto3" json:"packet_key,omitempty"`
 	// With error: the ID that the write's tenant name had, or 0 if no tenant had that name.
-	RefusedTenantId uint64 `protobuf:"varint,7,opt,name=refused_tenant_id,json=refusedTenantId,proto3" json:"refused_tenant_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RefusedTenantId   uint64                              `protobuf:"varint,7,opt,name=refused_tenant_id,json=refusedTenantId,proto3" json:"refused_tenant_id,omitempty"`
+	CertificatePolicy *v1.UpdateCertificatePolicyResponse `protobuf:"bytes,50,opt,name=certificate_policy,json=certificatePolicy,proto3" json:"certificate_policy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +915,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[10]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +928,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{10}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetError() *v1.WriteError {
@@ -900,6 +980,13 @@ func (x *Result) GetRefusedTenantId() uint64 {
 	return 0
 }
 
+func (x *Result) GetCertificatePolicy() *v1.UpdateCertificatePolicyResponse {
+	if x != nil {
+		return x.CertificatePolicy
+	}
+	return nil
+}
+
 // A snapshot is a sequence of chunks, each preceded by its length as a varint.
 // The first has the header.
 type SnapshotChunk struct {
@@ -917,7 +1004,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1016,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[11]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1029,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{11}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -998,6 +1085,8 @@ type SnapshotHeader struct {
 	// System shard.
 	LastUncordonIndex uint64 `protobuf:"varint,5,opt,name=last_uncordon_index,json=lastUncordonIndex,proto3" json:"last_uncordon_index,omitempty"`
 	TokenVersion      uint64 `protobuf:"varint,6,opt,name=token_version,json=tokenVersion,proto3" json:"token_version,omitempty"`
+	// The last SetCertificatePolicy.authority_key.
+	AuthorityKey []byte `protobuf:"bytes,50,opt,name=authority_key,json=authorityKey,proto3" json:"authority_key,omitempty"`
 	// See StateReport.
 	StateHash uint64 `protobuf:"fixed64,15,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
 	// System shard: the hosts that lack a slice of the epoch. If absent, all that were enrolled before it do.
@@ -1008,7 +1097,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1109,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[12]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1122,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{12}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotHeader) GetFeatureVersion() uint32 {
@@ -1078,6 +1167,13 @@ func (x *SnapshotHeader) GetTokenVersion() uint64 {
 	return 0
 }
 
+func (x *SnapshotHeader) GetAuthorityKey() []byte {
+	if x != nil {
+		return x.AuthorityKey
+	}
+	return nil
+}
+
 func (x *SnapshotHeader) GetStateHash() uint64 {
 	if x != nil {
 		return x.StateHash
@@ -1102,7 +1198,7 @@ type RequestClock struct {
 
 func (x *RequestClock) Reset() {
 	*x = RequestClock{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1210,7 @@ func (x *RequestClock) String() string {
 func (*RequestClock) ProtoMessage() {}
 
 func (x *RequestClock) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[13]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1223,7 @@ func (x *RequestClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestClock.ProtoReflect.Descriptor instead.
 func (*RequestClock) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{13}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RequestClock) GetElapsedMs() int64 {
@@ -1156,7 +1252,7 @@ type RequestSegment struct {
 
 func (x *RequestSegment) Reset() {
 	*x = RequestSegment{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1264,7 @@ func (x *RequestSegment) String() string {
 func (*RequestSegment) ProtoMessage() {}
 
 func (x *RequestSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[14]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1277,7 @@ func (x *RequestSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestSegment.ProtoReflect.Descriptor instead.
 func (*RequestSegment) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{14}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RequestSegment) GetData() []byte {
@@ -1212,7 +1308,7 @@ type AuditLog struct {
 
 func (x *AuditLog) Reset() {
 	*x = AuditLog{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1320,7 @@ func (x *AuditLog) String() string {
 func (*AuditLog) ProtoMessage() {}
 
 func (x *AuditLog) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[15]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1333,7 @@ func (x *AuditLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditLog.ProtoReflect.Descriptor instead.
 func (*AuditLog) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{15}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditLog) GetTenantId() uint64 {
@@ -1280,7 +1376,7 @@ type Departure struct {
 
 func (x *Departure) Reset() {
 	*x = Departure{}
-	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1388,7 @@ func (x *Departure) String() string {
 func (*Departure) ProtoMessage() {}
 
 func (x *Departure) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_command_v1_command_proto_msgTypes[16]
+	mi := &file_fathom_command_v1_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1401,7 @@ func (x *Departure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Departure.ProtoReflect.Descriptor instead.
 func (*Departure) Descriptor() ([]byte, []int) {
-	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{16}
+	return file_fathom_command_v1_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Departure) GetTenantId() uint64 {
@@ -1333,7 +1429,7 @@ var File_fathom_command_v1_command_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xde\x01\n" +
+	"\x1ffathom/command/v1/command.proto\x12\x11fathom.command.v1\x1a'fathom/certificate/v1/certificate.proto\x1a\x1ffathom/v1/cluster_service.proto\x1a\x1cfathom/v1/host_service.proto\x1a\x1ffathom/v1/network_service.proto\"\xde\x01\n" +
 	"\x06Header\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fcontent_hash\x18\x02 \x01(\x06R\vcontentHash\x12\x19\n" +
@@ -1363,7 +1459,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
-	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xba\x05\n" +
+	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\x9b\x06\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
@@ -1377,12 +1473,17 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\fcreate_token\x18\x06 \x01(\v2\x1e.fathom.command.v1.CreateTokenH\x00R\vcreateToken\x12,\n" +
 	"\x11revoke_token_name\x18\a \x01(\tH\x00R\x0frevokeTokenName\x12.\n" +
 	"\x12initial_packet_key\x18\b \x01(\fH\x00R\x10initialPacketKey\x12J\n" +
-	"\x0fpacket_key_step\x18\t \x01(\v2 .fathom.command.v1.PacketKeyStepH\x00R\rpacketKeyStepB\x06\n" +
+	"\x0fpacket_key_step\x18\t \x01(\v2 .fathom.command.v1.PacketKeyStepH\x00R\rpacketKeyStep\x12_\n" +
+	"\x16set_certificate_policy\x182 \x01(\v2'.fathom.command.v1.SetCertificatePolicyH\x00R\x14setCertificatePolicyB\x06\n" +
 	"\x04kind\"=\n" +
 	"\n" +
 	"EpochHosts\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\"`\n" +
+	"\bhost_ids\x18\x02 \x03(\x04R\ahostIds\"\x95\x01\n" +
+	"\x14SetCertificatePolicy\x125\n" +
+	"\x06policy\x18\x01 \x01(\v2\x1d.fathom.certificate.v1.PolicyR\x06policy\x12!\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12#\n" +
+	"\rauthority_key\x18\x03 \x01(\fR\fauthorityKey\"`\n" +
 	"\n" +
 	"DeleteHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
@@ -1395,7 +1496,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\rPacketKeyStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12&\n" +
 	"\x0fkey_set_version\x18\x02 \x01(\x04R\rkeySetVersion\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\fR\x06secret\"\x84\x03\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xdf\x03\n" +
 	"\x06Result\x12+\n" +
 	"\x05error\x18\x01 \x01(\v2\x15.fathom.v1.WriteErrorR\x05error\x12.\n" +
 	"\x05write\x18\x02 \x01(\v2\x18.fathom.v1.WriteResponseR\x05write\x12>\n" +
@@ -1406,7 +1507,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x05token\x18\x05 \x01(\v2\x1d.fathom.v1.TokenWriteResponseR\x05token\x12J\n" +
 	"\n" +
 	"packet_key\x18\x06 \x01(\v2+.fathom.v1.AdvancePacketKeyRotationResponseR\tpacketKey\x12*\n" +
-	"\x11refused_tenant_id\x18\a \x01(\x04R\x0frefusedTenantId\"\xd4\x02\n" +
+	"\x11refused_tenant_id\x18\a \x01(\x04R\x0frefusedTenantId\x12Y\n" +
+	"\x12certificate_policy\x182 \x01(\v2*.fathom.v1.UpdateCertificatePolicyResponseR\x11certificatePolicy\"\xd4\x02\n" +
 	"\rSnapshotChunk\x129\n" +
 	"\x06header\x18\x01 \x01(\v2!.fathom.command.v1.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\acatalog\x18\x02 \x01(\fR\acatalog\x12J\n" +
@@ -1416,14 +1518,15 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\n" +
 	"departures\x18\x05 \x03(\v2\x1c.fathom.command.v1.DepartureR\n" +
 	"departures\x12(\n" +
-	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xb2\x03\n" +
+	"\x06tokens\x18\x06 \x03(\v2\x10.fathom.v1.TokenR\x06tokens\"\xd7\x03\n" +
 	"\x0eSnapshotHeader\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12D\n" +
 	"\rrequest_clock\x18\x02 \x01(\v2\x1f.fathom.command.v1.RequestClockR\frequestClock\x126\n" +
 	"\x17required_registry_index\x18\x03 \x01(\x04R\x15requiredRegistryIndex\x124\n" +
 	"\x16barrier_registry_index\x18\x04 \x01(\x04R\x14barrierRegistryIndex\x12.\n" +
 	"\x13last_uncordon_index\x18\x05 \x01(\x04R\x11lastUncordonIndex\x12#\n" +
-	"\rtoken_version\x18\x06 \x01(\x04R\ftokenVersion\x12\x1d\n" +
+	"\rtoken_version\x18\x06 \x01(\x04R\ftokenVersion\x12#\n" +
+	"\rauthority_key\x182 \x01(\fR\fauthorityKey\x12\x1d\n" +
 	"\n" +
 	"state_hash\x18\x0f \x01(\x06R\tstateHash\x12O\n" +
 	"\x14previous_epoch_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x12previousEpochHosts\"O\n" +
@@ -1460,7 +1563,7 @@ func file_fathom_command_v1_command_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_command_proto_rawDescData
 }
 
-var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_fathom_command_v1_command_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*Header)(nil),                              // 0: fathom.command.v1.Header
 	(*TenantCommand)(nil),                       // 1: fathom.command.v1.TenantCommand
@@ -1469,60 +1572,66 @@ var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*HostBarrier)(nil),                         // 4: fathom.command.v1.HostBarrier
 	(*SystemCommand)(nil),                       // 5: fathom.command.v1.SystemCommand
 	(*EpochHosts)(nil),                          // 6: fathom.command.v1.EpochHosts
-	(*DeleteHost)(nil),                          // 7: fathom.command.v1.DeleteHost
-	(*CreateToken)(nil),                         // 8: fathom.command.v1.CreateToken
-	(*PacketKeyStep)(nil),                       // 9: fathom.command.v1.PacketKeyStep
-	(*Result)(nil),                              // 10: fathom.command.v1.Result
-	(*SnapshotChunk)(nil),                       // 11: fathom.command.v1.SnapshotChunk
-	(*SnapshotHeader)(nil),                      // 12: fathom.command.v1.SnapshotHeader
-	(*RequestClock)(nil),                        // 13: fathom.command.v1.RequestClock
-	(*RequestSegment)(nil),                      // 14: fathom.command.v1.RequestSegment
-	(*AuditLog)(nil),                            // 15: fathom.command.v1.AuditLog
-	(*Departure)(nil),                           // 16: fathom.command.v1.Departure
-	nil,                                         // 17: fathom.command.v1.Write.HostIdsEntry
-	(*v1.WriteError)(nil),                       // 18: fathom.v1.WriteError
-	(*v1.EnrollHostsRequest)(nil),               // 19: fathom.v1.EnrollHostsRequest
-	(*v1.UpdateHostRequest)(nil),                // 20: fathom.v1.UpdateHostRequest
-	(*v1.WriteResponse)(nil),                    // 21: fathom.v1.WriteResponse
-	(*v1.EnrollHostsResponse)(nil),              // 22: fathom.v1.EnrollHostsResponse
-	(*v1.HostWriteResponse)(nil),                // 23: fathom.v1.HostWriteResponse
-	(*v1.TokenWriteResponse)(nil),               // 24: fathom.v1.TokenWriteResponse
-	(*v1.AdvancePacketKeyRotationResponse)(nil), // 25: fathom.v1.AdvancePacketKeyRotationResponse
-	(*v1.Token)(nil),                            // 26: fathom.v1.Token
+	(*SetCertificatePolicy)(nil),                // 7: fathom.command.v1.SetCertificatePolicy
+	(*DeleteHost)(nil),                          // 8: fathom.command.v1.DeleteHost
+	(*CreateToken)(nil),                         // 9: fathom.command.v1.CreateToken
+	(*PacketKeyStep)(nil),                       // 10: fathom.command.v1.PacketKeyStep
+	(*Result)(nil),                              // 11: fathom.command.v1.Result
+	(*SnapshotChunk)(nil),                       // 12: fathom.command.v1.SnapshotChunk
+	(*SnapshotHeader)(nil),                      // 13: fathom.command.v1.SnapshotHeader
+	(*RequestClock)(nil),                        // 14: fathom.command.v1.RequestClock
+	(*RequestSegment)(nil),                      // 15: fathom.command.v1.RequestSegment
+	(*AuditLog)(nil),                            // 16: fathom.command.v1.AuditLog
+	(*Departure)(nil),                           // 17: fathom.command.v1.Departure
+	nil,                                         // 18: fathom.command.v1.Write.HostIdsEntry
+	(*v1.WriteError)(nil),                       // 19: fathom.v1.WriteError
+	(*v1.EnrollHostsRequest)(nil),               // 20: fathom.v1.EnrollHostsRequest
+	(*v1.UpdateHostRequest)(nil),                // 21: fathom.v1.UpdateHostRequest
+	(*v11.Policy)(nil),                          // 22: fathom.certificate.v1.Policy
+	(*v1.WriteResponse)(nil),                    // 23: fathom.v1.WriteResponse
+	(*v1.EnrollHostsResponse)(nil),              // 24: fathom.v1.EnrollHostsResponse
+	(*v1.HostWriteResponse)(nil),                // 25: fathom.v1.HostWriteResponse
+	(*v1.TokenWriteResponse)(nil),               // 26: fathom.v1.TokenWriteResponse
+	(*v1.AdvancePacketKeyRotationResponse)(nil), // 27: fathom.v1.AdvancePacketKeyRotationResponse
+	(*v1.UpdateCertificatePolicyResponse)(nil),  // 28: fathom.v1.UpdateCertificatePolicyResponse
+	(*v1.Token)(nil),                            // 29: fathom.v1.Token
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
-	18, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
+	19, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
 	3,  // 1: fathom.command.v1.TenantCommand.writes:type_name -> fathom.command.v1.Write
 	4,  // 2: fathom.command.v1.TenantCommand.host_barrier:type_name -> fathom.command.v1.HostBarrier
 	2,  // 3: fathom.command.v1.TenantCommand.state_report:type_name -> fathom.command.v1.StateReport
 	0,  // 4: fathom.command.v1.Write.header:type_name -> fathom.command.v1.Header
-	17, // 5: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
+	18, // 5: fathom.command.v1.Write.host_ids:type_name -> fathom.command.v1.Write.HostIdsEntry
 	0,  // 6: fathom.command.v1.SystemCommand.header:type_name -> fathom.command.v1.Header
 	2,  // 7: fathom.command.v1.SystemCommand.state_report:type_name -> fathom.command.v1.StateReport
 	6,  // 8: fathom.command.v1.SystemCommand.synchronized_hosts:type_name -> fathom.command.v1.EpochHosts
-	19, // 9: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
-	20, // 10: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
-	7,  // 11: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
-	8,  // 12: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
-	9,  // 13: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
-	18, // 14: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	21, // 15: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	22, // 16: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	23, // 17: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	24, // 18: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	25, // 19: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	12, // 20: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	14, // 21: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	15, // 22: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	16, // 23: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	26, // 24: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	13, // 25: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	6,  // 26: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	20, // 9: fathom.command.v1.SystemCommand.enroll_hosts:type_name -> fathom.v1.EnrollHostsRequest
+	21, // 10: fathom.command.v1.SystemCommand.update_host:type_name -> fathom.v1.UpdateHostRequest
+	8,  // 11: fathom.command.v1.SystemCommand.delete_host:type_name -> fathom.command.v1.DeleteHost
+	9,  // 12: fathom.command.v1.SystemCommand.create_token:type_name -> fathom.command.v1.CreateToken
+	10, // 13: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
+	7,  // 14: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
+	22, // 15: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
+	19, // 16: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	23, // 17: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	24, // 18: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	25, // 19: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	26, // 20: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	27, // 21: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	28, // 22: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
+	13, // 23: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	15, // 24: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	16, // 25: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	17, // 26: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	29, // 27: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	14, // 28: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	6,  // 29: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
@@ -1539,6 +1648,7 @@ func file_fathom_command_v1_command_proto_init() {
 		(*SystemCommand_RevokeTokenName)(nil),
 		(*SystemCommand_InitialPacketKey)(nil),
 		(*SystemCommand_PacketKeyStep)(nil),
+		(*SystemCommand_SetCertificatePolicy)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1546,7 +1656,7 @@ func file_fathom_command_v1_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_command_proto_rawDesc), len(file_fathom_command_v1_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -10,6 +10,7 @@
 package statev1
 
 import (
+	v1 "fathom.example/fathom/api/fathom/certificate/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -1027,9 +1028,11 @@ type PacketKeySet struct {
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The MTU of the network that carries the authenticated packets; 0 means 1,500. It is set with the
 	// cluster's first key, and so before the first host exists.
-	UnderlayMtu   uint32 `protobuf:"varint,4,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UnderlayMtu uint32 `protobuf:"varint,4,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
+	// Absent until it first changes. It is part of the key set, so that hosts acknowledge it.
+	CertificatePolicy *v1.Policy `protobuf:"bytes,5,opt,name=certificate_policy,json=certificatePolicy,proto3" json:"certificate_policy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PacketKeySet) Reset() {
@@ -1088,6 +1091,13 @@ func (x *PacketKeySet) GetUnderlayMtu() uint32 {
 		return x.UnderlayMtu
 	}
 	return 0
+}
+
+func (x *PacketKeySet) GetCertificatePolicy() *v1.Policy {
+	if x != nil {
+		return x.CertificatePolicy
+	}
+	return nil
 }
 
 type PacketKey struct {
@@ -1505,7 +1515,7 @@ var File_fathom_state_v1_state_proto protoreflect.FileDescriptor
 
 const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/state/v1/state.proto\x12\x0ffathom.state.v1\"\xc2\x01\n" +
+	"\x1bfathom/state/v1/state.proto\x12\x0ffathom.state.v1\x1a'fathom/certificate/v1/certificate.proto\"\xc2\x01\n" +
 	"\x06Change\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
@@ -1590,12 +1600,13 @@ const file_fathom_state_v1_state_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
 	"\x10underlay_address\x18\x03 \x01(\fR\x0funderlayAddress\x12\x1a\n" +
 	"\bcordoned\x18\x04 \x01(\bR\bcordoned\x12\x16\n" +
-	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\xa1\x01\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\xef\x01\n" +
 	"\fPacketKeySet\x12.\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1a.fathom.state.v1.PacketKeyR\x04keys\x12$\n" +
 	"\x0esending_key_id\x18\x02 \x01(\rR\fsendingKeyId\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12!\n" +
-	"\funderlay_mtu\x18\x04 \x01(\rR\vunderlayMtu\"3\n" +
+	"\funderlay_mtu\x18\x04 \x01(\rR\vunderlayMtu\x12L\n" +
+	"\x12certificate_policy\x18\x05 \x01(\v2\x1d.fathom.certificate.v1.PolicyR\x11certificatePolicy\"3\n" +
 	"\tPacketKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secret\"\xb5\x01\n" +
@@ -1665,6 +1676,7 @@ var file_fathom_state_v1_state_proto_goTypes = []any{
 	(*Name)(nil),           // 15: fathom.state.v1.Name
 	(*TenantSettings)(nil), // 16: fathom.state.v1.TenantSettings
 	(*VersionGap)(nil),     // 17: fathom.state.v1.VersionGap
+	(*v1.Policy)(nil),      // 18: fathom.certificate.v1.Policy
 }
 var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	1,  // 0: fathom.state.v1.Change.mutations:type_name -> fathom.state.v1.Mutation
@@ -1680,17 +1692,18 @@ var file_fathom_state_v1_state_proto_depIdxs = []int32{
 	10, // 10: fathom.state.v1.RegistryChange.put_hosts:type_name -> fathom.state.v1.Host
 	11, // 11: fathom.state.v1.RegistryChange.packet_keys:type_name -> fathom.state.v1.PacketKeySet
 	12, // 12: fathom.state.v1.PacketKeySet.keys:type_name -> fathom.state.v1.PacketKey
-	7,  // 13: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
-	11, // 14: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
-	10, // 15: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
-	15, // 16: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
-	16, // 17: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
-	17, // 18: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	18, // 13: fathom.state.v1.PacketKeySet.certificate_policy:type_name -> fathom.certificate.v1.Policy
+	7,  // 14: fathom.state.v1.RegistryChunk.header:type_name -> fathom.state.v1.SnapshotHeader
+	11, // 15: fathom.state.v1.RegistryChunk.packet_keys:type_name -> fathom.state.v1.PacketKeySet
+	10, // 16: fathom.state.v1.RegistryChunk.hosts:type_name -> fathom.state.v1.Host
+	15, // 17: fathom.state.v1.CatalogChunk.names:type_name -> fathom.state.v1.Name
+	16, // 18: fathom.state.v1.CatalogChunk.settings:type_name -> fathom.state.v1.TenantSettings
+	17, // 19: fathom.state.v1.TenantSettings.version_gaps:type_name -> fathom.state.v1.VersionGap
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fathom_state_v1_state_proto_init() }

@@ -45,6 +45,12 @@ const (
 	// ClusterServiceIssueCertificateProcedure is the fully-qualified name of the ClusterService's
 	// IssueCertificate RPC.
 	ClusterServiceIssueCertificateProcedure = "/fathom.v1.ClusterService/IssueCertificate"
+	// ClusterServiceGetCertificateStatusProcedure is the fully-qualified name of the ClusterService's
+	// GetCertificateStatus RPC.
+	ClusterServiceGetCertificateStatusProcedure = "/fathom.v1.ClusterService/GetCertificateStatus"
+	// ClusterServiceUpdateCertificatePolicyProcedure is the fully-qualified name of the
+	// ClusterService's UpdateCertificatePolicy RPC.
+	ClusterServiceUpdateCertificatePolicyProcedure = "/fathom.v1.ClusterService/UpdateCertificatePolicy"
 	// ClusterServiceGetPacketKeyStatusProcedure is the fully-qualified name of the ClusterService's
 	// GetPacketKeyStatus RPC.
 	ClusterServiceGetPacketKeyStatusProcedure = "/fathom.v1.ClusterService/GetPacketKeyStatus"
@@ -72,6 +78,10 @@ type ClusterServiceClient interface {
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Issues or renews the certificate of a controller, frontend, gateway or enrolled host.
 	IssueCertificate(context.Context, *v1.IssueCertificateRequest) (*v1.IssueCertificateResponse, error)
+	// Asks every controller, frontend and gateway for its certificate, and for those of its hosts.
+	GetCertificateStatus(context.Context, *v1.GetCertificateStatusRequest) (*v1.CertificateStatus, error)
+	// Revokes certificates, replaces the certificate authority, or sets the API's DNS names.
+	UpdateCertificatePolicy(context.Context, *v1.UpdateCertificatePolicyRequest) (*v1.UpdateCertificatePolicyResponse, error)
 	GetPacketKeyStatus(context.Context, *v1.GetPacketKeyStatusRequest) (*v1.PacketKeyStatus, error)
 	// Performs the next_step of the packet key status. It is refused while a host or gateway blocks it.
 	AdvancePacketKeyRotation(context.Context, *v1.AdvancePacketKeyRotationRequest) (*v1.AdvancePacketKeyRotationResponse, error)
@@ -121,6 +131,20 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			baseURL+ClusterServiceIssueCertificateProcedure,
 			connect.WithSchema(clusterServiceMethods.ByName("IssueCertificate")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		getCertificateStatus: connect.NewClient[v1.GetCertificateStatusRequest, v1.CertificateStatus](
+			httpClient,
+			baseURL+ClusterServiceGetCertificateStatusProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("GetCertificateStatus")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		updateCertificatePolicy: connect.NewClient[v1.UpdateCertificatePolicyRequest, v1.UpdateCertificatePolicyResponse](
+			httpClient,
+			baseURL+ClusterServiceUpdateCertificatePolicyProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("UpdateCertificatePolicy")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
 		getPacketKeyStatus: connect.NewClient[v1.GetPacketKeyStatusRequest, v1.PacketKeyStatus](
@@ -173,6 +197,8 @@ type clusterServiceClient struct {
 	revokeToken              *connect.Client[v1.RevokeTokenRequest, v1.TokenWriteResponse]
 	listTokens               *connect.Client[v1.ListTokensRequest, v1.ListTokensResponse]
 	issueCertificate         *connect.Client[v1.IssueCertificateRequest, v1.IssueCertificateResponse]
+	getCertificateStatus     *connect.Client[v1.GetCertificateStatusRequest, v1.CertificateStatus]
+	updateCertificatePolicy  *connect.Client[v1.UpdateCertificatePolicyRequest, v1.UpdateCertificatePolicyResponse]
 	getPacketKeyStatus       *connect.Client[v1.GetPacketKeyStatusRequest, v1.PacketKeyStatus]
 	advancePacketKeyRotation *connect.Client[v1.AdvancePacketKeyRotationRequest, v1.AdvancePacketKeyRotationResponse]
 	addController            *connect.Client[v1.AddControllerRequest, v1.AddControllerResponse]
@@ -211,6 +237,24 @@ func (c *clusterServiceClient) ListTokens(ctx context.Context, req *v1.ListToken
 // IssueCertificate calls fathom.v1.ClusterService.IssueCertificate.
 func (c *clusterServiceClient) IssueCertificate(ctx context.Context, req *v1.IssueCertificateRequest) (*v1.IssueCertificateResponse, error) {
 	response, err := c.issueCertificate.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetCertificateStatus calls fathom.v1.ClusterService.GetCertificateStatus.
+func (c *clusterServiceClient) GetCertificateStatus(ctx context.Context, req *v1.GetCertificateStatusRequest) (*v1.CertificateStatus, error) {
+	response, err := c.getCertificateStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateCertificatePolicy calls fathom.v1.ClusterService.UpdateCertificatePolicy.
+func (c *clusterServiceClient) UpdateCertificatePolicy(ctx context.Context, req *v1.UpdateCertificatePolicyRequest) (*v1.UpdateCertificatePolicyResponse, error) {
+	response, err := c.updateCertificatePolicy.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -275,6 +319,10 @@ type ClusterServiceHandler interface {
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Issues or renews the certificate of a controller, frontend, gateway or enrolled host.
 	IssueCertificate(context.Context, *v1.IssueCertificateRequest) (*v1.IssueCertificateResponse, error)
+	// Asks every controller, frontend and gateway for its certificate, and for those of its hosts.
+	GetCertificateStatus(context.Context, *v1.GetCertificateStatusRequest) (*v1.CertificateStatus, error)
+	// Revokes certificates, replaces the certificate authority, or sets the API's DNS names.
+	UpdateCertificatePolicy(context.Context, *v1.UpdateCertificatePolicyRequest) (*v1.UpdateCertificatePolicyResponse, error)
 	GetPacketKeyStatus(context.Context, *v1.GetPacketKeyStatusRequest) (*v1.PacketKeyStatus, error)
 	// Performs the next_step of the packet key status. It is refused while a host or gateway blocks it.
 	AdvancePacketKeyRotation(context.Context, *v1.AdvancePacketKeyRotationRequest) (*v1.AdvancePacketKeyRotationResponse, error)
@@ -320,6 +368,20 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		svc.IssueCertificate,
 		connect.WithSchema(clusterServiceMethods.ByName("IssueCertificate")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceGetCertificateStatusHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceGetCertificateStatusProcedure,
+		svc.GetCertificateStatus,
+		connect.WithSchema(clusterServiceMethods.ByName("GetCertificateStatus")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	clusterServiceUpdateCertificatePolicyHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceUpdateCertificatePolicyProcedure,
+		svc.UpdateCertificatePolicy,
+		connect.WithSchema(clusterServiceMethods.ByName("UpdateCertificatePolicy")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
 	clusterServiceGetPacketKeyStatusHandler := connect.NewUnaryHandlerSimple(
@@ -373,6 +435,10 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceListTokensHandler.ServeHTTP(w, r)
 		case ClusterServiceIssueCertificateProcedure:
 			clusterServiceIssueCertificateHandler.ServeHTTP(w, r)
+		case ClusterServiceGetCertificateStatusProcedure:
+			clusterServiceGetCertificateStatusHandler.ServeHTTP(w, r)
+		case ClusterServiceUpdateCertificatePolicyProcedure:
+			clusterServiceUpdateCertificatePolicyHandler.ServeHTTP(w, r)
 		case ClusterServiceGetPacketKeyStatusProcedure:
 			clusterServiceGetPacketKeyStatusHandler.ServeHTTP(w, r)
 		case ClusterServiceAdvancePacketKeyRotationProcedure:
@@ -408,6 +474,14 @@ func (UnimplementedClusterServiceHandler) ListTokens(context.Context, *v1.ListTo
 
 func (UnimplementedClusterServiceHandler) IssueCertificate(context.Context, *v1.IssueCertificateRequest) (*v1.IssueCertificateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.IssueCertificate is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) GetCertificateStatus(context.Context, *v1.GetCertificateStatusRequest) (*v1.CertificateStatus, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.GetCertificateStatus is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) UpdateCertificatePolicy(context.Context, *v1.UpdateCertificatePolicyRequest) (*v1.UpdateCertificatePolicyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.UpdateCertificatePolicy is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) GetPacketKeyStatus(context.Context, *v1.GetPacketKeyStatusRequest) (*v1.PacketKeyStatus, error) {

@@ -1,0 +1,23 @@
+package machine
+
+import (
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+func (s *System) setCertificatePolicy(command *commandv1.SetCertificatePolicy) (*commandv1.Result, *statev1.RegistryChange, error) {
+	if version := s.registry.Replica().PacketKeys().GetCertificatePolicy().GetVersion(); version > command.GetBaseVersion() {
+		return nil, nil, connect.NewError(connect.CodeAborted,
+			fmt.Errorf("the certificate policy changed to version %d during the call; send a new request", version))
+	}
+	if key := command.GetAuthorityKey(); len(key) > 0 {
+		s.authorityKey = key
+	}
+	response := &fathomv1.UpdateCertificatePolicyResponse{Version: command.GetPolicy().GetVersion()}
+	return &commandv1.Result{CertificatePolicy: response}, s.registry.SetCertificatePolicy(command.GetPolicy()), nil
+}

@@ -1,0 +1,121 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+const (
+	maxRevocationCount = 1000
+	maxAPINameCount    = 16
+	// revocationRetention exceeds the longest lifetime, so a revocation is forgotten only after its certificates have expired.
+	revocationRetention = auth.CertificateLifetime + 30*24*time.Hour
+	// hostRenewalsPerSecond is the rate at which the fleet changes to a new authority.
+	hostRenewalsPerSecond = 300
+)
+
+func getNextAuthorityStep(policy *certificatev1.Policy) string {
+	switch {
+	case len(policy.Authorities) == 1:
+		return machine.KeyStepAdd
+	case policy.SigningIndex == 0:
+		return machine.KeyStepActivate
+	default:
+		return machine.KeyStepRetire
+	}
+}
+
+func findRevocation(policy *certificatev1.Policy, identity string) int {
+	return slices.IndexFunc(policy.Revocations, func(entry *certificatev1.Revocation) bool { return entry.Identity == identity })
+}
+
+// UpdateCertificatePolicy implements ClusterService.
+func (s *clusterService) UpdateCertificatePolicy(
+	ctx context.Context, request *fathomv1.UpdateCertificatePolicyRequest,
+) (*fathomv1.UpdateCertificatePolicyResponse, error) {
+	base, err := s.issuer.readPolicy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	change := &commandv1.SetCertificatePolicy{Policy: base.CloneVT(), BaseVersion: base.Version}
+	// The registry's version jumps at a restore, so the new policy is above any that a daemon has saved.
+	s.shards.system.Read(func(state machine.SystemState) {
+		change.Policy.Version = max(base.Version, state.Registry.Replica().Version()) + 1
+	})
+	var refusal error
+	switch kind := request.GetChange().(type) {
+	case *fathomv1.UpdateCertificatePolicyRequest_Revoke:
+		refusal = s.addRevocation(ctx, change.Policy, kind.Revoke)
+	case *fathomv1.UpdateCertificatePolicyRequest_AuthorityStep:
+		refusal = s.advanceAuthority(ctx, change, kind.AuthorityStep)
+	case *fathomv1.UpdateCertificatePolicyRequest_ApiNames:
+		change.Policy.ApiNames, refusal = input.ParseList("api_names", kind.ApiNames.GetNames(), maxAPINameCount, input.ParseDomain)
+	default:
+		refusal = newError(connect.CodeInvalidArgument, "one of revoke, authority_step and api_names is required")
+	}
+	if connect.CodeOf(refusal) == connect.CodeUnavailable {
+		return nil, refusal
+	}
+	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: change}}
+	result, err := s.writes.writeSystem(ctx, request, request.String(), command, refusal)
+	return result.GetCertificatePolicy(), err
+}
+
+func (s *clusterService) addRevocation(ctx context.Context, policy *certificatev1.Policy, target *fathomv1.CertificateOwner) error {
+	identity, err := s.resolveIdentity(ctx, &fathomv1.IssueCertificateRequest{Role: target.GetRole(), Name: target.GetName()})
+	if err != nil {
+		return err
+	}
+	if _, isMember := s.inspector.listServers()[identity.String()]; isMember && identity.Role == auth.RoleController {
+		return newError(connect.CodeFailedPrecondition, "name %q: remove the controller from the cluster first", identity.Name)
+	}
+	now := time.Now()
+	policy.Revocations = slices.DeleteFunc(policy.Revocations, func(entry *certificatev1.Revocation) bool {
+		return entry.Identity == identity.String() || now.Sub(time.Unix(entry.Time, 0)) > revocationRetention
+	})
+	if len(policy.Revocations) >= maxRevocationCount {
+		return newError(connect.CodeResourceExhausted, "name %q: the limit of %d revocations is reached", target.GetName(), maxRevocationCount)
+	}
+	revocation := &certificatev1.Revocation{Identity: identity.String(), Version: policy.Version, Time: now.Unix()}
+	policy.Revocations = append(policy.Revocations, revocation)
+	return nil
+}
+
+// advanceAuthority makes change the next step of replacing the authority.
+func (s *clusterService) advanceAuthority(ctx context.Context, change *commandv1.SetCertificatePolicy, requestedStep string) error {
+	status, err := s.GetCertificateStatus(ctx, nil)
+	if err != nil {
+		return err
+	}
+	policy := change.Policy
+	step := getNextAuthorityStep(policy)
+	switch {
+	case !strings.EqualFold(strings.TrimSpace(requestedStep), step):
+		return newError(connect.CodeFailedPrecondition, "authority_step %.100q: the next step is %q", requestedStep, step)
+	case status.BlockingCount > 0:
+		return newError(connect.CodeFailedPrecondition, "authority_step %q: %d processes %v have not completed the step before it",
+			step, status.BlockingCount, status.Blocking[:min(len(status.Blocking), maxNamesInError)])
+	case step == machine.KeyStepAdd:
+		var certificate []byte
+		certificate, change.AuthorityKey, err = auth.GenerateAuthority(s.issuer.Authority.ClusterID())
+		policy.Authorities = append(policy.Authorities, certificate)
+	case step == machine.KeyStepActivate:
+		policy.SigningIndex = 1
+		policy.HostRenewalWindowSeconds = uint32(s.shards.countHosts() / hostRenewalsPerSecond)
+	default:
+		policy.Authorities = policy.Authorities[1:]
+		policy.SigningIndex = 0
+	}
+	return err
+}

@@ -1,0 +1,168 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/renewal"
+)
+
+const (
+	maxInspectionInterval = time.Minute
+	// inspectionsPerLifetime shortens the interval in a cluster whose certificates are valid only briefly.
+	inspectionsPerLifetime = 16
+	maxListedIdentityCount = 1000
+)
+
+// certificateInspector asks all servers for the state of their certificates, and of their hosts' certificates.
+type certificateInspector struct {
+	issuer  *Issuer
+	members *memberQuerier
+	// latest is the result of the last periodic inspection, or nil.
+	latest atomic.Pointer[inspection]
+}
+
+// inspection describes the certificates of the whole cluster. Its lists hold ROLE/NAME, and are sorted.
+type inspection struct {
+	expireTime time.Time
+	overdue    []string
+	// outdated holds the processes that lack the policy or a certificate of the signing authority, or did not answer.
+	outdated []string
+}
+
+// listServers returns the feed address of each controller, frontend and gateway that is not revoked, by ROLE/NAME.
+func (i *certificateInspector) listServers() map[string]string {
+	addresses := map[string]string{}
+	for _, controller := range i.issuer.Shards.node.Members() {
+		addresses["controller/"+controller.Name] = decodeMetadata(controller).FeedAddress
+	}
+	for _, role := range []auth.Role{auth.RoleFrontend, auth.RoleGateway} {
+		for _, member := range i.members.hub.ListMembers(role) {
+			name := member.Identity.String()
+			if member.IsResponsive() || findRevocation(i.issuer.Authority.GetPolicy(), name) < 0 {
+				addresses[name] = member.Info.GetFeedAddress()
+			}
+		}
+	}
+	return addresses
+}
+
+func (i *certificateInspector) inspectCluster(ctx context.Context) *inspection {
+	result := &inspection{expireTime: i.issuer.Credentials.Certificate().NotAfter}
+	policyVersion := i.issuer.Authority.GetPolicy().GetVersion()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for name, address := range i.listServers() {
+		calls.Go(func() {
+			answer, err := renewal.Client{Credentials: i.issuer.Credentials}.InspectServer(ctx, address)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil || answer.GetPolicyVersion() < policyVersion {
+				result.outdated = append(result.outdated, name)
+			}
+			if err == nil && answer.GetExpireTime() < result.expireTime.Unix() {
+				result.expireTime = time.Unix(answer.GetExpireTime(), 0)
+			}
+			result.outdated = append(result.outdated, answer.GetOutdated()...)
+			result.overdue = append(result.overdue, answer.GetOverdue()...)
+		})
+	}
+	calls.Wait()
+	result.outdated = i.nameHosts(result.outdated)
+	result.overdue = i.nameHosts(result.overdue)
+	return result
+}
+
+// nameHosts replaces the IDs of hosts with their names, and returns the identities sorted and without duplicates.
+func (i *certificateInspector) nameHosts(identities []string) []string {
+	for index, identity := range identities {
+		if hostID, err := strconv.ParseUint(strings.TrimPrefix(identity, "host/"), 10, 64); err == nil {
+			i.issuer.Shards.system.Read(func(state machine.SystemState) {
+				if host, exists := state.Registry.Replica().Host(hostID); exists {
+					identities[index] = "host/" + host.Name
+				}
+			})
+		}
+	}
+	slices.Sort(identities)
+	return slices.Compact(identities)
+}
+
+// inspectPeriodically keeps latest current until ctx ends.
+func (i *certificateInspector) inspectPeriodically(ctx context.Context) {
+	interval := min(maxInspectionInterval, i.issuer.Authority.GetLifetime()/inspectionsPerLifetime)
+	for notify.Sleep(ctx, interval) == nil {
+		i.restoreLocalPolicy(ctx)
+		i.latest.Store(i.inspectCluster(ctx))
+	}
+}
+
+// restoreLocalPolicy saves this controller's policy in the system shard if a restore has left an older one there.
+func (i *certificateInspector) restoreLocalPolicy(ctx context.Context) {
+	replicated := i.issuer.adoptPolicy()
+	local := i.issuer.Authority.GetPolicy()
+	if local.GetVersion() <= replicated.GetVersion() || i.issuer.Shards.system.GetFeatureVersion() < feature.Version2 {
+		return
+	}
+	change := &commandv1.SetCertificatePolicy{Policy: local, BaseVersion: replicated.GetVersion()}
+	// A failure is retried at the next inspection.
+	_, _ = i.issuer.Shards.propose(ctx, model.SystemShard, mustMarshal(&commandv1.SystemCommand{
+		Kind: &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: change},
+	}))
+}
+
+// addToStatus adds the result of the last inspection to response.
+func (i *certificateInspector) addToStatus(response *fathomv1.GetStatusResponse) {
+	latest := cmp.Or(i.latest.Load(), &inspection{expireTime: i.issuer.Credentials.Certificate().NotAfter})
+	response.CertificateExpireTime = latest.expireTime.UTC().Format(time.RFC3339)
+	if count := len(latest.overdue); count > 0 {
+		response.Problems = append(response.Problems, fmt.Sprintf("%d certificates were not renewed in time, and the first expires at %s: %s",
+			count, response.CertificateExpireTime, strings.Join(latest.overdue[:min(count, maxNamesInError)], ", ")))
+	}
+}
+
+// GetCertificateStatus implements ClusterService.
+func (s *clusterService) GetCertificateStatus(ctx context.Context, _ *fathomv1.GetCertificateStatusRequest) (*fathomv1.CertificateStatus, error) {
+	policy, err := s.issuer.readPolicy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	found := s.inspector.inspectCluster(ctx)
+	status := &fathomv1.CertificateStatus{
+		Version:       policy.Version,
+		CaCertificate: string(s.issuer.Authority.EncodePEM()),
+		NextStep:      getNextAuthorityStep(policy),
+		ApiNames:      policy.ApiNames,
+		ExpireTime:    found.expireTime.UTC().Format(time.RFC3339),
+		Overdue:       found.overdue[:min(len(found.overdue), maxListedIdentityCount)],
+	}
+	for _, revocation := range policy.Revocations {
+		status.Revoked = append(status.Revoked, revocation.Identity)
+	}
+	status.Revoked = s.inspector.nameHosts(status.Revoked)
+	if status.NextStep == machine.KeyStepAdd {
+		return status, nil
+	}
+	blocking := found.outdated
+	for hostID := range s.findHostsWithoutKeySet(ctx) {
+		blocking = append(blocking, fmt.Sprint("host/", hostID))
+	}
+	blocking = s.inspector.nameHosts(blocking)
+	status.Blocking = blocking[:min(len(blocking), maxListedIdentityCount)]
+	status.BlockingCount = uint32(len(blocking))
+	return status, nil
+}
