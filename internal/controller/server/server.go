@@ -105,6 +105,7 @@ func New(config Config) *Server {
 		writes.runProposers,
 		writes.watchReplicaLag,
 		waiter.pruneDepartures,
+		waiter.recordEpochProgress,
 		s.network.watchLeaders,
 	}
 	return s

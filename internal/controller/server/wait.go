@@ -44,6 +44,8 @@ type versionWait struct {
 	// isWholeTenant adds the hosts that only frontends know to hold the tenant.
 	isWholeTenant bool
 	pending       hostSet
+	// hasFrontendAnswered is false while pending says nothing about the hosts.
+	hasFrontendAnswered bool
 }
 
 // WaitForVersion implements NetworkService.
@@ -60,7 +62,19 @@ func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.Wa
 	if err != nil {
 		return nil, err
 	}
+	maxIdleTime := reconnectTime
+	if request.GetWaitForUnreachableHosts() {
+		maxIdleTime = timeout
+	}
+	previousEpochHostIDs, err := v.waitForEpoch(ctx, wait, deadline, maxIdleTime)
+	if err != nil {
+		return nil, err
+	}
 	isUnreachable := v.waitForHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
+	if len(wait.pending) > 0 && !wait.hasFrontendAnswered {
+		return nil, newError(connect.CodeUnavailable, "no frontend answers this controller, so it knows no host's version")
+	}
+	wait.pending.add(previousEpochHostIDs...)
 	if isUnreachable && time.Until(deadline) > reconnectTime {
 		deadline = time.Now().Add(reconnectTime)
 	}
@@ -187,6 +201,7 @@ func (v *versionWaiter) runWaitRound(ctx context.Context, wait *versionWait, tim
 	for hostIDs := range slices.Chunk(slices.Collect(maps.Keys(wait.pending)), maxHostsPerQuery) {
 		for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, hostIDs, timeout)) {
 			progress := answer.response.GetWait()
+			wait.hasFrontendAnswered = wait.hasFrontendAnswered || progress != nil
 			hasSession = hasSession || len(progress.GetPendingHostIds())+len(progress.GetConfirmedHostIds()) > 0
 			if wait.pending.remove(progress.GetConfirmedHostIds()...); len(wait.pending) == 0 {
 				return hasSession

@@ -1,0 +1,77 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+// epochPollInterval is the period of checks while some host lacks a slice of the current epoch.
+const epochPollInterval = 250 * time.Millisecond
+
+// recordEpochProgress saves which hosts have a slice of the current epoch, until ctx ends. Only the
+// log can keep that: a host that goes offline later must not become pending when the frontends restart.
+func (v *versionWaiter) recordEpochProgress(ctx context.Context) {
+	request := &queryv1.Request{Query: &queryv1.Request_SettledHosts{SettledHosts: &queryv1.SettledHostsRequest{}}}
+	for notify.Sleep(ctx, epochPollInterval) == nil {
+		version := v.shards.system.GetFeatureVersion()
+		if !v.shards.node.ShardStatus(model.SystemShard).IsLeader || version < feature.Version2 {
+			continue
+		}
+		epoch, pendingIDs := v.shards.system.ListPreviousEpochHosts()
+		if len(pendingIDs) == 0 {
+			continue
+		}
+		synchronized := &commandv1.EpochHosts{Epoch: epoch}
+		for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, request) {
+			listed := answer.response.GetSettledHosts()
+			for _, hostID := range listed.GetHostIds() {
+				if _, isPending := slices.BinarySearch(pendingIDs, hostID); isPending && listed.GetEpoch() == epoch {
+					synchronized.HostIds = append(synchronized.HostIds, hostID)
+				}
+			}
+		}
+		if len(synchronized.HostIds) > 0 {
+			command := &commandv1.SystemCommand{FeatureVersion: uint32(version), SynchronizedHosts: synchronized}
+			// The next iteration repeats a proposal that fails.
+			_, _ = v.shards.propose(ctx, model.SystemShard, mustMarshal(command))
+		}
+	}
+}
+
+// waitForEpoch returns the hosts that matter to wait and may still hold the state of a previous epoch.
+// Their version reports prove nothing, because they may refer to discarded versions.
+func (v *versionWaiter) waitForEpoch(
+	ctx context.Context, wait *versionWait, deadline time.Time, maxIdleTime time.Duration,
+) (pendingIDs []uint64, err error) {
+	lastProgressAt := time.Now()
+	for {
+		epoch, hostIDs := v.shards.system.ListPreviousEpochHosts()
+		if epoch != wait.position.Epoch {
+			return nil, newError(connect.CodeUnavailable, "the cluster is starting a new epoch")
+		}
+		hostIDs = slices.DeleteFunc(hostIDs, func(hostID uint64) bool {
+			_, isAwaited := wait.pending[hostID]
+			return !isAwaited && !wait.isWholeTenant
+		})
+		if len(hostIDs) < len(pendingIDs) {
+			lastProgressAt = time.Now()
+		}
+		pendingIDs = hostIDs
+		if len(pendingIDs) == 0 || time.Now().After(deadline) || time.Since(lastProgressAt) > maxIdleTime {
+			return pendingIDs, nil
+		}
+		if notify.Sleep(ctx, min(epochPollInterval/2, time.Until(deadline))) != nil {
+			return pendingIDs, nil
+		}
+	}
+}
