@@ -28,7 +28,7 @@ func newFrontendCommand() *cobra.Command {
 	})
 	flags, offload := command.Flags(), &config.Core.Offload
 	flags.StringSliceVar(&config.Controllers, "controllers", nil, "feed addresses of controllers")
-	flags.StringSliceVar(&config.Peers, "peers", nil, "feed addresses of other frontends, used while no controller answers")
+	flags.StringSliceVar(&config.Peers, "peers", nil, "feed addresses of gateways and other frontends, used while no controller answers")
 	flags.StringVar(&config.SessionAddress, "session-address", "", "IP:PORT on which hosts connect")
 	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT on which peers read the feed")
 	flags.DurationVar(&config.Core.VersionInterval, "version-interval", config.Core.VersionInterval,
