@@ -41,9 +41,10 @@ func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*
 	if err := exclusive.Close(); err != nil {
 		return nil, err
 	}
+	config.ReadClock = time.Now
 	datapath := &Datapath{Gateway: core.NewGateway(config)}
 	for range workerCount {
-		created, err := newWorker(exclusive.Address(), datapath.Gateway, config.Capacity == 0)
+		created, err := newWorker(exclusive.Address(), datapath.Gateway, &config)
 		if err != nil {
 			return nil, errors.Join(err, datapath.Close())
 		}
@@ -147,20 +148,23 @@ func (d *Datapath) GetStatistics() (sum Statistics) {
 }
 
 // ReadDropCounts returns the drop counters that are not zero, the kernel's included.
-func (d *Datapath) ReadDropCounts() (map[core.DropKey]uint64, error) {
-	counts := map[core.DropKey]uint64{}
+func (d *Datapath) ReadDropCounts() (map[packet.DropKey]uint64, error) {
+	counts := map[packet.DropKey]uint64{}
 	for _, w := range d.workers {
 		w.forwarder.AddDropCounts(counts)
+		if count := w.output.guard.CountDrops(); count > 0 {
+			counts[packet.DropKey{Reason: packet.DropSendError}] += count
+		}
 		for _, queue := range w.queues {
 			statistics, err := queue.ReadStatistics()
 			if err != nil {
 				return nil, err
 			}
 			if statistics.OverflowCount > 0 {
-				counts[core.DropKey{Reason: packet.DropSocketOverflow}] += uint64(statistics.OverflowCount)
+				counts[packet.DropKey{Reason: packet.DropSocketOverflow}] += uint64(statistics.OverflowCount)
 			}
 			if statistics.SendErrorCount > 0 {
-				counts[core.DropKey{Reason: packet.DropSendError}] += statistics.SendErrorCount
+				counts[packet.DropKey{Reason: packet.DropSendError}] += statistics.SendErrorCount
 			}
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/model"
@@ -24,6 +25,8 @@ import (
 )
 
 const (
+	// gcPercent is low because the replica has few pointers, so that a collection is cheap.
+	gcPercent = 25
 	// statusInterval is how often readiness, load and the progress of a drain are sampled.
 	statusInterval = 20 * time.Millisecond
 	// minAcknowledgeInterval keeps a high change rate from taking the state lock for every batch.
@@ -65,8 +68,10 @@ func Run(ctx context.Context, config Config) error {
 		Controllers: config.Controllers, Peers: config.Peers, FeedListener: feedListener,
 		Observer: s, GetInfo: s.getInfo, HandleQuery: s.handleQuery,
 	})
-	s.datapath, err = NewDatapath(config.UnderlayAddress, config.WorkerCount,
-		core.Config{State: s.follower.State, StateLock: s.follower.RLocker(), Capacity: config.Capacity})
+	s.datapath, err = NewDatapath(config.UnderlayAddress, config.WorkerCount, core.Config{
+		State: s.follower.State, StateReadLock: s.follower.RLocker(),
+		Capacity: config.Capacity, ChargeTenant: config.Monitor.Usage.Charge,
+	})
 	if err != nil {
 		return fmt.Errorf("underlay-address: %w", err)
 	}
@@ -76,8 +81,7 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("xdp-interface: %w", err)
 		}
 	}
-	// The workers' buffers exist by now. They are mostly untouched, and huge pages would make them resident.
-	configureHeap()
+	daemon.SetDefaultGCPercent(gcPercent)
 	metrics := &collector{s.datapath, &s.load}
 	config.Monitor.Registry.MustRegister(metrics)
 	defer config.Monitor.Registry.Unregister(metrics)

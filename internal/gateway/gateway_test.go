@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
@@ -236,7 +237,7 @@ func TestRunRefusesInvalidConfig(t *testing.T) {
 }
 
 func (f *fixture) newDatapath() *Datapath {
-	datapath, err := NewDatapath(anyLoopbackPort, 1, core.Config{State: f.State, StateLock: f.RLocker()})
+	datapath, err := NewDatapath(anyLoopbackPort, 1, core.Config{State: f.State, StateReadLock: f.RLocker()})
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, datapath.Close()) })
 	return datapath
@@ -291,5 +292,39 @@ func TestLoadFollowsTheTightestLimit(t *testing.T) {
 		meter.update(time.Unix(1, 0), Statistics{})
 		meter.update(time.Unix(2, 0), test.perSecond)
 		require.InDelta(t, test.expected, meter.get(), 0.001)
+	}
+}
+
+func TestGatewayStopsOnContentOfNewerRelease(t *testing.T) {
+	f := newFixture(t)
+	controller, _ := f.startController()
+	config := f.newConfig(controller, "gateway-1")
+	result := make(chan error, 1)
+	go func() { result <- Run(t.Context(), config) }()
+	f.waitForState(controller, "gateway-1", feedv1.MemberState_MEMBER_STATE_SERVING)
+
+	rule := &statev1.Rule{Id: tenantID + 3<<8}
+	rule.ProtoReflect().SetUnknown(append(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
+	f.Commit(tenantID, gatewaytest.PutRule(rule))
+	select {
+	case err := <-result:
+		require.ErrorIs(t, err, model.ErrUnknownContent)
+		require.ErrorContains(t, err, "fathom.state.v1.Rule: unknown field number 99")
+	case <-time.After(testTimeout):
+		t.Fatal("the gateway is still running")
+	}
+}
+
+func TestOnlyManySendersAreModerated(t *testing.T) {
+	for senderCount, expected := range map[int]bool{1: false, 20: false, 200: true} {
+		var meter moderator
+		for index := range 1000 {
+			address := netip.AddrFrom4([4]byte{192, 0, 2, byte(index % senderCount)})
+			meter.recordSenders(time.Unix(1, 0), []packet.Datagram{{Source: netip.AddrPortFrom(address, 6081)}})
+		}
+		meter.recordSenders(time.Unix(2, 0), nil)
+		require.Equal(t, expected, meter.isActive, "%d senders", senderCount)
+		meter.recordSenders(time.Unix(3, 0), nil)
+		require.False(t, meter.isActive)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
-	"fathom.example/fathom/internal/gateway/core"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // maxDropCounterCount is the limit of queryv1.DropCountersResponse.
@@ -35,11 +35,13 @@ func (s *server) handleQuery(_ context.Context, query []byte) ([]byte, error) {
 }
 
 // selectDropCounters returns the largest counters of a tenant, or of all if tenantID is 0.
-func selectDropCounters(counts map[core.DropKey]uint64, tenantID uint64) *queryv1.DropCountersResponse {
+func selectDropCounters(counts map[packet.DropKey]uint64, tenantID uint64) *queryv1.DropCountersResponse {
 	var counters []*queryv1.DropCounter
 	for key, count := range counts {
 		if tenantID == 0 || key.TenantID == tenantID {
-			counters = append(counters, &queryv1.DropCounter{TenantId: key.TenantID, Reason: key.Reason.String(), PacketCount: count})
+			counters = append(counters, &queryv1.DropCounter{
+				TenantId: key.TenantID, Reason: key.Reason.String(), RuleId: key.RuleID, PacketCount: count,
+			})
 		}
 	}
 	slices.SortFunc(counters, func(a, b *queryv1.DropCounter) int { return cmp.Compare(b.PacketCount, a.PacketCount) })

@@ -66,7 +66,8 @@ func TestThrottleCountsItsDropsAndEndsWithTheBacklog(t *testing.T) {
 	datapath := f.newDatapath()
 	w, now := datapath.workers[0], time.Unix(1, 0)
 	flood := packet.Datagram{Data: gatewaytest.SealPacket(testRing, newHeader(tenantID, 1), packet.AppendUDP(nil, vmAddress, vmAddress, make([]byte, 1000)))}
-	w.forwarder.Enqueue(now, slices.Repeat([]packet.Datagram{flood}, core.BacklogLimitBytes/1000))
+	w.forwarder.SetQueueingDelay(time.Second)
+	w.forwarder.Receive(now, slices.Repeat([]packet.Datagram{flood}, core.BacklogLimitBytes/1000))
 	require.NoError(t, w.udp.update(now))
 	before, err := datapath.ReadDropCounts()
 	require.NoError(t, err)
@@ -92,6 +93,6 @@ func TestThrottleCountsItsDropsAndEndsWithTheBacklog(t *testing.T) {
 	require.Equal(t, sentCount, sendAndCount())
 	after, err := datapath.ReadDropCounts()
 	require.NoError(t, err)
-	key := core.DropKey{TenantID: tenantID, Reason: packet.DropOverload}
-	require.Equal(t, map[core.DropKey]uint64{key: before[key] + uint64(filteredCount)}, after)
+	key := packet.DropKey{TenantID: tenantID, Reason: packet.DropOverload}
+	require.Equal(t, map[packet.DropKey]uint64{key: before[key] + uint64(filteredCount)}, after)
 }

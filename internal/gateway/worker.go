@@ -14,18 +14,19 @@ import (
 )
 
 const (
-	// maxEnqueueReadCount is how many reads an overloaded worker makes for each batch that it forwards.
-	// It is the overload, as a multiple of the forwarding rate, up to which the socket is kept drained.
-	maxEnqueueReadCount = 32
-	// A receive queue moves to the backlog from backlogFillRatio. If it still grows beyond
-	// floodFillRatio, the throttle starts without waiting for a tenant's queue to fill.
-	backlogFillRatio, floodFillRatio = 0.25, 0.4
+	// maxReadDuration is how long an overloaded worker reads a queue for each turn that it serves. Its ratio to a
+	// turn is the overload, as a multiple of the forwarding rate, up to which the socket is kept drained.
+	maxReadDuration = 2 * time.Millisecond
+	// If a receive queue grows beyond floodFillRatio while it is read, the throttle starts
+	// without waiting for a tenant's queue to fill.
+	floodFillRatio = 0.25
 	// xdpRetryInterval is how soon frames are offered again to an interface whose queue was full.
 	xdpRetryInterval = time.Millisecond
 )
 
 // receiveQueue is a UDP socket or an AF_XDP socket.
 type receiveQueue interface {
+	Descriptor() int
 	Read() (datagrams []packet.Datagram, isDrained bool, err error)
 	// ReadFillRatio returns the used share of the kernel's queue.
 	ReadFillRatio() (float64, error)
@@ -36,13 +37,11 @@ type receiveQueue interface {
 type udpQueue struct {
 	throttle
 	reader *underlay.Reader
-	poller *underlay.Poller
 }
 
-func (q *udpQueue) Read() ([]packet.Datagram, bool, error) {
-	datagrams, isDrained, err := q.reader.Read(q.socket)
-	return datagrams, isDrained, errors.Join(err, q.poller.SuspendIfBusy(q.socket, 0, len(datagrams)))
-}
+func (q *udpQueue) Descriptor() int { return q.socket.Descriptor() }
+
+func (q *udpQueue) Read() ([]packet.Datagram, bool, error) { return q.reader.Read(q.socket) }
 
 func (q *udpQueue) ReadFillRatio() (float64, error) {
 	statistics, err := q.socket.ReadStatistics()
@@ -52,14 +51,17 @@ func (q *udpQueue) ReadFillRatio() (float64, error) {
 // worker moves datagrams between its sockets and one core.Forwarder, in one goroutine.
 type worker struct {
 	udp udpQueue
-	// queues has udp, followed by any AF_XDP sockets. xdpSender is nil or one of those.
+	// queues has udp, followed by any AF_XDP sockets.
 	queues    []receiveQueue
-	xdpSender *xdp.Socket
 	poller    *underlay.Poller
-	writer    *underlay.Writer
+	moderator *moderator
+	output    output
 	forwarder *core.Forwarder
 	// usesThrottle is false with a configured capacity, which leaves time to read every packet.
 	usesThrottle bool
+	// emptyAt holds, for each queue, the worker's busy time when the queue was last empty. The busy time
+	// since then bounds the queueing delay of its datagrams.
+	emptyAt []time.Duration
 
 	// passCount is incremented before and after each pass, so it is odd while a decided packet may be unsent.
 	passCount atomic.Uint64
@@ -69,116 +71,157 @@ type worker struct {
 	isOverloaded atomic.Bool
 }
 
-func newWorker(address netip.AddrPort, gateway *core.Gateway, usesThrottle bool) (*worker, error) {
+func newWorker(address netip.AddrPort, gateway *core.Gateway, config *core.Config) (*worker, error) {
 	socket, err := underlay.Listen(address, underlay.Options{ReusePort: true})
 	if err != nil {
 		return nil, err
 	}
-	poller, err := underlay.NewPoller()
-	if err != nil {
-		return nil, errors.Join(err, socket.Close())
-	}
-	w := &worker{poller: poller, writer: underlay.NewWriter(), usesThrottle: usesThrottle}
-	w.forwarder = gateway.NewForwarder(w)
-	w.udp = udpQueue{throttle{socket: socket, forwarder: w.forwarder}, underlay.NewReader(underlay.DefaultBatchSize), poller}
-	w.queues = []receiveQueue{&w.udp}
-	if err := poller.Add(socket, 0); err != nil {
+	w := &worker{output: output{socket: socket, writer: underlay.NewWriter()}, usesThrottle: config.Capacity == 0}
+	w.forwarder = gateway.NewForwarder(&w.output)
+	w.udp = udpQueue{throttle{socket: socket, forwarder: w.forwarder}, underlay.NewReader(underlay.DefaultBatchSize)}
+	if err := w.open(); err != nil {
 		return nil, errors.Join(err, w.close())
 	}
 	return w, nil
 }
 
+func (w *worker) open() (err error) {
+	if w.poller, err = underlay.NewPoller(); err != nil {
+		return err
+	}
+	if w.moderator, err = newModerator(); err != nil {
+		return err
+	}
+	if w.output.guard, err = underlay.NewNeighborGuard(w.udp.socket); err != nil {
+		return err
+	}
+	return w.addQueue(&w.udp)
+}
+
+func (w *worker) addQueue(queue receiveQueue) error {
+	w.queues = append(w.queues, queue)
+	w.emptyAt = append(w.emptyAt, 0)
+	return w.poller.AddDescriptor(queue.Descriptor(), 0)
+}
+
 func (w *worker) addXDPSocket(socket *xdp.Socket) error {
-	w.queues, w.xdpSender = append(w.queues, socket), socket
-	return w.poller.AddDescriptor(socket.Descriptor(), 0)
+	w.output.xdpSocket = socket
+	return w.addQueue(socket)
 }
 
-func (w *worker) close() error { return errors.Join(w.poller.Close(), w.udp.socket.Close()) }
-
-// Send implements core.Output.
-func (w *worker) Send(destination netip.AddrPort, datagram []byte) {
-	if w.xdpSender == nil || !w.xdpSender.Send(destination, datagram) {
-		w.writer.WriteInPlace(w.udp.socket, destination, datagram)
+func (w *worker) close() error {
+	err := w.udp.socket.Close()
+	if w.poller != nil {
+		err = errors.Join(err, w.poller.Close())
 	}
+	if w.moderator != nil {
+		err = errors.Join(err, w.moderator.timer.Close())
+	}
+	if w.output.guard != nil {
+		err = errors.Join(err, w.output.guard.Close())
+	}
+	return err
 }
 
-// Flush implements core.Output.
-func (w *worker) Flush() {
-	if w.xdpSender != nil {
-		w.xdpSender.Flush()
-	}
-	w.writer.Flush()
+// pass is one round over a worker's queues.
+type pass struct {
+	startedAt time.Time
+	// now is the last reading of the clock.
+	now time.Time
+	// hasMoreWork is set if a queue or the backlog has packets that could be handled at once.
+	hasMoreWork bool
+	// dueAt is when the next pass is due without a new datagram, or the zero time.
+	dueAt time.Time
 }
 
 func (w *worker) run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, w.poller.Wake)()
 	for ctx.Err() == nil {
-		startedAt := time.Now()
-		isDrained, dueAt, err := w.runPass(startedAt)
-		if err == nil && w.usesThrottle {
-			err = w.udp.update(startedAt)
+		now := time.Now()
+		current := pass{startedAt: now, now: now}
+		if err := w.runPass(&current); err != nil {
+			return err
 		}
-		if w.xdpSender != nil && w.xdpSender.HasUnsentFrames() {
-			if w.xdpSender.Flush(); !dueAt.Equal(startedAt) {
-				dueAt = startedAt.Add(xdpRetryInterval)
-			}
-		}
-		if err == nil && isDrained && !dueAt.Equal(startedAt) {
-			_, err = w.poller.Wait(dueAt)
-		}
-		if err != nil {
+		if err := w.waitForWork(&current); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// runPass serves each queue once, and returns the result of the forwarder's Poll as dueAt.
-func (w *worker) runPass(now time.Time) (areAllDrained bool, dueAt time.Time, err error) {
-	w.passCount.Add(1)
-	defer w.passCount.Add(1)
-	areAllDrained = true
-	for _, queue := range w.queues {
-		isDrained, err := w.receive(now, queue)
-		if err != nil {
-			return false, dueAt, err
-		}
-		areAllDrained = areAllDrained && isDrained
+func (w *worker) waitForWork(finished *pass) error {
+	if !finished.hasMoreWork && !w.moderator.isActive {
+		_, err := w.poller.Wait(finished.dueAt)
+		return err
 	}
-	dueAt = w.forwarder.Poll(now)
-	w.busyNanoseconds.Add(int64(time.Since(now)))
-	w.isOverloaded.Store(w.forwarder.HasBacklog())
-	return areAllDrained, dueAt, nil
+	for _, queue := range w.queues {
+		if err := w.poller.Suspend(queue.Descriptor(), 0); err != nil {
+			return err
+		}
+	}
+	if delay := moderationInterval - finished.now.Sub(finished.startedAt); !finished.hasMoreWork && delay > 0 {
+		return w.moderator.sleep(delay)
+	}
+	return nil
 }
 
-// receive forwards one batch from queue. If that is filling up, it moves the queue to the forwarder's
-// backlog instead, because the kernel would soon drop packets of all tenants alike.
-func (w *worker) receive(now time.Time, queue receiveQueue) (isDrained bool, err error) {
-	var datagrams []packet.Datagram
-	if !w.forwarder.HasBacklog() {
-		if datagrams, isDrained, err = queue.Read(); len(datagrams) > 0 {
-			w.forwarder.Receive(now, datagrams)
-		}
-		if isDrained || err != nil {
-			return isDrained, err
+func (w *worker) runPass(current *pass) error {
+	w.passCount.Add(1)
+	defer w.passCount.Add(1)
+	w.output.now = current.startedAt
+	for index := range w.queues {
+		if err := w.receive(current, index); err != nil {
+			return err
 		}
 	}
-	initialRatio, err := queue.ReadFillRatio()
-	if !w.forwarder.HasBacklog() && initialRatio < backlogFillRatio {
-		return false, err
+	if !current.hasMoreWork {
+		w.forwarder.NotifyDrained()
 	}
-	for count := 0; count < maxEnqueueReadCount && !isDrained && err == nil; count++ {
-		if datagrams, isDrained, err = queue.Read(); len(datagrams) > 0 {
-			w.forwarder.Enqueue(now, datagrams)
+	current.dueAt = w.forwarder.Poll(current.now)
+	current.hasMoreWork = current.hasMoreWork || current.dueAt.Equal(current.now)
+	if w.output.hasUnsentFrames() {
+		w.output.Flush()
+		current.dueAt = current.now.Add(xdpRetryInterval)
+	}
+	current.now = time.Now()
+	w.busyNanoseconds.Add(int64(current.now.Sub(current.startedAt)))
+	w.isOverloaded.Store(w.forwarder.HasBacklog())
+	if w.usesThrottle {
+		return w.udp.update(current.now)
+	}
+	return nil
+}
+
+// receive reads a queue until it is empty, or for maxReadDuration.
+func (w *worker) receive(current *pass, queueIndex int) error {
+	queue := w.queues[queueIndex]
+	deadline := current.now.Add(maxReadDuration)
+	var initialRatio float64
+	for readCount := 0; current.now.Before(deadline); readCount++ {
+		busyTime := time.Duration(w.busyNanoseconds.Load()) + current.now.Sub(current.startedAt)
+		datagrams, isDrained, err := queue.Read()
+		if err != nil {
+			return err
+		}
+		w.moderator.recordSenders(current.now, datagrams)
+		w.forwarder.SetQueueingDelay(busyTime - w.emptyAt[queueIndex])
+		w.forwarder.Receive(current.now, datagrams)
+		current.now = time.Now()
+		if isDrained {
+			w.emptyAt[queueIndex] = busyTime
+			return nil
+		}
+		if readCount == 0 {
+			if initialRatio, err = queue.ReadFillRatio(); err != nil {
+				return err
+			}
 		}
 	}
-	if isDrained || err != nil {
-		return isDrained, err
-	}
+	current.hasMoreWork = true
 	ratio, err := queue.ReadFillRatio()
 	if ratio > max(initialRatio, floodFillRatio) {
 		w.forwarder.MarkLongestQueuesAsFloods()
 		w.udp.requestUpdate()
 	}
-	return false, err
+	return err
 }

@@ -32,7 +32,7 @@ func TestOverloadGivesMaxMinFairShares(t *testing.T) {
 	}
 	for index, expectedRate := range expectedRates {
 		require.InEpsilon(t, expectedRate*milliseconds/2, forwardedCounts[getTenantID(index)], 0.02)
-		dropCount := f.getDropCounts()[DropKey{getTenantID(index), packet.DropOverload}]
+		dropCount := f.getDropCounts()[packet.DropKey{TenantID: getTenantID(index), Reason: packet.DropOverload}]
 		require.Equal(t, offeredRates[index] > expectedRate, dropCount > 0, "tenant %d dropped %d packets", index, dropCount)
 	}
 	f.advance(time.Second)
@@ -45,14 +45,14 @@ func TestBacklogIsBoundedAndServesALightTenantFirst(t *testing.T) {
 	f.createTenant(otherTenantID)
 	flood.payload = append(flood.payload, make([]byte, 1200)...)
 	const floodCount = BacklogLimitBytes / 1200
-	f.forwarder.Enqueue(f.now, sealMessages(slices.Repeat([]message{flood}, floodCount)...))
+	f.receiveLate(slices.Repeat([]message{flood}, packetAllowance+floodCount)...)
 	require.InDelta(t, BacklogLimitBytes/2, f.forwarder.backlog.memory.byteCount, 2*geneve.MaxDatagramLength)
 
 	flood.header.Flags = geneve.FlagConfirm
 	sent := f.receive(flood, newRequest(otherTenantID))
 	require.Equal(t, geneve.ControlGatewayReply, sent[0].header.Control, "an overloaded gateway is alive")
-	require.EqualValues(t, otherTenantID, sent[1+backlogQuantum].header.TenantID)
-	require.Equal(t, map[DropKey]uint64{{tenantID, packet.DropOverload}: uint64(floodCount + 3 - len(sent))}, f.getDropCounts())
+	require.EqualValues(t, otherTenantID, sent[1].header.TenantID)
+	require.Equal(t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: packet.DropOverload}: uint64(floodCount + 3 - len(sent))}, f.getDropCounts())
 }
 
 func TestBacklogKeepsOrderAndIsDecidedWhenServed(t *testing.T) {
@@ -62,7 +62,8 @@ func TestBacklogKeepsOrderAndIsDecidedWhenServed(t *testing.T) {
 		requests = append(requests, newRequest(tenantID))
 		requests[index].payload = append(requests[index].payload, byte(index))
 	}
-	f.forwarder.Enqueue(f.now, sealMessages(requests[:100]...))
+	require.Len(t, f.receiveLate(requests[:packetAllowance]...), packetAllowance)
+	require.Empty(t, f.receiveLate(requests[:100]...))
 	version := f.Commit(tenantID)
 	sent := f.receive(requests[100:]...)
 	require.Len(t, sent, len(requests))
@@ -72,14 +73,45 @@ func TestBacklogKeepsOrderAndIsDecidedWhenServed(t *testing.T) {
 	}
 }
 
+// receiveLate passes messages that have waited for long, and returns those that bypass the backlog.
+func (f *fixture) receiveLate(messages ...message) []message {
+	f.forwarder.SetQueueingDelay(2 * MaxQueueingDelay)
+	f.forwarder.Receive(f.now, sealMessages(messages...))
+	sent := f.sent
+	f.sent = nil
+	return sent
+}
+
 func TestOnlyTheLongestQueuesAreMarkedAsFloods(t *testing.T) {
 	f := newFixture(t, 0)
 	f.createTenant(otherTenantID)
 	requests := slices.Repeat([]message{newRequest(tenantID), newRequest(tenantID), newRequest(otherTenantID)}, batchSize)
-	f.forwarder.Enqueue(f.now, sealMessages(requests...))
+	f.receiveLate(requests...)
 	require.Empty(t, f.forwarder.SampleFloods())
-	f.forwarder.Enqueue(f.now, sealMessages(requests...))
+	f.receiveLate(requests...)
 	f.forwarder.MarkLongestQueuesAsFloods()
 	f.forwarder.Poll(f.now)
-	require.Equal(t, []Flood{{TenantID: tenantID, OfferedCount: 2 * batchSize, ServedCount: batchSize / 2}}, f.forwarder.SampleFloods())
+	expected := Flood{TenantID: tenantID, OfferedCount: 2 * batchSize, ServedCount: packetAllowance}
+	require.Equal(t, []Flood{expected}, f.forwarder.SampleFloods())
+}
+
+func TestTenantsShareCPUTime(t *testing.T) {
+	f := newFixture(t, 0)
+	f.createTenant(otherTenantID)
+	packetCosts := map[uint64]time.Duration{tenantID: 100 * time.Microsecond, otherTenantID: 2 * time.Microsecond}
+	f.receiveLate(slices.Repeat([]message{newRequest(tenantID), newRequest(otherTenantID)}, 30_000)...)
+	config := &f.forwarder.gateway.config
+	config.ReadClock = func() time.Time {
+		for _, sent := range f.sent {
+			f.now = f.now.Add(packetCosts[sent.header.TenantID])
+		}
+		f.sent = nil
+		return f.now
+	}
+	cpuTimes := map[uint64]time.Duration{}
+	config.ChargeTenant = func(id uint64, cpuTime time.Duration, _ int) { cpuTimes[id] += cpuTime }
+	for end := f.now.Add(100 * time.Millisecond); f.now.Before(end); {
+		f.forwarder.Poll(f.now)
+	}
+	require.InEpsilon(t, cpuTimes[tenantID], cpuTimes[otherTenantID], 0.05)
 }

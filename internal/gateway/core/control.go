@@ -15,9 +15,9 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 	case geneve.ControlGatewayProbe:
 		f.sendAnswer(*header, geneve.ControlGatewayReply, datagram.Source, datagram.Data[geneve.HeaderLength:])
 	case geneve.ControlVersionQuery:
-		f.gateway.config.StateLock.Lock()
+		f.gateway.config.StateReadLock.Lock()
 		header.Version = getTenantVersion(f.gateway.config.State, header.TenantID)
-		f.gateway.config.StateLock.Unlock()
+		f.gateway.config.StateReadLock.Unlock()
 		f.sendAnswer(*header, geneve.ControlVersionAnswer, datagram.Source, nil)
 	case geneve.ControlVersionAnswer:
 		f.gateway.hold.recordAnswer(now, datagram.Source, header.TenantID, header.Version)
@@ -30,9 +30,9 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 
 // answerPortQuery tells a host where a port is bound. A gateway whose state is too old does not answer.
 func (f *Forwarder) answerPortQuery(header *geneve.Header, datagram *packet.Datagram) {
-	f.gateway.config.StateLock.Lock()
+	f.gateway.config.StateReadLock.Lock()
 	address, isKnown := locatePort(f.gateway.config.State, header)
-	f.gateway.config.StateLock.Unlock()
+	f.gateway.config.StateReadLock.Unlock()
 	if isKnown {
 		body := geneve.EncodeLocation(address)
 		f.sendAnswer(*header, geneve.ControlPortAnswer, datagram.Source, body[:])

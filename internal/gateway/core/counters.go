@@ -28,47 +28,31 @@ type Counters struct {
 	Answered atomic.Uint64
 }
 
-// DropKey identifies a drop counter. TenantID is 0 for a packet that was not authenticated.
-type DropKey struct {
-	TenantID uint64
-	Reason   packet.DropReason
-}
-
 type dropCounters struct {
 	mutex  sync.Mutex
-	counts map[DropKey]uint64
+	counts packet.DropCounters
 }
 
 func (d *dropCounters) add(tenantID uint64, reason packet.DropReason) {
-	d.addCount(DropKey{tenantID, reason}, 1)
+	d.addCount(packet.DropKey{TenantID: tenantID, Reason: reason}, 1)
 }
 
-func (d *dropCounters) addCount(key DropKey, count uint64) {
+func (d *dropCounters) addCount(key packet.DropKey, count uint64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.counts[key] += count
-	if len(d.counts) <= MaxDropKeyCount {
-		return
-	}
-	for key, count := range d.counts {
-		if key.TenantID != 0 {
-			delete(d.counts, key)
-			d.counts[DropKey{Reason: key.Reason}] += count
-			return
-		}
-	}
+	d.counts.Add(key, count)
 }
 
 // CountOverloadDrops records packets of a flooding tenant that were dropped before they reached the Forwarder.
 func (f *Forwarder) CountOverloadDrops(tenantID, count uint64) {
-	f.drops.addCount(DropKey{tenantID, packet.DropOverload}, count)
+	f.drops.addCount(packet.DropKey{TenantID: tenantID, Reason: packet.DropOverload}, count)
 }
 
 // AddDropCounts adds the Forwarder's drop counters to totals. It may be called from any goroutine.
-func (f *Forwarder) AddDropCounts(totals map[DropKey]uint64) {
+func (f *Forwarder) AddDropCounts(totals map[packet.DropKey]uint64) {
 	f.drops.mutex.Lock()
 	defer f.drops.mutex.Unlock()
-	for key, count := range f.drops.counts {
+	for key, count := range f.drops.counts.All() {
 		totals[key] += count
 	}
 }

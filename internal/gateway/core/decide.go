@@ -22,7 +22,9 @@ type request struct {
 
 // verdict is the result of decide. The fields after isStateTooOld are set if the packet is permitted.
 type verdict struct {
-	dropReason    packet.DropReason
+	dropReason packet.DropReason
+	// ruleID identifies the rule that denied the packet, or is 0.
+	ruleID        uint64
 	isStateTooOld bool
 	isRouted      bool
 	flags         geneve.Flags
@@ -66,9 +68,9 @@ func decide(state *model.State, r *request) verdict {
 	case path.Outcome != policy.Resolved:
 		return verdict{dropReason: outcomeDropReasons[path.Outcome]}
 	}
-	_, flags := path.JudgeConnection(r.traffic, &r.quoted)
+	decision, flags := path.JudgeConnection(r.traffic, &r.quoted)
 	if flags == 0 {
-		return verdict{dropReason: packet.DropFirewall}
+		return verdict{dropReason: packet.DropFirewall, ruleID: decision.RuleID}
 	}
 	host, isRegistered := state.Registry.Host(path.Destination.HostID())
 	if !isRegistered {
@@ -87,7 +89,8 @@ func decide(state *model.State, r *request) verdict {
 // After a restore from backup a generation can be issued again, but a version cannot, and a host
 // never sends with a version below the one that bound the port.
 func isSourceBindingCurrent(path *policy.Path, r *request) bool {
-	return uint64(path.Source.Generation()) == r.source.Generation && path.Source.HostID() != 0 && path.Source.BoundVersion() <= r.version
+	return uint64(path.Source.Generation()) == r.source.Generation && path.Source.HostID() != 0 &&
+		path.Source.BoundVersion() <= r.version
 }
 
 // apply rewrites the header and the TTL of a permitted packet.

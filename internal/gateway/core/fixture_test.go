@@ -173,8 +173,8 @@ func (f *fixture) advance(duration time.Duration) (sent []message) {
 	return sent
 }
 
-func (f *fixture) getDropCounts() map[DropKey]uint64 {
-	counts := map[DropKey]uint64{}
+func (f *fixture) getDropCounts() map[packet.DropKey]uint64 {
+	counts := map[packet.DropKey]uint64{}
 	f.forwarder.AddDropCounts(counts)
 	return counts
 }

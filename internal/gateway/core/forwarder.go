@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math/rand/v2"
 	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
@@ -11,6 +12,9 @@ import (
 
 // batchSize is the number of packets decided under one acquisition of the state lock.
 const batchSize = 64
+
+// MaxQueueingDelay is the wait in the caller's receive queue above which the tenants take turns.
+const MaxQueueingDelay = 500 * time.Microsecond
 
 // Forwarder is the packet path of one core. It is not safe for concurrent use, except for Counters
 // and AddDropCounts.
@@ -31,7 +35,12 @@ type Forwarder struct {
 	jobs       []job
 	prefetcher model.Prefetcher
 	backlog    backlog
-	scanned    scanResult
+	allowances allowances
+	// queueingDelay is the last argument of SetQueueingDelay.
+	queueingDelay time.Duration
+	// sampler selects the packet to whose tenant a mixed batch is charged.
+	sampler rand.PCG
+	scanned scanResult
 	// controlBuffer holds the control messages that are queued in output.
 	controlBuffer []byte
 	drops         dropCounters
@@ -52,24 +61,77 @@ type job struct {
 func (g *Gateway) NewForwarder(output Output) *Forwarder {
 	return &Forwarder{
 		gateway: g, output: output, jobs: make([]job, 0, batchSize), backlog: newBacklog(g.config.Capacity),
-		drops: dropCounters{counts: map[DropKey]uint64{}},
+		drops: dropCounters{counts: packet.DropCounters{MaxKeyCount: MaxDropKeyCount}},
 	}
 }
 
-// Receive handles datagrams, and may modify their data. It forwards at once unless there is a
-// backlog or the configured capacity is used up, in which case Poll continues.
+// SetQueueingDelay states the longest time that the datagrams of later calls of Receive may have waited.
+func (f *Forwarder) SetQueueingDelay(delay time.Duration) { f.queueingDelay = delay }
+
+// NotifyDrained reports that the caller's receive queue has been empty. A new round starts if every tenant of the
+// backlog has had its turn. Until then more and more tenants use up their allowance, which speeds up reading.
+func (f *Forwarder) NotifyDrained() {
+	if f.backlog.remainingTurnCount <= 0 {
+		f.backlog.remainingTurnCount = len(f.backlog.tenants)
+		f.allowances.round++
+	}
+}
+
+// Receive handles datagrams, and may modify their data. It forwards them at once, unless there is a backlog or the
+// queueing delay is high. Then it moves the packets of heavy tenants to the backlog, which Poll serves.
 func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
-	immediateCount := 0
-	if !f.HasBacklog() {
-		immediateCount = f.gateway.limiter.take(now, len(datagrams))
+	if len(datagrams) == 0 {
+		return
 	}
-	f.takeDatagrams(now, datagrams, immediateCount)
+	f.updateKeys()
+	isCongested := f.HasBacklog() || f.queueingDelay > MaxQueueingDelay
+	admittedCount := 0
+	if !f.HasBacklog() || f.gateway.config.Capacity == 0 {
+		admittedCount = f.gateway.limiter.take(now, len(datagrams))
+	}
+	sampleIndex := int(f.sampler.Uint64() % uint64(len(datagrams)))
+	var receivedCount, sampledTenantID uint64
+	var header geneve.Header
+	var digest geneve.TailDigest
+	for index := range datagrams {
+		datagram := &datagrams[index]
+		if !f.authenticate(&header, &digest, datagram.Data) {
+			continue
+		}
+		if header.Control != geneve.ControlNone {
+			f.handleControl(now, &header, datagram)
+			continue
+		}
+		receivedCount++
+		if index == sampleIndex {
+			sampledTenantID = header.TenantID
+		}
+		if header.Flags&geneve.FlagReturned != 0 {
+			f.Counters.Returned.Add(1)
+		}
+		if header.Flags&geneve.FlagConfirm != 0 {
+			f.sendAnswer(header, geneve.ControlGatewayReply, datagram.Source, nil)
+		}
+		isLight := !isCongested || f.allowances.take(header.TenantID) && !f.backlog.hasQueue(header.TenantID)
+		if isLight && admittedCount > 0 {
+			admittedCount--
+			f.addJob(now, &header, &digest, datagram.Data)
+		} else if !f.backlog.push(header.TenantID, datagram.Data, &digest) {
+			f.drops.add(header.TenantID, packet.DropOverload)
+		}
+	}
+	f.Counters.Received.Add(receivedCount)
+	f.flush(now)
+	byteCount := len(datagrams) * len(datagrams[sampleIndex].Data)
+	f.gateway.config.ChargeTenant(sampledTenantID, f.measureCost(now, len(datagrams)), byteCount)
 }
 
-// Enqueue is Receive for a caller that cannot keep up with its socket. It answers control messages
-// and moves the data packets to the backlog, which is much cheaper than forwarding them.
-func (f *Forwarder) Enqueue(now time.Time, datagrams []packet.Datagram) {
-	f.takeDatagrams(now, datagrams, 0)
+// measureCost returns the CPU time of the packetCount packets that were handled since startedAt.
+func (f *Forwarder) measureCost(startedAt time.Time, packetCount int) time.Duration {
+	if f.gateway.config.ReadClock == nil {
+		return time.Duration(packetCount) * limitedPacketCost
+	}
+	return f.gateway.config.ReadClock().Sub(startedAt)
 }
 
 // HasBacklog reports whether packets wait for their turn.
@@ -88,39 +150,6 @@ func (f *Forwarder) Poll(now time.Time) time.Time {
 	return selectEarlier(backlogDueAt, f.gateway.hold.getNextScanTime())
 }
 
-// takeDatagrams forwards the first immediateCount data packets and queues the others.
-func (f *Forwarder) takeDatagrams(now time.Time, datagrams []packet.Datagram, immediateCount int) {
-	f.updateKeys()
-	var receivedCount uint64
-	var header geneve.Header
-	var digest geneve.TailDigest
-	for index := range datagrams {
-		datagram := &datagrams[index]
-		if !f.authenticate(&header, &digest, datagram.Data) {
-			continue
-		}
-		if header.Control != geneve.ControlNone {
-			f.handleControl(now, &header, datagram)
-			continue
-		}
-		receivedCount++
-		if header.Flags&geneve.FlagReturned != 0 {
-			f.Counters.Returned.Add(1)
-		}
-		if header.Flags&geneve.FlagConfirm != 0 {
-			f.sendAnswer(header, geneve.ControlGatewayReply, datagram.Source, nil)
-		}
-		if immediateCount > 0 {
-			immediateCount--
-			f.addJob(now, &header, &digest, datagram.Data)
-		} else if !f.backlog.push(header.TenantID, datagram.Data) {
-			f.drops.add(header.TenantID, packet.DropOverload)
-		}
-	}
-	f.Counters.Received.Add(receivedCount)
-	f.flush(now)
-}
-
 // authenticate decodes and verifies datagram, or counts its drop and returns false.
 func (f *Forwarder) authenticate(header *geneve.Header, digest *geneve.TailDigest, datagram []byte) bool {
 	var tenantID uint64
@@ -130,9 +159,11 @@ func (f *Forwarder) authenticate(header *geneve.Header, digest *geneve.TailDiges
 		reason = packet.DropMalformed
 	case f.ring == nil:
 		reason = packet.DropNotReady
-	case f.HasBacklog() && header.Control == geneve.ControlNone && header.Flags&geneve.FlagConfirm == 0 && f.backlog.refuseIfFull(header.TenantID):
+	case f.HasBacklog() && header.Control == geneve.ControlNone && header.Flags&geneve.FlagConfirm == 0 &&
+		f.backlog.refuseIfFull(header.TenantID):
 		// The packet is dropped whatever its tag is, so a flood costs no authentication.
-		tenantID, reason = header.TenantID, packet.DropOverload
+		tenantID = header.TenantID
+		reason = packet.DropOverload
 	default:
 		reason = f.codec.Verify(f.ring, datagram, digest)
 	}
@@ -143,9 +174,9 @@ func (f *Forwarder) authenticate(header *geneve.Header, digest *geneve.TailDiges
 }
 
 func (f *Forwarder) updateKeys() {
-	f.gateway.config.StateLock.Lock()
+	f.gateway.config.StateReadLock.Lock()
 	keySet := f.gateway.config.State.Registry.PacketKeys()
-	f.gateway.config.StateLock.Unlock()
+	f.gateway.config.StateReadLock.Unlock()
 	if keySet == f.keySet {
 		return
 	}
@@ -169,7 +200,9 @@ func (f *Forwarder) addJob(now time.Time, header *geneve.Header, digest *geneve.
 	}
 	f.jobs = f.jobs[:len(f.jobs)+1]
 	added := &f.jobs[len(f.jobs)-1]
-	added.datagram, added.header, added.digest = datagram, *header, *digest
+	added.datagram = datagram
+	added.header = *header
+	added.digest = *digest
 	added.request.set(header, &info, datagram[geneve.HeaderLength:])
 	if len(f.jobs) == batchSize {
 		f.runBatch(now)
@@ -186,8 +219,8 @@ func (f *Forwarder) runBatch(now time.Time) {
 
 func (f *Forwarder) decideBatch(now time.Time) {
 	config := &f.gateway.config
-	config.StateLock.Lock()
-	defer config.StateLock.Unlock()
+	config.StateReadLock.Lock()
+	defer config.StateReadLock.Unlock()
 	for index := range f.jobs {
 		current := &f.jobs[index]
 		current.isRepeat = index > 0 && current.request == f.jobs[index-1].request
@@ -204,7 +237,8 @@ func (f *Forwarder) decideBatch(now time.Time) {
 			current.verdict = decide(config.State, &current.request)
 		}
 		if current.verdict.isStateTooOld {
-			current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(now, current.request.tenantID, current.request.version, current.datagram)
+			current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(
+				now, current.request.tenantID, current.request.version, current.datagram)
 		}
 	}
 }
@@ -231,7 +265,7 @@ func (f *Forwarder) sendBatch() {
 			}
 		}
 		if reason != packet.DropNone {
-			f.drops.add(header.TenantID, reason)
+			f.drops.addCount(packet.DropKey{TenantID: header.TenantID, Reason: reason, RuleID: current.verdict.ruleID}, 1)
 			continue
 		}
 		f.codec.Reseal(f.ring, header, current.datagram, &current.digest)
@@ -253,7 +287,7 @@ func (f *Forwarder) forwardQueued(now time.Time, packets []*queuedPacket) {
 	var header geneve.Header
 	for _, queued := range packets {
 		_ = header.Decode(queued.data) // It succeeded before the packet was queued.
-		f.addJob(now, &header, &geneve.TailDigest{}, queued.data)
+		f.addJob(now, &header, &queued.digest, queued.data)
 	}
 	f.flush(now)
 	for index, queued := range packets {
@@ -265,13 +299,19 @@ func (f *Forwarder) forwardQueued(now time.Time, packets []*queuedPacket) {
 // serveBacklog forwards up to one batch, and returns when the next is due or the zero time.
 func (f *Forwarder) serveBacklog(now time.Time) time.Time {
 	f.updateKeys()
-	var buffer [batchSize]*queuedPacket
-	requestedCount := min(batchSize, f.backlog.memory.packetCount)
+	var buffer [maxTurnBatchSize]*queuedPacket
+	requestedCount, owner := f.backlog.planBatch()
 	packets := buffer[:f.gateway.limiter.take(now, requestedCount)]
-	for index := range packets {
-		packets[index] = f.backlog.pop()
-	}
+	f.backlog.popBatch(packets, owner)
 	f.forwardQueued(now, packets)
+	if owner != nil && len(packets) > 0 {
+		cost := f.measureCost(now, len(packets))
+		f.gateway.config.ChargeTenant(owner.id, cost, 0)
+		if f.gateway.config.Capacity > 0 {
+			cost = time.Duration(len(packets)) * limitedPacketCost
+		}
+		f.backlog.chargeBatch(len(packets), cost)
+	}
 	switch {
 	case !f.HasBacklog():
 		return time.Time{}
@@ -283,10 +323,10 @@ func (f *Forwarder) serveBacklog(now time.Time) time.Time {
 
 func (f *Forwarder) scanHold(now time.Time) {
 	f.updateKeys()
-	f.scanned.released, f.scanned.queries = f.scanned.released[:0], f.scanned.queries[:0]
-	f.gateway.config.StateLock.Lock()
+	f.scanned = scanResult{released: f.scanned.released[:0], queries: f.scanned.queries[:0]}
+	f.gateway.config.StateReadLock.Lock()
 	f.gateway.hold.scan(now, f.gateway.config.State, &f.scanned, &f.drops)
-	f.gateway.config.StateLock.Unlock()
+	f.gateway.config.StateReadLock.Unlock()
 	for _, query := range f.scanned.queries {
 		f.sendControl(&geneve.Header{Control: geneve.ControlVersionQuery, TenantID: query.tenantID}, query.peer, nil)
 	}

@@ -68,7 +68,11 @@ func TestDropReasons(t *testing.T) {
 				test.edit(&request)
 			}
 			require.Empty(t, f.receive(request))
-			require.Equal(t, map[DropKey]uint64{{tenantID, test.expected}: 1}, f.getDropCounts())
+			var ruleID uint64
+			if test.name == "deny rule" {
+				ruleID = tenantID + ruleOffset
+			}
+			require.Equal(t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: test.expected, RuleID: ruleID}: 1}, f.getDropCounts())
 		})
 	}
 }
@@ -79,7 +83,7 @@ func TestTenantsWithEqualAddressesGetTheirOwnVerdicts(t *testing.T) {
 	f.Commit(otherTenantID, putServiceRule(otherTenantID, true))
 	sent := f.receive(newRequest(otherTenantID), newRequest(tenantID), newRequest(otherTenantID))
 	require.Equal(t, getBinding(serverOffset), f.requireOne(sent).header.Destination)
-	require.Equal(t, map[DropKey]uint64{{otherTenantID, packet.DropFirewall}: 2}, f.getDropCounts())
+	require.Equal(t, map[packet.DropKey]uint64{{TenantID: otherTenantID, Reason: packet.DropFirewall, RuleID: otherTenantID + ruleOffset}: 2}, f.getDropCounts())
 }
 
 func TestReplyNeedsItsOpenerAndTheOpeningRule(t *testing.T) {
@@ -93,7 +97,10 @@ func TestReplyNeedsItsOpenerAndTheOpeningRule(t *testing.T) {
 	f.Commit(tenantID, putServiceRule(tenantID, false), gatewaytest.DeletePort(tenantID+clientOffset),
 		gatewaytest.PutPort(&statev1.Port{Id: tenantID + 9<<8, HostId: clientHost.ID, Generation: 1}, clientAddress))
 	require.Empty(t, f.receive(newReply()), "a new port has the opener's address")
-	require.Equal(t, map[DropKey]uint64{{tenantID, packet.DropFirewall}: 3}, f.getDropCounts())
+	require.Equal(t, map[packet.DropKey]uint64{
+		{TenantID: tenantID, Reason: packet.DropFirewall}:                                2,
+		{TenantID: tenantID, Reason: packet.DropFirewall, RuleID: tenantID + ruleOffset}: 1,
+	}, f.getDropCounts())
 }
 
 func TestReturnedFlagIsKeptOnlyForTheSameBinding(t *testing.T) {
@@ -122,7 +129,7 @@ func TestRoutesAndTTL(t *testing.T) {
 		deliveryCount++
 	}
 	require.Equal(t, packet.DefaultTTL-1, deliveryCount)
-	require.Equal(t, map[DropKey]uint64{{tenantID, packet.DropTTLExpired}: 1}, f.getDropCounts())
+	require.Equal(t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: packet.DropTTLExpired}: 1}, f.getDropCounts())
 
 	f.Commit(tenantID, gatewaytest.PutRoute(model.Route{ID: tenantID + 9<<8, Prefix: netip.PrefixFrom(externalAddress, 32), NextHopPortID: tenantID + serverOffset}))
 	require.Equal(t, getBinding(serverOffset), f.requireOne(f.receive(request)).header.Destination)
@@ -139,14 +146,14 @@ func TestAuthenticationFollowsTheKeySet(t *testing.T) {
 	f.requireOne(f.receive(newRequest(tenantID)))
 	f.SetKeys(2)
 	require.Empty(t, f.receive(newRequest(tenantID)))
-	require.Equal(t, map[DropKey]uint64{{0, packet.DropAuthentication}: 1, {0, packet.DropMalformed}: 1, {0, packet.DropUnknownKey}: 1}, f.getDropCounts())
+	require.Equal(t, map[packet.DropKey]uint64{{TenantID: 0, Reason: packet.DropAuthentication}: 1, {TenantID: 0, Reason: packet.DropMalformed}: 1, {TenantID: 0, Reason: packet.DropUnknownKey}: 1}, f.getDropCounts())
 }
 
 func TestGatewayWithoutKeysDropsEverything(t *testing.T) {
 	f := newFixture(t, 0)
 	f.State.Registry = model.NewRegistry()
 	require.Empty(t, f.receive(newRequest(tenantID)))
-	require.Equal(t, map[DropKey]uint64{{0, packet.DropNotReady}: 1}, f.getDropCounts())
+	require.Equal(t, map[packet.DropKey]uint64{{TenantID: 0, Reason: packet.DropNotReady}: 1}, f.getDropCounts())
 }
 
 func TestOnlyAServingGatewayAnswers(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package core decides the verdict and the next hop of every packet that reaches a gateway. It does
-// no I/O, reads no clock and starts no goroutine: time and datagrams are arguments, so a seeded
+// no I/O, has no clock of its own and starts no goroutine: time and datagrams are arguments, so a seeded
 // simulation can drive it.
 //
 // A Gateway holds what the cores of one process share; each core runs one Forwarder. A caller
@@ -21,10 +21,15 @@ import (
 type Config struct {
 	// State is read, never changed.
 	State *model.State
-	// StateLock, if set, is held while State is read.
-	StateLock sync.Locker
+	// StateReadLock, if set, is held while State is read.
+	StateReadLock sync.Locker
 	// Capacity, if positive, limits the packets per second that all Forwarders together decide.
 	Capacity int
+	// ReadClock, if set, is read after packets have been handled, to measure their CPU time.
+	// Without it, all packets cost the same.
+	ReadClock func() time.Time
+	// ChargeTenant, if set, receives unbiased samples of each tenant's cost.
+	ChargeTenant func(tenantID uint64, cpuTime time.Duration, byteCount int)
 }
 
 // Output sends the datagrams of one Forwarder.
@@ -45,10 +50,17 @@ type Gateway struct {
 
 // NewGateway returns a gateway that is not serving and has no peers.
 func NewGateway(config Config) *Gateway {
-	if config.StateLock == nil {
-		config.StateLock = new(sync.Mutex)
+	if config.StateReadLock == nil {
+		config.StateReadLock = new(sync.Mutex)
 	}
-	return &Gateway{config: config, hold: hold{tenants: map[uint64]*heldTenant{}}, limiter: limiter{rate: float64(config.Capacity)}}
+	if config.ChargeTenant == nil {
+		config.ChargeTenant = func(uint64, time.Duration, int) {}
+	}
+	return &Gateway{
+		config:  config,
+		hold:    hold{tenants: map[uint64]*heldTenant{}},
+		limiter: limiter{rate: float64(config.Capacity)},
+	}
 }
 
 // SetServing sets whether the gateway answers probes, confirmation requests and version queries.

@@ -90,7 +90,7 @@ func (h *hold) admit(now time.Time, tenantID, version uint64, datagram []byte) (
 	defer h.mutex.Unlock()
 	tenant := h.tenants[tenantID]
 	if tenant == nil {
-		if !h.memory.hasRoom(&packetQueue{}, HoldLimitBytes) {
+		if !h.memory.hasCapacity(&packetQueue{}, HoldLimitBytes) {
 			return netip.AddrPort{}, packet.DropHoldOverflow
 		}
 		tenant = &heldTenant{id: tenantID, nextQueryAt: now.Add(firstQueryDelay), queryDelay: firstQueryDelay}
@@ -102,7 +102,7 @@ func (h *hold) admit(now time.Time, tenantID, version uint64, datagram []byte) (
 	if tenant.getPeerVersion(now) >= version {
 		return tenant.peer, packet.DropNone
 	}
-	if !h.memory.hasRoom(&tenant.queue, HoldLimitBytes) {
+	if !h.memory.hasCapacity(&tenant.queue, HoldLimitBytes) {
 		return netip.AddrPort{}, packet.DropHoldOverflow
 	}
 	if tenant.queue.head == nil && tenant.queryDelay > firstQueryDelay {

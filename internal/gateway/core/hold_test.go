@@ -42,7 +42,7 @@ func TestHeldPacketIsDecidedAtTheNewVersion(t *testing.T) {
 	require.Empty(t, f.receive(newRequestAtVersion(2)))
 	f.Commit(tenantID, putServiceRule(tenantID, true))
 	require.Empty(t, f.advance(holdScanInterval))
-	require.Equal(t, map[DropKey]uint64{{tenantID, packet.DropFirewall}: 1}, f.getDropCounts())
+	require.Equal(t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: packet.DropFirewall, RuleID: tenantID + ruleOffset}: 1}, f.getDropCounts())
 }
 
 func TestFutureTenantWaitsAndDeletedTenantDrops(t *testing.T) {
@@ -52,7 +52,7 @@ func TestFutureTenantWaitsAndDeletedTenantDrops(t *testing.T) {
 	f.DeleteTenant(tenantID)
 	require.EqualValues(t, otherTenantID, f.requireOne(f.advance(holdScanInterval)).header.TenantID)
 	require.Empty(t, f.receive(newRequestAtVersion(9)))
-	require.Equal(t, map[DropKey]uint64{{tenantID, packet.DropTenantDeleted}: 2}, f.getDropCounts())
+	require.Equal(t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: packet.DropTenantDeleted}: 2}, f.getDropCounts())
 }
 
 func TestHoldIsBoundedPerTenantAndInTime(t *testing.T) {
@@ -66,8 +66,8 @@ func TestHoldIsBoundedPerTenantAndInTime(t *testing.T) {
 	require.Empty(t, f.receive(newRequest(otherTenantID)))
 	f.createTenant(otherTenantID)
 	f.requireOne(f.advance(HoldTimeout + 2*holdScanInterval))
-	require.Equal(t, map[DropKey]uint64{
-		{tenantID, packet.DropHoldOverflow}: floodCount - heldCount, {tenantID, packet.DropHoldTimeout}: heldCount,
+	require.Equal(t, map[packet.DropKey]uint64{
+		{TenantID: tenantID, Reason: packet.DropHoldOverflow}: floodCount - heldCount, {TenantID: tenantID, Reason: packet.DropHoldTimeout}: heldCount,
 	}, f.getDropCounts())
 	require.Zero(t, f.gateway.hold.memory)
 	require.Zero(t, f.forwarder.Poll(f.now))

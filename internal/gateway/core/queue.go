@@ -3,14 +3,17 @@ package core
 import (
 	"sync"
 	"time"
+
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 // queuedPacketOverhead is the size of a queuedPacket without its data.
-const queuedPacketOverhead = 80
+const queuedPacketOverhead = 96
 
 // queuedPacket is a copy of an authenticated datagram.
 type queuedPacket struct {
-	data []byte
+	data   []byte
+	digest geneve.TailDigest
 	// version and expiresAt are set only in the hold.
 	version   uint64
 	expiresAt time.Time
@@ -34,9 +37,9 @@ type queueMemory struct {
 	byteCount   int
 }
 
-// hasRoom reports whether queue may grow. A queue may use as much as is still free, so N full
-// queues use limitBytes/(N+1) each, and a tenant with a short queue always finds room.
-func (m *queueMemory) hasRoom(queue *packetQueue, limitBytes int) bool {
+// hasCapacity reports whether queue may grow. A queue may use as much as is still free, so N full
+// queues use limitBytes/(N+1) each, and a tenant with a short queue is never refused.
+func (m *queueMemory) hasCapacity(queue *packetQueue, limitBytes int) bool {
 	return queue.byteCount < limitBytes-m.byteCount
 }
 
@@ -57,7 +60,8 @@ func (m *queueMemory) push(queue *packetQueue, datagram []byte) *queuedPacket {
 // pop removes the first packet of a queue that is not empty. The caller returns it to queuedPacketPool.
 func (m *queueMemory) pop(queue *packetQueue) *queuedPacket {
 	queued := queue.head
-	queue.head, queued.next = queued.next, nil
+	queue.head = queued.next
+	queued.next = nil
 	m.account(queue, -1, -queued.getSize())
 	return queued
 }

@@ -40,7 +40,7 @@ var mutations = []mutation{
 	{"source_ignores_confirmation", "agent/core/send.go", "m.checkDirectPath(now, p, rule, &header, len(data), output)", "(ORIGINAL || MUTATED)", "transition"},
 
 	{"gateway_decides_below_version", "gateway/core/decide.go", "tenant.Version() < r.version", makeFalse, "enforcement"},
-	{"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasRoom(&tenant.queue, HoldLimitBytes)", makeTrue, "delivery"},
+	{"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasCapacity(&tenant.queue, HoldLimitBytes)", makeTrue, "delivery"},
 	{"gateway_does_not_pass_to_peer", "gateway/core/hold.go", "slices.Contains(h.peers, peer)", makeFalse, "delivery"},
 	{"gateway_ignores_source_binding", "gateway/core/decide.go", "isSourceBindingCurrent(&path, r)", makeTrue, "enforcement"},
 	{"gateway_ignores_firewall", "model/policy/connection.go", "decision.Allowed", makeTrue, "enforcement"},

@@ -11,6 +11,8 @@ import (
 type DropKey struct {
 	TenantID uint64
 	Reason   DropReason
+	// RuleID identifies the deny rule of a gateway's DropFirewall.
+	RuleID uint64
 }
 
 // Compare orders keys by tenant, then by reason.

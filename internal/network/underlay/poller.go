@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,10 +32,11 @@ type Poller struct {
 	errno   unix.Errno
 	// deadline is the argument of the current Wait.
 	deadline time.Time
-	// suspended is the socket that the next Wait registers again as suspendedToken, or nil.
-	suspended      *Socket
-	suspendedToken int
+	// suspended holds what the next Wait registers again.
+	suspended []registration
 }
+
+type registration struct{ fd, token int }
 
 // NewPoller returns a Poller without sockets.
 func NewPoller() (*Poller, error) {
@@ -63,16 +65,26 @@ func (poller *Poller) AddDescriptor(fd, token int) error {
 	return poller.changeRegistration(unix.EPOLL_CTL_ADD, fd, token)
 }
 
-// SuspendIfBusy unregisters socket until the next Wait if a Read returned a full batch of datagramCount.
-// The kernel otherwise locks the socket's wait queue for each datagram that it receives or sends.
-// Only the goroutine that calls Wait may call it, and only for one socket.
+// SuspendIfBusy suspends socket if a Read returned a full batch of datagramCount.
 func (poller *Poller) SuspendIfBusy(socket *Socket, token, datagramCount int) error {
-	if datagramCount < DefaultBatchSize || poller.suspended != nil {
+	if datagramCount < DefaultBatchSize {
 		return nil
 	}
-	poller.suspended, poller.suspendedToken = socket, token
-	return poller.changeRegistration(unix.EPOLL_CTL_DEL, socket.fd, token)
+	return poller.Suspend(socket.fd, token)
 }
+
+// Suspend unregisters fd until the next Wait. The kernel otherwise locks its wait queue, and may wake a thread,
+// for each datagram that it receives or sends. Only the goroutine that calls Wait may call it.
+func (poller *Poller) Suspend(fd, token int) error {
+	if slices.Contains(poller.suspended, registration{fd, token}) {
+		return nil
+	}
+	poller.suspended = append(poller.suspended, registration{fd, token})
+	return poller.changeRegistration(unix.EPOLL_CTL_DEL, fd, token)
+}
+
+// Descriptor returns the socket's file descriptor, for Suspend.
+func (socket *Socket) Descriptor() int { return socket.fd }
 
 func (poller *Poller) changeRegistration(operation, fd, token int) error {
 	var controlError error
@@ -89,13 +101,15 @@ func (poller *Poller) changeRegistration(operation, fd, token int) error {
 // blocks until there is one, or until deadline or Wake, when it may return no token. The zero
 // deadline never expires; an expired one polls once. After Close it returns an error.
 func (poller *Poller) Wait(deadline time.Time) ([]int, error) {
-	poller.tokens, poller.errno, poller.deadline = poller.tokens[:0], 0, deadline
-	if poller.suspended != nil {
-		if err := poller.Add(poller.suspended, poller.suspendedToken); err != nil {
+	poller.tokens = poller.tokens[:0]
+	poller.errno = 0
+	poller.deadline = deadline
+	for _, suspended := range poller.suspended {
+		if err := poller.AddDescriptor(suspended.fd, suspended.token); err != nil {
 			return nil, err
 		}
-		poller.suspended = nil
 	}
+	poller.suspended = poller.suspended[:0]
 	if err := poller.file.SetReadDeadline(time.Time{}); err != nil {
 		return nil, err
 	}
@@ -112,7 +126,8 @@ func (poller *Poller) Wait(deadline time.Time) ([]int, error) {
 // collectEvents polls without blocking, and returns false if the goroutine is to park.
 func (poller *Poller) collectEvents(fd uintptr) bool {
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(unsafe.Pointer(&poller.events)), maxEventsPerWait, 0, 0, 0)
-	if poller.errno = errno; errno != 0 {
+	poller.errno = errno
+	if errno != 0 {
 		return true
 	}
 	for _, event := range poller.events[:count] {

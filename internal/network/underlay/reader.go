@@ -17,6 +17,8 @@ const (
 	maxMessageLength = 1 << 16
 	// slotStride is not a power of two, so that the slots' first bytes are in different cache sets.
 	slotStride = maxMessageLength + 5*64
+	// targetBatchBytes keeps a batch of long messages in the core's own cache, and its processing time short.
+	targetBatchBytes = 4 * maxMessageLength
 )
 
 // Reader holds the buffers for receiving batches from any Socket. It is not safe for concurrent use.
@@ -24,6 +26,8 @@ type Reader struct {
 	messages  []messageHeader
 	slots     []readSlot
 	datagrams []packet.Datagram
+	// nextBatchSize is the number of messages of the last batch's mean length that fit in targetBatchBytes.
+	nextBatchSize int
 }
 
 type readSlot struct {
@@ -37,6 +41,7 @@ type readSlot struct {
 // offload a message holds many datagrams, so each takes 64 KiB of address space.
 func NewReader(batchSize int) *Reader {
 	reader := &Reader{messages: make([]messageHeader, batchSize), slots: make([]readSlot, batchSize)}
+	reader.nextBatchSize = batchSize
 	memory := make([]byte, batchSize*slotStride)
 	for index := range reader.slots {
 		slot, message := &reader.slots[index], &reader.messages[index]
@@ -59,7 +64,7 @@ func resetLengths(message *messageHeader) {
 // Read returns one batch of the datagrams queued on socket, without blocking. The result isDrained
 // is true if the queue became empty. Empty datagrams are skipped.
 func (reader *Reader) Read(socket *Socket) (datagrams []packet.Datagram, isDrained bool, err error) {
-	count, errno := transferMessages(unix.SYS_RECVMMSG, socket, reader.messages)
+	count, errno := transferMessages(unix.SYS_RECVMMSG, socket, reader.messages[:reader.nextBatchSize])
 	if errno == unix.EAGAIN {
 		return nil, true, nil
 	}
@@ -67,9 +72,11 @@ func (reader *Reader) Read(socket *Socket) (datagrams []packet.Datagram, isDrain
 		return nil, false, os.NewSyscallError("recvmmsg", errno)
 	}
 	datagrams = reader.datagrams[:0]
+	byteCount := 0
 	for index := range count {
 		slot, message := &reader.slots[index], &reader.messages[index]
 		data, source := slot.buffer[:message.length], slot.source.get()
+		byteCount += len(data)
 		segmentLength := len(data)
 		if message.Controllen != 0 { // UDP_GRO is the only control message that is enabled.
 			segmentLength = int(binary.NativeEndian.Uint32(slot.control.data[:]))
@@ -82,5 +89,7 @@ func (reader *Reader) Read(socket *Socket) (datagrams []packet.Datagram, isDrain
 		resetLengths(message)
 	}
 	reader.datagrams = datagrams
-	return datagrams, count < len(reader.messages), nil
+	isDrained = count < reader.nextBatchSize
+	reader.nextBatchSize = min(len(reader.messages), count*targetBatchBytes/max(byteCount, 1))
+	return datagrams, isDrained, nil
 }

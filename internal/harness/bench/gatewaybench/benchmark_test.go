@@ -50,7 +50,7 @@ func newSocketlessLoad(state *fleet, traffic Case) *socketlessLoad {
 	for range underlay.DefaultBatchSize {
 		l.batch = append(l.batch, packet.Datagram{Data: make([]byte, geneve.HeaderLength+traffic.PacketLength)})
 	}
-	l.forwarder = core.NewGateway(core.Config{State: state.State, StateLock: state.RLocker()}).NewForwarder(&l.output)
+	l.forwarder = core.NewGateway(core.Config{State: state.State, StateReadLock: state.RLocker()}).NewForwarder(&l.output)
 	return l
 }
 

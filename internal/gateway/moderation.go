@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/network/packet"
+)
+
+const (
+	// moderationInterval separates the passes of a moderated worker; see journal/gateway-cpu.md.
+	moderationInterval = 500 * time.Microsecond
+	// A worker is moderated after a senderWindow whose senders have set minSenderBitCount of 64 hashed bits.
+	// That takes about 44 senders, so more than one packet arrives per interval.
+	senderWindow      = 20 * time.Millisecond
+	minSenderBitCount = 32
+)
+
+// moderator makes a worker that serves many light senders wake once per interval instead of once per packet, as a
+// network card moderates its interrupts. It counts senders, not packets, because delaying a few flows that
+// wait for replies would slow them and not enlarge any batch.
+type moderator struct {
+	// timer is a timerfd, because the Go runtime rounds the sleeps of an idle process up to 1 ms.
+	timer   *os.File
+	timerFD int
+	buffer  [8]byte
+
+	isActive    bool
+	senderBits  uint64
+	windowEndAt time.Time
+}
+
+func newModerator() (*moderator, error) {
+	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("timerfd_create", err)
+	}
+	return &moderator{timer: os.NewFile(uintptr(fd), "timerfd"), timerFD: fd}, nil
+}
+
+func (m *moderator) recordSenders(now time.Time, datagrams []packet.Datagram) {
+	if now.After(m.windowEndAt) {
+		m.isActive = bits.OnesCount64(m.senderBits) >= minSenderBitCount
+		m.senderBits = 0
+		m.windowEndAt = now.Add(senderWindow)
+	}
+	for index := 0; index < len(datagrams) && bits.OnesCount64(m.senderBits) < minSenderBitCount; index++ {
+		source := datagrams[index].Source
+		address := source.Addr().As16()
+		value := binary.BigEndian.Uint64(address[8:])<<16 | uint64(source.Port())
+		m.senderBits |= 1 << (value * 0x9e3779b97f4a7c15 >> 58)
+	}
+}
+
+// sleep parks the goroutine for a positive duration.
+func (m *moderator) sleep(duration time.Duration) error {
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}
+	if err := unix.TimerfdSettime(m.timerFD, 0, &setting, nil); err != nil {
+		return os.NewSyscallError("timerfd_settime", err)
+	}
+	_, err := m.timer.Read(m.buffer[:])
+	return err
+}
