@@ -69,12 +69,13 @@ var mutations = []mutation{
 	{"opener_changes_without_silence", "agent/conntrack/opener.go", "now-e.localSentAt >= openerSilence", makeTrue, "enforcement"},
 	{"restart_loses_connections", "agent/core/saved.go", "m.restoreConnections(now)", skip, "delivery"},
 	{"route_rule_ignores_scope", "frontend/core/resolve.go", "path.Scope().Bits() > destination.Bits()", makeFalse, "enforcement"},
-	{"route_change_keeps_direct_rule", "frontend/core/rules.go", "rule.dependency.IncludesRoute(prefix)", makeFalse, "enforcement"},
-	{"firewall_change_keeps_direct_rule", "frontend/core/rules.go", "rule.dependency.IncludesRule(&selector)", makeFalse, "enforcement"},
+	{"route_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRoute(prefix)", makeFalse, "enforcement"},
+	{"firewall_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRule(&selector)", makeFalse, "enforcement"},
+	{"stale_rule_does_not_limit_version", "frontend/core/invalidation.go", "limit = min(limit, rule.exactVersion)", skip, "enforcement"},
 
-	{"stale_frontend_updates_host", "frontend/core/session.go", "f.state.Positions.Covers(held)", makeTrue, "protocol|reports"},
-	{"restart_without_linearizable_read", "frontend/core/session.go", "hello.Restarted", makeFalse, "reports"},
-	{"restart_below_slice_version", "agent/core/update.go", "lag = 0", skip, "reports"},
+	{"stale_frontend_updates_host", "frontend/core/sessions.go", "state.Positions.Covers(session.helloPositions)", makeTrue, "protocol|reports"},
+	{"restart_without_linearizable_read", "frontend/core/sessions.go", "hello.Restarted", makeFalse, "reports"},
+	{"restart_below_slice_version", "agent/core/update.go", "versions.Applied = versions.Slice", skip, "reports"},
 	{"report_before_save", "agent/core/saved.go", "t.version.saving = t.version.applied", "ORIGINAL; if MUTATED { t.version.durable = t.version.applied }", "enforcement|delivery|reports"},
 }
 
