@@ -54,6 +54,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, a.runtime.Close()) }()
 	a.table.host, err = a.runtime.NewHost(host.HostConfig{
 		Credentials: config.Credentials, UnderlayAddress: config.UnderlayAddress, Frontends: config.Frontends,
+		Limits: core.Config{ReplyPort: config.UnderlayAddress.Port()},
 		Observer: host.Observer{
 			PortAdded:   func(port core.Port) { a.table.setPort(port.ID, &port) },
 			PortRemoved: func(port core.Port) { a.table.setPort(port.ID, nil) },

@@ -42,6 +42,7 @@ func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*
 		return nil, err
 	}
 	config.ReadClock = time.Now
+	config.Port = exclusive.Address().Port()
 	datapath := &Datapath{Gateway: core.NewGateway(config)}
 	for range workerCount {
 		created, err := newWorker(exclusive.Address(), datapath.Gateway, &config)

@@ -212,7 +212,7 @@ func (n *network) deliverDatagrams() {
 		}
 		for _, h := range n.hosts {
 			if h.address == next.destination && h.machine != nil {
-				h.machine.ReceiveDatagram(n.now, next.Source, next.Data, h)
+				h.machine.ReceiveDatagram(n.now, packet.Datagram{Data: next.Data, Source: next.Source}, h)
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // discardingOutput keeps only the last datagram.
@@ -40,7 +41,7 @@ func buildOperations(t testing.TB, payloadLength int) map[string]func() {
 	decided := agenttest.Seal(1, client.BuildDecidedHeader(server, startVersion), requests[0])
 	clientHost.send(client, requests[0])
 	direct := clientHost.takeDatagram().data
-	serverHost.ReceiveDatagram(serverHost.now, clientHostAddress, direct, output)
+	serverHost.ReceiveDatagram(serverHost.now, packet.Datagram{Data: direct, Source: clientHostAddress}, output)
 	require.Equal(t, 1, output.deliveryCount)
 
 	update := &sessionv1.Update{Sequence: gatewayHost.sequence, Versions: []uint64{tenantID, startVersion, 0}, Indexes: []uint64{1, 2}}
@@ -48,8 +49,12 @@ func buildOperations(t testing.TB, payloadLength int) map[string]func() {
 	return map[string]func(){
 		"send_gateway":      func() { gatewayHost.SendPackets(time.Hour, client.ID, requests, output) },
 		"send_direct_reply": func() { serverHost.SendPackets(time.Hour, server.ID, replies, output) },
-		"receive_gateway":   func() { serverHost.ReceiveDatagram(time.Hour, gateways[0], decided, output) },
-		"receive_direct":    func() { serverHost.ReceiveDatagram(time.Hour, clientHostAddress, direct, output) },
+		"receive_gateway": func() {
+			serverHost.ReceiveDatagram(time.Hour, packet.Datagram{Data: decided, Source: gateways[0]}, output)
+		},
+		"receive_direct": func() {
+			serverHost.ReceiveDatagram(time.Hour, packet.Datagram{Data: direct, Source: clientHostAddress}, output)
+		},
 		"version_message": func() {
 			update.Sequence++
 			update.Versions[1]++

@@ -1,124 +1,121 @@
 package core
 
 import (
-	"encoding/binary"
 	"net/netip"
 	"time"
 
+	"fathom.example/fathom/internal/base/backoff"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
 
 const (
-	// The packets of an unconfirmed rule trigger probes at intervals that double between these bounds.
-	minPathProbeInterval = 10 * time.Millisecond
-	maxPathProbeInterval = time.Second
 	// stablePathDuration is how long a path must have been in use for its probe interval to start again from the minimum.
 	stablePathDuration = time.Second
 	// confirmationLifetime is the idle time after which a path is probed again before it is used.
 	confirmationLifetime = 3 * time.Second
+	// A path that fails twice within pathFailureWindow stays unused until the end of that window. A steady flow
+	// therefore changes its path at most four times in any such window.
+	pathFailureWindow = time.Minute
 	// minRejectInterval limits the rejections that a host sends without a request for confirmation.
 	minRejectInterval = time.Millisecond
 )
 
-type pathFlags uint8
+// pathProbeBackoff spaces the probes that the packets of an unconfirmed rule cause.
+var pathProbeBackoff = backoff.Exponential{Min: 10 * time.Millisecond, Max: time.Second}
 
-const (
-	// pathRequest asks the receiver to confirm that it accepts the sender's direct packets.
-	pathRequest pathFlags = 1 << iota
-	// pathSolicit, with pathRequest, asks a receiver without a rule to request one from its frontend.
-	pathSolicit
-	// pathConfirm says that the sender accepts the receiver's direct packets.
-	pathConfirm
-	// pathReject says that the sender returned one of the receiver's direct packets to a gateway.
-	pathReject
-)
-
-// pathMessage is the body of a controlDirectPath message, whose header names the tenant and both bindings. It is
-// encoded as the flags, the rate (8 bytes), and the sender's local and remote prefix (16 bytes and the length each;
-// IPv4 prefixes are IPv4-mapped). Padding may follow.
-type pathMessage struct {
-	flags          pathFlags
-	bytesPerSecond uint64
-	// key is from the side of the host that holds this value: decodePathMessage exchanges the prefixes.
-	key flowKey
-	// minLength is the length to which the encoded message is padded.
-	minLength int
+// directPath is the state of the outbound path of a direct rule.
+type directPath struct {
+	// isConfirmed is true while outbound packets use the direct path.
+	isConfirmed bool
+	// isWatched is true while the rule is in pathWatcher.paths.
+	isWatched      bool
+	confirmedSince Time
+	liveness       liveness
+	relay          relayCheck
+	probeAt        Time
+	probeInterval  time.Duration
+	// failedAt is the time of the last failure. The path is not used again before suppressedUntil.
+	failedAt, suppressedUntil Time
 }
 
-const (
-	encodedPrefixLength = 17
-	pathMessageLength   = 9 + 2*encodedPrefixLength
-)
-
-func (message *pathMessage) encode(body []byte) {
-	body[0] = byte(message.flags)
-	binary.BigEndian.PutUint64(body[1:], message.bytesPerSecond)
-	for index, prefix := range [...]netip.Prefix{message.key.local, message.key.remote} {
-		field := body[9+index*encodedPrefixLength:]
-		*(*[16]byte)(field), field[16] = prefix.Addr().As16(), byte(prefix.Bits())
-	}
+// startPath begins to probe the path of a rule that is new or has a new peer.
+func (m *Machine) startPath(now Time, p *port, rule *directRule, output Output) {
+	rule.directPath = directPath{isWatched: rule.isWatched, liveness: m.newLiveness()}
+	rule.liveness.reset(now)
+	m.probeUnconfirmedPath(now, p, rule, output)
 }
 
-func decodePathMessage(body []byte) (message pathMessage, isValid bool) {
-	if len(body) < pathMessageLength {
-		return message, false
+func (m *Machine) newLiveness() liveness {
+	if m.config.ReplyPort == 0 {
+		return liveness{subpathCount: 1}
 	}
-	decodePrefix := func(field []byte) netip.Prefix {
-		return netip.PrefixFrom(netip.AddrFrom16([16]byte(field)).Unmap(), int(field[16]))
-	}
-	message.flags, message.bytesPerSecond = pathFlags(body[0]), binary.BigEndian.Uint64(body[1:])
-	message.key = flowKey{remote: decodePrefix(body[9:]), local: decodePrefix(body[9+encodedPrefixLength:])}
-	return message, message.key.local.IsValid() && message.key.remote.IsValid()
+	return liveness{subpathCount: geneve.SubpathCount}
 }
 
-func (m *Machine) sendPathMessage(destination netip.AddrPort, tenantID uint64, local, peer geneve.Binding, message pathMessage, output Output) {
-	header := geneve.Header{Control: controlDirectPath, TenantID: tenantID, Source: local, Destination: peer}
-	body := probePadding
-	message.encode(body[:])
-	m.sendDatagram(destination, &header, body[:max(pathMessageLength, message.minLength)], output)
+// probeUnconfirmedPath also tells a peer that is waiting for this rule to ask again.
+func (m *Machine) probeUnconfirmedPath(now Time, p *port, rule *directRule, output Output) {
+	rule.probeInterval = pathProbeBackoff.GetNextDelay(rule.probeInterval)
+	rule.probeAt = now + rule.probeInterval
+	m.probePath(now, p, rule, rule.liveness.takeProbe(now), output)
 }
 
-// sendProbe asks the peer to confirm the path. It also tells a peer that is waiting for this rule to ask again.
-func (m *Machine) sendProbe(now Time, p *port, rule *directRule, output Output) {
-	if m.keyRing == nil {
-		return
+// probePath asks the peer to confirm the path.
+func (m *Machine) probePath(now Time, p *port, rule *directRule, request probe, output Output) {
+	message := pathMessage{
+		flags: pathRequest, bytesPerSecond: rule.bytesPerSecond, key: rule.key,
+		requestToken: makeRequestToken(now, rule.peerAddress),
 	}
-	rule.probeAt, rule.probeInterval = now+rule.probeInterval, min(2*rule.probeInterval, maxPathProbeInterval)
-	message := pathMessage{flags: pathRequest, bytesPerSecond: rule.bytesPerSecond, key: rule.key, minLength: rule.liveness.unansweredLength}
 	if rule.isInitiator {
 		message.flags |= pathSolicit
 	}
-	m.sendPathMessage(rule.peerAddress, p.TenantID, rule.local, rule.peer, message, output)
+	m.sendPathMessage(p, rule, request.subpathIndex, message.encode(request.length), output)
+}
+
+func (m *Machine) sendPathMessage(p *port, rule *directRule, subpathIndex uint8, body []byte, output Output) {
+	header := geneve.Header{
+		Control: controlDirectPath, TenantID: p.TenantID, Source: rule.local, Destination: rule.peer,
+		SubpathIndex: subpathIndex,
+	}
+	if m.keyRing != nil {
+		m.sendDatagram(rule.peerAddress, &header, body, output)
+	}
 }
 
 // answerDirectPacket confirms or rejects the path of a received direct packet.
-func (m *Machine) answerDirectPacket(source netip.AddrPort, header *geneve.Header, info *packet.Info, flags pathFlags, output Output) {
-	message := pathMessage{flags: flags, key: makeExactKey(info.Destination, info.Source)}
-	m.sendPathMessage(source, header.TenantID, header.Destination, header.Source, message, output)
+func (m *Machine) answerDirectPacket(
+	source netip.AddrPort, header *geneve.Header, info *packet.Info, flags pathFlags, output Output,
+) {
+	message := pathMessage{flags: flags, key: makeExactKey(info.Destination, info.Source), confirmedToken: header.Token}
+	answer := geneve.Header{
+		Control: controlDirectPath, TenantID: header.TenantID, Source: header.Destination, Destination: header.Source,
+		SubpathIndex: header.SubpathIndex,
+	}
+	m.sendDatagram(source, &answer, message.encode(0), output)
 }
 
-// checkDirectPath returns true if the packet with header and length bytes may use rule's path now, and adds a request for
-// confirmation to header when one is due.
-func (m *Machine) checkDirectPath(now Time, p *port, rule *directRule, header *geneve.Header, length int, output Output) bool {
-	if rule.isConfirmed && (rule.liveness.hasTimedOut(now) || now-rule.liveness.confirmedAt >= confirmationLifetime) {
+// checkDirectPath returns true if the packet with header and length bytes may use rule's path now. It then sets the
+// packet's subpath in header, and adds a request for confirmation when one is due.
+func (m *Machine) checkDirectPath(
+	now Time, p *port, rule *directRule, header *geneve.Header, length int, flowHash uint32, output Output,
+) bool {
+	l := &rule.liveness
+	if rule.isConfirmed && now-max(l.sentAt, l.confirmedAt) >= confirmationLifetime {
 		fallBack(now, p, rule, output)
 	}
 	if !rule.isConfirmed {
 		if now >= rule.probeAt {
-			m.sendProbe(now, p, rule, output)
+			m.probeUnconfirmedPath(now, p, rule, output)
 		}
 		return false
 	}
-	rule.liveness.recordPacket(now, length)
-	switch rule.liveness.requestConfirmation(now) {
-	case requestNone:
-	case requestInBand:
+	header.SubpathIndex = l.selectSubpath(now, flowHash, func(request probe) { m.probePath(now, p, rule, request, output) })
+	const sparseInterval = 0 // No other host would report the failure of this path.
+	if l.recordPacket(now, header.SubpathIndex, length, sparseInterval) {
 		header.Flags |= geneve.FlagConfirm
-	case requestByProbe:
-		m.sendProbe(now, p, rule, output)
+		header.Token = makeRequestToken(now, rule.peerAddress)
 	}
-	m.tailProbes.watchPath(p, rule)
+	m.paths.watchPath(p, rule)
 	return true
 }
 
@@ -146,52 +143,59 @@ func (m *Machine) receivePathMessage(now Time, source netip.AddrPort, header *ge
 		fallBack(now, p, rule, output)
 	}
 	if message.flags&pathConfirm != 0 && rule.outbound != nil {
-		rule.liveness.recordConfirmation(now)
-		m.tailProbes.watchPath(p, rule)
-		setConfirmed(now, p, rule, true, output)
+		requestedAt, isRecent := findRequestTime(now, rule.peerAddress, message.confirmedToken)
+		if isRecent && rule.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) && now >= rule.suppressedUntil {
+			setPath(now, p, rule, PathDirect, output)
+			m.reviewSilence(now, p, rule, output)
+			m.paths.watchPath(p, rule)
+		}
 	}
 	if message.flags&pathRequest != 0 {
-		m.answerProbe(source, p, rule, &message, output)
+		m.answerProbe(now, p, rule, header.SubpathIndex, &message, output)
 	}
 }
 
 // answerProbe confirms the peer's direction. If the probe opened the exchange, the answer also requests confirmation
 // of this host's direction, so that one exchange of three messages confirms both.
-func (m *Machine) answerProbe(source netip.AddrPort, p *port, rule *directRule, probe *pathMessage, output Output) {
-	rule.isSolicited = rule.isSolicited || probe.flags&pathSolicit != 0
-	answer := pathMessage{key: probe.key}
+func (m *Machine) answerProbe(now Time, p *port, rule *directRule, subpathIndex uint8, request *pathMessage, output Output) {
+	rule.isSolicited = rule.isSolicited || request.flags&pathSolicit != 0
+	answer := pathMessage{key: request.key, confirmedToken: request.requestToken}
 	if rule.inbound != nil {
 		answer.flags |= pathConfirm
 	}
-	if rule.outbound != nil && !rule.isConfirmed && probe.flags&pathConfirm == 0 {
+	length := 0
+	if rule.outbound != nil && !rule.isConfirmed && request.flags&pathConfirm == 0 {
 		answer.flags |= pathRequest
-		answer.minLength = rule.liveness.unansweredLength
+		answer.requestToken = makeRequestToken(now, rule.peerAddress)
+		length = rule.liveness.nextProbe.length
 	}
 	if answer.flags != 0 {
-		m.sendPathMessage(source, p.TenantID, rule.local, rule.peer, answer, output)
+		m.sendPathMessage(p, rule, subpathIndex, answer.encode(length), output)
 	}
 }
 
-// fallBack sends a confirmed flow back to the gateways because its path failed or was idle.
+// fallBack sends a confirmed flow back to the gateways because its path failed, was rejected or was idle.
 func fallBack(now Time, p *port, rule *directRule, output Output) {
 	if now-rule.confirmedSince >= stablePathDuration {
-		rule.probeInterval = minPathProbeInterval
+		rule.probeInterval = 0
 	}
 	p.counters.events[counterDirectFallbacks]++
-	setConfirmed(now, p, rule, false, output)
+	setPath(now, p, rule, PathGateway, output)
 }
 
-func setConfirmed(now Time, p *port, rule *directRule, isConfirmed bool, output Output) {
-	if rule.isConfirmed == isConfirmed {
+// setPath makes the outbound packets of rule take path, which is PathDirect or PathGateway.
+func setPath(now Time, p *port, rule *directRule, path Path, output Output) {
+	if rule.isConfirmed == (path == PathDirect) {
 		return
 	}
-	rule.isConfirmed, rule.confirmedSince = isConfirmed, now
-	change := PathChange{
+	rule.isConfirmed = path == PathDirect
+	rule.confirmedSince = now
+	if path == PathGateway {
+		rule.liveness.reset(now)
+		rule.relay = relayCheck{}
+	}
+	output.RecordPathChange(PathChange{
 		TenantID: p.TenantID, SourcePortID: p.ID, DestinationPortID: rule.peer.PortID,
-		Source: rule.key.local.Addr(), Destination: rule.key.remote,
-	}
-	if isConfirmed {
-		change.Path = PathDirect
-	}
-	output.RecordPathChange(change)
+		Source: rule.key.local.Addr(), Destination: rule.key.remote, Path: path,
+	})
 }

@@ -5,57 +5,31 @@ import (
 	"slices"
 	"time"
 
-	"fathom.example/fathom/internal/network/geneve"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 )
 
-const (
-	// activeGatewayCount is the number of gateways over which a host spreads its flows. Every host has its own
-	// order, so the pool is loaded evenly with few gateways per host, and each host has few to check.
-	activeGatewayCount = 2
-	// Gateways that are candidates but not known to work are probed at intervals that double between these bounds,
-	// at most maxProbedGateways at a time, and only while the host sends packets.
-	minGatewayProbeInterval = 20 * time.Millisecond
-	maxGatewayProbeInterval = time.Second
-	maxProbedGateways       = 4
-	// An answer to each packet of sparse traffic would double what the gateways send. While a frontend keeps the pool
-	// current, packets that are more than minSparsePacketGap apart request a confirmation only after
-	// sparseConfirmPacketCount packets or sparseConfirmInterval.
-	minSparsePacketGap       = 150 * time.Millisecond
-	sparseConfirmPacketCount = 10
-	sparseConfirmInterval    = 15 * time.Second
-)
+// activeGatewayCount is the number of gateways over which a host spreads its flows. Every host has its own order, so
+// the pool is loaded evenly with few gateways per host, and each host has few to check.
+const activeGatewayCount = 2
 
 type gatewayState uint8
 
 const (
 	gatewayUnknown gatewayState = iota
 	gatewayUp
+	// gatewayFailed lasts until the gateway answers a probe.
 	gatewayFailed
 )
 
 type gateway struct {
-	address  netip.AddrPort
-	state    gatewayState
-	liveness liveness
-	// sentCount is the number of data packets since the last answer.
-	sentCount int
-	// answeredRequestAt is the time of the latest request that the gateway has answered.
-	answeredRequestAt Time
+	address netip.AddrPort
+	state   gatewayState
+	// needsReport is true from a timeout until the gateway answers, or until the frontend is told.
+	needsReport bool
+	liveness    liveness
 }
 
-// recordPacket records a data packet of length bytes that is sent at now, and returns the request that is due with it.
-func (g *gateway) recordPacket(now Time, length int, isPoolCurrent bool) confirmationRequest {
-	isSparse := now-g.liveness.sentAt > minSparsePacketGap
-	g.liveness.recordPacket(now, length)
-	g.sentCount++
-	if isPoolCurrent && isSparse && g.state == gatewayUp && g.liveness.unansweredSince == 0 &&
-		g.sentCount < sparseConfirmPacketCount && now-g.liveness.confirmedAt < sparseConfirmInterval {
-		return requestNone
-	}
-	return g.liveness.requestConfirmation(now)
-}
-
-// gatewaySelector selects the gateways that a host uses. Packets drive it, so an idle host sends nothing.
+// gatewaySelector selects the gateways that a host uses.
 type gatewaySelector struct {
 	// pool is in preference order; the first preferredCount are current and not draining.
 	pool           []gateway
@@ -68,23 +42,58 @@ type gatewaySelector struct {
 	isDegraded    bool
 	probeAt       Time
 	probeInterval time.Duration
+	// The active gateways are checked at checkAt, and then every checkInterval, also without traffic. 0 means never.
+	checkAt       Time
+	checkInterval time.Duration
 }
 
-// replacePool installs a new preference order. Gateways that stay keep their state, so a failed one stays unused.
-func (s *gatewaySelector) replacePool(addresses []netip.AddrPort, preferredCount int) {
+// replacePool installs a new preference order. addresses are those of message. Gateways that stay keep their state, so
+// a failed one stays unused. unused is the liveness of a new one.
+func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, message *sessionv1.GatewayPool, unused liveness) {
 	pool := make([]gateway, len(addresses))
 	for index, address := range addresses {
-		pool[index].address = address
+		pool[index] = gateway{address: address, liveness: unused}
 		if previous := s.findGateway(address); previous != nil {
 			pool[index] = *previous
 		}
+		// Other hosts' reports cannot evict a gateway that works for this one: its next answer restores it.
+		isConfirmed := pool[index].state == gatewayUp && now-pool[index].liveness.confirmedAt <= confirmInterval
+		if slices.Contains(message.SuspectedIndexes, uint32(index)) && !isConfirmed {
+			pool[index].setState(now, gatewayFailed)
+		}
 	}
-	if preferredCount == 0 || preferredCount > len(pool) {
-		preferredCount = len(pool)
+	s.pool = pool
+	s.preferredCount = int(message.PreferredCount)
+	if s.preferredCount == 0 || s.preferredCount > len(pool) {
+		s.preferredCount = len(pool)
 	}
-	s.pool, s.preferredCount = pool, preferredCount
-	s.probeAt, s.probeInterval = 0, minGatewayProbeInterval
-	s.selectActive()
+	s.scheduleChecks(now, time.Duration(message.CheckIntervalMs)*time.Millisecond)
+	s.restartProbes()
+	s.selectActive(now)
+}
+
+// scheduleChecks gives the checks a pseudorandom phase, because all hosts get a new interval at about the same time.
+func (s *gatewaySelector) scheduleChecks(now Time, interval time.Duration) {
+	if interval == s.checkInterval {
+		return
+	}
+	s.checkInterval = interval
+	s.checkAt = 0
+	if interval != 0 {
+		s.checkAt = now + time.Duration(mixToken(uint32(now+interval)))*time.Millisecond%interval
+	}
+}
+
+func (s *gatewaySelector) restartProbes() {
+	s.probeAt = 0
+	s.probeInterval = 0
+}
+
+func (g *gateway) setState(now Time, state gatewayState) {
+	if state != gatewayUp && state != g.state {
+		g.liveness.reset(now)
+	}
+	g.state = state
 }
 
 func (s *gatewaySelector) findGateway(address netip.AddrPort) *gateway {
@@ -96,11 +105,20 @@ func (s *gatewaySelector) findGateway(address netip.AddrPort) *gateway {
 	return nil
 }
 
+func (s *gatewaySelector) listAddresses() []netip.AddrPort {
+	addresses := make([]netip.AddrPort, len(s.pool))
+	for index := range s.pool {
+		addresses[index] = s.pool[index].address
+	}
+	return addresses
+}
+
 // selectActive selects the first gateways that work. The first ones of the pool are trusted until they fail; a
 // standby is used only after it has answered a probe, so that a false failure cannot move flows to a dead gateway.
-func (s *gatewaySelector) selectActive() {
+func (s *gatewaySelector) selectActive(now Time) {
 	primaryCount := min(activeGatewayCount, s.preferredCount)
-	s.active, s.isDegraded = s.active[:0], false
+	s.active = s.active[:0]
+	s.isDegraded = false
 	for index := range s.pool {
 		candidate := &s.pool[index]
 		isNeeded := len(s.active) == 0 || index < s.preferredCount && len(s.active) < primaryCount
@@ -110,17 +128,17 @@ func (s *gatewaySelector) selectActive() {
 		case isNeeded && (candidate.state == gatewayUp || index < primaryCount):
 			s.active = append(s.active, index)
 		default:
-			candidate.state, candidate.liveness.unansweredSince = gatewayUnknown, 0
+			candidate.setState(now, gatewayUnknown)
 		}
 	}
 	if len(s.active) == 0 && len(s.pool) > 0 {
-		s.active = append(s.active, s.findLastResort())
+		s.active = append(s.active, s.selectFallbackGateway())
 	}
 }
 
-// findLastResort returns the index of the gateway that answered last, or of the first one that has not failed if none
-// has ever answered.
-func (s *gatewaySelector) findLastResort() int {
+// selectFallbackGateway returns the index of the gateway that answered last, or of the first one that has not failed
+// if none has ever answered.
+func (s *gatewaySelector) selectFallbackGateway() int {
 	best := max(0, slices.IndexFunc(s.pool, func(candidate gateway) bool { return candidate.state != gatewayFailed }))
 	for index := range s.pool {
 		if s.pool[index].liveness.confirmedAt > s.pool[best].liveness.confirmedAt {
@@ -130,89 +148,28 @@ func (s *gatewaySelector) findLastResort() int {
 	return best
 }
 
-func (s *gatewaySelector) listAddresses() []netip.AddrPort {
-	addresses := make([]netip.AddrPort, len(s.pool))
-	for index := range s.pool {
-		addresses[index] = s.pool[index].address
+// getDeadline returns the time of the next probe, timeout or check of an active gateway, or 0.
+func (s *gatewaySelector) getDeadline() Time {
+	deadline := s.checkAt
+	for _, index := range s.active {
+		deadline = getEarlier(deadline, s.pool[index].liveness.deadline)
 	}
-	return addresses
+	return deadline
 }
 
-// recordReply ignores an answer unless its token is that of a recent request to source, later than any answered one.
-func (s *gatewaySelector) recordReply(now Time, source netip.AddrPort, token uint32) {
-	replying := s.findGateway(source)
-	requestedAt, isRecent := findRequestTime(now, source, token)
-	if replying == nil || !isRecent || requestedAt <= replying.answeredRequestAt {
-		return
+// getSparseInterval returns the longest time for which sparse traffic carries no request for confirmation. Without a
+// frontend it is 0, because nobody else would tell the host of a failure.
+func (s *gatewaySelector) getSparseInterval(now Time) time.Duration {
+	if now >= s.currentUntil {
+		return 0
 	}
-	replying.answeredRequestAt = requestedAt
-	replying.liveness.recordConfirmation(now)
-	replying.sentCount = 0
-	if replying.state != gatewayUp {
-		replying.state = gatewayUp
-		s.selectActive()
-	}
+	return 2 * s.checkInterval
 }
 
-// sendToGateway sends a data packet to the active gateway that flowHash selects. It returns false if the host knows none.
-func (m *Machine) sendToGateway(now Time, header *geneve.Header, payload []byte, flowHash uint32, output Output) bool {
-	s := &m.gateways
-	if len(s.active) == 0 {
-		return false
-	}
-	var selected *gateway
-	for {
-		selected = &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
-		if selected.state == gatewayFailed || !selected.liveness.hasTimedOut(now) {
-			break
-		}
-		m.counters.events[counterGatewayFailures]++
-		selected.state = gatewayFailed
-		s.probeAt, s.probeInterval = 0, minGatewayProbeInterval
-		s.selectActive()
-	}
-	switch request := selected.recordPacket(now, len(payload), now < s.currentUntil); {
-	case request == requestNone:
-	case request == requestInBand && header.Flags&geneve.FlagReturned == 0: // A returned packet has its own token.
-		header.Flags |= geneve.FlagConfirm
-		header.Token = makeRequestToken(now, selected.address)
-	default:
-		m.probeGateway(now, selected, output)
-	}
-	m.sendDatagram(selected.address, header, payload, output)
-	m.watchGateways()
-	if s.isDegraded && now >= s.probeAt {
-		m.probeGateways(now, output)
-	}
-	return true
-}
-
-// probeGateways probes the gateways that the host would use if they answered, those asked least recently first.
-func (m *Machine) probeGateways(now Time, output Output) {
-	s := &m.gateways
-	s.probeAt, s.probeInterval = now+s.probeInterval, min(2*s.probeInterval, maxGatewayProbeInterval)
-	candidates := s.pool
-	if len(s.active) == activeGatewayCount {
-		candidates = s.pool[:s.active[len(s.active)-1]]
-	}
-	for range maxProbedGateways {
-		var next *gateway
-		for index := range candidates {
-			candidate := &candidates[index]
-			if candidate.state != gatewayUp && candidate.liveness.requestedAt < now &&
-				(next == nil || candidate.liveness.requestedAt < next.liveness.requestedAt) {
-				next = candidate
-			}
-		}
-		if next == nil {
-			return
-		}
-		m.probeGateway(now, next, output)
-	}
-}
-
-func (m *Machine) probeGateway(now Time, target *gateway, output Output) {
-	target.liveness.requestedAt = now
-	header := geneve.Header{Control: geneve.ControlGatewayProbe, Token: makeRequestToken(now, target.address)}
-	m.sendDatagram(target.address, &header, probePadding[:target.liveness.unansweredLength], output)
+// isOutpaced reports whether candidate answers too late for the shortest timeout, while an active gateway is much faster.
+func (s *gatewaySelector) isOutpaced(candidate *gateway) bool {
+	roundTrip := candidate.liveness.roundTrip.getLatest()
+	return roundTrip > 2*minAnswerTimeout && slices.ContainsFunc(s.active, func(index int) bool {
+		return s.pool[index].state == gatewayUp && s.pool[index].liveness.roundTrip.getLatest() < roundTrip/2
+	})
 }

@@ -54,8 +54,12 @@ func TestFlowsSpreadOverFirstGatewaysWithFewChecks(t *testing.T) {
 	require.ElementsMatch(t, gateways[:2], traffic.listUsed())
 	require.InDelta(t, 5000, traffic.dataCounts[gateways[0]], 250)
 	require.LessOrEqual(t, traffic.checkCount, 200)
-	host.advance(200 * time.Millisecond)
-	require.LessOrEqual(t, len(host.takeDatagrams()), 4, "a probe and its repetition for each gateway follow the traffic")
+	host.advance(100 * time.Millisecond)
+	probes := host.takeDatagrams()
+	require.LessOrEqual(t, len(probes), 2, "a probe for each gateway follows the traffic")
+	for _, probe := range probes {
+		host.receiveGatewayReply(probe)
+	}
 	host.advance(time.Hour)
 	require.Empty(t, host.takeDatagrams(), "an idle host probes nothing")
 }
@@ -99,6 +103,9 @@ func TestNonPreferredGatewaysAreLastResort(t *testing.T) {
 
 func TestSparseTrafficIsRarelyConfirmedWhilePoolIsCurrent(t *testing.T) {
 	host := newHost(t, clientHostAddress, client)
+	pool := agenttest.BuildGatewayPool(gateways...)
+	pool.CheckIntervalMs = uint32(time.Hour.Milliseconds()) * 24
+	host.apply(&sessionv1.Update{Gateways: pool})
 	host.apply(&sessionv1.Update{Settings: &sessionv1.Settings{SilenceTimeoutMs: uint32(time.Hour.Milliseconds())}})
 	require.Less(t, runFlowsAtInterval(host, time.Second, 1000*time.Second).checkCount, 150)
 

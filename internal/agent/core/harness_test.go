@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const (
@@ -151,13 +152,13 @@ func (h *testHost) send(port agenttest.Port, packets ...[]byte) {
 }
 
 func (h *testHost) receive(header geneve.Header, payload []byte) {
-	h.ReceiveDatagram(h.now, gateways[0], agenttest.Seal(1, header, payload), h)
+	h.ReceiveDatagram(h.now, packet.Datagram{Data: agenttest.Seal(1, header, payload), Source: gateways[0]}, h)
 }
 
 // receiveGatewayReply answers a probe or a request for confirmation.
 func (h *testHost) receiveGatewayReply(request sentDatagram) {
 	request.header.Control = geneve.ControlGatewayReply
-	h.ReceiveDatagram(h.now, request.destination, agenttest.Seal(1, request.header, nil), h)
+	h.ReceiveDatagram(h.now, packet.Datagram{Data: agenttest.Seal(1, request.header, nil), Source: request.destination}, h)
 }
 
 func (h *testHost) takeDatagrams() []sentDatagram {
@@ -196,7 +197,7 @@ func exchange(hosts ...*testHost) (toGateways []sentDatagram) {
 			for _, datagram := range source.takeDatagrams() {
 				for _, destination := range hosts {
 					if destination.address == datagram.destination {
-						destination.ReceiveDatagram(destination.now, source.address, bytes.Clone(datagram.data), destination)
+						destination.ReceiveDatagram(destination.now, packet.Datagram{Data: bytes.Clone(datagram.data), Source: source.address}, destination)
 						hasProgress = true
 						continue datagrams
 					}

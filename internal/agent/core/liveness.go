@@ -6,84 +6,298 @@ import (
 	"fathom.example/fathom/internal/network/geneve"
 )
 
-// A next hop that stops answering is abandoned by the first packet after confirmInterval + confirmTimeout.
 const (
-	// confirmInterval is the age of the last confirmation at which a packet requests a new one.
+	// confirmInterval is the age of the last confirmed request at which a busy subpath carries a new one.
 	confirmInterval = 100 * time.Millisecond
-	// confirmRetryInterval is the minimum time between two requests.
-	confirmRetryInterval = 25 * time.Millisecond
-	// confirmTimeout is how long requests may remain unanswered.
-	confirmTimeout = 125 * time.Millisecond
-	// A timeout also requires that a request sent minRepeatDelay after the first is repeatTimeout old. A host that was
-	// stalled thus has time to read an answer that is already in its socket, and one lost datagram changes no path.
-	minRepeatDelay = 50 * time.Millisecond
-	repeatTimeout  = 60 * time.Millisecond
+	// Traffic with longer gaps than maxBusyPacketGap is sparse. An answer to each of its packets would double what
+	// gateways send, so it may carry a request in only one of sparseConfirmPacketCount packets.
+	maxBusyPacketGap         = 150 * time.Millisecond
+	sparseConfirmPacketCount = 10
+	// A TCP sender whose window is lost sends nothing for at least 200 ms, so no packet can carry a request. A subpath
+	// is therefore probed when a run of unconfirmed packets is followed by tailProbeDelay of silence, and has timed out
+	// before the first retransmission.
+	tailProbeDelay       = 55 * time.Millisecond
+	tailProbePacketCount = 3
+	// A request is repeated when its answer is overdue, and again after half of that time. The subpath times out when
+	// the answer to the second repetition is overdue. Each step starts when the previous one has run, so a host that
+	// was stalled has time to read an answer that is already in its socket.
+	timeoutStep = 3
+	// failedSubpathProbeInterval is how often the flows of a failed subpath cause a probe of it.
+	failedSubpathProbeInterval = time.Second
 )
-
-// liveness checks one next hop in band: data packets carry the requests, so an unused next hop costs nothing.
-type liveness struct {
-	confirmedAt Time
-	requestedAt Time
-	// unansweredSince is the time of the first request after confirmedAt, or 0.
-	unansweredSince Time
-	// unansweredLength is the payload length of that request. Later requests and probes are at least as long, so that
-	// a next hop that loses only long datagrams is not confirmed by short ones.
-	unansweredLength int
-	// repeatedAt is the time of the first request at least minRepeatDelay after unansweredSince, or 0.
-	repeatedAt Time
-
-	// sentAt and sentLength describe the last data packet. runLength counts the packets since the last request or the
-	// last silence of tailProbeDelay.
-	sentAt                Time
-	sentLength, runLength int
-}
 
 // probePadding is all zeros.
-var probePadding [geneve.TenantMTU]byte
+var probePadding [geneve.MaxTenantMTU]byte
 
-// confirmationRequest says how a packet requests a confirmation.
-type confirmationRequest uint8
+// subpath is the route that datagrams with one outer source port take to a next hop, and their answers back. In a
+// network with equal-cost multipath routing it can fail while others work.
+type subpath struct {
+	// requestedAt and requestedLength describe the last request; confirmedAt and confirmedLength the last answered one.
+	requestedAt, confirmedAt         Time
+	requestedLength, confirmedLength int
+	// unansweredSince is the time of the first request after confirmedAt, or 0. Repetitions are at least as long as that
+	// request, so that a subpath that loses only long datagrams is not confirmed by short ones.
+	unansweredSince Time
+	// step counts the times that the answer was overdue. The next time is stepAt.
+	step     int
+	stepAt   Time
+	isFailed bool
 
-const (
-	requestNone confirmationRequest = iota
-	requestInBand
-	// requestByProbe is for a packet that is shorter than unansweredLength.
-	requestByProbe
-)
-
-func (l *liveness) recordPacket(now Time, length int) {
-	if now-l.sentAt >= tailProbeDelay {
-		l.runLength = 0
-	}
-	l.sentAt, l.sentLength = now, min(length, len(probePadding))
-	l.runLength++
+	// sentAt and sentLength describe the last data packet.
+	sentAt     Time
+	sentLength int
+	// uncheckedCount counts the packets since the last request; runLength only those since a silence of tailProbeDelay.
+	uncheckedCount, runLength int
 }
 
-func (l *liveness) recordRequest(now Time) {
-	l.requestedAt, l.runLength = now, 0
-	if l.unansweredSince == 0 {
-		l.unansweredSince, l.unansweredLength, l.repeatedAt = now, l.sentLength, 0
-	} else if l.repeatedAt == 0 && now-l.unansweredSince >= minRepeatDelay {
-		l.repeatedAt = now
+// getDeadline returns the time of the subpath's next probe or timeout, or 0.
+func (s *subpath) getDeadline() Time {
+	switch {
+	case s.unansweredSince != 0 && s.step < timeoutStep:
+		return s.stepAt
+	case s.unansweredSince == 0 && s.runLength >= tailProbePacketCount:
+		return s.sentAt + tailProbeDelay
+	}
+	return 0
+}
+
+// probe is a request for confirmation in a control message of its own.
+type probe struct {
+	subpathIndex uint8
+	// length is that to which its body is padded.
+	length int
+}
+
+// liveness checks the subpaths to one next hop. Data packets carry the requests, so an unused next hop costs nothing.
+// A flow leaves a subpath that times out while another one answers. See journal/liveness.md.
+type liveness struct {
+	subpathCount int
+	// subpaths is nil until it is needed.
+	subpaths  []subpath
+	roundTrip roundTripEstimate
+	// sentAt, requestedAt and confirmedAt are the latest of all subpaths.
+	sentAt, requestedAt, confirmedAt Time
+	// deadline is the time at which handleDeadline has work, or an earlier one, or 0.
+	deadline Time
+
+	// resetAt is the time of the last reset. Answers to earlier requests confirm nothing.
+	resetAt Time
+	// nextProbe is the result of the next takeProbe.
+	nextProbe probe
+}
+
+func (l *liveness) getSubpath(index uint8) *subpath {
+	if l.subpaths == nil {
+		l.subpaths = make([]subpath, l.subpathCount)
+	}
+	return &l.subpaths[index]
+}
+
+// selectSubpath returns the subpath of the flow with flowHash. If that has failed, it returns a replacement, and
+// occasionally probes the failed one.
+func (l *liveness) selectSubpath(now Time, flowHash uint32, sendProbe func(probe)) uint8 {
+	index := uint8(flowHash % uint32(l.subpathCount))
+	preferred := l.getSubpath(index)
+	if !preferred.isFailed {
+		return index
+	}
+	if now-preferred.requestedAt >= failedSubpathProbeInterval {
+		preferred.requestedAt = now
+		sendProbe(probe{index, preferred.requestedLength})
+	}
+	if replacement, isFound := l.findWitness(index); isFound {
+		return replacement
+	}
+	return index
+}
+
+// findWitness returns a subpath that has answered a later and no shorter request than the unanswered one of index.
+func (l *liveness) findWitness(index uint8) (witness uint8, isFound bool) {
+	unanswered := &l.subpaths[index]
+	for offset := 1; offset < len(l.subpaths); offset++ {
+		witness = uint8((int(index) + offset) % len(l.subpaths))
+		other := &l.subpaths[witness]
+		if !other.isFailed && other.confirmedAt > unanswered.unansweredSince &&
+			(unanswered.isFailed || other.confirmedLength >= unanswered.requestedLength) {
+			return witness, true
+		}
+	}
+	return 0, false
+}
+
+// recordPacket records a data packet of length bytes, and returns true if it is to carry a request. Sparse traffic
+// carries one at least every sparseInterval.
+func (l *liveness) recordPacket(now Time, index uint8, length int, sparseInterval time.Duration) (isRequest bool) {
+	s := l.getSubpath(index)
+	switch {
+	case s.unansweredSince != 0:
+		isRequest = s.step > 0 && length >= s.requestedLength && now-s.requestedAt >= l.roundTrip.getAnswerTimeout()/4
+	case s.confirmedAt == 0:
+		isRequest = true
+	case now-s.confirmedAt >= confirmInterval:
+		isRequest = now-s.sentAt <= maxBusyPacketGap ||
+			now-l.sentAt <= maxBusyPacketGap && now-l.requestedAt >= confirmInterval ||
+			s.uncheckedCount+1 >= sparseConfirmPacketCount || now-l.confirmedAt >= sparseInterval
+	}
+	if now-s.sentAt >= tailProbeDelay {
+		s.runLength = 0
+	}
+	s.runLength++
+	s.uncheckedCount++
+	s.sentLength = min(length, len(probePadding))
+	s.sentAt = now
+	l.sentAt = now
+	if isRequest {
+		l.recordRequest(now, s, s.sentLength)
+	}
+	l.scheduleSubpath(s)
+	return isRequest
+}
+
+// scheduleSubpath accounts for a change of the deadline of s. The packets of an only subpath postpone the deadline,
+// so that its host is never woken while they flow.
+func (l *liveness) scheduleSubpath(s *subpath) {
+	if len(l.subpaths) == 1 {
+		l.deadline = 0
+	}
+	l.deadline = getEarlier(l.deadline, s.getDeadline())
+}
+
+// recordRequest records a request that is repeated until it is answered or times out.
+func (l *liveness) recordRequest(now Time, s *subpath, length int) {
+	if s.unansweredSince == 0 {
+		s.unansweredSince = now.Truncate(time.Microsecond) // That is the resolution of tokens.
+		s.requestedLength = length
+		s.stepAt = now + l.roundTrip.getAnswerTimeout()
+	}
+	s.uncheckedCount = 0
+	s.runLength = 0
+	s.requestedAt = now
+	l.requestedAt = now
+}
+
+// takeProbe returns a probe that is not repeated. Successive probes use all subpaths in turn.
+func (l *liveness) takeProbe(now Time) probe {
+	taken := l.nextProbe
+	l.nextProbe.subpathIndex = uint8((int(taken.subpathIndex) + 1) % l.subpathCount)
+	l.requestedAt = now
+	return taken
+}
+
+// startCheck returns a probe that is repeated, and can time out, like the request of a data packet.
+func (l *liveness) startCheck(now Time) probe {
+	index := l.takeProbe(now).subpathIndex
+	s := l.getSubpath(index)
+	l.recordRequest(now, s, 0)
+	l.scheduleSubpath(s)
+	return probe{index, s.requestedLength}
+}
+
+// handleDeadline sends the probes that are due, and advances the subpaths whose answers are overdue.
+func (l *liveness) handleDeadline(now Time, sendProbe func(probe)) {
+	for index := range uint8(len(l.subpaths)) {
+		s := &l.subpaths[index]
+		deadline := s.getDeadline()
+		switch {
+		case deadline == 0 || deadline > now:
+		case s.unansweredSince == 0:
+			l.recordRequest(now, s, s.sentLength)
+			sendProbe(probe{index, s.requestedLength})
+		default:
+			l.advanceStep(now, index, sendProbe)
+		}
+	}
+	l.reviewSubpaths()
+}
+
+func (l *liveness) advanceStep(now Time, index uint8, sendProbe func(probe)) {
+	s := &l.subpaths[index]
+	s.step++
+	if s.step == timeoutStep {
+		return
+	}
+	s.stepAt = now + l.roundTrip.getAnswerTimeout()*time.Duration(s.step)/2
+	l.recordRequest(now, s, s.requestedLength)
+	sendProbe(probe{index, s.requestedLength})
+	if _, isFound := l.findWitness(index); isFound || s.step < timeoutStep-1 {
+		return
+	}
+	// The answers of the other subpaths show whether only this one has failed.
+	for otherIndex := range uint8(len(l.subpaths)) {
+		other := &l.subpaths[otherIndex]
+		wasAsked := other.requestedAt > s.unansweredSince && other.requestedLength >= s.requestedLength
+		if !wasAsked && (other.unansweredSince == 0 || other.isFailed) {
+			other.requestedAt = now
+			other.requestedLength = s.requestedLength
+			sendProbe(probe{otherIndex, s.requestedLength})
+		}
 	}
 }
 
-// requestConfirmation returns the request that is due with the packet that recordPacket has just recorded.
-func (l *liveness) requestConfirmation(now Time) confirmationRequest {
-	if l.confirmedAt != 0 && now-l.confirmedAt < confirmInterval || l.unansweredSince != 0 && now-l.requestedAt < confirmRetryInterval {
-		return requestNone
+// recordAnswer records the answer to the request that was sent at requestedAt. It returns false if the answer
+// confirms nothing, because its request preceded the last reset. A repeated answer changes nothing.
+func (l *liveness) recordAnswer(now, requestedAt Time, index uint8) bool {
+	if int(index) >= l.subpathCount {
+		return false
 	}
-	l.recordRequest(now)
-	if l.sentLength < l.unansweredLength {
-		return requestByProbe
+	if requestedAt > l.confirmedAt {
+		l.confirmedAt = requestedAt
+		l.roundTrip.addSample(now - requestedAt)
 	}
-	return requestInBand
+	if requestedAt < l.resetAt {
+		return false
+	}
+	s := l.getSubpath(index)
+	if requestedAt > s.confirmedAt && requestedAt >= s.unansweredSince {
+		s.confirmedAt = requestedAt
+		s.confirmedLength = s.requestedLength
+		s.unansweredSince = 0
+		s.step = 0
+		s.isFailed = false
+		l.reviewSubpaths()
+	}
+	return true
 }
 
-func (l *liveness) recordConfirmation(now Time) {
-	l.confirmedAt, l.unansweredSince, l.unansweredLength = now, 0, 0
+// reviewSubpaths marks the subpaths that have timed out while another answered, and sets the deadline.
+func (l *liveness) reviewSubpaths() {
+	l.deadline = 0
+	for index := range uint8(len(l.subpaths)) {
+		s := &l.subpaths[index]
+		if s.step == timeoutStep && !s.isFailed {
+			_, s.isFailed = l.findWitness(index)
+		}
+		l.deadline = getEarlier(l.deadline, s.getDeadline())
+	}
 }
 
-func (l *liveness) hasTimedOut(now Time) bool {
-	return l.unansweredSince != 0 && now-l.unansweredSince >= confirmTimeout && l.repeatedAt != 0 && now-l.repeatedAt >= repeatTimeout
+// silence is an overdue request after which no subpath has answered one as long.
+type silence struct {
+	probe
+	// since is 0 if there is no such request.
+	since      Time
+	isTimedOut bool
+}
+
+// findSilence returns the next hop's longest silence.
+func (l *liveness) findSilence() (longest silence) {
+	for index := range uint8(len(l.subpaths)) {
+		s := &l.subpaths[index]
+		if s.step == 0 || s.isFailed || longest.since != 0 && longest.since <= s.unansweredSince {
+			continue
+		}
+		if _, isFound := l.findWitness(index); !isFound {
+			longest = silence{probe{index, s.requestedLength}, s.unansweredSince, s.step == timeoutStep}
+		}
+	}
+	return longest
+}
+
+// reset forgets all but the round trip of a next hop that the host stops using. After a silence, the following probes
+// are as long as its request.
+func (l *liveness) reset(now Time) {
+	l.nextProbe.length = l.findSilence().length
+	l.resetAt = now.Truncate(time.Microsecond)
+	l.subpaths = nil
+	l.deadline = 0
 }

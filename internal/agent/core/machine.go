@@ -22,6 +22,8 @@ const (
 type Config struct {
 	// ConnectionLimit is the number of tracked connections per port. The default is conntrack.DefaultLimit.
 	ConnectionLimit int
+	// ReplyPort is the UDP port on which the host receives. If it is set, flows are spread over outer source ports.
+	ReplyPort uint16
 	// ConnectionStorage keeps the tracked connections for the next Restore. The default is a conntrack.MemoryStorage.
 	ConnectionStorage conntrack.Storage
 }
@@ -54,7 +56,7 @@ type Machine struct {
 	returns       returnTracker
 	handoffs      handoffs
 	lastRejectAt  Time
-	tailProbes    tailProbes
+	paths         pathWatcher
 
 	counters counters
 	report   pendingReport
@@ -156,7 +158,7 @@ func (m *Machine) NextDeadline() Time {
 	var earliest Time
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.ruleReportAt, m.holds.expiresAt, m.handoffs.dueAt, m.report.dropsDueAt,
-		m.tailProbes.gatewaysDueAt, m.tailProbes.pathsDueAt,
+		m.gateways.getDeadline(), m.paths.deadline,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -188,11 +190,11 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	if takeIfDue(&m.handoffs.dueAt, now) {
 		m.handoffs.poll(now, m.gateways.listAddresses(), controlLink{m, output})
 	}
-	if takeIfDue(&m.tailProbes.gatewaysDueAt, now) {
-		m.probeSilentGateways(now, output)
+	if deadline := m.gateways.getDeadline(); deadline != 0 && deadline <= now {
+		m.handleGatewayDeadlines(now, output)
 	}
-	if takeIfDue(&m.tailProbes.pathsDueAt, now) {
-		m.probeSilentPaths(now, output)
+	if takeIfDue(&m.paths.deadline, now) {
+		m.handlePathDeadlines(now, output)
 	}
 	if takeIfDue(&m.ruleReportAt, now) {
 		m.reportRules(now)
@@ -236,6 +238,7 @@ func (m *Machine) sweep(now Time) {
 
 // sendDatagram seals and sends a data packet or a control message.
 func (m *Machine) sendDatagram(destination netip.AddrPort, header *geneve.Header, payload []byte, output Output) {
+	header.ReplyPort = m.config.ReplyPort
 	datagram := output.AllocateDatagram(destination, geneve.HeaderLength+len(payload))
 	copy(datagram[geneve.HeaderLength:], payload)
 	m.codec.Seal(m.keyRing, header, datagram)

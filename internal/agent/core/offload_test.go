@@ -124,7 +124,11 @@ func TestDestinationReturnsDirectPacketsThatItsRuleDoesNotPermit(t *testing.T) {
 			require.Equal(t, request, returned[0].getPayload())
 			require.EqualValues(t, 11, returned[0].header.Version)
 			require.Equal(t, geneve.FlagReturned, returned[0].header.Flags&^geneve.FlagConfirm)
-			require.Equal(t, []core.Path{core.PathDirect, core.PathGateway}, clientHost.pathChanges)
+			expected := []core.Path{core.PathDirect, core.PathGateway}
+			if name == "service denied" { // The other services of the flow stay direct.
+				expected = expected[:1]
+			}
+			require.Equal(t, expected, clientHost.pathChanges)
 		})
 	}
 }
@@ -145,27 +149,6 @@ func TestReplyUsesDirectPathOnlyWhileOpeningDirectionIsAllowed(t *testing.T) {
 		serverHost.send(server, server.BuildUDP(53, client, 40000, 0))
 		require.Len(t, exchange(clientHost, serverHost), test.gatewayCount)
 	}
-}
-
-func TestSilentDirectPathFallsBackAndRecovers(t *testing.T) {
-	clientHost, serverHost := newOffloadedPair(t)
-	runFlow := func(duration time.Duration, isPathUp bool) {
-		for range duration / (5 * time.Millisecond) {
-			clientHost.advance(5 * time.Millisecond)
-			clientHost.send(client, request)
-			if !isPathUp {
-				clientHost.takeDatagrams()
-			}
-			exchange(clientHost, serverHost)
-		}
-	}
-	runFlow(10*time.Second, true)
-	require.Equal(t, []core.Path{core.PathDirect}, clientHost.pathChanges)
-	runFlow(250*time.Millisecond, false)
-	require.Equal(t, []core.Path{core.PathDirect, core.PathGateway}, clientHost.pathChanges)
-	runFlow(10*time.Second, false)
-	runFlow(1100*time.Millisecond, true)
-	require.Equal(t, []core.Path{core.PathDirect, core.PathGateway, core.PathDirect}, clientHost.pathChanges)
 }
 
 func TestNewSessionKeepsConfirmedPaths(t *testing.T) {

@@ -208,7 +208,7 @@ func TestMovedPortKeepsItsConnections(t *testing.T) {
 func TestKeyRotation(t *testing.T) {
 	host := newHost(t, serverHostAddress, server)
 	countAccepted := func(keyID uint32) int {
-		host.ReceiveDatagram(host.now, gateways[0], agenttest.Seal(keyID, client.BuildDecidedHeader(server, startVersion), request), host)
+		host.ReceiveDatagram(host.now, packet.Datagram{Data: agenttest.Seal(keyID, client.BuildDecidedHeader(server, startVersion), request), Source: gateways[0]}, host)
 		return len(host.takeDeliveries())
 	}
 	for _, stage := range []struct {

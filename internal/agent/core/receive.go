@@ -18,18 +18,27 @@ const (
 	controlConnectionsReceived
 )
 
-// ReceiveDatagram processes one UDP payload from source. A delivered packet refers to datagram's memory.
-func (m *Machine) ReceiveDatagram(now Time, source netip.AddrPort, datagram []byte, output Output) {
+// ReceiveDatagram processes one UDP payload. A delivered packet refers to the memory of datagram.
+func (m *Machine) ReceiveDatagram(now Time, datagram packet.Datagram, output Output) {
 	var header geneve.Header
-	if reason := m.codec.Open(m.keyRing, &header, datagram); reason != packet.DropNone {
+	if reason := m.codec.Open(m.keyRing, &header, datagram.Data); reason != packet.DropNone {
 		m.dropOnHost(now, 0, reason)
 		return
 	}
-	payload := datagram[geneve.HeaderLength:]
+	payload := datagram.Data[geneve.HeaderLength:]
+	source := header.GetReplyAddress(datagram.Source)
+	if header.Flags&geneve.FlagConfirm != 0 {
+		m.answerGateway(source, &header, output)
+	}
+	if header.Control == geneve.ControlNone && !packet.DecapsulateECN(payload, datagram.ECN) {
+		m.dropOnHost(now, header.TenantID, packet.DropCongestionMark)
+		return
+	}
 	switch header.Control {
 	case geneve.ControlGatewayReply:
-		m.gateways.recordReply(now, source, header.Token)
-		m.watchGateways()
+		m.receiveGatewayReply(now, source, &header)
+	case geneve.ControlRelay:
+		m.receiveRelayedMessage(now, &header, payload, output)
 	case controlDirectPath:
 		m.receivePathMessage(now, source, &header, payload, output)
 	case geneve.ControlPortAnswer:
@@ -104,18 +113,20 @@ func (m *Machine) receiveDirect(now Time, source netip.AddrPort, header *geneve.
 	}
 	isConfirmRequested := header.Flags&geneve.FlagConfirm != 0
 	traffic := policy.ReadTraffic(header)
-	if rule.acceptsFrom(header.Source) && rule.inbound.Permits(traffic, p.ID) {
+	// The permissions of the two hosts differ while a change is on its way to one, which is no reason to end the path.
+	isPathAccepted := rule.acceptsFrom(header.Source)
+	if isPathAccepted && isConfirmRequested {
+		m.answerDirectPacket(source, header, &info, pathConfirm, output)
+	}
+	if isPathAccepted && rule.inbound.Permits(traffic, p.ID) {
 		if rule.inbound.DeniesOpening(traffic) {
 			header.Flags |= geneve.FlagOpeningDenied
 		}
 		rule.receivedBytes += uint64(len(payload))
-		if isConfirmRequested {
-			m.answerDirectPacket(source, header, &info, pathConfirm, output)
-		}
 		m.deliverPacket(now, p, header, &info, Delivery{payload, PathDirect}, output)
 		return
 	}
-	if isConfirmRequested || now-m.lastRejectAt >= minRejectInterval {
+	if !isPathAccepted && (isConfirmRequested || now-m.lastRejectAt >= minRejectInterval) {
 		m.lastRejectAt = now
 		m.answerDirectPacket(source, header, &info, pathReject, output)
 	}

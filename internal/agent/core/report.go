@@ -1,12 +1,14 @@
 package core
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
@@ -54,8 +56,10 @@ type dropCount struct {
 type pendingReport struct {
 	// hasDurableProgress is true if a save has finished since the last report.
 	hasDurableProgress bool
-	flows              densemap.Map[pendingFlowKey, flowMeasurement]
-	attachments        densemap.Map[uint64, bool]
+	// failedGateways holds encoded addresses.
+	failedGateways [][]byte
+	flows          densemap.Map[pendingFlowKey, flowMeasurement]
+	attachments    densemap.Map[uint64, bool]
 
 	drops       densemap.Map[dropKey, dropCount]
 	dropsDueAt  Time
@@ -87,6 +91,12 @@ func (r *pendingReport) addPeerRequest(now Time, flow portFlow, peerPortID, byte
 	}
 }
 
+func (r *pendingReport) addFailedGateway(address netip.AddrPort) {
+	if len(r.failedGateways) < maxProbedGateways {
+		r.failedGateways = append(r.failedGateways, netipcodec.Encode(address))
+	}
+}
+
 func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropReason, count uint64) {
 	key := dropKey{tenantID, reason}
 	total := r.drops.Find(key)
@@ -106,7 +116,7 @@ func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropRe
 // about to be sent, so that a boot causes one report.
 func (m *Machine) HasReport() bool {
 	r := &m.report
-	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 ||
+	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 || len(r.failedGateways) > 0 ||
 		r.attachments.Len() > 0 && m.sequence.durable == m.sequence.applied
 }
 
@@ -137,11 +147,18 @@ func (m *Machine) TakeReport(report *sessionv1.Report) bool {
 		report.Attachments = append(report.Attachments, &sessionv1.Attachment{PortId: portID, Attached: *isAttached})
 		return true
 	})
+	report.FailedGateways = r.failedGateways
+	r.failedGateways = nil
 	if r.areDropsDue {
 		report.DropCounters = r.takeChangedDrops()
 	}
 	r.hasDurableProgress, r.areDropsDue = false, false
-	return report.AcknowledgedSequence != 0 || len(report.Versions)+len(report.Flows)+len(report.Attachments)+len(report.DropCounters) > 0
+	return report.AcknowledgedSequence != 0 || len(report.Versions)+countEvents(report) > 0
+}
+
+// countEvents returns the number of the elements of report that no later report repeats.
+func countEvents(report *sessionv1.Report) int {
+	return len(report.Flows) + len(report.Attachments) + len(report.DropCounters) + len(report.FailedGateways)
 }
 
 func (r *pendingReport) takeChangedDrops() (changed []*sessionv1.DropCounter) {
@@ -158,7 +175,7 @@ func (r *pendingReport) takeChangedDrops() (changed []*sessionv1.DropCounter) {
 // last update, which was a datagram, so the frontend repeats that update if the report does not arrive.
 func (m *Machine) CanSendAsDatagram(report *sessionv1.Report) bool {
 	return m.datagramSequence != 0 && m.datagramSequence == m.sequence.applied && report.AcknowledgedSequence == m.datagramSequence &&
-		len(report.Flows)+len(report.Attachments)+len(report.DropCounters) == 0
+		countEvents(report) == 0
 }
 
 // repeatReport makes the next report hold the acknowledgement and all versions, and go on the connection.
@@ -184,6 +201,7 @@ func (m *Machine) StartSession() *sessionv1.Hello {
 		total.reportedCount = 0
 	}
 	r.areDropsDue = true
+	r.failedGateways = nil
 	for _, entry := range m.ports.Entries() {
 		p := entry.Value
 		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation})

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"net/netip"
 	"slices"
-	"time"
 
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model/policy"
@@ -42,15 +41,7 @@ type ruleSpec struct {
 // directRule is a direct rule with the state of its outbound path and its meter.
 type directRule struct {
 	ruleSpec
-
-	// isConfirmed is true while outbound packets use the direct path.
-	isConfirmed    bool
-	confirmedSince Time
-	liveness       liveness
-	probeAt        Time
-	probeInterval  time.Duration
-	// isWatched is true while the rule is in tailProbes.paths.
-	isWatched bool
+	directPath
 
 	// The counts and isSolicited cover the time from meteredSince.
 	sentBytes, receivedBytes uint64
@@ -142,27 +133,26 @@ func (t *ruleTable) all() iter.Seq[*directRule] {
 func (m *Machine) installRule(now Time, p *port, spec *ruleSpec, output Output) {
 	rule := p.rules.findByKey(spec.key)
 	if rule == nil {
-		rule = &directRule{ruleSpec: *spec, meteredSince: now, probeInterval: minPathProbeInterval}
+		rule = &directRule{ruleSpec: *spec, meteredSince: now}
 		rule.bytesPerSecond = p.meters.getReportedRate(spec.key.getAddressPair())
 		p.rules.insert(rule)
 		m.ruleCount++
 		m.scheduleRuleReport(now)
-		m.sendProbe(now, p, rule, output)
+		m.startPath(now, p, rule, output)
 		return
 	}
 	hasPeerChanged := rule.peer != spec.peer || rule.peerAddress != spec.peerAddress
 	if hasPeerChanged || spec.outbound == nil {
-		setConfirmed(now, p, rule, false, output)
+		setPath(now, p, rule, PathGateway, output)
 	}
 	rule.ruleSpec = *spec
 	if hasPeerChanged {
-		rule.probeInterval = minPathProbeInterval
-		m.sendProbe(now, p, rule, output)
+		m.startPath(now, p, rule, output)
 	}
 }
 
 func (m *Machine) removeRule(now Time, p *port, rule *directRule, output Output) {
-	setConfirmed(now, p, rule, false, output)
+	setPath(now, p, rule, PathGateway, output)
 	p.rules.remove(rule)
 	m.ruleCount--
 }

@@ -103,7 +103,7 @@ func (m *Machine) Restore(now Time, state SavedState) error {
 	if err != nil {
 		return fmt.Errorf("validate saved state: %w", err)
 	}
-	m.applyHostSettings(&update, &decoded)
+	m.applyHostSettings(now, &update, &decoded)
 	m.hasUnsavedSlice = false
 	m.epoch, m.indexes = update.Epoch, update.Indexes
 	for versions := range sessioncodec.IterateVersions(update.Versions) {

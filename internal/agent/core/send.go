@@ -101,7 +101,7 @@ func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, tr
 		rule.sentBytes += uint64(len(data))
 		// A routed packet whose TTL runs out is left to a gateway, which counts it.
 		if rule.outbound != nil && rule.outbound.Permits(policy.ReadTraffic(&header), rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
-			m.checkDirectPath(now, p, rule, &header, len(data), output) {
+			m.checkDirectPath(now, p, rule, &header, len(data), hashFlow(info), output) {
 			m.transmitDirect(p, rule, &header, data, output)
 			return packet.DropNone
 		}
@@ -116,6 +116,7 @@ func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, tr
 func (m *Machine) transmitDirect(p *port, rule *directRule, header *geneve.Header, data []byte, output Output) {
 	header.Destination = rule.peer
 	header.Flags |= geneve.FlagDirect
+	header.ReplyPort = m.config.ReplyPort
 	datagram := output.AllocateDatagram(rule.peerAddress, geneve.HeaderLength+len(data))
 	copy(datagram[geneve.HeaderLength:], data)
 	if rule.isRouted {

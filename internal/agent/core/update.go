@@ -34,7 +34,7 @@ func (m *Machine) applyNextUpdate(now Time, update *sessionv1.Update, output Out
 	if err != nil {
 		return false, fmt.Errorf("update %d: %w", update.Sequence, err)
 	}
-	m.applyHostSettings(update, &decoded)
+	m.applyHostSettings(now, update, &decoded)
 	if update.StalenessMs == 0 {
 		m.gateways.currentUntil = now + time.Duration(m.settings.GetSilenceTimeoutMs())*time.Millisecond
 	}
@@ -82,12 +82,13 @@ func (m *Machine) validateSequence(update *sessionv1.Update) error {
 }
 
 // applyHostSettings applies the parts of update that belong to no tenant.
-func (m *Machine) applyHostSettings(update *sessionv1.Update, decoded *decodedUpdate) {
+func (m *Machine) applyHostSettings(now Time, update *sessionv1.Update, decoded *decodedUpdate) {
 	if update.Settings != nil {
 		m.settings = update.Settings
 	}
 	if len(decoded.gateways) > 0 {
-		m.gateways.replacePool(decoded.gateways, int(update.Gateways.PreferredCount))
+		m.gateways.replacePool(now, decoded.gateways, update.Gateways, m.newLiveness())
+		update.Gateways.SuspectedIndexes = nil // A suspicion is not saved.
 		m.gatewayPool, m.hasUnsavedSlice = update.Gateways, true
 	}
 	if update.Frontends != nil {

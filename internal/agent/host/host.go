@@ -122,7 +122,7 @@ func (h *Host) InjectOutbound(destination netip.AddrPort, datagram []byte) {
 // InjectInbound processes datagram as if the socket had received it, bypassing the filter.
 func (h *Host) InjectInbound(source netip.AddrPort, datagram []byte) {
 	if step := h.beginStep(); step != nil {
-		step.machine.ReceiveDatagram(step.now, source, datagram, step)
+		step.machine.ReceiveDatagram(step.now, packet.Datagram{Data: datagram, Source: source}, step)
 		step.end()
 	}
 }

@@ -120,7 +120,7 @@ func (i *instance) receiveBatch(reader *underlay.Reader) bool {
 			if datagram := &datagrams[index]; isSessionDatagram(datagram.Data) {
 				i.session.receiveDatagram(step, datagram)
 			} else {
-				step.machine.ReceiveDatagram(step.now, datagram.Source, datagram.Data, step)
+				step.machine.ReceiveDatagram(step.now, *datagram, step)
 			}
 		}
 		step.end()

@@ -207,6 +207,7 @@ func (f *Frontend) HandleStatus(status model.FeedStatus) {
 	f.stable.positions = f.stable.positions.Advance(status.Stable)
 	f.advanceStableVersions()
 	f.broadcast(f.membership.update(f.now, status.Membership, f.config.Name))
+	f.monitorGateways()
 }
 
 // advanceStableVersions marks the hosts of every tenant whose stable version has risen.
@@ -253,6 +254,7 @@ func (f *Frontend) Tick(now, staleness time.Duration) {
 		f.broadcast(partSettings)
 	}
 	f.balancer.tick(f.now)
+	f.monitorGateways()
 }
 
 // StartBarrier returns 0 unless a session awaits a linearizable read that has not started. The caller then starts

@@ -22,6 +22,8 @@ type Loop struct {
 	builder   updateBuilder
 	waits     waitTable
 	counters  Counters
+	// gatewayReports holds those since the last tick.
+	gatewayReports []gatewayReport
 }
 
 func newLoop(f *Frontend) *Loop {

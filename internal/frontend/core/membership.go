@@ -2,7 +2,6 @@ package core
 
 import (
 	"bytes"
-	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,9 +13,6 @@ import (
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/network/netipcodec"
 )
-
-// leadingGatewayCount covers the two gateways that a host uses, and its first standby.
-const leadingGatewayCount = 3
 
 // gatewayRanks orders the states of usable gateways; a lower rank is preferred.
 var gatewayRanks = map[feedv1.MemberState]int{
@@ -30,6 +26,7 @@ type gateway struct {
 	address []byte
 	hash    uint64
 	rank    int
+	zone    string
 }
 
 // peer is another frontend, which has been serving since servingSince.
@@ -42,6 +39,7 @@ type peer struct {
 type membership struct {
 	latest   *feedv1.Membership
 	gateways []gateway
+	monitor  gatewayMonitor
 	// gatewayLoad is the mean load of the serving gateways.
 	gatewayLoad float64
 	// frontendList is nil until a frontend is serving.
@@ -78,14 +76,19 @@ func (m *membership) updateGateways(members []*feedv1.Member) bool {
 			continue
 		}
 		encoded := netipcodec.Encode(address)
-		gateways = append(gateways, gateway{address: encoded, hash: xxhash.Sum64(encoded), rank: rank})
+		gateways = append(gateways, gateway{
+			address: encoded, hash: xxhash.Sum64(encoded), rank: rank,
+			zone: member.Info.GetZone(),
+		})
 		if member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
 			totalLoad += float64(member.Info.Load)
 			servingCount++
 		}
 	}
 	m.gatewayLoad = totalLoad / max(1, servingCount)
-	isSame := func(a, b gateway) bool { return a.rank == b.rank && bytes.Equal(a.address, b.address) }
+	isSame := func(a, b gateway) bool {
+		return a.rank == b.rank && a.zone == b.zone && bytes.Equal(a.address, b.address)
+	}
 	if len(gateways) == 0 || slices.EqualFunc(gateways, m.gateways, isSame) {
 		return false
 	}
@@ -118,32 +121,4 @@ func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member
 	}
 	m.frontendList = &sessionv1.FrontendList{Addresses: addresses}
 	return true
-}
-
-// orderGateways returns the pool of one host, or nil if no gateway is known. The order
-// within a rank is a rendezvous hash, so hosts spread evenly, and a gateway that
-// joins or leaves moves only its own share of them. leadingHash covers the addresses and ranks
-// of the first leadingGatewayCount.
-func (m *membership) orderGateways(hostID uint64) (pool *sessionv1.GatewayPool, leadingHash uint64) {
-	if len(m.gateways) == 0 {
-		return nil, 0
-	}
-	ordered := slices.Clone(m.gateways)
-	for i := range ordered {
-		ordered[i].hash = mixHash(hostID, ordered[i].hash)
-	}
-	slices.SortFunc(ordered, func(a, b gateway) int {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.hash, b.hash))
-	})
-	pool = &sessionv1.GatewayPool{Addresses: make([][]byte, len(ordered))}
-	for i, gateway := range ordered {
-		pool.Addresses[i] = gateway.address
-		if gateway.rank == 0 {
-			pool.PreferredCount++
-		}
-		if i < leadingGatewayCount {
-			leadingHash = mixHash(leadingHash+uint64(gateway.rank), gateway.hash)
-		}
-	}
-	return pool, leadingHash
 }

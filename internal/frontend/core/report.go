@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
@@ -46,6 +48,9 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 	}
 	for _, counter := range report.DropCounters {
 		session.recordDropCounter(counter)
+	}
+	for _, address := range report.FailedGateways[:min(len(report.FailedGateways), leadingGatewayCount)] {
+		l.gatewayReports = append(l.gatewayReports, gatewayReport{xxhash.Sum64(address), session.hostID})
 	}
 	for _, flow := range report.Flows {
 		l.rules.handleFlowReport(session, flow)

@@ -23,6 +23,10 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 		f.gateway.hold.recordAnswer(now, datagram.Source, header.TenantID, header.Version)
 	case geneve.ControlPortQuery:
 		f.answerPortQuery(header, datagram)
+	case geneve.ControlHostReply:
+		f.gateway.subpaths.recordAnswer(datagram.Source, header.Token)
+	case geneve.ControlRelay:
+		f.relayMessage(now, header, datagram)
 	default:
 		f.drops.add(header.TenantID, packet.DropMisdirected)
 	}
@@ -56,6 +60,22 @@ func locatePort(state *model.State, query *geneve.Header) (address netip.AddrPor
 	return address, true
 }
 
+// relayMessage passes a ControlRelay message on like a data packet.
+func (f *Forwarder) relayMessage(now time.Time, header *geneve.Header, datagram *packet.Datagram) {
+	body := datagram.Data[geneve.HeaderLength:]
+	receiver, _ := geneve.CutRelayAddress(body)
+	if !receiver.IsValid() || !header.AddHop() {
+		f.drops.add(header.TenantID, packet.DropMalformed)
+		return
+	}
+	if header.Flags&geneve.FlagConfirm != 0 {
+		f.sendAnswer(*header, geneve.ControlGatewayReply, datagram.Source, nil)
+	}
+	geneve.AppendRelayAddress(body[:0], datagram.Source)
+	f.gateway.subpaths.selectSubpath(now, header, receiver)
+	f.sendControl(header, receiver, body)
+}
+
 // sendAnswer sends header back as a control message of answerType, if the gateway is serving.
 // An answer is never longer than its request, so replayed requests amplify nothing.
 func (f *Forwarder) sendAnswer(header geneve.Header, answerType geneve.ControlType, destination netip.AddrPort, body []byte) {
@@ -67,6 +87,7 @@ func (f *Forwarder) sendAnswer(header geneve.Header, answerType geneve.ControlTy
 }
 
 func (f *Forwarder) sendControl(header *geneve.Header, destination netip.AddrPort, body []byte) {
+	header.ReplyPort = f.gateway.config.Port
 	start := len(f.controlBuffer)
 	f.controlBuffer = append(append(f.controlBuffer, make([]byte, geneve.HeaderLength)...), body...)
 	f.codec.Seal(f.ring, header, f.controlBuffer[start:])

@@ -98,6 +98,7 @@ func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
 		if !f.authenticate(&header, &digest, datagram.Data) {
 			continue
 		}
+		datagram.Source = header.GetReplyAddress(datagram.Source)
 		if header.Control != geneve.ControlNone {
 			f.handleControl(now, &header, datagram)
 			continue
@@ -111,6 +112,10 @@ func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
 		}
 		if header.Flags&geneve.FlagConfirm != 0 {
 			f.sendAnswer(header, geneve.ControlGatewayReply, datagram.Source, nil)
+		}
+		if !packet.DecapsulateECN(datagram.Data[geneve.HeaderLength:], datagram.ECN) {
+			f.drops.add(header.TenantID, packet.DropCongestionMark)
+			continue
 		}
 		isLight := !isCongested || f.allowances.take(header.TenantID) && !f.backlog.hasQueue(header.TenantID)
 		if isLight && admittedCount > 0 {
@@ -212,7 +217,7 @@ func (f *Forwarder) addJob(now time.Time, header *geneve.Header, digest *geneve.
 func (f *Forwarder) runBatch(now time.Time) {
 	if len(f.jobs) > 0 {
 		f.decideBatch(now)
-		f.sendBatch()
+		f.sendBatch(now)
 		f.jobs = f.jobs[:0]
 	}
 }
@@ -243,12 +248,12 @@ func (f *Forwarder) decideBatch(now time.Time) {
 	}
 }
 
-func (f *Forwarder) sendBatch() {
+func (f *Forwarder) sendBatch(now time.Time) {
 	var forwardedCount, forwardedBytes uint64
 	for index := range f.jobs {
 		current := &f.jobs[index]
 		header, payload, reason := &current.header, current.datagram[geneve.HeaderLength:], current.verdict.dropReason
-		header.Flags &^= geneve.FlagDirect | geneve.FlagConfirm | geneve.FlagDecided
+		header.Flags &^= geneve.FlagDirect | geneve.FlagDecided
 		switch {
 		case reason != packet.DropNone:
 		case !current.verdict.nextHop.IsValid():
@@ -258,8 +263,11 @@ func (f *Forwarder) sendBatch() {
 			reason = packet.DropHopLimit
 		case current.verdict.isStateTooOld:
 			f.Counters.Passed.Add(1)
+			header.Flags &^= geneve.FlagConfirm
+			header.SubpathIndex = 0 // The peer has answered a version query on this subpath.
 		default:
 			if reason = current.verdict.apply(header, payload); reason == packet.DropNone {
+				f.gateway.subpaths.selectSubpath(now, header, current.verdict.nextHop)
 				forwardedCount++
 				forwardedBytes += uint64(len(payload))
 			}
@@ -268,6 +276,7 @@ func (f *Forwarder) sendBatch() {
 			f.drops.addCount(packet.DropKey{TenantID: header.TenantID, Reason: reason, RuleID: current.verdict.ruleID}, 1)
 			continue
 		}
+		header.ReplyPort = f.gateway.config.Port
 		f.codec.Reseal(f.ring, header, current.datagram, &current.digest)
 		f.output.Send(current.verdict.nextHop, current.datagram)
 	}

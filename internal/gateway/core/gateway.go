@@ -25,6 +25,8 @@ type Config struct {
 	StateReadLock sync.Locker
 	// Capacity, if positive, limits the packets per second that all Forwarders together decide.
 	Capacity int
+	// Port is the UDP port on which the gateway receives.
+	Port uint16
 	// ReadClock, if set, is read after packets have been handled, to measure their CPU time.
 	// Without it, all packets cost the same.
 	ReadClock func() time.Time
@@ -45,6 +47,7 @@ type Gateway struct {
 	config    Config
 	isServing atomic.Bool
 	hold      hold
+	subpaths  subpathTable
 	limiter   limiter
 }
 

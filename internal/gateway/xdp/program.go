@@ -41,7 +41,8 @@ func (d *Device) attachProgram() error {
 	return nil
 }
 
-// buildProgram redirects unfragmented UDP packets without IP options for the Device's address, and passes all other frames.
+// buildProgram redirects unfragmented UDP packets without IP options for the Device's address that fit
+// in a frame, and passes all other frames.
 func (d *Device) buildProgram(sockets *ebpf.Map) asm.Instructions {
 	program := asm.Instructions{
 		asm.LoadMem(asm.R2, asm.R1, contextData, asm.Word),
@@ -49,6 +50,8 @@ func (d *Device) buildProgram(sockets *ebpf.Map) asm.Instructions {
 		asm.Mov.Reg(asm.R4, asm.R2),
 		asm.Add.Imm(asm.R4, headersLength),
 		asm.JGT.Reg(asm.R4, asm.R3, "pass"),
+		asm.Add.Imm(asm.R4, maxReceivedFrameLength-headersLength),
+		asm.JLT.Reg(asm.R4, asm.R3, "pass"),
 	}
 	requireBytes := func(offset int, mask int32, values ...byte) {
 		for index, value := range values {

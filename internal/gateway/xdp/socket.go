@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
 )
@@ -18,11 +19,16 @@ const (
 	// receiveFrameCount covers a pause of 50 ms at the forwarding rate of one core.
 	receiveFrameCount = 16384
 	sendFrameCount    = 1024
+	// maxReceivedFrameLength leaves the kernel its headroom in a frame. Longer frames go to the UDP socket.
+	maxReceivedFrameLength = frameSize - unix.XDP_PACKET_HEADROOM
+	// firstSourcePort starts the dynamic range, from which flows get their outer source ports.
+	firstSourcePort = 49152
 )
 
 // Byte offsets in a frame with Ethernet, IPv4 and UDP headers.
 const (
 	offsetEtherType       = 12
+	offsetIPHeader        = 14
 	offsetFragment        = 20
 	offsetProtocol        = 23
 	offsetSourceIP        = 26
@@ -67,7 +73,9 @@ func (s *Socket) Read() (datagrams []packet.Datagram, isDrained bool, err error)
 		frame := s.frames[descriptor.Addr:][:descriptor.Len]
 		if end := offsetUDPHeader + int(binary.BigEndian.Uint16(frame[offsetUDPLength:])); end > headersLength && end <= len(frame) {
 			source := netip.AddrPortFrom(netip.AddrFrom4([4]byte(frame[offsetSourceIP:])), binary.BigEndian.Uint16(frame[offsetUDPHeader:]))
-			s.datagrams = append(s.datagrams, packet.Datagram{Data: frame[headersLength:end:end], Source: source})
+			s.datagrams = append(s.datagrams, packet.Datagram{
+				Data: frame[headersLength:end:end], Source: source, ECN: packet.GetECN(frame[offsetIPHeader:]),
+			})
 		}
 	}
 	s.receive.consumer.Store(position + count)
@@ -92,7 +100,13 @@ func (s *Socket) Send(destination netip.AddrPort, datagram []byte) bool {
 	frame := append(append(s.frames[offset:offset], mac[:]...), device.link.HardwareAddr...)
 	frame = binary.BigEndian.AppendUint16(frame, unix.ETH_P_IP)
 	frame = packet.AppendIPHeader(frame, device.address.Addr(), destination.Addr(), packet.ProtocolUDP, packet.DefaultTTL, udpLength)
-	frame = binary.BigEndian.AppendUint64(frame, uint64(device.address.Port())<<48|uint64(destination.Port())<<32|uint64(udpLength)<<16)
+	outer := geneve.GetOuterFields(datagram)
+	packet.SetECN(frame[offsetIPHeader:], outer.ECN)
+	sourcePort := device.address.Port()
+	if outer.SourcePortIndex != 0 {
+		sourcePort = firstSourcePort + uint16(outer.SourcePortIndex)
+	}
+	frame = binary.BigEndian.AppendUint64(frame, uint64(sourcePort)<<48|uint64(destination.Port())<<32|uint64(udpLength)<<16)
 	*s.send.getEntry(s.sendPosition) = unix.XDPDesc{Addr: offset, Len: uint32(len(append(frame, datagram...)))}
 	s.sendPosition++
 	return true

@@ -39,6 +39,7 @@ var faultKinds = []faultKind{
 	{"gateway_partition", func(s *simulation, end time.Duration) {
 		s.partitionEndpoints(drawElement(s, s.hosts...).address, drawElement(s, s.gateways...).address, end)
 	}},
+	{"subpath_failure", (*simulation).cutSubpaths},
 	{"loss", func(s *simulation, end time.Duration) {
 		s.network.lossUntil = end
 		s.oracle.recordPoolFault(end)
@@ -173,5 +174,16 @@ func (s *simulation) partitionEndpoints(first, second netip.AddrPort, end time.D
 
 func (s *simulation) cutLink(source, destination netip.AddrPort, end time.Duration) {
 	s.tracef("%v cannot reach %v", source.Addr(), destination.Addr())
-	s.network.partitions[link{source, destination}] = &partition{lastConfirmationAt: s.now, end: end, firstLossAt: map[flowEnds]time.Duration{}}
+	s.network.partitions[link{source, destination}] = &partition{
+		lastConfirmationAt: s.now, end: end, firstLossAt: map[flowSubpath]time.Duration{},
+	}
+}
+
+// cutSubpaths cuts about half of the subpaths from the sender of an offloaded flow to its receiver.
+func (s *simulation) cutSubpaths(end time.Duration) {
+	if sender := s.workload.directSender; sender != nil {
+		cut := link{sender.host.address, s.workload.directReceiver.host.address}
+		s.cutLink(cut.source, cut.destination, end)
+		s.network.partitions[cut].workingSubpaths = drawElement[uint16](s, 0x5555, 0xaaaa, 0xff00)
+	}
 }

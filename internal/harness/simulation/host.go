@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/agent/conntrack"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const maxReconnectDelay = 50 * time.Millisecond
@@ -75,7 +76,11 @@ func (h *host) getDisk() diskImage { return h.diskImages[len(h.diskImages)-1] }
 func (h *host) hasPacketKey() bool { return h.machine.IsSynchronized() || h.getDisk().hasPacketKey }
 
 func (h *host) start() {
-	h.machine = core.NewMachine(core.Config{ConnectionStorage: &h.connections})
+	config := core.Config{ConnectionStorage: &h.connections}
+	if h.spreadsFlows() {
+		config.ReplyPort = h.address.Port()
+	}
+	h.machine = core.NewMachine(config)
 	mustSucceed(h.machine.Restore(h.now, h.getDisk().SavedState))
 	for binding := range h.departedBindings {
 		h.departedBindings[binding] = h.getDisk().departedBindings[binding]
@@ -174,7 +179,7 @@ func (h *host) receiveDatagram(source netip.AddrPort, datagram []byte, carried *
 	} else if carried != nil {
 		carried.holders = append(carried.holders, h)
 	}
-	h.machine.ReceiveDatagram(h.now, source, datagram, h)
+	h.machine.ReceiveDatagram(h.now, packet.Datagram{Data: datagram, Source: source}, h)
 	if carried != nil && len(h.outbox) == 0 && source != intruderAddress {
 		h.verifyUnreturnedPacket(datagram, carried)
 	}
@@ -276,3 +281,6 @@ func (h *host) findVM(portID uint64) *vm {
 	}
 	return nil
 }
+
+// spreadsFlows reports whether the host uses several subpaths, as every second one does.
+func (h *host) spreadsFlows() bool { return h.address.Addr().As4()[3]%2 == 0 }

@@ -9,8 +9,14 @@ import (
 	"fathom.example/fathom/internal/network/geneve"
 )
 
-// failoverTime exceeds both the interval and the timeout of a direct path's confirmations.
-const failoverTime = 200 * time.Millisecond
+const (
+	// minFailoverTime exceeds both the interval and the shortest timeout of a direct path's confirmations.
+	minFailoverTime = 200 * time.Millisecond
+	// A host waits for 3 one-way delays before it asks the gateways, and for 12 until they have relayed three answers.
+	failoverDelayCount = 16
+	// maxRelayRetryDelay is the longest time until a lost probe through the gateways is repeated.
+	maxRelayRetryDelay = 400 * time.Millisecond
+)
 
 // intruderAddress is the UDP source of replayed and forged datagrams.
 var intruderAddress = getUnderlayAddress(200)
@@ -29,14 +35,21 @@ type endpoint interface {
 // link is one direction between two endpoints.
 type link struct{ source, destination netip.AddrPort }
 
-// partition is a time in which a link loses every datagram.
+// partition is a time in which a link loses every datagram, or those of some subpaths.
 type partition struct {
 	end time.Duration
+	// workingSubpaths has a bit for each subpath that still carries datagrams.
+	workingSubpaths uint16
 	// lastConfirmationAt is the start, or the later arrival of a delayed message that may have confirmed the path.
 	lastConfirmationAt time.Duration
-	// firstLossAt has, for each flow, the first loss of a direct packet after lastConfirmationAt+failoverTime.
+	// firstLossAt has, for each flow, the first loss of a direct packet after lastConfirmationAt+minFailoverTime.
 	// That packet, or one before it, requested a confirmation.
-	firstLossAt map[flowEnds]time.Duration
+	firstLossAt map[flowSubpath]time.Duration
+}
+
+type flowSubpath struct {
+	flowEnds
+	index uint8
 }
 
 // network is the underlay. It delays and reorders datagrams at all times.
@@ -90,20 +103,26 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 	if n.now < n.delayUntil && n.drawChance(0.2) {
 		delay = n.drawDuration(time.Second)
 	}
+	if header.Control == geneve.ControlRelay && delay > n.maxDelay {
+		n.postponeFailovers()
+	}
 	isDirect := header.Flags&geneve.FlagDirect != 0
 	n.scheduleAfter(delay, func() {
 		if reverse := n.partitions[link{destination, source}]; reverse != nil && carried == nil && delay > n.maxDelay {
-			reverse.lastConfirmationAt = n.now
+			reverse.lastConfirmationAt = max(reverse.lastConfirmationAt, n.now)
 			clear(reverse.firstLossAt)
 		}
 		cut := n.partitions[link{source, destination}]
-		isCut := cut != nil && n.now < cut.end
+		isCut := cut != nil && n.now < cut.end && cut.workingSubpaths>>header.SubpathIndex&1 == 0
 		isLost := isCut || n.now < n.lossUntil && n.drawChance(0.2) || !n.deliverDatagram(source, destination, datagram, carried)
+		if header.Control == geneve.ControlRelay && isLost {
+			n.postponeFailovers()
+		}
 		if isLost && carried != nil {
 			n.tracef("a fault loses %v", carried)
 			carried.isExempt = true
 			if isCut && isDirect {
-				n.verifyDirectLoss(cut, carried)
+				n.verifyDirectLoss(cut, carried, header.SubpathIndex)
 			}
 		}
 	})
@@ -122,14 +141,27 @@ func (n *network) deliverDatagram(source, destination netip.AddrPort, datagram [
 	return true
 }
 
-// verifyDirectLoss requires that a flow leaves a direct path that is cut.
-func (n *network) verifyDirectLoss(cut *partition, lost *sentPacket) {
-	firstLossAt, found := cut.firstLossAt[lost.flowEnds]
+// postponeFailovers accounts for a relayed message that a fault has lost or delayed. Its host cannot tell yet that the
+// gateways are better than its direct path.
+func (n *network) postponeFailovers() {
+	for _, cut := range n.partitions {
+		cut.lastConfirmationAt = n.now + maxRelayRetryDelay - minFailoverTime
+		clear(cut.firstLossAt)
+	}
+}
+
+// verifyDirectLoss requires that a flow leaves a direct path or a subpath that is cut.
+func (n *network) verifyDirectLoss(cut *partition, lost *sentPacket, subpathIndex uint8) {
+	key := flowSubpath{lost.flowEnds, subpathIndex}
+	if cut.workingSubpaths == 0 {
+		key.index = 0 // The whole flow must leave.
+	}
+	firstLossAt, found := cut.firstLossAt[key]
 	switch {
-	case found && lost.sentAt > firstLossAt+failoverTime:
+	case found && lost.sentAt > firstLossAt+max(minFailoverTime, failoverDelayCount*n.maxDelay):
 		n.recordViolation("transition", "%v took a direct path that has been cut since %v", lost, cut.lastConfirmationAt)
-	case !found && lost.sentAt > cut.lastConfirmationAt+failoverTime:
-		cut.firstLossAt[lost.flowEnds] = lost.sentAt
+	case !found && lost.sentAt > cut.lastConfirmationAt+minFailoverTime:
+		cut.firstLossAt[key] = lost.sentAt
 	}
 }
 

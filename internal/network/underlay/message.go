@@ -14,12 +14,6 @@ type messageHeader struct {
 	length uint32
 }
 
-// segmentControl is a control message with the segment length: an int for UDP_GRO, a uint16 for UDP_SEGMENT.
-type segmentControl struct {
-	header unix.Cmsghdr
-	data   [8]byte
-}
-
 // rawAddress holds a struct sockaddr_in or a struct sockaddr_in6.
 type rawAddress unix.RawSockaddrInet6
 

@@ -1,7 +1,6 @@
 package underlay
 
 import (
-	"encoding/binary"
 	"os"
 	"unsafe"
 
@@ -34,7 +33,7 @@ type readSlot struct {
 	buffer  []byte
 	vector  unix.Iovec
 	source  rawAddress
-	control segmentControl
+	control controlBuffer
 }
 
 // NewReader returns a Reader that receives up to batchSize messages per system call. With receive
@@ -58,7 +57,7 @@ func NewReader(batchSize int) *Reader {
 
 func resetLengths(message *messageHeader) {
 	message.Namelen = unix.SizeofSockaddrInet6
-	message.SetControllen(int(unsafe.Sizeof(segmentControl{})))
+	message.SetControllen(int(unsafe.Sizeof(controlBuffer{})))
 }
 
 // Read returns one batch of the datagrams queued on socket, without blocking. The result isDrained
@@ -77,13 +76,10 @@ func (reader *Reader) Read(socket *Socket) (datagrams []packet.Datagram, isDrain
 		slot, message := &reader.slots[index], &reader.messages[index]
 		data, source := slot.buffer[:message.length], slot.source.get()
 		byteCount += len(data)
-		segmentLength := len(data)
-		if message.Controllen != 0 { // UDP_GRO is the only control message that is enabled.
-			segmentLength = int(binary.NativeEndian.Uint32(slot.control.data[:]))
-		}
+		segmentLength, ecn := slot.control.parseControls(message)
 		for len(data) > 0 {
 			length := min(segmentLength, len(data))
-			datagrams = append(datagrams, packet.Datagram{Data: data[:length:length], Source: source})
+			datagrams = append(datagrams, packet.Datagram{Data: data[:length:length], Source: source, ECN: ecn})
 			data = data[length:]
 		}
 		resetLengths(message)

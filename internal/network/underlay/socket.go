@@ -44,6 +44,7 @@ type Socket struct {
 	fd             int
 	address        netip.AddrPort
 	sendErrorCount atomic.Uint64
+	sourcePorts    sourcePorts
 }
 
 // Listen binds a socket to address. Port 0 selects a free port.
@@ -57,7 +58,7 @@ func Listen(address netip.AddrPort, options Options) (*Socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create UDP socket for %s: %w", address, err)
 	}
-	socket := &Socket{fd: fd}
+	socket := &Socket{fd: fd, address: address}
 	if err = socket.setOptions(options); err == nil {
 		err = socket.bind(&raw)
 	}
@@ -85,6 +86,15 @@ func (socket *Socket) setOptions(options Options) error {
 			return fmt.Errorf("set SO_REUSEPORT: %w", err)
 		}
 	}
+	var err error
+	if socket.address.Addr().Is4() {
+		err = unix.SetsockoptInt(socket.fd, unix.SOL_IP, unix.IP_RECVTOS, 1)
+	} else {
+		err = unix.SetsockoptInt(socket.fd, unix.SOL_IPV6, unix.IPV6_RECVTCLASS, 1)
+	}
+	if err != nil {
+		return fmt.Errorf("request the traffic class of datagrams: %w", err)
+	}
 	return os.NewSyscallError("set UDP_GRO", unix.SetsockoptInt(socket.fd, unix.SOL_UDP, unix.UDP_GRO, 1))
 }
 
@@ -107,7 +117,7 @@ func (socket *Socket) Address() netip.AddrPort { return socket.address }
 func (socket *Socket) Close() error {
 	fd := socket.fd
 	socket.fd = -1
-	return os.NewSyscallError("close", unix.Close(fd))
+	return errors.Join(socket.closeSenders(), os.NewSyscallError("close", unix.Close(fd)))
 }
 
 // Statistics are a socket's loss counters and the state of its receive queue.

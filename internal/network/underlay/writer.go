@@ -2,10 +2,14 @@ package underlay
 
 import (
 	"encoding/binary"
+	"math/bits"
 	"net/netip"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const (
@@ -23,7 +27,8 @@ const (
 
 // Writer queues datagrams and sends them with few system calls. Datagrams of equal length to one
 // destination become one segmentation offload message, even if others were queued between them.
-// Order is kept for each destination. A datagram that the kernel refuses is counted in the socket's
+// A Geneve datagram gets the source port and the ECN field of geneve.GetOuterFields.
+// Order is kept for each destination and source port. A datagram that the kernel refuses is counted in the socket's
 // Statistics. Queueing flushes first if the Writer is full or holds datagrams of another socket.
 // A Writer is not safe for concurrent use.
 type Writer struct {
@@ -35,25 +40,29 @@ type Writer struct {
 	// are never cleared: a stale one names no group, or a group with another destination.
 	groupTable [1 << groupTableBits]uint16
 
-	messages []messageHeader
-	vectors  []unix.Iovec
+	// messages holds those of one source port, and messageGroups the group of each.
+	messages      []messageHeader
+	messageGroups []*writeGroup
+	vectors       []unix.Iovec
 }
 
 // writeEntry is one queued datagram, linked to the next one of its group.
 type writeEntry struct {
-	data []byte
-	next uint16
+	data        []byte
+	destination netip.AddrPort
+	next        uint16
 }
 
 // writeGroup is the datagrams of one message. All but the last have segmentLength bytes.
 type writeGroup struct {
 	destination   netip.AddrPort
+	outer         packet.OuterFields
 	segmentLength int
 	totalLength   int
 	count         int
 	first, last   uint16
 	raw           rawAddress
-	control       segmentControl
+	control       controlBuffer
 }
 
 // NewWriter returns an empty Writer.
@@ -97,23 +106,30 @@ func (writer *Writer) reserve(socket *Socket, arenaBytes int) {
 }
 
 func (writer *Writer) enqueue(destination netip.AddrPort, data []byte) {
-	entryIndex := uint16(len(writer.entries))
-	writer.entries = append(writer.entries, writeEntry{data: data})
-	tableIndex := hashDestination(destination)
+	writer.entries = append(writer.entries, writeEntry{data: data, destination: destination})
+}
+
+// addToGroup adds a filled entry to the last group with its destination and source port, or to a new one.
+func (writer *Writer) addToGroup(entryIndex uint16) *writeGroup {
+	entry := &writer.entries[entryIndex]
+	outer := geneve.GetOuterFields(entry.data)
+	tableIndex := hashDestination(entry.destination) ^ uint16(outer.SourcePortIndex)
 	if groupIndex := int(writer.groupTable[tableIndex]); groupIndex < len(writer.groups) {
-		if group := &writer.groups[groupIndex]; group.destination == destination && group.canAppend(len(data)) {
+		group := &writer.groups[groupIndex]
+		if group.destination == entry.destination && group.outer == outer && group.canAppend(len(entry.data)) {
 			writer.entries[group.last].next = entryIndex
 			group.last = entryIndex
 			group.count++
-			group.totalLength += len(data)
-			return
+			group.totalLength += len(entry.data)
+			return group
 		}
 	}
 	writer.groupTable[tableIndex] = uint16(len(writer.groups))
 	writer.groups = append(writer.groups, writeGroup{
-		destination: destination, segmentLength: len(data), totalLength: len(data), count: 1,
-		first: entryIndex, last: entryIndex,
+		destination: entry.destination, outer: outer, segmentLength: len(entry.data), totalLength: len(entry.data),
+		count: 1, first: entryIndex, last: entryIndex,
 	})
+	return &writer.groups[len(writer.groups)-1]
 }
 
 func (group *writeGroup) canAppend(length int) bool {
@@ -129,15 +145,28 @@ func hashDestination(destination netip.AddrPort) uint16 {
 
 // Flush hands every queued datagram to the kernel.
 func (writer *Writer) Flush() {
-	if len(writer.groups) == 0 {
-		return
+	var usedPortMask uint32
+	for index := range writer.entries {
+		usedPortMask |= 1 << writer.addToGroup(uint16(index)).outer.SourcePortIndex
 	}
+	for ; usedPortMask != 0; usedPortMask &= usedPortMask - 1 {
+		writer.flushSourcePort(uint8(bits.TrailingZeros32(usedPortMask)))
+	}
+	writer.arena = writer.arena[:0]
+	writer.entries = writer.entries[:0]
+	writer.groups = writer.groups[:0]
+}
+
+func (writer *Writer) flushSourcePort(portIndex uint8) {
 	for index := range writer.groups {
-		writer.appendMessage(&writer.groups[index])
+		if group := &writer.groups[index]; group.outer.SourcePortIndex == portIndex {
+			writer.appendMessage(group)
+		}
 	}
-	writer.sendMessages()
-	writer.arena, writer.entries, writer.groups = writer.arena[:0], writer.entries[:0], writer.groups[:0]
-	writer.messages, writer.vectors = writer.messages[:0], writer.vectors[:0]
+	writer.sendMessages(writer.socket.getSender(portIndex))
+	writer.messages = writer.messages[:0]
+	writer.messageGroups = writer.messageGroups[:0]
+	writer.vectors = writer.vectors[:0]
 }
 
 func (writer *Writer) appendMessage(group *writeGroup) {
@@ -159,32 +188,35 @@ func (writer *Writer) appendMessage(group *writeGroup) {
 	message.Iov = &writer.vectors[firstVector]
 	message.SetIovlen(len(writer.vectors) - firstVector)
 	if group.count > 1 {
-		group.control.header = unix.Cmsghdr{Level: unix.SOL_UDP, Type: unix.UDP_SEGMENT}
-		group.control.header.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(group.control.data[:], uint16(group.segmentLength))
-		message.Control = (*byte)(unsafe.Pointer(&group.control))
-		message.SetControllen(unix.CmsgSpace(2))
+		value := group.control.addControl(&message, unix.SOL_UDP, unix.UDP_SEGMENT, 2)
+		binary.NativeEndian.PutUint16(value, uint16(group.segmentLength))
+	}
+	if ecn := uint32(group.outer.ECN); ecn != 0 && group.destination.Addr().Is4() {
+		binary.NativeEndian.PutUint32(group.control.addControl(&message, unix.SOL_IP, unix.IP_TOS, 4), ecn)
+	} else if ecn != 0 {
+		binary.NativeEndian.PutUint32(group.control.addControl(&message, unix.SOL_IPV6, unix.IPV6_TCLASS, 4), ecn)
 	}
 	writer.messages = append(writer.messages, message)
+	writer.messageGroups = append(writer.messageGroups, group)
 }
 
 func getEndAddress(vector *unix.Iovec) uintptr {
 	return uintptr(unsafe.Pointer(vector.Base)) + uintptr(vector.Len)
 }
 
-func (writer *Writer) sendMessages() {
+func (writer *Writer) sendMessages(sender *Socket) {
 	mayWait := true
 	for index := 0; index < len(writer.messages); {
-		count, errno := transferMessages(unix.SYS_SENDMMSG, writer.socket, writer.messages[index:])
+		count, errno := transferMessages(unix.SYS_SENDMMSG, sender, writer.messages[index:])
 		switch {
 		case errno == 0:
 			index += count
 		case errno == unix.EAGAIN && mayWait:
 			mayWait = false
 			// The result does not matter: the next attempt shows whether there is room.
-			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(writer.socket.fd), Events: unix.POLLOUT}}, sendTimeoutMilliseconds)
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(sender.fd), Events: unix.POLLOUT}}, sendTimeoutMilliseconds)
 		default:
-			writer.sendSeparately(&writer.groups[index], writer.messages[index])
+			writer.sendSeparately(sender, writer.messageGroups[index], writer.messages[index])
 			index++
 		}
 	}
@@ -192,12 +224,12 @@ func (writer *Writer) sendMessages() {
 
 // sendSeparately sends the datagrams of a refused message one by one: the kernel refuses
 // segmentation on a route with a small MTU, and on some devices without checksum offload.
-func (writer *Writer) sendSeparately(group *writeGroup, message messageHeader) {
+func (writer *Writer) sendSeparately(sender *Socket, group *writeGroup, message messageHeader) {
 	message.Control, message.Controllen, message.Iovlen = nil, 0, 1
 	entry := &writer.entries[group.first]
 	for range group.count {
 		*message.Iov = unix.Iovec{Base: unsafe.SliceData(entry.data), Len: uint64(len(entry.data))}
-		if _, errno := transferMessages(unix.SYS_SENDMMSG, writer.socket, []messageHeader{message}); errno != 0 {
+		if _, errno := transferMessages(unix.SYS_SENDMMSG, sender, []messageHeader{message}); errno != 0 {
 			writer.socket.sendErrorCount.Add(1)
 		}
 		entry = &writer.entries[entry.next]

@@ -1005,9 +1005,11 @@ type Report struct {
 	// it is listed, so one that arrives with its VM already attached is listed.
 	Attachments []*Attachment `protobuf:"bytes,4,rep,name=attachments,proto3" json:"attachments,omitempty"`
 	// Counters that changed, at most every few seconds.
-	DropCounters  []*DropCounter `protobuf:"bytes,5,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DropCounters []*DropCounter `protobuf:"bytes,5,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
+	// AddrPort each: the gateways that have just timed out while another one answered.
+	FailedGateways [][]byte `protobuf:"bytes,12,rep,name=failed_gateways,json=failedGateways,proto3" json:"failed_gateways,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1071,6 +1073,13 @@ func (x *Report) GetAttachments() []*Attachment {
 func (x *Report) GetDropCounters() []*DropCounter {
 	if x != nil {
 		return x.DropCounters
+	}
+	return nil
+}
+
+func (x *Report) GetFailedGateways() [][]byte {
+	if x != nil {
+		return x.FailedGateways
 	}
 	return nil
 }
@@ -1353,13 +1362,14 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x125\n" +
 	"\x17report_bytes_per_second\x18\x03 \x01(\x04R\x14reportBytesPerSecond\x12,\n" +
 	"\x12report_burst_bytes\x18\x04 \x01(\x04R\x10reportBurstBytes\x125\n" +
-	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\"\x94\x02\n" +
+	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\"\xbd\x02\n" +
 	"\x06Report\x123\n" +
 	"\x15acknowledged_sequence\x18\x01 \x01(\x04R\x14acknowledgedSequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x123\n" +
 	"\x05flows\x18\x03 \x03(\v2\x1d.fathom.session.v1.FlowReportR\x05flows\x12?\n" +
 	"\vattachments\x18\x04 \x03(\v2\x1d.fathom.session.v1.AttachmentR\vattachments\x12C\n" +
-	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\"\xb3\x02\n" +
+	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\x12'\n" +
+	"\x0ffailed_gateways\x18\f \x03(\fR\x0efailedGateways\"\xb3\x02\n" +
 	"\n" +
 	"FlowReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".fathom.session.v1.FlowReport.KindR\x04kind\x12,\n" +

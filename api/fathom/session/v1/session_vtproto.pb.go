@@ -310,6 +310,15 @@ func (m *Report) CloneVT() *Report {
 		}
 		r.DropCounters = tmpContainer
 	}
+	if rhs := m.FailedGateways; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.FailedGateways = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -865,6 +874,15 @@ func (this *Report) EqualVT(that *Report) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.FailedGateways) != len(that.FailedGateways) {
+		return false
+	}
+	for i, vx := range this.FailedGateways {
+		vy := that.FailedGateways[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1760,6 +1778,15 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FailedGateways) > 0 {
+		for iNdEx := len(m.FailedGateways) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.FailedGateways[iNdEx])
+			copy(dAtA[i:], m.FailedGateways[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailedGateways[iNdEx])))
+			i--
+			dAtA[i] = 0x62
+		}
+	}
 	if len(m.DropCounters) > 0 {
 		for iNdEx := len(m.DropCounters) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DropCounters[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2308,6 +2335,12 @@ func (m *Report) SizeVT() (n int) {
 	if len(m.DropCounters) > 0 {
 		for _, e := range m.DropCounters {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.FailedGateways) > 0 {
+		for _, b := range m.FailedGateways {
+			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -4698,6 +4731,38 @@ func (m *Report) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if err := m.DropCounters[len(m.DropCounters)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailedGateways", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailedGateways = append(m.FailedGateways, make([]byte, postIndex-iNdEx))
+			copy(m.FailedGateways[len(m.FailedGateways)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

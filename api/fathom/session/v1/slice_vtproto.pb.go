@@ -214,6 +214,7 @@ func (m *GatewayPool) CloneVT() *GatewayPool {
 	}
 	r := new(GatewayPool)
 	r.PreferredCount = m.PreferredCount
+	r.CheckIntervalMs = m.CheckIntervalMs
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -222,6 +223,11 @@ func (m *GatewayPool) CloneVT() *GatewayPool {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Addresses = tmpContainer
+	}
+	if rhs := m.SuspectedIndexes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SuspectedIndexes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -573,6 +579,18 @@ func (this *GatewayPool) EqualVT(that *GatewayPool) bool {
 		}
 	}
 	if this.PreferredCount != that.PreferredCount {
+		return false
+	}
+	if len(this.SuspectedIndexes) != len(that.SuspectedIndexes) {
+		return false
+	}
+	for i, vx := range this.SuspectedIndexes {
+		vy := that.SuspectedIndexes[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.CheckIntervalMs != that.CheckIntervalMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1192,6 +1210,31 @@ func (m *GatewayPool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckIntervalMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckIntervalMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.SuspectedIndexes) > 0 {
+		var pksize2 int
+		for _, num := range m.SuspectedIndexes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.SuspectedIndexes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.PreferredCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreferredCount))
 		i--
@@ -1573,6 +1616,16 @@ func (m *GatewayPool) SizeVT() (n int) {
 	}
 	if m.PreferredCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreferredCount))
+	}
+	if len(m.SuspectedIndexes) > 0 {
+		l = 0
+		for _, e := range m.SuspectedIndexes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CheckIntervalMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckIntervalMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3152,6 +3205,101 @@ func (m *GatewayPool) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreferredCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SuspectedIndexes = append(m.SuspectedIndexes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SuspectedIndexes) == 0 {
+					m.SuspectedIndexes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SuspectedIndexes = append(m.SuspectedIndexes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedIndexes", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckIntervalMs", wireType)
+			}
+			m.CheckIntervalMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckIntervalMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,151 @@
+package core
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fathom.example/fathom/internal/base/backoff"
+	"fathom.example/fathom/internal/network/geneve"
+)
+
+// Gateways that are candidates but not known to work are probed at most maxProbedGateways at a time, at the intervals
+// of gatewayProbeBackoff, and only when the host sends a packet or checks its active gateways.
+const maxProbedGateways = 4
+
+var gatewayProbeBackoff = backoff.Exponential{Min: 20 * time.Millisecond, Max: time.Second}
+
+// sendToGateway sends a data packet or a ControlRelay message to the active gateway that flowHash selects. It returns
+// false if the host knows none.
+func (m *Machine) sendToGateway(now Time, header *geneve.Header, payload []byte, flowHash uint32, output Output) bool {
+	s := &m.gateways
+	if len(s.active) == 0 {
+		return false
+	}
+	// The high bits of the hash select the gateway, and the low bits the subpath.
+	selected := &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
+	l := &selected.liveness
+	header.SubpathIndex = l.selectSubpath(now, flowHash, func(request probe) { m.probeGateway(now, selected, request, output) })
+	if selected.state != gatewayFailed && l.recordPacket(now, header.SubpathIndex, len(payload), s.getSparseInterval(now)) {
+		if header.Flags&geneve.FlagReturned == 0 {
+			header.Flags |= geneve.FlagConfirm
+			header.Token = makeRequestToken(now, selected.address)
+		} else { // A returned packet has a token of its own.
+			m.probeGateway(now, selected, probe{header.SubpathIndex, len(payload)}, output)
+		}
+	}
+	m.sendDatagram(selected.address, header, payload, output)
+	if s.isDegraded && now >= s.probeAt {
+		m.probeCandidates(now, output)
+	}
+	return true
+}
+
+// handleGatewayDeadlines sends the probes that are due, and replaces the gateways that have timed out.
+func (m *Machine) handleGatewayDeadlines(now Time, output Output) {
+	s := &m.gateways
+	hasFailure := false
+	for _, index := range s.active {
+		active := &s.pool[index]
+		active.liveness.handleDeadline(now, func(request probe) { m.probeGateway(now, active, request, output) })
+		if active.liveness.findSilence().isTimedOut {
+			m.counters.events[counterGatewayFailures]++
+			active.setState(now, gatewayFailed)
+			active.needsReport = true
+			hasFailure = true
+		}
+	}
+	if hasFailure {
+		s.restartProbes()
+		s.selectActive(now)
+	}
+	isCheckDue := takeIfDue(&s.checkAt, now)
+	if isCheckDue {
+		s.checkAt = now + s.checkInterval
+	}
+	if hasFailure || isCheckDue && m.keyRing != nil {
+		m.checkGateways(now, output)
+	}
+}
+
+// checkGateways probes the active gateways, and those that the host would rather use.
+func (m *Machine) checkGateways(now Time, output Output) {
+	s := &m.gateways
+	for _, index := range s.active {
+		if active := &s.pool[index]; active.state != gatewayFailed {
+			m.probeGateway(now, active, active.liveness.startCheck(now), output)
+		}
+	}
+	if s.isDegraded {
+		m.probeCandidates(now, output)
+	}
+}
+
+// probeCandidates probes the gateways that the host would use if they answered, those asked least recently first.
+func (m *Machine) probeCandidates(now Time, output Output) {
+	s := &m.gateways
+	s.probeInterval = gatewayProbeBackoff.GetNextDelay(s.probeInterval)
+	s.probeAt = now + s.probeInterval
+	candidates := s.pool
+	if len(s.active) == activeGatewayCount {
+		candidates = s.pool[:s.active[len(s.active)-1]]
+	}
+	for range maxProbedGateways {
+		var next *gateway
+		for index := range candidates {
+			candidate := &candidates[index]
+			isInUse := candidate.state != gatewayFailed && slices.Contains(s.active, index)
+			if !isInUse && candidate.liveness.requestedAt < now &&
+				(next == nil || candidate.liveness.requestedAt < next.liveness.requestedAt) {
+				next = candidate
+			}
+		}
+		if next == nil {
+			return
+		}
+		m.probeGateway(now, next, next.liveness.takeProbe(now), output)
+	}
+}
+
+func (m *Machine) probeGateway(now Time, target *gateway, request probe, output Output) {
+	header := geneve.Header{
+		Control: geneve.ControlGatewayProbe, Token: makeRequestToken(now, target.address), SubpathIndex: request.subpathIndex,
+	}
+	m.sendDatagram(target.address, &header, probePadding[:request.length], output)
+}
+
+// receiveGatewayReply ignores an answer unless its token is that of a recent request to source.
+func (m *Machine) receiveGatewayReply(now Time, source netip.AddrPort, header *geneve.Header) {
+	s := &m.gateways
+	replying := s.findGateway(source)
+	requestedAt, isRecent := findRequestTime(now, source, header.Token)
+	if replying == nil || !isRecent || !replying.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) {
+		return
+	}
+	replying.needsReport = false
+	if replying.state == gatewayUnknown || replying.state == gatewayFailed && !s.isOutpaced(replying) {
+		replying.setState(now, gatewayUp)
+		s.selectActive(now)
+	}
+	if !s.isDegraded {
+		return
+	}
+	// A failure is reported only if another gateway answers after it. A host that is congested or cut off reports nothing.
+	for index := range s.pool {
+		failed := &s.pool[index]
+		if failed.needsReport && requestedAt >= failed.liveness.resetAt {
+			failed.needsReport = false
+			if now-failed.liveness.resetAt <= 2*replying.liveness.roundTrip.getAnswerTimeout() {
+				m.report.addFailedGateway(failed.address)
+			}
+		}
+	}
+}
+
+// answerGateway confirms the subpath of a packet or a relayed message from a gateway that has FlagConfirm.
+func (m *Machine) answerGateway(source netip.AddrPort, header *geneve.Header, output Output) {
+	if header.Control == geneve.ControlRelay || header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect == 0 {
+		answer := geneve.Header{Control: geneve.ControlHostReply, Token: header.Token, SubpathIndex: header.SubpathIndex}
+		m.sendDatagram(source, &answer, nil, output)
+	}
+}

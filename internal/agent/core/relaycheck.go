@@ -1,0 +1,121 @@
+package core
+
+import (
+	"time"
+
+	"fathom.example/fathom/internal/base/backoff"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+)
+
+// Silence alone does not end a direct path. If either host or the peer's link is congested, gateways would not help,
+// and the flows of all such paths would overload them together. A flow therefore falls back when the peer answers
+// requiredRelayAnswerCount consecutive probes through the gateways, and none of the direct ones that precede each.
+const (
+	requiredRelayAnswerCount = 3
+	// minRelayProbeInterval spreads those probes, so that they do not all meet one burst of loss.
+	minRelayProbeInterval = 20 * time.Millisecond
+	// Without that evidence a flow falls back after between one and two times maxSilence. Without a frontend the limit
+	// is maxSilenceWhileStale, because the peer's host may be dead, and only the gateways know where its VM went.
+	maxSilence           = 5 * time.Second
+	maxSilenceWhileStale = 750 * time.Millisecond
+)
+
+// relayProbeBackoff spaces unanswered probes through the gateways.
+var relayProbeBackoff = backoff.Exponential{Min: 2 * minAnswerTimeout, Max: 400 * time.Millisecond}
+
+// relayCheck is the state of the probes through the gateways during one silence of a direct path.
+type relayCheck struct {
+	// silentSince identifies the silence. It is 0 if there is none.
+	silentSince Time
+	// probedAt is the time of the unanswered probe, or 0.
+	probedAt      Time
+	nextProbeAt   Time
+	probeInterval time.Duration
+	answerCount   int
+}
+
+// reviewSilence continues the check of a silent path, and ends the path if it has failed.
+func (m *Machine) reviewSilence(now Time, p *port, rule *directRule, output Output) {
+	current := rule.liveness.findSilence()
+	relay := &rule.relay
+	if relay.silentSince != current.since {
+		*relay = relayCheck{silentSince: current.since}
+	}
+	switch {
+	case current.since == 0:
+	case current.isTimedOut &&
+		(relay.answerCount >= requiredRelayAnswerCount || now-current.since >= m.getSilenceLimit(now, rule)):
+		if rule.failedAt != 0 && now < rule.failedAt+pathFailureWindow {
+			rule.suppressedUntil = rule.failedAt + pathFailureWindow
+		}
+		rule.failedAt = now
+		fallBack(now, p, rule, output)
+	case now >= relay.nextProbeAt:
+		m.probePath(now, p, rule, current.probe, output)
+		m.sendRelayProbe(now, p, rule, current.length, output)
+	}
+}
+
+func (m *Machine) getSilenceLimit(now Time, rule *directRule) time.Duration {
+	limit := maxSilence
+	if now >= m.gateways.currentUntil {
+		limit = maxSilenceWhileStale
+	}
+	jitter := time.Duration(makeRequestToken(rule.relay.silentSince, rule.peerAddress)) * time.Millisecond
+	return limit + jitter%limit
+}
+
+// sendRelayProbe pads the probe to length, because the gateways are no help if they too lose long datagrams.
+func (m *Machine) sendRelayProbe(now Time, p *port, rule *directRule, length int, output Output) {
+	relay := &rule.relay
+	if relay.probedAt != 0 {
+		relay.answerCount = 0
+	}
+	relay.probedAt = now.Truncate(time.Microsecond)
+	relay.probeInterval = relayProbeBackoff.GetNextDelay(relay.probeInterval)
+	relay.nextProbeAt = now + max(relay.probeInterval, 2*rule.liveness.roundTrip.getAnswerTimeout())
+	header := geneve.Header{
+		Control: geneve.ControlRelay, TenantID: p.TenantID, Source: rule.local, Destination: rule.peer,
+	}
+	message := pathMessage{flags: pathRequest, key: rule.key, requestToken: makeRequestToken(now, rule.peerAddress)}
+	body := geneve.AppendRelayAddress(nil, rule.peerAddress)
+	body = append(body, message.encode(length-geneve.RelayAddressLength)...)
+	m.sendToGateway(now, &header, body, mixToken(message.requestToken), output)
+}
+
+// mixToken returns a flow hash that differs between probes, so that they try each gateway and subpath.
+func mixToken(token uint32) uint32 { return uint32(uint64(token) * 0x9e3779b97f4a7c15 >> 32) }
+
+// receiveRelayedMessage handles a probe or its answer that a gateway has passed on. A probe needs no rule.
+func (m *Machine) receiveRelayedMessage(now Time, header *geneve.Header, body []byte, output Output) {
+	peerAddress, content := geneve.CutRelayAddress(body)
+	message, isValid := decodePathMessage(content)
+	if !isValid {
+		m.dropOnHost(now, header.TenantID, packet.DropMalformed)
+		return
+	}
+	if message.flags&pathRequest != 0 {
+		answer := geneve.Header{
+			Control: geneve.ControlRelay, TenantID: header.TenantID, Source: header.Destination, Destination: header.Source,
+		}
+		confirmation := pathMessage{flags: pathConfirm, key: message.key, confirmedToken: message.requestToken}
+		body := append(geneve.AppendRelayAddress(nil, peerAddress), confirmation.encode(0)...)
+		m.sendToGateway(now, &answer, body, mixToken(message.requestToken), output)
+		return
+	}
+	p := m.findDestination(header)
+	if p == nil {
+		return
+	}
+	rule := p.rules.findByKey(message.key)
+	requestedAt, isRecent := findRequestTime(now, peerAddress, message.confirmedToken)
+	if rule == nil || !isRecent || requestedAt != rule.relay.probedAt {
+		return
+	}
+	rule.relay.answerCount++
+	rule.relay.probedAt = 0
+	rule.relay.nextProbeAt = requestedAt + minRelayProbeInterval
+	m.reviewSilence(now, p, rule, output)
+	m.paths.watchPath(p, rule)
+}

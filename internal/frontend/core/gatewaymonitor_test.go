@@ -1,0 +1,57 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func buildZonedMembership(zones string) *membership {
+	m := new(membership)
+	for index, zone := range zones {
+		m.gateways = append(m.gateways, gateway{address: []byte{byte(index)}, hash: mixHash(uint64(index), 7), zone: string(zone)})
+	}
+	return m
+}
+
+func TestFirstGatewaysAreInDifferentZonesUnlessThatOverloadsOne(t *testing.T) {
+	const hostCount = 10_000
+	for zones, isSpread := range map[string]bool{"aaaaabbbbbcccc": true, "aab": true, "aaaaaaab": false, "aaaa": false} {
+		m := buildZonedMembership(zones)
+		hostCounts := make([]int, len(zones))
+		for hostID := range uint64(hostCount) {
+			pool, _ := m.orderGateways(hostID)
+			first := pool.Addresses[0][0]
+			second := pool.Addresses[1][0]
+			require.True(t, !isSpread || zones[first] != zones[second], zones)
+			hostCounts[first]++
+			hostCounts[second]++
+		}
+		for _, count := range hostCounts {
+			require.LessOrEqual(t, count, 3*hostCount/len(zones), fmt.Sprint(zones, hostCounts))
+		}
+	}
+}
+
+func TestReportsOfTwoHostsSuspectAGatewayWithoutRemovingIt(t *testing.T) {
+	const sessionCount = 1000
+	m := buildZonedMembership("abc")
+	m.monitor.advanceTime(time.Hour, m.gateways, sessionCount)
+	initial, initialHash := m.orderGateways(1)
+	failed := m.gateways[initial.Addresses[1][0]].hash
+	for range 10 {
+		require.False(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 2}, sessionCount))
+	}
+	require.True(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 3}, sessionCount))
+	require.False(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 4}, sessionCount))
+	pool, hash := m.orderGateways(1)
+	require.Equal(t, []uint32{1}, pool.SuspectedIndexes)
+	require.Equal(t, initial.Addresses, pool.Addresses)
+	require.NotEqual(t, initialHash, hash, "hosts are told at once")
+
+	m.monitor.advanceTime(time.Hour+suspicionLifetime, m.gateways, sessionCount)
+	pool, _ = m.orderGateways(1)
+	require.Empty(t, pool.SuspectedIndexes)
+}
