@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/agent/host"
 	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/renewal"
 )
 
 // Config configures Run.
@@ -77,6 +78,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go a.table.maintainAttachments(ctx)
+	go renewal.Run(ctx, a.table.host.NewRenewer())
 	return serveAPI(ctx, listener, a)
 }
 

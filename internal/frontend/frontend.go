@@ -25,6 +25,7 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/renewal"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/follower"
 )
@@ -118,6 +119,7 @@ func Run(ctx context.Context, config Config) error {
 	group, serveContext := errgroup.WithContext(serveContext)
 	protocol := wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
 	endpoint := wire.NewEndpoint(config.Credentials, protocol, auth.RoleHost)
+	renewal.AddService(endpoint, config.Credentials, s.follower.RenewCertificate)
 	group.Go(func() error { return endpoint.Serve(serveContext, s.listener, s.serveHost) })
 	group.Go(func() error { return s.follower.Run(serveContext) })
 	group.Go(func() error { s.runTicker(serveContext); return nil })

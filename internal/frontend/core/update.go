@@ -249,7 +249,7 @@ func (b *updateBuilder) appendPacketKeys(session *Session) {
 	if len(keySet.Keys) == 0 {
 		return
 	}
-	keys := &sessionv1.PacketKeys{SendKeyId: keySet.SendingKeyId}
+	keys := &sessionv1.PacketKeys{SendKeyId: keySet.SendingKeyId, CertificatePolicy: keySet.CertificatePolicy}
 	for _, key := range keySet.Keys {
 		keys.Keys = append(keys.Keys, &sessionv1.PacketKey{Id: key.Id, Secret: key.Secret})
 	}

@@ -105,7 +105,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	s := &simulator{firstHost: config.FirstHost, flows: newFlowTable(), snapshotDirectory: filepath.Join(config.DataDirectory, "snapshots")}
 	defer func() { err = errors.Join(err, runtime.Close(), s.recorder.closeFile()) }()
+	renewed := renewedCertificates(filepath.Join(config.DataDirectory, "credentials"))
 	for _, entry := range enrolled {
+		if entry.Certificate, err = renewed.loadCertificate(entry); err != nil {
+			return err
+		}
 		if err := s.addHost(runtime, trust, entry, config.Frontends); err != nil {
 			return fmt.Errorf("host-%d: %w", entry.Number, err)
 		}
@@ -121,6 +125,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	slog.Info("hosts started", "first_host", s.firstHost, "host_count", len(s.hosts), "enrolled_count", enrolledCount)
 	s.registerMetrics(config.Monitor.Registry)
 	config.Monitor.SetReadinessCheck(s.newReadinessCheck(enrolledCount == 0))
+	go renewed.maintainCertificates(ctx, s.hosts)
 	return s.serve(ctx, listener, config.Client.Token)
 }
 

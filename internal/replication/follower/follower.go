@@ -12,11 +12,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
+
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/renewal"
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/link"
 )
@@ -106,6 +109,10 @@ func (f *Follower) Run(ctx context.Context) error {
 		f.Client.Run(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		renewal.Run(ctx, &renewal.Renewer{Credentials: f.config.Credentials, GetPolicy: f.getCertificatePolicy, Renew: f.RenewCertificate})
+		return nil
+	})
 	group.Go(func() error { return f.runDeferredWork(ctx) })
 	group.Go(func() error {
 		select {
@@ -119,6 +126,12 @@ func (f *Follower) Run(ctx context.Context) error {
 		group.Go(func() error { return f.ServePeers(ctx, f.config.FeedListener, f.relay) })
 	}
 	return group.Wait()
+}
+
+func (f *Follower) getCertificatePolicy() *certificatev1.Policy {
+	f.RLock()
+	defer f.RUnlock()
+	return f.State.Registry.PacketKeys().GetCertificatePolicy()
 }
 
 // runDeferredWork completes what large changes have left, in steps between which others get the lock.

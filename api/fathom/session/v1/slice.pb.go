@@ -9,6 +9,7 @@
 package sessionv1
 
 import (
+	v1 "fathom.example/fathom/api/fathom/certificate/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -737,9 +738,11 @@ type PacketKeys struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*PacketKey           `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The key to send with.
-	SendKeyId     uint32 `protobuf:"varint,2,opt,name=send_key_id,json=sendKeyId,proto3" json:"send_key_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SendKeyId uint32 `protobuf:"varint,2,opt,name=send_key_id,json=sendKeyId,proto3" json:"send_key_id,omitempty"`
+	// Absent until it first changes.
+	CertificatePolicy *v1.Policy `protobuf:"bytes,5,opt,name=certificate_policy,json=certificatePolicy,proto3" json:"certificate_policy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PacketKeys) Reset() {
@@ -784,6 +787,13 @@ func (x *PacketKeys) GetSendKeyId() uint32 {
 		return x.SendKeyId
 	}
 	return 0
+}
+
+func (x *PacketKeys) GetCertificatePolicy() *v1.Policy {
+	if x != nil {
+		return x.CertificatePolicy
+	}
+	return nil
 }
 
 // PacketKey is one cluster key.
@@ -843,7 +853,7 @@ var File_fathom_session_v1_slice_proto protoreflect.FileDescriptor
 
 const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\n" +
-	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\"\xfd\x02\n" +
+	"\x1dfathom/session/v1/slice.proto\x12\x11fathom.session.v1\x1a'fathom/certificate/v1/certificate.proto\"\xfd\x02\n" +
 	"\x04Port\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
@@ -909,11 +919,12 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x11check_interval_ms\x18\x04 \x01(\rR\x0fcheckIntervalMs\"B\n" +
 	"\fFrontendList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
-	"\x05zones\x18\x02 \x03(\tR\x05zones\"^\n" +
+	"\x05zones\x18\x02 \x03(\tR\x05zones\"\xac\x01\n" +
 	"\n" +
 	"PacketKeys\x120\n" +
 	"\x04keys\x18\x01 \x03(\v2\x1c.fathom.session.v1.PacketKeyR\x04keys\x12\x1e\n" +
-	"\vsend_key_id\x18\x02 \x01(\rR\tsendKeyId\"3\n" +
+	"\vsend_key_id\x18\x02 \x01(\rR\tsendKeyId\x12L\n" +
+	"\x12certificate_policy\x18\x05 \x01(\v2\x1d.fathom.certificate.v1.PolicyR\x11certificatePolicy\"3\n" +
 	"\tPacketKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\fR\x06secretB\xc0\x01\n" +
@@ -944,16 +955,18 @@ var file_fathom_session_v1_slice_proto_goTypes = []any{
 	(*FrontendList)(nil), // 7: fathom.session.v1.FrontendList
 	(*PacketKeys)(nil),   // 8: fathom.session.v1.PacketKeys
 	(*PacketKey)(nil),    // 9: fathom.session.v1.PacketKey
+	(*v1.Policy)(nil),    // 10: fathom.certificate.v1.Policy
 }
 var file_fathom_session_v1_slice_proto_depIdxs = []int32{
-	1, // 0: fathom.session.v1.Port.addresses:type_name -> fathom.session.v1.PortAddress
-	3, // 1: fathom.session.v1.DirectRule.key:type_name -> fathom.session.v1.FlowKey
-	9, // 2: fathom.session.v1.PacketKeys.keys:type_name -> fathom.session.v1.PacketKey
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	1,  // 0: fathom.session.v1.Port.addresses:type_name -> fathom.session.v1.PortAddress
+	3,  // 1: fathom.session.v1.DirectRule.key:type_name -> fathom.session.v1.FlowKey
+	9,  // 2: fathom.session.v1.PacketKeys.keys:type_name -> fathom.session.v1.PacketKey
+	10, // 3: fathom.session.v1.PacketKeys.certificate_policy:type_name -> fathom.certificate.v1.Policy
+	4,  // [4:4] is the sub-list for method output_type
+	4,  // [4:4] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_fathom_session_v1_slice_proto_init() }

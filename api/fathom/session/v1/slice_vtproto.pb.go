@@ -5,6 +5,7 @@
 package sessionv1
 
 import (
+	v1 "fathom.example/fathom/api/fathom/certificate/v1"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -278,6 +279,13 @@ func (m *PacketKeys) CloneVT() *PacketKeys {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Keys = tmpContainer
+	}
+	if rhs := m.CertificatePolicy; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Policy }); ok {
+			r.CertificatePolicy = vtpb.CloneVT()
+		} else {
+			r.CertificatePolicy = proto.Clone(rhs).(*v1.Policy)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -661,6 +669,13 @@ func (this *PacketKeys) EqualVT(that *PacketKeys) bool {
 		}
 	}
 	if this.SendKeyId != that.SendKeyId {
+		return false
+	}
+	if equal, ok := interface{}(this.CertificatePolicy).(interface{ EqualVT(*v1.Policy) bool }); ok {
+		if !equal.EqualVT(that.CertificatePolicy) {
+			return false
+		}
+	} else if !proto.Equal(this.CertificatePolicy, that.CertificatePolicy) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1333,6 +1348,28 @@ func (m *PacketKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CertificatePolicy != nil {
+		if vtmsg, ok := interface{}(m.CertificatePolicy).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.CertificatePolicy)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.SendKeyId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendKeyId))
 		i--
@@ -1667,6 +1704,16 @@ func (m *PacketKeys) SizeVT() (n int) {
 	}
 	if m.SendKeyId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendKeyId))
+	}
+	if m.CertificatePolicy != nil {
+		if size, ok := interface{}(m.CertificatePolicy).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.CertificatePolicy)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3539,6 +3586,50 @@ func (m *PacketKeys) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CertificatePolicy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CertificatePolicy == nil {
+				m.CertificatePolicy = &v1.Policy{}
+			}
+			if unmarshal, ok := interface{}(m.CertificatePolicy).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.CertificatePolicy); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,67 @@
+package renewal
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+func TestCertificatesStayValidDespiteAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		authority, err := auth.NewAuthority()
+		require.NoError(t, err)
+		authority.Lifetime = time.Hour
+		startTime := time.Now()
+		var renewers []*Renewer
+		for range 5 {
+			credentials, err := authority.IssueCredentials(auth.RoleHost, "1")
+			require.NoError(t, err)
+			renew := func(_ context.Context, current *x509.Certificate) ([]byte, error) {
+				if elapsed := time.Since(startTime); time.Hour < elapsed && elapsed < 75*time.Minute {
+					return nil, errors.New("outage")
+				}
+				return authority.RenewCertificate(current)
+			}
+			renewers = append(renewers, &Renewer{Credentials: credentials, GetPolicy: authority.GetPolicy, Renew: renew})
+		}
+		go Run(t.Context(), renewers...)
+		for range 180 {
+			time.Sleep(time.Minute)
+			for _, renewer := range renewers {
+				require.NoError(t, renewer.Credentials.CheckValidity())
+			}
+		}
+		expireTimes := map[time.Time]bool{}
+		for _, renewer := range renewers {
+			expireTimes[renewer.Credentials.Certificate().NotAfter] = true
+		}
+		require.Greater(t, len(expireTimes), 1, "the renewals have no jitter")
+	})
+}
+
+func TestRevocationCoversARenewalByAStaleController(t *testing.T) {
+	authority, err := auth.NewAuthority()
+	require.NoError(t, err)
+	credentials, err := authority.IssueCredentials(auth.RoleGateway, "gateway-1")
+	require.NoError(t, err)
+	policy := authority.GetPolicy().CloneVT()
+	policy.Version = 7
+	policy.Revocations = []*certificatev1.Revocation{{Identity: "gateway/gateway-1", Version: 7}}
+	require.NoError(t, authority.UpdatePolicy(policy))
+
+	require.ErrorContains(t, credentials.CheckValidity(), "revoked")
+	renewed, err := authority.RenewCertificate(credentials.Certificate())
+	require.NoError(t, err)
+	require.ErrorContains(t, credentials.ReplaceCertificate(renewed), "revoked")
+	reissued, err := authority.IssueCredentials(auth.RoleGateway, "gateway-1")
+	require.NoError(t, err)
+	require.NoError(t, reissued.CheckValidity())
+}
