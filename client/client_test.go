@@ -214,8 +214,8 @@ func TestRouterPrefersTheLeader(t *testing.T) {
 	router.streams = map[string]*writeStream{"leader": leader, "follower": follower}
 	addresses := slices.Repeat([]string{"follower"}, 9)
 	addresses[input.ShardOfName("acme", 8)] = "leader"
-	router.mergeLeaderAddresses(addresses)
-	router.mergeLeaderAddresses(make([]string, 9))
+	router.mergeLeaderAddresses(nil, addresses)
+	router.mergeLeaderAddresses(nil, make([]string, 9))
 
 	require.Same(t, leader, router.findStream(router.getLeaderAddress(" acme "), nil))
 	require.Same(t, follower, router.findStream("leader", leader))
@@ -256,7 +256,7 @@ func TestLeaderOutsideTheConfigurationIsUsed(t *testing.T) {
 	c, err := New(config)
 	require.NoError(t, err)
 	defer c.Close()
-	c.router.mergeLeaderAddresses([]string{"", leaderAddress})
+	c.router.mergeLeaderAddresses(nil, []string{"", leaderAddress})
 	_, err = c.Write(t.Context(), &fathomv1.WriteRequest{Tenant: "acme"})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return c.router.findLeader("acme") != nil }, MaxTimeout, time.Millisecond)

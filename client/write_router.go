@@ -17,6 +17,9 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
+// formerLeaderTimeout is how long a controller that has lost a shard may take to answer that shard's writes.
+const formerLeaderTimeout = 20 * time.Millisecond
+
 var errClosed = errors.New("the client is closed")
 
 // writeRouter keeps a write stream open to every controller and selects one
@@ -158,14 +161,16 @@ func (r *writeRouter) maintainStream(target *endpoint, predecessor *writeStream)
 	for {
 		stream := newWriteStream()
 		hasSuccessor := false
+		var previousLeaders []string
 		err := stream.run(withEndpoint(r.ctx, target), r.service, func(response *fathomv1.StreamWritesResponse) {
 			if len(response.GetLeaderAddresses()) > 0 && !hasSuccessor {
 				delays.Reset()
 				target.failureTime.Store(nil)
 				r.update(func() {
 					r.streams[target.address] = stream
-					r.mergeLeaderAddresses(response.GetLeaderAddresses())
+					r.mergeLeaderAddresses(previousLeaders, response.GetLeaderAddresses())
 				})
+				previousLeaders = response.GetLeaderAddresses()
 				stopPredecessor()
 			}
 			if response.GetClosing() && !hasSuccessor {
@@ -199,15 +204,25 @@ func (r *writeRouter) removeEndpointIfUnused(target *endpoint) bool {
 	return true
 }
 
-// mergeLeaderAddresses keeps the known leader of a shard for which the sender knows none.
-func (r *writeRouter) mergeLeaderAddresses(addresses []string) {
+// mergeLeaderAddresses adopts the leaders that a controller has newly learned. The rest of its list may be outdated.
+func (r *writeRouter) mergeLeaderAddresses(previous, addresses []string) {
 	if len(r.leaderAddresses) != len(addresses) {
 		r.leaderAddresses = make([]string, len(addresses))
 	}
-	for index, address := range addresses {
-		if address != "" {
-			r.leaderAddresses[index] = address
+	for shardIndex, address := range addresses {
+		isUnchanged := len(previous) == len(addresses) && address == previous[shardIndex]
+		if address == "" || isUnchanged || address == r.leaderAddresses[shardIndex] {
+			continue
 		}
+		// The former leader may be slow or silent. Its writes are retried without waiting for its connection to fail.
+		if former := r.streams[r.leaderAddresses[shardIndex]]; former != nil {
+			isMoved := func(tenant string) bool {
+				return input.ShardOfName(strings.TrimSpace(tenant), len(addresses)-1) == shardIndex
+			}
+			changeTime := time.Now()
+			time.AfterFunc(formerLeaderTimeout, func() { former.abandonWrites(isMoved, changeTime) })
+		}
+		r.leaderAddresses[shardIndex] = address
 	}
 }
 

@@ -202,6 +202,19 @@ func (s *writeStream) completeWrites(results []*fathomv1.StreamedResult) {
 	}
 }
 
+// abandonWrites ends the attempts of the selected tenants that began before cutoff.
+func (s *writeStream) abandonWrites(isSelected func(tenant string) bool, cutoff time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for sequence, write := range s.pending {
+		if write.queueTime.Before(cutoff) && isSelected(write.message.GetRequest().GetTenant()) {
+			delete(s.pending, sequence)
+			write.failure = write.newFailure(errors.New("the controller no longer leads the shard"))
+			close(write.done)
+		}
+	}
+}
+
 // failWrites ends every pending and later write with cause.
 func (s *writeStream) failWrites(cause error) {
 	s.mutex.Lock()

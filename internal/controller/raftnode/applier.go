@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/base/notify"
 )
 
 // replica is the part of a shard that outlives an engine.
@@ -26,6 +27,8 @@ type replica struct {
 
 	pendingProposalCount atomic.Int64
 	pendingProposalBytes atomic.Int64
+
+	leadersChanged *notify.Signal
 
 	mutex  sync.Mutex
 	status ReplicaStatus

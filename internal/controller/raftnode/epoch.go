@@ -59,6 +59,7 @@ func (e *engine) observeMembership(membership *shardv1.Membership) {
 		return
 	}
 	e.node.cluster.Store(cluster)
+	e.node.leadersChanged.Broadcast()
 	e.post(e.followMembership)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 	"fathom.example/fathom/internal/base/backoff"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/raftnode/storage"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
@@ -41,8 +42,9 @@ type Node struct {
 	// engine is nil while storage is not open.
 	engine atomic.Pointer[engine]
 	// cluster is the most recent record. Its target is immutable.
-	cluster atomic.Pointer[shardv1.Cluster]
-	view    atomic.Pointer[clusterView]
+	cluster        atomic.Pointer[shardv1.Cluster]
+	view           atomic.Pointer[clusterView]
+	leadersChanged notify.Signal
 }
 
 // New validates config. It performs no I/O.
@@ -60,7 +62,7 @@ func New(config Config) (*Node, error) {
 		node.endpoint.LocalAddress = address.Addr()
 	}
 	for _, stateMachine := range config.StateMachines {
-		node.replicas = append(node.replicas, &replica{stateMachine: stateMachine})
+		node.replicas = append(node.replicas, &replica{stateMachine: stateMachine, leadersChanged: &node.leadersChanged})
 	}
 	cluster, err := newCluster(config.Bootstrap, 0)
 	if err != nil {

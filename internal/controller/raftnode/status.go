@@ -7,6 +7,7 @@ import (
 	"time"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/base/notify"
 )
 
 const notPlacedReason = "the shard is placed on other controllers"
@@ -69,6 +70,9 @@ type Status struct {
 // ShardStatus returns the status of one shard without waiting for I/O. It
 // panics if shardIndex is out of range.
 func (n *Node) ShardStatus(shardIndex int) ReplicaStatus { return n.replicas[shardIndex].getStatus() }
+
+// LeadersChanged is broadcast when the leader of a shard changes, or the metadata of a member may have.
+func (n *Node) LeadersChanged() *notify.Signal { return &n.leadersChanged }
 
 // Status works without a quorum.
 func (n *Node) Status() Status {
@@ -152,6 +156,9 @@ func (r *replica) getStatus() ReplicaStatus {
 func (r *replica) setStatus(status ReplicaStatus) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if status.LeaderName != r.status.LeaderName {
+		r.leadersChanged.Broadcast()
+	}
 	r.status = status
 }
 

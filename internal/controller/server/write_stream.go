@@ -39,8 +39,9 @@ type leaderList struct {
 
 // watchLeaders keeps s.leaders current until ctx ends.
 func (s *networkService) watchLeaders(ctx context.Context) {
+	const minInterval = 10 * time.Millisecond
 	var lastAddresses []string
-	for {
+	_ = s.shards.node.LeadersChanged().RunCoalesced(ctx, minInterval, time.Minute, func() error {
 		addressByName := map[string]string{}
 		for _, controller := range s.shards.node.Members() {
 			addressByName[controller.Name] = decodeMetadata(controller).APIAddress
@@ -54,10 +55,8 @@ func (s *networkService) watchLeaders(ctx context.Context) {
 			s.leaders.addresses.Store(&addresses)
 			s.leaders.changed.Broadcast()
 		}
-		if notify.Sleep(ctx, quorumCheckInterval) != nil {
-			return
-		}
-	}
+		return nil
+	})
 }
 
 // finishedWrite is a result that waits to be sent.
