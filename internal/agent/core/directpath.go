@@ -42,6 +42,7 @@ type directPath struct {
 // startPath begins to probe the path of a rule that is new or has a new peer.
 func (m *Machine) startPath(now Time, p *port, rule *directRule, output Output) {
 	rule.directPath = directPath{isWatched: rule.isWatched, liveness: m.newLiveness()}
+	rule.liveness.usesOnlyConfirmed = true
 	rule.liveness.reset(now)
 	m.probeUnconfirmedPath(now, p, rule, output)
 }

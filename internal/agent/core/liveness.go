@@ -22,8 +22,8 @@ const (
 	// the answer to the second repetition is overdue. Each step starts when the previous one has run, so a host that
 	// was stalled has time to read an answer that is already in its socket.
 	timeoutStep = 3
-	// failedSubpathProbeInterval is how often the flows of a failed subpath cause a probe of it.
-	failedSubpathProbeInterval = time.Second
+	// unusedSubpathProbeInterval is how often the flows that avoid a subpath cause a probe of it.
+	unusedSubpathProbeInterval = time.Second
 )
 
 // probePadding is all zeros.
@@ -72,6 +72,8 @@ type probe struct {
 // A flow leaves a subpath that times out while another one answers. See journal/liveness.md.
 type liveness struct {
 	subpathCount int
+	// usesOnlyConfirmed keeps flows off a subpath until it has answered, so that their move to this next hop is lossless.
+	usesOnlyConfirmed bool
 	// subpaths is nil until it is needed.
 	subpaths  []subpath
 	roundTrip roundTripEstimate
@@ -93,20 +95,23 @@ func (l *liveness) getSubpath(index uint8) *subpath {
 	return &l.subpaths[index]
 }
 
-// selectSubpath returns the subpath of the flow with flowHash. If that has failed, it returns a replacement, and
-// occasionally probes the failed one.
+// selectSubpath returns the subpath of the flow with flowHash. If that cannot be used, it returns a replacement, and
+// occasionally probes the preferred one.
 func (l *liveness) selectSubpath(now Time, flowHash uint32, sendProbe func(probe)) uint8 {
 	index := uint8(flowHash % uint32(l.subpathCount))
 	preferred := l.getSubpath(index)
-	if !preferred.isFailed {
+	if !preferred.isFailed && (preferred.confirmedAt != 0 || !l.usesOnlyConfirmed) {
 		return index
 	}
-	if now-preferred.requestedAt >= failedSubpathProbeInterval {
+	if preferred.requestedAt == 0 || now-preferred.requestedAt >= unusedSubpathProbeInterval {
 		preferred.requestedAt = now
 		sendProbe(probe{index, preferred.requestedLength})
 	}
-	if replacement, isFound := l.findWitness(index); isFound {
-		return replacement
+	for offset := 1; offset < len(l.subpaths); offset++ {
+		replacement := uint8((int(index) + offset) % len(l.subpaths))
+		if other := &l.subpaths[replacement]; !other.isFailed && other.confirmedAt > preferred.unansweredSince {
+			return replacement
+		}
 	}
 	return index
 }
@@ -118,7 +123,7 @@ func (l *liveness) findWitness(index uint8) (witness uint8, isFound bool) {
 		witness = uint8((int(index) + offset) % len(l.subpaths))
 		other := &l.subpaths[witness]
 		if !other.isFailed && other.confirmedAt > unanswered.unansweredSince &&
-			(unanswered.isFailed || other.confirmedLength >= unanswered.requestedLength) {
+			other.confirmedLength >= unanswered.requestedLength {
 			return witness, true
 		}
 	}

@@ -52,7 +52,9 @@ func (m *Machine) reviewSilence(now Time, p *port, rule *directRule, output Outp
 		rule.failedAt = now
 		fallBack(now, p, rule, output)
 	case now >= relay.nextProbeAt:
-		m.probePath(now, p, rule, current.probe, output)
+		if rule.liveness.requestedAt != now {
+			m.probePath(now, p, rule, current.probe, output)
+		}
 		m.sendRelayProbe(now, p, rule, current.length, output)
 	}
 }

@@ -8,7 +8,7 @@ const (
 	maxAnswerTimeout = maxAnswerAge / 2
 )
 
-// roundTripEstimate follows the round trip to one next hop. It uses the minimum of the latest samples, because a mean
+// roundTripEstimate follows the round trip to one next hop. It uses only the latest samples, because a smoothed mean
 // would keep the timeout long for seconds after a single stall, and so delay the detection of a failure.
 type roundTripEstimate struct {
 	// samples has the latest first. An element is 0 until it is set.
@@ -23,6 +23,6 @@ func (e *roundTripEstimate) getLatest() time.Duration { return e.samples[0] }
 
 // getAnswerTimeout returns the time after a request at which its answer is overdue.
 func (e *roundTripEstimate) getAnswerTimeout() time.Duration {
-	roundTrip := min(e.samples[0], e.samples[1])
+	roundTrip := max(e.samples[0], e.samples[1])
 	return min(max(roundTrip+roundTrip/2, minAnswerTimeout), maxAnswerTimeout)
 }

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/host"
 	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/harness/history"
@@ -31,6 +32,9 @@ import (
 const (
 	// MaxHostCount keeps two descriptors per host within a limit of 20,000 open files.
 	MaxHostCount = 9000
+	// A host that spreads its flows needs a descriptor for each source port. In a process with more than
+	// maxSpreadingHostCount hosts, each has only one.
+	maxSpreadingHostCount = 256
 
 	hostConcurrency   = 32
 	readHeaderTimeout = 10 * time.Second
@@ -110,7 +114,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		if entry.Certificate, err = renewed.loadCertificate(entry); err != nil {
 			return err
 		}
-		if err := s.addHost(runtime, trust, entry, config.Frontends); err != nil {
+		if err := s.addHost(runtime, trust, entry, &config); err != nil {
 			return fmt.Errorf("host-%d: %w", entry.Number, err)
 		}
 	}
@@ -129,7 +133,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	return s.serve(ctx, listener, config.Client.Token)
 }
 
-func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enrolledHost, frontends []string) (err error) {
+func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enrolledHost, config *Config) (err error) {
 	h := &simulatedHost{simulator: s, number: entry.Number}
 	if h.credentials, err = auth.NewCredentials(trust, entry.Certificate, entry.Key); err != nil {
 		return err
@@ -137,8 +141,13 @@ func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enro
 	if h.id, err = strconv.ParseUint(h.credentials.Identity().Name, 10, 64); err != nil {
 		return err
 	}
+	var limits core.Config
+	if config.HostCount <= maxSpreadingHostCount {
+		limits.ReplyPort = entry.UnderlayAddress.Port()
+	}
 	h.agent, err = runtime.NewHost(host.HostConfig{
-		Credentials: h.credentials, UnderlayAddress: entry.UnderlayAddress, Frontends: frontends, Observer: h.newObserver(),
+		Credentials: h.credentials, UnderlayAddress: entry.UnderlayAddress, Frontends: config.Frontends,
+		Limits: limits, Observer: h.newObserver(),
 		AllowSessionDatagram: h.faults.control.allowDatagram,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return h.faults.control.dial(ctx, wire.NewDialer(entry.UnderlayAddress.Addr()), address)

@@ -79,8 +79,7 @@ func (guard *NeighborGuard) Divert(now time.Time, destination netip.AddrPort, da
 
 func (guard *NeighborGuard) checkSendQueue(now time.Time) {
 	guard.uncheckedBytes = 0
-	queuedBytes, err := unix.IoctlGetInt(guard.socket.fd, unix.SIOCOUTQ)
-	if err == nil && 8*queuedBytes > guard.queueLimitBytes {
+	if 8*guard.socket.measureLongestSendQueue() > guard.queueLimitBytes {
 		guard.activeUntil = now.Add(guardDuration)
 	}
 }

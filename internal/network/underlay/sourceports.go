@@ -1,6 +1,7 @@
 package underlay
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"sync/atomic"
@@ -43,4 +44,15 @@ func (socket *Socket) closeSenders() (err error) {
 		}
 	}
 	return err
+}
+
+// measureLongestSendQueue returns the bytes in the fullest send queue of the socket's source ports.
+func (socket *Socket) measureLongestSendQueue() (longest int) {
+	for index := range socket.sourcePorts {
+		if sender := socket.sourcePorts[index].Load(); sender != nil || index == 0 {
+			queuedBytes, _ := unix.IoctlGetInt(cmp.Or(sender, socket).fd, unix.SIOCOUTQ) // It is 0 after an error.
+			longest = max(longest, queuedBytes)
+		}
+	}
+	return longest
 }
