@@ -16,6 +16,7 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 const (
@@ -35,6 +36,8 @@ type File struct {
 	raftnode.Bootstrap
 	// TokenKey signs API tokens.
 	TokenKey token.Key `json:"token_key"`
+	// UnderlayMTU is stored in the registry when the cluster first starts. Zero means the default.
+	UnderlayMTU int `json:"underlay_mtu,omitempty"`
 }
 
 // Controller describes one initial member.
@@ -57,6 +60,8 @@ type Options struct {
 	Controllers []Controller
 	// TenantShardCount cannot change later. Zero means DefaultTenantShardCount.
 	TenantShardCount int
+	// UnderlayMTU cannot change later. Zero means geneve.DefaultUnderlayMTU.
+	UnderlayMTU int
 }
 
 // CreateCluster writes the files of a new cluster and returns its authority:
@@ -73,6 +78,9 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 	if options.TenantShardCount < 1 || options.TenantShardCount >= raftnode.MaxShardCount {
 		return nil, fmt.Errorf("tenant shard count %d: expected 1 to %d", options.TenantShardCount, raftnode.MaxShardCount-1)
 	}
+	if _, err := geneve.ComputeTenantMTU(options.UnderlayMTU); err != nil {
+		return nil, err
+	}
 	authority, err := auth.NewAuthority()
 	if err != nil {
 		return nil, err
@@ -85,7 +93,8 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 			ReplicaCount: raftnode.DefaultReplicaCount,
 			Members:      ListMembers(options.Controllers),
 		},
-		TokenKey: make(token.Key, token.KeySize),
+		TokenKey:    make(token.Key, token.KeySize),
+		UnderlayMTU: options.UnderlayMTU,
 	}
 	rand.Read(file.TokenKey)
 	config := client.Config{CACertificate: string(authority.EncodePEM()), Token: file.TokenKey.Sign(token.InitialID)}
@@ -145,7 +154,8 @@ func LoadFile(path string) (*File, error) {
 	case len(file.TokenKey) != token.KeySize:
 		err = fmt.Errorf("token_key of %d bytes: expected %d", len(file.TokenKey), token.KeySize)
 	default:
-		err = file.Validate()
+		_, err = geneve.ComputeTenantMTU(file.UnderlayMTU)
+		err = errors.Join(err, file.Validate())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -43,6 +43,15 @@ func (r *Registry) KeyPhase() KeyPhase {
 
 // AddPacketKey starts a rotation. A cluster's first key is used for sending at once.
 func (r *Registry) AddPacketKey(secret []byte) (*statev1.RegistryChange, error) {
+	return r.addPacketKey(secret, r.replica.PacketKeys().UnderlayMtu)
+}
+
+// AddInitialPacketKey gives a new cluster its key and its underlay MTU, where 0 means the default.
+func (r *Registry) AddInitialPacketKey(secret []byte, underlayMTU uint32) (*statev1.RegistryChange, error) {
+	return r.addPacketKey(secret, underlayMTU)
+}
+
+func (r *Registry) addPacketKey(secret []byte, underlayMTU uint32) (*statev1.RegistryChange, error) {
 	if len(secret) != PacketKeyLength {
 		return nil, input.NewInvalidError("secret_length", len(secret), "must be %d bytes", PacketKeyLength)
 	}
@@ -51,6 +60,7 @@ func (r *Registry) AddPacketKey(secret []byte) (*statev1.RegistryChange, error) 
 		key := &statev1.PacketKey{Id: set.SendingKeyId%maxKeyID + 1, Secret: slices.Clone(secret)}
 		set.Keys = append(set.Keys, key)
 		set.SendingKeyId = set.Keys[0].Id
+		set.UnderlayMtu = underlayMTU
 	})
 }
 

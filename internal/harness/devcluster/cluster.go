@@ -31,9 +31,10 @@ const (
 // Size is the number of processes and hosts of a new cluster.
 type Size struct {
 	Controllers, Frontends, Gateways, Hosts int
-	// HostsPerSimhost and TenantShardCount are zero for their defaults.
+	// HostsPerSimhost, TenantShardCount and UnderlayMTU are zero for their defaults.
 	HostsPerSimhost  int
 	TenantShardCount int
+	UnderlayMTU      int
 	// ExtraArguments are appended to the command lines of a role.
 	ExtraArguments map[inventory.Role][]string
 }
@@ -70,7 +71,10 @@ func Create(directory string, size Size) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	layout := inventory.Layout{Addresses: map[inventory.Role][]netip.Addr{}, HostCount: size.Hosts, TenantShardCount: size.TenantShardCount, ExtraArguments: size.ExtraArguments}
+	layout := inventory.Layout{
+		Addresses: map[inventory.Role][]netip.Addr{}, HostCount: size.Hosts, TenantShardCount: size.TenantShardCount,
+		UnderlayMTU: size.UnderlayMTU, ExtraArguments: size.ExtraArguments,
+	}
 	for roleIndex, count := range []int{size.Controllers, size.Frontends, size.Gateways, simhostCount} {
 		for range count {
 			role := inventory.Roles[roleIndex]

@@ -59,8 +59,10 @@ type Process struct {
 
 // Inventory lists the processes of a cluster.
 type Inventory struct {
-	FormatVersion int       `yaml:"format_version"`
-	Processes     []Process `yaml:"processes"`
+	FormatVersion int `yaml:"format_version"`
+	// UnderlayMTU is that with which the cluster was created, or zero for the default.
+	UnderlayMTU int       `yaml:"underlay_mtu,omitempty"`
+	Processes   []Process `yaml:"processes"`
 }
 
 // Load reads the inventory in directory.

@@ -30,8 +30,9 @@ type Layout struct {
 	Zones map[netip.Addr]string
 	// HostCount is divided evenly between the simhosts.
 	HostCount int
-	// TenantShardCount is zero for the default.
+	// TenantShardCount and UnderlayMTU are zero for their defaults.
 	TenantShardCount int
+	UnderlayMTU      int
 	// ExtraArguments are appended to the command lines of a role.
 	ExtraArguments map[Role][]string
 }
@@ -42,7 +43,8 @@ func Create(directory string, layout Layout) (*Inventory, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := bootstrap.Options{TenantShardCount: layout.TenantShardCount}
+	inventory.UnderlayMTU = layout.UnderlayMTU
+	options := bootstrap.Options{TenantShardCount: layout.TenantShardCount, UnderlayMTU: layout.UnderlayMTU}
 	for _, process := range inventory.ListByRole(Controller) {
 		options.Controllers = append(options.Controllers, bootstrap.Controller{Name: process.Name, APIAddress: process.Address, PeerAddress: process.PeerAddress})
 	}
