@@ -382,6 +382,7 @@ func (m *DropCounter) CloneVT() *DropCounter {
 	r.Reason = m.Reason
 	r.Location = m.Location
 	r.PacketCount = m.PacketCount
+	r.Rule = m.Rule
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -992,6 +993,9 @@ func (this *DropCounter) EqualVT(that *DropCounter) bool {
 		return false
 	}
 	if this.PacketCount != that.PacketCount {
+		return false
+	}
+	if this.Rule != that.Rule {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2100,6 +2104,13 @@ func (m *DropCounter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Rule) > 0 {
+		i -= len(m.Rule)
+		copy(dAtA[i:], m.Rule)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Rule)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.PacketCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PacketCount))
 		i--
@@ -2621,6 +2632,10 @@ func (m *DropCounter) SizeVT() (n int) {
 	}
 	if m.PacketCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PacketCount))
+	}
+	l = len(m.Rule)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5971,6 +5986,38 @@ func (m *DropCounter) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Rule", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Rule = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

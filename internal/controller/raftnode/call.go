@@ -69,6 +69,15 @@ func (n *Node) CallReplica(ctx context.Context, shardIndex int, request []byte) 
 	return response, err
 }
 
+// CallMember passes request to the Config.HandleCall of another member, as a call for the system shard.
+func (n *Node) CallMember(ctx context.Context, member Member, request []byte) ([]byte, error) {
+	e := n.engine.Load()
+	if e == nil {
+		return nil, newUnavailableError("%s is not running", n.name)
+	}
+	return e.callMember(ctx, member, 0, request)
+}
+
 func (e *engine) callMember(ctx context.Context, member Member, shardIndex int, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()

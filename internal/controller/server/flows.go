@@ -159,7 +159,7 @@ func (s *diagnosticService) ListDropCounters(ctx context.Context, request *fatho
 }
 
 type dropKey struct {
-	tenantID         uint64
+	tenantID, ruleID uint64
 	reason, location string
 }
 
@@ -168,7 +168,7 @@ type dropSums map[dropKey]uint64
 
 func (d dropSums) add(location string, counters []*queryv1.DropCounter) dropSums {
 	for _, counter := range counters {
-		d[dropKey{counter.GetTenantId(), counter.GetReason(), location}] += counter.GetPacketCount()
+		d[dropKey{counter.GetTenantId(), counter.GetRuleId(), counter.GetReason(), location}] += counter.GetPacketCount()
 	}
 	return d
 }
@@ -180,12 +180,18 @@ func (s *Shards) describeDropCounters(ctx context.Context, sums dropSums) (count
 	})
 	keys = keys[:min(len(keys), input.MaxPageSize)]
 	var tenantIDs []uint64
+	ruleTenantIDs := map[uint64]uint64{}
 	for _, key := range keys {
 		tenantIDs = append(tenantIDs, key.tenantID)
+		ruleTenantIDs[key.ruleID] = key.tenantID
 	}
+	ruleNames := s.lookUpRuleNames(ctx, ruleTenantIDs)
 	names := s.lookUpNames(ctx, tenantIDs, nil)
 	for _, key := range keys {
-		counters = append(counters, &fathomv1.DropCounter{Tenant: names.getTenantName(key.tenantID), Reason: key.reason, Location: key.location, PacketCount: sums[key]})
+		counters = append(counters, &fathomv1.DropCounter{
+			Tenant: names.getTenantName(key.tenantID), Reason: key.reason, Location: key.location, PacketCount: sums[key],
+			Rule: formatName(ruleNames[key.ruleID], key.ruleID),
+		})
 	}
 	return counters
 }

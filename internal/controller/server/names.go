@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -52,6 +53,24 @@ func (s *Shards) lookUpNames(ctx context.Context, tenantIDs, portIDs []uint64) n
 		for _, port := range answer.GetPorts() {
 			names.portNames[port.GetId()] = port.GetName()
 		}
+	}
+	return names
+}
+
+// lookUpRuleNames returns the names by ID of the rules that are the keys of tenantIDs, as far as they exist.
+func (s *Shards) lookUpRuleNames(ctx context.Context, tenantIDs map[uint64]uint64) map[uint64]string {
+	queries := map[int]*commandv1.ShardQuery{}
+	for ruleID, tenantID := range tenantIDs {
+		shardIndex := model.ShardOfID(ruleID)
+		if queries[shardIndex] == nil {
+			queries[shardIndex] = &commandv1.ShardQuery{RuleTenantIds: map[uint64]uint64{}}
+		}
+		queries[shardIndex].RuleTenantIds[ruleID] = tenantID
+	}
+	answers, _ := s.queryShards(ctx, func(shardIndex int) *commandv1.ShardQuery { return queries[shardIndex] })
+	names := map[uint64]string{}
+	for _, answer := range answers {
+		maps.Copy(names, answer.GetRuleNames())
 	}
 	return names
 }

@@ -54,7 +54,6 @@ type clusterService struct {
 	issuer    *Issuer
 	inspector *certificateInspector
 	tokenKey  token.Key
-	usage     *usage.Meter
 }
 
 // diagnosticService implements fathomv1connect.DiagnosticServiceHandler.
@@ -91,10 +90,10 @@ func New(config Config) *Server {
 	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
 	s.network.forwarder = newForwarder(config)
 	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Issuer.Authority}
+	shards.usage = config.Usage
 	s.cluster = &clusterService{
 		shards: shards, members: members, writes: writes, issuer: config.Issuer, inspector: inspector,
 		tokenKey: config.TokenKey,
-		usage:    config.Usage,
 	}
 	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader, inspector: inspector}
 	s.tasks = []func(context.Context){

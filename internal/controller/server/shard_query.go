@@ -63,6 +63,9 @@ func (s *Shards) handleCall(ctx context.Context, shardIndex int, request []byte)
 }
 
 func (s *Shards) answerQuery(ctx context.Context, shardIndex int, query *commandv1.ShardQuery) (*commandv1.ShardAnswer, error) {
+	if query.TenantUsage {
+		return &commandv1.ShardAnswer{TenantUsage: mustMarshal(s.usage.EncodeReport())}, nil
+	}
 	if len(query.HostBarrier) > 0 {
 		result, err := s.propose(ctx, shardIndex, query.HostBarrier)
 		if err != nil {
@@ -104,6 +107,10 @@ func readAnswer(state machine.TenantState, query *commandv1.ShardQuery) (*comman
 		if tenant := replica.Tenant(id); tenant != nil {
 			answer.Tenants = append(answer.Tenants, &fathomv1.Tenant{Id: id, Name: state.Catalog.TenantName(id), Version: tenant.Version()})
 		}
+	}
+	answer.RuleNames = map[uint64]string{}
+	for ruleID, tenantID := range query.RuleTenantIds {
+		answer.RuleNames[ruleID] = state.Catalog.RuleName(tenantID, ruleID)
 	}
 	for _, id := range query.PortIds {
 		answer.Ports = append(answer.Ports, &fathomv1.Port{Id: id, Name: state.Catalog.PortName(id)})

@@ -7,6 +7,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
@@ -21,6 +22,8 @@ type Shards struct {
 	system         *machine.System
 	// tenantShards is indexed by shard index; element 0 is nil.
 	tenantShards []*tenantShard
+	// usage answers other controllers. New sets it.
+	usage *usage.Meter
 }
 
 // tenantShard is the state machine of the tenant shard at index.

@@ -6,12 +6,15 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"connectrpc.com/connect"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/usage"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -59,7 +62,7 @@ type usageReports map[string]*queryv1.TenantUsageResponse
 
 func (s *clusterService) fetchUsageReports(ctx context.Context, role auth.Role) usageReports {
 	if role == auth.RoleController {
-		return usageReports{s.shards.controllerName: s.usage.EncodeReport()}
+		return s.shards.fetchControllerUsage(ctx)
 	}
 	reports := usageReports{}
 	query := &queryv1.Request{Query: &queryv1.Request_TenantUsage{TenantUsage: &queryv1.TenantUsageRequest{}}}
@@ -67,6 +70,35 @@ func (s *clusterService) fetchUsageReports(ctx context.Context, role auth.Role) 
 		reports[answer.member.Name] = answer.response.GetTenantUsage()
 	}
 	return reports
+}
+
+func (s *Shards) fetchControllerUsage(ctx context.Context) usageReports {
+	members := s.node.Members()
+	answers := make([]*queryv1.TenantUsageResponse, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() { answers[index] = s.fetchMemberUsage(ctx, member) })
+	}
+	calls.Wait()
+	reports := usageReports{}
+	for index, member := range members {
+		reports[member.Name] = answers[index]
+	}
+	return reports
+}
+
+// fetchMemberUsage returns nil if the controller does not answer.
+func (s *Shards) fetchMemberUsage(ctx context.Context, member raftnode.Member) *queryv1.TenantUsageResponse {
+	if member.Name == s.controllerName {
+		return s.usage.EncodeReport()
+	}
+	encoded, err := s.node.CallMember(ctx, member, mustMarshal(&commandv1.ShardQuery{TenantUsage: true}))
+	answer := &commandv1.ShardAnswer{}
+	report := &queryv1.TenantUsageResponse{}
+	if err != nil || answer.UnmarshalVT(encoded) != nil || report.UnmarshalVT(answer.TenantUsage) != nil {
+		return nil
+	}
+	return report
 }
 
 type usageSum struct {

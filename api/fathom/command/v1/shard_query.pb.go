@@ -35,7 +35,11 @@ type ShardQuery struct {
 	TenantIds []uint64 `protobuf:"varint,4,rep,packed,name=tenant_ids,json=tenantIds,proto3" json:"tenant_ids,omitempty"`
 	PortIds   []uint64 `protobuf:"varint,5,rep,packed,name=port_ids,json=portIds,proto3" json:"port_ids,omitempty"`
 	// An encoded TenantCommand with a host barrier, which is proposed.
-	HostBarrier   []byte `protobuf:"bytes,6,opt,name=host_barrier,json=hostBarrier,proto3" json:"host_barrier,omitempty"`
+	HostBarrier []byte `protobuf:"bytes,6,opt,name=host_barrier,json=hostBarrier,proto3" json:"host_barrier,omitempty"`
+	// Asks for the names of these rules. It maps each rule's ID to its tenant's.
+	RuleTenantIds map[uint64]uint64 `protobuf:"bytes,10,rep,name=rule_tenant_ids,json=ruleTenantIds,proto3" json:"rule_tenant_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Asks for tenant_usage alone, which does not depend on the shard.
+	TenantUsage   bool `protobuf:"varint,11,opt,name=tenant_usage,json=tenantUsage,proto3" json:"tenant_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,15 +116,32 @@ func (x *ShardQuery) GetHostBarrier() []byte {
 	return nil
 }
 
+func (x *ShardQuery) GetRuleTenantIds() map[uint64]uint64 {
+	if x != nil {
+		return x.RuleTenantIds
+	}
+	return nil
+}
+
+func (x *ShardQuery) GetTenantUsage() bool {
+	if x != nil {
+		return x.TenantUsage
+	}
+	return false
+}
+
 type ShardAnswer struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Tenants        []*v1.Tenant           `protobuf:"bytes,1,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	HasMoreTenants bool                   `protobuf:"varint,2,opt,name=has_more_tenants,json=hasMoreTenants,proto3" json:"has_more_tenants,omitempty"`
 	Ports          []*v1.Port             `protobuf:"bytes,3,rep,name=ports,proto3" json:"ports,omitempty"`
 	// The number of ports on the host of host_barrier.
-	HostPortCount uint64 `protobuf:"varint,4,opt,name=host_port_count,json=hostPortCount,proto3" json:"host_port_count,omitempty"`
-	TenantCount   uint64 `protobuf:"varint,5,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
-	PortCount     uint64 `protobuf:"varint,6,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	HostPortCount uint64            `protobuf:"varint,4,opt,name=host_port_count,json=hostPortCount,proto3" json:"host_port_count,omitempty"`
+	TenantCount   uint64            `protobuf:"varint,5,opt,name=tenant_count,json=tenantCount,proto3" json:"tenant_count,omitempty"`
+	PortCount     uint64            `protobuf:"varint,6,opt,name=port_count,json=portCount,proto3" json:"port_count,omitempty"`
+	RuleNames     map[uint64]string `protobuf:"bytes,10,rep,name=rule_names,json=ruleNames,proto3" json:"rule_names,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// An encoded fathom.query.v1.TenantUsageResponse.
+	TenantUsage   []byte `protobuf:"bytes,11,opt,name=tenant_usage,json=tenantUsage,proto3" json:"tenant_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -197,11 +218,25 @@ func (x *ShardAnswer) GetPortCount() uint64 {
 	return 0
 }
 
+func (x *ShardAnswer) GetRuleNames() map[uint64]string {
+	if x != nil {
+		return x.RuleNames
+	}
+	return nil
+}
+
+func (x *ShardAnswer) GetTenantUsage() []byte {
+	if x != nil {
+		return x.TenantUsage
+	}
+	return nil
+}
+
 var File_fathom_command_v1_shard_query_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\xed\x01\n" +
+	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\xac\x03\n" +
 	"\n" +
 	"ShardQuery\x12'\n" +
 	"\x0frequires_quorum\x18\x01 \x01(\bR\x0erequiresQuorum\x12@\n" +
@@ -210,7 +245,13 @@ const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\n" +
 	"tenant_ids\x18\x04 \x03(\x04R\ttenantIds\x12\x19\n" +
 	"\bport_ids\x18\x05 \x03(\x04R\aportIds\x12!\n" +
-	"\fhost_barrier\x18\x06 \x01(\fR\vhostBarrier\"\xf5\x01\n" +
+	"\fhost_barrier\x18\x06 \x01(\fR\vhostBarrier\x12X\n" +
+	"\x0frule_tenant_ids\x18\n" +
+	" \x03(\v20.fathom.command.v1.ShardQuery.RuleTenantIdsEntryR\rruleTenantIds\x12!\n" +
+	"\ftenant_usage\x18\v \x01(\bR\vtenantUsage\x1a@\n" +
+	"\x12RuleTenantIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa4\x03\n" +
 	"\vShardAnswer\x12+\n" +
 	"\atenants\x18\x01 \x03(\v2\x11.fathom.v1.TenantR\atenants\x12(\n" +
 	"\x10has_more_tenants\x18\x02 \x01(\bR\x0ehasMoreTenants\x12%\n" +
@@ -218,7 +259,14 @@ const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\x0fhost_port_count\x18\x04 \x01(\x04R\rhostPortCount\x12!\n" +
 	"\ftenant_count\x18\x05 \x01(\x04R\vtenantCount\x12\x1d\n" +
 	"\n" +
-	"port_count\x18\x06 \x01(\x04R\tportCountB\xc5\x01\n" +
+	"port_count\x18\x06 \x01(\x04R\tportCount\x12L\n" +
+	"\n" +
+	"rule_names\x18\n" +
+	" \x03(\v2-.fathom.command.v1.ShardAnswer.RuleNamesEntryR\truleNames\x12!\n" +
+	"\ftenant_usage\x18\v \x01(\fR\vtenantUsage\x1a<\n" +
+	"\x0eRuleNamesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\xc5\x01\n" +
 	"\x15com.fathom.command.v1B\x0fShardQueryProtoP\x01Z5fathom.example/fathom/api/fathom/command/v1;commandv1\xa2\x02\x03FCX\xaa\x02\x11Fathom.Command.V1\xca\x02\x11Fathom\\Command\\V1\xe2\x02\x1dFathom\\Command\\V1\\GPBMetadata\xea\x02\x13Fathom::Command::V1b\x06proto3"
 
 var (
@@ -233,23 +281,27 @@ func file_fathom_command_v1_shard_query_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_shard_query_proto_rawDescData
 }
 
-var file_fathom_command_v1_shard_query_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_fathom_command_v1_shard_query_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_fathom_command_v1_shard_query_proto_goTypes = []any{
 	(*ShardQuery)(nil),            // 0: fathom.command.v1.ShardQuery
 	(*ShardAnswer)(nil),           // 1: fathom.command.v1.ShardAnswer
-	(*v1.ListTenantsRequest)(nil), // 2: fathom.v1.ListTenantsRequest
-	(*v1.Tenant)(nil),             // 3: fathom.v1.Tenant
-	(*v1.Port)(nil),               // 4: fathom.v1.Port
+	nil,                           // 2: fathom.command.v1.ShardQuery.RuleTenantIdsEntry
+	nil,                           // 3: fathom.command.v1.ShardAnswer.RuleNamesEntry
+	(*v1.ListTenantsRequest)(nil), // 4: fathom.v1.ListTenantsRequest
+	(*v1.Tenant)(nil),             // 5: fathom.v1.Tenant
+	(*v1.Port)(nil),               // 6: fathom.v1.Port
 }
 var file_fathom_command_v1_shard_query_proto_depIdxs = []int32{
-	2, // 0: fathom.command.v1.ShardQuery.list_tenants:type_name -> fathom.v1.ListTenantsRequest
-	3, // 1: fathom.command.v1.ShardAnswer.tenants:type_name -> fathom.v1.Tenant
-	4, // 2: fathom.command.v1.ShardAnswer.ports:type_name -> fathom.v1.Port
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: fathom.command.v1.ShardQuery.list_tenants:type_name -> fathom.v1.ListTenantsRequest
+	2, // 1: fathom.command.v1.ShardQuery.rule_tenant_ids:type_name -> fathom.command.v1.ShardQuery.RuleTenantIdsEntry
+	5, // 2: fathom.command.v1.ShardAnswer.tenants:type_name -> fathom.v1.Tenant
+	6, // 3: fathom.command.v1.ShardAnswer.ports:type_name -> fathom.v1.Port
+	3, // 4: fathom.command.v1.ShardAnswer.rule_names:type_name -> fathom.command.v1.ShardAnswer.RuleNamesEntry
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_shard_query_proto_init() }
@@ -263,7 +315,7 @@ func file_fathom_command_v1_shard_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_shard_query_proto_rawDesc), len(file_fathom_command_v1_shard_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
