@@ -60,18 +60,6 @@ func (q *memberQuerier) queryMembers(ctx context.Context, role auth.Role, reques
 	}
 }
 
-// queryHost returns the answer of the frontend that last heard from a host, or an empty answer.
-func (q *memberQuerier) queryHost(ctx context.Context, hostID uint64) (latest queryAnswer) {
-	request := &queryv1.Request{Query: &queryv1.Request_Host{Host: &queryv1.HostRequest{HostId: hostID}}}
-	for answer := range q.queryMembers(ctx, auth.RoleFrontend, request) {
-		session := answer.response.GetHost()
-		if session.GetKnown() && (latest.response == nil || session.GetLastContactAgeMs() < latest.response.GetHost().GetLastContactAgeMs()) {
-			latest = answer
-		}
-	}
-	return latest
-}
-
 // getStalenessMs returns the age of the oldest state among this controller and answers.
 func (s *Shards) getStalenessMs(answers ...queryAnswer) uint64 {
 	stalenessMs := uint64(s.GetClusterStaleness().Milliseconds())
