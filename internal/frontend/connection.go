@@ -128,11 +128,23 @@ func (c *hostConnection) exchangeGreeting(ctx context.Context) (*sessionv1.Hello
 	return message.Hello, c.conn.SetReadDeadline(time.Time{})
 }
 
+// answerProbe runs in the loop, so that the answer shows that both the loop and the feed make progress.
+func (c *hostConnection) answerProbe(time.Duration) {
+	if c.loop.server.isReceivingFeed() {
+		c.queueFrame(&sessionv1.FrontendMessage{IsProbeAnswer: true})
+		c.loop.unflushed = append(c.loop.unflushed, c)
+	}
+}
+
 func (c *hostConnection) readReports() error {
 	for {
 		var message sessionv1.HostMessage
 		if err := c.conn.ReadMessage(&message); err != nil {
 			return err
+		}
+		if message.IsProbe {
+			c.loop.enqueueCall(c.answerProbe)
+			continue
 		}
 		if message.Report == nil {
 			return fmt.Errorf("%w: a message after the hello is not a report", sessionfailure.ErrProtocol)

@@ -70,12 +70,13 @@ type Config struct {
 // server is a running frontend.
 type server struct {
 	// follower's lock also guards core.
-	follower  *follower.Follower
-	core      *core.Frontend
-	loops     []*eventLoop
-	listener  *admissionListener
-	metrics   *metrics
-	startedAt time.Time
+	follower   *follower.Follower
+	core       *core.Frontend
+	loops      []*eventLoop
+	listener   *admissionListener
+	metrics    *metrics
+	hostCaller *hostCaller
+	startedAt  time.Time
 
 	sessionAddress string
 	feedAddress    string
@@ -122,6 +123,7 @@ func Run(ctx context.Context, config Config) error {
 	renewal.AddService(endpoint, config.Credentials, s.follower.RenewCertificate)
 	group.Go(func() error { return endpoint.Serve(serveContext, s.listener, s.serveHost) })
 	group.Go(func() error { return s.follower.Run(serveContext) })
+	group.Go(func() error { return s.hostCaller.run(serveContext) })
 	group.Go(func() error { s.runTicker(serveContext); return nil })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
 	for _, loop := range s.loops {
@@ -173,6 +175,7 @@ func newServer(config Config, datagramPorts []*datagramPort, sessionListener, fe
 		Listener: sessionListener, checkReadiness: s.follower.CheckReadiness,
 		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
 	}
+	s.hostCaller = newHostCaller(s, config.Monitor.Registry)
 	s.metrics = registerMetrics(s, config.Monitor.Registry)
 	config.Monitor.SetReadinessCheck(s.newReadinessCheck())
 	return s

@@ -15,6 +15,7 @@ func (o observer) HandleSnapshot() {
 
 func (o observer) HandleChange(shard int, index uint64, delta *model.Delta) {
 	o.core.HandleChange(shard, index, delta)
+	o.hostCaller.handleChange(delta)
 }
 
 func (o observer) HandleRegistryChange(change *statev1.RegistryChange) {
@@ -28,6 +29,7 @@ func (o observer) HandleBatchEnd(shard int) {
 
 func (o observer) HandleStatus(status model.FeedStatus) {
 	o.core.HandleStatus(status)
+	o.hostCaller.handleMembership(status.Membership)
 	o.wakeLoops()
 }
 

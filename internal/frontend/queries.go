@@ -74,6 +74,7 @@ func (h queryHandler) waitForVersion(ctx context.Context, request *queryv1.WaitR
 	if len(request.HostIds) > maxWaitHostCount {
 		return nil, fmt.Errorf("host_ids has %d elements: expected at most %d", len(request.HostIds), maxWaitHostCount)
 	}
+	h.server.hostCaller.handleWait(request.HostIds)
 	hostIDs := map[*core.Loop][]uint64{}
 	for _, hostID := range request.HostIds {
 		loop := h.server.core.GetLoop(hostID)

@@ -101,7 +101,7 @@ func (s *session) writeReport(buffer *reportBuffer) {
 		if conn.WriteMessage(&buffer.message) != nil {
 			conn.Close() // The reader then ends the session.
 		}
-	case s.allowDatagram(false):
+	case s.allowDatagram(outbound):
 		step := s.instance.beginStep() // It is not nil: an instance stops after its session.
 		length := buffer.report.SizeVT() + sessiondatagram.Overhead
 		conn.codec.Seal(step.getWriter().Allocate(s.instance.socket, buffer.datagramDestination, length), &buffer.report)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/time/rate"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/store"
@@ -21,10 +20,6 @@ import (
 
 const (
 	maxDefaultPollerCount = 4
-	// The dials of a Runtime's hosts are paced. Otherwise, when thousands reconnect at once, their handshakes would
-	// overflow the machine's transmit queue and take every thread from tenant packets. See journal/host-reconnection.md.
-	maxDialsPerSecond = 1000
-	maxDialBurst      = 8
 )
 
 // Runtime owns the pollers, timers and store that its hosts share. It is safe for concurrent use.
@@ -34,7 +29,6 @@ type Runtime struct {
 	store           *store.Store
 	connections     *store.ConnectionFile
 	pollers         []*poller
-	dials           *rate.Limiter
 	startedAt       time.Time
 
 	mutex sync.Mutex
@@ -58,9 +52,10 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 	}
 	r := &Runtime{
 		sessionFailures: sessionfailure.NewRecorder("fathom_agent_session_failures_total"),
-		logger:          config.Logger, store: savedStates, dials: rate.NewLimiter(maxDialsPerSecond, maxDialBurst),
-		connections: store.OpenConnectionFile(config.DataDirectory, config.Logger),
-		startedAt:   time.Now(), hosts: map[uint64]*Host{},
+		logger:          config.Logger,
+		store:           savedStates,
+		connections:     store.OpenConnectionFile(config.DataDirectory, config.Logger),
+		startedAt:       time.Now(), hosts: map[uint64]*Host{},
 	}
 	for range config.PollerCount {
 		started, err := startPoller(config.PollInterval)

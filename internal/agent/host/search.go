@@ -1,49 +1,38 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
-	"net"
-	"net/netip"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/network/wire"
-	"fathom.example/fathom/internal/session/sessiondatagram"
+	"fathom.example/fathom/internal/base/backoff"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/session/sessioncall"
 	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
+var (
+	// retryDelays separates the starts of two attempts.
+	retryDelays = backoff.Exponential{Min: 20 * time.Millisecond, Max: time.Second}
+	// A completed handshake that led to no lasting session cost a frontend its work, and suggests overload.
+	// overloadDelays then applies as well. One doubling is undone for each stableSessionDuration of a session.
+	overloadDelays = backoff.Exponential{Min: 250 * time.Millisecond, Max: 4 * time.Second}
+	// When the frontend is stale the others usually are too, so attempts to find a fresher one are much rarer.
+	staleDelays = backoff.Exponential{Min: time.Second, Max: 30 * time.Second}
+	// handshakeTimeouts starts above the time that a connection waits in the listen backlog of a busy frontend.
+	handshakeTimeouts = backoff.Exponential{Min: 3 * time.Second, Max: 8 * time.Second}
+)
+
 const (
-	// dialTimeout is below the kernel's first SYN retransmission, so a healed partition is noticed by a new attempt.
-	dialTimeout = 900 * time.Millisecond
-	// The time allowed for the handshake and the Greeting doubles between these bounds with each timeout.
-	// The minimum exceeds the time that a connection waits in the listen backlog of a busy frontend.
-	minHandshakeTimeout = 3 * time.Second
-	maxHandshakeTimeout = 8 * time.Second
-	// The time between the starts of two attempts doubles between these bounds, and is jittered.
-	minRetryDelay = 20 * time.Millisecond
-	maxRetryDelay = time.Second
-	// An attempt that reached a frontend and failed, or whose session was short, cost that frontend a handshake and
-	// suggests overload. The time to the next attempt then doubles between these bounds. One doubling is undone for
-	// each stableSessionDuration that a session lasts.
-	minOverloadRetryDelay = 250 * time.Millisecond
-	maxOverloadRetryDelay = 4 * time.Second
 	stableSessionDuration = 5 * time.Second
 	// minSilentRetryDelay lets a host that was itself stalled read the frames that arrived meanwhile.
 	minSilentRetryDelay = 100 * time.Millisecond
 	// Each session tolerates a random multiple of Settings.max_staleness_ms, from 1 to maxStalenessFactor, so that a
 	// lagging frontend loses hosts in proportion to its lag and not all at once.
 	maxStalenessFactor = 4
-	// When the frontend is stale the others usually are too, so attempts to find a fresher one are much rarer.
-	minStaleRetryDelay = time.Second
-	maxStaleRetryDelay = 30 * time.Second
 	fencedRetryDelay   = 10 * time.Second
 )
 
@@ -52,6 +41,7 @@ type searchReason uint8
 
 const (
 	reasonNone searchReason = iota
+	reasonCalled
 	reasonDisconnected
 	reasonSilent
 	reasonRedirected
@@ -62,52 +52,77 @@ const (
 type searchState struct {
 	// isRunning is true from the start of a search until it is abandoned or the session adopts its connection.
 	isRunning bool
-	// reason is that of the planned attempt. wake interrupts its delay when the reason changes.
-	reason searchReason
-	wake   chan struct{}
+	// attempt is nil between two attempts.
+	attempt *attempt
+	// call is the one that the host is following, or nil.
+	call *sessionv1.Call
 	// failureCount and timeoutCount count attempts since the host last had a slice from a frontend.
 	failureCount, timeoutCount int
 	// overloadCount counts recent handshakes that led to no lasting session.
 	overloadCount int
+	// wasLastAttemptCheap is true if that attempt ended before a frontend had worked for it.
+	wasLastAttemptCheap bool
 	// lastAddress is the frontend that the host used last. It is tried after all others.
 	lastAddress string
 	isFenced    bool
 }
 
-func (state *searchState) resetBackoff() { state.failureCount, state.timeoutCount = 0, 0 }
+func (state *searchState) resetBackoff() {
+	state.failureCount = 0
+	state.timeoutCount = 0
+}
 
-// recordHandshake records a handshake whose session lasted for sessionDuration, which is 0 if the handshake failed.
+// recordHandshake records a handshake whose session lasted for sessionDuration, which is 0 if none began.
 func (state *searchState) recordHandshake(sessionDuration time.Duration) {
+	state.wasLastAttemptCheap = false
 	if sessionDuration >= stableSessionDuration {
 		state.overloadCount = max(0, state.overloadCount-int(sessionDuration/stableSessionDuration))
-	} else if state.getOverloadDelay() < maxOverloadRetryDelay {
+	} else if state.getOverloadDelay() < overloadDelays.Max {
 		state.overloadCount++
 	}
 }
 
 func (state *searchState) getOverloadDelay() time.Duration {
-	if state.overloadCount == 0 {
+	if state.overloadCount == 0 || state.wasLastAttemptCheap {
 		return 0
 	}
-	return computeBackoff(minOverloadRetryDelay, maxOverloadRetryDelay, state.overloadCount-1)
+	return overloadDelays.GetDelay(state.overloadCount - 1)
 }
 
-func (state *searchState) recordSessionEnd(address string, hasSlice bool, err error) {
-	var refusal sessionfailure.RefusalError
-	state.isFenced = errors.As(err, &refusal) && refusal.Reason == sessionv1.Refusal_REASON_FENCED
-	if hasSlice {
-		state.lastAddress = address
+func (state *searchState) recordFailedAttempt(err error) {
+	state.failureCount++
+	state.isFenced = isFencedRefusal(err)
+	state.wasLastAttemptCheap = true
+	if errors.Is(err, errHandshakeTimeout) {
+		state.timeoutCount++
+	} else if !errors.Is(err, errUnreachable) {
+		state.recordHandshake(0)
+	}
+}
+
+func (state *searchState) recordSessionEnd(conn *connection, duration time.Duration, err error) {
+	state.recordHandshake(duration)
+	state.isFenced = isFencedRefusal(err)
+	if conn.hasSlice {
+		state.lastAddress = conn.address
 	} else {
 		state.failureCount++
 	}
 }
 
+func isFencedRefusal(err error) bool {
+	var refusal sessionfailure.RefusalError
+	return errors.As(err, &refusal) && refusal.Reason == sessionv1.Refusal_REASON_FENCED
+}
+
 // getSearchReason requires host.mutex.
-func (s *session) getSearchReason(now core.Time) searchReason {
+func (s *session) getSearchReason() searchReason {
 	switch {
+	case s.search.call != nil:
+		return reasonCalled
 	case s.current == nil:
 		return reasonDisconnected
-	case now-s.health.lastFrameAt >= s.getSilenceTimeout():
+	case s.instance.host.runtime.getTime()-s.health.lastFrameAt >= s.getSilenceTimeout():
 		return reasonSilent
 	case s.health.redirectAddress != "":
 		return reasonRedirected
@@ -117,138 +132,130 @@ func (s *session) getSearchReason(now core.Time) searchReason {
 	return reasonNone
 }
 
-// startSearch makes sure that a search is running. host.mutex must be held.
+// startSearch makes sure that a search is running for the current reason. host.mutex must be held.
 func (s *session) startSearch() {
-	if s.ctx.Err() != nil {
-		return
-	}
-	if !s.search.isRunning {
-		s.search.isRunning, s.search.wake = true, make(chan struct{}, 1)
+	planned := s.search.attempt
+	switch {
+	case s.ctx.Err() != nil:
+	case !s.search.isRunning:
+		s.search.isRunning = true
 		s.goroutines.Go(s.runSearch)
-	} else if s.getSearchReason(s.instance.host.runtime.getTime()) != s.search.reason {
-		select {
-		case s.search.wake <- struct{}{}:
-		default:
-		}
+	case planned != nil && !planned.isDialing && planned.reason != s.getSearchReason():
+		planned.cancel()
 	}
 }
 
-// attempt is the plan for one connection attempt.
+// attempt is one connection attempt, with the delay before it.
 type attempt struct {
 	reason           searchReason
 	address          string
 	delay            time.Duration
 	handshakeTimeout time.Duration
+	cancel           context.CancelFunc
+	// isDialing is guarded by host.mutex.
+	isDialing bool
 }
 
 // runSearch tries frontends until one is acceptable or the current connection has recovered.
 func (s *session) runSearch() {
-	host := s.instance.host
-	var lastDuration time.Duration
-	var lastErr error
-	for staleCount := 0; s.ctx.Err() == nil; {
-		var plan attempt
-		var wake chan struct{}
-		s.withLock(func() { plan, wake = s.planAttempt(staleCount, lastErr), s.search.wake })
-		if plan.reason == reasonNone {
-			return
+	var lastDialAt time.Time
+	var staleCount int
+	for isFinished := false; !isFinished && s.ctx.Err() == nil; {
+		ctx, cancel := context.WithCancel(s.ctx)
+		plan := &attempt{cancel: cancel}
+		s.withLock(func() { s.planAttempt(plan, staleCount, lastDialAt) })
+		isFinished = plan.reason == reasonNone
+		if !isFinished && notify.Sleep(ctx, plan.delay) == nil && s.beginDial(plan) {
+			lastDialAt = time.Now()
+			isFinished = s.runAttempt(ctx, plan)
+			if plan.reason == reasonStale {
+				staleCount++
+			}
 		}
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-wake:
-			continue
-		case <-time.After(plan.delay - lastDuration):
-		}
-		if host.runtime.dials.Wait(s.ctx) != nil {
-			return
-		}
-		var reason searchReason
-		s.withLock(func() { reason = s.getSearchReason(host.runtime.getTime()) })
-		if reason != plan.reason {
-			continue
-		}
-		startedAt := time.Now()
-		conn, staleness, err := s.connect(plan)
-		if s.concludeAttempt(plan, conn, staleness, err) {
-			return
-		}
-		host.runtime.logger.Debug("frontend not used", "host_id", host.id, "frontend", plan.address, "staleness", staleness, "error", err)
-		if lastDuration, lastErr = time.Since(startedAt), err; plan.reason == reasonStale {
-			staleCount++
-		}
+		cancel()
 	}
 }
 
-// planAttempt selects the next frontend, or ends the search if it has no reason any more. staleCount is the number
-// of attempts that found no fresher frontend, and lastErr the result of the last attempt. host.mutex must be held.
-func (s *session) planAttempt(staleCount int, lastErr error) attempt {
-	plan := attempt{reason: s.getSearchReason(s.instance.host.runtime.getTime())}
-	s.search.reason = plan.reason
+// planAttempt selects the next frontend, or ends the search if it has no reason any more.
+// staleCount is the number of attempts that found no fresher frontend. host.mutex must be held.
+func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Time) {
+	state := &s.search
+	plan.reason = s.getSearchReason()
 	if plan.reason == reasonNone {
-		s.search.isRunning = false
-		s.search.resetBackoff()
-		return plan
+		state.isRunning = false
+		state.attempt = nil
+		state.resetBackoff()
+		return
 	}
-	candidates := s.rankFrontends()
-	plan.address = candidates[(s.search.failureCount+staleCount)%len(candidates)]
-	plan.delay = computeBackoff(minRetryDelay, maxRetryDelay, s.search.failureCount)
-	plan.handshakeTimeout = computeBackoff(minHandshakeTimeout, maxHandshakeTimeout, s.search.timeoutCount)
-	if !errors.Is(lastErr, errUnreachable) {
-		plan.delay = max(plan.delay, s.search.getOverloadDelay())
+	state.attempt = plan
+	plan.handshakeTimeout = handshakeTimeouts.GetDelay(state.timeoutCount)
+	if plan.reason == reasonCalled {
+		// The caller paces its calls, so no backoff applies.
+		plan.address = state.call.Address
+		if s.current != nil {
+			plan.delay = probeTimeout
+		}
+		return
 	}
+	candidates := s.orderFrontends()
+	plan.address = candidates[(state.failureCount+staleCount)%len(candidates)]
+	delay := max(retryDelays.GetDelay(state.failureCount), state.getOverloadDelay())
 	switch {
-	case s.search.isFenced:
-		plan.delay = fencedRetryDelay
+	case state.isFenced:
+		delay = fencedRetryDelay
 	case plan.reason == reasonRedirected:
 		plan.address = s.health.redirectAddress
 	case plan.reason == reasonStale:
-		plan.delay = max(plan.delay, computeBackoff(minStaleRetryDelay, maxStaleRetryDelay, 2*staleCount))
+		delay = max(delay, staleDelays.GetDelay(2*staleCount))
 	case plan.reason == reasonSilent:
-		plan.delay = max(plan.delay, minSilentRetryDelay)
+		delay = max(delay, minSilentRetryDelay)
 	}
-	plan.delay = plan.delay/4 + rand.N(plan.delay*3/4)
-	return plan
+	plan.delay = delay/4 + rand.N(delay*3/4)
+	if !lastDialAt.IsZero() {
+		plan.delay -= time.Since(lastDialAt)
+	}
 }
 
-func computeBackoff(initial, limit time.Duration, doublingCount int) time.Duration {
-	return min(initial<<min(doublingCount, 16), limit)
-}
-
-// rankFrontends returns the known frontends in this host's rendezvous order, but with the one in use, or else the one
-// used last, at the end. host.mutex must be held.
-func (s *session) rankFrontends() []string {
+// orderFrontends puts the frontend in use, or else the one used last, at the end. host.mutex must be held.
+func (s *session) orderFrontends() []string {
 	host := s.instance.host
-	addresses := slices.Concat(host.config.Frontends, s.instance.machine.Frontends())
-	slices.Sort(addresses)
-	addresses = slices.Compact(addresses)
-	avoided := s.search.lastAddress
+	learned := s.instance.machine.GetFrontendList()
+	zoneByAddress := map[string]string{}
+	for _, address := range slices.Concat(host.config.Frontends, learned.GetAddresses()) {
+		zoneByAddress[address] = ""
+	}
+	for index := range min(len(learned.GetAddresses()), len(learned.GetZones())) {
+		zoneByAddress[learned.Addresses[index]] = learned.Zones[index]
+	}
+	avoidedAddress := s.search.lastAddress
 	if s.current != nil {
-		avoided = s.current.address
+		avoidedAddress = s.current.address
 	}
-	weights := make(map[string]uint64, len(addresses))
-	var digest xxhash.Digest
-	for _, address := range addresses {
-		if address != avoided {
-			digest.ResetWithSeed(host.id)
-			_, _ = digest.WriteString(address) // It never fails.
-			weights[address] = digest.Sum64()
-		}
-	}
-	slices.SortFunc(addresses, func(a, b string) int { return cmp.Compare(weights[b], weights[a]) })
-	return addresses
+	return sessioncall.OrderFrontends(host.id, zoneByAddress, avoidedAddress)
 }
 
-// concludeAttempt hands conn to the session if it is better than the current connection, and returns true if so.
-func (s *session) concludeAttempt(plan attempt, conn *connection, staleness time.Duration, err error) (isAccepted bool) {
+// beginDial returns false if the reason for plan has ended during its delay.
+func (s *session) beginDial(plan *attempt) (isNeeded bool) {
 	s.withLock(func() {
-		reason := s.getSearchReason(s.instance.host.runtime.getTime())
-		if plan.reason == reasonRedirected {
-			s.health.redirectAddress = "" // One attempt: a host that cannot connect there stays.
+		isNeeded = s.getSearchReason() == plan.reason
+		plan.isDialing = isNeeded
+	})
+	return isNeeded
+}
+
+// runAttempt hands a new connection to the session if it is better than the current one, and returns true if so.
+func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted bool) {
+	conn, err := s.connect(ctx, plan)
+	s.withLock(func() {
+		isAccepted = err == nil && s.isImprovement(conn)
+		s.search.attempt = nil
+		// A call and a redirect get one attempt each, so a host that cannot connect there stays.
+		if isAccepted || plan.reason == reasonCalled && ctx.Err() == nil {
+			s.search.call = nil
 		}
-		isFresh := staleness <= s.getMaxStaleness()/2
-		isAccepted = err == nil && (reason == reasonDisconnected || reason == reasonSilent ||
-			reason == reasonRedirected && (isFresh || staleness <= s.health.staleness) || reason == reasonStale && isFresh)
+		if plan.reason == reasonRedirected {
+			s.health.redirectAddress = ""
+		}
 		switch {
 		case isAccepted:
 			if s.current != nil {
@@ -257,63 +264,28 @@ func (s *session) concludeAttempt(plan attempt, conn *connection, staleness time
 			s.replacements <- conn
 		case err == nil:
 			conn.Close()
-		case plan.reason != reasonStale:
-			s.search.recordSessionEnd(plan.address, false, err)
-			if !errors.Is(err, errUnreachable) {
-				s.search.recordHandshake(0)
-			}
-			if errors.Is(err, errHandshakeTimeout) {
-				s.search.timeoutCount++
-			}
+		case plan.reason != reasonStale && ctx.Err() == nil:
+			s.search.recordFailedAttempt(err)
 		}
 	})
+	if !isAccepted {
+		host := s.instance.host
+		host.runtime.logger.Debug("frontend not used", "host_id", host.id, "frontend", plan.address, "error", err)
+	}
 	return isAccepted
 }
 
-var (
-	errUnreachable      = errors.New("frontend is unreachable")
-	errHandshakeTimeout = errors.New("no Greeting within the handshake timeout")
-)
-
-// connect opens a connection and returns it with the staleness in its Greeting.
-func (s *session) connect(plan attempt) (*connection, time.Duration, error) {
-	host := s.instance.host
-	dialCtx, cancelDial := context.WithTimeout(s.ctx, dialTimeout)
-	defer cancelDial()
-	socket, err := host.config.Dial(dialCtx, plan.address)
-	if err != nil {
-		return nil, 0, fmt.Errorf("%w: %w", errUnreachable, err)
-	}
-	ctx, cancel := context.WithTimeoutCause(s.ctx, plan.handshakeTimeout, errHandshakeTimeout)
-	defer cancel()
-	stopTimeout := context.AfterFunc(ctx, func() { socket.Close() })
-	var message sessionv1.FrontendMessage
-	conn, err := host.endpoint.StartClient(ctx, socket)
-	if err == nil {
-		err = conn.ReadMessage(&message)
-	}
-	switch {
-	case !stopTimeout() || ctx.Err() != nil:
-		err = context.Cause(ctx)
-	case err != nil:
-	case message.Refusal != nil:
-		err = sessionfailure.RefusalError{Refusal: message.Refusal}
-		s.recordFailure(plan.address, err)
-	case message.Greeting == nil:
-		err = fmt.Errorf("first message from %s is not a Greeting", plan.address)
+// isImprovement requires host.mutex.
+func (s *session) isImprovement(conn *connection) bool {
+	isFresh := conn.greetingStaleness <= s.getMaxStaleness()/2
+	switch s.getSearchReason() {
+	case reasonNone:
+		return false
+	case reasonRedirected:
+		return isFresh || conn.greetingStaleness <= s.health.staleness
+	case reasonStale:
+		return isFresh
 	default:
-		greeted := &connection{Conn: conn, address: plan.address}
-		// Without a valid key the session uses no datagrams.
-		greeted.codec, _ = sessiondatagram.NewCodec(message.Greeting.DatagramKey, host.id, sessiondatagram.Host)
-		return greeted, time.Duration(message.Greeting.StalenessMs) * time.Millisecond, nil
-	}
-	socket.Close()
-	return nil, 0, err
-}
-
-func newDefaultDial(localAddress netip.Addr) func(context.Context, string) (net.Conn, error) {
-	dialer := wire.NewDialer(localAddress)
-	return func(ctx context.Context, address string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", address)
+		return true
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/session/sessioncall"
 	"fathom.example/fathom/internal/session/sessiondatagram"
 	"fathom.example/fathom/internal/session/sessionfailure"
 )
@@ -29,7 +30,10 @@ type connection struct {
 	*wire.Conn
 	address string
 	// codec is nil if the frontend sends no datagrams.
-	codec *sessiondatagram.Codec
+	codec             *sessiondatagram.Codec
+	greetingStaleness time.Duration
+	// hasSlice is true once the frontend has sent a sequenced update. It belongs to the session's goroutine.
+	hasSlice bool
 }
 
 // session keeps a host connected to one frontend. Its goroutine reads and applies updates; reports are written and
@@ -111,16 +115,16 @@ func (s *session) run() {
 			return
 		case next := <-s.replacements:
 			startedAt := time.Now()
-			hasSlice, err := s.serve(next)
+			err := s.serve(next)
 			next.Close()
 			s.recordFailure(next.address, err)
 			s.withLock(func() {
-				s.current, s.reportable = nil, nil
-				s.search.recordHandshake(time.Since(startedAt))
-				s.search.recordSessionEnd(next.address, hasSlice, err)
+				s.current = nil
+				s.reportable = nil
+				s.search.recordSessionEnd(next, time.Since(startedAt), err)
 				s.startSearch()
 			})
-			if hasSlice && host.config.Observer.SessionChanged != nil {
+			if next.hasSlice && host.config.Observer.SessionChanged != nil {
 				host.config.Observer.SessionChanged("")
 			}
 		}
@@ -133,10 +137,10 @@ func (s *session) recordFailure(frontend string, err error) {
 	host.runtime.sessionFailures.Record(host.runtime.logger, err, "host_id", host.id, "frontend", frontend)
 }
 
-// serve runs the protocol on conn until it fails or is closed. hasSlice is true if the frontend sent a slice.
-func (s *session) serve(conn *connection) (hasSlice bool, err error) {
+// serve runs the protocol on conn until it fails or is closed.
+func (s *session) serve(conn *connection) error {
 	if err := s.sendHello(conn); err != nil {
-		return false, err
+		return err
 	}
 	var update sessionv1.Update
 	for {
@@ -144,16 +148,20 @@ func (s *session) serve(conn *connection) (hasSlice bool, err error) {
 		update = sessionv1.Update{Versions: update.Versions[:0], Indexes: update.Indexes[:0]}
 		message := sessionv1.FrontendMessage{Update: &update}
 		if err := conn.ReadMessage(&message); err != nil {
-			return hasSlice, err
+			return err
 		}
 		if message.Refusal != nil {
-			return hasSlice, sessionfailure.RefusalError{Refusal: message.Refusal}
+			return sessionfailure.RefusalError{Refusal: message.Refusal}
+		}
+		if message.IsProbeAnswer {
+			s.receiveProbeAnswer()
+			continue
 		}
 		if err := s.applyUpdate(&update); err != nil {
-			return hasSlice, fmt.Errorf("%w: %w", sessionfailure.ErrProtocol, err)
+			return fmt.Errorf("%w: %w", sessionfailure.ErrProtocol, err)
 		}
-		if !hasSlice && update.Sequence != 0 {
-			hasSlice = true
+		if !conn.hasSlice && update.Sequence != 0 {
+			conn.hasSlice = true
 			s.withLock(s.search.resetBackoff)
 			if observe := s.instance.host.config.Observer.SessionChanged; observe != nil {
 				observe(conn.address)
@@ -168,7 +176,10 @@ func (s *session) sendHello(conn *connection) error {
 	s.withLock(func() {
 		s.search.isRunning = false
 		if s.ctx.Err() == nil {
-			s.current, s.health = conn, connectionHealth{lastFrameAt: s.instance.host.runtime.getTime()}
+			s.current = conn
+			// A call that has arrived since the search ended refers to the previous connection.
+			s.search.call = nil
+			s.health = connectionHealth{lastFrameAt: s.instance.host.runtime.getTime()}
 			s.health.stalenessFactor = 1 + (maxStalenessFactor-1)*rand.Float64()
 			s.watchdog.Reset(s.getSilenceTimeout())
 			hello = s.instance.machine.StartSession()
@@ -212,14 +223,15 @@ func (s *session) applyUpdate(update *sessionv1.Update) error {
 
 // recordFrame updates the connection's health, and starts a search if that calls for one. host.mutex must be held.
 func (s *session) recordFrame(now core.Time, update *sessionv1.Update) {
-	s.health.lastFrameAt, s.health.staleness = now, time.Duration(update.StalenessMs)*time.Millisecond
+	s.health.lastFrameAt = now
+	s.health.staleness = time.Duration(update.StalenessMs) * time.Millisecond
 	if update.RedirectAddress != "" {
 		s.health.redirectAddress = update.RedirectAddress
 	}
 	if update.Settings != nil {
 		s.watchdog.Reset(s.getSilenceTimeout())
 	}
-	if s.getSearchReason(now) != reasonNone {
+	if s.getSearchReason() != reasonNone {
 		s.startSearch()
 	}
 }
@@ -257,20 +269,33 @@ func (s *session) checkSilence() {
 
 func isSessionDatagram(data []byte) bool {
 	_, isValid := sessiondatagram.ParseHeader(data, sessiondatagram.Frontend)
-	return isValid
+	return isValid || sessioncall.IsCall(data)
 }
+
+// The directions of a session datagram.
+const (
+	inbound  = true
+	outbound = false
+)
 
 func (s *session) allowDatagram(isInbound bool) bool {
 	allow := s.instance.host.config.AllowSessionDatagram
 	return allow == nil || allow(isInbound)
 }
 
-// receiveDatagram applies a version update from the underlay socket. The packets that were queued before it have
-// been processed, so the socket needs no draining.
+// receiveDatagram applies a call or a version update from the underlay socket. The packets that were queued before it
+// have been processed, so the socket needs no draining.
 func (s *session) receiveDatagram(step *step, datagram *packet.Datagram) {
+	if !s.allowDatagram(inbound) {
+		return
+	}
+	if sessioncall.IsCall(datagram.Data) {
+		s.receiveCall(datagram.Data)
+		return
+	}
 	update := &step.update
 	*update = sessionv1.Update{Versions: update.Versions[:0], Indexes: update.Indexes[:0]}
-	if s.current == nil || s.current.codec == nil || !s.allowDatagram(true) || s.current.codec.Open(datagram.Data, update) != nil {
+	if s.current == nil || s.current.codec == nil || s.current.codec.Open(datagram.Data, update) != nil {
 		return
 	}
 	if step.machine.ApplyDatagramUpdate(step.now, update, step) {

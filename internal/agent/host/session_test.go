@@ -1,6 +1,7 @@
 package host_test
 
 import (
+	"context"
 	"net"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/host"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/session/sessioncall"
 	"fathom.example/fathom/internal/session/sessiondatagram"
 )
 
@@ -159,4 +161,50 @@ func TestShortSessionsIncreaseRetryDelay(t *testing.T) {
 	}
 	// Jitter shortens a delay to a quarter at most.
 	require.Greater(t, time.Since(startedAt), (250+500+1000+2000)*time.Millisecond/4)
+}
+
+// sendCall invites host to caller, and lists the frontend with unresponsiveAddress.
+func (c *testCluster) sendCall(host *host.Host, caller *testFrontend, unresponsiveAddress string) {
+	call := &sessionv1.Call{Address: caller.address, UnresponsiveKeys: []uint64{sessioncall.HashAddress(unresponsiveAddress)}}
+	secret := c.buildSlice(1).PacketKeys.Keys[0].Secret
+	_, err := c.gateway.WriteToUDPAddrPort(sessioncall.Seal(secret, host.ID(), call), host.UnderlayAddress())
+	require.NoError(c.t, err)
+}
+
+func TestCalledHostMovesOnlyIfItsFrontendDoesNotAnswer(t *testing.T) {
+	cluster := newCluster(t, 2)
+	current := cluster.frontends[0]
+	caller := cluster.frontends[1]
+	// The first dial of the caller waits, so that the answer arrives in time on any machine.
+	isCallerReachable := make(chan struct{})
+	host, err := cluster.runtime.NewHost(host.HostConfig{
+		Credentials:     cluster.issueCredentials(auth.RoleHost, "256"),
+		UnderlayAddress: anyLoopbackPort,
+		Frontends:       []string{current.address},
+		Dial: func(ctx context.Context, address string) (net.Conn, error) {
+			if address == caller.address {
+				select {
+				case <-isCallerReachable:
+				case <-ctx.Done():
+				}
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	})
+	require.NoError(t, err)
+	session := cluster.startHost(host, client)
+
+	cluster.sendCall(host, caller, current.address)
+	var message sessionv1.HostMessage
+	for !message.IsProbe {
+		require.NoError(t, session.ReadMessageWithTimeout(&message, eventTimeout))
+	}
+	require.NoError(t, session.WriteMessage(&sessionv1.FrontendMessage{IsProbeAnswer: true}))
+	session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}})
+	close(isCallerReachable)
+	cluster.sendCall(host, caller, "192.0.2.1:7100")
+	require.Never(t, func() bool { return len(cluster.sessions) > 0 }, 200*time.Millisecond, time.Millisecond)
+
+	cluster.sendCall(host, caller, current.address)
+	require.Same(t, caller, receiveEvent(t, cluster.sessions).frontend)
 }

@@ -1,10 +1,12 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/session/sessioncall"
 )
 
 const (
@@ -134,11 +136,23 @@ func (b *balancer) rebalanceSessions(now time.Duration) {
 	b.redirectSessions(now, max(1, capacity*excessCount/totalExcessCount), targets)
 }
 
-// redirectSessions asks up to limit hosts to move to one of targets. It takes them from all loops in turn.
+// redirectSessions asks up to limit hosts to move to the one of targets that they prefer. It first takes hosts that
+// prefer that one to all other frontends, because a failover calls every host that is not at its preferred frontend.
 func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer) {
 	if len(targets) == 0 {
 		return
 	}
+	var allKeys []uint64
+	for _, address := range b.frontend.membership.frontendList.GetAddresses() {
+		allKeys = append(allKeys, sessioncall.HashAddress(address))
+	}
+	limit = b.redirectSessionsIfPreferred(now, limit, targets, allKeys)
+	b.redirectSessionsIfPreferred(now, limit, targets, nil)
+}
+
+// redirectSessionsIfPreferred takes hosts from all loops in turn, if they prefer a
+// target to the frontends with otherKeys. It returns what remains of limit.
+func (b *balancer) redirectSessionsIfPreferred(now time.Duration, limit int, targets []peer, otherKeys []uint64) int {
 	for index := 0; limit > 0 && index < b.frontend.GetSessionCount(); index++ {
 		for _, loop := range b.frontend.loops {
 			if limit == 0 || index >= len(loop.sessions.open) {
@@ -148,12 +162,19 @@ func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer
 			if session.redirectAddress != "" && now-session.times.redirectedAt < redirectRetryDelay {
 				continue
 			}
+			target := slices.MaxFunc(targets, func(first, second peer) int {
+				return cmp.Compare(
+					sessioncall.ComputeWeight(session.hostID, first.key), sessioncall.ComputeWeight(session.hostID, second.key))
+			})
+			if !sessioncall.IsPreferred(session.hostID, target.key, otherKeys) {
+				continue
+			}
 			limit--
 			loop.counters.RedirectCount++
-			target := targets[mixHash(session.hostID, uint64(now/time.Second))%uint64(len(targets))]
 			session.redirectAddress = target.GetAddress()
 			session.times.redirectedAt = now
 			loop.markParts(session, partRedirect)
 		}
 	}
+	return limit
 }

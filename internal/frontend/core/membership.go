@@ -12,6 +12,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/session/sessioncall"
 )
 
 // gatewayRanks orders the states of usable gateways; a lower rank is preferred.
@@ -32,6 +33,7 @@ type gateway struct {
 // peer is another frontend, which has been serving since servingSince.
 type peer struct {
 	*feedv1.MemberInfo
+	key          uint64
 	servingSince time.Duration
 }
 
@@ -42,7 +44,7 @@ type membership struct {
 	monitor  gatewayMonitor
 	// gatewayLoad is the mean load of the serving gateways.
 	gatewayLoad float64
-	// frontendList is nil until a frontend is serving.
+	// frontendList is nil until a frontend is known.
 	frontendList *sessionv1.FrontendList
 	// peers holds the other serving frontends.
 	peers []peer
@@ -96,19 +98,20 @@ func (m *membership) updateGateways(members []*feedv1.Member) bool {
 	return true
 }
 
-// updateFrontends reports whether the list for hosts changes.
+// updateFrontends reports whether the list for hosts changes. A frontend stays in it while it is unresponsive or
+// starting, because every change is a message to every host and a write to its disk, just when hosts fail over.
 func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member, ownName string) bool {
-	var addresses []string
+	list := &sessionv1.FrontendList{}
 	previousPeers := m.peers
 	m.peers = nil
 	for _, member := range members {
-		if member.State != feedv1.MemberState_MEMBER_STATE_SERVING &&
-			member.State != feedv1.MemberState_MEMBER_STATE_LAGGING {
+		if member.State == feedv1.MemberState_MEMBER_STATE_DRAINING {
 			continue
 		}
-		addresses = append(addresses, member.Info.GetAddress())
+		list.Addresses = append(list.Addresses, member.Info.GetAddress())
+		list.Zones = append(list.Zones, member.Info.GetZone())
 		if member.Name != ownName && member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
-			current := peer{member.Info, now}
+			current := peer{member.Info, sessioncall.HashAddress(member.Info.GetAddress()), now}
 			index := slices.IndexFunc(previousPeers, func(p peer) bool { return p.GetAddress() == current.GetAddress() })
 			if index >= 0 {
 				current.servingSince = previousPeers[index].servingSince
@@ -116,9 +119,9 @@ func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member
 			m.peers = append(m.peers, current)
 		}
 	}
-	if len(addresses) == 0 || slices.Equal(addresses, m.frontendList.GetAddresses()) {
+	if len(list.Addresses) == 0 || list.EqualVT(m.frontendList) {
 		return false
 	}
-	m.frontendList = &sessionv1.FrontendList{Addresses: addresses}
+	m.frontendList = list
 	return true
 }

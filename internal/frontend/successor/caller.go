@@ -54,8 +54,9 @@ type urgentHost struct {
 
 // Caller is not safe for concurrent use, and its methods must not run during a change of Config.State.
 type Caller struct {
-	config Config
-	call   sessionv1.Call
+	config     Config
+	membership *feedv1.Membership
+	call       sessionv1.Call
 	// peerKeys holds the keys of the other serving frontends.
 	peerKeys    []uint64
 	isServing   bool
@@ -76,6 +77,10 @@ func NewCaller(config Config) *Caller {
 
 // SetMembership starts the calls if a frontend has become unresponsive, and ends them if none is.
 func (c *Caller) SetMembership(now time.Duration, membership *feedv1.Membership) {
+	if membership == c.membership {
+		return
+	}
+	c.membership = membership
 	previousKeys := c.call.UnresponsiveKeys
 	c.call.UnresponsiveKeys = nil
 	c.peerKeys = c.peerKeys[:0]

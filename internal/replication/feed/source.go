@@ -14,6 +14,8 @@ import (
 
 const (
 	defaultRetainedBytes = 128 << 20
+	// retainedBytesPerShard lowers that limit in a cluster with few tenant shards.
+	retainedBytesPerShard = 16 << 20
 	// flushInterval is the minimum time between two frames of changes to one subscriber; see journal/feed.md.
 	flushInterval = 2 * time.Millisecond
 )
@@ -84,7 +86,8 @@ func (s *Source) Publish(shard int, index uint64, records []*Record) {
 	log.headIndex = index
 	s.entryLogs = append(s.entryLogs, log)
 	s.byteCount += entry.getSize()
-	for s.byteCount > s.config.RetainedBytes && len(s.entryLogs) > 1 {
+	maxByteCount := min(s.config.RetainedBytes, (len(s.logs)-1)*retainedBytesPerShard)
+	for s.byteCount > maxByteCount && len(s.entryLogs) > 1 {
 		s.byteCount -= s.entryLogs[0].discardOldest()
 		s.entryLogs = s.entryLogs[1:]
 	}

@@ -1,0 +1,77 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/session/sessiondatagram"
+	"fathom.example/fathom/internal/session/sessionfailure"
+)
+
+// dialTimeout is below the kernel's first SYN retransmission, so a healed partition is noticed by a new attempt.
+const dialTimeout = 900 * time.Millisecond
+
+var (
+	errUnreachable      = errors.New("frontend is unreachable")
+	errHandshakeTimeout = errors.New("no Greeting within the handshake timeout")
+)
+
+// connect opens a connection and reads its Greeting.
+func (s *session) connect(ctx context.Context, plan *attempt) (*connection, error) {
+	host := s.instance.host
+	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
+	defer cancelDial()
+	socket, err := host.config.Dial(dialContext, plan.address)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, plan.handshakeTimeout, errHandshakeTimeout)
+	defer cancel()
+	stopTimeout := context.AfterFunc(ctx, func() { socket.Close() })
+	var message sessionv1.FrontendMessage
+	conn, err := host.endpoint.StartClient(ctx, socket)
+	if err == nil {
+		err = conn.ReadMessage(&message)
+	}
+	switch {
+	case !stopTimeout() || ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE):
+		// A frontend that is starting or full closes connections before any TLS work.
+		err = fmt.Errorf("%w: %w", errUnreachable, err)
+	case err != nil:
+	case message.Refusal != nil:
+		err = sessionfailure.RefusalError{Refusal: message.Refusal}
+		s.recordFailure(plan.address, err)
+	case message.Greeting == nil:
+		err = fmt.Errorf("first message from %s is not a Greeting", plan.address)
+	default:
+		greeted := &connection{
+			Conn:              conn,
+			address:           plan.address,
+			greetingStaleness: time.Duration(message.Greeting.StalenessMs) * time.Millisecond,
+		}
+		// Without a valid key the session uses no datagrams.
+		greeted.codec, _ = sessiondatagram.NewCodec(message.Greeting.DatagramKey, host.id, sessiondatagram.Host)
+		return greeted, nil
+	}
+	if conn != nil {
+		conn.Close()
+	}
+	return nil, err
+}
+
+func newDefaultDial(localAddress netip.Addr) func(context.Context, string) (net.Conn, error) {
+	dialer := wire.NewDialer(localAddress)
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		return dialer.DialContext(ctx, "tcp", address)
+	}
+}
