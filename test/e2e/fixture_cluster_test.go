@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/cli"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/simhost/simclient"
@@ -52,8 +53,9 @@ func startCluster(t *testing.T, size devcluster.Size) *cluster {
 	size.Hosts, size.TenantShardCount = cmp.Or(size.Hosts, defaultHostCount), cmp.Or(size.TenantShardCount, 2)
 	size.HostsPerSimhost = size.Hosts / 2
 	size.ExtraArguments = map[inventory.Role][]string{
-		inventory.Gateway:  size.ExtraArguments[inventory.Gateway],
-		inventory.Frontend: slices.Concat(size.ExtraArguments[inventory.Frontend], []string{"--offload-threshold", strconv.Itoa(offloadThreshold)}),
+		inventory.Controller: size.ExtraArguments[inventory.Controller],
+		inventory.Gateway:    size.ExtraArguments[inventory.Gateway],
+		inventory.Frontend:   slices.Concat(size.ExtraArguments[inventory.Frontend], []string{"--offload-threshold", strconv.Itoa(offloadThreshold)}),
 	}
 	processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), size)
 	require.NoError(t, err)
@@ -63,14 +65,19 @@ func startCluster(t *testing.T, size devcluster.Size) *cluster {
 	defer cancel()
 	require.NoError(t, c.Up(ctx))
 
+	c.connectClients()
+	c.startRecording()
+	return c
+}
+
+// connectClients creates the clients of the API and of the simulators from the current client.yaml.
+func (c *cluster) connectClients() {
 	c.api = c.newClient(func(*client.Config) {})
 	trust, err := auth.ParseTrust([]byte(c.api.Config().CACertificate))
-	require.NoError(t, err)
+	require.NoError(c.t, err)
 	for _, process := range c.ListByRole(inventory.Simhost) {
 		c.simulators[process.Name] = simclient.New(process.Address.String(), trust, c.api.Config().Token)
 	}
-	c.startRecording()
-	return c
 }
 
 // bindTo returns the same cluster with its failures reported to t.
@@ -166,7 +173,9 @@ func (c *cluster) runCommand(expectedExitCode int, arguments ...string) (object 
 	command.Dir, command.Stderr, command.Env = c.Directory, &stderr, []string{client.ConfigVariable + "=" + c.GetClientConfigPath()}
 	stdout, err := command.Output()
 	require.Equal(c.t, expectedExitCode, command.ProcessState.ExitCode(), "fathom %s: %v: %s%s", arguments, err, stdout, &stderr)
-	require.NoError(c.t, json.Unmarshal(stdout, &object))
+	if expectedExitCode != cli.ExitNotSaved && expectedExitCode != cli.ExitFailure {
+		require.NoError(c.t, json.Unmarshal(stdout, &object))
+	}
 	return object
 }
 
