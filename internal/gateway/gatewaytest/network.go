@@ -77,6 +77,9 @@ func (n *Network) applyChange(change *statev1.Change) uint64 {
 		change.Version, change.CreateTenant = tenant.Version()+1, false
 	}
 	panicOnError(n.State.GetShard(change.TenantId).Apply(change, nil))
+	for n.State.HasDeferredWork() {
+		n.State.RunDeferredWork()
+	}
 	n.publish(model.ShardOfID(change.TenantId), change.MarshalVT)
 	return change.Version
 }

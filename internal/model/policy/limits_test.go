@@ -88,7 +88,7 @@ func TestRulesOfDefaultQuotaTakeBoundedMemory(t *testing.T) {
 }
 
 func TestBulkWriteIsInForceBeforeItIsIndexed(t *testing.T) {
-	tenant := newShapedTenant(rulesettest.Shapes[0], 1001)
+	tenant := newShapedTenant(rulesettest.BlockList, 1001)
 	change := tenant.makeRewrite(1000)
 	denial := change.Mutations[999].GetPutRule()
 	denial.RemotePrefixes[0] = []byte{10, 0, 0, 2, 32}
@@ -100,7 +100,7 @@ func TestBulkWriteIsInForceBeforeItIsIndexed(t *testing.T) {
 
 func TestEqualPermissionsAreShared(t *testing.T) {
 	var compiler Compiler
-	tenant := newShapedTenant(rulesettest.Shapes[0], 100)
+	tenant := newShapedTenant(rulesettest.BlockList, 100)
 	held := compiler.Compile(tenant.resolvePath())
 	require.NoError(t, tenant.shard.Apply(tenant.makeRewrite(1), nil))
 	compiler.resetCache()

@@ -146,6 +146,11 @@ func Run(ctx context.Context, config Config) error {
 		}
 	}
 	s.fleet = buildFleet(rand.New(rand.NewPCG(config.Seed, 0)), config.PortCount, s.hosts.listSinkAddresses())
+	for _, traffic := range cases {
+		if traffic.RuleCount > 0 {
+			s.fleet.getShapedTenant(traffic)
+		}
+	}
 	s.lightFlows = s.fleet.createFlows(Cases[0])
 	if err := runInNamespace(s.hosts.forwarderNamespace, func() (err error) {
 		s.controller, err = gatewaytest.NewController(s.fleet.Network)

@@ -8,6 +8,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/ruleset/rulesettest"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -34,7 +35,9 @@ type fleet struct {
 	tenants []fleetTenant
 	// portTenants has the tenant's index for every port, so a uniform choice weighs tenants by size.
 	portTenants []int32
-	lastCounter uint64
+	// shapedTenants is keyed by Case.Name.
+	shapedTenants map[string]*fleetTenant
+	lastCounter   uint64
 }
 
 // fleetTenant is a tenant whose ports have consecutive IDs and addresses.
@@ -61,6 +64,7 @@ func getRoutePrefix(index int) netip.Prefix {
 // buildFleet returns about portCount ports, on hosts that share the addresses in sinks.
 func buildFleet(random *rand.Rand, portCount int, sinks []netip.AddrPort) *fleet {
 	f := &fleet{Network: gatewaytest.NewNetwork(tenantShardCount), random: random, hostCount: portCount / portsPerHost}
+	f.shapedTenants = map[string]*fleetTenant{}
 	for index := range f.hostCount {
 		f.PutHost(model.Host{ID: model.MakeID(uint64(index+1), model.SystemShard), UnderlayAddress: sinks[index%len(sinks)]})
 	}
@@ -109,6 +113,29 @@ func (f *fleet) addTenant(rank, portCount int) {
 	}
 	f.Commit(tenant.id, mutations...)
 	f.tenants = append(f.tenants, tenant)
+}
+
+// getShapedTenant returns the tenant of a Case with a RuleCount, and creates it at the first call.
+func (f *fleet) getShapedTenant(traffic Case) *fleetTenant {
+	const shard = 1
+	if tenant := f.shapedTenants[traffic.Name]; tenant != nil {
+		return tenant
+	}
+	tenant := &fleetTenant{id: f.allocateID(shard), portCount: minPortCount}
+	tenant.firstPortCounter = f.lastCounter + 1
+	var mutations []*statev1.Mutation
+	for index := range tenant.portCount {
+		mutation := f.makePort(f.allocateID(shard), index)
+		mutation.GetPutPort().TagIds = rulesettest.ListPortTags()
+		mutations = append(mutations, mutation)
+	}
+	mutations = append(mutations, gatewaytest.PutRule(&statev1.Rule{Id: f.allocateID(shard), Priority: 65534}))
+	for index := range traffic.RuleCount - 1 {
+		mutations = append(mutations, gatewaytest.PutRule(traffic.RuleShape.MakeRule(f.allocateID(shard), index)))
+	}
+	f.Commit(tenant.id, mutations...)
+	f.shapedTenants[traffic.Name] = tenant
+	return tenant
 }
 
 func (f *fleet) makePort(id uint64, index int) *statev1.Mutation {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/model/ruleset/rulesettest"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -29,6 +30,9 @@ type Case struct {
 	BurstLength int
 	// HasLargePolicy puts all flows in the tenant with 1,000 rules and routes; half of them are routed.
 	HasLargePolicy bool
+	// RuleCount, if positive, puts all flows in a tenant of its own with that many rules of RuleShape.
+	RuleCount int
+	RuleShape rulesettest.Shape
 }
 
 const fewFlowCount = 8
@@ -44,6 +48,17 @@ var Cases = []Case{
 	{Name: "few-full-1", PacketLength: geneve.TenantMTU, BurstLength: 1},
 	{Name: "few-full-8", PacketLength: geneve.TenantMTU, BurstLength: 8},
 	{Name: "few-full-32", PacketLength: geneve.TenantMTU, BurstLength: 32},
+	newRuleCase(rulesettest.BlockList, 10),
+	newRuleCase(rulesettest.BlockList, 2000),
+	newRuleCase(rulesettest.Nested, 10),
+	newRuleCase(rulesettest.Nested, 2000),
+}
+
+func newRuleCase(shape rulesettest.Shape, ruleCount int) Case {
+	return Case{
+		Name: fmt.Sprintf("%s-%d", shape.Name, ruleCount), FlowsPerPort: 0.5,
+		PacketLength: smallPacketLength, BurstLength: 1, RuleCount: ruleCount, RuleShape: shape,
+	}
 }
 
 // ListCaseNames returns the names of Cases.
@@ -76,6 +91,10 @@ func (f *fleet) createFlows(traffic Case) []flow {
 	flows := make([]flow, max(int(traffic.FlowsPerPort*float64(len(f.portTenants))), fewFlowCount))
 	for index := range flows {
 		tenant, routedCount := &f.tenants[f.portTenants[f.random.IntN(len(f.portTenants))]], routedFlowsInTen
+		if traffic.RuleCount > 0 {
+			tenant = f.getShapedTenant(traffic)
+			routedCount = 0
+		}
 		if traffic.HasLargePolicy {
 			tenant, routedCount = &f.tenants[0], 5
 		}

@@ -21,13 +21,16 @@ type Shape struct {
 	fill func(rule *statev1.Rule, index int)
 }
 
+// The shapes. Nested costs the most per IPv4 packet, NestedIPv6 per IPv6 packet, and Sparse in memory.
+var (
+	BlockList  = Shape{"blocklist", fillBlockList}
+	Nested     = Shape{"nested", func(rule *statev1.Rule, index int) { fillNested(rule, index, "10.0.0.2") }}
+	NestedIPv6 = Shape{"nested6", func(rule *statev1.Rule, index int) { fillNested(rule, index, "fd00::2") }}
+	Sparse     = Shape{"sparse", fillSparse}
+)
+
 // Shapes lists every Shape.
-var Shapes = []Shape{
-	{"blocklist", fillBlockList},
-	{"nested", func(rule *statev1.Rule, index int) { fillNested(rule, index, "10.0.0.2") }},
-	{"nested6", func(rule *statev1.Rule, index int) { fillNested(rule, index, "fd00::2") }},
-	{"sparse", fillSparse},
-}
+var Shapes = []Shape{BlockList, Nested, NestedIPv6, Sparse}
 
 // MakeRule returns the rule with this index.
 func (s Shape) MakeRule(id uint64, index int) *statev1.Rule {
