@@ -143,6 +143,7 @@ func (sums metricSums) addLoop(loop loopStatistics) {
 	sums.addGauge("direct_rules", "Direct rules on connected hosts.", loop.RuleCount)
 	sums.addCounter("rules_over_budget_total", "Direct rules withdrawn for their tenant's time or memory budget.",
 		loop.OverBudgetRuleCount)
+	sums.addCounter("rules_narrowed_total", "Direct rules sent for only the services in use.", loop.NarrowedRuleCount)
 	sums.addGauge("throttled_tenants", "Tenants whose work waits for their budget, summed over the loops.",
 		loop.ThrottledTenantCount)
 	sums.addGauge("ports", "Ports on connected hosts.", loop.portCount)

@@ -126,6 +126,7 @@ func decodeRule(message *sessionv1.DirectRule, added, held permissionSets) (rule
 		local:    makeBinding(flow.portID, message.Generation),
 		peer:     makeBinding(message.PeerPortId, message.PeerGeneration),
 		outbound: outbound, inbound: inbound,
+		coverage: sessioncodec.DecodeServiceSet(message.Coverage),
 		isRouted: message.OutboundRouted, isInitiator: message.Initiator,
 	}, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
-	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -102,16 +101,8 @@ func (t *meterTable) removeEmpty(now Time, settings *sessionv1.Settings) {
 
 func (t *meterTable) getReportedRate(key addressPair) uint64 { return t.buckets.Get(key).reportedRate }
 
-// getOpenedService returns the service that the connection of a packet was opened to.
-func getOpenedService(traffic policy.Traffic) policy.Service {
-	if traffic.Reply {
-		return traffic.Opening
-	}
-	return traffic.Service
-}
-
 // meterPacket meters an outbound packet that matches no direct rule, and reports its flow if that is heavy.
-func (m *Machine) meterPacket(now Time, p *port, info *packet.Info, service policy.Service, length int) {
+func (m *Machine) meterPacket(now Time, p *port, info *packet.Info, services servicePair, length int) {
 	if m.settings.GetReportBytesPerSecond() == 0 {
 		return
 	}
@@ -119,14 +110,14 @@ func (m *Machine) meterPacket(now Time, p *port, info *packet.Info, service poli
 	key := makeAddressPair(info.Source, info.Destination)
 	if rate := p.meters.addPacket(now, key, length, m.settings); rate != 0 {
 		m.report.addFlow(sessionv1.FlowReport_KIND_UNSPECIFIED, p.ID, makeExactKey(info.Source, info.Destination),
-			flowMeasurement{rate, service})
+			flowMeasurement{rate, services})
 	}
 	if slices.ContainsFunc(p.Subnets, func(subnet netip.Prefix) bool { return subnet.Contains(info.Destination) }) {
 		return
 	}
 	if rate := p.meters.addPacket(now, addressPair{local: key.local}, length, m.settings); rate != 0 {
 		m.report.addFlow(sessionv1.FlowReport_KIND_ROUTED_TOTAL, p.ID, makeExactKey(info.Source, info.Destination),
-			flowMeasurement{rate, service})
+			flowMeasurement{rate, services})
 	}
 }
 
@@ -148,7 +139,7 @@ func (m *Machine) reportRules(now Time) {
 			byteCount := max(rule.sentBytes, rule.receivedBytes)
 			rule.bytesPerSecond = computeRate(byteCount, duration)
 			if byteCount > 0 || rule.isSolicited {
-				m.report.addFlow(sessionv1.FlowReport_KIND_RULE, entry.Key, rule.key, flowMeasurement{rule.bytesPerSecond, rule.service})
+				m.report.addFlow(sessionv1.FlowReport_KIND_RULE, entry.Key, rule.key, flowMeasurement{rule.bytesPerSecond, rule.services})
 			}
 			rule.sentBytes, rule.receivedBytes, rule.isSolicited, rule.meteredSince = 0, 0, false, now
 		}

@@ -118,7 +118,7 @@ func (m *Machine) receiveDirect(now Time, source netip.AddrPort, header *geneve.
 	if isPathAccepted && isConfirmRequested {
 		m.answerDirectPacket(source, header, &info, pathConfirm, output)
 	}
-	if isPathAccepted && rule.inbound.Permits(traffic, p.ID) {
+	if isPathAccepted && m.checkCoverage(now, rule, traffic) && rule.inbound.Permits(traffic, p.ID) {
 		if rule.inbound.DeniesOpening(traffic) {
 			header.Flags |= geneve.FlagOpeningDenied
 		}

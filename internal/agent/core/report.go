@@ -7,7 +7,6 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
-	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/session/sessioncodec"
@@ -40,7 +39,7 @@ type pendingFlowKey struct {
 // flowMeasurement is the latest state of a reported flow.
 type flowMeasurement struct {
 	bytesPerSecond uint64
-	service        policy.Service
+	services       servicePair
 }
 
 type dropKey struct {
@@ -139,7 +138,9 @@ func (m *Machine) TakeReport(report *sessionv1.Report) bool {
 		}
 		report.Flows = append(report.Flows, &sessionv1.FlowReport{
 			Kind: flow.kind, Key: encodeFlowKey(flow.portID, flow.key), PeerPortId: flow.peerPortID,
-			BytesPerSecond: latest.bytesPerSecond, Service: sessioncodec.EncodeService(latest.service),
+			BytesPerSecond: latest.bytesPerSecond,
+			Service:        sessioncodec.EncodeService(latest.services.server),
+			ClientService:  sessioncodec.EncodeService(latest.services.client),
 		})
 		return true
 	})

@@ -34,8 +34,10 @@ type ruleSpec struct {
 	peerAddress netip.AddrPort
 	// outbound and inbound are nil if packets of that direction do not resolve to the other port.
 	outbound, inbound *policy.Permissions
-	isRouted          bool
-	isInitiator       bool
+	// coverage is empty if the permissions are exact for all services.
+	coverage    policy.ServiceSet
+	isRouted    bool
+	isInitiator bool
 }
 
 // directRule is a direct rule with the state of its outbound path and its meter.
@@ -49,8 +51,9 @@ type directRule struct {
 	meteredSince             Time
 	// bytesPerSecond is the last measured rate, which probes carry to the peer.
 	bytesPerSecond uint64
-	// service is that of the last sent packet's connection.
-	service policy.Service
+	// services are those of the last packet.
+	services          servicePair
+	uncoveredReportAt Time
 }
 
 // acceptsFrom returns true if r is a rule for direct packets from source. r may be nil.

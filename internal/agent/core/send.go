@@ -93,14 +93,14 @@ func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, tr
 		Flags:         traffic.Flags,
 	}
 	p.counters.events[counterSentBytes] += uint64(len(data))
-	service := getOpenedService(policy.ReadTraffic(&header))
+	judged := policy.ReadTraffic(&header)
 	if rule := p.rules.findByAddress(info.Source, info.Destination); rule == nil {
-		m.meterPacket(now, p, info, service, len(data))
+		m.meterPacket(now, p, info, makeServicePair(judged), len(data))
 	} else {
-		rule.service = service
 		rule.sentBytes += uint64(len(data))
 		// A routed packet whose TTL runs out is left to a gateway, which counts it.
-		if rule.outbound != nil && rule.outbound.Permits(policy.ReadTraffic(&header), rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
+		if m.checkCoverage(now, rule, judged) &&
+			rule.outbound != nil && rule.outbound.Permits(judged, rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
 			m.checkDirectPath(now, p, rule, &header, len(data), hashFlow(info), output) {
 			m.transmitDirect(p, rule, &header, data, output)
 			return packet.DropNone

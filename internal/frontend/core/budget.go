@@ -17,6 +17,8 @@ func (b *tokenBucket) getReadyTime(burst time.Duration) time.Duration { return b
 const (
 	// MaxStepDuration is the time after which a step starts no further unit of work.
 	MaxStepDuration = 300 * time.Microsecond
+	// A step that takes longer than maxChargedStepDuration was preempted, which its tenant did not cause.
+	maxChargedStepDuration = 3 * time.Millisecond
 
 	// A tenant gets at most 1/tenantShareDivisor of a loop's time, which leaves processors to the feed, the
 	// connections' readers and the garbage collector.

@@ -23,8 +23,10 @@ const (
 // ruleStaleness says that a direct rule must be resolved again. The other fields are valid while isStale is true.
 type ruleStaleness struct {
 	isStale bool
-	class   class
-	staleAt time.Duration
+	// isCoverageExact is true if narrowing the rule would make it exact.
+	isCoverageExact bool
+	class           class
+	staleAt         time.Duration
 	// exactVersion is a tenant version at which the rule that the host holds was still exact.
 	exactVersion uint64
 }
@@ -37,10 +39,21 @@ type portLink struct {
 
 func (l *portLink) getListIndex() *int { return &l.listIndex }
 
+// impact is the extent to which a change may alter a direct rule.
+type impact uint8
+
+const (
+	impactNone impact = iota
+	// impactUncovered: only services that a narrowed rule would not cover.
+	impactUncovered
+	// impactUnused: no service that the flow is known to use.
+	impactUnused
+	impactUsed
+)
+
 // ruleScan is the search, in steps, for the direct rules that one change affects.
 type ruleScan struct {
-	// classify returns the priority with which the rule must be resolved again, or classCount if it is unaffected.
-	classify func(*directRule) class
+	classify func(*directRule) impact
 	// exactVersion is the version before the change.
 	exactVersion uint64
 	// The scan has visited the indexes from unvisitedCount on. A removal only moves the last rule to a lower index, and
@@ -104,8 +117,16 @@ func (v *ruleInvalidator) removeRule(rule *directRule) {
 
 // markStale has rule resolved again with at least the given priority.
 func (v *ruleInvalidator) markStale(rule *directRule, priority class, exactVersion uint64) {
+	v.scheduleRefresh(rule, priority, exactVersion)
+	rule.isCoverageExact = false
+}
+
+// scheduleRefresh has rule narrowed or resolved again with at least the given priority.
+func (v *ruleInvalidator) scheduleRefresh(rule *directRule, priority class, exactVersion uint64) {
 	if !rule.isStale {
-		rule.ruleStaleness = ruleStaleness{isStale: true, class: classCount, staleAt: v.scheduler.now, exactVersion: exactVersion}
+		rule.ruleStaleness = ruleStaleness{
+			isStale: true, isCoverageExact: true, class: classCount, staleAt: v.scheduler.now, exactVersion: exactVersion,
+		}
 		rule.entry.rules.stale = append(rule.entry.rules.stale, rule)
 	}
 	rule.exactVersion = min(rule.exactVersion, exactVersion)
@@ -129,22 +150,27 @@ func (v *ruleInvalidator) handleChange(tenant *tenantIndex, delta *model.Delta) 
 	}
 	for _, changed := range delta.Rules {
 		selector := policy.NewRuleSelector(changed)
-		v.startScan(tenant, exactVersion, func(rule *directRule) class {
+		isAlwaysCovered := overlapsEveryCoverage(changed.Protocol(), &selector)
+		v.startScan(tenant, exactVersion, func(rule *directRule) impact {
 			switch {
 			case !rule.dependency.IncludesRule(&selector):
-				return classCount
-			case selector.IncludesService(rule.service):
-				return classFlows
+				return impactNone
+			case rule.use.isSelectedBy(&selector):
+				return impactUsed
+			case isAlwaysCovered || !rule.use.canNarrow():
+				return impactUnused
+			case rule.sent.isNarrowed:
+				return impactNone
 			}
-			return classIdleRules
+			return impactUncovered
 		})
 	}
 	for _, prefix := range delta.RoutePrefixes {
-		v.startScan(tenant, exactVersion, func(rule *directRule) class {
+		v.startScan(tenant, exactVersion, func(rule *directRule) impact {
 			if rule.dependency.IncludesRoute(prefix) {
-				return classFlows
+				return impactUsed
 			}
-			return classCount
+			return impactNone
 		})
 	}
 }
@@ -161,11 +187,11 @@ func (v *ruleInvalidator) invalidatePort(portID, exactVersion uint64) {
 	// An adopted rule may name another tenant's port, but it is stale until that is found out.
 	for _, link := range links {
 		if link.rule.sent.peerHostID != 0 {
-			v.startScan(link.rule.entry.tenant, exactVersion, func(rule *directRule) class {
+			v.startScan(link.rule.entry.tenant, exactVersion, func(rule *directRule) impact {
 				if rule.peerPortID == portID || rule.flow.Key.PortID == portID {
-					return classFlows
+					return impactUsed
 				}
-				return classCount
+				return impactNone
 			})
 			return
 		}
@@ -175,17 +201,17 @@ func (v *ruleInvalidator) invalidatePort(portID, exactVersion uint64) {
 // invalidateTenant marks all the tenant's rules.
 func (v *ruleInvalidator) invalidateTenant(tenant *tenantIndex, exactVersion uint64) {
 	if tenant.rules != nil {
-		v.startScan(tenant, exactVersion, classifyAsIdle)
+		v.startScan(tenant, exactVersion, classifyAsUnused)
 	}
 }
 
-func classifyAsIdle(*directRule) class { return classIdleRules }
+func classifyAsUnused(*directRule) impact { return impactUnused }
 
-func (v *ruleInvalidator) startScan(tenant *tenantIndex, exactVersion uint64, classify func(*directRule) class) {
+func (v *ruleInvalidator) startScan(tenant *tenantIndex, exactVersion uint64, classify func(*directRule) impact) {
 	rules := tenant.rules
 	if len(rules.pendingScans) == maxPendingScanCount {
 		last := rules.pendingScans[maxPendingScanCount-1]
-		last.classify = classifyAsIdle
+		last.classify = classifyAsUnused
 		last.exactVersion = min(last.exactVersion, exactVersion)
 		return
 	}
@@ -211,22 +237,32 @@ func (v *ruleInvalidator) continueScan(rules *tenantRules) {
 	scan.unvisitedCount = min(scan.unvisitedCount, len(rules.all))
 	for scan.unvisitedCount > 0 {
 		scan.unvisitedCount--
-		rule := rules.all[scan.unvisitedCount]
-		if priority := scan.classify(rule); priority != classCount {
-			v.markStale(rule, priority, scan.exactVersion)
-			if len(scan.affected) <= maxUrgentRuleCount {
-				scan.affected = append(scan.affected, rule)
-			}
-		}
+		v.visitRule(scan, rules.all[scan.unvisitedCount])
 		if scan.unvisitedCount%scanBatchSize == scanBatchSize-1 && v.scheduler.isStepOver() {
 			return
 		}
 	}
 	for _, rule := range scan.affected {
 		if len(scan.affected) <= maxUrgentRuleCount && rule.isStale && !rule.isRemoved {
-			v.markStale(rule, classRules, scan.exactVersion)
+			v.scheduleRefresh(rule, classRules, scan.exactVersion)
 		}
 	}
 	rules.pendingScans[0] = nil
 	rules.pendingScans = rules.pendingScans[1:]
+}
+
+func (v *ruleInvalidator) visitRule(scan *ruleScan, rule *directRule) {
+	switch scan.classify(rule) {
+	case impactNone:
+		return
+	case impactUncovered:
+		v.scheduleRefresh(rule, classIdleRules, scan.exactVersion)
+	case impactUnused:
+		v.markStale(rule, classIdleRules, scan.exactVersion)
+	case impactUsed:
+		v.markStale(rule, classFlows, scan.exactVersion)
+	}
+	if len(scan.affected) <= maxUrgentRuleCount {
+		scan.affected = append(scan.affected, rule)
+	}
 }

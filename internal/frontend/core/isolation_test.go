@@ -13,6 +13,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/frontend/offload"
+	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
@@ -67,7 +68,7 @@ func TestPermissionSetIsSentOncePerHost(t *testing.T) {
 func TestTenantBeyondItsBudgetDelaysOnlyItsOwnVersion(t *testing.T) {
 	h := newHeavyTenant(t, 100)
 	host := h.hosts[0]
-	h.stopwatchIncrement = time.Millisecond
+	h.stopwatchIncrement = MaxStepDuration
 	heavy := h.write(testTenant, newTCPDenial("telnet", "23"))
 	h.advanceTime(50 * time.Millisecond)
 	require.Equal(t, 1, h.loop.GetStatistics().ThrottledTenantCount)
@@ -109,7 +110,7 @@ func TestOverdueRulesAreWithdrawnOnlyWhileGatewaysHaveCapacity(t *testing.T) {
 		gateways[0].Info.Load = gatewayLoad
 		h.setMembership(&feedv1.Membership{Gateways: gateways})
 		h.stopwatchIncrement = time.Millisecond
-		result := h.write(testTenant, newTCPDenial("ssh", "22"))
+		result := h.write(testTenant, newTCPDenial("client-port", "40000"))
 		h.advanceTime(maxRuleStaleness + 2*TickInterval)
 		hasCapacity := gatewayLoad < offload.LowGatewayLoad
 		require.Equal(t, hasCapacity, h.countCurrentHosts(result) == 2)
@@ -129,4 +130,36 @@ func TestRulesBeyondMemoryBudgetUseGateways(t *testing.T) {
 	require.NotEmpty(t, h.hosts[0].rules)
 	require.Less(t, len(h.hosts[0].rules), 20)
 	require.Less(t, h.loop.tenants[result.TenantID].rules.sets.byteCount, 700)
+}
+
+func TestRuleChurnNarrowsRulesUntilAnotherServiceIsUsed(t *testing.T) {
+	h := newHeavyTenant(t, 100)
+	host := h.hosts[0]
+	reportService := func(kind sessionv1.FlowReport_Kind, key offload.Key, port uint32) {
+		flow := &sessionv1.FlowReport{Kind: kind, Key: key.Encode(), BytesPerSecond: heavyRate, Service: 6<<16 | port}
+		host.sendReport(&sessionv1.Report{Flows: []*sessionv1.FlowReport{flow}})
+		h.deliverMessages()
+	}
+	for _, key := range h.keys {
+		reportService(kindRule, key, 22)
+	}
+	h.stopwatchIncrement = time.Millisecond
+	h.write(testTenant, newTCPDenial("first", "23"))
+	h.advanceTime(time.Second)
+	h.write(testTenant, newTCPDenial("second", "24"))
+	h.advanceTime(time.Second)
+	h.stopwatchIncrement = 0
+	counters := h.measureCounters(func() {
+		require.Equal(t, 2, h.countCurrentHosts(h.write(testTenant, newTCPDenial("third", "80"))))
+	})
+	require.Less(t, counters.RuleResolutionCount+counters.SliceUpdateCount, uint64(10))
+	require.NotEmpty(t, host.rules[h.keys[50]].Coverage)
+
+	reportService(sessionv1.FlowReport_KIND_UNCOVERED, h.keys[50], 80)
+	require.False(t, host.rules[h.keys[50]].outbound.Forward.Contains(policy.Service{Protocol: 6, Port: 80}))
+	for _, port := range []string{"22", "40000"} {
+		h.write(testTenant, newTCPDenial("covered-"+port, port))
+		host.checkSlice()
+	}
+	require.Len(t, host.rules, len(h.keys))
 }

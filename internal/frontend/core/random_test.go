@@ -52,7 +52,9 @@ func (r randomHistory) pickOperation() *fathomv1.Operation {
 	case choice < 26:
 		return newUpdatePort(&fathomv1.UpdatePort{Name: port, Addresses: []string{r.pickAddress()}, UpdateFields: []string{"addresses"}})
 	case choice < 28:
-		return newDenyRule(&fathomv1.FirewallRule{Name: r.pickName("rule-", 3), Protocol: "tcp", TargetTags: tags, RemotePrefixes: []string{r.pickAddress() + "/32"}})
+		return newDenyRule(&fathomv1.FirewallRule{Name: r.pickName("rule-", 3), Protocol: "tcp", TargetTags: tags,
+			Ports:          []string{r.pickName("2", 3), "40000"}[:r.random.IntN(3)],
+			RemotePrefixes: []string{r.pickAddress() + "/32"}})
 	case choice < 30:
 		return newDenyRule(&fathomv1.FirewallRule{Name: r.pickName("rule-", 3), Protocol: "udp", RemoteTags: tags, TargetTags: []string{r.pickName("tag-", 2)}[:r.random.IntN(2)]})
 	case choice < 32:
@@ -75,7 +77,7 @@ func (r randomHistory) reportRandomFlow(host *testHost) {
 	for range 10 {
 		key := newKey(portIDs[r.random.IntN(len(portIDs))], r.pickAddress(), r.pickAddress())
 		host.sendReport(&sessionv1.Report{Flows: []*sessionv1.FlowReport{{
-			Kind: sessionv1.FlowReport_Kind(r.random.IntN(4)), Key: key.Encode(),
+			Kind: sessionv1.FlowReport_Kind(r.random.IntN(5)), Service: 6<<16 | (22 + r.random.Uint32N(3)), Key: key.Encode(),
 			PeerPortId: peerPortIDs[r.random.IntN(len(peerPortIDs))], BytesPerSecond: r.random.Uint64N(heavyRate),
 		}}})
 	}

@@ -21,6 +21,9 @@ type ruleResult struct {
 	inbound     *policy.Permissions
 	isRouted    bool
 	isInitiator bool
+	// If isNarrowed is true, the rule covers the first coveredServiceCount of its flow's listed services.
+	isNarrowed          bool
+	coveredServiceCount int
 }
 
 func (r *ruleResult) listSets() [2]*policy.Permissions {

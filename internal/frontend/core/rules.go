@@ -24,8 +24,7 @@ const (
 // directRule is one offloaded flow of one session.
 type directRule struct {
 	dependency policy.Dependency
-	// service is the one that the flow last used, as far as its host has said.
-	service policy.Service
+	use        serviceUse
 	ruleStaleness
 
 	entry      *hostTenant
@@ -61,6 +60,8 @@ type tenantRules struct {
 	// sets counts the hosts that hold each permission set.
 	sets           permissionTable
 	suspendedUntil time.Duration
+	// Rules are narrowed while refreshBudget is empty.
+	refreshBudget tokenBucket
 }
 
 // hostTenantRules holds the direct rules of one tenant on one host.
@@ -116,7 +117,7 @@ func (d *directRules) handleFlowReport(session *Session, report *sessionv1.FlowR
 	key, _ := sessioncodec.DecodeFlowKey(report.Key)
 	port := session.ports[key.PortID]
 	switch {
-	case report.Kind == sessionv1.FlowReport_KIND_RULE:
+	case report.Kind == sessionv1.FlowReport_KIND_RULE || report.Kind == sessionv1.FlowReport_KIND_UNCOVERED:
 		d.observeFlow(session.findFlow(key), report)
 	case !port.isHeld || !session.acceptsRules || session.phase == phaseCatchingUp:
 	case d.scheduler.countTasks(port.tenantID, classFlows) >= maxQueuedFlowCount:
@@ -131,8 +132,15 @@ func (d *directRules) observeFlow(flow *offload.Flow[*directRule], report *sessi
 		return
 	}
 	rule := flow.Value
-	if report.Service != 0 {
-		rule.service = sessioncodec.DecodeService(report.Service)
+	hasCoverageGrown := rule.use.addReport(report)
+	if hasCoverageGrown {
+		rule.isCoverageExact = false
+	}
+	if hasCoverageGrown && rule.sent.isNarrowed {
+		d.invalidator.markStale(rule, classRules, noVersionLimit)
+	}
+	if report.Kind == sessionv1.FlowReport_KIND_UNCOVERED {
+		return
 	}
 	hasBecomeInitiator := rule.entry.session.rules.table.ObserveRate(d.scheduler.now, flow, report.BytesPerSecond)
 	if hasBecomeInitiator {
@@ -165,7 +173,7 @@ func (d *directRules) offloadFlow(session *Session, key offload.Key, report *ses
 	}
 	if _, _, isResolved := d.resolver.resolve(session, candidate.Key, peerPortID); isResolved {
 		rule := d.addRule(entry, candidate, peerPortID)
-		rule.service = sessioncodec.DecodeService(report.Service)
+		rule.use.addReport(report)
 		d.invalidator.markStale(rule, classRules, noVersionLimit)
 	}
 }
@@ -311,17 +319,21 @@ func (d *directRules) refreshRules(entry *hostTenant, priority class, update *se
 	var isStepOver bool
 	previousCount := len(entry.rules.stale)
 	entry.rules.stale = slices.DeleteFunc(entry.rules.stale, func(rule *directRule) bool {
+		waitingSince := max(rule.staleAt, entry.session.times.unblockedAt)
+		isOverdue := rule.class == classIdleRules && waitingSince < d.scheduler.overdueBefore
 		switch {
 		case rule.isRemoved:
 		case rule.class > priority:
 			return false
-		case rule.class == classIdleRules && max(rule.staleAt, entry.session.times.unblockedAt) < d.scheduler.overdueBefore:
-			entry.tenant.rules.suspendedUntil = d.scheduler.now + offloadSuspension
-			d.counters.OverBudgetRuleCount++
-			d.withdrawRule(rule)
+		case isOverdue && !rule.isCoverageExact:
+			d.withdrawForBudget(rule)
 		case isStepOver:
 			d.scheduler.enqueueEntry(entry, rule.class)
 			return false
+		case rule.isCoverageExact && (isOverdue || d.shouldNarrow(rule)):
+			rule.isStale = false
+			d.sendRule(rule, rule.narrow(rule.sent), update)
+			isStepOver = d.scheduler.isStepOver()
 		default:
 			byteCount += d.refreshRule(rule, update)
 			isStepOver = byteCount >= maxRuleBytesPerUpdate || d.scheduler.isStepOver()
@@ -333,38 +345,70 @@ func (d *directRules) refreshRules(entry *hostTenant, priority class, update *se
 	}
 }
 
+func (d *directRules) withdrawForBudget(rule *directRule) {
+	rule.entry.tenant.rules.suspendedUntil = d.scheduler.now + offloadSuspension
+	d.counters.OverBudgetRuleCount++
+	d.withdrawRule(rule)
+}
+
+func (d *directRules) shouldNarrow(rule *directRule) bool {
+	isOverBudget := rule.entry.tenant.rules.refreshBudget.getReadyTime(refreshBurst) > d.scheduler.now
+	return isOverBudget && rule.use.isKnown() && rule.use.canNarrow()
+}
+
+func (r *directRule) narrow(result ruleResult) ruleResult {
+	result.isNarrowed = true
+	result.coveredServiceCount = len(r.use.listed)
+	return result
+}
+
 // refreshRule resolves rule, and adds it to update if it has changed. It returns the bytes of added permission sets.
 func (d *directRules) refreshRule(rule *directRule, update *sessionv1.Update) (byteCount int) {
 	d.counters.RuleResolutionCount++
 	entry := rule.entry
+	startedAt := d.scheduler.readStopwatch()
 	result, dependency, isResolved := d.resolver.resolve(entry.session, rule.flow.Key, rule.peerPortID)
 	result.isInitiator = rule.flow.Initiator
+	if d.shouldNarrow(rule) {
+		result = rule.narrow(result)
+	}
+	if rule.isCoverageExact {
+		cost := min(d.scheduler.readStopwatch()-startedAt, maxChargedStepDuration) + frameCost
+		entry.tenant.rules.refreshBudget.charge(d.scheduler.now, cost*refreshShareDivisor)
+	}
 	rule.dependency = dependency
 	rule.isStale = false
+	previousSetCount := len(update.PermissionSets)
 	switch {
 	case !isResolved:
 		d.withdrawRule(rule)
 	case result == rule.sent:
 	case !entry.hasCapacityForSets(result, d.maxTenantSetBytes):
-		entry.tenant.rules.suspendedUntil = d.scheduler.now + offloadSuspension
-		d.counters.OverBudgetRuleCount++
-		d.withdrawRule(rule)
+		d.withdrawForBudget(rule)
 	default:
-		previousSetCount := len(update.PermissionSets)
-		message := result.encode(entry.tenant.id, rule.flow.Key, rule.peerPortID)
-		message.OutboundSetId = entry.retainSet(result.outbound, update)
-		message.InboundSetId = entry.retainSet(result.inbound, update)
-		entry.releaseSets(rule.sent)
-		update.Rules = append(update.Rules, message)
-		if rule.isHeld {
-			d.counters.SliceChangeCount++
-		}
-		rule.sent = result
-		rule.isHeld = true
-		entry.markSliceChange()
-		for _, set := range update.PermissionSets[previousSetCount:] {
-			byteCount += set.SizeVT()
-		}
+		d.sendRule(rule, result, update)
+	}
+	for _, set := range update.PermissionSets[previousSetCount:] {
+		byteCount += set.SizeVT()
 	}
 	return byteCount
+}
+
+func (d *directRules) sendRule(rule *directRule, result ruleResult, update *sessionv1.Update) {
+	entry := rule.entry
+	message := result.encode(entry.tenant.id, rule.flow.Key, rule.peerPortID)
+	message.OutboundSetId = entry.retainSet(result.outbound, update)
+	message.InboundSetId = entry.retainSet(result.inbound, update)
+	if result.isNarrowed {
+		message.Coverage = sessioncodec.EncodeServiceSet(rule.use.computeCoverage())
+		d.counters.NarrowedRuleCount++
+	}
+	entry.releaseSets(rule.sent)
+	update.Rules = append(update.Rules, message)
+	if rule.isHeld {
+		d.counters.SliceChangeCount++
+	}
+	rule.sent = result
+	rule.isHeld = true
+	entry.markSliceChange()
 }

@@ -206,8 +206,7 @@ func (s *scheduler) finishStep(queue *workQueue, sendCost time.Duration) time.Du
 		s.pacer.charge(s.now, s.pacer.messageCost)
 	}
 	if queue.id >= operatorQueueID {
-		// A longer step was preempted, which is not the tenant's doing.
-		queue.budget.charge(s.now, min(cost, sendCost+10*MaxStepDuration)*tenantShareDivisor)
+		queue.budget.charge(s.now, min(cost, sendCost+maxChargedStepDuration)*tenantShareDivisor)
 	}
 	queue.virtualTime += cost
 	s.updateQueue(queue)

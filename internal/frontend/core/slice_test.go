@@ -18,6 +18,7 @@ import (
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/policy"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // The expected slice comes from what the API returns and from the gateways' verdict on single packets. It uses no code
@@ -26,7 +27,7 @@ import (
 // sampledServices has members and non-members of every service range that the tests' rules name.
 var sampledServices = []policy.Service{
 	{Protocol: 1}, {Protocol: 6, Port: 22}, {Protocol: 6, Port: 23}, {Protocol: 6, Port: 24}, {Protocol: 6, Port: 80},
-	{Protocol: 17, Port: 22}, {Protocol: 17, Port: 23}, {Protocol: 17, Port: 53},
+	{Protocol: 17, Port: 22}, {Protocol: 17, Port: 23}, {Protocol: 17, Port: 53}, {Protocol: 6, Port: 40_000},
 }
 
 // copyEqualFields copies the singular fields that have the same name and type in both messages, so that a new field is
@@ -120,19 +121,23 @@ func (h *testHost) checkRule(key offload.Key, rule *heldRule) {
 	require.Equal(c.t, peerHost.UnderlayAddress, peerAddress.String())
 
 	tenant := c.shards[model.ShardOfID(rule.TenantId)].Replica().Tenant(rule.TenantId)
-	c.checkPermissions(rule.outbound, policy.Resolve(tenant, port.Id, key.Local.Addr(), key.Remote.Addr()), peer.Id)
-	c.checkPermissions(rule.inbound, policy.Resolve(tenant, peer.Id, key.Remote.Addr(), key.Local.Addr()), port.Id)
+	rule.checkPermissions(c.t, rule.outbound,
+		policy.Resolve(tenant, port.Id, key.Local.Addr(), key.Remote.Addr()), peer.Id)
+	rule.checkPermissions(c.t, rule.inbound,
+		policy.Resolve(tenant, peer.Id, key.Remote.Addr(), key.Local.Addr()), port.Id)
 }
 
 // checkPermissions requires that permissions has exactly the sampled packets that a gateway delivers to receiverID.
-func (c *testCluster) checkPermissions(permissions *policy.Permissions, path policy.Path, receiverID uint64) {
+func (r *heldRule) checkPermissions(t testing.TB, permissions *policy.Permissions, path policy.Path, receiverID uint64) {
 	permissions = cmp.Or(permissions, &policy.Permissions{})
 	for _, service := range sampledServices {
 		reply := policy.Traffic{Service: sampledServices[1], Reply: true, OpenerPortID: receiverID, Opening: service}
 		for _, traffic := range []policy.Traffic{{Service: service}, reply} {
 			expected := path.Permits(traffic) && path.Destination.ID() == receiverID
-			if permissions.Permits(traffic, receiverID) != expected {
-				c.t.Fatalf("a direct rule to port %d gives %+v the verdict %t", receiverID, traffic, !expected)
+			coverage := sessioncodec.DecodeServiceSet(r.Coverage)
+			isCovered := len(coverage) == 0 || coverage.Contains(traffic.Service) && coverage.Contains(traffic.Opening)
+			if isCovered && permissions.Permits(traffic, receiverID) != expected {
+				t.Fatalf("a direct rule to port %d gives %+v the verdict %t", receiverID, traffic, !expected)
 			}
 		}
 	}

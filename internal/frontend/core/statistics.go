@@ -25,6 +25,7 @@ type Counters struct {
 	InstalledRuleCount, WithdrawnRuleCount, RuleResolutionCount uint64
 	// OverBudgetRuleCount counts the rules that were withdrawn for their tenant's time or memory budget.
 	OverBudgetRuleCount uint64
+	NarrowedRuleCount   uint64
 }
 
 // Statistics describes a loop's present state.

@@ -36,8 +36,8 @@ var mutations = []mutation{
 	{"source_address_unchecked", "agent/core/send.go", "!slices.Contains(p.Addresses, info.Source)", makeFalse, "enforcement"},
 	{"source_omits_applied_version", "agent/core/send.go", ".version.applied", makeZero, "enforcement"},
 	{"source_omits_bound_version", "agent/core/send.go", "p.BoundVersion", makeZero, "delivery"},
-	{"source_ignores_direct_permissions", "agent/core/send.go", "rule.outbound.Permits(policy.ReadTraffic(&header), rule.peer.PortID)", makeTrue, "enforcement"},
-	{"source_ignores_confirmation", "agent/core/send.go", "m.checkDirectPath(now, p, rule, &header, len(data), output)", "(ORIGINAL || MUTATED)", "transition"},
+	{"source_ignores_direct_permissions", "agent/core/send.go", "rule.outbound.Permits(judged, rule.peer.PortID)", makeTrue, "enforcement"},
+	{"source_ignores_confirmation", "agent/core/send.go", "m.checkDirectPath(now, p, rule, &header, len(data), hashFlow(info), output)", "(ORIGINAL || MUTATED)", "transition"},
 
 	{"gateway_decides_below_version", "gateway/core/decide.go", "tenant.Version() < r.version", makeFalse, "enforcement"},
 	{"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasCapacity(&tenant.queue, HoldLimitBytes)", makeTrue, "delivery"},
@@ -71,6 +71,7 @@ var mutations = []mutation{
 	{"route_rule_ignores_scope", "frontend/core/resolve.go", "path.Scope().Bits() > destination.Bits()", makeFalse, "enforcement"},
 	{"route_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRoute(prefix)", makeFalse, "enforcement"},
 	{"firewall_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRule(&selector)", makeFalse, "enforcement"},
+	{"narrowed_rule_covers_everything", "agent/core/coverage.go", "len(rule.coverage) == 0", makeTrue, "enforcement"},
 	{"stale_rule_does_not_limit_version", "frontend/core/invalidation.go", "limit = min(limit, rule.exactVersion)", skip, "enforcement"},
 
 	{"stale_frontend_updates_host", "frontend/core/sessions.go", "state.Positions.Covers(session.helloPositions)", makeTrue, "protocol|reports"},

@@ -75,14 +75,14 @@ func NewRuleSelector(rule model.Rule) RuleSelector {
 	return selector
 }
 
-// IncludesService reports whether the rule's protocol and ports contain service.
-func (s *RuleSelector) IncludesService(service Service) bool {
-	containsPort := func(packed uint32) bool {
-		first, last := ruleset.UnpackPortRange(packed)
-		return first <= service.Port && service.Port <= last
+// IncludesServices reports whether the rule's protocol and ports contain a service from first up to lastPort.
+func (s *RuleSelector) IncludesServices(first Service, lastPort uint16) bool {
+	overlapsPorts := func(packed uint32) bool {
+		low, high := ruleset.UnpackPortRange(packed)
+		return low <= lastPort && first.Port <= high
 	}
-	return (s.protocol == 0 || s.protocol == service.Protocol) &&
-		(len(s.portRanges) == 0 || slices.ContainsFunc(s.portRanges, containsPort))
+	return (s.protocol == 0 || s.protocol == first.Protocol) &&
+		(len(s.portRanges) == 0 || slices.ContainsFunc(s.portRanges, overlapsPorts))
 }
 
 func (s *RuleSelector) overlapsRemotePrefix(addresses netip.Prefix) bool {

@@ -94,18 +94,18 @@ func IterateVersions(triples []uint64) iter.Seq[TenantVersions] {
 func EncodePermissions(id uint64, permissions *policy.Permissions) *sessionv1.Permissions {
 	return &sessionv1.Permissions{
 		Id:      id,
-		Forward: encodeServiceSet(permissions.Forward),
-		Reply:   encodeServiceSet(permissions.Reply),
-		Denied:  encodeServiceSet(permissions.Denied),
+		Forward: EncodeServiceSet(permissions.Forward),
+		Reply:   EncodeServiceSet(permissions.Reply),
+		Denied:  EncodeServiceSet(permissions.Denied),
 	}
 }
 
 // DecodePermissions is the inverse of EncodePermissions.
 func DecodePermissions(message *sessionv1.Permissions) (*policy.Permissions, error) {
 	permissions := &policy.Permissions{
-		Forward: decodeServiceSet(message.GetForward()),
-		Reply:   decodeServiceSet(message.GetReply()),
-		Denied:  decodeServiceSet(message.GetDenied()),
+		Forward: DecodeServiceSet(message.GetForward()),
+		Reply:   DecodeServiceSet(message.GetReply()),
+		Denied:  DecodeServiceSet(message.GetDenied()),
 	}
 	for _, set := range []policy.ServiceSet{permissions.Forward, permissions.Reply, permissions.Denied} {
 		if !slices.IsSorted(set) {
@@ -115,8 +115,8 @@ func DecodePermissions(message *sessionv1.Permissions) (*policy.Permissions, err
 	return permissions, nil
 }
 
-// encodeServiceSet returns the differences between successive boundaries, which mostly take one byte instead of three.
-func encodeServiceSet(set policy.ServiceSet) []uint32 {
+// EncodeServiceSet returns the differences between successive boundaries, which mostly take one byte instead of three.
+func EncodeServiceSet(set policy.ServiceSet) []uint32 {
 	differences := slices.Clone(set)
 	for index := 1; index < len(set); index++ {
 		differences[index] -= set[index-1]
@@ -124,7 +124,8 @@ func encodeServiceSet(set policy.ServiceSet) []uint32 {
 	return differences
 }
 
-func decodeServiceSet(differences []uint32) policy.ServiceSet {
+// DecodeServiceSet is the inverse of EncodeServiceSet.
+func DecodeServiceSet(differences []uint32) policy.ServiceSet {
 	set := slices.Clone(differences)
 	for index := 1; index < len(set); index++ {
 		set[index] += set[index-1]

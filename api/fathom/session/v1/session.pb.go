@@ -45,11 +45,12 @@
 package sessionv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -147,6 +148,8 @@ const (
 	// key.remote_prefix is the destination of the latest packet. This finds a
 	// route that is heavy although each destination behind it is light.
 	FlowReport_KIND_ROUTED_TOTAL FlowReport_Kind = 3
+	// A packet was outside the coverage of the direct rule with this key. It has no rate.
+	FlowReport_KIND_UNCOVERED FlowReport_Kind = 4
 )
 
 // Enum value maps for FlowReport_Kind.
@@ -156,12 +159,14 @@ var (
 		1: "KIND_RULE",
 		2: "KIND_PEER_REQUEST",
 		3: "KIND_ROUTED_TOTAL",
+		4: "KIND_UNCOVERED",
 	}
 	FlowReport_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":  0,
 		"KIND_RULE":         1,
 		"KIND_PEER_REQUEST": 2,
 		"KIND_ROUTED_TOTAL": 3,
+		"KIND_UNCOVERED":    4,
 	}
 )
 
@@ -1097,7 +1102,9 @@ type FlowReport struct {
 	PeerPortId uint64 `protobuf:"varint,4,opt,name=peer_port_id,json=peerPortId,proto3" json:"peer_port_id,omitempty"`
 	// Protocol << 16 | server port of a recent packet, or 0. A rule change that
 	// names this service is applied to the flow's direct rule first.
-	Service       uint32 `protobuf:"varint,5,opt,name=service,proto3" json:"service,omitempty"`
+	Service uint32 `protobuf:"varint,5,opt,name=service,proto3" json:"service,omitempty"`
+	// The same for that packet's client port.
+	ClientService uint32 `protobuf:"varint,6,opt,name=client_service,json=clientService,proto3" json:"client_service,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1163,6 +1170,13 @@ func (x *FlowReport) GetPeerPortId() uint64 {
 func (x *FlowReport) GetService() uint32 {
 	if x != nil {
 		return x.Service
+	}
+	return 0
+}
+
+func (x *FlowReport) GetClientService() uint32 {
+	if x != nil {
+		return x.ClientService
 	}
 	return 0
 }
@@ -1369,7 +1383,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x05flows\x18\x03 \x03(\v2\x1d.fathom.session.v1.FlowReportR\x05flows\x12?\n" +
 	"\vattachments\x18\x04 \x03(\v2\x1d.fathom.session.v1.AttachmentR\vattachments\x12C\n" +
 	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\x12'\n" +
-	"\x0ffailed_gateways\x18\f \x03(\fR\x0efailedGateways\"\xb3\x02\n" +
+	"\x0ffailed_gateways\x18\f \x03(\fR\x0efailedGateways\"\xee\x02\n" +
 	"\n" +
 	"FlowReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".fathom.session.v1.FlowReport.KindR\x04kind\x12,\n" +
@@ -1377,12 +1391,14 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x10bytes_per_second\x18\x03 \x01(\x04R\x0ebytesPerSecond\x12 \n" +
 	"\fpeer_port_id\x18\x04 \x01(\x04R\n" +
 	"peerPortId\x12\x18\n" +
-	"\aservice\x18\x05 \x01(\rR\aservice\"Y\n" +
+	"\aservice\x18\x05 \x01(\rR\aservice\x12%\n" +
+	"\x0eclient_service\x18\x06 \x01(\rR\rclientService\"m\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RULE\x10\x01\x12\x15\n" +
 	"\x11KIND_PEER_REQUEST\x10\x02\x12\x15\n" +
-	"\x11KIND_ROUTED_TOTAL\x10\x03\"A\n" +
+	"\x11KIND_ROUTED_TOTAL\x10\x03\x12\x12\n" +
+	"\x0eKIND_UNCOVERED\x10\x04\"A\n" +
 	"\n" +
 	"Attachment\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12\x1a\n" +

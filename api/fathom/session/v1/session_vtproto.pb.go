@@ -6,10 +6,11 @@ package sessionv1
 
 import (
 	fmt "fmt"
+	io "io"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
 )
 
 const (
@@ -340,6 +341,7 @@ func (m *FlowReport) CloneVT() *FlowReport {
 	r.BytesPerSecond = m.BytesPerSecond
 	r.PeerPortId = m.PeerPortId
 	r.Service = m.Service
+	r.ClientService = m.ClientService
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -914,6 +916,9 @@ func (this *FlowReport) EqualVT(that *FlowReport) bool {
 		return false
 	}
 	if this.Service != that.Service {
+		return false
+	}
+	if this.ClientService != that.ClientService {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1881,6 +1886,11 @@ func (m *FlowReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClientService != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientService))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Service != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Service))
 		i--
@@ -2369,6 +2379,9 @@ func (m *FlowReport) SizeVT() (n int) {
 	}
 	if m.Service != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Service))
+	}
+	if m.ClientService != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientService))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4931,6 +4944,25 @@ func (m *FlowReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Service |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientService", wireType)
+			}
+			m.ClientService = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientService |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,12 +9,13 @@
 package sessionv1
 
 import (
-	v1 "fathom.example/fathom/api/fathom/certificate/v1"
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	v1 "fathom.example/fathom/api/fathom/certificate/v1"
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -419,8 +420,12 @@ type DirectRule struct {
 	Initiator bool `protobuf:"varint,10,opt,name=initiator,proto3" json:"initiator,omitempty"`
 	// True if outbound resolves by a route, so that the sender decrements the TTL.
 	OutboundRouted bool `protobuf:"varint,11,opt,name=outbound_routed,json=outboundRouted,proto3" json:"outbound_routed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not empty, the services for which the Permissions are still exact, encoded
+	// like their lists. A packet whose service or opening service is outside it is
+	// left to the gateways, and reported as KIND_UNCOVERED.
+	Coverage      []uint32 `protobuf:"varint,14,rep,packed,name=coverage,proto3" json:"coverage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectRule) Reset() {
@@ -528,6 +533,13 @@ func (x *DirectRule) GetOutboundRouted() bool {
 		return x.OutboundRouted
 	}
 	return false
+}
+
+func (x *DirectRule) GetCoverage() []uint32 {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
 }
 
 // Permissions is a policy.Permissions, which is what evaluates it. Each list
@@ -887,7 +899,7 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\aFlowKey\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12!\n" +
 	"\flocal_prefix\x18\x02 \x01(\fR\vlocalPrefix\x12#\n" +
-	"\rremote_prefix\x18\x03 \x01(\fR\fremotePrefix\"\xa8\x03\n" +
+	"\rremote_prefix\x18\x03 \x01(\fR\fremotePrefix\"\xc4\x03\n" +
 	"\n" +
 	"DirectRule\x12,\n" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1b\n" +
@@ -905,7 +917,8 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x0einbound_set_id\x18\r \x01(\x04R\finboundSetId\x12\x1c\n" +
 	"\tinitiator\x18\n" +
 	" \x01(\bR\tinitiator\x12'\n" +
-	"\x0foutbound_routed\x18\v \x01(\bR\x0eoutboundRoutedJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x0foutbound_routed\x18\v \x01(\bR\x0eoutboundRouted\x12\x1a\n" +
+	"\bcoverage\x18\x0e \x03(\rR\bcoverageJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"e\n" +
 	"\vPermissions\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +

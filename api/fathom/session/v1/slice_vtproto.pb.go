@@ -5,12 +5,13 @@
 package sessionv1
 
 import (
-	v1 "fathom.example/fathom/api/fathom/certificate/v1"
 	fmt "fmt"
+	io "io"
+
+	v1 "fathom.example/fathom/api/fathom/certificate/v1"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
 )
 
 const (
@@ -165,6 +166,11 @@ func (m *DirectRule) CloneVT() *DirectRule {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.PeerAddress = tmpBytes
+	}
+	if rhs := m.Coverage; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Coverage = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -514,6 +520,15 @@ func (this *DirectRule) EqualVT(that *DirectRule) bool {
 	}
 	if this.InboundSetId != that.InboundSetId {
 		return false
+	}
+	if len(this.Coverage) != len(that.Coverage) {
+		return false
+	}
+	for i, vx := range this.Coverage {
+		vy := that.Coverage[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1021,6 +1036,26 @@ func (m *DirectRule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Coverage) > 0 {
+		var pksize2 int
+		for _, num := range m.Coverage {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Coverage {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x72
 	}
 	if m.InboundSetId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InboundSetId))
@@ -1600,6 +1635,13 @@ func (m *DirectRule) SizeVT() (n int) {
 	}
 	if m.InboundSetId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InboundSetId))
+	}
+	if len(m.Coverage) > 0 {
+		l = 0
+		for _, e := range m.Coverage {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2839,6 +2881,82 @@ func (m *DirectRule) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 14:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Coverage = append(m.Coverage, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Coverage) == 0 {
+					m.Coverage = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Coverage = append(m.Coverage, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Coverage", wireType)
 			}
 		default:
 			iNdEx = preIndex
