@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +14,9 @@ import (
 
 func init() { register(newTokenCommand) }
 
-const tokenColumns = "name id tenant create_time revoked"
+const tokenColumns = "name id tenant access create_time expire_time revoked"
+
+const maxTokenLifetime = 100 * 365 * 24 * time.Hour
 
 func newTokenCommand() *cobra.Command {
 	s := &session{}
@@ -37,10 +40,21 @@ func (s *session) printToken(response *fathomv1.TokenWriteResponse, err error) e
 
 func newTokenCreateCommand() *cobra.Command {
 	s := &session{}
-	var isOperator bool
+	var isOperator, isScheduler, isReadOnly bool
+	var lifetime time.Duration
 	var newConfigPath string
 	command := s.newCommand("create NAME", "Create a token and print its secret, which cannot be read later", func(ctx context.Context, arguments []string) error {
-		request := &fathomv1.CreateTokenRequest{RequestId: s.requestID, Name: arguments[0], Tenant: s.tenant, Operator: isOperator}
+		request := &fathomv1.CreateTokenRequest{RequestId: s.requestID, Name: arguments[0], Tenant: s.tenant}
+		request.Operator = isOperator || isScheduler
+		request.LifetimeSeconds = uint32(lifetime / time.Second)
+		if s.flags.Changed("expires-in") && (lifetime < time.Second || lifetime > maxTokenLifetime) {
+			return newUsageError("--expires-in %q: must be from 1s to %s", lifetime, maxTokenLifetime)
+		}
+		if isScheduler {
+			request.Access = "scheduler"
+		} else if isReadOnly {
+			request.Access = "read-only"
+		}
 		if _, err := os.Stat(newConfigPath); err == nil {
 			return newUsageError("--write-config %q: the file exists", newConfigPath)
 		}
@@ -59,8 +73,12 @@ func newTokenCreateCommand() *cobra.Command {
 	s.addTenantFlag(command, false)
 	s.flags.BoolVar(&isOperator, "operator", false, "grant access to every tenant and to hosts")
 	s.flags.StringVar(&newConfigPath, "write-config", "", "also write a client configuration with the new token to this `file`")
-	command.MarkFlagsOneRequired("tenant", "operator")
-	command.MarkFlagsMutuallyExclusive("tenant", "operator")
+	s.flags.BoolVar(&isScheduler, "scheduler", false, "grant what a VM scheduler needs: changing and binding ports of every tenant")
+	s.flags.BoolVar(&isReadOnly, "read-only", false, "permit no change")
+	s.flags.DurationVar(&lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default unlimited)")
+	command.MarkFlagsOneRequired("tenant", "operator", "scheduler")
+	command.MarkFlagsMutuallyExclusive("tenant", "operator", "scheduler")
+	command.MarkFlagsMutuallyExclusive("read-only", "scheduler")
 	return command
 }
 

@@ -196,3 +196,36 @@ func requireRenewal(t *testing.T, c *testCluster, directory string, role auth.Ro
 	require.Equal(t, certificate.IPAddresses, after.Certificate().IPAddresses)
 	require.NotEqual(t, certificate.SerialNumber, after.Certificate().SerialNumber)
 }
+
+func testLimitedTokens(t *testing.T, c *testCluster) {
+	ctx := t.Context()
+	newClient := func(request *fathomv1.CreateTokenRequest) *client.Client {
+		created, err := c.client.CreateToken(ctx, request)
+		require.NoError(t, err)
+		return c.newClient(t, func(config *client.Config) { config.Token = created.Secret })
+	}
+	c.mustWrite(t, "scheduled", newTenantCreation("10.0.0.0/24"))
+	scheduler := newClient(&fathomv1.CreateTokenRequest{Name: "scheduler", Operator: true, Access: "scheduler"})
+	monitor := newClient(&fathomv1.CreateTokenRequest{Name: "monitor", Operator: true, Access: "read-only"})
+	boot := newWrite("scheduled", newPortCreation("web", "host-1"))
+	requireError(t, getError(monitor.Write(ctx, boot)), connect.CodePermissionDenied, "read-only")
+	require.NoError(t, getError(scheduler.Write(ctx, boot)))
+	list := &fathomv1.ListRequest{Tenant: "scheduled"}
+	require.NoError(t, getError(monitor.ListRules(ctx, list)))
+	requireError(t, getError(scheduler.ListRules(ctx, list)), connect.CodePermissionDenied, "scheduler")
+	for access, limited := range map[string]*client.Client{"scheduler": scheduler, "read-only": monitor} {
+		require.NoError(t, getError(limited.ListPorts(ctx, list)))
+		for _, err := range []error{
+			getError(limited.Write(ctx, newWrite("scheduled", newTenantDeletion()))),
+			getError(limited.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "full", Operator: true})),
+			getError(limited.IssueCertificate(ctx, &fathomv1.IssueCertificateRequest{})),
+			getError(limited.UpdateHost(ctx, &fathomv1.UpdateHostRequest{Name: "host-1", Fence: true})),
+		} {
+			requireError(t, err, connect.CodePermissionDenied, access)
+		}
+	}
+	temporary := newClient(&fathomv1.CreateTokenRequest{Name: "temporary", Operator: true, LifetimeSeconds: 1})
+	waitUntil(t, func(collect *assert.CollectT) {
+		require.ErrorContains(collect, getError(temporary.GetStatus(ctx, &fathomv1.GetStatusRequest{})), "expired")
+	})
+}

@@ -36,6 +36,7 @@ func TestAPI(t *testing.T) {
 		"Protocols":             testProtocols,
 		"TenantToken":           testTenantToken,
 		"TokenLifecycle":        testTokenLifecycle,
+		"LimitedTokens":         testLimitedTokens,
 		"Audit":                 testAudit,
 		"RateLimit":             testRateLimit,
 		"HostEnrollment":        testHostEnrollment,
@@ -196,7 +197,8 @@ func testProtocols(t *testing.T, c *testCluster) {
 	}{
 		{"", creation, http.StatusUnauthorized, "OUTCOME_NOT_SAVED"},
 		{config.Token + "x", creation, http.StatusUnauthorized, "OUTCOME_NOT_SAVED"},
-		{config.Token, `{"tenant": "json", "colour": 1}`, http.StatusBadRequest, "colour"},
+		{config.Token, `{"tenant": "json", "color": 1}`, http.StatusBadRequest, "color"},
+		{config.Token, `{"operations": [{"create_rule": {"ports": []}}]}`, http.StatusBadRequest, "OUTCOME_REFUSED"},
 		{config.Token, `{"tenant": "json", "operations": [{"create_tenant": {}}]}`, http.StatusBadRequest, `bytes","outcome":"OUTCOME_REFUSED"}` + "\n"},
 		{config.Token, "\uFEFF" + creation + "\r\n", http.StatusOK, `"tenant_id"`},
 	} {

@@ -29,8 +29,12 @@ type Token struct {
 	Tenant   string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	TenantId uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	// RFC 3339; empty for the token that `fathom cluster init` made.
-	CreateTime    string `protobuf:"bytes,5,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
-	Revoked       bool   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	CreateTime string `protobuf:"bytes,5,opt,name=create_time,json=createTime,proto3" json:"create_time,omitempty"`
+	Revoked    bool   `protobuf:"varint,6,opt,name=revoked,proto3" json:"revoked,omitempty"`
+	// Empty for full access; see CreateTokenRequest.
+	Access string `protobuf:"bytes,7,opt,name=access,proto3" json:"access,omitempty"`
+	// RFC 3339; empty if the token does not expire.
+	ExpireTime    string `protobuf:"bytes,8,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,16 +111,35 @@ func (x *Token) GetRevoked() bool {
 	return false
 }
 
+func (x *Token) GetAccess() string {
+	if x != nil {
+		return x.Access
+	}
+	return ""
+}
+
+func (x *Token) GetExpireTime() string {
+	if x != nil {
+		return x.ExpireTime
+	}
+	return ""
+}
+
 type CreateTokenRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Unique among tokens that are not revoked.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Exactly one of tenant and operator is required.
-	Tenant        string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Operator      bool   `protobuf:"varint,4,opt,name=operator,proto3" json:"operator,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tenant   string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Operator bool   `protobuf:"varint,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	// "full" (default); "read-only"; or, with operator, "scheduler", which may change
+	// ports, wait for versions, and read tenants, subnets, ports and hosts.
+	Access string `protobuf:"bytes,5,opt,name=access,proto3" json:"access,omitempty"`
+	// The token expires this long after its creation; 0 means never.
+	LifetimeSeconds uint32 `protobuf:"varint,6,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
@@ -175,6 +198,20 @@ func (x *CreateTokenRequest) GetOperator() bool {
 		return x.Operator
 	}
 	return false
+}
+
+func (x *CreateTokenRequest) GetAccess() string {
+	if x != nil {
+		return x.Access
+	}
+	return ""
+}
+
+func (x *CreateTokenRequest) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
+	}
+	return 0
 }
 
 type RevokeTokenRequest struct {
@@ -1604,7 +1641,7 @@ var File_fathom_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/v1/cluster_service.proto\x12\tfathom.v1\"\x9b\x01\n" +
+	"\x1ffathom/v1/cluster_service.proto\x12\tfathom.v1\"\xd4\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1612,13 +1649,18 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\ttenant_id\x18\x04 \x01(\x04R\btenantId\x12\x1f\n" +
 	"\vcreate_time\x18\x05 \x01(\tR\n" +
 	"createTime\x12\x18\n" +
-	"\arevoked\x18\x06 \x01(\bR\arevoked\"{\n" +
+	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x16\n" +
+	"\x06access\x18\a \x01(\tR\x06access\x12\x1f\n" +
+	"\vexpire_time\x18\b \x01(\tR\n" +
+	"expireTime\"\xbe\x01\n" +
 	"\x12CreateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x1a\n" +
-	"\boperator\x18\x04 \x01(\bR\boperator\"G\n" +
+	"\boperator\x18\x04 \x01(\bR\boperator\x12\x16\n" +
+	"\x06access\x18\x05 \x01(\tR\x06access\x12)\n" +
+	"\x10lifetime_seconds\x18\x06 \x01(\rR\x0flifetimeSeconds\"G\n" +
 	"\x12RevokeTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +

@@ -136,7 +136,7 @@ func (s *System) execute(entry *raftnode.Entry, command *commandv1.SystemCommand
 	case *commandv1.SystemCommand_SetCertificatePolicy:
 		return s.setCertificatePolicy(kind.SetCertificatePolicy)
 	case *commandv1.SystemCommand_CreateToken:
-		response, err := s.tokens.Create(kind.CreateToken.GetName(), kind.CreateToken.GetTenant(), kind.CreateToken.GetTenantId(), entry.Time)
+		response, err := s.tokens.Create(kind.CreateToken, entry.Time)
 		return &commandv1.Result{Token: response}, nil, err
 	case *commandv1.SystemCommand_RevokeTokenName:
 		response, err := s.tokens.Revoke(kind.RevokeTokenName)

@@ -14,6 +14,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -36,6 +37,8 @@ func NewTenantDeniedError(tenant string) error {
 type TenantCommandResult struct {
 	// Writes has an element for each write of the command.
 	Writes []*commandv1.Result
+	// Costs has the admission cost of each write.
+	Costs []time.Duration
 	// HostPortCount is the result of the command's HostBarrier.
 	HostPortCount int
 }
@@ -55,14 +58,23 @@ type TenantSummary struct {
 	WritesPerSecond int
 }
 
+// AppliedWrite describes the work of one write, whether or not it was saved.
+type AppliedWrite struct {
+	Tenant string
+	// Summary is zero if the tenant did not exist before the write.
+	Summary TenantSummary
+	Work    admission.WriteWork
+	// IsLocal reports whether this controller admitted the write.
+	IsLocal bool
+}
+
 // Tenants is the raftnode.StateMachine of one tenant shard.
 type Tenants struct {
 	base
 	// Departures is maintained by Apply and pruned by the caller.
 	Departures Departures
-	// OnRemoteWrite, if set before the first Apply, is told of each saved write that
-	// another controller admitted. It must not block.
-	OnRemoteWrite func(tenant string, writesPerSecond, operationCount int)
+	// OnWrite, if set before the first Apply, is told of each write. It must not block.
+	OnWrite func(AppliedWrite)
 
 	catalog               *catalog.Shard
 	audit                 *audit.Log
@@ -153,28 +165,29 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 	if entry.Command != nil {
 		t.beginCommand(entry, &command)
 	}
-	result := &TenantCommandResult{Writes: make([]*commandv1.Result, len(requests))}
+	result := &TenantCommandResult{
+		Writes: make([]*commandv1.Result, len(requests)),
+		Costs:  make([]time.Duration, len(requests)),
+	}
 	records := make([]*feed.Record, 0, len(requests))
 	for index, write := range command.GetWrites() {
-		if failure := t.checkAttempt(write, &requests[index]); failure != nil {
-			result.Writes[index] = &commandv1.Result{Error: failure}
-			continue
+		startTime := time.Now()
+		request := &requests[index]
+		summary, _ := t.FindSummary(request.GetTenant())
+		written, change := t.applyWrite(entry, write, request, summary.ID)
+		if change != nil {
+			records = append(records, &feed.Record{Index: entry.Index, RegistryIndex: write.GetRegistryIndex(), Data: change})
 		}
-		tenant, _ := t.FindSummary(requests[index].GetTenant())
-		retained := t.executeOnce(write.GetHeader(), tenant.ID, func() (*commandv1.Result, error) {
-			written, err := t.executeWrite(entry, write, &requests[index])
-			if err != nil {
-				return nil, err
-			}
-			if !entry.IsLocal && t.OnRemoteWrite != nil {
-				t.OnRemoteWrite(requests[index].GetTenant(), summarizeTenant(t.catalog, written.TenantID).WritesPerSecond, len(written.Results))
-			}
-			data, err := written.Change.MarshalVT()
-			mustSucceed(err)
-			records = append(records, &feed.Record{Index: entry.Index, RegistryIndex: write.GetRegistryIndex(), Data: data})
-			return convertResult(written), nil
-		})
-		result.Writes[index] = convertRetainedResult(write.GetTokenTenantId(), retained)
+		work := admission.WriteWork{
+			OperationCount: len(request.GetOperations()),
+			ByteCount:      len(write.GetRequest()) + written.SizeVT() + len(change),
+			ApplyDuration:  time.Since(startTime),
+		}
+		result.Writes[index] = written
+		result.Costs[index] = work.ComputeCost()
+		if t.OnWrite != nil {
+			t.OnWrite(AppliedWrite{Tenant: request.GetTenant(), Summary: summary, Work: work, IsLocal: entry.IsLocal})
+		}
 	}
 	if barrier := command.GetHostBarrier(); barrier != nil {
 		t.barrierRegistryIndex = max(t.barrierRegistryIndex, barrier.GetRegistryIndex())
@@ -182,6 +195,25 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 	}
 	entry.Result = result
 	t.advancePosition(entry.Index, records)
+}
+
+// applyWrite returns the write's result, and its encoded change if this attempt saved it.
+func (t *Tenants) applyWrite(
+	entry *raftnode.Entry, write *commandv1.Write, request *fathomv1.WriteRequest, tenantID uint64,
+) (result *commandv1.Result, change []byte) {
+	if failure := t.checkAttempt(write, request); failure != nil {
+		return &commandv1.Result{Error: failure}, nil
+	}
+	retained := t.executeOnce(write.GetHeader(), tenantID, func() (*commandv1.Result, error) {
+		written, err := t.executeWrite(entry, write, request)
+		if err != nil {
+			return nil, err
+		}
+		change, err = written.Change.MarshalVT()
+		mustSucceed(err)
+		return convertResult(written), nil
+	})
+	return convertRetainedResult(write.GetTokenTenantId(), retained), change
 }
 
 // convertRetainedResult returns the answer to a token of tokenTenantID, which is 0 for an operator, and may modify

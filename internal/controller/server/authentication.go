@@ -5,10 +5,10 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
-	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/token"
@@ -21,24 +21,16 @@ const (
 	maxOperatorCalls = 16384
 )
 
-var errInvalidToken = connect.NewError(connect.CodeUnauthenticated, errors.New("authorization: the bearer token is missing, invalid or revoked"))
-
-// caller is the token of an authenticated call.
-type caller struct{ *fathomv1.Token }
-
-func (c caller) isOperator() bool { return c.GetTenantId() == 0 }
-
-type callerKey struct{}
-
-func getCaller(ctx context.Context) caller { return ctx.Value(callerKey{}).(caller) }
+var errInvalidToken = connect.NewError(connect.CodeUnauthenticated, errors.New("authorization: the bearer token is missing, invalid, expired or revoked"))
 
 // authenticator checks the token of each call, and bounds the calls in progress.
 type authenticator struct {
-	shards        *Shards
-	tokenKey      token.Key
-	metrics       *metrics
-	callLimiter   admission.ConcurrencyLimiter
-	requestBudget requestBudget
+	shards    *Shards
+	tokenKey  token.Key
+	metrics   *metrics
+	admission *admission.Controller
+	// callCounts and requestBytes hold what each tenant has in progress.
+	callCounts, requestBytes admission.Counter
 }
 
 // requireToken authenticates and authorizes each call before its body is read.
@@ -50,12 +42,12 @@ func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.Err
 			_ = errorWriter.Write(writer, request, convertWriteError(newNotSavedError(err)))
 			return
 		}
-		defer a.callLimiter.Release(caller.GetTenantId())
+		defer a.callCounts.Release(caller.GetTenantId(), 1)
 		body := &chargedBody{
-			ReadCloser: request.Body, budget: &a.requestBudget, caller: caller,
+			ReadCloser: request.Body, authenticator: a, caller: caller,
 			isStream: request.URL.Path == fathomv1connect.NetworkServiceStreamWritesProcedure,
 		}
-		defer func() { body.finishMessage()() }()
+		defer body.finishMessage()
 		ctx := context.WithValue(request.Context(), callerKey{}, caller)
 		request = request.WithContext(context.WithValue(ctx, chargedBodyKey{}, body))
 		request.Body = body
@@ -63,23 +55,21 @@ func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.Err
 	})
 }
 
-// admitCall acquires s.callLimiter unless it returns an error.
+// admitCall acquires one of callCounts unless it returns an error.
 func (a *authenticator) admitCall(request *http.Request) (caller, error) {
 	procedure := request.URL.Path
 	authenticated, err := a.authenticate(request.Context(), procedure, request.Header.Get("Authorization"))
 	if err != nil {
 		return caller{}, err
 	}
+	if err := authenticated.authorizeCall(procedure); err != nil {
+		return caller{}, err
+	}
 	limit := maxOperatorCalls
 	if !authenticated.isOperator() {
 		limit = maxTenantCalls
-		isTenantProcedure := hasService(procedure, fathomv1connect.NetworkServiceName) ||
-			hasService(procedure, fathomv1connect.DiagnosticServiceName) && procedure != fathomv1connect.DiagnosticServiceGetStatusProcedure
-		if !isTenantProcedure {
-			return caller{}, newError(connect.CodePermissionDenied, "%s needs an operator token", procedure)
-		}
 	}
-	if !a.callLimiter.Acquire(authenticated.GetTenantId(), limit) {
+	if !a.callCounts.Acquire(authenticated.GetTenantId(), 1, limit) {
 		return caller{}, newError(connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit)
 	}
 	return authenticated, nil
@@ -97,6 +87,7 @@ func (a *authenticator) authenticate(ctx context.Context, procedure, authorizati
 	var err error
 	switch {
 	case procedure == fathomv1connect.DiagnosticServiceGetStatusProcedure:
+		err = a.shards.checkTokensLoaded()
 	case hasService(procedure, fathomv1connect.DiagnosticServiceName), procedure == fathomv1connect.HostServiceGetHostProcedure:
 		err = a.shards.checkServing(model.SystemShard)
 	default:
@@ -124,8 +115,17 @@ func (a *authenticator) refreshCaller(previous caller) (caller, error) {
 
 func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
 	found := a.shards.findToken(tokenID)
-	if found == nil || found.GetRevoked() {
+	if !token.IsValid(found, time.Now()) {
 		return caller{}, errInvalidToken
 	}
 	return caller{found}, nil
+}
+
+// checkTokensLoaded returns an error until the local token table has every revocation that this controller has stored.
+func (s *Shards) checkTokensLoaded() error {
+	status := s.node.ShardStatus(model.SystemShard)
+	if s.system.GetFeatureVersion() != 0 && status.Applied.Index > 0 && status.Applied.Index >= status.CommitIndex {
+		return nil
+	}
+	return s.checkServing(model.SystemShard)
 }

@@ -12,10 +12,10 @@ import (
 
 const lagCheckInterval = 50 * time.Millisecond
 
-// watchReplicaLag keeps the rate limiter's view of the frontends and gateways current until ctx ends.
+// watchReplicaLag keeps admission's view of the frontends and gateways current until ctx ends.
 func (p *writePipeline) watchReplicaLag(ctx context.Context) {
 	for notify.Sleep(ctx, lagCheckInterval) == nil {
-		p.rateLimiter.SetReplicaLag(p.getReplicaLag())
+		p.admission.SetReplicaLag(p.getReplicaLag())
 	}
 }
 

@@ -22,8 +22,12 @@ const (
 	maxConnectionAge = connectionRenewalAge + idleTimeout + requestTimeout
 )
 
+// sendTimeout bounds the time for which a client that does not read keeps results in memory.
+const sendTimeout = 10 * time.Second
+
 // connection describes the client connection of a call.
 type connection struct {
+	socket     net.Conn
 	acceptTime time.Time
 	// shutdownStarted is closed when the server stops accepting calls.
 	shutdownStarted <-chan struct{}
@@ -36,8 +40,8 @@ type (
 
 // newConnectionContextFunc returns an http.Server.ConnContext.
 func newConnectionContextFunc(shutdownStarted <-chan struct{}) func(context.Context, net.Conn) context.Context {
-	return func(ctx context.Context, _ net.Conn) context.Context {
-		return context.WithValue(ctx, connectionKey{}, &connection{time.Now(), shutdownStarted})
+	return func(ctx context.Context, socket net.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, &connection{socket, time.Now(), shutdownStarted})
 	}
 }
 
@@ -71,6 +75,7 @@ type renewingWriter struct {
 	controller *http.ResponseController
 	connection *connection
 	hasStarted bool
+	sendTimer  *time.Timer
 }
 
 func (w *renewingWriter) startResponse() {
@@ -81,6 +86,15 @@ func (w *renewingWriter) startResponse() {
 	w.hasStarted = true
 }
 
+// startSendTimer closes the connection after sendTimeout. It costs less than changing an HTTP/2 stream's deadline.
+func (w *renewingWriter) startSendTimer() *time.Timer {
+	if w.sendTimer == nil {
+		w.sendTimer = time.AfterFunc(sendTimeout, func() { _ = w.connection.socket.Close() })
+	}
+	w.sendTimer.Reset(sendTimeout)
+	return w.sendTimer
+}
+
 func (w *renewingWriter) WriteHeader(statusCode int) {
 	w.startResponse()
 	w.ResponseWriter.WriteHeader(statusCode)
@@ -88,11 +102,13 @@ func (w *renewingWriter) WriteHeader(statusCode int) {
 
 func (w *renewingWriter) Write(data []byte) (int, error) {
 	w.startResponse()
+	defer w.startSendTimer().Stop()
 	return w.ResponseWriter.Write(data)
 }
 
 func (w *renewingWriter) Flush() {
 	w.startResponse()
+	defer w.startSendTimer().Stop()
 	// The next Write reports a failure.
 	_ = w.controller.Flush()
 }

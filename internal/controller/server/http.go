@@ -34,6 +34,7 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 		connect.WithInterceptors(
 			connect.UnaryInterceptorFunc(s.interceptUnary),
 			connect.UnaryInterceptorFunc(s.network.forwarder.interceptUnary),
+			connect.UnaryInterceptorFunc(s.reads.interceptUnary),
 		),
 	)
 	mux := http.NewServeMux()

@@ -62,13 +62,16 @@ func newMetrics(registerer prometheus.Registerer, s *Shards) *metrics {
 }
 
 func (m *metrics) addWriteGauges(writes *writePipeline) {
-	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "replica_lag_seconds", Help: "Lag of most frontends or most gateways, which lowers the tenants' rate limits."},
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "replica_lag_seconds", Help: "Lag of most frontends or most gateways."},
 		func() float64 { return writes.getReplicaLag().Seconds() })
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "write_share", Help: "Cost per second up to which a tenant's writes are admitted; below 1 in an overload.",
+	}, func() float64 { return writes.admission.GetWriteShare().Seconds() })
 	for index, proposer := range writes.proposers[1:] {
 		m.factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "queued_operations", Help: "Operations that wait to be proposed.",
+			Name: "queued_writes", Help: "Writes that wait to be proposed.",
 			ConstLabels: prometheus.Labels{"shard": strconv.Itoa(index + 1)},
-		}, func() float64 { return float64(proposer.getQueuedCost()) })
+		}, func() float64 { return float64(proposer.getQueueLength()) })
 	}
 }
 

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -11,23 +12,23 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/fairqueue"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
-	"fathom.example/fathom/internal/model/feature"
 )
 
-// A write's cost is its number of operations, or its size in units of bytesPerCost if that is higher.
+// Costs are those of package admission.
 const (
-	bytesPerCost = 256
-	// maxEntryCost closes a log entry. A write of that cost gets its own, so that no other waits for its result.
-	maxEntryCost = 512
-	// maxProposedCost and maxProposedEntries bound what is in the log but not
-	// applied. That part is first in, first out, so it is the delay that one
-	// tenant can impose on another.
-	maxProposedCost    = 2048
-	maxProposedEntries = 8
+	// minSeparateCost is the cost from which a write gets its own log entry, so that no other waits for its result.
+	minSeparateCost = time.Millisecond
+	// maxProposedCost bounds what is in a shard's log but not applied. That part is first in, first out.
+	maxProposedCost = 100 * time.Millisecond
+	// maxScheduledCost is the most that one write counts for, so that it does not keep others out of the log.
+	maxScheduledCost = maxProposedCost / 4
+	// A tenant with a backlog proposes pacingFactor times the elapsed time in cost, and at most maxQuantum at once.
+	pacingFactor = 2
+	maxQuantum   = 20 * time.Millisecond
 )
 
 const (
@@ -38,27 +39,15 @@ const (
 	maxQueueDelay = maxStaleness + quorumCheckInterval
 )
 
-var queueLimits = admission.QueueLimits{TenantCost: 8192, SharedCost: 16384, ActiveCost: 1000}
-
 var (
 	errQueueFull = connect.NewError(connect.CodeResourceExhausted, errors.New("too many writes are queued; retry later"))
 	errStopping  = newError(connect.CodeUnavailable, "the controller is stopping")
 )
 
-// queuedWrite is a validated write. done receives its result exactly once, and does not block.
-type queuedWrite struct {
-	tenant         string
-	receiptTime    time.Time
-	command        *commandv1.Write
-	cost           int
-	done           func(*commandv1.Result)
-	featureVersion feature.Version
-}
-
-// proposal is one log entry of writes.
+// proposal is one log entry of writes, or one dry run.
 type proposal struct {
-	writes []queuedWrite
-	cost   int
+	writes []*pendingWrite
+	cost   time.Duration
 }
 
 // proposer packs the writes of one shard into log entries, in an order that is fair between tenants.
@@ -68,22 +57,26 @@ type proposer struct {
 	// hasWork is shared by the proposers of all shards.
 	hasWork *notify.Signal
 
-	mutex        sync.Mutex
-	queue        *admission.Queue[queuedWrite]
-	proposals    map[*proposal]struct{}
-	proposedCost int
-	isStopped    bool
+	mutex         sync.Mutex
+	queue         fairqueue.Queue[*pendingWrite]
+	proposals     map[*proposal]struct{}
+	proposedCost  time.Duration
+	lastRoundTime time.Time
+	isStopped     bool
 }
 
-func newProposer(propose func([]byte, func(raftnode.Result, error)), checkQuorum func() error, hasWork *notify.Signal) *proposer {
-	return &proposer{
-		propose: propose, checkQuorum: checkQuorum, hasWork: hasWork,
-		queue: admission.NewQueue[queuedWrite](queueLimits), proposals: map[*proposal]struct{}{},
-	}
+func newProposer(
+	propose func([]byte, func(raftnode.Result, error)), checkQuorum func() error, hasWork *notify.Signal,
+) *proposer {
+	return &proposer{propose: propose, checkQuorum: checkQuorum, hasWork: hasWork, proposals: map[*proposal]struct{}{}}
 }
 
-// submit queues write without blocking. After an error, write.done is not called.
-func (p *proposer) submit(write queuedWrite) error {
+func getScheduledCost(write *pendingWrite) time.Duration {
+	return min(write.admitted.Cost, maxScheduledCost)
+}
+
+// submit queues write without blocking. After an error, the caller must answer it.
+func (p *proposer) submit(write *pendingWrite) error {
 	if err := p.checkQuorum(); err != nil {
 		return err
 	}
@@ -92,17 +85,21 @@ func (p *proposer) submit(write queuedWrite) error {
 	if p.isStopped {
 		return errStopping
 	}
-	if !p.queue.Push(write.tenant, write.cost, write) {
-		return errQueueFull
-	}
+	p.queue.Push(write.admitted.Tenant, int(float64(getScheduledCost(write))/write.admitted.GetWeight()), write)
 	p.hasWork.Broadcast()
 	return nil
 }
 
-func (p *proposer) getQueuedCost() int {
+func (p *proposer) getQueueLength() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queue.Cost()
+	return p.queue.Len()
+}
+
+func (p *proposer) isIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.queue.Len()+len(p.proposals) == 0
 }
 
 // runProposers proposes the queued writes of all shards together, so that they share
@@ -120,15 +117,18 @@ func (p *writePipeline) runProposers(ctx context.Context) {
 		return nil
 	})
 	for _, proposer := range p.proposers[1:] {
-		proposer.failAll(errStopping, true)
+		proposer.failAll(errStopping)
 	}
 }
 
 // prepareProposals encodes the entries that may enter the log now, and appends
 // to sends a function that proposes each. Without a quorum it fails all writes.
 func (p *proposer) prepareProposals(sends []func()) []func() {
+	if p.isIdle() {
+		return sends
+	}
 	if err := p.checkQuorum(); err != nil {
-		p.failAll(err, false)
+		p.failAll(err)
 		return sends
 	}
 	for _, started := range p.startProposals(time.Now()) {
@@ -137,36 +137,48 @@ func (p *proposer) prepareProposals(sends []func()) []func() {
 	return sends
 }
 
-// startProposals dequeues the writes that the log has capacity for, and packs them into entries.
-func (p *proposer) startProposals(now time.Time) (started []*proposal) {
+// startProposals dequeues one round of writes. The small ones share the first entry.
+func (p *proposer) startProposals(now time.Time) []*proposal {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.proposals) >= maxProposedEntries {
+	if p.proposedCost >= maxProposedCost || p.queue.Len() == 0 {
 		return nil
 	}
-	var last *proposal
-	for p.proposedCost < maxProposedCost {
-		write, ok := p.queue.Pop()
-		if !ok {
-			break
-		}
+	quantum := pacingFactor * min(now.Sub(p.lastRoundTime), maxQuantum/pacingFactor)
+	p.lastRoundTime = now
+	started := []*proposal{{}}
+	for write := range p.queue.PopRound(int(quantum)) {
 		if now.Sub(write.receiptTime) > maxQueueDelay {
-			p.queue.Finish(write.tenant, write.cost)
-			write.done(&commandv1.Result{Error: newNotSavedError(errQueueFull)})
+			write.fail(newNotSavedError(errQueueFull))
 			continue
 		}
-		if last == nil || last.cost+write.cost > maxEntryCost {
-			last = &proposal{}
-			started, p.proposals[last] = append(started, last), struct{}{}
+		cost := getScheduledCost(write)
+		target := started[0]
+		if cost >= minSeparateCost || write.runDry != nil {
+			target = &proposal{}
+			started = append(started, target)
 		}
-		last.writes = append(last.writes, write)
-		last.cost += write.cost
-		p.proposedCost += write.cost
+		p.proposals[target] = struct{}{}
+		target.writes = append(target.writes, write)
+		target.cost += cost
+		p.proposedCost += cost
+		if p.proposedCost >= maxProposedCost {
+			break
+		}
+	}
+	if p.queue.Len() > 0 {
+		p.hasWork.Broadcast()
+	}
+	if len(started[0].writes) == 0 {
+		return started[1:]
 	}
 	return started
 }
 
 func (p *proposer) encodeProposal(next *proposal) (send func()) {
+	if write := next.writes[0]; write.runDry != nil {
+		return func() { go p.answerDryRun(next) }
+	}
 	command := commandv1.TenantCommand{Writes: make([]*commandv1.Write, len(next.writes))}
 	for index, write := range next.writes {
 		command.Writes[index] = write.command
@@ -178,14 +190,29 @@ func (p *proposer) encodeProposal(next *proposal) (send func()) {
 	}
 }
 
+// answerDryRun charges the estimate, because the result of a refused dry run does not show its work.
+func (p *proposer) answerDryRun(started *proposal) {
+	write := started.writes[0]
+	result := write.runDry()
+	if p.finishProposal(started) {
+		write.finish(result, write.admitted.Cost)
+	}
+}
+
 func (p *proposer) answerWrites(finished *proposal, result raftnode.Result, err error) {
-	switch {
-	case !p.finishProposal(finished):
-	case err != nil:
-		failWrites(finished.writes, newProposalError(err))
-	default:
-		for index, written := range result.Value.(*machine.TenantCommandResult).Writes {
-			finished.writes[index].done(written)
+	if !p.finishProposal(finished) {
+		return
+	}
+	applied, _ := result.Value.(*machine.TenantCommandResult)
+	for index, write := range finished.writes {
+		switch {
+		case err != nil:
+			write.fail(newProposalError(err))
+		case applied.Writes[index].GetError() != nil:
+			// The last operation may have failed, after all the work of the others.
+			write.finish(applied.Writes[index], write.admitted.Cost)
+		default:
+			write.finish(applied.Writes[index], applied.Costs[index])
 		}
 	}
 }
@@ -199,32 +226,25 @@ func (p *proposer) finishProposal(finished *proposal) bool {
 	}
 	delete(p.proposals, finished)
 	p.proposedCost -= finished.cost
-	for _, write := range finished.writes {
-		p.queue.Finish(write.tenant, write.cost)
-	}
-	if p.queue.Cost() > 0 {
+	if p.queue.Len() > 0 {
 		p.hasWork.Broadcast()
 	}
 	return true
 }
 
 // failAll answers every write now, so that its client can retry on another controller.
-func (p *proposer) failAll(cause error, isStopping bool) {
+func (p *proposer) failAll(cause error) {
 	p.mutex.Lock()
-	queue, proposals := p.queue, p.proposals
-	p.queue, p.proposals = admission.NewQueue[queuedWrite](queueLimits), map[*proposal]struct{}{}
-	p.proposedCost, p.isStopped = 0, isStopping
-	p.mutex.Unlock()
-	for _, write := range queue.ListValues() {
-		write.done(&commandv1.Result{Error: newNotSavedError(cause)})
+	defer p.mutex.Unlock()
+	for write := range p.queue.PopRound(math.MaxInt) {
+		write.fail(newNotSavedError(cause))
 	}
-	for abandoned := range proposals {
-		failWrites(abandoned.writes, machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause))
+	for abandoned := range p.proposals {
+		for _, write := range abandoned.writes {
+			write.fail(machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause))
+		}
 	}
-}
-
-func failWrites(writes []queuedWrite, failure *fathomv1.WriteError) {
-	for _, write := range writes {
-		write.done(&commandv1.Result{Error: failure})
-	}
+	clear(p.proposals)
+	p.proposedCost = 0
+	p.isStopped = errors.Is(cause, errStopping)
 }

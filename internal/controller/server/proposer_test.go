@@ -6,11 +6,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 )
@@ -33,6 +35,7 @@ func newTestProposer(t *testing.T) *testProposer {
 		result := &machine.TenantCommandResult{}
 		for range command.Writes {
 			result.Writes = append(result.Writes, &commandv1.Result{})
+			result.Costs = append(result.Costs, 0)
 		}
 		p.commits = append(p.commits, func() { done(raftnode.Result{Value: result}, nil) })
 		p.writeCounts = append(p.writeCounts, len(command.Writes))
@@ -41,10 +44,16 @@ func newTestProposer(t *testing.T) *testProposer {
 }
 
 // submitWrite returns the results that the write has received so far.
-func (p *testProposer) submitWrite(tenant string, cost int, receiptTime time.Time) *[]*commandv1.Result {
+func (p *testProposer) submitWrite(tenant string, cost time.Duration, receiptTime time.Time) *[]*commandv1.Result {
 	results := new([]*commandv1.Result)
 	done := func(result *commandv1.Result) { *results = append(*results, result) }
-	require.NoError(p.t, p.submit(queuedWrite{tenant, receiptTime, &commandv1.Write{}, cost, done, 1}))
+	pipeline := &writePipeline{metrics: newMetrics(prometheus.NewRegistry(), &Shards{tenantShards: []*tenantShard{nil}})}
+	write := &pendingWrite{pipeline: pipeline, receiptTime: receiptTime, done: done, command: &commandv1.Write{}}
+	write.admitted = admission.Request{Tenant: tenant, Cost: cost, WritesPerSecond: 1}
+	var err error
+	write.ticket, err = pipeline.admission.Admit(write.admitted, receiptTime)
+	require.NoError(p.t, err)
+	require.NoError(p.t, p.submit(write))
 	return results
 }
 
@@ -57,16 +66,17 @@ func (p *testProposer) sendProposals() {
 // futureTime is the receipt time of writes that must not expire.
 var futureTime = time.Now().Add(time.Hour)
 
-func TestLargeWriteSharesNoEntryAndWaitsForItsPredecessor(t *testing.T) {
+func TestLargeWriteSharesNoEntryAndDelaysOnlyItsTenant(t *testing.T) {
 	p := newTestProposer(t)
-	first := p.submitWrite("large", 1000, futureTime)
-	p.submitWrite("large", 1000, futureTime)
+	first := p.submitWrite("large", time.Second, futureTime)
+	p.submitWrite("large", time.Second, futureTime)
 	p.submitWrite("small-1", 1, futureTime)
 	p.submitWrite("small-2", 1, futureTime)
 	p.sendProposals()
 	require.Equal(t, []int{2, 1}, p.writeCounts)
 	p.commits[1]()
 	require.Len(t, *first, 1)
+	p.lastRoundTime = time.Time{}
 	p.sendProposals()
 	require.Equal(t, []int{2, 1, 1}, p.writeCounts)
 }
@@ -93,14 +103,14 @@ func TestQuorumLossAnswersEachWriteOnce(t *testing.T) {
 	require.Equal(t, fathomv1.Outcome_OUTCOME_UNKNOWN, (*proposed)[0].Error.Outcome)
 	require.Len(t, *queued, 1)
 	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, (*queued)[0].Error.Outcome)
-	require.ErrorIs(t, p.submit(queuedWrite{}), p.quorumErr)
+	require.ErrorIs(t, p.submit(&pendingWrite{}), p.quorumErr)
 }
 
-func TestQuorumLossAnswersWritesBeyondTheActiveCost(t *testing.T) {
+func TestQuorumLossAnswersWritesBeyondOneRound(t *testing.T) {
 	p := newTestProposer(t)
 	var writes []*[]*commandv1.Result
 	for range 3 {
-		writes = append(writes, p.submitWrite("acme", queueLimits.ActiveCost, futureTime))
+		writes = append(writes, p.submitWrite("acme", time.Second, futureTime))
 	}
 	p.quorumErr = errors.New("no quorum")
 	p.sendProposals()
@@ -108,4 +118,19 @@ func TestQuorumLossAnswersWritesBeyondTheActiveCost(t *testing.T) {
 		require.Len(t, *results, 1, "write %d", index)
 		require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, (*results)[0].Error.Outcome)
 	}
+}
+
+func TestDryRunWaitsForItsTurnAndStaysOutOfTheLog(t *testing.T) {
+	p := newTestProposer(t)
+	p.submitWrite("acme", 1, futureTime)
+	write, _ := p.queue.PeekOldest("acme")
+	results := make(chan *commandv1.Result)
+	write.done = func(result *commandv1.Result) { results <- result }
+	write.runDry = func() *commandv1.Result { return &commandv1.Result{} }
+	p.proposedCost = maxProposedCost
+	require.Empty(t, p.prepareProposals(nil))
+	p.proposedCost = 0
+	p.sendProposals()
+	require.Nil(t, (<-results).GetError())
+	require.Empty(t, p.commits)
 }

@@ -34,13 +34,43 @@ type resourcePage[T any] struct {
 	version   uint64
 }
 
-// listResources reads one page linearizably.
-func listResources[T any](ctx context.Context, s *Shards, request *fathomv1.ListRequest, list func(*catalog.Shard, string, catalog.Page) ([]*T, string, error)) (page resourcePage[T], err error) {
-	err = s.readTenant(ctx, s.waitForShard, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) (err error) {
-		page.version = tenant.Version()
-		page.items, page.nextToken, err = list(state.Catalog, request.GetTenant(), newPage(request))
-		return err
-	})
+// A list releases its shard after maxReadStepDuration, which it checks after each listChunkLength items.
+const (
+	maxReadStepDuration = time.Millisecond
+	listChunkLength     = 64
+)
+
+// listResources reads one page linearizably, in steps between which writes proceed.
+// The page ends early if one of those changes the tenant, because all its items have one version.
+func listResources[T any](
+	ctx context.Context, s *Shards, request *fathomv1.ListRequest,
+	list func(*catalog.Shard, string, catalog.Page) ([]*T, string, error),
+) (resourcePage[T], error) {
+	page := resourcePage[T]{nextToken: request.GetPageToken()}
+	limit, err := parseLimit("page_size", request.GetPageSize())
+	var tenantID uint64
+	isComplete := false
+	readStep := func(state machine.TenantState, tenant *model.Tenant) error {
+		if tenantID == 0 {
+			tenantID = tenant.ID()
+			page.version = tenant.Version()
+		}
+		isComplete = tenant.ID() != tenantID || tenant.Version() != page.version
+		for startTime := time.Now(); !isComplete && (len(page.items) == 0 || time.Since(startTime) < maxReadStepDuration); {
+			chunk := catalog.Page{After: page.nextToken, Limit: min(listChunkLength, limit-len(page.items))}
+			items, nextToken, err := list(state.Catalog, request.GetTenant(), chunk)
+			if err != nil {
+				return err
+			}
+			page.items = append(page.items, items...)
+			page.nextToken = nextToken
+			isComplete = nextToken == "" || len(page.items) == limit
+		}
+		return nil
+	}
+	for prepare := s.waitForShard; err == nil && !isComplete; prepare = s.acceptStale {
+		err = s.readTenant(ctx, prepare, request.GetTenant(), readStep)
+	}
 	return page, err
 }
 

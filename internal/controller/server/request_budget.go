@@ -3,10 +3,11 @@ package server
 import (
 	"context"
 	"io"
-	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 
+	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/network/apicodec"
 )
 
@@ -19,38 +20,17 @@ const (
 
 var errRequestBudget = newError(connect.CodeResourceExhausted, "the tenant's limit of %d bytes of requests in progress is reached; retry later", maxTenantCharge)
 
-// requestBudget counts the bytes of each tenant's requests in progress. The zero value is ready for concurrent use.
-type requestBudget struct {
-	mutex   sync.Mutex
-	charges map[uint64]int
-}
-
-// addCharge returns false if byteCount would exceed the tenant's limit. A negative byteCount always succeeds.
-func (b *requestBudget) addCharge(tenantID uint64, byteCount int) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	switch total := b.charges[tenantID] + byteCount; {
-	case total > maxTenantCharge:
-		return false
-	case total == 0:
-		delete(b.charges, tenantID)
-	case b.charges == nil:
-		b.charges = map[uint64]int{tenantID: total}
-	default:
-		b.charges[tenantID] = total
-	}
-	return true
-}
-
 // chargedBody charges a request body to a tenant as it is read, before it is decoded. Beyond the limit it fails
 // instead of waiting, because waiting calls would fill the HTTP/2 connection window that the charged calls need.
 type chargedBody struct {
 	io.ReadCloser
-	budget *requestBudget
-	caller caller
+	authenticator *authenticator
+	caller        caller
 	// isStream is true if earlier messages of the call may have been saved.
 	isStream bool
-	charge   int
+	// ticket and byteCount belong to the current message.
+	ticket    *admission.Ticket
+	byteCount int
 }
 
 type chargedBodyKey struct{}
@@ -61,22 +41,42 @@ func getChargedBody(ctx context.Context) *chargedBody {
 
 func (b *chargedBody) Read(buffer []byte) (int, error) {
 	byteCount, err := b.ReadCloser.Read(buffer)
-	added := min(byteCount, maxMessageCharge-b.charge)
-	switch {
-	case added == 0 || b.caller.isOperator():
-	case b.budget.addCharge(b.caller.GetTenantId(), added):
-		b.charge += added
-	case b.isStream:
-		return 0, errRequestBudget
-	default:
-		return 0, convertWriteError(newNotSavedError(errRequestBudget))
+	if byteCount == 0 || b.caller.isOperator() {
+		return byteCount, err
 	}
-	return byteCount, err
+	switch refusal := b.chargeBytes(byteCount); {
+	case refusal == nil:
+		return byteCount, err
+	case b.isStream:
+		return 0, refusal
+	default:
+		return 0, convertWriteError(newNotSavedError(refusal))
+	}
 }
 
-// finishMessage starts the next message's charge. The caller must call release once the message is no longer in use.
-func (b *chargedBody) finishMessage() (release func()) {
-	charge := b.charge
-	b.charge = 0
-	return func() { b.budget.addCharge(b.caller.GetTenantId(), -charge) }
+func (b *chargedBody) chargeBytes(byteCount int) error {
+	if b.ticket == nil {
+		request := admission.Request{Tenant: b.caller.GetTenant(), Class: admission.Decoding}
+		ticket, err := b.authenticator.admission.Admit(request, time.Now())
+		if err != nil {
+			return connect.NewError(connect.CodeResourceExhausted, err)
+		}
+		b.ticket = &ticket
+	}
+	added := min(b.byteCount+byteCount, maxMessageCharge) - min(b.byteCount, maxMessageCharge)
+	if !b.authenticator.requestBytes.Acquire(b.caller.GetTenantId(), added, maxTenantCharge) {
+		return errRequestBudget
+	}
+	b.byteCount += byteCount
+	return nil
+}
+
+// finishMessage is called when the message that was read is no longer in use.
+func (b *chargedBody) finishMessage() {
+	if b.ticket != nil {
+		b.ticket.Finish(admission.ComputeMessageCost(b.byteCount), time.Now())
+		b.authenticator.requestBytes.Release(b.caller.GetTenantId(), min(b.byteCount, maxMessageCharge))
+		b.ticket = nil
+		b.byteCount = 0
+	}
 }

@@ -69,6 +69,7 @@ type Server struct {
 	config        Config
 	metrics       *metrics
 	authenticator *authenticator
+	reads         *readAdmitter
 	network       *networkService
 	hosts         *hostService
 	cluster       *clusterService
@@ -82,11 +83,14 @@ func New(config Config) *Server {
 	shards := config.Shards
 	members := &memberQuerier{hub: config.Hub}
 	s := &Server{config: config, metrics: newMetrics(config.Registerer, shards)}
-	writes := newWritePipeline(shards, members, s.metrics)
+	writes := newWritePipeline(shards, members, s.metrics, config.Usage)
+	s.reads = &readAdmitter{shards: shards, members: members, admission: &writes.admission, usage: config.Usage}
 	waiter := &versionWaiter{shards: shards, members: members}
 	inspector := &certificateInspector{issuer: config.Issuer, members: members}
 	upgrader := &featureUpgrader{shards: shards, members: members}
-	s.authenticator = &authenticator{shards: shards, tokenKey: config.TokenKey, metrics: s.metrics}
+	s.authenticator = &authenticator{
+		shards: shards, tokenKey: config.TokenKey, metrics: s.metrics, admission: &writes.admission,
+	}
 	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
 	s.network.forwarder = newForwarder(config)
 	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Issuer.Authority}

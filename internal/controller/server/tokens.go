@@ -10,6 +10,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
 )
@@ -23,14 +24,20 @@ func (s *clusterService) CreateToken(ctx context.Context, request *fathomv1.Crea
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
 	}
-	creation := &commandv1.CreateToken{Name: name}
+	access, err := token.ParseAccess(request)
+	if err != nil {
+		return nil, convertWriteError(newRefusal(err))
+	}
+	creation := &commandv1.CreateToken{Name: name, Access: access, LifetimeSeconds: request.GetLifetimeSeconds()}
 	var refusal error
 	if !request.GetOperator() {
 		tenant, err := s.shards.getTenant(ctx, request.GetTenant())
 		if err != nil && machine.ConvertError(err).Code() == connect.CodeUnavailable {
 			return nil, err
 		}
-		creation.Tenant, creation.TenantId, refusal = tenant.GetName(), tenant.GetId(), err
+		creation.Tenant = tenant.GetName()
+		creation.TenantId = tenant.GetId()
+		refusal = err
 	}
 	result, err := s.writes.writeSystem(ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}}, refusal)
 	if err != nil {

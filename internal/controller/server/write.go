@@ -1,8 +1,8 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -12,6 +12,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
@@ -21,31 +22,30 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-const maxRequestIDLength = 128
-
-var errOverloaded = newError(connect.CodeResourceExhausted, "the controller is overloaded; retry later")
+const (
+	maxRequestIDLength = 128
+	// An operation's result and change have about this size beyond that of the operation,
+	// unless it concerns an existing rule, whose lists it need not repeat.
+	resultOverheadBytes = 150
+	maxRuleResultBytes  = 2700
+)
 
 // writePipeline takes every write from its validation through admission to its result.
 type writePipeline struct {
-	shards      *Shards
-	members     *memberQuerier
-	metrics     *metrics
-	rateLimiter admission.RateLimiter
-	loadShedder admission.LoadShedder
+	shards    *Shards
+	members   *memberQuerier
+	metrics   *metrics
+	usage     *usage.Meter
+	admission admission.Controller
 	// proposers is indexed by shard index; element 0 is nil.
 	proposers       []*proposer
 	hasQueuedWrites notify.Signal
 }
 
-func newWritePipeline(shards *Shards, members *memberQuerier, metrics *metrics) *writePipeline {
-	p := &writePipeline{shards: shards, members: members, metrics: metrics, proposers: []*proposer{nil}}
+func newWritePipeline(shards *Shards, members *memberQuerier, metrics *metrics, meter *usage.Meter) *writePipeline {
+	p := &writePipeline{shards: shards, members: members, metrics: metrics, usage: meter, proposers: []*proposer{nil}}
 	for _, tenants := range shards.tenantShards[1:] {
-		tenants.OnRemoteWrite = func(tenant string, writesPerSecond, operationCount int) {
-			// A replica that catches up applies old writes faster than they were made.
-			if shards.getStaleness(tenants.index) <= maxStaleness {
-				p.rateLimiter.CountRemoteWrite(tenant, writesPerSecond, operationCount, time.Now())
-			}
-		}
+		tenants.OnWrite = p.chargeAppliedWrite
 		p.proposers = append(p.proposers, newProposer(
 			func(command []byte, done func(raftnode.Result, error)) {
 				shards.node.ProposeAsync(tenants.index, command, done)
@@ -56,6 +56,26 @@ func newWritePipeline(shards *Shards, members *memberQuerier, metrics *metrics) 
 	}
 	metrics.addWriteGauges(p)
 	return p
+}
+
+func (p *writePipeline) chargeAppliedWrite(write machine.AppliedWrite) {
+	// A replica that catches up applies old writes faster than they were made.
+	if write.Summary.ID == 0 || p.shards.getStaleness(model.ShardOfID(write.Summary.ID)) > maxStaleness {
+		return
+	}
+	p.usage.Charge(write.Summary.ID, write.Work.ApplyDuration, write.Work.ByteCount)
+	if !write.IsLocal {
+		p.admission.Charge(newAdmissionRequest(write.Tenant, write.Summary, write.Work), time.Now())
+	}
+}
+
+func newAdmissionRequest(tenant string, summary machine.TenantSummary, work admission.WriteWork) admission.Request {
+	return admission.Request{
+		Tenant:          tenant,
+		Class:           admission.Write,
+		Cost:            work.ComputeCost(),
+		WritesPerSecond: cmp.Or(summary.WritesPerSecond, catalog.DefaultWriteRate),
+	}
 }
 
 // Write implements NetworkService.
@@ -76,63 +96,27 @@ func (s *networkService) Write(ctx context.Context, request *fathomv1.WriteReque
 
 // startWrite validates and submits a write without blocking, and may modify
 // request. It calls done exactly once; done must not block.
-func (p *writePipeline) startWrite(ctx context.Context, caller caller, request *fathomv1.WriteRequest, done func(*commandv1.Result)) {
-	startTime := time.Now()
-	operationCount := len(request.GetOperations())
-	isTenantDeletion := operationCount == 1 && request.GetOperations()[0].GetDeleteTenant() != nil && !request.GetDryRun()
-	tenant := request.GetTenant()
-	// pendingTenant is the normalized name, once the load shedder counts the write.
-	var pendingTenant string
-	finish := func(result *commandv1.Result) {
-		now := time.Now()
-		if pendingTenant != "" {
-			p.loadShedder.Finish(pendingTenant, startTime, now)
-		}
-		p.metrics.observeWrite(result.GetError(), operationCount, now.Sub(startTime))
-		if isTenantDeletion && result.GetError() == nil {
-			// The tenant's audit records are deleted with it.
-			slog.Info("audit", "action", "delete_tenant", "tenant", tenant, "version", result.GetWrite().GetVersion(), "token", caller.GetName())
-		}
-		done(result)
-	}
-	fail := func(failure *fathomv1.WriteError) { finish(&commandv1.Result{Error: failure}) }
-
+func (p *writePipeline) startWrite(
+	ctx context.Context, caller caller, request *fathomv1.WriteRequest, done func(*commandv1.Result),
+) {
+	write := &pendingWrite{pipeline: p, receiptTime: time.Now(), done: done}
 	encoded, err := encodeWrite(request)
 	if err != nil {
-		fail(newRefusal(err))
-		return
-	}
-	version, err := p.shards.getFeatureVersion()
-	if err == nil && version < feature.Latest {
-		err = checkFields(request, encoded, version)
-	}
-	if err != nil {
-		fail(newNotSavedError(err))
+		write.answer(&commandv1.Result{Error: newRefusal(err)})
 		return
 	}
 	tenants := p.shards.getTenantShard(request.GetTenant())
-	if err := p.admitWrite(caller, tenants, request, startTime); err != nil {
-		fail(newNotSavedError(err))
+	if err := p.admitWrite(write, caller, tenants, request, encoded); err != nil {
+		write.answer(&commandv1.Result{Error: newNotSavedError(err)})
 		return
 	}
-	if !p.loadShedder.Start(request.GetTenant(), startTime) {
-		fail(newNotSavedError(errOverloaded))
-		return
+	write.command = &commandv1.Write{
+		Header:        machine.NewHeader(request.GetTenant(), request.GetRequestId(), encoded, caller.GetId()),
+		Request:       encoded,
+		TokenTenantId: caller.GetTenantId(),
 	}
-	pendingTenant = request.GetTenant()
-	write := &commandv1.Write{
-		Header:  machine.NewHeader(request.GetTenant(), request.GetRequestId(), encoded, caller.GetId()),
-		Request: encoded, TokenTenantId: caller.GetTenantId(),
-	}
-	submit := func() {
-		getConnection(ctx).setEarliestSendTime(write.Header, tenants.GetClockMs(), version)
-		queued := queuedWrite{request.GetTenant(), startTime, write, max(operationCount, len(encoded)/bytesPerCost), finish, version}
-		if err := p.proposers[tenants.index].submit(queued); err != nil {
-			fail(newNotSavedError(err))
-		}
-	}
-	if p.resolveHosts(write, request) && !request.GetDryRun() {
-		submit()
+	if p.resolveHosts(write.command, request) && !request.GetDryRun() {
+		p.submitWrite(ctx, write, tenants)
 		return
 	}
 	go func() {
@@ -140,18 +124,62 @@ func (p *writePipeline) startWrite(ctx context.Context, caller caller, request *
 		err := p.shards.waitForShard(ctx, model.SystemShard)
 		if err == nil && request.GetDryRun() {
 			err = p.shards.waitForShard(ctx, tenants.index)
+			write.runDry = func() *commandv1.Result { return p.runDry(write, tenants, request) }
 		}
 		if err != nil {
-			fail(newNotSavedError(err))
+			write.fail(newNotSavedError(err))
 			return
 		}
-		p.resolveHosts(write, request)
-		if request.GetDryRun() {
-			finish(tenants.DryRun(write, request, version))
-		} else {
-			submit()
-		}
+		p.resolveHosts(write.command, request)
+		p.submitWrite(ctx, write, tenants)
 	}()
+}
+
+func (p *writePipeline) submitWrite(ctx context.Context, write *pendingWrite, tenants *tenantShard) {
+	getConnection(ctx).setEarliestSendTime(write.command.Header, tenants.GetClockMs(), write.featureVersion)
+	if err := p.proposers[tenants.index].submit(write); err != nil {
+		write.fail(newNotSavedError(err))
+	}
+}
+
+func (p *writePipeline) runDry(write *pendingWrite, tenants *tenantShard, request *fathomv1.WriteRequest) *commandv1.Result {
+	startTime := time.Now()
+	result := tenants.DryRun(write.command, request, write.featureVersion)
+	summary, _ := tenants.FindSummary(request.GetTenant())
+	p.usage.Charge(summary.ID, time.Since(startTime), result.SizeVT())
+	return result
+}
+
+// pendingWrite is one attempt on its way through the pipeline.
+type pendingWrite struct {
+	pipeline    *writePipeline
+	receiptTime time.Time
+	done        func(*commandv1.Result)
+
+	// The remaining fields are set once the write is admitted.
+	admitted       admission.Request
+	ticket         admission.Ticket
+	operationCount int
+	featureVersion feature.Version
+	command        *commandv1.Write
+	// runDry is set for a dry run, which takes its turn in the queue but does not enter the log.
+	runDry func() *commandv1.Result
+}
+
+func (w *pendingWrite) answer(result *commandv1.Result) {
+	w.pipeline.metrics.observeWrite(result.GetError(), w.operationCount, time.Since(w.receiptTime))
+	w.done(result)
+}
+
+// finish answers an admitted write, and charges cost to its tenant.
+func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
+	w.ticket.Finish(cost, time.Now())
+	w.answer(result)
+}
+
+// fail answers an admitted write that the state machine has not answered.
+func (w *pendingWrite) fail(failure *fathomv1.WriteError) {
+	w.finish(&commandv1.Result{Error: failure}, admission.ComputeMessageCost(len(w.command.GetRequest())))
 }
 
 // encodeWrite performs the checks that need no state, normalizes the tenant name and request ID, and encodes request.
@@ -181,25 +209,42 @@ func normalizeRequestID(requestID string) (string, error) {
 	return requestID, nil
 }
 
-// admitWrite checks the caller's permission and the tenant's rate limit.
-func (p *writePipeline) admitWrite(caller caller, tenants *tenantShard, request *fathomv1.WriteRequest, now time.Time) error {
+// admitWrite decides whether this attempt may proceed, and if so completes write. encoded is the encoding of request.
+func (p *writePipeline) admitWrite(
+	write *pendingWrite, caller caller, tenants *tenantShard, request *fathomv1.WriteRequest, encoded []byte,
+) (err error) {
 	// An absent tenant may be new, or this replica may lag. The state machine decides.
-	summary, found := tenants.FindSummary(request.GetTenant())
-	if !found {
-		summary.WritesPerSecond = catalog.DefaultWriteRate
+	summary, _ := tenants.FindSummary(request.GetTenant())
+	if err := caller.authorizeWrite(request, summary.ID); err != nil {
+		return err
 	}
-	if !caller.isOperator() {
-		if caller.GetTenant() != request.GetTenant() || summary.ID > caller.GetTenantId() {
-			return machine.NewTenantDeniedError(request.GetTenant())
-		}
-		if index := slices.IndexFunc(request.GetOperations(), catalog.RequiresOperator); index >= 0 {
-			return newError(connect.CodePermissionDenied, "operations[%d]: only an operator token may change a tenant or bind a port to a host", index)
-		}
+	write.featureVersion, err = p.shards.getFeatureVersion()
+	if err == nil && write.featureVersion < feature.Latest {
+		err = checkFields(request, encoded, write.featureVersion)
 	}
-	if err := p.rateLimiter.Admit(request.GetTenant(), summary.WritesPerSecond, len(request.GetOperations()), now); err != nil {
-		return newError(connect.CodeResourceExhausted, "tenant %q: %w", request.GetTenant(), err)
+	if err != nil {
+		return err
+	}
+	write.operationCount = len(request.GetOperations())
+	write.admitted = newAdmissionRequest(request.GetTenant(), summary, estimateWork(request, len(encoded)))
+	write.ticket, err = p.admission.Admit(write.admitted, write.receiptTime)
+	if err != nil {
+		return connect.NewError(connect.CodeResourceExhausted, err)
 	}
 	return nil
+}
+
+// estimateWork predicts the work of request, whose encoding has encodedSize bytes.
+func estimateWork(request *fathomv1.WriteRequest, encodedSize int) admission.WriteWork {
+	work := admission.WriteWork{OperationCount: len(request.GetOperations()), ByteCount: 2 * encodedSize}
+	for _, operation := range request.GetOperations() {
+		if operation.GetUpdateRule() != nil || operation.GetDeleteRule() != nil {
+			work.ByteCount += maxRuleResultBytes
+		} else {
+			work.ByteCount += resultOverheadBytes
+		}
+	}
+	return work
 }
 
 // resolveHosts records in write the IDs of the hosts that request names. If that

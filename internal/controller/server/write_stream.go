@@ -94,8 +94,10 @@ func (b *resultBuffer) take() (results []*fathomv1.StreamedResult, weight int64)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for len(b.results) > 0 && weight < maxResponseOperations {
-		results, weight = append(results, b.results[0].result), weight+b.results[0].weight
-		b.results[0], b.results = finishedWrite{}, b.results[1:]
+		results = append(results, b.results[0].result)
+		weight += b.results[0].weight
+		b.results[0] = finishedWrite{}
+		b.results = b.results[1:]
 	}
 	if len(b.results) > 0 {
 		b.wakeSender()
@@ -139,24 +141,15 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 		}
 		// The token may have been revoked since the previous message.
 		caller, callerErr := s.authenticator.refreshCaller(getCaller(ctx))
-		// A dry run uses its decoded request until it finishes. Other writes are queued in encoded form.
-		var dryRuns sync.WaitGroup
-		var hasDryRun bool
 		for _, write := range message.GetWrites() {
-			sequence, isDryRun := write.GetSequence(), write.GetRequest().GetDryRun()
+			sequence := write.GetSequence()
 			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), input.MaxOperationsPerWrite))
 			if err := buffer.capacity.Acquire(ctx, weight); err != nil {
 				return err
 			}
-			if isDryRun {
-				hasDryRun = true
-				dryRuns.Add(1)
-			}
 			done := func(result *commandv1.Result) {
-				if isDryRun {
-					dryRuns.Done()
-				}
-				buffer.add(finishedWrite{&fathomv1.StreamedResult{Sequence: sequence, Response: result.GetWrite(), Error: result.GetError()}, weight})
+				streamed := &fathomv1.StreamedResult{Sequence: sequence, Response: result.GetWrite(), Error: result.GetError()}
+				buffer.add(finishedWrite{streamed, weight})
 			}
 			if callerErr != nil {
 				done(&commandv1.Result{Error: newNotSavedError(callerErr)})
@@ -166,14 +159,7 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 				s.writes.startWrite(ctx, caller, write.GetRequest(), done)
 			}
 		}
-		if release := getChargedBody(ctx).finishMessage(); hasDryRun {
-			go func() {
-				dryRuns.Wait()
-				release()
-			}()
-		} else {
-			release()
-		}
+		getChargedBody(ctx).finishMessage()
 	}
 }
 
@@ -188,7 +174,8 @@ func (s *networkService) sendResults(ctx context.Context, stream *writeStream, b
 		results, weight := buffer.take()
 		response := &fathomv1.StreamWritesResponse{Results: results, Closing: isClosing}
 		if leaders := s.leaders.addresses.Load(); leaders != sentLeaders {
-			response.LeaderAddresses, sentLeaders = *leaders, leaders
+			response.LeaderAddresses = *leaders
+			sentLeaders = leaders
 		}
 		if len(results) > 0 || len(response.GetLeaderAddresses()) > 0 || isClosing {
 			for _, result := range results {

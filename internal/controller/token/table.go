@@ -8,6 +8,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
 
@@ -66,16 +67,25 @@ func (t *Table) List(afterID uint64, limit int) []*fathomv1.Token {
 	return slices.Clone(t.tokens[first:min(first+limit, len(t.tokens))])
 }
 
-// Create adds a token of a tenant, or an operator token if tenantID is 0.
-func (t *Table) Create(name, tenant string, tenantID uint64, now time.Time) (*fathomv1.TokenWriteResponse, error) {
+// Create adds a token of a tenant, or an operator token if the command names none.
+func (t *Table) Create(command *commandv1.CreateToken, now time.Time) (*fathomv1.TokenWriteResponse, error) {
+	name := command.GetName()
 	if _, exists := t.activeIDs[name]; exists {
-		return nil, connect.NewError(connect.CodeAlreadyExists, fmt.Errorf("name %q: a token with this name exists", name))
+		return nil, connect.NewError(connect.CodeAlreadyExists,
+			fmt.Errorf("name %q: a token with this name exists", name))
 	}
 	if len(t.tokens) >= MaxCount {
-		return nil, connect.NewError(connect.CodeResourceExhausted, fmt.Errorf("name %q: the cluster has the maximum of %d tokens", name, MaxCount))
+		return nil, connect.NewError(connect.CodeResourceExhausted,
+			fmt.Errorf("name %q: the cluster has the maximum of %d tokens", name, MaxCount))
 	}
 	t.version++
-	token := &fathomv1.Token{Id: t.version, Name: name, Tenant: tenant, TenantId: tenantID, CreateTime: now.UTC().Format(time.RFC3339)}
+	token := &fathomv1.Token{
+		Id: t.version, Name: name, Tenant: command.GetTenant(), TenantId: command.GetTenantId(),
+		Access: command.GetAccess(), CreateTime: now.UTC().Format(time.RFC3339),
+	}
+	if lifetime := time.Duration(command.GetLifetimeSeconds()) * time.Second; lifetime > 0 {
+		token.ExpireTime = now.Add(lifetime).UTC().Format(time.RFC3339)
+	}
 	t.appendToken(token)
 	return &fathomv1.TokenWriteResponse{Version: t.version, Token: token}, nil
 }
@@ -84,13 +94,15 @@ func (t *Table) Create(name, tenant string, tenantID uint64, now time.Time) (*fa
 func (t *Table) Revoke(name string) (*fathomv1.TokenWriteResponse, error) {
 	id, exists := t.activeIDs[name]
 	if !exists {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("name %q: no such token", name))
+		return nil, connect.NewError(connect.CodeNotFound,
+			fmt.Errorf("name %q: no such token", name))
 	}
 	index, _ := t.findIndex(id)
 	token := t.tokens[index].CloneVT()
-	if token.GetTenantId() == 0 {
+	if isPermanentOperator(token) {
 		if t.operatorCount == 1 {
-			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("name %q: the last operator token cannot be revoked", name))
+			return nil, connect.NewError(connect.CodeFailedPrecondition,
+				fmt.Errorf("name %q: the last operator token with full access and no expiry cannot be revoked", name))
 		}
 		t.operatorCount--
 	}
@@ -107,7 +119,7 @@ func (t *Table) appendToken(token *fathomv1.Token) {
 		return
 	}
 	t.activeIDs[token.GetName()] = token.GetId()
-	if token.GetTenantId() == 0 {
+	if isPermanentOperator(token) {
 		t.operatorCount++
 	}
 }

@@ -763,12 +763,14 @@ func (x *DeleteHost) GetHostId() uint64 {
 }
 
 type CreateToken struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Tenant        string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	TenantId      uint64                 `protobuf:"varint,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Tenant          string                 `protobuf:"bytes,2,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TenantId        uint64                 `protobuf:"varint,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	Access          string                 `protobuf:"bytes,4,opt,name=access,proto3" json:"access,omitempty"`
+	LifetimeSeconds uint32                 `protobuf:"varint,5,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CreateToken) Reset() {
@@ -818,6 +820,20 @@ func (x *CreateToken) GetTenant() string {
 func (x *CreateToken) GetTenantId() uint64 {
 	if x != nil {
 		return x.TenantId
+	}
+	return 0
+}
+
+func (x *CreateToken) GetAccess() string {
+	if x != nil {
+		return x.Access
+	}
+	return ""
+}
+
+func (x *CreateToken) GetLifetimeSeconds() uint32 {
+	if x != nil {
+		return x.LifetimeSeconds
 	}
 	return 0
 }
@@ -1488,11 +1504,13 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"DeleteHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\x12\x17\n" +
-	"\ahost_id\x18\x03 \x01(\x04R\x06hostId\"V\n" +
+	"\ahost_id\x18\x03 \x01(\x04R\x06hostId\"\x99\x01\n" +
 	"\vCreateToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1b\n" +
-	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\"c\n" +
+	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x16\n" +
+	"\x06access\x18\x04 \x01(\tR\x06access\x12)\n" +
+	"\x10lifetime_seconds\x18\x05 \x01(\rR\x0flifetimeSeconds\"c\n" +
 	"\rPacketKeyStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12&\n" +
 	"\x0fkey_set_version\x18\x02 \x01(\x04R\rkeySetVersion\x12\x16\n" +

@@ -73,7 +73,7 @@ const (
 // ClusterServiceClient is a client for the fathom.v1.ClusterService service.
 type ClusterServiceClient interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.TokenWriteResponse, error)
-	// The last operator token cannot be revoked.
+	// The last operator token with full access and no expiry cannot be revoked.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.TokenWriteResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Issues or renews the certificate of a controller, frontend, gateway or enrolled host.
@@ -314,7 +314,7 @@ func (c *clusterServiceClient) ListTenantUsage(ctx context.Context, req *v1.List
 // ClusterServiceHandler is an implementation of the fathom.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.TokenWriteResponse, error)
-	// The last operator token cannot be revoked.
+	// The last operator token with full access and no expiry cannot be revoked.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.TokenWriteResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Issues or renews the certificate of a controller, frontend, gateway or enrolled host.

@@ -1,0 +1,205 @@
+// Package admission shares a controller's capacity between tenants. It charges
+// each call's cost to its tenant, and refuses the tenants that exceed their share.
+package admission
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"fathom.example/fathom/internal/controller/catalog"
+)
+
+// Class is a kind of work. A tenant has one share of each, so its reads do not displace its writes.
+type Class uint8
+
+const (
+	// Write covers writes and dry runs.
+	Write Class = iota
+	// Read covers every other call.
+	Read
+	// Decoding covers the bytes of requests, whether or not they are valid and admitted.
+	Decoding
+)
+
+const (
+	// maxShare is the cost per second that a tenant may cause in one class, under the default quota.
+	maxShare = time.Second
+	// burstSeconds is the size of a tenant's token bucket of writes, in seconds of its quota.
+	burstSeconds = 2
+	// evictionSampleSize is the number of accounts that are checked for idleness when one is added.
+	evictionSampleSize = 2
+)
+
+// Errors of Admit, besides that for an exceeded write quota.
+var (
+	ErrShareExceeded = errors.New("the tenant's recent calls have used its share of the controller; retry later")
+	ErrOverloaded    = errors.New("the cluster is overloaded, and the tenant exceeds an equal share; retry later")
+)
+
+// Request describes one call.
+type Request struct {
+	Tenant string
+	Class  Class
+	// Cost is an upper estimate for Admit, and the real cost for Charge.
+	Cost time.Duration
+	// WritesPerSecond is the tenant's quota if Class is Write, and otherwise 0.
+	WritesPerSecond int
+}
+
+// GetWeight returns the number of shares that the tenant's quota gives it.
+func (r Request) GetWeight() float64 {
+	return max(1, float64(r.WritesPerSecond)/catalog.DefaultWriteRate)
+}
+
+type accountKey struct {
+	tenant string
+	class  Class
+}
+
+// account holds costs in seconds. Sums that decay with a time constant of one second estimate rates per second.
+type account struct {
+	updateTime time.Time
+	// usage is the decaying sum of finished calls, and demand that of all calls, refused ones included.
+	usage, demand float64
+	// pending is the estimated cost of the calls in progress.
+	pending time.Duration
+	// admissionCredit accumulates the fraction of the tenant's writes that an overload admits.
+	admissionCredit float64
+	writes          *rate.Limiter
+}
+
+func (a *account) decay(now time.Time) {
+	if elapsed := now.Sub(a.updateTime); elapsed > 0 {
+		factor := math.Exp(-elapsed.Seconds())
+		a.usage *= factor
+		a.demand *= factor
+		a.updateTime = now
+	}
+}
+
+// isIdle reports whether forgetting the account gains its tenant less than one small write.
+func (a *account) isIdle(now time.Time) bool {
+	a.decay(now)
+	hasFullBucket := a.writes == nil || a.writes.TokensAt(now) >= float64(a.writes.Burst())
+	return a.pending == 0 && max(a.usage, a.demand) < callCost.Seconds() && hasFullBucket
+}
+
+// Controller holds state only for recently active tenants. The zero value is ready for concurrent use.
+type Controller struct {
+	mutex    sync.Mutex
+	accounts map[accountKey]*account
+	overload overloadControl
+}
+
+// Ticket stands for an admitted call. Finish must be called once.
+type Ticket struct {
+	controller *Controller
+	account    *account
+	request    Request
+	startTime  time.Time
+}
+
+// Admit starts a call, or returns why the tenant must retry later. The decision ignores
+// the cost of this call, so a tenant that has been quiet can make a call of any size.
+func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	account := c.getAccount(request, now)
+	if account.usage+account.pending.Seconds() > maxShare.Seconds()*request.GetWeight() {
+		return Ticket{}, ErrShareExceeded
+	}
+	if request.Class == Write {
+		if !account.writes.AllowN(now, 1) {
+			return Ticket{}, fmt.Errorf("tenant %q: exceeds its limit of %d writes per second",
+				request.Tenant, request.WritesPerSecond)
+		}
+		if !c.overload.admitWrite(account, request, now) {
+			return Ticket{}, ErrOverloaded
+		}
+	}
+	account.pending += request.Cost
+	return Ticket{c, account, request, now}, nil
+}
+
+// Finish replaces the estimate by the real cost.
+func (t Ticket) Finish(cost time.Duration, now time.Time) {
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	t.account.decay(now)
+	t.account.pending -= t.request.Cost
+	t.account.usage += cost.Seconds()
+	if t.request.Class == Write {
+		t.account.demand = max(0, t.account.demand+(cost-t.request.Cost).Seconds())
+		t.controller.overload.finishWrite(t.request.Cost, now.Sub(t.startTime))
+	}
+}
+
+// Charge counts a write that another controller admitted, so that the limits hold across controllers.
+// To keep it cheap, a small write under a high quota counts only once the tenant has used this controller too.
+func (c *Controller) Charge(request Request, now time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isNegligible := request.Cost < maxSmallWriteCost && request.WritesPerSecond >= catalog.DefaultWriteRate
+	if isNegligible && c.accounts[accountKey{request.Tenant, Write}] == nil {
+		return
+	}
+	account := c.getAccount(request, now)
+	account.writes.ReserveN(now, 1)
+	account.usage += request.Cost.Seconds()
+	account.demand += request.Cost.Seconds()
+}
+
+// SetReplicaLag sets the delay with which frontends and gateways apply changes.
+func (c *Controller) SetReplicaLag(lag time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.overload.replicaLag = lag
+}
+
+// GetWriteShare returns the cost per second above which a tenant's writes were refused at the last write.
+func (c *Controller) GetWriteShare() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.overload.isShedding {
+		return maxShare
+	}
+	return time.Duration(min(c.overload.share, maxShare.Seconds()) * float64(time.Second))
+}
+
+func (c *Controller) getAccount(request Request, now time.Time) *account {
+	key := accountKey{request.Tenant, request.Class}
+	found := c.accounts[key]
+	if found == nil {
+		if c.accounts == nil {
+			c.accounts = map[accountKey]*account{}
+		}
+		c.evictIdleAccounts(now)
+		found = &account{updateTime: now}
+		c.accounts[key] = found
+	}
+	quota := rate.Limit(request.WritesPerSecond)
+	if request.Class == Write && (found.writes == nil || found.writes.Limit() != quota) {
+		found.writes = rate.NewLimiter(quota, burstSeconds*request.WritesPerSecond)
+	}
+	found.decay(now)
+	return found
+}
+
+// evictIdleAccounts checks a random sample, because a sweep of all accounts would delay calls.
+func (c *Controller) evictIdleAccounts(now time.Time) {
+	checkedCount := 0
+	for key, sampled := range c.accounts {
+		if sampled.isIdle(now) {
+			delete(c.accounts, key)
+		}
+		checkedCount++
+		if checkedCount == evictionSampleSize {
+			return
+		}
+	}
+}

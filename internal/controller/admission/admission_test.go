@@ -1,0 +1,154 @@
+package admission
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/controller/catalog"
+)
+
+var (
+	startTime = time.Unix(1_800_000_000, 0)
+	bootCost  = WriteWork{OperationCount: 1, ByteCount: 250}.ComputeCost()
+)
+
+func newWrite(tenant string, cost time.Duration) Request {
+	return Request{Tenant: tenant, Class: Write, Cost: cost, WritesPerSecond: catalog.DefaultWriteRate}
+}
+
+// countAdmitted offers request at a fixed interval for 10 s.
+func countAdmitted(controller *Controller, request Request, interval time.Duration) (admittedCount int) {
+	for now := startTime; now.Sub(startTime) < 10*time.Second; now = now.Add(interval) {
+		if ticket, err := controller.Admit(request, now); err == nil {
+			ticket.Finish(request.Cost, now)
+			admittedCount++
+		}
+	}
+	return admittedCount
+}
+
+func TestShareFollowsCost(t *testing.T) {
+	var controller Controller
+	largeResultCost := WriteWork{OperationCount: 1000, ByteCount: 2_700_000}.ComputeCost()
+	require.InDelta(t, 12, countAdmitted(&controller, newWrite("heavy", largeResultCost), time.Millisecond), 2)
+	require.Equal(t, 10*catalog.DefaultWriteRate, countAdmitted(&controller, newWrite("busy", bootCost), time.Second/catalog.DefaultWriteRate))
+	read := Request{Tenant: "heavy", Class: Read, Cost: 10 * time.Millisecond}
+	require.InDelta(t, 1100, countAdmitted(&controller, read, time.Millisecond), 50)
+}
+
+func TestCallsInProgressCount(t *testing.T) {
+	var controller Controller
+	ticket, err := controller.Admit(newWrite("acme", 2*maxShare), startTime)
+	require.NoError(t, err)
+	_, err = controller.Admit(newWrite("acme", bootCost), startTime)
+	require.ErrorIs(t, err, ErrShareExceeded)
+	ticket.Finish(bootCost, startTime)
+	_, err = controller.Admit(newWrite("acme", bootCost), startTime)
+	require.NoError(t, err)
+}
+
+func TestQuotaIncludesTheWritesOfOtherControllers(t *testing.T) {
+	var controller Controller
+	request := Request{Tenant: "acme", Class: Write, Cost: bootCost, WritesPerSecond: 5}
+	for range 5 * burstSeconds {
+		controller.Charge(request, startTime)
+	}
+	require.InDelta(t, 50, countAdmitted(&controller, request, time.Millisecond), 1)
+}
+
+func TestIdleAccountsAreForgotten(t *testing.T) {
+	var controller Controller
+	for index := range 10_000 {
+		now := startTime.Add(time.Duration(index) * 100 * time.Millisecond)
+		ticket, err := controller.Admit(newWrite(fmt.Sprint(index), bootCost), now)
+		require.NoError(t, err)
+		ticket.Finish(bootCost, now)
+	}
+	require.Less(t, len(controller.accounts), 200)
+}
+
+// simulatedServer finishes admitted writes in order, each after at least 3 ms.
+type simulatedServer struct {
+	controller Controller
+	now        time.Time
+	queue      []Ticket
+	random     *rand.Rand
+}
+
+type phaseResult struct {
+	savedCount, heavyRefusalCount, smallRefusalCount int
+	maxLatency                                       time.Duration
+}
+
+// runPhase offers, in each millisecond, heavyCount writes of 10 tenants and one write of 1,000 small tenants.
+func (s *simulatedServer) runPhase(duration time.Duration, heavyCount, capacity int) (result phaseResult) {
+	offer := func(tenant string, refusalCount *int) {
+		if ticket, err := s.controller.Admit(newWrite(tenant, bootCost), s.now); err == nil {
+			s.queue = append(s.queue, ticket)
+		} else {
+			*refusalCount++
+		}
+	}
+	for range duration.Milliseconds() {
+		s.now = s.now.Add(time.Millisecond)
+		for range heavyCount {
+			offer(fmt.Sprint("heavy-", s.random.IntN(10)), &result.heavyRefusalCount)
+		}
+		offer(fmt.Sprint("small-", s.random.IntN(1000)), &result.smallRefusalCount)
+		for count := 0; count < capacity && len(s.queue) > 0 && s.now.Sub(s.queue[0].startTime) >= 3*time.Millisecond; count++ {
+			result.maxLatency = max(result.maxLatency, s.now.Sub(s.queue[0].startTime))
+			result.savedCount++
+			s.queue[0].Finish(bootCost, s.now)
+			s.queue = s.queue[1:]
+		}
+	}
+	return result
+}
+
+func newSimulatedServer() *simulatedServer {
+	return &simulatedServer{now: startTime, random: rand.New(rand.NewPCG(1, 2))}
+}
+
+func TestOverloadRefusesOnlyHeavyTenantsAndKeepsLatencyLow(t *testing.T) {
+	const capacity = 20
+	server := newSimulatedServer()
+	server.runPhase(10*time.Second, 1, capacity)
+	onset := server.runPhase(time.Second, 2*capacity, capacity)
+	require.Zero(t, onset.smallRefusalCount)
+	steady := server.runPhase(5*time.Second, 2*capacity, capacity)
+	require.Zero(t, steady.smallRefusalCount)
+	require.Less(t, steady.maxLatency, 30*time.Millisecond)
+	require.Greater(t, steady.savedCount, 5000*capacity*8/10)
+	server.runPhase(2*time.Second, 1, capacity)
+	require.Equal(t, maxShare, server.controller.GetWriteShare())
+}
+
+func TestStallUnderSteadyLoadRefusesNothing(t *testing.T) {
+	server := newSimulatedServer()
+	server.runPhase(20*time.Second, 10, 40)
+	require.Zero(t, server.runPhase(500*time.Millisecond, 10, 0).heavyRefusalCount)
+	require.Zero(t, server.runPhase(2*time.Second, 10, 40).heavyRefusalCount)
+}
+
+func TestReplicaLagSlowsOnlyHeavyTenants(t *testing.T) {
+	server := newSimulatedServer()
+	server.runPhase(20*time.Second, 10, 40)
+	server.controller.SetReplicaLag(400 * time.Millisecond)
+	result := server.runPhase(2*time.Second, 10, 40)
+	require.Zero(t, result.smallRefusalCount)
+	require.Greater(t, result.heavyRefusalCount, 5000)
+}
+
+func TestCounterBoundsEachTenant(t *testing.T) {
+	var counter Counter
+	require.True(t, counter.Acquire(1, 3, 4))
+	require.False(t, counter.Acquire(1, 2, 4))
+	require.True(t, counter.Acquire(2, 2, 4))
+	counter.Release(1, 3)
+	counter.Release(2, 2)
+	require.Empty(t, counter.counts)
+}

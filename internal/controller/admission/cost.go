@@ -1,0 +1,42 @@
+package admission
+
+import "time"
+
+// A call's cost is the CPU time that it causes on a controller and on one subscriber
+// of its feed. See journal/admission-control.md for the measurements behind these values.
+const (
+	callCost      = 5 * time.Microsecond
+	operationCost = 5 * time.Microsecond
+	// byteCost covers parsing, formatting, replicating and retaining.
+	byteCost = 40 * time.Nanosecond
+	// maxMeasuredOperationCost keeps a preempted thread from being charged to the tenant that it was serving.
+	maxMeasuredOperationCost = 200 * time.Microsecond
+
+	// A write is applied in one step. The number of writes that wait for it and their wait both grow with its
+	// size, so it is also charged the square of its size: 1 ms at blockingUnitBytes, and at most maxBlockingCost.
+	blockingUnitBytes = 64 << 10
+	// maxBlockingCost lets a tenant save one write of any size within the second for which a client retries.
+	maxBlockingCost = 1200 * time.Millisecond
+)
+
+// WriteWork describes what a write has done, or at most will do.
+type WriteWork struct {
+	OperationCount int
+	// ByteCount is the size of the request, its results and its change in the feed.
+	ByteCount int
+	// ApplyDuration is the measured time in the state machine, or 0 for an estimate.
+	ApplyDuration time.Duration
+}
+
+// ComputeCost returns what the tenant is charged.
+func (w WriteWork) ComputeCost() time.Duration {
+	modeled := callCost + time.Duration(w.OperationCount)*operationCost + time.Duration(w.ByteCount)*byteCost
+	measured := min(w.ApplyDuration, time.Duration(w.OperationCount)*maxMeasuredOperationCost)
+	units := float64(w.ByteCount) / blockingUnitBytes
+	return max(modeled, measured) + min(time.Duration(units*units*float64(time.Millisecond)), maxBlockingCost)
+}
+
+// ComputeMessageCost returns the cost of producing or consuming a message of byteCount bytes.
+func ComputeMessageCost(byteCount int) time.Duration {
+	return callCost + time.Duration(byteCount)*byteCost
+}

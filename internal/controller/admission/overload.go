@@ -1,0 +1,198 @@
+package admission
+
+import (
+	"math"
+	"time"
+)
+
+// See journal/admission-control.md.
+const (
+	measurementInterval = 50 * time.Millisecond
+	// maxSmallWriteCost bounds the writes whose latency is measured. A larger one is slow by itself.
+	maxSmallWriteCost = time.Millisecond
+
+	// Shedding starts soon if the load has just risen by surgeFactor and a backlog grows.
+	// Otherwise it starts late, because the cause may be a stall that ends by itself.
+	surgeFactor       = 1.5
+	surgeLatency      = 30 * time.Millisecond
+	surgeDuration     = 150 * time.Millisecond
+	sustainedLatency  = 150 * time.Millisecond
+	sustainedDuration = 500 * time.Millisecond
+	// toleratedLag is the lag of frontends and gateways that does not count as latency.
+	toleratedLag = 100 * time.Millisecond
+	// recoveryDuration without a refusal ends the shedding.
+	recoveryDuration = time.Second
+
+	// Shedding keeps the latency within this factor or this excess of its usual value.
+	latencyFactor = 1.5
+	latencyExcess = 5 * time.Millisecond
+	// In each interval the budget changes by one of these factors.
+	budgetIncrease = 1.05
+	budgetDecrease = 0.9
+	// usualWeight is the weight of one interval in the usual latency and load.
+	usualWeight = 0.01
+
+	// These costs per second, about 2,500 and 10 small writes, are admitted in total
+	// and for each tenant at any latency, which may have another cause than load.
+	minBudget = 50 * time.Millisecond
+	minShare  = 200 * time.Microsecond
+	// demandBucketCount buckets, two for each doubling, cover the demands from minShare to 13 s per second.
+	demandBucketCount = 32
+)
+
+// intervalStatistics holds costs and latencies in seconds.
+type intervalStatistics struct {
+	startTime                 time.Time
+	offeredCost, finishedCost float64
+	// offeredCostByDemand divides offeredCost by the demand of each write's tenant.
+	offeredCostByDemand [demandBucketCount]float64
+	logLatencySum       float64
+	latencyCount        int
+}
+
+// overloadControl finds the cost per second that the cluster can save promptly, and divides
+// it by max-min fairness: a tenant whose demand is below the share is never refused.
+type overloadControl struct {
+	interval   intervalStatistics
+	replicaLag time.Duration
+	// usualLatency, in seconds, and usualLoad, a cost per second, are averages outside overloads.
+	usualLatency, usualLoad float64
+
+	// slow sums the latest consecutive intervals above surgeLatency.
+	slow struct {
+		duration                  time.Duration
+		offeredCost, finishedCost float64
+	}
+	// verySlowDuration is the length of the latest consecutive intervals above sustainedLatency.
+	verySlowDuration time.Duration
+
+	isShedding      bool
+	lastRefusalTime time.Time
+	// budget and share are costs per second, for all tenants and for each.
+	budget, share float64
+}
+
+func getBucketDemand(bucket int) float64 { return minShare.Seconds() * math.Exp2(float64(bucket)/2) }
+
+func (o *overloadControl) admitWrite(tenant *account, request Request, now time.Time) bool {
+	if now.Sub(o.interval.startTime) >= measurementInterval {
+		o.finishInterval(now)
+	}
+	demand := tenant.demand / request.GetWeight()
+	cost := request.Cost.Seconds()
+	tenant.demand += cost
+	bucket := math.Round(2 * math.Log2(max(1, demand/minShare.Seconds())))
+	o.interval.offeredCostByDemand[min(int(bucket), demandBucketCount-1)] += cost
+	o.interval.offeredCost += cost
+	if !o.isShedding || demand <= o.share {
+		return true
+	}
+	tenant.admissionCredit += o.share / demand
+	if tenant.admissionCredit >= 1 {
+		tenant.admissionCredit--
+		return true
+	}
+	o.lastRefusalTime = now
+	return false
+}
+
+func (o *overloadControl) finishWrite(estimatedCost, latency time.Duration) {
+	o.interval.finishedCost += estimatedCost.Seconds()
+	if estimatedCost < maxSmallWriteCost {
+		o.interval.logLatencySum += math.Log(max(latency, time.Microsecond).Seconds())
+		o.interval.latencyCount++
+	}
+}
+
+func (o *overloadControl) finishInterval(now time.Time) {
+	duration := min(now.Sub(o.interval.startTime), 2*measurementInterval)
+	load := o.interval.offeredCost / now.Sub(o.interval.startTime).Seconds()
+	o.isShedding = o.isShedding && now.Sub(o.lastRefusalTime) < recoveryDuration
+	if o.interval.latencyCount > 0 || o.replicaLag > toleratedLag {
+		latency := max(0, o.replicaLag-toleratedLag).Seconds()
+		if o.interval.latencyCount > 0 {
+			// The geometric mean disregards the few writes that waited for one shard's election.
+			latency += math.Exp(o.interval.logLatencySum / float64(o.interval.latencyCount))
+		}
+		if o.isShedding {
+			o.adjustBudget(latency)
+		} else if o.detectOverload(latency, load, duration) {
+			o.startShedding(now)
+		}
+	}
+	if o.isShedding {
+		o.share = o.interval.computeShare(o.budget / load)
+	}
+	o.interval = intervalStatistics{startTime: now}
+}
+
+func (o *overloadControl) detectOverload(latency, load float64, duration time.Duration) bool {
+	isSurge := load > surgeFactor*o.usualLoad
+	o.usualLoad += usualWeight * (load - o.usualLoad)
+	o.verySlowDuration += duration
+	if latency < sustainedLatency.Seconds() {
+		o.verySlowDuration = 0
+	}
+	if latency < o.usualLatency+surgeLatency.Seconds() {
+		o.updateUsualLatency(latency)
+		o.resetSlowIntervals()
+		return false
+	}
+	o.slow.duration += duration
+	o.slow.offeredCost += o.interval.offeredCost
+	o.slow.finishedCost += o.interval.finishedCost
+	isBacklogGrowing := surgeFactor*o.slow.finishedCost < o.slow.offeredCost || o.replicaLag > 2*toleratedLag
+	isOverloadedBySurge := isSurge && isBacklogGrowing && o.slow.duration >= surgeDuration
+	return load > minBudget.Seconds() && (isOverloadedBySurge || o.verySlowDuration >= sustainedDuration)
+}
+
+func (o *overloadControl) updateUsualLatency(latency float64) {
+	if o.usualLatency == 0 {
+		o.usualLatency = latency
+	}
+	o.usualLatency += usualWeight * (latency - o.usualLatency)
+}
+
+func (o *overloadControl) resetSlowIntervals() {
+	o.slow.duration = 0
+	o.slow.offeredCost = 0
+	o.slow.finishedCost = 0
+	o.verySlowDuration = 0
+}
+
+// startShedding begins at half of the measured capacity, so that the backlog drains.
+func (o *overloadControl) startShedding(now time.Time) {
+	o.isShedding = true
+	o.lastRefusalTime = now
+	o.budget = max(minBudget.Seconds(), o.slow.finishedCost/o.slow.duration.Seconds()/2)
+	o.resetSlowIntervals()
+}
+
+func (o *overloadControl) adjustBudget(latency float64) {
+	switch {
+	case latency <= max(latencyFactor*o.usualLatency, o.usualLatency+latencyExcess.Seconds()):
+		o.budget *= budgetIncrease
+	case o.budget > minBudget.Seconds():
+		o.budget = max(minBudget.Seconds(), o.budget*budgetDecrease)
+	default:
+		// Load is not the cause, so this latency becomes the usual one.
+		o.updateUsualLatency(latency)
+	}
+}
+
+// computeShare returns the highest share at which at most this fraction of the offered cost is admitted.
+func (s *intervalStatistics) computeShare(admittedFraction float64) float64 {
+	remainingCost := admittedFraction * s.offeredCost
+	for first := range demandBucketCount {
+		// Each tenant above the share is admitted share/demand of its cost.
+		var costPerShare float64
+		for bucket := first; bucket < demandBucketCount; bucket++ {
+			costPerShare += s.offeredCostByDemand[bucket] / getBucketDemand(bucket)
+		}
+		if remainingCost < costPerShare*getBucketDemand(first) {
+			return max(minShare.Seconds(), remainingCost/costPerShare)
+		}
+		remainingCost -= s.offeredCostByDemand[first]
+	}
+	return math.Inf(1)
+}

@@ -1,0 +1,111 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/usage"
+	"fathom.example/fathom/internal/controller/admission"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model/input"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+// Costs in the sense of package admission.
+const (
+	// readCost covers a unary call and its read barrier.
+	readCost = 100 * time.Microsecond
+	// listedItemCost is held for each item of a page until the size of the response is known.
+	listedItemCost = 4 * time.Microsecond
+	// memberQueryCost covers both ends of a query to one frontend or gateway.
+	memberQueryCost = 20 * time.Microsecond
+	// hostVisitCost is that of examining one port or one host's session.
+	hostVisitCost = 100 * time.Nanosecond
+)
+
+// readAdmitter charges a tenant for its reads, waits and diagnostics, and refuses them beyond its share.
+type readAdmitter struct {
+	shards    *Shards
+	members   *memberQuerier
+	admission *admission.Controller
+	usage     *usage.Meter
+}
+
+func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		if request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects {
+			return next(ctx, request)
+		}
+		tenantID := cmp.Or(getCaller(ctx).GetTenantId(), r.findTenantID(request.Any()))
+		if tenantID == 0 {
+			return next(ctx, request)
+		}
+		cost := readCost + r.estimateQueryCost(tenantID, request.Any())
+		admitted := admission.Request{Tenant: formatName("", tenantID), Class: admission.Read, Cost: cost}
+		if page, isList := request.Any().(pageRequest); isList {
+			itemCount := min(cmp.Or(page.GetPageSize(), input.DefaultPageSize), input.MaxPageSize)
+			admitted.Cost += time.Duration(itemCount) * listedItemCost
+		}
+		ticket, err := r.admission.Admit(admitted, time.Now())
+		if err != nil {
+			return nil, connect.NewError(connect.CodeResourceExhausted, err)
+		}
+		finish := func(byteCount int) {
+			cost += admission.ComputeMessageCost(byteCount)
+			ticket.Finish(cost, time.Now())
+			r.usage.Charge(tenantID, cost, byteCount)
+		}
+		if _, isWait := request.Any().(*fathomv1.WaitForVersionRequest); isWait {
+			// A wait is idle for most of its time, so it does not count as work in progress.
+			finish(0)
+			return next(ctx, request)
+		}
+		response, err := next(ctx, request)
+		if err != nil {
+			finish(0)
+			return nil, err
+		}
+		finish(proto.Size(response.Any().(proto.Message)))
+		return response, nil
+	}
+}
+
+// findTenantID returns the tenant that an operator's request names, or 0.
+func (r *readAdmitter) findTenantID(request any) uint64 {
+	if wait, isWait := request.(*fathomv1.WaitForVersionRequest); isWait && wait.GetTenantId() != 0 {
+		return wait.GetTenantId()
+	}
+	named, hasTenant := request.(interface{ GetTenant() string })
+	if !hasTenant {
+		return 0
+	}
+	name := input.Trim(named.GetTenant())
+	summary, _ := r.shards.getTenantShard(name).FindSummary(name)
+	return summary.ID
+}
+
+// estimateQueryCost returns the work that request causes by asking frontends and gateways.
+func (r *readAdmitter) estimateQueryCost(tenantID uint64, request any) time.Duration {
+	var visitCount int
+	switch request := request.(type) {
+	case *fathomv1.WaitForVersionRequest:
+		visitCount = len(request.GetPorts())
+		r.shards.readShardOfID(tenantID, func(state machine.TenantState) {
+			if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil && visitCount == 0 {
+				visitCount = tenant.PortCount()
+			}
+		})
+	case *fathomv1.ListFlowsRequest, *fathomv1.ListDropCountersRequest:
+		visitCount = r.shards.countHosts()
+	case *fathomv1.TraceRequest:
+	default:
+		return 0
+	}
+	frontendCount := len(r.members.hub.ListMembers(auth.RoleFrontend))
+	return time.Duration(frontendCount)*memberQueryCost + time.Duration(visitCount)*hostVisitCost
+}

@@ -1,0 +1,47 @@
+package token
+
+import (
+	"time"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/input"
+)
+
+// Values of fathomv1.Token.Access.
+const (
+	AccessFull      = ""
+	AccessReadOnly  = "read-only"
+	AccessScheduler = "scheduler"
+)
+
+// ParseAccess returns the access that request asks for.
+func ParseAccess(request *fathomv1.CreateTokenRequest) (string, error) {
+	switch input.NormalizeKeyword(request.GetAccess()) {
+	case AccessFull, "full":
+		return AccessFull, nil
+	case AccessReadOnly, "read_only":
+		return AccessReadOnly, nil
+	case AccessScheduler:
+		if request.GetOperator() {
+			return AccessScheduler, nil
+		}
+	}
+	return "", input.NewInvalidError("access", request.GetAccess(), "must be full, read-only or, with operator, scheduler")
+}
+
+// IsValid reports whether token exists, is not revoked, and has not expired at now.
+func IsValid(token *fathomv1.Token, now time.Time) bool {
+	if token == nil || token.GetRevoked() {
+		return false
+	}
+	if token.GetExpireTime() == "" {
+		return true
+	}
+	expireTime, err := time.Parse(time.RFC3339, token.GetExpireTime())
+	return err == nil && now.Before(expireTime)
+}
+
+// isPermanentOperator reports whether token can administer the cluster indefinitely.
+func isPermanentOperator(token *fathomv1.Token) bool {
+	return token.GetTenantId() == 0 && token.GetAccess() == AccessFull && token.GetExpireTime() == ""
+}
