@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
@@ -18,6 +19,7 @@ import (
 	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 func init() { register(newClusterCommand) }
@@ -86,6 +88,7 @@ func newClusterInitCommand() *cobra.Command {
 	s := &session{}
 	var directory string
 	var specifications []string
+	var underlayMTU int
 	var tenantShardCount uint32 = bootstrap.DefaultTenantShardCount
 	command := s.newOfflineCommand("init", "Write the CA, the controllers' credentials and client.yaml of a new cluster", func(context.Context, []string) error {
 		controllers, err := parseControllers(specifications)
@@ -95,7 +98,9 @@ func newClusterInitCommand() *cobra.Command {
 		if tenantShardCount == 0 {
 			return newUsageError("--tenant-shards 0: must be positive")
 		}
-		authority, err := bootstrap.CreateCluster(directory, bootstrap.Options{Controllers: controllers, TenantShardCount: int(tenantShardCount)})
+		authority, err := bootstrap.CreateCluster(directory, bootstrap.Options{
+			Controllers: controllers, TenantShardCount: int(tenantShardCount), UnderlayMTU: underlayMTU,
+		})
 		if err != nil {
 			return err
 		}
@@ -108,6 +113,7 @@ func newClusterInitCommand() *cobra.Command {
 	})
 	s.flags.StringVar(&directory, "dir", "", "`directory` to write to; it will hold the cluster's secrets")
 	s.flags.StringSliceVar(&specifications, "controller", nil, "an initial controller, repeatable: "+controllerSyntax)
+	addUnderlayMTUFlag(s.flags, &underlayMTU)
 	addDecimalFlag(s.flags, &tenantShardCount, "tenant-shards", "number of tenant shards; it cannot change later")
 	requireFlags(command, "dir", "controller")
 	return command
@@ -227,4 +233,9 @@ func (s *session) removeController(ctx context.Context, name string) error {
 			return err
 		}
 	}
+}
+
+func addUnderlayMTUFlag(flags *pflag.FlagSet, mtu *int) {
+	flags.IntVar(mtu, "underlay-mtu", geneve.DefaultUnderlayMTU,
+		"MTU of every link between hosts and gateways, 1500 to 9000; it cannot change later")
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/demo"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 const (
@@ -96,6 +98,7 @@ func newDevUpCommand() *cobra.Command {
 	flags.IntVar(&size.Frontends, "frontends", 2, "number of frontends")
 	flags.IntVar(&size.Gateways, "gateways", 2, "number of gateways")
 	flags.IntVar(&size.Hosts, "hosts", 100, "number of simulated hosts")
+	addUnderlayMTUFlag(flags, &size.UnderlayMTU)
 	flags.BoolVar(&isDetached, "detach", false, "return when the cluster is ready, and leave it running")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		cluster, err := openOrCreateDevCluster(command, directory, size)
@@ -130,6 +133,7 @@ func openOrCreateDevCluster(command *cobra.Command, directory string, size devcl
 	for name, existingCount := range map[string]int{
 		"controllers": len(cluster.ListByRole(inventory.Controller)), "frontends": len(cluster.ListByRole(inventory.Frontend)),
 		"gateways": len(cluster.ListByRole(inventory.Gateway)), "hosts": cluster.CountHosts(),
+		"underlay-mtu": cmp.Or(cluster.UnderlayMTU, geneve.DefaultUnderlayMTU),
 	} {
 		if count, _ := command.Flags().GetInt(name); command.Flags().Changed(name) && count != existingCount {
 			return nil, fmt.Errorf("--%s %d: the cluster in %q has %d; use a new directory for another size", name, count, directory, existingCount)

@@ -72,7 +72,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 
-	shards := &server.Shards{}
+	shards := &server.Shards{InitialUnderlayMTU: config.Bootstrap.UnderlayMTU}
 	source := feed.NewSource(shards.NewSourceConfig())
 	node, err := shards.Open(raftnode.Config{
 		Credentials: config.Credentials, DataDirectory: config.DataDirectory, Metadata: metadata, Zone: config.Zone,

@@ -109,7 +109,7 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 		_, change, _ = s.setCertificatePolicy(restored)
 	} else if secret := command.GetInitialPacketKey(); secret != nil && len(s.registry.Replica().PacketKeys().GetKeys()) == 0 {
 		var err error
-		change, err = s.registry.AddPacketKey(secret)
+		change, err = s.registry.AddInitialPacketKey(secret, command.GetUnderlayMtu())
 		mustSucceed(err)
 	}
 	var records []*feed.Record

@@ -98,7 +98,7 @@ func (s *clusterService) AdvancePacketKeyRotation(ctx context.Context, request *
 	return result.GetPacketKey(), err
 }
 
-// createInitialPacketKey gives a new cluster its key and its feature version.
+// createInitialPacketKey gives a new cluster its key, its underlay MTU and its feature version.
 // Every controller may propose a key; the first in the log wins.
 func (s *Shards) createInitialPacketKey(ctx context.Context) {
 	for notify.Sleep(ctx, initialKeyRetryInterval) == nil {
@@ -111,6 +111,7 @@ func (s *Shards) createInitialPacketKey(ctx context.Context) {
 		// A failure is retried by the loop.
 		_, _ = s.propose(ctx, model.SystemShard, mustMarshal(&commandv1.SystemCommand{
 			FeatureVersion: uint32(feature.Latest),
+			UnderlayMtu:    uint32(s.InitialUnderlayMTU),
 			Kind:           &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: newPacketKeySecret()},
 		}))
 	}

@@ -17,6 +17,9 @@ import (
 
 // Shards is one controller's access to all shards. The state machine of a shard that is placed elsewhere is empty.
 type Shards struct {
+	// InitialUnderlayMTU is stored in the registry of a new cluster.
+	InitialUnderlayMTU int
+
 	controllerName string
 	node           *raftnode.Node
 	system         *machine.System

@@ -21,6 +21,7 @@ import (
 	"fathom.example/fathom/internal/agent/agentclient"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 const (
@@ -58,6 +59,10 @@ type host struct {
 }
 
 func startCluster(t testing.TB, frontendFlags string) *cluster {
+	return startClusterWithMTU(t, frontendFlags, geneve.DefaultUnderlayMTU)
+}
+
+func startClusterWithMTU(t testing.TB, frontendFlags string, underlayMTU int) *cluster {
 	if skipReason != nil {
 		t.Skip(skipReason)
 	}
@@ -69,7 +74,7 @@ func startCluster(t testing.TB, frontendFlags string) *cluster {
 		test.Parallel()
 	}
 	created, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), devcluster.Size{
-		Controllers: 1, Frontends: 1, Gateways: 2, TenantShardCount: 1,
+		Controllers: 1, Frontends: 1, Gateways: 2, TenantShardCount: 1, UnderlayMTU: underlayMTU,
 		ExtraArguments: map[inventory.Role][]string{inventory.Frontend: strings.Fields(frontendFlags)},
 	})
 	require.NoError(t, err)

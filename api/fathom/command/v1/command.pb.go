@@ -382,6 +382,8 @@ type SystemCommand struct {
 	StateReport *StateReport `protobuf:"bytes,31,opt,name=state_report,json=stateReport,proto3" json:"state_report,omitempty"`
 	// Hosts that have acknowledged a slice of the epoch.
 	SynchronizedHosts *EpochHosts `protobuf:"bytes,40,opt,name=synchronized_hosts,json=synchronizedHosts,proto3" json:"synchronized_hosts,omitempty"`
+	// With initial_packet_key: the MTU of the underlay, or 0 for the default.
+	UnderlayMtu uint32 `protobuf:"varint,45,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*SystemCommand_EnrollHosts
@@ -453,6 +455,13 @@ func (x *SystemCommand) GetSynchronizedHosts() *EpochHosts {
 		return x.SynchronizedHosts
 	}
 	return nil
+}
+
+func (x *SystemCommand) GetUnderlayMtu() uint32 {
+	if x != nil {
+		return x.UnderlayMtu
+	}
+	return 0
 }
 
 func (x *SystemCommand) GetKind() isSystemCommand_Kind {
@@ -1475,12 +1484,13 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
-	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\x9b\x06\n" +
+	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xbe\x06\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
 	"\fstate_report\x18\x1f \x01(\v2\x1e.fathom.command.v1.StateReportR\vstateReport\x12L\n" +
-	"\x12synchronized_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x11synchronizedHosts\x12B\n" +
+	"\x12synchronized_hosts\x18( \x01(\v2\x1d.fathom.command.v1.EpochHostsR\x11synchronizedHosts\x12!\n" +
+	"\funderlay_mtu\x18- \x01(\rR\vunderlayMtu\x12B\n" +
 	"\fenroll_hosts\x18\x03 \x01(\v2\x1d.fathom.v1.EnrollHostsRequestH\x00R\venrollHosts\x12?\n" +
 	"\vupdate_host\x18\x04 \x01(\v2\x1c.fathom.v1.UpdateHostRequestH\x00R\n" +
 	"updateHost\x12@\n" +

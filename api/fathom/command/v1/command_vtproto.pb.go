@@ -159,6 +159,7 @@ func (m *SystemCommand) CloneVT() *SystemCommand {
 	r.Header = m.Header.CloneVT()
 	r.StateReport = m.StateReport.CloneVT()
 	r.SynchronizedHosts = m.SynchronizedHosts.CloneVT()
+	r.UnderlayMtu = m.UnderlayMtu
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isSystemCommand_Kind }).CloneVT()
 	}
@@ -803,6 +804,9 @@ func (this *SystemCommand) EqualVT(that *SystemCommand) bool {
 		return false
 	}
 	if !this.SynchronizedHosts.EqualVT(that.SynchronizedHosts) {
+		return false
+	}
+	if this.UnderlayMtu != that.UnderlayMtu {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1804,6 +1808,13 @@ func (m *SystemCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.UnderlayMtu != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderlayMtu))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.SynchronizedHosts != nil {
 		size, err := m.SynchronizedHosts.MarshalToSizedBufferVT(dAtA[:i])
@@ -3073,6 +3084,9 @@ func (m *SystemCommand) SizeVT() (n int) {
 	if m.SynchronizedHosts != nil {
 		l = m.SynchronizedHosts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnderlayMtu != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnderlayMtu))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4888,6 +4902,25 @@ func (m *SystemCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderlayMtu", wireType)
+			}
+			m.UnderlayMtu = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnderlayMtu |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetCertificatePolicy", wireType)

@@ -5,13 +5,12 @@
 package sessionv1
 
 import (
-	fmt "fmt"
-	io "io"
-
 	v1 "fathom.example/fathom/api/fathom/certificate/v1"
+	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
 )
 
 const (
