@@ -12,53 +12,65 @@ import (
 // minCommitInterval spaces the commits of a busy store, so that each fsync serves many hosts. An idle store commits at once.
 const minCommitInterval = 5 * time.Millisecond
 
+// reopenInterval spaces the attempts to use a disk that has failed.
+const reopenInterval = 2 * time.Second
+
 // Saveable is a host with changes to save. Its methods are called from one goroutine.
 type Saveable interface {
 	// BeginSave returns the host's ID and its changed records; a nil record is unchanged. It must not call the Store.
 	BeginSave(saver *core.Saver) (hostID uint64, changed core.SavedState)
-	// FinishSave is called when those records are durable. It must not block. It is not called if the commit failed.
+	// FinishSave is called when those records are durable. It must not block.
+	// After a failure of the disk, that is when it works again.
 	FinishSave()
+}
+
+// waiter is a call of SaveAndWait.
+type waiter struct {
+	host   Saveable
+	result chan error
 }
 
 type groupQueue struct {
 	mutex   sync.Mutex
 	pending []Saveable
-	// waiters are closed when the commit of pending has finished or failed.
-	waiters []chan struct{}
+	waiters []waiter
 	wake    chan struct{}
 	stop    chan struct{}
 	stopped chan struct{}
 }
 
 // Enqueue includes host in the next group commit. The caller must not enqueue it again before its BeginSave.
-func (s *Store) Enqueue(host Saveable) { s.enqueue(host, nil) }
-
-// SaveAndWait includes host in the next group commit and waits for its result.
-func (s *Store) SaveAndWait(host Saveable) error {
-	done := make(chan struct{})
-	s.enqueue(host, done)
-	<-done
-	return s.Err()
-}
-
-func (s *Store) enqueue(host Saveable, done chan struct{}) {
+func (s *Store) Enqueue(host Saveable) {
 	s.queue.mutex.Lock()
 	defer s.queue.mutex.Unlock()
-	if done != nil {
-		s.queue.waiters = append(s.queue.waiters, done)
-	}
 	s.queue.pending = append(s.queue.pending, host)
 	if len(s.queue.pending) == 1 {
-		select {
-		case s.queue.wake <- struct{}{}:
-		default:
-		}
+		s.queue.wakeCommitter()
+	}
+}
+
+// SaveAndWait includes host in the next group commit and waits for its result. It does not wait for a failed disk.
+func (s *Store) SaveAndWait(host Saveable) error {
+	result := make(chan error, 1)
+	s.queue.mutex.Lock()
+	s.queue.waiters = append(s.queue.waiters, waiter{host, result})
+	s.queue.mutex.Unlock()
+	s.queue.wakeCommitter()
+	return <-result
+}
+
+func (q *groupQueue) wakeCommitter() {
+	select {
+	case q.wake <- struct{}{}:
+	default:
 	}
 }
 
 func (s *Store) startCommitter() {
-	s.queue.wake, s.queue.stop, s.queue.stopped = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
-	go s.runCommitter()
+	s.queue.wake = make(chan struct{}, 1)
+	s.queue.stop = make(chan struct{})
+	s.queue.stopped = make(chan struct{})
+	go (&committer{store: s}).run()
 }
 
 func (s *Store) stopCommitter() {
@@ -66,48 +78,84 @@ func (s *Store) stopCommitter() {
 	<-s.queue.stopped
 }
 
-func (s *Store) runCommitter() {
-	defer close(s.queue.stopped)
-	var saver core.Saver
-	var group []Saveable
+// committer is the goroutine that makes the group commits.
+type committer struct {
+	store *Store
+	saver core.Saver
+	// group holds the hosts between BeginSave and FinishSave, and unsaved their records. BeginSave returns
+	// only changed records, so both are kept through a failure of the disk, and no other save begins meanwhile.
+	group   []Saveable
+	unsaved pebble.Batch
+}
+
+func (c *committer) run() {
+	queue := &c.store.queue
+	defer close(queue.stopped)
+	reopenTicker := time.NewTicker(reopenInterval)
+	defer reopenTicker.Stop()
 	for isRunning := true; isRunning; {
 		select {
-		case <-s.queue.wake:
-		case <-s.queue.stop:
+		case <-queue.wake:
+		case <-queue.stop:
 			isRunning = false
+		case <-reopenTicker.C:
+			c.reopenIfFailed()
 		}
 		startedAt := time.Now()
-		s.queue.mutex.Lock()
-		group, s.queue.pending = s.queue.pending, group[:0]
-		waiters := s.queue.waiters
-		s.queue.waiters = nil
-		s.queue.mutex.Unlock()
-		if len(group) > 0 {
-			s.commitGroup(group, &saver)
-			clear(group)
-			for _, done := range waiters {
-				close(done)
-			}
-			time.Sleep(minCommitInterval - time.Since(startedAt))
-		}
+		c.commitQueued()
+		time.Sleep(minCommitInterval - time.Since(startedAt))
 	}
 }
 
-func (s *Store) commitGroup(group []Saveable, saver *core.Saver) {
-	err := s.commit(func(batch *pebble.Batch) {
-		for _, host := range group {
-			hostID, changed := host.BeginSave(saver)
-			for _, record := range listRecords(hostID, &changed) {
-				if *record.value != nil {
-					_ = batch.Set(record.key[:], *record.value, nil) // Only an indexed batch can fail.
-				}
+func (c *committer) reopenIfFailed() {
+	if c.store.Err() != nil && c.store.reopen(&c.unsaved) == nil {
+		c.finishGroup()
+	}
+}
+
+func (c *committer) commitQueued() {
+	queue := &c.store.queue
+	err := c.store.Err()
+	queue.mutex.Lock()
+	waiters := queue.waiters
+	queue.waiters = nil
+	if err == nil {
+		c.group, queue.pending = queue.pending, c.group
+	}
+	queue.mutex.Unlock()
+	if err == nil && len(c.group)+len(waiters) > 0 {
+		for _, waiting := range waiters {
+			c.group = append(c.group, waiting.host)
+		}
+		err = c.commitGroup()
+	}
+	if err == nil {
+		c.finishGroup()
+	}
+	for _, waiting := range waiters {
+		waiting.result <- err
+	}
+}
+
+func (c *committer) commitGroup() error {
+	c.store.commitMutex.Lock()
+	defer c.store.commitMutex.Unlock()
+	for _, host := range c.group {
+		hostID, changed := host.BeginSave(&c.saver)
+		for _, record := range listRecords(hostID, &changed) {
+			if *record.value != nil {
+				_ = c.unsaved.Set(record.key[:], *record.value, nil) // Only an indexed batch can fail.
 			}
 		}
-	})
-	if err != nil {
-		return
 	}
-	for _, host := range group {
+	return c.store.database.Load().commit(copyBatch(&c.unsaved))
+}
+
+func (c *committer) finishGroup() {
+	for _, host := range c.group {
 		host.FinishSave()
 	}
+	clear(c.group)
+	c.group = c.group[:0]
+	c.unsaved.Reset()
 }

@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -37,17 +38,25 @@ const (
 
 // Store is safe for concurrent use.
 type Store struct {
-	database *pebble.DB
-	failStop *pebblefs.FailStopFS
-	// isReadOnly is true if the disk refused a write when the store was opened.
-	isReadOnly bool
-	// closeDatabase may be called more than once. The caller holds commitMutex.
-	closeDatabase func() error
+	// reopenDatabase opens the database again after a failure of the disk.
+	reopenDatabase func() (*database, error)
 
 	// commitMutex serializes commits, so that the records of a host reach the disk in the order of their creation.
 	commitMutex sync.Mutex
+	// database is replaced, and its records are accessed, only under commitMutex.
+	database atomic.Pointer[database]
 
 	queue groupQueue
+}
+
+// database is one opening of the Pebble database. It refuses all writes after the first failure of the disk.
+type database struct {
+	*pebble.DB
+	failStop *pebblefs.FailStopFS
+	// isReadOnly is true if the disk refused a write when the database was opened.
+	isReadOnly bool
+	// closeOnce may be called more than once.
+	closeOnce func() error
 }
 
 // Open opens or creates the store in directory of filesystem. A corrupt database is moved aside and replaced by an
@@ -58,33 +67,46 @@ func Open(filesystem vfs.FS, directory string, logger *slog.Logger) (*Store, err
 	if err := pebblefs.CheckFormat(filesystem, path); err != nil {
 		return nil, err
 	}
-	store, err := openDatabase(filesystem, path, logger, nil)
-	var errno syscall.Errno
-	isCorrupt := pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || !errors.As(err, &errno) && !errors.Is(err, errLocked)
-	if err != nil && isCorrupt {
+	open := func() (*database, error) { return openWritableOrReadOnly(filesystem, path, logger) }
+	opened, err := open()
+	if err != nil && isCorrupt(err) {
 		quarantinePath := filepath.Join(directory, quarantineName)
 		logger.Error("saved state is corrupt; starting without it", "moved_to", quarantinePath, "error", err)
-		if err = errors.Join(filesystem.RemoveAll(quarantinePath), filesystem.Rename(path, quarantinePath)); err == nil {
-			store, err = openDatabase(filesystem, path, logger, nil)
-		}
-	}
-	if err != nil && !isCorrupt {
-		if readOnly, readErr := openDatabase(filesystem, path, logger, err); readErr == nil {
-			store, err = readOnly, nil
+		err = errors.Join(filesystem.RemoveAll(quarantinePath), filesystem.Rename(path, quarantinePath))
+		if err == nil {
+			opened, err = open()
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open saved state in %q: %w", directory, err)
 	}
+	store := &Store{reopenDatabase: open}
+	store.database.Store(opened)
 	store.startCommitter()
 	return store, nil
+}
+
+// isCorrupt reports whether a failure to open the database is due to its content, not to the disk or a lock.
+func isCorrupt(err error) bool {
+	_, isDiskError := errors.AsType[syscall.Errno](err)
+	return pebble.IsCorruptionError(err) || errors.Is(err, fs.ErrNotExist) || !isDiskError && !errors.Is(err, errLocked)
+}
+
+func openWritableOrReadOnly(filesystem vfs.FS, path string, logger *slog.Logger) (*database, error) {
+	opened, err := openDatabase(filesystem, path, logger, nil)
+	if err != nil && !isCorrupt(err) {
+		if readOnly, readErr := openDatabase(filesystem, path, logger, err); readErr == nil {
+			return readOnly, nil
+		}
+	}
+	return opened, err
 }
 
 var errLocked = errors.New("directory is in use")
 
 // openDatabase opens the database and reads all of it, so that corruption is found now and not by a later compaction.
 // If writeErr is not nil, the store is read-only and starts with that failure.
-func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger, writeErr error) (*Store, error) {
+func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger, writeErr error) (*database, error) {
 	if err := pebblefs.CreateDirectory(filesystem, path); err != nil {
 		return nil, err
 	}
@@ -96,9 +118,9 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger, writeErr 
 		return nil, err
 	}
 	failStop := pebblefs.NewFailStopFS(filesystem, func(err error) {
-		logger.Error("saved state is no longer written and versions are no longer reported; restart the agent once the disk works", "error", err)
+		logger.Error("no state is saved and no version is reported until the disk works again", "error", err)
 	})
-	database, err := pebble.Open(path, &pebble.Options{
+	opened, err := pebble.Open(path, &pebble.Options{
 		FS: failStop, Logger: pebblefs.NewLogger(logger), MemTableSize: memTableBytes, CacheSize: cacheBytes,
 		FormatMajorVersion: pebble.FormatValueSeparation, ReadOnly: writeErr != nil,
 		EventListener: &pebble.EventListener{
@@ -108,7 +130,7 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger, writeErr 
 	if err != nil {
 		return nil, cmp.Or(failStop.GetError(), err)
 	}
-	iterator, err := database.NewIter(nil)
+	iterator, err := opened.NewIter(nil)
 	if err == nil {
 		for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
 			_, err = iterator.ValueAndErr()
@@ -117,12 +139,17 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger, writeErr 
 	}
 	// A skipped write can look like corruption, so its cause takes precedence.
 	if err := cmp.Or(failStop.GetError(), err); err != nil {
-		return nil, errors.Join(err, database.Close())
+		return nil, errors.Join(err, opened.Close())
 	}
 	if writeErr != nil {
 		failStop.RecordFailure(writeErr)
 	}
-	return &Store{database: database, failStop: failStop, isReadOnly: writeErr != nil, closeDatabase: sync.OnceValue(database.Close)}, nil
+	return &database{
+		DB:         opened,
+		failStop:   failStop,
+		isReadOnly: writeErr != nil,
+		closeOnce:  sync.OnceValue(opened.Close),
+	}, nil
 }
 
 // Close finishes the queued saves and closes the database.
@@ -130,13 +157,15 @@ func (s *Store) Close() error {
 	s.stopCommitter()
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	return errors.Join(s.Err(), s.closeDatabase())
+	return errors.Join(s.Err(), s.database.Load().closeOnce())
 }
 
-// Err returns the first failure of the disk, or nil. After a failure the store refuses every write, and
-// every read unless it was opened read-only.
-func (s *Store) Err() error {
-	if err := s.failStop.GetError(); err != nil {
+// Err returns the current failure of the disk, or nil. Until the disk works again the store refuses
+// every write, and every read unless it could be opened read-only.
+func (s *Store) Err() error { return s.database.Load().getError() }
+
+func (d *database) getError() error {
+	if err := d.failStop.GetError(); err != nil {
 		return fmt.Errorf("write saved state: %w", err)
 	}
 	return nil
@@ -163,11 +192,12 @@ func listRecords(hostID uint64, state *core.SavedState) [3]record {
 func (s *Store) Load(hostID uint64) (state core.SavedState, err error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	if err := s.Err(); err != nil && !s.isReadOnly {
+	current := s.database.Load()
+	if err := current.getError(); err != nil && !current.isReadOnly {
 		return core.SavedState{}, err
 	}
 	for _, record := range listRecords(hostID, &state) {
-		value, closer, err := s.database.Get(record.key[:])
+		value, closer, err := current.Get(record.key[:])
 		if errors.Is(err, pebble.ErrNotFound) {
 			continue
 		}
@@ -182,7 +212,9 @@ func (s *Store) Load(hostID uint64) (state core.SavedState, err error) {
 
 // Replace durably replaces all records of hostID.
 func (s *Store) Replace(hostID uint64, state core.SavedState) error {
-	return s.commit(func(batch *pebble.Batch) {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	return s.database.Load().commit(func(batch *pebble.Batch) {
 		for _, record := range listRecords(hostID, &state) {
 			_ = batch.Set(record.key[:], *record.value, nil) // Only an indexed batch can fail.
 		}
@@ -190,22 +222,43 @@ func (s *Store) Replace(hostID uint64, state core.SavedState) error {
 }
 
 // commit writes the batch that fill builds and waits until it is durable.
-func (s *Store) commit(fill func(*pebble.Batch)) error {
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
-	if s.isReadOnly {
-		return s.Err()
+func (d *database) commit(fill func(*pebble.Batch)) error {
+	if d.isReadOnly {
+		return d.getError()
 	}
-	if s.Err() == nil {
-		batch := s.database.NewBatch()
+	if d.getError() == nil {
+		batch := d.NewBatch()
 		fill(batch)
 		if err := errors.Join(batch.Commit(pebble.Sync), batch.Close()); err != nil {
-			s.failStop.RecordFailure(err)
+			d.failStop.RecordFailure(err)
 		}
 	}
-	if err := s.Err(); err != nil {
+	if err := d.getError(); err != nil {
 		// An open database would retry its failing compactions without a delay.
-		return errors.Join(err, s.closeDatabase())
+		return errors.Join(err, d.closeOnce())
 	}
 	return nil
+}
+
+// reopen replaces a failed database. It commits unsaved before any other call can use the new one.
+func (s *Store) reopen(unsaved *pebble.Batch) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	failed := s.database.Load()
+	_ = failed.closeOnce() // Err already returns the disk's failure.
+	failed.isReadOnly = false
+	opened, err := s.reopenDatabase()
+	if err != nil {
+		return err
+	}
+	err = opened.commit(copyBatch(unsaved))
+	s.database.Store(opened)
+	return err
+}
+
+// copyBatch returns an argument for commit that writes the records of source.
+func copyBatch(source *pebble.Batch) func(*pebble.Batch) {
+	return func(batch *pebble.Batch) {
+		_ = batch.Apply(source, nil) // Only a malformed batch can fail.
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -78,6 +79,51 @@ func TestFailedSyncFinishesNoSave(t *testing.T) {
 		isFailing.Store(false)
 	}
 	require.Error(t, opened.Close())
+}
+
+// notifyingHost closes finished when its save is durable.
+type notifyingHost struct {
+	testHost
+	finished chan struct{}
+}
+
+func (h *notifyingHost) FinishSave() { close(h.finished) }
+
+func TestSavesResumeWhenTheDiskWorksAgain(t *testing.T) {
+	var isFull atomic.Bool
+	filesystem := vfs.NewCrashableMem()
+	opened := openStore(t, errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "/data")
+	require.NoError(t, opened.Replace(1, core.SavedState{Slice: []byte{1}, Connections: []byte{3}}))
+	newHost := func(id uint64) *notifyingHost {
+		return &notifyingHost{testHost{id: id, changed: core.SavedState{Versions: []byte{2}}}, make(chan struct{})}
+	}
+	isFull.Store(true)
+	interrupted := newHost(1)
+	opened.Enqueue(interrupted)
+	require.ErrorIs(t, opened.SaveAndWait(&testHost{id: 3}), syscall.ENOSPC)
+	queued := newHost(2)
+	opened.Enqueue(queued)
+	require.ErrorIs(t, opened.SaveAndWait(newHost(4)), syscall.ENOSPC)
+	isFull.Store(false)
+	for _, host := range []*notifyingHost{interrupted, queued} {
+		select {
+		case <-host.finished:
+		case <-time.After(20 * time.Second):
+			t.Fatalf("the save of host %d did not finish", host.id)
+		}
+	}
+	afterPowerLoss := openStore(t, filesystem.CrashClone(vfs.CrashCloneCfg{}), "/data")
+	expected := core.SavedState{Versions: []byte{2}, Slice: []byte{1}, Connections: []byte{3}}
+	require.Equal(t, expected, loadState(t, afterPowerLoss, 1))
+	require.Equal(t, queued.changed, loadState(t, afterPowerLoss, 2))
+	require.Zero(t, loadState(t, afterPowerLoss, 4), "a save that was refused must not overwrite a later state")
+	require.NoError(t, afterPowerLoss.Close())
+	require.NoError(t, opened.Close())
 }
 
 // Pebble writes its MANIFEST in a background goroutine, where a panic would end the process.
