@@ -8,10 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,8 +57,10 @@ type result struct {
 	DeliveryCount  int `json:"delivery_count"`
 	Violations     []struct{ Description string }
 	Faults         []analysis.Recovery
-	WaitCount      int             `json:"wait_count"`
-	FanOut         analysis.FanOut `json:"fan_out"`
+	Calls          []record.CallCounts
+	Classes        map[string]analysis.TrafficFigures `json:"traffic_classes"`
+	WaitCount      int                                `json:"wait_count"`
+	FanOut         analysis.FanOut                    `json:"fan_out"`
 }
 
 // runAndCheck requires a run without violations. It does not require a pass, which depends on the machine's load.
@@ -96,8 +102,8 @@ func startLayout(t *testing.T) (directory string) {
 	directory = filepath.Join(t.TempDir(), "cluster with spaces")
 	machines := writeFile(t, fmt.Sprintf(`hosts: 100
 machines:
-  - {address: %[1]s.1, roles: [controller, frontend, gateway]}
-  - {address: %[1]s.2, roles: [Simhost, simhost]}`, fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(255))))
+  - {address: %[1]s.1, zone: east, roles: [controller, frontend, gateway]}
+  - {address: %[1]s.2, zone: west, roles: [Simhost, simhost]}`, fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(255))))
 	_, stderr, exitCode := runBench(t, "layout", machines, directory)
 	require.Zero(t, exitCode, stderr)
 	t.Cleanup(func() {
@@ -163,12 +169,67 @@ func TestRunOnExistingClusterAndCheckAgain(t *testing.T) {
 	require.Contains(t, stderr, `faults[0].targets: "router-1"`)
 }
 
+// everyFeatureWorkload uses the features that the reference workload does not.
+const everyFeatureWorkload = `format_version: 1
+name: every-feature
+duration: 3s
+warmup: 2s
+fleet: {hosts: 100, ports: 600, tenants: 11}
+tenants:
+  named:
+    - {name: wide, ports: 100, firewall_rules: 2100, max_rules: 2100, rule_width: {prefixes: 4, port_ranges: 4, tags: 2},
+       change_share: 0.3, allow_list: true,
+       calls: [{kind: update_rule, rate: 2, operations: 10}, {kind: dry_run, rate: 2, operations: 10},
+               {kind: wait, rate: 2}, {kind: list_flows, rate: 2}]}
+  sizes: 50
+policy: {allow_list_share: 0.5}
+transient_tenants: [{count: 2, end: 200ms, ports: 5, lifetime: 2500ms}]
+changes: {rate: 100, mix: {boot: 1, delete: 1, firewall: 1, route: 1, tag: 1}, active_flow_share: 0.2}
+bursts: [{tenant: wide, duration: 1s, ports: 20, batch_size: 10, concurrent_calls: true, delete_duration: 1s}]
+traffic:
+  - &class {name: routed, pattern: routed, flows: 20, packets_per_second: 5, packet_bytes: 200}
+  - {<<: *class, name: forged, pattern: forged}
+  - {<<: *class, name: tcp, pattern: random_pairs, protocol: tcp, server_packets_per_second: 5}
+probes: {boots: 20, wait_share: 0.1}
+`
+
+func TestTwoGeneratorsMakeOneRun(t *testing.T) {
+	directory := t.TempDir()
+	arguments := []string{
+		"run", writeFile(t, everyFeatureWorkload), "--cluster", startLayout(t), "--seed", "1", "--output-dir", directory,
+	}
+	var generators sync.WaitGroup
+	for _, share := range []string{"2/2", "1/2"} {
+		generators.Go(func() {
+			_, stderr, exitCode := runBench(t, append(slices.Clone(arguments), "--generator", share)...)
+			assert.Zero(t, exitCode, stderr)
+		})
+	}
+	generators.Wait()
+	decoded, _ := runAndCheck(t, "check", directory)
+	require.Equal(t, 20, decoded.Boot.Count)
+	require.InDelta(t, 340, decoded.Write.Count, 50)
+	require.Zero(t, decoded.Write.InfiniteCount)
+	require.Greater(t, decoded.InForce.Count, decoded.InForce.InfiniteCount)
+	require.Len(t, decoded.Calls, 4)
+	for _, calls := range decoded.Calls {
+		require.Positive(t, calls.SuccessCount, "%+v", calls)
+	}
+	for _, name := range []string{"routed", "tcp"} {
+		require.InDelta(t, 0.65, decoded.Classes[name].DeliveredShare, 0.34, "changes deny some flows of class %s", name)
+	}
+	require.Less(t, decoded.Classes["forged"].DeliveredShare, 0.2, "only a forwarding port may send from another address")
+}
+
 func TestBadInputIsRefused(t *testing.T) {
 	const reference = "../../workloads/reference.yaml"
 	absent := filepath.Join(t.TempDir(), "absent")
 	for expected, arguments := range map[string][]string{
 		`--scale: "0" must be positive`:  {"run", reference, "--scale", "0"},
 		"--start-time: 5 must be within": {"run", reference, "--start-time", "5"},
+		"needs --cluster and --seed":     {"run", reference, "--generator", "1/2"},
+		`"3/2" must be K/N`:              {"run", reference, "--generator", "3/2"},
+		"no tenant has heavy":            {"compare", reference},
 		"must be table or json":          {"run", reference, "-o", "xml"},
 		"is not empty":                   {"run", reference, "--output-dir", binaryDirectory},
 		"no cluster in directory":        {"run", reference, "--cluster", absent, "--output-dir", absent},

@@ -78,15 +78,9 @@ func (r *runner) measure(ctx context.Context) error {
 	if r.ExternalFaults {
 		monitors.Go(func() { r.record.Outages = monitor.WatchReadiness(monitorContext, r.target.Processes) })
 	}
-	var faultErr error
-	var tasks sync.WaitGroup
-	tasks.Go(func() { faultErr = r.runFaults(ctx, origin) })
-	if r.Profile {
-		tasks.Go(func() { r.saveProfiles(ctx, origin) })
-	}
+	waitForDisruptions := r.startDisruptions(ctx, origin)
 	errs := r.runLoad(ctx)
-	tasks.Wait()
-	errs = append(errs, faultErr)
+	errs = append(errs, waitForDisruptions()...)
 	errs = append(errs, r.findExitedProcesses()...)
 	errs = append(errs, r.waitForFleet(ctx, recoveryTimeout, 0), callWithTimeout(ctx, r.driver.StopFlows))
 	drained := time.Now().Add(drainPeriod)
@@ -211,13 +205,25 @@ func (r *runner) runLoad(ctx context.Context) []error {
 	return []error{flowErr, callErr}
 }
 
-// runFaults returns when all faults are undone.
-func (r *runner) runFaults(ctx context.Context, origin time.Time) (err error) {
-	injector := &faults.Injector{
-		Target: r.target, Cluster: r.cluster, Network: r.network, Disks: r.disks, History: r.history, Logf: r.logf,
+// startDisruptions starts the faults, the controller changes and the profiles. wait returns when all have ended.
+func (r *runner) startDisruptions(ctx context.Context, origin time.Time) (wait func() []error) {
+	injector := &faults.Injector{Target: r.target, Network: r.network, Disks: r.disks, History: r.history, Logf: r.logf}
+	if r.cluster != nil {
+		// Controller changes modify the cluster's inventory, so the injector uses the initial one.
+		injector.Cluster = new(*r.cluster)
+		injector.Cluster.Inventory = new(*r.cluster.Inventory)
 	}
-	r.record.Faults, err = injector.Run(ctx, origin, r.plan.Faults)
-	return err
+	var faultErr, changeErr error
+	var tasks sync.WaitGroup
+	tasks.Go(func() { r.record.Faults, faultErr = injector.Run(ctx, origin, r.plan.Faults) })
+	tasks.Go(func() { changeErr = r.runControllerChanges(ctx, origin) })
+	if r.Profile {
+		tasks.Go(func() { r.saveProfiles(ctx, origin) })
+	}
+	return func() []error {
+		tasks.Wait()
+		return []error{faultErr, changeErr}
+	}
 }
 
 func (r *runner) saveProfiles(ctx context.Context, origin time.Time) {

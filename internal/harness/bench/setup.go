@@ -182,6 +182,9 @@ func (r *runner) openExistingCluster(ctx context.Context) (err error) {
 	if err := faults.ResolveZones(r.plan.Faults, r.target.Inventory); err != nil {
 		return err
 	}
+	if len(r.Workload.ControllerChanges) > 0 && !r.ExternalFaults {
+		return errors.New("controller_changes needs a local cluster; pass --external-faults, and make them yourself")
+	}
 	r.logf("seed %d: waiting for %d processes", r.Workload.Seed, len(r.target.Processes))
 	for _, process := range r.target.Processes {
 		if err := r.waitUntil(ctx, readinessTimeout, process.Name+" is not ready", process.CheckReadiness); err != nil {

@@ -19,6 +19,9 @@ const (
 	// A version is measured on up to maxSampledHostCount hosts; on fewer, but at least one, in a tenant that would exceed maxTenantSampleCount.
 	maxSampledHostCount  = 32
 	maxTenantSampleCount = 50_000
+	// maxDrawnHostCount bounds the search for reachable hosts, which would otherwise cost versions times hosts
+	// while most hosts have a fault.
+	maxDrawnHostCount = 64
 )
 
 // getReports returns nil if host never reported a version of the tenant.
@@ -190,7 +193,7 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 		for ; len(residences) > 0 && residences[0].from <= sample.Version; residences = residences[1:] {
 			active = append(active, residences[0])
 		}
-		for drawnCount := 0; saved.dueTime != 0 && drawnCount < len(active) && len(sample.Latencies) < hostCount; {
+		for drawnCount := 0; saved.dueTime != 0 && drawnCount < min(len(active), maxDrawnHostCount) && len(sample.Latencies) < hostCount; {
 			choice := drawnCount + random.IntN(len(active)-drawnCount)
 			interval := active[choice]
 			if interval.to <= sample.Version {

@@ -21,6 +21,12 @@ func declareFault(t *testing.T, declaration string) (*record.Run, error) {
 		{Process: "controller-3", StartTime: 110e9},
 		{Process: "gateway-1", StartTime: 130e9, EndTime: 140e9},
 	}}
+	run.Processes = []record.Process{
+		{Name: "controller-4", Role: "controller", Zone: "a"},
+		{Name: "controller-5", Role: "controller", Zone: "b"},
+		{Name: "gateway-2", Role: "gateway", Zone: "a"},
+		{Name: "simhost-1", Role: "simhost", Zone: "a"},
+	}
 	return run, Declare(path, directory, run)
 }
 
@@ -41,6 +47,7 @@ func TestDeclaredRestartLastsUntilItsProcessesWereReady(t *testing.T) {
 func TestInvalidDeclarationIsRefused(t *testing.T) {
 	for declaration, expected := range map[string]string{
 		"kind: cut_direct, targets: [gateway-1], start: 110":       `faults[0].kind: "cut_direct"`,
+		"kind: kill, zone: c, start: 110":                          `faults[0].zone: "c"`,
 		"kind: kill, start: 110":                                   "faults[0].targets",
 		"kind: kill, targets: [gateway-1], start: 110000":          "faults[0].start: 110000.000",
 		"kind: kill, targets: [gateway-1], start: 110, end: 109":   "faults[0].end: 109.000",
@@ -49,4 +56,12 @@ func TestInvalidDeclarationIsRefused(t *testing.T) {
 		_, err := declareFault(t, declaration)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestDeclaredZoneFaultAffectsItsServers(t *testing.T) {
+	run, err := declareFault(t, "kind: partition, zone: a, start: 110, end: 115")
+	require.NoError(t, err)
+	require.Len(t, run.ExternalFaults, 2)
+	require.Equal(t, []uint32{4}, run.ExternalFaults[0].TargetNumbers)
+	require.Equal(t, "gateway-2", run.ExternalFaults[1].Targets)
 }

@@ -14,19 +14,23 @@ import (
 	"fathom.example/fathom/internal/harness/bench/workload"
 )
 
-// TestNetwork repeats itself in a private network namespace.
+// repeatInNamespace runs the current test in private namespaces. It needs access to devicePath.
+func repeatInNamespace(t *testing.T, devicePath string) {
+	device, err := os.OpenFile(devicePath, os.O_RDWR, 0)
+	if err != nil {
+		t.Skip(err)
+	}
+	require.NoError(t, device.Close())
+	command, err := NewNamespaceCommand("-test.run", "^"+t.Name()+"$")
+	require.NoError(t, err)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, string(output))
+}
+
 func TestNetwork(t *testing.T) {
 	network, err := NewNetwork()
 	if errors.Is(err, ErrNeedsNamespace) {
-		device, err := os.OpenFile("/dev/net/tun", os.O_RDWR, 0)
-		if err != nil {
-			t.Skipf("needs a TUN device: %v", err)
-		}
-		require.NoError(t, device.Close())
-		command, err := NewNamespaceCommand("-test.run", "^TestNetwork$")
-		require.NoError(t, err)
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, string(output))
+		repeatInNamespace(t, "/dev/net/tun")
 		return
 	}
 	require.NoError(t, err)
@@ -71,4 +75,10 @@ func TestNetwork(t *testing.T) {
 		require.NoError(t, network.restore(address))
 		require.Equal(t, []int{1, 1}, []int{countArrivals(victim, peer, 1), countArrivals(peer, victim, 1)}, kind)
 	}
+
+	oneWay := impairment{dropsOutbound: true, peers: map[netip.Addr]bool{netip.MustParseAddr("127.9.9.2"): true}}
+	require.NoError(t, network.impair(netip.MustParseAddr("127.9.9.1"), oneWay))
+	require.Zero(t, countArrivals(victim, peer, 0))
+	require.Equal(t, 1, countArrivals(peer, victim, 1))
+	require.Equal(t, 1, countArrivals(victim, bystander, 1))
 }

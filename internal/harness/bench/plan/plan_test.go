@@ -234,3 +234,63 @@ func TestFullFanOutMultipliesEachTenantsPortsByItsHosts(t *testing.T) {
 	}
 	require.Equal(t, plan.FullFanOut{EntryCount: 14, MaxEntriesPerHost: 6, HostsPerChange: 2}, p.ComputeFullFanOut(3))
 }
+
+func TestSharesDivideThePlanEvenly(t *testing.T) {
+	const shareCount = 4
+	overrides := workload.Overrides{Scale: 0.005, ChangeRate: 2000, Duration: 5 * time.Second, Seed: 1}
+	_, whole := generatePlan(t, "reference.yaml", overrides)
+	ownerCounts := make([]int, len(whole.Changes))
+	var flowCount, probeCount int
+	for shareIndex := range shareCount {
+		_, part := generatePlan(t, "reference.yaml", overrides)
+		part.SelectShare(plan.Share{Index: shareIndex, Count: shareCount})
+		flowCount += len(part.Flows)
+		probeCount += len(part.Probes)
+		changeCount := 0
+		for index, change := range part.Changes {
+			if !part.Tenants[change.Tenant].IsInOtherShare {
+				ownerCounts[index]++
+				changeCount++
+			}
+		}
+		require.InEpsilon(t, len(whole.Changes)/shareCount, changeCount, 0.1)
+	}
+	require.Equal(t, []int{1}, slices.Compact(ownerCounts))
+	require.Len(t, whole.Flows, flowCount)
+	require.Len(t, whole.Probes, probeCount)
+}
+
+func TestChangesWaitByShareOrByInterval(t *testing.T) {
+	for fileName, expectedCount := range map[string]int{"reference.yaml": 2800, "high-change-rate.yaml": 715} {
+		overrides := workload.Overrides{Scale: 0.005, ChangeRate: 20_000, Duration: 5 * time.Second, Seed: 1}
+		_, p := generatePlan(t, fileName, overrides)
+		waiting := slices.DeleteFunc(p.Changes, func(change plan.Change) bool { return !change.Waits })
+		require.InEpsilon(t, expectedCount, len(waiting), 0.05, fileName)
+	}
+}
+
+func TestEveryFaultWorkloadHasServerStreamsThatNeedConnectionState(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join(workloadDirectory, "*.yaml"))
+	require.NoError(t, err)
+	hasServerStream := func(class workload.TrafficClass) bool { return class.ServerPacketsPerSecond > 0 }
+	for _, path := range paths {
+		loaded, err := workload.Load(path, workload.Overrides{})
+		require.NoError(t, err)
+		if len(loaded.Faults.Timed)+len(loaded.Faults.Random) > 0 {
+			require.True(t, slices.ContainsFunc(loaded.Traffic, hasServerStream), path)
+			require.Positive(t, loaded.Policy.AllowListShare, path)
+		}
+	}
+	_, p := generatePlan(t, "faults.yaml", workload.Overrides{Scale: 0.002, Duration: 5 * time.Second, Seed: 1})
+	var highestAllowedPort uint16
+	for _, rule := range p.Rules {
+		if !rule.Deny {
+			highestAllowedPort = max(highestAllowedPort, rule.Ports[len(rule.Ports)-1].Last)
+		}
+	}
+	for _, flow := range p.Flows {
+		if flow.Replies {
+			require.Greater(t, flow.SourcePort, highestAllowedPort)
+		}
+	}
+}

@@ -128,9 +128,9 @@ type DropCount struct {
 	BySource map[string]int64 `json:"by_source"`
 }
 
-// ControllerChange is the addition or removal of one controller.
+// ControllerChange is the addition or removal of one controller, or the moves of shards that follow.
 type ControllerChange struct {
-	// Action is "add" or "remove".
+	// Action is "add", "remove" or "rebalance".
 	Action    string `json:"action"`
 	Name      string `json:"name"`
 	StartTime int64  `json:"start_time"`
