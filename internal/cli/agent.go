@@ -28,7 +28,10 @@ func newAgentCommand() *cobra.Command {
 }
 
 // newLocalCommand returns a command that calls the agent of this machine. Its argument, if use names one, is a port ID.
-func (s *session) newLocalCommand(use, short string, run func(ctx context.Context, agent agentv1connect.AgentServiceClient, portID uint64) error) *cobra.Command {
+func (s *session) newLocalCommand(
+	use, short string,
+	run func(ctx context.Context, agent agentv1connect.AgentServiceClient, portID uint64) error,
+) *cobra.Command {
 	var socketPath string
 	command := s.newOfflineCommand(use, short, func(ctx context.Context, arguments []string) error {
 		var portID uint64
@@ -49,29 +52,47 @@ func (s *session) newLocalCommand(use, short string, run func(ctx context.Contex
 
 func newAgentStatusCommand() *cobra.Command {
 	s := &session{}
-	return s.newLocalCommand("status", "Show the local agent's tables and counters", func(ctx context.Context, agent agentv1connect.AgentServiceClient, _ uint64) error {
-		return s.printResponse(
-			output.Table{Columns: "host_id underlay_address frontend synchronized"},
-			output.Table{Title: "Tenants", List: "tenants", Columns: "tenant_id slice_version applied_version"},
-			output.Table{Title: "Ports", List: "ports", Columns: attachmentColumns + " tenant_id connection_count"},
-			output.Table{Title: "Direct rules", List: "direct_rules", Columns: "port_id local_prefix remote_prefix peer_port_id peer_address outbound inbound confirmed bytes_per_second"},
-			output.Table{Title: "Gateways", List: "gateways", Columns: "address in_use failed"},
-			countersTable,
-		)(agent.GetStatus(ctx, &agentv1.GetStatusRequest{}))
-	})
+	return s.newLocalCommand(
+		"status",
+		"Show the local agent's tables and counters",
+		func(ctx context.Context, agent agentv1connect.AgentServiceClient, _ uint64) error {
+			return s.printResponse(
+				output.Table{Columns: "host_id underlay_address frontend synchronized"},
+				output.Table{Title: "Tenants", List: "tenants", Columns: "tenant_id slice_version applied_version"},
+				output.Table{Title: "Ports", List: "ports", Columns: attachmentColumns + " tenant_id connection_count"},
+				output.Table{
+					Title:   "Direct rules",
+					List:    "direct_rules",
+					Columns: "port_id local_prefix remote_prefix peer_port_id peer_address outbound inbound confirmed bytes_per_second",
+				},
+				output.Table{Title: "Gateways", List: "gateways", Columns: "address in_use failed"},
+				countersTable,
+			)(
+				agent.GetStatus(ctx, &agentv1.GetStatusRequest{}),
+			)
+		},
+	)
 }
 
 func newAgentPortCommand() *cobra.Command {
 	s := &session{}
-	return s.newLocalCommand("port PORT_ID", "Show one port of the local agent with its counters", func(ctx context.Context, agent agentv1connect.AgentServiceClient, portID uint64) error {
-		status, err := agent.GetStatus(ctx, &agentv1.GetStatusRequest{})
-		if err != nil {
-			return err
-		}
-		index := slices.IndexFunc(status.Ports, func(port *agentv1.Port) bool { return port.PortId == portID })
-		if index < 0 {
-			return fmt.Errorf("PORT_ID %d is neither bound to this host nor attached on it", portID)
-		}
-		return s.printObject(output.FromMessage(status.Ports[index]), output.Table{Columns: attachmentColumns + " tenant_id generation connection_count"}, countersTable)
-	})
+	return s.newLocalCommand(
+		"port PORT_ID",
+		"Show one port of the local agent with its counters",
+		func(ctx context.Context, agent agentv1connect.AgentServiceClient, portID uint64) error {
+			status, err := agent.GetStatus(ctx, &agentv1.GetStatusRequest{})
+			if err != nil {
+				return err
+			}
+			index := slices.IndexFunc(status.Ports, func(port *agentv1.Port) bool { return port.PortId == portID })
+			if index < 0 {
+				return fmt.Errorf("PORT_ID %d is neither bound to this host nor attached on it", portID)
+			}
+			return s.printObject(
+				output.FromMessage(status.Ports[index]),
+				output.Table{Columns: attachmentColumns + " tenant_id generation connection_count"},
+				countersTable,
+			)
+		},
+	)
 }

@@ -36,7 +36,12 @@ type tenantReader struct {
 }
 
 func (r *tenantReader) addIgnoreWritesFlag() {
-	r.flags.BoolVar(&r.ignoresConcurrentWrites, ignoreWritesFlag, false, "proceed even if the tenant's version changes while it is read")
+	r.flags.BoolVar(
+		&r.ignoresConcurrentWrites,
+		ignoreWritesFlag,
+		false,
+		"proceed even if the tenant's version changes while it is read",
+	)
 }
 
 // readTenant returns the tenant, read first, and then its resources. It omits the
@@ -62,7 +67,10 @@ func (r *tenantReader) readTenant(ctx context.Context, includesPorts bool) (*fat
 }
 
 // readConsistently is readTenant, repeated until the tenant's version is the same before and after.
-func (r *tenantReader) readConsistently(ctx context.Context, includesPorts bool) (*fathomv1.Tenant, *manifest.Manifest, error) {
+func (r *tenantReader) readConsistently(
+	ctx context.Context,
+	includesPorts bool,
+) (*fathomv1.Tenant, *manifest.Manifest, error) {
 	for range maxConflictAttemptCount {
 		before, content, err := r.readTenant(ctx, includesPorts)
 		if err != nil || r.ignoresConcurrentWrites {
@@ -73,26 +81,35 @@ func (r *tenantReader) readConsistently(ctx context.Context, includesPorts bool)
 			return before, content, err
 		}
 	}
-	return nil, nil, fmt.Errorf("tenant %q changed during each of %d reads; %s", r.tenant, maxConflictAttemptCount, ignoreWritesHint)
+	return nil, nil, fmt.Errorf(
+		"tenant %q changed during each of %d reads; %s",
+		r.tenant,
+		maxConflictAttemptCount,
+		ignoreWritesHint,
+	)
 }
 
 func newTenantExportCommand() *cobra.Command {
 	r := &tenantReader{}
-	command := r.newCommand("export NAME", "Print a tenant in the format of `fathom apply`", func(ctx context.Context, arguments []string) error {
-		r.tenant = arguments[0]
-		_, content, err := r.readConsistently(ctx, true)
-		if err != nil {
-			return err
-		}
-		if r.format != "json" {
-			return content.WriteYAML(r.stdout)
-		}
-		values, err := content.ToMap()
-		if err != nil {
-			return err
-		}
-		return r.printObject(values)
-	})
+	command := r.newCommand(
+		"export NAME",
+		"Print a tenant in the format of `fathom apply`",
+		func(ctx context.Context, arguments []string) error {
+			r.tenant = arguments[0]
+			_, content, err := r.readConsistently(ctx, true)
+			if err != nil {
+				return err
+			}
+			if r.format != "json" {
+				return content.WriteYAML(r.stdout)
+			}
+			values, err := content.ToMap()
+			if err != nil {
+				return err
+			}
+			return r.printObject(values)
+		},
+	)
 	r.addIgnoreWritesFlag()
 	command.ValidArgsFunction = r.completeNames("tenants", r.fetchTenants)
 	return command
@@ -101,24 +118,28 @@ func newTenantExportCommand() *cobra.Command {
 func newApplyCommand() *cobra.Command {
 	r := &tenantReader{}
 	var path string
-	command := r.newCommand("apply", "Make a tenant match a file, in one atomic write", func(ctx context.Context, _ []string) error {
-		desired, err := r.readManifest(path)
-		if err != nil {
-			return newNotSavedError(fmt.Errorf("%s: %w", path, err))
-		}
-		r.tenant = desired.Tenant
-		for attemptCount := 1; ; attemptCount++ {
-			err := r.applyManifest(ctx, desired)
-			// Another plan is another write, so it cannot reuse a request ID or an expected version.
-			if !errors.Is(err, client.ErrNotSaved) || connect.CodeOf(err) != connect.CodeAborted ||
-				r.requestID != "" || r.flags.Changed("expected-version") {
-				return err
+	command := r.newCommand(
+		"apply",
+		"Make a tenant match a file, in one atomic write",
+		func(ctx context.Context, _ []string) error {
+			desired, err := r.readManifest(path)
+			if err != nil {
+				return newNotSavedError(fmt.Errorf("%s: %w", path, err))
 			}
-			if attemptCount == maxConflictAttemptCount {
-				return fmt.Errorf("%w; %s", err, ignoreWritesHint)
+			r.tenant = desired.Tenant
+			for attemptCount := 1; ; attemptCount++ {
+				err := r.applyManifest(ctx, desired)
+				// Another plan is another write, so it cannot reuse a request ID or an expected version.
+				if !errors.Is(err, client.ErrNotSaved) || connect.CodeOf(err) != connect.CodeAborted ||
+					r.requestID != "" || r.flags.Changed("expected-version") {
+					return err
+				}
+				if attemptCount == maxConflictAttemptCount {
+					return fmt.Errorf("%w; %s", err, ignoreWritesHint)
+				}
 			}
-		}
-	})
+		},
+	)
 	command.Long = "Make a tenant match a YAML or JSON file, in one atomic write. Resources missing from\n" +
 		"a section are deleted; a missing section is left alone. If nothing differs, nothing\n" +
 		"is written. --dry-run shows the difference."
@@ -155,7 +176,8 @@ func (r *tenantReader) applyManifest(ctx context.Context, desired *manifest.Mani
 		return newNotSavedError(err)
 	}
 	if err != nil {
-		tenant, current = &fathomv1.Tenant{}, nil
+		tenant = &fathomv1.Tenant{}
+		current = nil
 	}
 	plan, err := manifest.ComputePlan(current, desired)
 	if err == nil && !r.isForced {
@@ -175,7 +197,9 @@ func (r *tenantReader) applyManifest(ctx context.Context, desired *manifest.Mani
 		if err != nil {
 			return explainOperationIndex(err, plan.Operations)
 		}
-		wait.TenantId, wait.Version, object["request_id"] = response.TenantId, response.Version, request.RequestId
+		wait.TenantId = response.TenantId
+		wait.Version = response.Version
+		object["request_id"] = request.RequestId
 	}
 	return r.finishWrite(ctx, wait, object, output.Table{List: "changes", Columns: "action kind name details"})
 }
@@ -199,7 +223,15 @@ func explainOperationIndex(err error, operations []*fathomv1.Operation) error {
 func describeDifferences(differences []manifest.Difference) []any {
 	rows := make([]any, 0, len(differences))
 	for _, difference := range differences {
-		rows = append(rows, output.Object{"action": difference.Action, "kind": difference.Kind, "name": difference.Name, "details": difference.Details})
+		rows = append(
+			rows,
+			output.Object{
+				"action":  difference.Action,
+				"kind":    difference.Kind,
+				"name":    difference.Name,
+				"details": difference.Details,
+			},
+		)
 	}
 	return rows
 }

@@ -27,27 +27,37 @@ func newCertificateCommand() *cobra.Command {
 func newCertificateIssueCommand() *cobra.Command {
 	s := &session{}
 	var directory string
-	command := s.newCommand("issue ROLE NAME", "Write new credentials for a frontend, a gateway or an enrolled host", func(ctx context.Context, arguments []string) error {
-		if _, err := os.Stat(filepath.Join(directory, auth.CertificateFile)); err == nil {
-			return newUsageError("--credentials %q: the directory already holds a certificate; use 'fathom certificate renew'", directory)
-		}
-		if auth.Role(arguments[0]) == auth.RoleController {
-			return newUsageError("role %q: use 'fathom cluster add'", arguments[0])
-		}
-		trust, err := auth.ParseTrust([]byte(s.client.Config().CACertificate))
-		if err != nil {
-			return err
-		}
-		keyDER, publicKeyDER, err := auth.GenerateKey()
-		if err != nil {
-			return err
-		}
-		response, err := s.client.IssueCertificate(ctx, &fathomv1.IssueCertificateRequest{Role: arguments[0], Name: arguments[1], PublicKey: publicKeyDER})
-		if err != nil {
-			return err
-		}
-		return s.saveCredentials(directory, trust, response.GetCertificate(), keyDER)
-	})
+	command := s.newCommand(
+		"issue ROLE NAME",
+		"Write new credentials for a frontend, a gateway or an enrolled host",
+		func(ctx context.Context, arguments []string) error {
+			if _, err := os.Stat(filepath.Join(directory, auth.CertificateFile)); err == nil {
+				return newUsageError(
+					"--credentials %q: the directory already holds a certificate; use 'fathom certificate renew'",
+					directory,
+				)
+			}
+			if auth.Role(arguments[0]) == auth.RoleController {
+				return newUsageError("role %q: use 'fathom cluster add'", arguments[0])
+			}
+			trust, err := auth.ParseTrust([]byte(s.client.Config().CACertificate))
+			if err != nil {
+				return err
+			}
+			keyDER, publicKeyDER, err := auth.GenerateKey()
+			if err != nil {
+				return err
+			}
+			response, err := s.client.IssueCertificate(
+				ctx,
+				&fathomv1.IssueCertificateRequest{Role: arguments[0], Name: arguments[1], PublicKey: publicKeyDER},
+			)
+			if err != nil {
+				return err
+			}
+			return s.saveCredentials(directory, trust, response.GetCertificate(), keyDER)
+		},
+	)
 	s.flags.StringVar(&directory, "credentials", "", "`directory` to write the key and certificates to")
 	requireFlags(command, "credentials")
 	return command
@@ -56,9 +66,13 @@ func newCertificateIssueCommand() *cobra.Command {
 func newCertificateRenewCommand() *cobra.Command {
 	s := &session{}
 	var directory string
-	command := s.newOfflineCommand("renew", "Renew a certificate that a daemon could not renew by itself", func(ctx context.Context, _ []string) error {
-		return s.renewCertificate(ctx, directory)
-	})
+	command := s.newOfflineCommand(
+		"renew",
+		"Renew a certificate that a daemon could not renew by itself",
+		func(ctx context.Context, _ []string) error {
+			return s.renewCertificate(ctx, directory)
+		},
+	)
 	command.Long = command.Short + ".\n\nThe key stays the same, and a running daemon uses the new certificate from its next handshake."
 	s.flags.StringVar(&s.configPath, "config", "", "client configuration `file`; not needed for a controller")
 	s.flags.StringVar(&directory, "credentials", "", "the daemon's credentials `directory`")
@@ -120,7 +134,12 @@ func (s *session) saveCredentials(directory string, trust *auth.Trust, certifica
 		return err
 	}
 	if issuer := credentials.Identity().ClusterID; issuer != trust.ClusterID() {
-		return fmt.Errorf("--credentials %q belong to cluster %s: the client configuration is for cluster %s", directory, trust.ClusterID(), issuer)
+		return fmt.Errorf(
+			"--credentials %q belong to cluster %s: the client configuration is for cluster %s",
+			directory,
+			trust.ClusterID(),
+			issuer,
+		)
 	}
 	if err := credentials.Save(directory); err != nil {
 		return err

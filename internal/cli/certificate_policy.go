@@ -14,13 +14,19 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-var certificateStatusTable = output.Table{Columns: "version expire_time overdue revoked api_names next_step blocking_count blocking"}
+var certificateStatusTable = output.Table{
+	Columns: "version expire_time overdue revoked api_names next_step blocking_count blocking",
+}
 
 func newCertificateStatusCommand() *cobra.Command {
 	s := &session{}
 	return s.newCommand("status", "Show the earliest expiry, the revocations, and what blocks a replacement of the CA",
 		func(ctx context.Context, _ []string) error {
-			return s.printResponse(certificateStatusTable)(s.client.GetCertificateStatus(ctx, &fathomv1.GetCertificateStatusRequest{}))
+			return s.printResponse(
+				certificateStatusTable,
+			)(
+				s.client.GetCertificateStatus(ctx, &fathomv1.GetCertificateStatusRequest{}),
+			)
 		})
 }
 
@@ -31,12 +37,15 @@ func (s *session) updateCertificatePolicy(ctx context.Context, request *fathomv1
 
 func newCertificateRevokeCommand() *cobra.Command {
 	s := &session{}
-	command := s.newCommand("revoke ROLE NAME", "Revoke every certificate issued to a process so far, and end its connections",
+	command := s.newCommand(
+		"revoke ROLE NAME",
+		"Revoke every certificate issued to a process so far, and end its connections",
 		func(ctx context.Context, arguments []string) error {
 			owner := &fathomv1.CertificateOwner{Role: arguments[0], Name: arguments[1]}
 			change := &fathomv1.UpdateCertificatePolicyRequest_Revoke{Revoke: owner}
 			return s.updateCertificatePolicy(ctx, &fathomv1.UpdateCertificatePolicyRequest{Change: change})
-		})
+		},
+	)
 	s.addRequestIDFlag()
 	return command
 }
@@ -44,10 +53,14 @@ func newCertificateRevokeCommand() *cobra.Command {
 func newCertificateUpdateCommand() *cobra.Command {
 	s := &session{}
 	names := &fathomv1.DNSNames{}
-	command := s.newCommand("update", "Set the DNS names in the controllers' API certificates", func(ctx context.Context, _ []string) error {
-		change := &fathomv1.UpdateCertificatePolicyRequest_ApiNames{ApiNames: names}
-		return s.updateCertificatePolicy(ctx, &fathomv1.UpdateCertificatePolicyRequest{Change: change})
-	})
+	command := s.newCommand(
+		"update",
+		"Set the DNS names in the controllers' API certificates",
+		func(ctx context.Context, _ []string) error {
+			change := &fathomv1.UpdateCertificatePolicyRequest_ApiNames{ApiNames: names}
+			return s.updateCertificatePolicy(ctx, &fathomv1.UpdateCertificatePolicyRequest{Change: change})
+		},
+	)
 	s.flags.StringSliceVar(&names.Names, "api-name", nil, "DNS `names` that replace the current ones")
 	requireFlags(command, "api-name")
 	s.addRequestIDFlag()
@@ -63,7 +76,11 @@ func newAuthorityCommand() *cobra.Command {
 
 func newAuthorityStepCommand(step, summary string) *cobra.Command {
 	s := &session{timeoutIsWait: true}
-	command := s.newCommand(step, summary, func(ctx context.Context, _ []string) error { return s.advanceAuthority(ctx, step) })
+	command := s.newCommand(
+		step,
+		summary,
+		func(ctx context.Context, _ []string) error { return s.advanceAuthority(ctx, step) },
+	)
 	command.Long = summary + ".\n\nThe command waits up to --timeout until every daemon has completed the step before.\n" +
 		"It updates ca_certificate in its own configuration file."
 	s.addRequestIDFlag()
@@ -83,7 +100,10 @@ func (s *session) advanceAuthority(ctx context.Context, step string) error {
 		return err
 	}
 	change := &fathomv1.UpdateCertificatePolicyRequest_AuthorityStep{AuthorityStep: step}
-	if _, err := s.client.UpdateCertificatePolicy(ctx, &fathomv1.UpdateCertificatePolicyRequest{RequestId: s.requestID, Change: change}); err != nil {
+	if _, err := s.client.UpdateCertificatePolicy(
+		ctx,
+		&fathomv1.UpdateCertificatePolicyRequest{RequestId: s.requestID, Change: change},
+	); err != nil {
 		return err
 	}
 	return s.printResponse(output.Table{Columns: "version next_step"})(s.refreshAuthorities(ctx))
@@ -96,7 +116,10 @@ func (s *session) refreshAuthorities(ctx context.Context) (*fathomv1.Certificate
 	if err != nil || status.CaCertificate == s.client.Config().CACertificate {
 		return status, err
 	}
-	if err := client.ReplaceCACertificate(cmp.Or(s.configPath, os.Getenv(client.ConfigVariable)), status.CaCertificate); err != nil {
+	if err := client.ReplaceCACertificate(
+		cmp.Or(s.configPath, os.Getenv(client.ConfigVariable)),
+		status.CaCertificate,
+	); err != nil {
 		return nil, err
 	}
 	s.client.Close()

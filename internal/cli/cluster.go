@@ -62,12 +62,18 @@ func parseControllers(specifications []string) ([]bootstrap.Controller, error) {
 		address = strings.TrimSpace(address)
 		apiAddress, err := netip.ParseAddrPort(address)
 		if ip, ipErr := netip.ParseAddr(address); ipErr == nil {
-			apiAddress, err = netip.AddrPortFrom(ip, defaultAPIPort), nil
+			apiAddress = netip.AddrPortFrom(ip, defaultAPIPort)
+			err = nil
 		}
-		if nameErr != nil || err != nil || apiAddress.Addr().IsUnspecified() || apiAddress.Port() == 0 || apiAddress.Port() > math.MaxUint16-feedPortOffset {
+		if nameErr != nil || err != nil || apiAddress.Addr().IsUnspecified() || apiAddress.Port() == 0 ||
+			apiAddress.Port() > math.MaxUint16-feedPortOffset {
 			return nil, newUsageError("controller %q: expected %s", specification, controllerSyntax)
 		}
-		controllers[index] = bootstrap.Controller{Name: name, APIAddress: apiAddress, PeerAddress: offsetPort(apiAddress, peerPortOffset)}
+		controllers[index] = bootstrap.Controller{
+			Name:        name,
+			APIAddress:  apiAddress,
+			PeerAddress: offsetPort(apiAddress, peerPortOffset),
+		}
 	}
 	return controllers, nil
 }
@@ -79,8 +85,11 @@ func offsetPort(address netip.AddrPort, offset uint16) netip.AddrPort {
 // describeController returns the values of the flags of `fathom controller`.
 func describeController(controller bootstrap.Controller, credentialsDirectory string) output.Object {
 	return output.Object{
-		"name": controller.Name, "credentials": credentialsDirectory, "api_address": controller.APIAddress.String(),
-		"peer_address": controller.PeerAddress.String(), "feed_address": offsetPort(controller.APIAddress, feedPortOffset).String(),
+		"name":         controller.Name,
+		"credentials":  credentialsDirectory,
+		"api_address":  controller.APIAddress.String(),
+		"peer_address": controller.PeerAddress.String(),
+		"feed_address": offsetPort(controller.APIAddress, feedPortOffset).String(),
 	}
 }
 
@@ -90,27 +99,39 @@ func newClusterInitCommand() *cobra.Command {
 	var specifications []string
 	var underlayMTU int
 	var tenantShardCount uint32 = bootstrap.DefaultTenantShardCount
-	command := s.newOfflineCommand("init", "Write the CA, the controllers' credentials and client.yaml of a new cluster", func(context.Context, []string) error {
-		controllers, err := parseControllers(specifications)
-		if err != nil {
-			return err
-		}
-		if tenantShardCount == 0 {
-			return newUsageError("--tenant-shards 0: must be positive")
-		}
-		authority, err := bootstrap.CreateCluster(directory, bootstrap.Options{
-			Controllers: controllers, TenantShardCount: int(tenantShardCount), UnderlayMTU: underlayMTU,
-		})
-		if err != nil {
-			return err
-		}
-		var described []any
-		for _, controller := range controllers {
-			described = append(described, describeController(controller, filepath.Join(directory, controller.Name)))
-		}
-		object := output.Object{"cluster_id": authority.ClusterID(), "client_config": filepath.Join(directory, bootstrap.ClientConfigFileName), "controllers": described}
-		return s.printObject(object, output.Table{Columns: "cluster_id client_config"}, output.Table{List: "controllers", Columns: controllerColumns})
-	})
+	command := s.newOfflineCommand(
+		"init",
+		"Write the CA, the controllers' credentials and client.yaml of a new cluster",
+		func(context.Context, []string) error {
+			controllers, err := parseControllers(specifications)
+			if err != nil {
+				return err
+			}
+			if tenantShardCount == 0 {
+				return newUsageError("--tenant-shards 0: must be positive")
+			}
+			authority, err := bootstrap.CreateCluster(directory, bootstrap.Options{
+				Controllers: controllers, TenantShardCount: int(tenantShardCount), UnderlayMTU: underlayMTU,
+			})
+			if err != nil {
+				return err
+			}
+			var described []any
+			for _, controller := range controllers {
+				described = append(described, describeController(controller, filepath.Join(directory, controller.Name)))
+			}
+			object := output.Object{
+				"cluster_id":    authority.ClusterID(),
+				"client_config": filepath.Join(directory, bootstrap.ClientConfigFileName),
+				"controllers":   described,
+			}
+			return s.printObject(
+				object,
+				output.Table{Columns: "cluster_id client_config"},
+				output.Table{List: "controllers", Columns: controllerColumns},
+			)
+		},
+	)
 	s.flags.StringVar(&directory, "dir", "", "`directory` to write to; it will hold the cluster's secrets")
 	s.flags.StringSliceVar(&specifications, "controller", nil, "an initial controller, repeatable: "+controllerSyntax)
 	addUnderlayMTUFlag(s.flags, &underlayMTU)
@@ -129,7 +150,12 @@ func (a *controllerAddition) addFlags(command *cobra.Command) {
 	command.Long = command.Short + ".\n\nThe new controller is given as " + controllerSyntax + ".\n" +
 		"Start it with the written credentials and an empty data directory. Shards then move to it."
 	a.flags.StringVar(&a.sourceDirectory, "from", "", "credentials `directory` of any existing controller")
-	a.flags.StringVar(&a.credentialsDirectory, "credentials", "", "`directory` to write the new controller's credentials to")
+	a.flags.StringVar(
+		&a.credentialsDirectory,
+		"credentials",
+		"",
+		"`directory` to write the new controller's credentials to",
+	)
 	requireFlags(command, "from", "credentials")
 }
 
@@ -148,10 +174,16 @@ func (a *controllerAddition) addController(ctx context.Context, specification, r
 			return err
 		}
 	}
-	if _, err := a.client.AddController(ctx, &fathomv1.AddControllerRequest{Name: controller.Name, PeerAddress: controller.PeerAddress.String()}); err != nil {
+	if _, err := a.client.AddController(
+		ctx,
+		&fathomv1.AddControllerRequest{Name: controller.Name, PeerAddress: controller.PeerAddress.String()},
+	); err != nil {
 		if replacedName != "" {
 			// The command as a whole had an effect, whatever the outcome of this call.
-			return exitError{fmt.Errorf("%s is removed; finish with 'fathom cluster add': %w", replacedName, err), ExitFailure}
+			return exitError{
+				fmt.Errorf("%s is removed; finish with 'fathom cluster add': %w", replacedName, err),
+				ExitFailure,
+			}
 		}
 		return err
 	}
@@ -170,8 +202,12 @@ func (a *controllerAddition) writeCredentials(controller bootstrap.Controller) e
 	// A repeated command may replace its own output, but no other process's.
 	if _, err := os.Stat(filepath.Join(a.credentialsDirectory, auth.CertificateFile)); err == nil {
 		existing, err := auth.LoadCredentials(a.credentialsDirectory, auth.RoleController)
-		if err != nil || existing.Identity() != (auth.Identity{ClusterID: file.ClusterID, Role: auth.RoleController, Name: controller.Name}) {
-			return newUsageError("--credentials %q: the directory holds another process's certificate", a.credentialsDirectory)
+		if err != nil ||
+			existing.Identity() != (auth.Identity{ClusterID: file.ClusterID, Role: auth.RoleController, Name: controller.Name}) {
+			return newUsageError(
+				"--credentials %q: the directory holds another process's certificate",
+				a.credentialsDirectory,
+			)
 		}
 	}
 	return file.WriteControllerDirectory(a.credentialsDirectory, authority, controller)
@@ -179,30 +215,42 @@ func (a *controllerAddition) writeCredentials(controller bootstrap.Controller) e
 
 func newClusterAddCommand() *cobra.Command {
 	addition := &controllerAddition{session: &session{}}
-	command := addition.newCommand("add NAME=IP[:PORT]", "Add a controller while the cluster serves", func(ctx context.Context, arguments []string) error {
-		return addition.addController(ctx, arguments[0], "")
-	})
+	command := addition.newCommand(
+		"add NAME=IP[:PORT]",
+		"Add a controller while the cluster serves",
+		func(ctx context.Context, arguments []string) error {
+			return addition.addController(ctx, arguments[0], "")
+		},
+	)
 	addition.addFlags(command)
 	return command
 }
 
 func newClusterReplaceCommand() *cobra.Command {
 	addition := &controllerAddition{session: &session{}}
-	command := addition.newCommand("replace OLD_NAME NAME=IP[:PORT]", "Remove a controller and add another", func(ctx context.Context, arguments []string) error {
-		return addition.addController(ctx, arguments[1], arguments[0])
-	})
+	command := addition.newCommand(
+		"replace OLD_NAME NAME=IP[:PORT]",
+		"Remove a controller and add another",
+		func(ctx context.Context, arguments []string) error {
+			return addition.addController(ctx, arguments[1], arguments[0])
+		},
+	)
 	addition.addFlags(command)
 	return command
 }
 
 func newClusterRemoveCommand() *cobra.Command {
 	s := &session{}
-	command := s.newCommand("remove NAME", "Remove a controller while the cluster serves", func(ctx context.Context, arguments []string) error {
-		if err := s.removeController(ctx, arguments[0]); err != nil {
-			return err
-		}
-		return s.printObject(output.Object{"removed": arguments[0]}, output.Table{Columns: "removed"})
-	})
+	command := s.newCommand(
+		"remove NAME",
+		"Remove a controller while the cluster serves",
+		func(ctx context.Context, arguments []string) error {
+			if err := s.removeController(ctx, arguments[0]); err != nil {
+				return err
+			}
+			return s.printObject(output.Object{"removed": arguments[0]}, output.Table{Columns: "removed"})
+		},
+	)
 	command.Long = command.Short + ".\n\nThe command returns when the controller's shards have moved to the others. Stop the controller afterwards."
 	return command
 }

@@ -18,17 +18,24 @@ import (
 
 func newClusterBackupCommand() *cobra.Command {
 	s := &session{}
-	command := s.newCommand("backup FILE", "Write a backup while the cluster serves", func(ctx context.Context, arguments []string) error {
-		var byteCount int64
-		err := durable.ReplaceFile(arguments[0], 0o600, func(file io.Writer) (err error) {
-			byteCount, err = s.client.DownloadBackup(ctx, file)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		return s.printObject(output.Object{"file": arguments[0], "byte_count": byteCount}, output.Table{Columns: "file byte_count"})
-	})
+	command := s.newCommand(
+		"backup FILE",
+		"Write a backup while the cluster serves",
+		func(ctx context.Context, arguments []string) error {
+			var byteCount int64
+			err := durable.ReplaceFile(arguments[0], 0o600, func(file io.Writer) (err error) {
+				byteCount, err = s.client.DownloadBackup(ctx, file)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return s.printObject(
+				output.Object{"file": arguments[0], "byte_count": byteCount},
+				output.Table{Columns: "file byte_count"},
+			)
+		},
+	)
 	command.Long = command.Short + ".\n\nIt holds every write acknowledged before the command, and the packet keys.\n" +
 		"A restore also needs a controller's credentials directory, which the backup does not hold."
 	command.ValidArgsFunction = nil
@@ -41,47 +48,58 @@ func newClusterRestoreCommand() *cobra.Command {
 	var specifications []string
 	var acceptsLostRevocations bool
 	revocations := &revocationImport{}
-	command := s.newOfflineCommand("restore FILE", "Prepare one stopped controller to start a new epoch from a backup", func(_ context.Context, arguments []string) error {
-		if len(revocations.directories) == 0 && !acceptsLostRevocations {
-			return errors.New("hosts that were fenced, credentials that were revoked and keys that were retired after the backup " +
-				"would work again; name a surviving data directory with --revocations-from, or confirm with --accept-lost-revocations")
-		}
-		revocations.requiresLaterState = !acceptsLostRevocations
-		credentials, err := auth.LoadCredentials(credentialsDirectory, auth.RoleController)
-		if err != nil {
-			return err
-		}
-		file, err := bootstrap.LoadFile(filepath.Join(credentialsDirectory, bootstrap.FileName))
-		if err != nil {
-			return err
-		}
-		controllers, err := parseControllers(specifications)
-		if err != nil {
-			return err
-		}
-		file.Members = bootstrap.ListMembers(controllers)
-		backup, err := os.Open(arguments[0])
-		if err != nil {
-			return err
-		}
-		defer backup.Close()
-		epoch, err := raftnode.Restore(raftnode.RestoreConfig{
-			Name: credentials.Identity().Name, DataDirectory: dataDirectory, Bootstrap: file.Bootstrap,
-			BuildEpochPayload: revocations.buildPayload,
-		}, backup)
-		if err == nil {
-			err = durable.InheritOwners(dataDirectory)
-		}
-		if err != nil {
-			return err
-		}
-		return revocations.printEpoch(s, epoch)
-	})
+	command := s.newOfflineCommand(
+		"restore FILE",
+		"Prepare one stopped controller to start a new epoch from a backup",
+		func(_ context.Context, arguments []string) error {
+			if len(revocations.directories) == 0 && !acceptsLostRevocations {
+				return errors.New(
+					"hosts that were fenced, credentials that were revoked and keys that were retired after the backup " +
+						"would work again; name a surviving data directory with --revocations-from, or confirm with --accept-lost-revocations",
+				)
+			}
+			revocations.requiresLaterState = !acceptsLostRevocations
+			credentials, err := auth.LoadCredentials(credentialsDirectory, auth.RoleController)
+			if err != nil {
+				return err
+			}
+			file, err := bootstrap.LoadFile(filepath.Join(credentialsDirectory, bootstrap.FileName))
+			if err != nil {
+				return err
+			}
+			controllers, err := parseControllers(specifications)
+			if err != nil {
+				return err
+			}
+			file.Members = bootstrap.ListMembers(controllers)
+			backup, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer backup.Close()
+			epoch, err := raftnode.Restore(raftnode.RestoreConfig{
+				Name: credentials.Identity().Name, DataDirectory: dataDirectory, Bootstrap: file.Bootstrap,
+				BuildEpochPayload: revocations.buildPayload,
+			}, backup)
+			if err == nil {
+				err = durable.InheritOwners(dataDirectory)
+			}
+			if err != nil {
+				return err
+			}
+			return revocations.printEpoch(s, epoch)
+		},
+	)
 	command.Long = command.Short + ".\n\nStop every controller, run this on one of them, then start them all. Writes made after\n" +
 		"the backup are discarded. Versions and IDs continue above any that were issued."
 	s.flags.StringVar(&credentialsDirectory, "credentials", "", "the controller's credentials `directory`")
 	s.flags.StringVar(&dataDirectory, "data-dir", "", "the controller's data `directory`, which must be empty")
-	s.flags.StringSliceVar(&specifications, "controller", nil, "a member after the restore, repeatable (default: the backup's members): "+controllerSyntax)
+	s.flags.StringSliceVar(
+		&specifications,
+		"controller",
+		nil,
+		"a member after the restore, repeatable (default: the backup's members): "+controllerSyntax,
+	)
 	revocations.addFlag(s.flags)
 	s.flags.BoolVar(&acceptsLostRevocations, "accept-lost-revocations", false,
 		"restore although no data directory survives; repeat the revocations made since the backup yourself")
@@ -94,28 +112,37 @@ func newClusterRecoverCommand() *cobra.Command {
 	revocations := &revocationImport{}
 	var backupPath string
 	config := raftnode.RecoverConfig{BuildEpochPayload: revocations.buildPayload}
-	command := s.newOfflineCommand("recover", "Prepare one stopped controller to start a new epoch with the surviving controllers", func(context.Context, []string) error {
-		if backupPath != "" {
-			backup, err := os.Open(backupPath)
+	command := s.newOfflineCommand(
+		"recover",
+		"Prepare one stopped controller to start a new epoch with the surviving controllers",
+		func(context.Context, []string) error {
+			if backupPath != "" {
+				backup, err := os.Open(backupPath)
+				if err != nil {
+					return err
+				}
+				defer backup.Close()
+				config.Backup = backup
+			}
+			epoch, err := raftnode.Recover(config)
+			if err == nil {
+				err = durable.InheritOwners(config.DataDirectory)
+			}
 			if err != nil {
 				return err
 			}
-			defer backup.Close()
-			config.Backup = backup
-		}
-		epoch, err := raftnode.Recover(config)
-		if err == nil {
-			err = durable.InheritOwners(config.DataDirectory)
-		}
-		if err != nil {
-			return err
-		}
-		return revocations.printEpoch(s, epoch)
-	})
+			return revocations.printEpoch(s, epoch)
+		},
+	)
 	command.Long = command.Short + ".\n\nUse it only when 'fathom status' says that the cluster cannot prove safety and the missing\n" +
 		"controllers will not return. Writes that only they hold are lost. Then start all survivors."
 	s.flags.StringVar(&config.DataDirectory, "data-dir", "", "the controller's data `directory`")
-	s.flags.StringSliceVar(&config.MemberNames, "survivors", nil, "`names` of the controllers that remain, including this one")
+	s.flags.StringSliceVar(
+		&config.MemberNames,
+		"survivors",
+		nil,
+		"`names` of the controllers that remain, including this one",
+	)
 	revocations.addFlag(s.flags)
 	requireFlags(command, "data-dir", "survivors")
 	return command

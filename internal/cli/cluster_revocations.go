@@ -21,8 +21,12 @@ type revocationImport struct {
 }
 
 func (r *revocationImport) addFlag(flags *pflag.FlagSet) {
-	flags.StringArrayVar(&r.directories, "revocations-from", nil,
-		"a stopped controller's data `directory` whose fenced hosts, revoked credentials and retired keys stay revoked; repeatable")
+	flags.StringArrayVar(
+		&r.directories,
+		"revocations-from",
+		nil,
+		"a stopped controller's data `directory` whose fenced hosts, revoked credentials and retired keys stay revoked; repeatable",
+	)
 }
 
 // buildPayload is a raftnode.EpochPayloadFunc.

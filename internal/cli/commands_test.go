@@ -45,19 +45,38 @@ func TestCommandsOnCluster(t *testing.T) {
 }
 
 func checkResourceCommands(t *testing.T) {
-	requireSuccess(t, "tenant create acme --subnet 10.0.0.0/16 --max-ports 3", `{"name": "acme", "version": 1, "rule_count": 1}`)
+	requireSuccess(
+		t,
+		"tenant create acme --subnet 10.0.0.0/16 --max-ports 3",
+		`{"name": "acme", "version": 1, "rule_count": 1}`,
+	)
 	const createWeb = "port create web -t acme --host host-1 --address 10.0.0.10 --tag web --wait --request-id first"
 	for range 2 {
-		requireSuccess(t, createWeb, `{"version": 2, "host": "host-1", "generation": 1, "in_force": true, "pending_hosts": []}`)
+		requireSuccess(
+			t,
+			createWeb,
+			`{"version": 2, "host": "host-1", "generation": 1, "in_force": true, "pending_hosts": []}`,
+		)
 	}
 	requireSuccess(t, "port create db -t acme --host host-1 --dry-run", `{"addresses": ["10.0.0.2"], "dry_run": true}`)
 	requireSuccess(t, "port create db -t acme --host host-1 --tag a,b", `{"version": 3, "addresses": ["10.0.0.2"]}`)
 	requireSuccess(t, "port update db -t acme --clear tag --ip-forwarding", `{"tags": [], "ip_forwarding": true}`)
 	requireFailure(t, "port move db -t acme --host host-2 --expected-generation 7", ExitNotSaved, `expected_generation "7"`)
-	requireSuccess(t, "port move db -t acme --host host-2 --expected-generation 1 --wait", `{"host": "host-2", "generation": 2}`)
-	requireSuccess(t, "rule create no-ssh -t acme --direction ingress --action deny --protocol TCP --ports 22 --remote-prefix 10.0.0.0/8",
-		`{"protocol": "tcp", "priority": 1000}`)
-	requireSuccess(t, "rule update no-ssh -t acme --priority 0 --clear remote-prefix", `{"priority": 0, "remote_prefixes": [], "ports": ["22"]}`)
+	requireSuccess(
+		t,
+		"port move db -t acme --host host-2 --expected-generation 1 --wait",
+		`{"host": "host-2", "generation": 2}`,
+	)
+	requireSuccess(
+		t,
+		"rule create no-ssh -t acme --direction ingress --action deny --protocol TCP --ports 22 --remote-prefix 10.0.0.0/8",
+		`{"protocol": "tcp", "priority": 1000}`,
+	)
+	requireSuccess(
+		t,
+		"rule update no-ssh -t acme --priority 0 --clear remote-prefix",
+		`{"priority": 0, "remote_prefixes": [], "ports": ["22"]}`,
+	)
 	requireSuccess(t, "route create egress -t acme --prefix 0.0.0.0/0 --drop", `{"next_hop": "drop"}`)
 	requireSuccess(t, "route update egress -t acme --next-hop db", `{"next_hop": "db", "prefix": "0.0.0.0/0"}`)
 	requireSuccess(t, "subnet create extra -t acme --prefix FD00::/64", `{"router_address": "fd00::1"}`)
@@ -81,8 +100,16 @@ func checkResourceCommands(t *testing.T) {
 func checkDiagnosticCommands(t *testing.T) {
 	requireTable(t, "dev status", `gateway-1 +\d+ +running`)
 	requireTable(t, "host get host-1", `PACKET_KEY_SET_VERSION.*\ntrue +frontend-1 +\d+ +1 `)
-	requireSuccess(t, "dev ping -t acme --from web --to 10.0.0.2 --count 5 --rate 50", `{"sent": 5, "received": 5, "replies_by_port": {"db": 5}}`)
-	requireSuccess(t, "dev ping -t acme --from web --to db --protocol tcp --port 22 --reply-timeout 100ms", `{"sent": 3, "received": 0}`)
+	requireSuccess(
+		t,
+		"dev ping -t acme --from web --to 10.0.0.2 --count 5 --rate 50",
+		`{"sent": 5, "received": 5, "replies_by_port": {"db": 5}}`,
+	)
+	requireSuccess(
+		t,
+		"dev ping -t acme --from web --to db --protocol tcp --port 22 --reply-timeout 100ms",
+		`{"sent": 3, "received": 0}`,
+	)
 	requireTable(t, "trace -t acme --from web --to db --protocol tcp --port 22", `(?s)drop +ingress_denied.*no-ssh +deny`)
 	requireTable(t, "host get host-1", `(?s)host-1 .*Tenants:.*acme +12 `)
 	requireTable(t, "status", `(?s)Shards:.*Gateways:.*gateway-1`)
@@ -102,9 +129,18 @@ func checkApply(t *testing.T) {
 	}
 	refused := runCommand(t, "apply -f - --force", "{tenant: other, ports: [{name: db, addresses: 10.9.0.2}]}")
 	require.Equal(t, ExitNotSaved, refused.exitCode)
-	require.Contains(t, refused.stderr, `addresses "10.9.0.2": is not in any subnet of the tenant (operations[1] is create_port db)`)
+	require.Contains(
+		t,
+		refused.stderr,
+		`addresses "10.9.0.2": is not in any subnet of the tenant (operations[1] is create_port db)`,
+	)
 	requireFailure(t, "apply -f missing.yaml", ExitNotSaved, "missing.yaml")
-	requireFailure(t, "rule create x -t other --direction ingress --action allow --remote-prefix=", ExitUsage, "the value is empty")
+	requireFailure(
+		t,
+		"rule create x -t other --direction ingress --action allow --remote-prefix=",
+		ExitUsage,
+		"the value is empty",
+	)
 	requireFailure(t, "tenant delete other", ExitNotSaved, "bound to hosts (web)")
 	requireSuccess(t, "tenant delete other --force --wait", `{"version": 2, "in_force": true}`)
 }
@@ -151,5 +187,10 @@ func checkOutages(t *testing.T, cluster *devcluster.Cluster) {
 	requireSuccess(t, "dev ping -t acme --from web --to db", `{"received": 3, "replies_by_port": {"db": 3}}`)
 	requireFailure(t, "rule delete no-ssh -t acme --timeout 200ms", ExitNotSaved, "not saved")
 	// An earlier attempt with this request ID may have been saved.
-	requireFailure(t, "rule delete no-ssh -t acme --timeout 200ms --request-id retry", ExitOutcomeUnknown, `--request-id "retry"`)
+	requireFailure(
+		t,
+		"rule delete no-ssh -t acme --timeout 200ms --request-id retry",
+		ExitOutcomeUnknown,
+		`--request-id "retry"`,
+	)
 }

@@ -14,7 +14,9 @@ import (
 const completionTimeout = time.Second
 
 func completeChoices(command *cobra.Command, flag string, choices ...string) {
-	cobra.CheckErr(command.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)))
+	cobra.CheckErr(
+		command.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(choices, cobra.ShellCompDirectiveNoFileComp)),
+	)
 }
 
 func (s *session) completeFlag(command *cobra.Command, flag, listField string, fetch pageFunc) {

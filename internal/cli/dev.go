@@ -31,9 +31,13 @@ func init() { register(newDevCommand) }
 func newDevCommand() *cobra.Command {
 	command := &cobra.Command{Use: "dev", Short: "Run a cluster with simulated hosts on this machine"}
 	signalCommand := func(verb, summary string, action func(*devcluster.Cluster, ...string) error) *cobra.Command {
-		return newDevClusterCommand(verb+" NAME...", summary, func(_ *cobra.Command, cluster *devcluster.Cluster, names []string) error {
-			return action(cluster, names...)
-		})
+		return newDevClusterCommand(
+			verb+" NAME...",
+			summary,
+			func(_ *cobra.Command, cluster *devcluster.Cluster, names []string) error {
+				return action(cluster, names...)
+			},
+		)
 	}
 	command.AddCommand(newDevUpCommand(), newDevStatusCommand(), newDevPingCommand(),
 		newDevClusterCommand("start NAME...", "Start stopped processes", startDevProcesses),
@@ -51,24 +55,33 @@ func newDevCommand() *cobra.Command {
 }
 
 // newDevClusterCommand returns a command that acts on the existing cluster in --dir.
-func newDevClusterCommand(use, summary string, run func(*cobra.Command, *devcluster.Cluster, []string) error) *cobra.Command {
+func newDevClusterCommand(
+	use, summary string,
+	run func(*cobra.Command, *devcluster.Cluster, []string) error,
+) *cobra.Command {
 	var directory string
-	command := &cobra.Command{Use: use, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, names []string) error {
-		if !command.Flags().Changed("dir") {
-			configPath := os.Getenv(client.ConfigVariable)
-			if configPath == "" {
-				return newUsageError("no cluster is selected: give --dir or set %s", client.ConfigVariable)
+	command := &cobra.Command{
+		Use:   use,
+		Short: summary,
+		Args:  checkArguments,
+		RunE: func(command *cobra.Command, names []string) error {
+			if !command.Flags().Changed("dir") {
+				configPath := os.Getenv(client.ConfigVariable)
+				if configPath == "" {
+					return newUsageError("no cluster is selected: give --dir or set %s", client.ConfigVariable)
+				}
+				directory = filepath.Dir(configPath)
 			}
-			directory = filepath.Dir(configPath)
-		}
-		cluster, err := devcluster.Open(directory)
-		if err != nil {
-			return err
-		}
-		cluster.IsDetached = true
-		return run(command, cluster, names)
-	}}
-	command.Flags().StringVar(&directory, "dir", "", "`directory` of the cluster (default that of $"+client.ConfigVariable+")")
+			cluster, err := devcluster.Open(directory)
+			if err != nil {
+				return err
+			}
+			cluster.IsDetached = true
+			return run(command, cluster, names)
+		},
+	}
+	command.Flags().
+		StringVar(&directory, "dir", "", "`directory` of the cluster (default that of $"+client.ConfigVariable+")")
 	return command
 }
 
@@ -111,7 +124,11 @@ func newDevUpCommand() *cobra.Command {
 		if err := cluster.Up(ctx); err != nil {
 			return errors.Join(err, cluster.Down())
 		}
-		fmt.Fprintf(command.OutOrStdout(), "# The cluster is ready.\nexport FATHOM_CONFIG=%q\n", cluster.GetClientConfigPath())
+		fmt.Fprintf(
+			command.OutOrStdout(),
+			"# The cluster is ready.\nexport FATHOM_CONFIG=%q\n",
+			cluster.GetClientConfigPath(),
+		)
 		if isDetached {
 			return nil
 		}
@@ -136,7 +153,13 @@ func openOrCreateDevCluster(command *cobra.Command, directory string, size devcl
 		"underlay-mtu": cmp.Or(cluster.UnderlayMTU, geneve.DefaultUnderlayMTU),
 	} {
 		if count, _ := command.Flags().GetInt(name); command.Flags().Changed(name) && count != existingCount {
-			return nil, fmt.Errorf("--%s %d: the cluster in %q has %d; use a new directory for another size", name, count, directory, existingCount)
+			return nil, fmt.Errorf(
+				"--%s %d: the cluster in %q has %d; use a new directory for another size",
+				name,
+				count,
+				directory,
+				existingCount,
+			)
 		}
 	}
 	return cluster, nil
@@ -154,7 +177,8 @@ func describeDevProcess(ctx context.Context, cluster *devcluster.Cluster, proces
 	}
 	if state == devcluster.Running {
 		err := process.CheckReadiness(ctx)
-		if status["ready"] = err == nil; err != nil {
+		status["ready"] = err == nil
+		if err != nil {
 			status["not_ready_reason"] = err.Error()
 		}
 	}
@@ -163,15 +187,24 @@ func describeDevProcess(ctx context.Context, cluster *devcluster.Cluster, proces
 
 func newDevStatusCommand() *cobra.Command {
 	s := &session{}
-	command := newDevClusterCommand("status", "List the processes", func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
-		var statuses []any
-		for _, process := range cluster.Processes {
-			statuses = append(statuses, describeDevProcess(command.Context(), cluster, process))
-		}
-		s.stdout = command.OutOrStdout()
-		return s.printObject(output.Object{"processes": statuses},
-			output.Table{List: "processes", Columns: "name pid state ready metrics_address data_directory not_ready_reason"})
-	})
+	command := newDevClusterCommand(
+		"status",
+		"List the processes",
+		func(command *cobra.Command, cluster *devcluster.Cluster, _ []string) error {
+			var statuses []any
+			for _, process := range cluster.Processes {
+				statuses = append(statuses, describeDevProcess(command.Context(), cluster, process))
+			}
+			s.stdout = command.OutOrStdout()
+			return s.printObject(
+				output.Object{"processes": statuses},
+				output.Table{
+					List:    "processes",
+					Columns: "name pid state ready metrics_address data_directory not_ready_reason",
+				},
+			)
+		},
+	)
 	s.addOutputFlag(command)
 	return command
 }

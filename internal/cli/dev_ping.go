@@ -68,7 +68,8 @@ func newDevPingCommand() *cobra.Command {
 
 func (p *pinger) ping(ctx context.Context, _ []string) error {
 	var isKnown bool
-	if p.flow.Protocol, isKnown = pingProtocols[strings.ToLower(strings.TrimSpace(p.protocol))]; !isKnown {
+	p.flow.Protocol, isKnown = pingProtocols[strings.ToLower(strings.TrimSpace(p.protocol))]
+	if !isKnown {
 		return newUsageError("--protocol %q: must be icmp, udp or tcp", p.protocol)
 	}
 	if err := p.loadPorts(ctx); err != nil {
@@ -112,7 +113,8 @@ func (p *pinger) loadPorts(ctx context.Context) error {
 		probeContext, cancel := context.WithTimeout(ctx, controllerProbeTimeout)
 		defer cancel()
 		_, err := p.client.GetTenant(probeContext, &fathomv1.GetTenantRequest{Name: p.tenant})
-		if err != nil && probeContext.Err() != nil || connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded {
+		if err != nil && probeContext.Err() != nil || connect.CodeOf(err) == connect.CodeUnavailable ||
+			connect.CodeOf(err) == connect.CodeDeadlineExceeded {
 			p.ports = append(p.ports, cached...)
 			return nil
 		}
@@ -146,7 +148,8 @@ func (p *pinger) resolveEnds() error {
 	if err != nil {
 		return fmt.Errorf("--from %q: the port's host %q is not a simulated host", p.from, source.Host)
 	}
-	p.flow.Host, p.flow.PortId = uint32(hostNumber), source.ID
+	p.flow.Host = uint32(hostNumber)
+	p.flow.PortId = source.ID
 	address, addressErr := input.ParseAddress("--to", p.to)
 	if addressErr == nil {
 		p.flow.DestinationAddress = address.String()
@@ -178,12 +181,14 @@ func (p *pinger) connectSimulator() (*simclient.Client, error) {
 
 // nameReplies keys the counts by port name, or by ID if the name cannot be found.
 func (p *pinger) nameReplies(ctx context.Context, countsByID map[uint64]uint32) map[string]uint32 {
-	countsByName, hasReloaded := map[string]uint32{}, false
+	countsByName := map[string]uint32{}
+	hasReloaded := false
 	for id, count := range countsByID {
 		hasID := func(port cachedPort) bool { return port.ID == id }
 		if !hasReloaded && !slices.ContainsFunc(p.ports, hasID) {
 			// The port may have been created during the ping. A failure leaves it unnamed.
-			_, hasReloaded = p.loadPorts(ctx), true
+			_ = p.loadPorts(ctx)
+			hasReloaded = true
 		}
 		if index := slices.IndexFunc(p.ports, hasID); index >= 0 {
 			countsByName[p.ports[index].Name] += count

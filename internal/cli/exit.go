@@ -58,7 +58,8 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 			}
 		} else if command.HasParent() && command.HasSubCommands() {
 			// Without this, cobra answers an unknown subcommand with help and success.
-			command.Args, command.RunE = refuseUnknownSubcommand, func(command *cobra.Command, _ []string) error { return command.Help() }
+			command.Args = refuseUnknownSubcommand
+			command.RunE = func(command *cobra.Command, _ []string) error { return command.Help() }
 		}
 	})
 	command, err := root.ExecuteContextC(ctx)

@@ -86,7 +86,11 @@ func requireFieldsPassThrough(t *testing.T, noun string, samples map[string]fiel
 	requireFirstValues(noun+"-copy", "an apply that creates it")
 
 	for field, sample := range samples {
-		requireSuccess(t, fmt.Sprintf("%s update sample --tenant %s --%s=%s", noun, tenant, sample.flag, sample.second), "{}")
+		requireSuccess(
+			t,
+			fmt.Sprintf("%s update sample --tenant %s --%s=%s", noun, tenant, sample.flag, sample.second),
+			"{}",
+		)
 		require.Equal(t, sample.second, getField(tenant, field), "%s after update", field)
 	}
 	applyManifest(exported)

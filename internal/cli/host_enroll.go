@@ -27,15 +27,20 @@ const underlayAddressUsage = "`IP:PORT` of the agent's Geneve socket"
 const pendingKeyFile = "pending.key"
 
 func newHostEnrollCommand() *cobra.Command {
-	s, enrollment := &session{}, &fathomv1.HostEnrollment{}
+	s := &session{}
+	enrollment := &fathomv1.HostEnrollment{}
 	var directory string
-	command := s.newCommand("enroll NAME", "Register a host and write its agent's credentials", func(ctx context.Context, arguments []string) error {
-		enrollment.Name = arguments[0]
-		if directory == "" {
-			directory = filepath.Base(enrollment.Name)
-		}
-		return s.enrollHost(ctx, enrollment, directory)
-	})
+	command := s.newCommand(
+		"enroll NAME",
+		"Register a host and write its agent's credentials",
+		func(ctx context.Context, arguments []string) error {
+			enrollment.Name = arguments[0]
+			if directory == "" {
+				directory = filepath.Base(enrollment.Name)
+			}
+			return s.enrollHost(ctx, enrollment, directory)
+		},
+	)
 	s.addRequestIDFlag()
 	s.flags.StringVar(&enrollment.UnderlayAddress, "underlay-address", "", underlayAddressUsage)
 	s.flags.StringVar(&directory, "credentials", "", "`directory` to write the key and certificates to (default ./NAME)")
@@ -57,7 +62,10 @@ func (s *session) enrollHost(ctx context.Context, enrollment *fathomv1.HostEnrol
 		return err
 	}
 	enrollment.PublicKey = publicKeyDER
-	response, err := s.client.EnrollHosts(ctx, &fathomv1.EnrollHostsRequest{RequestId: s.requestID, Hosts: []*fathomv1.HostEnrollment{enrollment}})
+	response, err := s.client.EnrollHosts(
+		ctx,
+		&fathomv1.EnrollHostsRequest{RequestId: s.requestID, Hosts: []*fathomv1.HostEnrollment{enrollment}},
+	)
 	if err != nil {
 		return err
 	}
@@ -75,7 +83,12 @@ func (s *session) enrollHost(ctx context.Context, enrollment *fathomv1.HostEnrol
 	if err != nil {
 		return fmt.Errorf("host %s is enrolled, but its credentials were not written: %w", host.Name, err)
 	}
-	object := output.Object{"name": host.Name, "id": fmt.Sprint(host.Id), "credentials": directory, "version": response.Version}
+	object := output.Object{
+		"name":        host.Name,
+		"id":          fmt.Sprint(host.Id),
+		"credentials": directory,
+		"version":     response.Version,
+	}
 	return s.printObject(object, output.Table{Columns: "name id credentials version"})
 }
 

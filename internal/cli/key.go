@@ -20,21 +20,36 @@ const (
 	lastKeyStep = "retire"
 )
 
-var keyStatusTable = output.Table{Columns: "version key_ids sending_key_id next_step blocking_host_count blocking_hosts blocking_gateways"}
+var keyStatusTable = output.Table{
+	Columns: "version key_ids sending_key_id next_step blocking_host_count blocking_hosts blocking_gateways",
+}
 
 func newKeyCommand() *cobra.Command {
 	s := &session{}
-	status := s.newCommand("status", "Show the packet keys and what blocks a rotation", func(ctx context.Context, _ []string) error {
-		return s.printResponse(keyStatusTable)(s.client.GetPacketKeyStatus(ctx, &fathomv1.GetPacketKeyStatusRequest{}))
-	})
-	return newGroupCommand("key", "Rotate the key that authenticates packets (operators only)", status, newKeyRotateCommand())
+	status := s.newCommand(
+		"status",
+		"Show the packet keys and what blocks a rotation",
+		func(ctx context.Context, _ []string) error {
+			return s.printResponse(keyStatusTable)(s.client.GetPacketKeyStatus(ctx, &fathomv1.GetPacketKeyStatusRequest{}))
+		},
+	)
+	return newGroupCommand(
+		"key",
+		"Rotate the key that authenticates packets (operators only)",
+		status,
+		newKeyRotateCommand(),
+	)
 }
 
 func newKeyRotateCommand() *cobra.Command {
 	s := &session{timeoutIsWait: true}
-	command := s.newCommand("rotate", "Replace the packet key, or continue an unfinished rotation", func(ctx context.Context, _ []string) error {
-		return s.rotatePacketKey(ctx)
-	})
+	command := s.newCommand(
+		"rotate",
+		"Replace the packet key, or continue an unfinished rotation",
+		func(ctx context.Context, _ []string) error {
+			return s.rotatePacketKey(ctx)
+		},
+	)
 	command.Long = command.Short + ".\n\nEach step waits until every host has acknowledged the one before. After --timeout the command\n" +
 		"names the blocking hosts and exits with code 5. Repeat it when they are back or fenced."
 	return command
@@ -49,17 +64,31 @@ func (s *session) rotatePacketKey(ctx context.Context) error {
 		}
 		switch {
 		case status.GetBlockingHostCount() == 0 && len(status.GetBlockingGateways()) == 0:
-			_, err = s.client.AdvancePacketKeyRotation(ctx, &fathomv1.AdvancePacketKeyRotationRequest{Step: status.GetNextStep()})
+			_, err = s.client.AdvancePacketKeyRotation(
+				ctx,
+				&fathomv1.AdvancePacketKeyRotationRequest{Step: status.GetNextStep()},
+			)
 			isFinished = status.GetNextStep() == lastKeyStep
 			if err != nil {
 				// Earlier steps may have been saved, and the command has no request ID to repeat.
-				err = exitError{fmt.Errorf("step %q failed; see 'fathom key status': %w", status.GetNextStep(), err), ExitFailure}
+				err = exitError{
+					fmt.Errorf("step %q failed; see 'fathom key status': %w", status.GetNextStep(), err),
+					ExitFailure,
+				}
 			}
 		case time.Now().Before(deadline):
 			err = notify.Sleep(ctx, keyPollInterval)
 		default:
 			if err = s.printResponse(keyStatusTable)(status, nil); err == nil {
-				err = exitError{fmt.Errorf("step %q is blocked by %d hosts and %d gateways", status.GetNextStep(), status.GetBlockingHostCount(), len(status.GetBlockingGateways())), ExitHostsPending}
+				err = exitError{
+					fmt.Errorf(
+						"step %q is blocked by %d hosts and %d gateways",
+						status.GetNextStep(),
+						status.GetBlockingHostCount(),
+						len(status.GetBlockingGateways()),
+					),
+					ExitHostsPending,
+				}
 			}
 		}
 		if err != nil {

@@ -22,9 +22,18 @@ var portKind = resourceKind{
 }
 
 func newPortCommand() *cobra.Command {
-	return newGroupCommand("port", "Manage ports, the network interfaces of VMs",
-		newPortCreateCommand(), portKind.newGetCommand(), newPortListCommand(), newPortUpdateCommand(), newPortMoveCommand(), newPortDeleteCommand(),
-		newPortAttachCommand(), newPortDetachCommand())
+	return newGroupCommand(
+		"port",
+		"Manage ports, the network interfaces of VMs",
+		newPortCreateCommand(),
+		portKind.newGetCommand(),
+		newPortListCommand(),
+		newPortUpdateCommand(),
+		newPortMoveCommand(),
+		newPortDeleteCommand(),
+		newPortAttachCommand(),
+		newPortDetachCommand(),
+	)
 }
 
 func (s *session) addHostFlag(command *cobra.Command, host *string, usage string) {
@@ -47,7 +56,8 @@ func (s *session) addRateLimitFlags(bitsPerSecond, packetsPerSecond *uint64) {
 }
 
 func newPortCreateCommand() *cobra.Command {
-	w, create := &writer{waitsForPort: true}, &fathomv1.CreatePort{}
+	w := &writer{waitsForPort: true}
+	create := &fathomv1.CreatePort{}
 	command := portKind.newWriteCommand(w, "create", "Create a port", func(name string) (*fathomv1.Operation, error) {
 		create.Name = name
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: create}}, nil
@@ -71,12 +81,18 @@ func newPortUpdateCommand() *cobra.Command {
 		{flag: "max-bits-per-second", field: "max_bits_per_second", isClearable: true},
 		{flag: "max-packets-per-second", field: "max_packets_per_second", isClearable: true},
 	}
-	w, update := &writer{}, &fathomv1.UpdatePort{}
-	command := portKind.newWriteCommand(w, "update", "Replace the given fields of a port", func(name string) (_ *fathomv1.Operation, err error) {
-		update.Name = name
-		update.UpdateFields, err = w.listUpdateFields(fields)
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}, err
-	})
+	w := &writer{}
+	update := &fathomv1.UpdatePort{}
+	command := portKind.newWriteCommand(
+		w,
+		"update",
+		"Replace the given fields of a port",
+		func(name string) (_ *fathomv1.Operation, err error) {
+			update.Name = name
+			update.UpdateFields, err = w.listUpdateFields(fields)
+			return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}, err
+		},
+	)
 	w.addPortFlags(&update.Addresses, &update.Tags, &update.Mac, &update.IpForwarding)
 	w.addRateLimitFlags(&update.MaxBitsPerSecond, &update.MaxPacketsPerSecond)
 	w.addClearFlag(command, fields)
@@ -86,19 +102,31 @@ func newPortUpdateCommand() *cobra.Command {
 // addGenerationFlag returns a function that gives the flag's value, or nil if it is not set.
 func (s *session) addGenerationFlag() func() *uint32 {
 	var generation uint32
-	addDecimalFlag(s.flags, &generation, "expected-generation", "refuse the write unless the port's binding has this generation")
+	addDecimalFlag(
+		s.flags,
+		&generation,
+		"expected-generation",
+		"refuse the write unless the port's binding has this generation",
+	)
 	return func() *uint32 { return getOptional(s, "expected-generation", generation) }
 }
 
 func newPortMoveCommand() *cobra.Command {
-	w, move := &writer{waitsForPort: true}, &fathomv1.MovePort{}
+	w := &writer{waitsForPort: true}
+	move := &fathomv1.MovePort{}
 	var getGeneration func() *uint32
-	command := portKind.newWriteCommand(w, "move", "Bind a port to another host (operators only)", func(name string) (*fathomv1.Operation, error) {
-		move.Name, move.ExpectedGeneration = name, getGeneration()
-		// After --unbind, the host to wait for is the one that lost the port.
-		w.waitsForPort = !move.Unbind
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: move}}, nil
-	})
+	command := portKind.newWriteCommand(
+		w,
+		"move",
+		"Bind a port to another host (operators only)",
+		func(name string) (*fathomv1.Operation, error) {
+			move.Name = name
+			move.ExpectedGeneration = getGeneration()
+			// After --unbind, the host to wait for is the one that lost the port.
+			w.waitsForPort = !move.Unbind
+			return &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: move}}, nil
+		},
+	)
 	getGeneration = w.addGenerationFlag()
 	w.addHostFlag(command, &move.Host, "`name` of the new host")
 	w.flags.BoolVar(&move.Unbind, "unbind", false, "leave the port without a host")
@@ -110,10 +138,15 @@ func newPortMoveCommand() *cobra.Command {
 func newPortDeleteCommand() *cobra.Command {
 	w := &writer{}
 	var getGeneration func() *uint32
-	command := portKind.newWriteCommand(w, "delete", "Delete a port and free its addresses", func(name string) (*fathomv1.Operation, error) {
-		deletion := &fathomv1.DeletePort{Name: name, ExpectedGeneration: getGeneration()}
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: deletion}}, nil
-	})
+	command := portKind.newWriteCommand(
+		w,
+		"delete",
+		"Delete a port and free its addresses",
+		func(name string) (*fathomv1.Operation, error) {
+			deletion := &fathomv1.DeletePort{Name: name, ExpectedGeneration: getGeneration()}
+			return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: deletion}}, nil
+		},
+	)
 	getGeneration = w.addGenerationFlag()
 	return command
 }
@@ -151,5 +184,8 @@ func (s *session) printHostPorts(ctx context.Context, host string) error {
 		port["attachment_state"] = item.AttachmentState
 		ports = append(ports, port)
 	}
-	return s.printObject(output.Object{"ports": ports}, output.Table{List: "ports", Columns: "tenant name id addresses generation attachment_state"})
+	return s.printObject(
+		output.Object{"ports": ports},
+		output.Table{List: "ports", Columns: "tenant name id addresses generation attachment_state"},
+	)
 }

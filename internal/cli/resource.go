@@ -37,13 +37,21 @@ func (k resourceKind) newGetCommand() *cobra.Command {
 }
 
 func (k resourceKind) newListCommand(s *session, isTenantRequired bool) *cobra.Command {
-	command := s.newListCommand("List a tenant's "+k.getListField(), output.Table{List: k.getListField(), Columns: k.columns}, k.bindFetch(s))
+	command := s.newListCommand(
+		"List a tenant's "+k.getListField(),
+		output.Table{List: k.getListField(), Columns: k.columns},
+		k.bindFetch(s),
+	)
 	s.addTenantFlag(command, isTenantRequired)
 	return command
 }
 
 // newWriteCommand returns the command "verb NAME --tenant TENANT".
-func (k resourceKind) newWriteCommand(w *writer, verb, short string, build func(name string) (*fathomv1.Operation, error)) *cobra.Command {
+func (k resourceKind) newWriteCommand(
+	w *writer,
+	verb, short string,
+	build func(name string) (*fathomv1.Operation, error),
+) *cobra.Command {
 	command := w.newWriteCommand(verb+" NAME", short, k.columns, build)
 	w.addTenantFlag(command, true)
 	if verb != "create" {

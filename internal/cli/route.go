@@ -25,22 +25,43 @@ func newRouteCommand() *cobra.Command {
 	})
 	requireFlags(create, "prefix")
 	create.MarkFlagsOneRequired("next-hop", "drop")
-	update := newRouteWriteCommand("update", "Replace the given fields of a route", func(route *fathomv1.Route) *fathomv1.Operation {
-		fields := &fathomv1.UpdateRoute{Name: route.Name, Prefix: route.Prefix, NextHop: route.NextHop}
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRoute{UpdateRoute: fields}}
-	})
+	update := newRouteWriteCommand(
+		"update",
+		"Replace the given fields of a route",
+		func(route *fathomv1.Route) *fathomv1.Operation {
+			fields := &fathomv1.UpdateRoute{Name: route.Name, Prefix: route.Prefix, NextHop: route.NextHop}
+			return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRoute{UpdateRoute: fields}}
+		},
+	)
 	update.MarkFlagsOneRequired("prefix", "next-hop", "drop")
-	deletion := routeKind.newWriteCommand(&writer{}, "delete", "Delete a route", func(name string) (*fathomv1.Operation, error) {
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: name}}}, nil
-	})
-	return newGroupCommand("route", "Manage routes", create, update, deletion, routeKind.newGetCommand(), routeKind.newListCommand(&session{}, true))
+	deletion := routeKind.newWriteCommand(
+		&writer{},
+		"delete",
+		"Delete a route",
+		func(name string) (*fathomv1.Operation, error) {
+			return &fathomv1.Operation{
+				Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: name}},
+			}, nil
+		},
+	)
+	return newGroupCommand(
+		"route",
+		"Manage routes",
+		create,
+		update,
+		deletion,
+		routeKind.newGetCommand(),
+		routeKind.newListCommand(&session{}, true),
+	)
 }
 
 func newRouteWriteCommand(verb, short string, makeOperation func(*fathomv1.Route) *fathomv1.Operation) *cobra.Command {
-	w, route := &writer{}, &fathomv1.Route{}
+	w := &writer{}
+	route := &fathomv1.Route{}
 	var isDrop bool
 	command := routeKind.newWriteCommand(w, verb, short, func(name string) (*fathomv1.Operation, error) {
-		if route.Name = name; isDrop {
+		route.Name = name
+		if isDrop {
 			route.NextHop = input.DropNextHop
 		}
 		return makeOperation(route), nil

@@ -22,23 +22,47 @@ var ruleKind = resourceKind{
 }
 
 func newRuleCommand() *cobra.Command {
-	deletion := ruleKind.newWriteCommand(&writer{}, "delete", "Delete a rule, which ends the connections that it allowed", func(name string) (*fathomv1.Operation, error) {
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: name}}}, nil
-	})
-	return newGroupCommand("rule", "Manage firewall rules",
-		newRuleCreateCommand(), newRuleUpdateCommand(), deletion, ruleKind.newGetCommand(), ruleKind.newListCommand(&session{}, true))
+	deletion := ruleKind.newWriteCommand(
+		&writer{},
+		"delete",
+		"Delete a rule, which ends the connections that it allowed",
+		func(name string) (*fathomv1.Operation, error) {
+			return &fathomv1.Operation{
+				Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: name}},
+			}, nil
+		},
+	)
+	return newGroupCommand(
+		"rule",
+		"Manage firewall rules",
+		newRuleCreateCommand(),
+		newRuleUpdateCommand(),
+		deletion,
+		ruleKind.newGetCommand(),
+		ruleKind.newListCommand(&session{}, true),
+	)
 }
 
 func (s *session) addRuleFlags(command *cobra.Command, rule *fathomv1.FirewallRule) {
 	s.flags.StringVar(&rule.Direction, "direction", "", "ingress or egress")
 	s.flags.StringVar(&rule.Action, "action", "", "allow or deny")
 	addDecimalFlag(s.flags, rule.Priority, "priority", "0 to 65535; the lowest number wins, and deny wins a tie")
-	s.flags.StringVar(&rule.Protocol, "protocol", "", "any, tcp, udp, icmp, icmpv6, gre, esp, ah, sctp or a number (default any)")
+	s.flags.StringVar(
+		&rule.Protocol,
+		"protocol",
+		"",
+		"any, tcp, udp, icmp, icmpv6, gre, esp, ah, sctp or a number (default any)",
+	)
 	s.flags.StringSliceVar(&rule.Ports, "ports", nil, "TCP or UDP destination `ports`, such as 22,8000-8999 (default all)")
 	s.flags.StringSliceVar(&rule.RemotePrefixes, "remote-prefix", nil,
 		"match peers with an address in these `prefixes`; internal stands for the tenant's subnets")
 	s.flags.StringSliceVar(&rule.RemoteTags, "remote-tag", nil, "match peers with one of these `tags`")
-	s.flags.StringSliceVar(&rule.TargetTags, "target-tag", nil, "apply to ports with one of these `tags` (default all ports)")
+	s.flags.StringSliceVar(
+		&rule.TargetTags,
+		"target-tag",
+		nil,
+		"apply to ports with one of these `tags` (default all ports)",
+	)
 	completeChoices(command, "direction", "ingress", "egress")
 	completeChoices(command, "action", "allow", "deny")
 	completeChoices(command, "protocol", "any", "tcp", "udp", "icmp", "icmpv6", "gre", "esp", "ah", "sctp")
@@ -47,11 +71,17 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *fathomv1.FirewallRu
 var matchListFlags = []string{"ports", "remote-prefix", "remote-tag", "target-tag"}
 
 func newRuleCreateCommand() *cobra.Command {
-	w, rule := &writer{}, &fathomv1.FirewallRule{Priority: new(uint32(input.DefaultRulePriority))}
-	command := ruleKind.newWriteCommand(w, "create", "Create a firewall rule", func(name string) (*fathomv1.Operation, error) {
-		rule.Name = name
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, nil
-	})
+	w := &writer{}
+	rule := &fathomv1.FirewallRule{Priority: new(uint32(input.DefaultRulePriority))}
+	command := ruleKind.newWriteCommand(
+		w,
+		"create",
+		"Create a firewall rule",
+		func(name string) (*fathomv1.Operation, error) {
+			rule.Name = name
+			return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, nil
+		},
+	)
 	w.addRuleFlags(command, rule)
 	requireFlags(command, "direction", "action")
 	return command
@@ -59,18 +89,39 @@ func newRuleCreateCommand() *cobra.Command {
 
 func newRuleUpdateCommand() *cobra.Command {
 	fields := []flagField{
-		{"direction", "direction", false}, {"action", "action", false}, {"priority", "priority", true}, {"protocol", "protocol", true},
-		{"ports", "ports", true}, {"remote-prefix", "remote_prefixes", true}, {"remote-tag", "remote_tags", true}, {"target-tag", "target_tags", true},
+		{
+			"direction",
+			"direction",
+			false,
+		},
+		{"action", "action", false},
+		{"priority", "priority", true},
+		{"protocol", "protocol", true},
+		{
+			"ports",
+			"ports",
+			true,
+		},
+		{"remote-prefix", "remote_prefixes", true},
+		{"remote-tag", "remote_tags", true},
+		{"target-tag", "target_tags", true},
 	}
-	w, rule := &writer{}, &fathomv1.FirewallRule{Priority: new(uint32)}
-	command := ruleKind.newWriteCommand(w, "update", "Replace the given fields of a rule", func(name string) (*fathomv1.Operation, error) {
-		rule.Name, rule.Priority = name, getOptional(&w.session, "priority", *rule.Priority)
-		updateFields, err := w.listUpdateFields(fields)
-		isCleared := func(flag string) bool { return slices.Contains(w.clearedFlags, flag) }
-		update := &fathomv1.UpdateRule{Rule: rule, UpdateFields: updateFields}
-		update.AllowMatchAll = slices.ContainsFunc(matchListFlags, isCleared)
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}, err
-	})
+	w := &writer{}
+	rule := &fathomv1.FirewallRule{Priority: new(uint32)}
+	command := ruleKind.newWriteCommand(
+		w,
+		"update",
+		"Replace the given fields of a rule",
+		func(name string) (*fathomv1.Operation, error) {
+			rule.Name = name
+			rule.Priority = getOptional(&w.session, "priority", *rule.Priority)
+			updateFields, err := w.listUpdateFields(fields)
+			isCleared := func(flag string) bool { return slices.Contains(w.clearedFlags, flag) }
+			update := &fathomv1.UpdateRule{Rule: rule, UpdateFields: updateFields}
+			update.AllowMatchAll = slices.ContainsFunc(matchListFlags, isCleared)
+			return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}, err
+		},
+	)
 	w.addRuleFlags(command, rule)
 	w.addClearFlag(command, fields)
 	return command

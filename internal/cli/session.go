@@ -77,7 +77,8 @@ func requireFlags(command *cobra.Command, names ...string) {
 
 func (s *session) makeRunner(run runFunc) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		s.stdin, s.stdout = command.InOrStdin(), command.OutOrStdout()
+		s.stdin = command.InOrStdin()
+		s.stdout = command.OutOrStdout()
 		if err := s.checkFlags(); err != nil {
 			return err
 		}
@@ -131,7 +132,12 @@ func (s *session) addTenantFlag(command *cobra.Command, isRequired bool) {
 }
 
 func (s *session) addRequestIDFlag() {
-	s.flags.StringVar(&s.requestID, "request-id", "", "idempotency `key`: a retry with the same key and content returns the first result (default random)")
+	s.flags.StringVar(
+		&s.requestID,
+		"request-id",
+		"",
+		"idempotency `key`: a retry with the same key and content returns the first result (default random)",
+	)
 }
 
 // printObject prints object as JSON or as tables.
@@ -162,7 +168,8 @@ func addDecimalFlag[T uint32 | uint64](flags *pflag.FlagSet, value *T, name, usa
 func (f decimalFlag[T]) Set(text string) error {
 	text = strings.TrimSpace(text)
 	number, err := strconv.ParseUint(text, 10, 64)
-	if *f.value = T(number); err != nil || f.String() != text {
+	*f.value = T(number)
+	if err != nil || f.String() != text {
 		return errors.New("must be a decimal number in range, without a sign or leading zeros")
 	}
 	return nil

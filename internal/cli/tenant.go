@@ -22,9 +22,16 @@ const (
 
 func newTenantCommand() *cobra.Command {
 	lister := &session{}
-	return newGroupCommand("tenant", "Manage tenants",
-		newTenantCreateCommand(), newTenantGetCommand(), newTenantUpdateCommand(), newTenantDeleteCommand(), newTenantExportCommand(),
-		lister.newListCommand("List tenants", output.Table{List: "tenants", Columns: tenantColumns}, lister.fetchTenants))
+	return newGroupCommand(
+		"tenant",
+		"Manage tenants",
+		newTenantCreateCommand(),
+		newTenantGetCommand(),
+		newTenantUpdateCommand(),
+		newTenantDeleteCommand(),
+		newTenantExportCommand(),
+		lister.newListCommand("List tenants", output.Table{List: "tenants", Columns: tenantColumns}, lister.fetchTenants),
+	)
 }
 
 func addQuotaFlags(flags *pflag.FlagSet, quota *fathomv1.Quota) {
@@ -48,16 +55,28 @@ func countQuotaFlags(flags *pflag.FlagSet) (count int, err error) {
 }
 
 func newTenantCreateCommand() *cobra.Command {
-	w, create := &writer{}, &fathomv1.CreateTenant{}
+	w := &writer{}
+	create := &fathomv1.CreateTenant{}
 	quota := &fathomv1.Quota{}
-	command := w.newWriteCommand("create NAME", "Create a tenant with the rule allow-internal", tenantColumns, func(name string) (*fathomv1.Operation, error) {
-		count, err := countQuotaFlags(w.flags)
-		if w.tenant = name; count > 0 {
-			create.Quota = quota
-		}
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: create}}, err
-	})
-	w.flags.StringSliceVar(&create.Subnets, "subnet", nil, "`prefixes` of subnets to create, named subnet-1, subnet-2 and so on")
+	command := w.newWriteCommand(
+		"create NAME",
+		"Create a tenant with the rule allow-internal",
+		tenantColumns,
+		func(name string) (*fathomv1.Operation, error) {
+			count, err := countQuotaFlags(w.flags)
+			w.tenant = name
+			if count > 0 {
+				create.Quota = quota
+			}
+			return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: create}}, err
+		},
+	)
+	w.flags.StringSliceVar(
+		&create.Subnets,
+		"subnet",
+		nil,
+		"`prefixes` of subnets to create, named subnet-1, subnet-2 and so on",
+	)
 	addQuotaFlags(w.flags, quota)
 	return command
 }
@@ -78,16 +97,23 @@ func newTenantGetCommand() *cobra.Command {
 // newQuotaWriteCommand takes the tenant from its argument if use has one.
 func (w *writer) newQuotaWriteCommand(use string) *cobra.Command {
 	quota := &fathomv1.Quota{}
-	command := w.newWriteCommand(use, "Change a tenant's quotas", quotaColumns, func(name string) (*fathomv1.Operation, error) {
-		count, err := countQuotaFlags(w.flags)
-		if err == nil && count == 0 {
-			err = newUsageError("no flag selects a quota to update")
-		}
-		if name != "" {
-			w.tenant = name
-		}
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: &fathomv1.UpdateTenant{Quota: quota}}}, err
-	})
+	command := w.newWriteCommand(
+		use,
+		"Change a tenant's quotas",
+		quotaColumns,
+		func(name string) (*fathomv1.Operation, error) {
+			count, err := countQuotaFlags(w.flags)
+			if err == nil && count == 0 {
+				err = newUsageError("no flag selects a quota to update")
+			}
+			if name != "" {
+				w.tenant = name
+			}
+			return &fathomv1.Operation{
+				Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: &fathomv1.UpdateTenant{Quota: quota}},
+			}, err
+		},
+	)
 	addQuotaFlags(w.flags, quota)
 	return command
 }
@@ -102,17 +128,23 @@ func newTenantUpdateCommand() *cobra.Command {
 func newTenantDeleteCommand() *cobra.Command {
 	w := &writer{}
 	deletion := &fathomv1.DeleteTenant{}
-	command := w.newWriteCommand("delete NAME", "Delete a tenant and all its resources", tenantColumns, func(name string) (*fathomv1.Operation, error) {
-		w.tenant = name
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: deletion}}, nil
-	})
+	command := w.newWriteCommand(
+		"delete NAME",
+		"Delete a tenant and all its resources",
+		tenantColumns,
+		func(name string) (*fathomv1.Operation, error) {
+			w.tenant = name
+			return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: deletion}}, nil
+		},
+	)
 	w.flags.BoolVar(&deletion.Force, "force", false, "delete it even if ports are bound to hosts")
 	command.ValidArgsFunction = w.completeNames("tenants", w.fetchTenants)
 	return command
 }
 
 func newQuotaCommand() *cobra.Command {
-	s, w := &session{}, &writer{}
+	s := &session{}
+	w := &writer{}
 	get := s.newCommand("get", "Show a tenant's quotas", func(ctx context.Context, _ []string) error {
 		return s.printTenant(ctx, s.tenant, quotaColumns)
 	})

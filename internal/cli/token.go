@@ -24,7 +24,13 @@ func newTokenCommand() *cobra.Command {
 		func(ctx context.Context, size uint32, token string) (pageResponse, error) {
 			return s.client.ListTokens(ctx, &fathomv1.ListTokensRequest{PageSize: size, PageToken: token})
 		})
-	return newGroupCommand("token", "Manage API tokens (operators only)", newTokenCreateCommand(), newTokenRevokeCommand(), list)
+	return newGroupCommand(
+		"token",
+		"Manage API tokens (operators only)",
+		newTokenCreateCommand(),
+		newTokenRevokeCommand(),
+		list,
+	)
 }
 
 func (s *session) printToken(response *fathomv1.TokenWriteResponse, err error) error {
@@ -43,37 +49,51 @@ func newTokenCreateCommand() *cobra.Command {
 	var isOperator, isScheduler, isReadOnly bool
 	var lifetime time.Duration
 	var newConfigPath string
-	command := s.newCommand("create NAME", "Create a token and print its secret, which cannot be read later", func(ctx context.Context, arguments []string) error {
-		request := &fathomv1.CreateTokenRequest{RequestId: s.requestID, Name: arguments[0], Tenant: s.tenant}
-		request.Operator = isOperator || isScheduler
-		request.LifetimeSeconds = uint32(lifetime / time.Second)
-		if s.flags.Changed("expires-in") && (lifetime < time.Second || lifetime > maxTokenLifetime) {
-			return newUsageError("--expires-in %q: must be from 1s to %s", lifetime, maxTokenLifetime)
-		}
-		if isScheduler {
-			request.Access = "scheduler"
-		} else if isReadOnly {
-			request.Access = "read-only"
-		}
-		if _, err := os.Stat(newConfigPath); err == nil {
-			return newUsageError("--write-config %q: the file exists", newConfigPath)
-		}
-		response, err := s.client.CreateToken(ctx, request)
-		if err := s.printToken(response, err); err != nil || newConfigPath == "" {
-			return err
-		}
-		config := s.client.Config()
-		config.Token = response.Secret
-		if err := config.Save(newConfigPath); err != nil {
-			return fmt.Errorf("the token is created, but --write-config %q failed: %w", newConfigPath, err)
-		}
-		return nil
-	})
+	command := s.newCommand(
+		"create NAME",
+		"Create a token and print its secret, which cannot be read later",
+		func(ctx context.Context, arguments []string) error {
+			request := &fathomv1.CreateTokenRequest{RequestId: s.requestID, Name: arguments[0], Tenant: s.tenant}
+			request.Operator = isOperator || isScheduler
+			request.LifetimeSeconds = uint32(lifetime / time.Second)
+			if s.flags.Changed("expires-in") && (lifetime < time.Second || lifetime > maxTokenLifetime) {
+				return newUsageError("--expires-in %q: must be from 1s to %s", lifetime, maxTokenLifetime)
+			}
+			if isScheduler {
+				request.Access = "scheduler"
+			} else if isReadOnly {
+				request.Access = "read-only"
+			}
+			if _, err := os.Stat(newConfigPath); err == nil {
+				return newUsageError("--write-config %q: the file exists", newConfigPath)
+			}
+			response, err := s.client.CreateToken(ctx, request)
+			if err := s.printToken(response, err); err != nil || newConfigPath == "" {
+				return err
+			}
+			config := s.client.Config()
+			config.Token = response.Secret
+			if err := config.Save(newConfigPath); err != nil {
+				return fmt.Errorf("the token is created, but --write-config %q failed: %w", newConfigPath, err)
+			}
+			return nil
+		},
+	)
 	s.addRequestIDFlag()
 	s.addTenantFlag(command, false)
 	s.flags.BoolVar(&isOperator, "operator", false, "grant access to every tenant and to hosts")
-	s.flags.StringVar(&newConfigPath, "write-config", "", "also write a client configuration with the new token to this `file`")
-	s.flags.BoolVar(&isScheduler, "scheduler", false, "grant what a VM scheduler needs: changing and binding ports of every tenant")
+	s.flags.StringVar(
+		&newConfigPath,
+		"write-config",
+		"",
+		"also write a client configuration with the new token to this `file`",
+	)
+	s.flags.BoolVar(
+		&isScheduler,
+		"scheduler",
+		false,
+		"grant what a VM scheduler needs: changing and binding ports of every tenant",
+	)
 	s.flags.BoolVar(&isReadOnly, "read-only", false, "permit no change")
 	s.flags.DurationVar(&lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default unlimited)")
 	command.MarkFlagsOneRequired("tenant", "operator", "scheduler")
@@ -85,7 +105,9 @@ func newTokenCreateCommand() *cobra.Command {
 func newTokenRevokeCommand() *cobra.Command {
 	s := &session{}
 	command := s.newCommand("revoke NAME", "Revoke a token", func(ctx context.Context, arguments []string) error {
-		return s.printToken(s.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{RequestId: s.requestID, Name: arguments[0]}))
+		return s.printToken(
+			s.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{RequestId: s.requestID, Name: arguments[0]}),
+		)
 	})
 	command.Aliases = []string{"delete"}
 	s.addRequestIDFlag()

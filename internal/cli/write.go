@@ -39,7 +39,10 @@ func (w *writer) addWriteFlags() {
 
 // newWriteCommand returns a command that writes the operation that build returns
 // for its argument, and prints columns of the resulting resource.
-func (w *writer) newWriteCommand(use, short, columns string, build func(name string) (*fathomv1.Operation, error)) *cobra.Command {
+func (w *writer) newWriteCommand(
+	use, short, columns string,
+	build func(name string) (*fathomv1.Operation, error),
+) *cobra.Command {
 	command := w.newCommand(use, short, func(ctx context.Context, arguments []string) error {
 		operation, err := build(cmp.Or(arguments...))
 		if err != nil {
@@ -91,14 +94,21 @@ func (w *writer) sendWrite(ctx context.Context, request *fathomv1.WriteRequest) 
 }
 
 // finishWrite waits if --wait is set, and prints object with the version even if the wait fails.
-func (w *writer) finishWrite(ctx context.Context, wait *fathomv1.WaitForVersionRequest, object output.Object, table output.Table) error {
-	object["version"], object["dry_run"] = wait.Version, w.isDryRun
+func (w *writer) finishWrite(
+	ctx context.Context,
+	wait *fathomv1.WaitForVersionRequest,
+	object output.Object,
+	table output.Table,
+) error {
+	object["version"] = wait.Version
+	object["dry_run"] = w.isDryRun
 	summary := output.Table{Columns: "version"}
 	var waitErr error
 	if w.isDryRun {
 		summary.Columns += " dry_run"
 	} else if w.shouldWait {
-		summary.Columns, object["in_force"] = waitColumns, false
+		summary.Columns = waitColumns
+		object["in_force"] = false
 		if waitErr = w.waitForVersion(ctx, wait, object); waitErr != nil {
 			waitErr = exitError{fmt.Errorf("saved as version %d, but %w", wait.Version, waitErr), ExitHostsPending}
 		}
@@ -114,7 +124,8 @@ const waitColumns = "version in_force pending_hosts pending_gateways"
 
 // waitForVersion adds the response's fields to object, and returns an error unless the version is in force.
 func (w *writer) waitForVersion(ctx context.Context, request *fathomv1.WaitForVersionRequest, object output.Object) error {
-	request.Tenant, request.TimeoutMs = w.tenant, uint32(w.timeout.Milliseconds())
+	request.Tenant = w.tenant
+	request.TimeoutMs = uint32(w.timeout.Milliseconds())
 	request.WaitForUnreachableHosts = !w.returnsIfUnreachable
 	response, err := w.client.WaitForVersion(ctx, request)
 	if err != nil {
@@ -137,26 +148,35 @@ func (w *writer) waitForVersion(ctx context.Context, request *fathomv1.WaitForVe
 func newWaitCommand() *cobra.Command {
 	w := &writer{session: session{timeoutIsWait: true}}
 	request := &fathomv1.WaitForVersionRequest{}
-	command := w.newCommand("wait", "Block until a tenant version is in force", func(ctx context.Context, _ []string) error {
-		if !w.flags.Changed("version") {
-			tenant, err := w.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: w.tenant})
-			if err != nil {
-				return err
+	command := w.newCommand(
+		"wait",
+		"Block until a tenant version is in force",
+		func(ctx context.Context, _ []string) error {
+			if !w.flags.Changed("version") {
+				tenant, err := w.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: w.tenant})
+				if err != nil {
+					return err
+				}
+				request.Version = tenant.Version
 			}
-			request.Version = tenant.Version
-		}
-		object := output.Object{"version": request.Version}
-		waitErr := w.waitForVersion(ctx, request, object)
-		if _, isAnswered := object["in_force"]; !isAnswered {
-			return waitErr
-		}
-		return cmp.Or(w.printObject(object, output.Table{Columns: waitColumns}), waitErr)
-	})
+			object := output.Object{"version": request.Version}
+			waitErr := w.waitForVersion(ctx, request, object)
+			if _, isAnswered := object["in_force"]; !isAnswered {
+				return waitErr
+			}
+			return cmp.Or(w.printObject(object, output.Table{Columns: waitColumns}), waitErr)
+		},
+	)
 	w.addTenantFlag(command, true)
 	w.flags.Lookup("timeout").Usage = "limit on the wait; 0s reports the current state"
 	addDecimalFlag(w.flags, &request.Version, "version", "tenant version (default the current one)")
 	w.flags.StringSliceVar(&request.Ports, "port", nil, "wait only for the gateways and the hosts of these ports")
-	w.flags.BoolVar(&w.returnsIfUnreachable, "return-if-unreachable", false, "return before the timeout if every pending host is disconnected")
+	w.flags.BoolVar(
+		&w.returnsIfUnreachable,
+		"return-if-unreachable",
+		false,
+		"return before the timeout if every pending host is disconnected",
+	)
 	return command
 }
 
@@ -186,7 +206,11 @@ func (w *writer) listUpdateFields(fields []flagField) ([]string, error) {
 	clearable := listClearableFlags(fields)
 	for _, flag := range w.clearedFlags {
 		if !slices.Contains(clearable, flag) || w.flags.Changed(flag) {
-			return nil, newUsageError("--clear %q: must be one of %s, and not also be set", flag, strings.Join(clearable, ", "))
+			return nil, newUsageError(
+				"--clear %q: must be one of %s, and not also be set",
+				flag,
+				strings.Join(clearable, ", "),
+			)
 		}
 	}
 	var selected []string

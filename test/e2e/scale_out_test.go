@@ -51,7 +51,9 @@ func (c *cluster) postJSON(controller, method, body string) string {
 	request, err := http.NewRequestWithContext(c.t.Context(), http.MethodPost, url, strings.NewReader(body))
 	require.NoError(c.t, err)
 	request.Header = http.Header{"Authorization": {"Bearer " + config.Token}, "Content-Type": {"application/json"}}
-	response, err := (&http.Transport{TLSClientConfig: trust.NewAPIClientConfig(), DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{TLSClientConfig: trust.NewAPIClientConfig(), DisableKeepAlives: true}).RoundTrip(
+		request,
+	)
 	require.NoError(c.t, err)
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)

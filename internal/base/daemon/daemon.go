@@ -39,7 +39,10 @@ type Monitor struct {
 // NewMonitor returns a monitor that is not ready until SetReadinessCheck is called.
 func NewMonitor() *Monitor {
 	monitor := &Monitor{Registry: prometheus.NewRegistry(), Usage: &usage.Meter{}}
-	monitor.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	monitor.Registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
 	monitor.Registry.MustRegister(kernelDropCollector{}, monitor.Usage)
 	monitor.SetReadinessCheck(func() error { return errors.New("starting") })
 	return monitor

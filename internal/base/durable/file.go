@@ -44,26 +44,38 @@ func replaceFile(path string, mode os.FileMode, write func(*os.File) error) erro
 }
 
 // CreateDirectory creates path and its ancestors with mode 0700, and syncs the parent of each new directory.
-func CreateDirectory(path string) error { return createDirectory(filepath.Clean(path), syncDirectory) }
+func CreateDirectory(path string) error {
+	stat := func(path string) error {
+		_, err := os.Stat(path)
+		return err
+	}
+	return DirectoryOperations{Stat: stat, Make: makeDirectory, Sync: syncDirectory}.CreateDirectory(filepath.Clean(path))
+}
 
-func createDirectory(path string, syncParent func(string) error) error {
+// DirectoryOperations are the calls of one file system that CreateDirectory needs.
+type DirectoryOperations struct{ Stat, Make, Sync func(path string) error }
+
+// CreateDirectory makes path and its missing ancestors, and syncs the parent of each new directory.
+func (o DirectoryOperations) CreateDirectory(path string) error {
 	parent := filepath.Dir(path)
-	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
+	if err := o.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
 		return err
 	}
-	if err := createDirectory(parent, syncParent); err != nil {
+	if err := o.CreateDirectory(parent); err != nil {
 		return err
 	}
+	if err := o.Make(path); err != nil {
+		return err
+	}
+	return o.Sync(parent)
+}
+
+func makeDirectory(path string) error {
 	inherited, isInherited := findInheritedAccess(path, 0o700)
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := os.MkdirAll(path, 0o700); err != nil || !isInherited {
 		return err
 	}
-	if isInherited {
-		if err := os.Lchown(path, inherited.userID, inherited.groupID); err != nil {
-			return err
-		}
-	}
-	return syncParent(parent)
+	return os.Lchown(path, inherited.userID, inherited.groupID)
 }
 
 func syncDirectory(path string) error {

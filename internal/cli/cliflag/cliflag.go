@@ -13,7 +13,8 @@ type OutputFormat string
 
 // Set implements pflag.Value.
 func (f *OutputFormat) Set(text string) error {
-	if *f = OutputFormat(strings.ToLower(strings.TrimSpace(text))); *f != "table" && *f != "json" {
+	*f = OutputFormat(strings.ToLower(strings.TrimSpace(text)))
+	if *f != "table" && *f != "json" {
 		return errors.New("must be table or json")
 	}
 	return nil

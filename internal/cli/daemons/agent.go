@@ -15,19 +15,29 @@ import (
 // NewAgentCommand returns the command of a real host. It is not among NewCommands, because it has client subcommands.
 func NewAgentCommand() *cobra.Command {
 	var config agent.Config
-	command := newDaemonCommand("agent", "Run the agent of a real host, which carries the packets of its guests", auth.RoleHost,
+	command := newDaemonCommand(
+		"agent",
+		"Run the agent of a real host, which carries the packets of its guests",
+		auth.RoleHost,
 		func(ctx context.Context, shared process) error {
-			config.Credentials, config.Monitor = shared.Credentials, shared.Monitor
+			config.Credentials = shared.Credentials
+			config.Monitor = shared.Monitor
 			if err := config.LoadDefaults(shared.CredentialsDirectory); err != nil {
 				return err
 			}
 			return agent.Run(ctx, config)
-		})
+		},
+	)
 	const enrolledDefault = " (default from " + agent.AddressesFileName + " in the credentials directory)"
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the host's saved state")
 	flags.StringSliceVar(&config.Frontends, "frontends", nil, "session addresses of frontends"+enrolledDefault)
-	flags.TextVar(&config.UnderlayAddress, "underlay-address", netip.AddrPort{}, "UDP `IP:PORT` of the Geneve socket"+enrolledDefault)
+	flags.TextVar(
+		&config.UnderlayAddress,
+		"underlay-address",
+		netip.AddrPort{},
+		"UDP `IP:PORT` of the Geneve socket"+enrolledDefault,
+	)
 	flags.StringVar(&config.SocketPath, "socket", "", agentclient.SocketUsage)
 	cliflag.MarkRequired(command, "data-dir")
 	return command

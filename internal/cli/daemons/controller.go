@@ -23,43 +23,68 @@ const minCertificateLifetime = 10 * renewal.CheckInterval
 // controllerGCPercent is low because most of a controller's heap has no pointers to scan.
 const controllerGCPercent = 50
 
-func init() { register(newControllerCommand) }
-
 func newControllerCommand() *cobra.Command {
 	var config controller.Config
 	var bootstrapPath string
 	var certificateLifetime time.Duration
-	command := newDaemonCommand("controller", "Run one controller node", auth.RoleController, func(ctx context.Context, shared process) (err error) {
-		for flagName, address := range map[string]string{"api-address": config.APIAddress, "peer-address": config.PeerAddress, "feed-address": config.FeedAddress} {
-			if parsed, err := netip.ParseAddrPort(address); err != nil || parsed.Port() == 0 || parsed.Addr().IsUnspecified() {
-				return fmt.Errorf("%s %q: expected the IP:PORT at which other machines reach this one", flagName, address)
+	command := newDaemonCommand(
+		"controller",
+		"Run one controller node",
+		auth.RoleController,
+		func(ctx context.Context, shared process) (err error) {
+			for flagName, address := range map[string]string{"api-address": config.APIAddress, "peer-address": config.PeerAddress, "feed-address": config.FeedAddress} {
+				if parsed, err := netip.ParseAddrPort(
+					address,
+				); err != nil || parsed.Port() == 0 ||
+					parsed.Addr().IsUnspecified() {
+					return fmt.Errorf(
+						"%s %q: expected the IP:PORT at which other machines reach this one",
+						flagName,
+						address,
+					)
+				}
 			}
-		}
-		daemon.SetDefaultGCPercent(controllerGCPercent)
-		config.Credentials = shared.Credentials
-		config.Monitor = shared.Monitor
-		config.Zone = shared.Zone
-		if config.Authority, err = shared.Credentials.LoadAuthority(); err != nil {
-			return err
-		}
-		if certificateLifetime < minCertificateLifetime || certificateLifetime > auth.CertificateLifetime {
-			return fmt.Errorf("certificate-lifetime %s: expected %s to %s", certificateLifetime, minCertificateLifetime, auth.CertificateLifetime)
-		}
-		config.Authority.Lifetime = certificateLifetime
-		bootstrapPath = cmp.Or(bootstrapPath, filepath.Join(shared.CredentialsDirectory, bootstrap.FileName))
-		config.UsageMarker = bootstrap.NewUsageMarker(bootstrapPath)
-		if config.Bootstrap, err = bootstrap.LoadFile(bootstrapPath); err != nil {
-			return err
-		}
-		return controller.Run(ctx, config)
-	})
+			daemon.SetDefaultGCPercent(controllerGCPercent)
+			config.Credentials = shared.Credentials
+			config.Monitor = shared.Monitor
+			config.Zone = shared.Zone
+			if config.Authority, err = shared.Credentials.LoadAuthority(); err != nil {
+				return err
+			}
+			if certificateLifetime < minCertificateLifetime || certificateLifetime > auth.CertificateLifetime {
+				return fmt.Errorf(
+					"certificate-lifetime %s: expected %s to %s",
+					certificateLifetime,
+					minCertificateLifetime,
+					auth.CertificateLifetime,
+				)
+			}
+			config.Authority.Lifetime = certificateLifetime
+			bootstrapPath = cmp.Or(bootstrapPath, filepath.Join(shared.CredentialsDirectory, bootstrap.FileName))
+			config.UsageMarker = bootstrap.NewUsageMarker(bootstrapPath)
+			if config.Bootstrap, err = bootstrap.LoadFile(bootstrapPath); err != nil {
+				return err
+			}
+			return controller.Run(ctx, config)
+		},
+	)
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the Raft logs and snapshots")
 	flags.StringVar(&config.APIAddress, "api-address", "", "IP:PORT of the public API")
 	flags.StringVar(&config.PeerAddress, "peer-address", "", "IP:PORT for other controllers")
 	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT for frontends and gateways")
-	flags.StringVar(&bootstrapPath, "bootstrap", "", "bootstrap file written by 'fathom cluster init' (default: "+bootstrap.FileName+" in the credentials directory)")
-	flags.DurationVar(&certificateLifetime, "certificate-lifetime", auth.CertificateLifetime, "validity period of the certificates that this controller issues")
+	flags.StringVar(
+		&bootstrapPath,
+		"bootstrap",
+		"",
+		"bootstrap file written by 'fathom cluster init' (default: "+bootstrap.FileName+" in the credentials directory)",
+	)
+	flags.DurationVar(
+		&certificateLifetime,
+		"certificate-lifetime",
+		auth.CertificateLifetime,
+		"validity period of the certificates that this controller issues",
+	)
 	cliflag.MarkRequired(command, "data-dir", "api-address", "peer-address", "feed-address")
 	return command
 }

@@ -17,18 +17,14 @@ import (
 	"fathom.example/fathom/internal/network/auth"
 )
 
-var constructors []func() *cobra.Command
-
-// register adds a command to those that NewCommands returns.
-func register(constructor func() *cobra.Command) { constructors = append(constructors, constructor) }
-
 // NewCommands returns the command of every role.
 func NewCommands() []*cobra.Command {
-	var commands []*cobra.Command
-	for _, construct := range constructors {
-		commands = append(commands, construct())
+	return []*cobra.Command{
+		newControllerCommand(),
+		newFrontendCommand(),
+		newGatewayCommand(),
+		newSimhostCommand(),
 	}
-	return commands
 }
 
 // process is what a role receives from the flags that all daemons share.
@@ -88,7 +84,12 @@ func newDaemonCommand(name, summary string, role auth.Role, run func(context.Con
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&metricsAddress, "metrics-address", "127.0.0.1:0", "IP:PORT of /healthz, /readyz, /metrics and /debug/pprof/ (not authenticated)")
+	flags.StringVar(
+		&metricsAddress,
+		"metrics-address",
+		"127.0.0.1:0",
+		"IP:PORT of /healthz, /readyz, /metrics and /debug/pprof/ (not authenticated)",
+	)
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.Func("zone", "`NAME` of the failure domain of this process, such as an availability zone", shared.setZone)
 	if role != "" {

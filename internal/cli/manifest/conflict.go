@@ -58,12 +58,15 @@ func (p *Plan) CheckConflicts(current, desired *Manifest) error {
 	var outdated []string
 	var disruptive []string
 	for _, difference := range p.Differences {
-		description := strings.TrimSpace(fmt.Sprintln(difference.Action, difference.Kind, difference.Name, difference.Details))
+		description := strings.TrimSpace(
+			fmt.Sprintln(difference.Action, difference.Kind, difference.Name, difference.Details),
+		)
 		exported := desired.Exported.getByKind(difference.Kind)
 		if exported != "" && exported != current.Exported.getByKind(difference.Kind) {
 			outdated = append(outdated, description)
 		}
-		if exported == "" && difference.Kind == "port" && p.endsBinding(difference.Name) && current.isPortBound[difference.Name] {
+		if exported == "" && difference.Kind == "port" && p.endsBinding(difference.Name) &&
+			current.isPortBound[difference.Name] {
 			disruptive = append(disruptive, description)
 		}
 	}

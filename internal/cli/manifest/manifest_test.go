@@ -48,7 +48,9 @@ func exportTenant(t *testing.T, shard *catalog.Shard) *Manifest {
 func applyText(t *testing.T, shard *catalog.Shard, text string) []string {
 	plan, err := ComputePlan(exportTenant(t, shard), mustParse(t, text))
 	require.NoError(t, err)
-	_, err = shard.Write(catalog.Request{Tenant: "acme", Operations: plan.Operations, HostIDs: map[string]uint64{"host-1": 1, "host-2": 2}})
+	_, err = shard.Write(
+		catalog.Request{Tenant: "acme", Operations: plan.Operations, HostIDs: map[string]uint64{"host-1": 1, "host-2": 2}},
+	)
 	require.NoError(t, err)
 	repeated, err := ComputePlan(exportTenant(t, shard), mustParse(t, text))
 	require.NoError(t, err)
@@ -59,7 +61,8 @@ func applyText(t *testing.T, shard *catalog.Shard, text string) []string {
 }
 
 func TestApplyConverges(t *testing.T) {
-	shard, sample := catalog.NewShard(1), readSample(t)
+	shard := catalog.NewShard(1)
+	sample := readSample(t)
 	require.Len(t, applyText(t, shard, sample), 8)
 	require.Equal(t, stringList{"10.0.0.3", "fd00::2"}, (*exportTenant(t, shard).Ports)[0].Addresses)
 
@@ -74,14 +77,29 @@ func TestApplyConverges(t *testing.T) {
 		"update route egress next_hop: nat -> drop",
 	}, applyText(t, shard, exchanged))
 
-	require.Equal(t, []string{"delete rule allow-internal", "delete rule no-ssh"}, applyText(t, shard, "tenant: acme\nrules: []"))
+	require.Equal(
+		t,
+		[]string{"delete rule allow-internal", "delete rule no-ssh"},
+		applyText(t, shard, "tenant: acme\nrules: []"),
+	)
 
-	require.Equal(t, []string{"create subnet renamed prefix: fd00::/64", "delete subnet main6"},
-		applyText(t, shard, "{tenant: acme, subnets: [{name: main, prefix: 10.0.0.0/15}, {name: renamed, prefix: 'fd00::/64'}]}"))
+	require.Equal(
+		t,
+		[]string{"create subnet renamed prefix: fd00::/64", "delete subnet main6"},
+		applyText(
+			t,
+			shard,
+			"{tenant: acme, subnets: [{name: main, prefix: 10.0.0.0/15}, {name: renamed, prefix: 'fd00::/64'}]}",
+		),
+	)
 
 	require.Equal(t, []string{
-		"create subnet other prefix: 192.168.0.0/24", "delete subnet main", "delete subnet renamed",
-		"update port web addresses: [10.0.0.2] -> [192.168.0.2]; tags: [public web] -> []", "delete port db", "delete port nat",
+		"create subnet other prefix: 192.168.0.0/24",
+		"delete subnet main",
+		"delete subnet renamed",
+		"update port web addresses: [10.0.0.2] -> [192.168.0.2]; tags: [public web] -> []",
+		"delete port db",
+		"delete port nat",
 	}, applyText(t, shard, "{tenant: acme, subnets: [{name: other, prefix: 192.168.0.0/24}], ports: [{name: web, addresses: 192.168.0.2}]}"))
 }
 

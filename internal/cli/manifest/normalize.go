@@ -40,7 +40,8 @@ func normalizeSection[T resource[T]](field string, section *[]T) error {
 		if isListed[normalized.getName()] {
 			return fmt.Errorf("%s[%d].name %q: is listed twice", field, i, normalized.getName())
 		}
-		(*section)[i], isListed[normalized.getName()] = normalized, true
+		(*section)[i] = normalized
+		isListed[normalized.getName()] = true
 	}
 	return nil
 }
@@ -82,7 +83,17 @@ func (r Rule) toMessage() *fathomv1.FirewallRule {
 }
 
 func convertRule(r *fathomv1.FirewallRule) Rule {
-	return Rule{r.Name, r.Direction, r.Action, (*decimal)(r.Priority), r.Protocol, r.Ports, r.RemotePrefixes, r.RemoteTags, r.TargetTags}
+	return Rule{
+		r.Name,
+		r.Direction,
+		r.Action,
+		(*decimal)(r.Priority),
+		r.Protocol,
+		r.Ports,
+		r.RemotePrefixes,
+		r.RemoteTags,
+		r.TargetTags,
+	}
 }
 
 func convertEach[From, To any](elements []From, convert func(From) To) []To {
@@ -94,7 +105,13 @@ func convertEach[From, To any](elements []From, convert func(From) To) []To {
 }
 
 // FromResources returns the manifest, with every section, of resources read from the API.
-func FromResources(tenant string, subnets []*fathomv1.Subnet, ports []*fathomv1.Port, rules []*fathomv1.FirewallRule, routes []*fathomv1.Route) *Manifest {
+func FromResources(
+	tenant string,
+	subnets []*fathomv1.Subnet,
+	ports []*fathomv1.Port,
+	rules []*fathomv1.FirewallRule,
+	routes []*fathomv1.Route,
+) *Manifest {
 	manifest := &Manifest{
 		portGenerations: map[string]uint32{},
 		isPortBound:     map[string]bool{},

@@ -61,8 +61,11 @@ func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	plan.claimRoutes(routes)
 	plan.changeRules(rules)
 	if count := len(plan.Operations); count > input.MaxOperationsPerWrite {
-		return nil, fmt.Errorf("the difference needs %d operations, but one atomic write has at most %d; apply it in smaller steps",
-			count, input.MaxOperationsPerWrite)
+		return nil, fmt.Errorf(
+			"the difference needs %d operations, but one atomic write has at most %d; apply it in smaller steps",
+			count,
+			input.MaxOperationsPerWrite,
+		)
 	}
 	return plan, nil
 }
@@ -90,7 +93,12 @@ func indexByName[T resource[T]](elements []T) map[string]T {
 }
 
 // compareSections adds the differences to plan. complete, unless nil, fills omitted fields of an existing resource.
-func compareSections[T resource[T]](plan *Plan, kind string, current, desired *[]T, complete func(current, desired T) T) (diff sectionDiff[T]) {
+func compareSections[T resource[T]](
+	plan *Plan,
+	kind string,
+	current, desired *[]T,
+	complete func(current, desired T) T,
+) (diff sectionDiff[T]) {
 	if desired == nil {
 		return diff
 	}
@@ -122,7 +130,8 @@ func compareSections[T resource[T]](plan *Plan, kind string, current, desired *[
 // describeFields lists the fields, other than the name, that differ between two structs.
 func describeFields(before, after any, showsBefore bool) string {
 	format := func(value reflect.Value) string {
-		if value = reflect.Indirect(value); !value.IsValid() {
+		value = reflect.Indirect(value)
+		if !value.IsValid() {
 			return ""
 		}
 		return fmt.Sprint(value)
@@ -130,7 +139,8 @@ func describeFields(before, after any, showsBefore bool) string {
 	var details []string
 	for field, value := range reflect.ValueOf(after).Fields() {
 		name, _, _ := strings.Cut(field.Tag.Get("yaml"), ",")
-		oldText, newText := format(reflect.ValueOf(before).FieldByIndex(field.Index)), format(value)
+		oldText := format(reflect.ValueOf(before).FieldByIndex(field.Index))
+		newText := format(value)
 		if name == "name" || oldText == newText {
 			continue
 		}
@@ -147,7 +157,11 @@ func (p *Plan) add(operation *fathomv1.Operation) { p.Operations = append(p.Oper
 func (p *Plan) releaseRoutes(routes sectionDiff[Route]) {
 	// An updated route is recreated, so that routes can exchange prefixes.
 	for _, route := range slices.Concat(routes.deleted, convertEach(routes.updated, func(r revision[Route]) Route { return r.current })) {
-		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: route.Name}}})
+		p.add(
+			&fathomv1.Operation{
+				Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: route.Name}},
+			},
+		)
 	}
 }
 
@@ -176,7 +190,11 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 	for _, update := range ports.updated {
 		port := update.desired
 		if port.Host != update.current.Host {
-			p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: port.Name, Host: port.Host}}})
+			p.add(
+				&fathomv1.Operation{
+					Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: port.Name, Host: port.Host}},
+				},
+			)
 		}
 		port.Host = update.current.Host
 		if describeFields(update.current, port, false) != "" {
@@ -193,12 +211,19 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 	for _, subnet := range subnets.deleted {
 		// A subnet that returns under another name is renamed, because ports may be using it.
-		if index := slices.IndexFunc(subnets.created, func(created Subnet) bool { return created.Prefix == subnet.Prefix }); index >= 0 {
+		if index := slices.IndexFunc(
+			subnets.created,
+			func(created Subnet) bool { return created.Prefix == subnet.Prefix },
+		); index >= 0 {
 			p.add(subnets.created[index].buildUpdate(subnet))
 			subnets.created = slices.Delete(subnets.created, index, index+1)
 			continue
 		}
-		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: subnet.Name}}})
+		p.add(
+			&fathomv1.Operation{
+				Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: subnet.Name}},
+			},
+		)
 	}
 	for _, subnet := range subnets.updated {
 		p.add(subnet.desired.buildUpdate(subnet.current))
@@ -209,9 +234,22 @@ func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 }
 
 func (p *Plan) changeRules(rules sectionDiff[Rule]) {
-	allFields := []string{"direction", "action", "priority", "protocol", "ports", "remote_prefixes", "remote_tags", "target_tags"}
+	allFields := []string{
+		"direction",
+		"action",
+		"priority",
+		"protocol",
+		"ports",
+		"remote_prefixes",
+		"remote_tags",
+		"target_tags",
+	}
 	for _, rule := range rules.deleted {
-		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}}})
+		p.add(
+			&fathomv1.Operation{
+				Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}},
+			},
+		)
 	}
 	for _, rule := range rules.updated {
 		update := &fathomv1.UpdateRule{Rule: rule.desired.toMessage(), UpdateFields: allFields}

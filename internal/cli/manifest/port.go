@@ -41,8 +41,16 @@ func (l *rateLimit) getValue() uint64 { return uint64(*cmp.Or(l, new(rateLimit))
 
 func convertPort(p *fathomv1.Port) Port {
 	return Port{
-		Name: p.Name, Host: p.Host, Addresses: p.Addresses, MAC: p.Mac, Tags: p.Tags, IPForwarding: p.IpForwarding,
-		MaxBitsPerSecond: convertRateLimit(p.MaxBitsPerSecond), MaxPacketsPerSecond: convertRateLimit(p.MaxPacketsPerSecond),
+		Name:         p.Name,
+		Host:         p.Host,
+		Addresses:    p.Addresses,
+		MAC:          p.Mac,
+		Tags:         p.Tags,
+		IPForwarding: p.IpForwarding,
+		MaxBitsPerSecond: convertRateLimit(
+			p.MaxBitsPerSecond,
+		),
+		MaxPacketsPerSecond: convertRateLimit(p.MaxPacketsPerSecond),
 	}
 }
 

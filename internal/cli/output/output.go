@@ -29,7 +29,8 @@ func FromMessage(message proto.Message) Object {
 	object := make(Object, fields.Len())
 	for i := range fields.Len() {
 		field := fields.Get(i)
-		name, value := string(field.Name()), reflected.Get(field)
+		name := string(field.Name())
+		value := reflected.Get(field)
 		switch {
 		case field.IsList():
 			elements := make([]any, value.List().Len())

@@ -15,7 +15,10 @@ import (
 
 func TestJSONHasNumericVersionsAndStringIDs(t *testing.T) {
 	var text strings.Builder
-	require.NoError(t, FromMessage(&fathomv1.WriteResponse{TenantId: 1<<60 + 1, Version: 1_800_000_000_000_001}).WriteJSON(&text))
+	require.NoError(
+		t,
+		FromMessage(&fathomv1.WriteResponse{TenantId: 1<<60 + 1, Version: 1_800_000_000_000_001}).WriteJSON(&text),
+	)
 	require.JSONEq(t, `{"tenant_id": "1152921504606846977", "version": 1800000000000001, "results": []}`, text.String())
 }
 
@@ -39,8 +42,15 @@ func TestTablesQuoteControlCharactersAndOmitEmptyLists(t *testing.T) {
 		Object{"name": "b"},
 	}, "notes": []any{"first"}}
 	var text strings.Builder
-	require.NoError(t, object.WriteTables(&text,
-		Table{List: "rows", Columns: "name tags quota.limit"}, Table{Title: "Absent", List: "absent"}, Table{Title: "Notes", List: "notes"}))
+	require.NoError(t, object.WriteTables(
+		&text,
+		Table{
+			List:    "rows",
+			Columns: "name tags quota.limit",
+		},
+		Table{Title: "Absent", List: "absent"},
+		Table{Title: "Notes", List: "notes"},
+	))
 	require.Equal(t, `NAME          TAGS  LIMIT
 "a\x1b[2J\n"  x,y   3
 b             -     -
@@ -54,8 +64,17 @@ func BenchmarkPageOfPorts(b *testing.B) {
 	page := &fathomv1.ListPortsResponse{}
 	for index := range uint64(5000) {
 		page.Ports = append(page.Ports, &fathomv1.Port{
-			Id: index << 8, Name: fmt.Sprint("port-", index), TenantId: 257, Tenant: "large", Addresses: []string{"10.0.10.100"},
-			Mac: "02:00:00:00:01:01", Tags: []string{"web"}, Host: fmt.Sprint("host-", index), HostId: index << 8, Generation: 1, BoundVersion: index,
+			Id:           index << 8,
+			Name:         fmt.Sprint("port-", index),
+			TenantId:     257,
+			Tenant:       "large",
+			Addresses:    []string{"10.0.10.100"},
+			Mac:          "02:00:00:00:01:01",
+			Tags:         []string{"web"},
+			Host:         fmt.Sprint("host-", index),
+			HostId:       index << 8,
+			Generation:   1,
+			BoundVersion: index,
 		})
 	}
 	b.Run("JSON", func(b *testing.B) {
@@ -68,7 +87,12 @@ func BenchmarkPageOfPorts(b *testing.B) {
 		require.NoError(b, err)
 		defer file.Close()
 		for b.Loop() {
-			require.NoError(b, FromMessage(page).WriteTables(file, Table{List: "ports", Columns: "name addresses mac tags host generation"}))
+			require.NoError(
+				b,
+				FromMessage(
+					page,
+				).WriteTables(file, Table{List: "ports", Columns: "name addresses mac tags host generation"}),
+			)
 		}
 	})
 }

@@ -76,7 +76,11 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 		options.TenantShardCount = DefaultTenantShardCount
 	}
 	if options.TenantShardCount < 1 || options.TenantShardCount >= raftnode.MaxShardCount {
-		return nil, fmt.Errorf("tenant shard count %d: expected 1 to %d", options.TenantShardCount, raftnode.MaxShardCount-1)
+		return nil, fmt.Errorf(
+			"tenant shard count %d: expected 1 to %d",
+			options.TenantShardCount,
+			raftnode.MaxShardCount-1,
+		)
 	}
 	if _, err := geneve.ComputeTenantMTU(options.UnderlayMTU); err != nil {
 		return nil, err
@@ -112,11 +116,19 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 		}
 	}
 	for _, controller := range options.Controllers {
-		if err := file.WriteControllerDirectory(filepath.Join(directory, controller.Name), authority, controller); err != nil {
+		if err := file.WriteControllerDirectory(
+			filepath.Join(directory, controller.Name),
+			authority,
+			controller,
+		); err != nil {
 			return nil, err
 		}
 	}
-	if err := durable.WriteFile(filepath.Join(directory, auth.AuthorityCertificateFile), authority.EncodePEM(), 0o644); err != nil {
+	if err := durable.WriteFile(
+		filepath.Join(directory, auth.AuthorityCertificateFile),
+		authority.EncodePEM(),
+		0o644,
+	); err != nil {
 		return nil, err
 	}
 	return authority, config.Save(filepath.Join(directory, ClientConfigFileName))

@@ -17,7 +17,15 @@ const goldenPath = "testdata/format-1.json"
 func TestGoldenFileSignsTheSameToken(t *testing.T) {
 	file, err := LoadFile(goldenPath)
 	require.NoError(t, err)
-	require.Equal(t, raftnode.Bootstrap{ClusterID: "golden", ShardCount: 9, Members: []raftnode.Member{{Name: "controller-1", PeerAddress: "192.0.2.1:7401"}}}, file.Bootstrap)
+	require.Equal(
+		t,
+		raftnode.Bootstrap{
+			ClusterID:  "golden",
+			ShardCount: 9,
+			Members:    []raftnode.Member{{Name: "controller-1", PeerAddress: "192.0.2.1:7401"}},
+		},
+		file.Bootstrap,
+	)
 	require.Equal(t, "fathom_1_CYQMk3SkMv8O_eLQWlqvL3kFS7S9ccg44peSCzGjc74", file.TokenKey.Sign(token.InitialID))
 }
 

@@ -67,7 +67,8 @@ func (a *applier) enqueue(task applyTask) {
 }
 
 func (a *applier) run() {
-	g, e := a.group, a.group.engine
+	g := a.group
+	e := a.group.engine
 	var tasks []applyTask
 	for {
 		select {
@@ -92,7 +93,8 @@ func (a *applier) run() {
 			}
 			position := g.replica.position
 			e.post(func() {
-				g.applied, g.isDirty = position, true
+				g.applied = position
+				g.isDirty = true
 				g.snapshots.applyDuration += applyDuration
 				for _, response := range task.responses {
 					g.step(response)
@@ -157,7 +159,8 @@ func (a *applier) restoreSnapshot(snapshot *shardv1.Snapshot) (err error) {
 	} else {
 		err = a.group.engine.store.ReadSnapshot(snapshot.File, restore)
 	}
-	r.position, r.needsRestore = position, err != nil
+	r.position = position
+	r.needsRestore = err != nil
 	if err != nil {
 		return fmt.Errorf("restore the snapshot at index %d: %w", snapshot.Index, err)
 	}

@@ -111,14 +111,22 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 	if _, err := directory.DiscardData(); err != nil {
 		return 0, err
 	}
-	backupEpoch, membership, err := importSnapshots(directory, config.Bootstrap.ShardCount, input, func(int) bool { return true })
+	backupEpoch, membership, err := importSnapshots(
+		directory,
+		config.Bootstrap.ShardCount,
+		input,
+		func(int) bool { return true },
+	)
 	if err != nil {
 		return 0, err
 	}
 	if len(config.Bootstrap.Members) == 0 {
 		for _, member := range membership.GetMembers() {
 			if !member.IsLeaving {
-				config.Bootstrap.Members = append(config.Bootstrap.Members, Member{Name: member.Name, PeerAddress: member.PeerAddress})
+				config.Bootstrap.Members = append(
+					config.Bootstrap.Members,
+					Member{Name: member.Name, PeerAddress: member.PeerAddress},
+				)
 			}
 		}
 		if err := config.validateMembers(); err != nil {
@@ -161,7 +169,11 @@ func (r backupReader) readHeader(clusterID string, shardCount int) error {
 	case err != nil:
 		return newInvalidArgumentError("the backup has no valid header: %v", err)
 	case header.FormatVersion != BackupFormatVersion:
-		return newInvalidArgumentError("the backup has format version %d, expected %d", header.FormatVersion, BackupFormatVersion)
+		return newInvalidArgumentError(
+			"the backup has format version %d, expected %d",
+			header.FormatVersion,
+			BackupFormatVersion,
+		)
 	case header.ClusterId != clusterID || int(header.ShardCount) != shardCount:
 		return newInvalidArgumentError("the backup is of cluster %q with %d shards, expected %q with %d",
 			header.ClusterId, header.ShardCount, clusterID, shardCount)
@@ -192,13 +204,17 @@ func importSnapshots(
 		if snapshot.File, err = store.ImportSnapshot(snapshot.File, input); err != nil {
 			return 0, nil, fmt.Errorf("restore shard %d: %w", shardIndex, err)
 		}
-		epoch, membership = max(epoch, snapshot.State.Epoch), snapshot.State.Membership
+		epoch = max(epoch, snapshot.State.Epoch)
+		membership = snapshot.State.Membership
 		if log := logs[shardIndex]; !isNeeded(shardIndex) || log.Snapshot.Index > 0 || len(log.Entries) > 0 {
 			store.RemoveSnapshot(snapshot.File)
 			continue
 		}
 		hardState := &raftpb.HardState{Term: &snapshot.Term, Commit: &snapshot.Index}
-		updates = append(updates, storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true})
+		updates = append(
+			updates,
+			storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true},
+		)
 	}
 	if err := input.verifyDigest(); err != nil {
 		return 0, nil, err

@@ -112,7 +112,8 @@ func (b balancer) startRequiredMove(shardIndex int) {
 // hasRunningOutsider reports whether a member could receive a replica of the shard, now or soon.
 func (b balancer) hasRunningOutsider(placement *shardv1.Placement) bool {
 	return slices.ContainsFunc(b.membership.Members, func(member *shardv1.Member) bool {
-		return !member.IsLeaving && b.view.members[member.Id].isResponsive && findReplicaID(placement.ReplicaIds, member.Id) == 0
+		return !member.IsLeaving && b.view.members[member.Id].isResponsive &&
+			findReplicaID(placement.ReplicaIds, member.Id) == 0
 	})
 }
 

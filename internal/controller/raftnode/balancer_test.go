@@ -29,7 +29,10 @@ func newTestBalancer(shardCount, zoneCount int) balancer {
 func (b balancer) addMembers(count, zoneCount int) {
 	for range count {
 		id := uint64(len(b.membership.Members) + 1)
-		b.membership.Members = append(b.membership.Members, &shardv1.Member{Id: id, Zone: fmt.Sprint(id % uint64(zoneCount))})
+		b.membership.Members = append(
+			b.membership.Members,
+			&shardv1.Member{Id: id, Zone: fmt.Sprint(id % uint64(zoneCount))},
+		)
 		b.view.members[id] = memberView{isResponsive: true, isAvailable: true}
 	}
 }

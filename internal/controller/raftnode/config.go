@@ -156,7 +156,11 @@ func (c *Config) validate() error {
 	case c.DataDirectory == "":
 		return newInvalidArgumentError("DataDirectory is empty")
 	case len(c.StateMachines) != c.Bootstrap.ShardCount:
-		return newInvalidArgumentError("StateMachines has %d elements, expected %d", len(c.StateMachines), c.Bootstrap.ShardCount)
+		return newInvalidArgumentError(
+			"StateMachines has %d elements, expected %d",
+			len(c.StateMachines),
+			c.Bootstrap.ShardCount,
+		)
 	case c.ElectionTimeout < minElectionTimeout:
 		return newInvalidArgumentError("ElectionTimeout %s is below %s", c.ElectionTimeout, minElectionTimeout)
 	}

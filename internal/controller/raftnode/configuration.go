@@ -116,12 +116,16 @@ func (g *group) syncConfiguration() {
 		g.durableConfiguration = configuration
 		return
 	}
-	g.enqueueWrite(storage.Update{HardState: g.hardState, MustSync: true}, func() { g.durableConfiguration = configuration })
+	g.enqueueWrite(
+		storage.Update{HardState: g.hardState, MustSync: true},
+		func() { g.durableConfiguration = configuration },
+	)
 }
 
 // applyConfigurationChange ignores a change from an earlier epoch or version.
 func (g *group) applyConfigurationChange(encoded []byte) {
-	change, next := new(raftpb.ConfChange), new(shardv1.Configuration)
+	change := new(raftpb.ConfChange)
+	next := new(shardv1.Configuration)
 	mustSucceed(proto.Unmarshal(encoded, change))
 	mustSucceed(next.UnmarshalVT(change.Context))
 	if current := g.state.Configuration; next.Epoch != current.Epoch || next.Version != current.Version+1 {

@@ -22,7 +22,15 @@ func (g *group) dispatchCommitted(entries []*raftpb.Entry, responses []*raftpb.M
 	committed := make([]committedEntry, len(entries))
 	for i, entry := range entries {
 		if kind := entryData(entry.Data).getKind(); entry.GetType() == raftpb.EntryNormal && kind > kindMarker {
-			g.engine.stop(fmt.Errorf("%w: entry %d of shard %d has the unknown kind %d", storage.ErrUnsupportedFormat, entry.GetIndex(), g.index, kind))
+			g.engine.stop(
+				fmt.Errorf(
+					"%w: entry %d of shard %d has the unknown kind %d",
+					storage.ErrUnsupportedFormat,
+					entry.GetIndex(),
+					g.index,
+					kind,
+				),
+			)
 			return
 		}
 		committed[i] = g.dispatchEntry(entry)
@@ -46,7 +54,9 @@ func (g *group) dispatchEntry(entry *raftpb.Entry) committedEntry {
 	switch data.getKind() {
 	case kindCommand:
 		committed.proposal = g.takeProposal(data)
-		committed.Time, committed.Command, committed.IsLocal = data.getTime(), data.getPayload(), committed.proposal != nil
+		committed.Time = data.getTime()
+		committed.Command = data.getPayload()
+		committed.IsLocal = committed.proposal != nil
 	case kindMembership:
 		committed.proposal = g.takeProposal(data)
 		committed.Result = g.applyMembership(data.getPayload())

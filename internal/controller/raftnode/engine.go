@@ -186,7 +186,8 @@ func (e *engine) runEventLoop(shutdown context.Context) {
 		case <-ticker.C:
 			e.tick()
 		case <-shutdownRequested:
-			shutdownRequested, drainTimeout = nil, time.After(maxDrainDuration)
+			shutdownRequested = nil
+			drainTimeout = time.After(maxDrainDuration)
 			e.isDraining = true
 			e.tick()
 		case <-drainTimeout:

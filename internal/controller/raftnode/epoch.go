@@ -20,7 +20,11 @@ type identityChange struct {
 }
 
 func (c *identityChange) Error() string {
-	return fmt.Sprintf("adopting membership version %d of epoch %d", c.cluster.Membership.Version, c.cluster.Membership.Epoch)
+	return fmt.Sprintf(
+		"adopting membership version %d of epoch %d",
+		c.cluster.Membership.Version,
+		c.cluster.Membership.Epoch,
+	)
 }
 
 // observeCluster learns from a peer's record. It returns an error unless this
@@ -115,14 +119,22 @@ func Recover(config RecoverConfig) (uint64, error) {
 		}
 	}
 	if !slices.Contains(config.MemberNames, manifest.MemberName) {
-		return 0, newInvalidArgumentError("members %q omit %q, which owns the data directory", config.MemberNames, manifest.MemberName)
+		return 0, newInvalidArgumentError(
+			"members %q omit %q, which owns the data directory",
+			config.MemberNames,
+			manifest.MemberName,
+		)
 	}
 	if err := config.supplyLostShards(directory, manifest); err != nil {
 		return 0, err
 	}
 	// This node's placements may be outdated. So every survivor starts with every shard, which finds the most recent
 	// log wherever it is, and the balancer then removes the surplus replicas.
-	membership := &shardv1.Membership{Epoch: chooseEpoch(cluster.Membership.Epoch), Version: 1, NextMemberId: cluster.Membership.NextMemberId}
+	membership := &shardv1.Membership{
+		Epoch:        chooseEpoch(cluster.Membership.Epoch),
+		Version:      1,
+		NextMemberId: cluster.Membership.NextMemberId,
+	}
 	for _, member := range cluster.Membership.Members {
 		if slices.Contains(config.MemberNames, member.Name) {
 			member.IsLeaving = false
@@ -133,7 +145,9 @@ func Recover(config RecoverConfig) (uint64, error) {
 		return 0, err
 	}
 	cluster.AncestorEpochs = append(cluster.AncestorEpochs, cluster.Membership.Epoch)
-	cluster.InitialMembership, cluster.Membership, manifest.HasDiscardedData = membership, membership, false
+	cluster.InitialMembership = membership
+	cluster.Membership = membership
+	manifest.HasDiscardedData = false
 	return membership.Epoch, directory.WriteManifest(manifest)
 }
 
@@ -155,8 +169,10 @@ func (c RecoverConfig) supplyLostShards(directory *storage.Directory, manifest *
 		}
 	}
 	if c.Backup == nil && len(lostShards) > 0 {
-		return newInvalidArgumentError("no survivor has a replica of shards %v; name more survivors, or give a backup that supplies them",
-			lostShards)
+		return newInvalidArgumentError(
+			"no survivor has a replica of shards %v; name more survivors, or give a backup that supplies them",
+			lostShards,
+		)
 	}
 	if c.Backup == nil {
 		return nil

@@ -38,7 +38,9 @@ func (c *testCluster) waitForEpoch(expected uint64, nodes ...*testNode) {
 func TestRecoverUsesTheMostRecentSurvivor(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{snapshotThreshold: 2 << 10})
-	lost, current, stale := c.nodes[0], c.nodes[1], c.nodes[2]
+	lost := c.nodes[0]
+	current := c.nodes[1]
+	stale := c.nodes[2]
 	c.crash(stale)
 	c.waitForSnapshots(current)
 	c.crash(lost)

@@ -87,9 +87,12 @@ func newGroup(e *engine, shardIndex int, log storage.Log) *group {
 		hardState:   log.HardState,
 		isDirty:     true,
 		incarnation: rand.Uint64(),
-		rejoin:      rejoinState{reports: make(map[uint64]*shardv1.RejoinReport), pendingMarkers: make(map[uint64]pendingMarker)},
-		proposals:   proposalState{submitted: make(map[uint64]*proposal)},
-		snapshots:   snapshotState{isSendingTo: make(map[uint64]bool)},
+		rejoin: rejoinState{
+			reports:        make(map[uint64]*shardv1.RejoinReport),
+			pendingMarkers: make(map[uint64]pendingMarker),
+		},
+		proposals: proposalState{submitted: make(map[uint64]*proposal)},
+		snapshots: snapshotState{isSendingTo: make(map[uint64]bool)},
 	}
 	g.ctx, g.cancel = context.WithCancel(e.ctx)
 	g.applier = &applier{group: g, tasks: newQueue[applyTask]()}
@@ -268,7 +271,9 @@ func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 	if message.Snapshot != nil {
 		replaced = g.snapshots.current
 		g.installSnapshot(message.Snapshot)
-		update.Snapshot, update.TruncateIndex, update.MustSync = g.snapshots.current, g.lastEntry.index+1, true
+		update.Snapshot = g.snapshots.current
+		update.TruncateIndex = g.lastEntry.index + 1
+		update.MustSync = true
 	}
 	if len(message.Entries) > 0 {
 		if firstIndex := message.Entries[0].GetIndex(); firstIndex <= g.lastEntry.index {
@@ -297,7 +302,8 @@ func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 // isAwaitedResponse reports whether the response to a write without entries tells
 // its recipient anything new. A repeated acknowledgement does not.
 func isAwaitedResponse(response *raftpb.Message) bool {
-	return response.GetReject() || response.GetType() != raftpb.MsgAppResp && response.GetType() != raftpb.MsgStorageAppendResp
+	return response.GetReject() ||
+		response.GetType() != raftpb.MsgAppResp && response.GetType() != raftpb.MsgStorageAppendResp
 }
 
 // isDeferrable reports whether message may wait for the next poll. A leader's own
@@ -316,7 +322,10 @@ func (g *group) deliver(message *raftpb.Message) {
 	case message.GetType() == raftpb.MsgApp:
 		g.sendAppend(message)
 	default:
-		g.engine.send(getMemberID(message.GetTo()), peerMessage{shardIndex: g.index, raftMessage: message, isDeferrable: isDeferrable(message)})
+		g.engine.send(
+			getMemberID(message.GetTo()),
+			peerMessage{shardIndex: g.index, raftMessage: message, isDeferrable: isDeferrable(message)},
+		)
 	}
 }
 

@@ -65,7 +65,8 @@ func (m *listStateMachine) Snapshot() SnapshotFunc {
 func (m *listStateMachine) Restore(position Position, snapshot io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.position, m.values = position, nil
+	m.position = position
+	m.values = nil
 	return gob.NewDecoder(snapshot).Decode(&m.values)
 }
 
@@ -105,7 +106,11 @@ func (l *ledger) withShard(shardIndex int, use func(*shardLedger)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.shards[shardIndex] == nil {
-		l.shards[shardIndex] = &shardLedger{applied: map[Position]appliedEntry{}, savedValues: map[int]uint64{}, refusedValues: map[uint64]bool{}}
+		l.shards[shardIndex] = &shardLedger{
+			applied:       map[Position]appliedEntry{},
+			savedValues:   map[int]uint64{},
+			refusedValues: map[uint64]bool{},
+		}
 	}
 	use(l.shards[shardIndex])
 }
@@ -136,7 +141,8 @@ func (l *ledger) propose(ctx context.Context, process *testProcess, shardIndex i
 	var minIndex int
 	l.withShard(shardIndex, func(shard *shardLedger) {
 		l.lastValue++
-		value, minIndex = l.lastValue, shard.knownLength
+		value = l.lastValue
+		minIndex = shard.knownLength
 	})
 	result, err := process.Propose(ctx, shardIndex, binary.BigEndian.AppendUint64(nil, value))
 	l.withShard(shardIndex, func(shard *shardLedger) {
@@ -147,9 +153,17 @@ func (l *ledger) propose(ctx context.Context, process *testProcess, shardIndex i
 		}
 		index := result.Value.(int)
 		if other, exists := shard.savedValues[index]; exists || index < minIndex {
-			l.t.Errorf("shard %d saved value %d at list index %d, expected at least %d (index holds %d)", shardIndex, value, index, minIndex, other)
+			l.t.Errorf(
+				"shard %d saved value %d at list index %d, expected at least %d (index holds %d)",
+				shardIndex,
+				value,
+				index,
+				minIndex,
+				other,
+			)
 		}
-		shard.savedValues[index], shard.knownLength = value, max(shard.knownLength, index+1)
+		shard.savedValues[index] = value
+		shard.knownLength = max(shard.knownLength, index+1)
 	})
 	return err
 }
@@ -176,7 +190,13 @@ func (l *ledger) verifyValues(shardIndex int, values []uint64) {
 		}
 		isPresent := make(map[uint64]bool)
 		for _, value := range values {
-			require.False(l.t, shard.refusedValues[value], "shard %d applied value %d, which was reported as not saved", shardIndex, value)
+			require.False(
+				l.t,
+				shard.refusedValues[value],
+				"shard %d applied value %d, which was reported as not saved",
+				shardIndex,
+				value,
+			)
 			require.False(l.t, isPresent[value], "shard %d applied value %d twice", shardIndex, value)
 			isPresent[value] = true
 		}
@@ -189,11 +209,13 @@ func (c *testCluster) startLoad(clientCount int) (stopLoad func() (savedCount, f
 	var clients sync.WaitGroup
 	var isStopped atomic.Bool
 	var saved, failed atomic.Int64
-	nodes, shardCount := slices.Clone(c.nodes), c.bootstrap.ShardCount
+	nodes := slices.Clone(c.nodes)
+	shardCount := c.bootstrap.ShardCount
 	for range clientCount {
 		clients.Go(func() {
 			for ; !isStopped.Load(); time.Sleep(time.Millisecond) {
-				process, shardIndex := nodes[rand.N(len(nodes))].getProcess(), rand.N(shardCount)
+				process := nodes[rand.N(len(nodes))].getProcess()
+				shardIndex := rand.N(shardCount)
 				switch {
 				case process == nil || !process.ShardStatus(shardIndex).IsServing:
 				case rand.N(4) == 0:

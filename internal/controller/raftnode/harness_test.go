@@ -101,8 +101,15 @@ func startTestCluster(t testing.TB, options clusterOptions) *testCluster {
 // addNode creates a stopped node with an empty disk. It is not yet a member.
 func (c *testCluster) addNode() *testNode {
 	number := len(c.nodes) + 1
-	node := &testNode{cluster: c, address: netip.AddrFrom4([4]byte{127, c.subnet[0], c.subnet[1], byte(number)}), disk: vfs.NewCrashableMem()}
-	node.member = Member{Name: fmt.Sprintf("controller-%d", number), PeerAddress: netip.AddrPortFrom(node.address, testPeerPort).String()}
+	node := &testNode{
+		cluster: c,
+		address: netip.AddrFrom4([4]byte{127, c.subnet[0], c.subnet[1], byte(number)}),
+		disk:    vfs.NewCrashableMem(),
+	}
+	node.member = Member{
+		Name:        fmt.Sprintf("controller-%d", number),
+		PeerAddress: netip.AddrPortFrom(node.address, testPeerPort).String(),
+	}
 	var err error
 	node.credentials, err = c.authority.IssueCredentials(auth.RoleController, node.member.Name)
 	require.NoError(c.t, err)
@@ -116,7 +123,8 @@ func (n *testNode) newConfig() (Config, []*listStateMachine) {
 	require.NoError(c.t, err)
 	logger := slog.New(slog.DiscardHandler)
 	if os.Getenv("FATHOM_TEST_LOG") != "" {
-		logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", n.member.Name)
+		logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).
+			With("node", n.member.Name)
 	}
 	config := Config{
 		Credentials: n.credentials, DataDirectory: dataDirectory, Metadata: []byte("api of " + n.member.Name),
@@ -193,7 +201,9 @@ func (c *testCluster) crash(nodes ...*testNode) {
 
 // copyDisk returns what the disk would hold after a power loss now.
 func (n *testNode) copyDisk() *vfs.MemFS {
-	return n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rand.N(2), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	return n.disk.CrashClone(
+		vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rand.N(2), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))},
+	)
 }
 
 func (n *testNode) wipeDisk() { n.disk = vfs.NewCrashableMem() }
@@ -201,7 +211,8 @@ func (n *testNode) wipeDisk() { n.disk = vfs.NewCrashableMem() }
 // failWrites makes every modification fail as on a full disk.
 func (n *testNode) failWrites() {
 	n.diskFault.Store(new(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose && operation.Kind != errorfs.OpLock {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose &&
+			operation.Kind != errorfs.OpLock {
 			return syscall.ENOSPC
 		}
 		return nil
@@ -211,7 +222,10 @@ func (n *testNode) failWrites() {
 // failSyncs makes every fsync fail after the data has been written.
 func (n *testNode) failSyncs() {
 	n.diskFault.Store(new(func(operation errorfs.Op) error {
-		if slices.Contains([]errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo}, operation.Kind) {
+		if slices.Contains(
+			[]errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo},
+			operation.Kind,
+		) {
 			return syscall.EIO
 		}
 		return nil

@@ -163,7 +163,8 @@ func (e *engine) excludeLaggingPeers(now time.Time) {
 	for id, p := range e.peers {
 		health := &p.health
 		// Echoes that are queued behind bulk data show a busy link, which another leader would fill too.
-		isLagging := health.report.GetEchoedTimeUs() != 0 && getEchoAge(p) > timeout && now.Sub(health.fragmentTime) > timeout
+		isLagging := health.report.GetEchoedTimeUs() != 0 && getEchoAge(p) > timeout &&
+			now.Sub(health.fragmentTime) > timeout
 		if isLagging && e.health.promptTickCount > 2*pollTicks && now.Sub(health.exclusionTime) > impairmentHoldTime {
 			health.exclusionTime = now
 			health.impairedTime = now

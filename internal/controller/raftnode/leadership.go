@@ -36,9 +36,11 @@ func (g *group) setLeader(leaderID uint64) {
 	}
 	g.leaderID = leaderID
 	g.proposals.isBlocked = false
-	g.reads.isRequestDue, g.reads.isRequestInFlight = true, false
+	g.reads.isRequestDue = true
+	g.reads.isRequestInFlight = false
 	if leaderID != 0 {
-		g.leadership.campaignTick, g.leadership.leaderContactTick = 0, g.engine.tickCount
+		g.leadership.campaignTick = 0
+		g.leadership.leaderContactTick = g.engine.tickCount
 	}
 	if g.isLeader() {
 		g.postponeRemovals()
@@ -97,7 +99,10 @@ func (g *group) handlePeerLoss(memberID uint64) {
 // affects only the election and check-quorum timers.
 func (g *group) substituteHeartbeat(memberID uint64) {
 	configuration := g.state.Configuration
-	senderID := findReplicaID(slices.Concat([]uint64{g.leaderID}, configuration.VoterIds, configuration.LearnerIds), memberID)
+	senderID := findReplicaID(
+		slices.Concat([]uint64{g.leaderID}, configuration.VoterIds, configuration.LearnerIds),
+		memberID,
+	)
 	if senderID == 0 || g.leaderID == 0 {
 		return
 	}
@@ -166,7 +171,8 @@ func (g *group) balanceLeadership(now time.Time) {
 }
 
 func (g *group) canLead(id uint64) bool {
-	return slices.Contains(g.placement.ReplicaIds, id) && slices.Contains(g.state.Configuration.VoterIds, id) && g.isCaughtUp(id)
+	return slices.Contains(g.placement.ReplicaIds, id) && slices.Contains(g.state.Configuration.VoterIds, id) &&
+		g.isCaughtUp(id)
 }
 
 // isCaughtUp reports whether another replica is serving, and replicating near the end of the leader's log.
@@ -185,6 +191,8 @@ func (g *group) isCaughtUp(id uint64) bool {
 // needsDraining reports whether stopping now would cost a failover or an unknown outcome.
 func (g *group) needsDraining() bool {
 	// A former leader stays until its vote has elected the successor.
-	isTransferring := g.leaderID == 0 && time.Until(g.leadership.nextBalanceTime) > balanceInterval-g.engine.node.config.ElectionTimeout
-	return isTransferring || g.isLeader() && g.chooseUrgentSuccessor() != 0 || g.leaderID != 0 && len(g.proposals.submitted) > 0
+	isTransferring := g.leaderID == 0 &&
+		time.Until(g.leadership.nextBalanceTime) > balanceInterval-g.engine.node.config.ElectionTimeout
+	return isTransferring || g.isLeader() && g.chooseUrgentSuccessor() != 0 ||
+		g.leaderID != 0 && len(g.proposals.submitted) > 0
 }

@@ -53,7 +53,13 @@ func appendMember(membership *shardv1.Membership, member Member) error {
 }
 
 func convertMember(member *shardv1.Member) Member {
-	return Member{ID: member.Id, Name: member.Name, PeerAddress: member.PeerAddress, Metadata: member.Metadata, Zone: member.Zone}
+	return Member{
+		ID:          member.Id,
+		Name:        member.Name,
+		PeerAddress: member.PeerAddress,
+		Metadata:    member.Metadata,
+		Zone:        member.Zone,
+	}
 }
 
 // findMemberByName returns nil if membership has no such member.

@@ -40,7 +40,8 @@ func TestReplaceEveryMemberWhileServing(t *testing.T) {
 	c.waitForReason(c.nodes[3], "is not a member")
 	stopLoad := c.startLoad(4)
 	for i := range 3 {
-		removed, added := c.nodes[i], c.nodes[i+3]
+		removed := c.nodes[i]
+		added := c.nodes[i+3]
 		c.addMember(removed, added)
 		c.waitForVoters(c.nodes[i : i+4]...)
 		require.NoError(t, added.getProcess().RemoveMember(t.Context(), removed.member.Name))

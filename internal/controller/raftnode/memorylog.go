@@ -48,10 +48,14 @@ func (l *memoryLog) Entries(first, end, maxSize uint64) ([]*raftpb.Entry, error)
 	var entries []*raftpb.Entry
 	for index, size := first, uint64(0); index < end; index++ {
 		stored := l.getEntry(index)
-		if size += uint64(len(stored.data)); size > maxSize && index > first {
+		size += uint64(len(stored.data))
+		if size > maxSize && index > first {
 			break
 		}
-		entries = append(entries, &raftpb.Entry{Term: &stored.term, Index: new(index), Type: &stored.entryType, Data: stored.data})
+		entries = append(
+			entries,
+			&raftpb.Entry{Term: &stored.term, Index: new(index), Type: &stored.entryType, Data: stored.data},
+		)
 	}
 	return entries, nil
 }

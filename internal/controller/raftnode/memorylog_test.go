@@ -22,12 +22,21 @@ func TestMemoryLogAgreesWithTheLibrary(t *testing.T) {
 			var entries []*raftpb.Entry
 			for range rapid.IntRange(1, 5).Draw(t, "entry count") {
 				lastIndex++
-				entries = append(entries, &raftpb.Entry{Term: &term, Index: new(lastIndex), Type: raftpb.EntryType(term % 2).Enum(), Data: []byte{byte(lastIndex)}})
+				entries = append(
+					entries,
+					&raftpb.Entry{
+						Term:  &term,
+						Index: new(lastIndex),
+						Type:  raftpb.EntryType(term % 2).Enum(),
+						Data:  []byte{byte(lastIndex)},
+					},
+				)
 			}
 			log.appendEntries(entries)
 			require.NoError(t, reference.Append(entries))
 			discardedIndex := rapid.Uint64Range(0, lastIndex).Draw(t, "discarded index")
-			if log.discardEntries(discardedIndex, 0); discardedIndex >= firstIndex {
+			log.discardEntries(discardedIndex, 0)
+			if discardedIndex >= firstIndex {
 				require.NoError(t, reference.Compact(discardedIndex))
 			}
 			requireEqualLogs(t, reference, &log, lastIndex)

@@ -49,17 +49,41 @@ func newMetrics(node *Node) (*metrics, error) {
 
 func (r *replica) newGauges(shardIndex int) []prometheus.Collector {
 	newGauge := func(name, help string, getValue func() uint64) prometheus.Collector {
-		options := prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"shard": strconv.Itoa(shardIndex)}}
+		options := prometheus.GaugeOpts{
+			Name:        name,
+			Help:        help,
+			ConstLabels: prometheus.Labels{"shard": strconv.Itoa(shardIndex)},
+		}
 		return prometheus.NewGaugeFunc(options, func() float64 { return float64(getValue()) })
 	}
 	flagValues := map[bool]uint64{true: 1}
 	return []prometheus.Collector{
-		newGauge("fathom_raft_serving", "1 if the replica is serving.", func() uint64 { return flagValues[r.getStatus().IsServing] }),
-		newGauge("fathom_raft_leader", "1 if the replica is the leader.", func() uint64 { return flagValues[r.getStatus().IsLeader] }),
+		newGauge(
+			"fathom_raft_serving",
+			"1 if the replica is serving.",
+			func() uint64 { return flagValues[r.getStatus().IsServing] },
+		),
+		newGauge(
+			"fathom_raft_leader",
+			"1 if the replica is the leader.",
+			func() uint64 { return flagValues[r.getStatus().IsLeader] },
+		),
 		newGauge("fathom_raft_term", "The replica's term.", func() uint64 { return r.getStatus().Term }),
-		newGauge("fathom_raft_commit_index", "The last index known to be committed.", func() uint64 { return r.getStatus().CommitIndex }),
-		newGauge("fathom_raft_applied_index", "The last applied index.", func() uint64 { return r.getStatus().Applied.Index }),
-		newGauge("fathom_raft_pending_proposals", "Unfinished local proposals.", func() uint64 { return uint64(r.pendingProposalCount.Load()) }),
+		newGauge(
+			"fathom_raft_commit_index",
+			"The last index known to be committed.",
+			func() uint64 { return r.getStatus().CommitIndex },
+		),
+		newGauge(
+			"fathom_raft_applied_index",
+			"The last applied index.",
+			func() uint64 { return r.getStatus().Applied.Index },
+		),
+		newGauge(
+			"fathom_raft_pending_proposals",
+			"Unfinished local proposals.",
+			func() uint64 { return uint64(r.pendingProposalCount.Load()) },
+		),
 	}
 }
 

@@ -200,11 +200,21 @@ func (n *Node) loadManifest(directory *storage.Directory) (*shardv1.Manifest, er
 		}
 		return manifest, directory.WriteManifest(manifest)
 	}
-	cluster, bootstrap := manifest.Cluster, n.config.Bootstrap
-	if manifest.MemberName != n.name || cluster.ClusterId != bootstrap.ClusterID || int(cluster.ShardCount) != bootstrap.ShardCount {
-		return nil, fmt.Errorf("%w %q: it holds member %q of cluster %q with %d shards, expected member %q of cluster %q with %d shards",
-			errIncompatibleDirectory, n.config.DataDirectory, manifest.MemberName, cluster.ClusterId, cluster.ShardCount,
-			n.name, bootstrap.ClusterID, bootstrap.ShardCount)
+	cluster := manifest.Cluster
+	bootstrap := n.config.Bootstrap
+	if manifest.MemberName != n.name || cluster.ClusterId != bootstrap.ClusterID ||
+		int(cluster.ShardCount) != bootstrap.ShardCount {
+		return nil, fmt.Errorf(
+			"%w %q: it holds member %q of cluster %q with %d shards, expected member %q of cluster %q with %d shards",
+			errIncompatibleDirectory,
+			n.config.DataDirectory,
+			manifest.MemberName,
+			cluster.ClusterId,
+			cluster.ShardCount,
+			n.name,
+			bootstrap.ClusterID,
+			bootstrap.ShardCount,
+		)
 	}
 	return manifest, nil
 }

@@ -215,7 +215,10 @@ func TestPendingProposalsAreBounded(t *testing.T) {
 func TestMetricsShowTheLeader(t *testing.T) {
 	t.Parallel()
 	registry := prometheus.NewRegistry()
-	startTestCluster(t, clusterOptions{memberCount: 1, configure: func(_ *testNode, config *Config) { config.Registerer = registry }})
+	startTestCluster(
+		t,
+		clusterOptions{memberCount: 1, configure: func(_ *testNode, config *Config) { config.Registerer = registry }},
+	)
 	families, err := registry.Gather()
 	require.NoError(t, err)
 	leaderCount := 0.0
@@ -241,7 +244,11 @@ func TestBootstrapValidation(t *testing.T) {
 		`peer_address "example.com:7"`: func(b *Bootstrap) { b.Members[1].PeerAddress = "example.com:7" },
 		"metadata has 4097 bytes":      func(b *Bootstrap) { b.Members[1].Metadata = make([]byte, MaxMetadataSize+1) },
 	} {
-		bootstrap := Bootstrap{ClusterID: "c", ShardCount: 1, Members: []Member{{Name: "a", PeerAddress: "10.0.0.1:7"}, {Name: "b", PeerAddress: "10.0.0.2:7"}}}
+		bootstrap := Bootstrap{
+			ClusterID:  "c",
+			ShardCount: 1,
+			Members:    []Member{{Name: "a", PeerAddress: "10.0.0.1:7"}, {Name: "b", PeerAddress: "10.0.0.2:7"}},
+		}
 		require.NoError(t, bootstrap.Validate())
 		edit(&bootstrap)
 		require.ErrorContains(t, bootstrap.Validate(), expected)

@@ -28,7 +28,10 @@ func startPlacedCluster(t *testing.T, options clusterOptions) *testCluster {
 }
 
 func (c *testCluster) findNodes(names []string) []*testNode {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return !slices.Contains(names, n.member.Name) })
+	return slices.DeleteFunc(
+		slices.Clone(c.nodes),
+		func(n *testNode) bool { return !slices.Contains(names, n.member.Name) },
+	)
 }
 
 // waitUntilBalanced waits until nodes are the only members, share the tenant shards evenly, and hold no other state.
@@ -50,8 +53,15 @@ func (c *testCluster) waitUntilBalanced(nodes ...*testNode) {
 					return fmt.Errorf("%s still has the state of shard %d", n.member.Name, shardIndex)
 				}
 			}
-			if status.WaitReason != "" || len(status.Members) != len(nodes) || placedCount <= meanCount-1 || placedCount >= meanCount+1 {
-				return fmt.Errorf("%s has %g replicas, %d members and the wait reason %q", n.member.Name, placedCount, len(status.Members), status.WaitReason)
+			if status.WaitReason != "" || len(status.Members) != len(nodes) || placedCount <= meanCount-1 ||
+				placedCount >= meanCount+1 {
+				return fmt.Errorf(
+					"%s has %g replicas, %d members and the wait reason %q",
+					n.member.Name,
+					placedCount,
+					len(status.Members),
+					status.WaitReason,
+				)
 			}
 		}
 		return nil
@@ -146,7 +156,10 @@ func TestFaultsAtEachStepOfAMove(t *testing.T) {
 				source := c.waitForLeader(1, c.nodes[:3]...)
 				c.startRemoval(target, source)
 				c.waitUntil(func() error {
-					if slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.hasReachedMoveStep(uint64(stepIndex + 1)) }) {
+					if slices.ContainsFunc(
+						c.nodes,
+						func(n *testNode) bool { return n.hasReachedMoveStep(uint64(stepIndex + 1)) },
+					) {
 						return nil
 					}
 					return errors.New("the move has not reached the step")
@@ -216,7 +229,10 @@ func TestBackupAndRecoveryOfPlacedShards(t *testing.T) {
 	backup := takeBackup()
 	c.crash(c.nodes...)
 	first.wipeDisk()
-	_, err := Restore(RestoreConfig{Name: first.member.Name, DataDirectory: dataDirectory, Bootstrap: c.bootstrap, FS: first.disk}, backup)
+	_, err := Restore(
+		RestoreConfig{Name: first.member.Name, DataDirectory: dataDirectory, Bootstrap: c.bootstrap, FS: first.disk},
+		backup,
+	)
 	require.NoError(t, err)
 	c.start(c.nodes...)
 	c.waitUntilBalanced(c.nodes...)

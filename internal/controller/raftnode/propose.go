@@ -47,7 +47,12 @@ func (n *Node) proposeAndWait(ctx context.Context, shardIndex int, kind entryKin
 	outcomes := make(chan outcome, 1)
 	err := ctx.Err()
 	if err == nil {
-		err = n.enqueueProposal(shardIndex, kind, payload, func(result Result, err error) { outcomes <- outcome{result, err} })
+		err = n.enqueueProposal(
+			shardIndex,
+			kind,
+			payload,
+			func(result Result, err error) { outcomes <- outcome{result, err} },
+		)
 	}
 	if err != nil {
 		return Result{}, newNotSavedError(err)
@@ -147,7 +152,8 @@ func (g *group) submitProposals() {
 		var entries [][]byte
 		for size := 0; len(entries) < len(state.queued) && size < maxAppendBytes; {
 			data := state.queued[len(entries)].data
-			entries, size = append(entries, data), size+len(data)
+			entries = append(entries, data)
+			size = size + len(data)
 		}
 		term := g.hardState.GetTerm()
 		if g.isLeader() {
@@ -168,7 +174,8 @@ func (g *group) submitProposals() {
 }
 
 func (g *group) handleForward(senderID uint64, forward *shardv1.Forward) {
-	if len(forward.Entries) == 0 || slices.ContainsFunc(forward.Entries, func(data []byte) bool { return len(data) < entryHeaderSize }) {
+	if len(forward.Entries) == 0 ||
+		slices.ContainsFunc(forward.Entries, func(data []byte) bool { return len(data) < entryHeaderSize }) {
 		return
 	}
 	if g.isLeader() && g.hardState.GetTerm() == forward.Term && g.appendEntries(forward.Entries...) {

@@ -45,6 +45,7 @@ func (q *queue[T]) close() []T {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	items := q.items
-	q.items, q.isClosed = nil, true
+	q.items = nil
+	q.isClosed = true
 	return items
 }

@@ -46,7 +46,8 @@ func (f *faultInjector) startStoppedNodes() {
 
 func (f *faultInjector) injectFault() (description string) {
 	c := f.cluster
-	n, damaged := f.pickNodes(1)[0], f.damageable[f.random.IntN(len(f.damageable))]
+	n := f.pickNodes(1)[0]
+	damaged := f.damageable[f.random.IntN(len(f.damageable))]
 	f.oldDisks[n] = append(f.oldDisks[n], n.copyDisk())
 	switch f.random.IntN(11) {
 	case 0:
@@ -107,8 +108,19 @@ func TestRandomFaults(t *testing.T) {
 				seed = rand.Uint64()
 			}
 			t.Logf("-fault-seed=%d", seed)
-			c := startTestCluster(t, clusterOptions{memberCount: memberCount, snapshotThreshold: 16 << 10, electionTimeout: 100 * time.Millisecond})
-			injector := &faultInjector{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), oldDisks: map[*testNode][]*vfs.MemFS{}}
+			c := startTestCluster(
+				t,
+				clusterOptions{
+					memberCount:       memberCount,
+					snapshotThreshold: 16 << 10,
+					electionTimeout:   100 * time.Millisecond,
+				},
+			)
+			injector := &faultInjector{
+				cluster:  c,
+				random:   rand.New(rand.NewPCG(seed, 0)),
+				oldDisks: map[*testNode][]*vfs.MemFS{},
+			}
 			stopLoad := c.startLoad(16)
 			for range *faultRoundCount {
 				injector.damageable = injector.pickNodes(memberCount / 2)

@@ -63,7 +63,10 @@ func (n *Node) ReadBarrier(ctx context.Context, shardIndex int) (Position, error
 	}
 	batch, isNew := g.reads.joinWaitingBatch()
 	if isNew {
-		g.engine.post(func() { g.reads.isRequestDue, g.isDirty = true, true })
+		g.engine.post(func() {
+			g.reads.isRequestDue = true
+			g.isDirty = true
+		})
 	}
 	select {
 	case <-batch.done:
@@ -78,7 +81,8 @@ func (n *Node) ReadBarrier(ctx context.Context, shardIndex int) (Position, error
 func (s *readState) joinWaitingBatch() (batch *readBatch, isNew bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if isNew = s.waiting == nil; isNew {
+	isNew = s.waiting == nil
+	if isNew {
 		s.waiting = &readBatch{done: make(chan struct{})}
 	}
 	return s.waiting, isNew
@@ -92,10 +96,12 @@ func (g *group) takeWaitingReads() (hasCalls bool) {
 	batch := s.waiting
 	s.waiting = nil
 	s.mutex.Unlock()
-	if hasCalls = batch != nil; !hasCalls {
+	hasCalls = batch != nil
+	if !hasCalls {
 		batch = &readBatch{done: make(chan struct{})}
 	}
-	batch.startTime, batch.sequence = time.Now(), s.lastSequence+1
+	batch.startTime = time.Now()
+	batch.sequence = s.lastSequence + 1
 	s.batches = append(s.batches, batch)
 	return hasCalls
 }
@@ -105,7 +111,9 @@ func (g *group) pollReads(now time.Time) {
 	for _, probe := range g.reads.heldProbes {
 		g.step(probe)
 	}
-	g.reads.isRequestDue, g.reads.isRequestInFlight, g.reads.heldProbes = true, false, nil
+	g.reads.isRequestDue = true
+	g.reads.isRequestInFlight = false
+	g.reads.heldProbes = nil
 	if !g.canRequestReadIndex() {
 		g.takeWaitingReads()
 	}
@@ -133,7 +141,8 @@ func (g *group) requestReadIndex() {
 	// A replica that is out of contact asks at once, so that it serves again sooner.
 	isProbe := !g.takeWaitingReads() && time.Since(s.lastQuorumContact) < g.engine.node.config.ElectionTimeout/2
 	s.lastSequence++
-	s.isRequestDue, s.isRequestInFlight = false, !isProbe
+	s.isRequestDue = false
+	s.isRequestInFlight = !isProbe
 	request := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, g.incarnation), s.lastSequence)
 	if isProbe {
 		request = append(request, probeSuffix)

@@ -78,7 +78,12 @@ func (g *group) pollRejoin() {
 		return
 	}
 	g.isDirty = true
-	request := &shardv1.RejoinRequest{Incarnation: g.incarnation, Round: g.rejoin.round, IsSilent: g.raft == nil, ReplicaId: g.replicaID}
+	request := &shardv1.RejoinRequest{
+		Incarnation: g.incarnation,
+		Round:       g.rejoin.round,
+		IsSilent:    g.raft == nil,
+		ReplicaId:   g.replicaID,
+	}
 	for _, id := range slices.Concat(g.listRequiredFollowers(), g.placement.LeavingIds) {
 		g.sendEnvelope(id, &shardv1.Envelope{Payload: &shardv1.Envelope_RejoinRequest{RejoinRequest: request}})
 	}
@@ -101,7 +106,8 @@ func (g *group) newRejoinReport(request *shardv1.RejoinRequest) *shardv1.RejoinR
 // engine's epoch. An empty node is in epoch 0 until a peer shows it a later one.
 func (g *group) hasHistory() bool {
 	e := g.engine
-	return g.dispatched.index > 0 && g.state.Epoch == e.epoch || e.manifest.HasDiscardedData || e.node.config.HasServed && e.epoch == 0
+	return g.dispatched.index > 0 && g.state.Epoch == e.epoch || e.manifest.HasDiscardedData ||
+		e.node.config.HasServed && e.epoch == 0
 }
 
 func (g *group) handleRejoinRequest(senderID uint64, request *shardv1.RejoinRequest) {
@@ -218,7 +224,8 @@ func summarizeReports(reports map[uint64]*shardv1.RejoinReport, configuration *s
 func (g *group) summarizeRound() reportSummary {
 	g.rejoin.reports[g.replicaID] = g.newRejoinReport(nil)
 	summary := summarizeReports(g.rejoin.reports, g.placement.Configuration)
-	summary.hasLostAllReplicas = g.engine.manifest.Cluster.RefusesEmptyShards && len(summary.missingIDs) == 0 && summary.floor.index == 0
+	summary.hasLostAllReplicas = g.engine.manifest.Cluster.RefusesEmptyShards && len(summary.missingIDs) == 0 &&
+		summary.floor.index == 0
 	return summary
 }
 

@@ -95,12 +95,15 @@ func TestForgetfulReplicaDoesNotElectAStaleLeader(t *testing.T) {
 		t.Run(fmt.Sprintf("wiped=%t", isWiped), func(t *testing.T) {
 			t.Parallel()
 			c := startTestCluster(t, clusterOptions{})
-			holder, forgetful, stale := c.nodes[0], c.nodes[1], c.nodes[2]
+			holder := c.nodes[0]
+			forgetful := c.nodes[1]
+			stale := c.nodes[2]
 			oldDisk := forgetful.copyDisk()
 			c.partition(stale)
 			c.write(holder, 10)
 			c.crash(holder, forgetful)
-			if forgetful.disk = oldDisk; isWiped {
+			forgetful.disk = oldDisk
+			if isWiped {
 				forgetful.wipeDisk()
 			}
 			c.network.heal()
@@ -175,7 +178,10 @@ func TestEmptyMajorityWaitsForTheOperator(t *testing.T) {
 
 func TestEmptyMembersThatHaveServedFormNoNewCluster(t *testing.T) {
 	t.Parallel()
-	c := newTestCluster(t, clusterOptions{configure: func(n *testNode, config *Config) { config.HasServed = n == n.cluster.nodes[0] }})
+	c := newTestCluster(
+		t,
+		clusterOptions{configure: func(n *testNode, config *Config) { config.HasServed = n == n.cluster.nodes[0] }},
+	)
 	c.start(c.nodes...)
 	c.waitForReason(c.nodes[1], "a majority of the members lost their data")
 	c.requireNotServing(c.nodes...)
@@ -189,5 +195,9 @@ func TestSummarizeReportsUsesTheLatestConfiguration(t *testing.T) {
 		2: {Configuration: latest, Term: 5, LastTerm: 5, LastIndex: 8, HasHistory: true},
 		3: {Configuration: old, Term: 7, LastTerm: 4, LastIndex: 20},
 	}
-	require.Equal(t, reportSummary{term: 7, floor: entryID{5, 8}, missingIDs: []uint64{4}, voterCount: 4}, summarizeReports(reports, nil))
+	require.Equal(
+		t,
+		reportSummary{term: 7, floor: entryID{5, 8}, missingIDs: []uint64{4}, voterCount: 4},
+		summarizeReports(reports, nil),
+	)
 }

@@ -39,7 +39,8 @@ func newRaftSnapshot(snapshot *shardv1.Snapshot) *raftpb.Snapshot {
 // resetToSnapshot makes snapshot the whole history of the group.
 func (g *group) resetToSnapshot(snapshot *shardv1.Snapshot) {
 	snapshot.State = normalizeState(snapshot.State, g.engine.node.cluster.Load(), g.index)
-	g.snapshots.current, g.snapshots.logSize = snapshot, 0
+	g.snapshots.current = snapshot
+	g.snapshots.logSize = 0
 	g.state = snapshot.State
 	g.dispatched = entryID{snapshot.Term, snapshot.Index}
 	g.lastEntry = g.dispatched
@@ -86,7 +87,9 @@ type capturedSnapshot struct {
 // captureSnapshot captures the state at the last dispatched entry, and calls
 // onCaptured from the applier, unless the engine stops first.
 func (g *group) captureSnapshot(onCaptured func(capturedSnapshot)) {
-	captured := capturedSnapshot{snapshot: &shardv1.Snapshot{Index: g.dispatched.index, Term: g.dispatched.term, State: g.state}}
+	captured := capturedSnapshot{
+		snapshot: &shardv1.Snapshot{Index: g.dispatched.index, Term: g.dispatched.term, State: g.state},
+	}
 	g.applier.enqueue(applyTask{action: func() error {
 		if g.replica.position.Index == captured.snapshot.Index {
 			captured.encode = g.replica.stateMachine.Snapshot()
@@ -99,7 +102,8 @@ func (g *group) captureSnapshot(onCaptured func(capturedSnapshot)) {
 // startSnapshotIfDue writes at most one snapshot at a time on a node. A log may
 // grow as large as the last snapshot, which bounds write amplification at 2.
 func (g *group) startSnapshotIfDue() {
-	e, state := g.engine, &g.snapshots
+	e := g.engine
+	state := &g.snapshots
 	threshold := max(e.node.config.SnapshotThreshold, state.current.GetFile().GetSize())
 	// Members differ by up to a quarter, so that a quorum's disks are not busy together.
 	threshold += threshold / 32 * (e.selfID % 8)

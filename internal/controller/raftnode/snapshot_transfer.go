@@ -23,11 +23,14 @@ const (
 // sendSnapshot transfers the file of a MsgSnap on its own connection, so that it
 // does not delay the appends and heartbeats of other shards.
 func (g *group) sendSnapshot(message *raftpb.Message) {
-	e, state, recipientID := g.engine, &g.snapshots, message.GetTo()
+	e := g.engine
+	state := &g.snapshots
+	recipientID := message.GetTo()
 	if state.isSendingTo[recipientID] {
 		return
 	}
-	snapshot, p := new(shardv1.Snapshot), e.peers[getMemberID(recipientID)]
+	snapshot := new(shardv1.Snapshot)
+	p := e.peers[getMemberID(recipientID)]
 	mustSucceed(snapshot.UnmarshalVT(message.Snapshot.Data))
 	// The library refuses a snapshot whose configuration lacks its recipient.
 	isUsable := isInConfiguration(snapshot.State.Configuration, recipientID)

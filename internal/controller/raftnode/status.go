@@ -181,7 +181,10 @@ func (g *group) publishStatus() {
 		status.Placement = g.placementState
 	}
 	if status.Placement != Placed && g.leaderID == 0 {
-		status.LeaderName = findMemberByID(g.engine.getMembership(), g.engine.node.view.Load().shards[g.index].leaderID).GetName()
+		status.LeaderName = findMemberByID(
+			g.engine.getMembership(),
+			g.engine.node.view.Load().shards[g.index].leaderID,
+		).GetName()
 	}
 	if !status.IsServing {
 		status.WaitReason = g.describeWait()

@@ -151,7 +151,8 @@ func (e *engine) readBatch(conn *wire.Conn, senderID uint64) (*shardv1.Batch, er
 				p.isSendingFragments = true
 			}
 		})
-		if fragments = append(fragments, batch.Fragment); batch.IsLastFragment {
+		fragments = append(fragments, batch.Fragment)
+		if batch.IsLastFragment {
 			whole := new(shardv1.Batch)
 			return whole, whole.UnmarshalVT(bytes.Join(fragments, nil))
 		}

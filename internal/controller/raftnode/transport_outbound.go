@@ -118,7 +118,9 @@ func (e *engine) runOutboundStream(ctx context.Context, p *peer) error {
 func (e *engine) setStream(p *peer, stream *outboundStream, err error) {
 	wasConnected := p.stream != nil
 	p.flush()
-	p.stream, p.lastError, p.readyTime = stream, err, time.Time{}
+	p.stream = stream
+	p.lastError = err
+	p.readyTime = time.Time{}
 	if stream != nil {
 		e.node.logger.Info("connected to peer", "peer", p.member.Name)
 		for g := range e.listGroups() {
@@ -166,7 +168,8 @@ func (s *outboundStream) writeBatches(ctx context.Context, conn *wire.Conn) erro
 		}
 		messages = s.messages.take(messages)
 		for remaining := messages; len(remaining) > 0; {
-			batch, size := new(shardv1.Batch), int64(0)
+			batch := new(shardv1.Batch)
+			size := int64(0)
 			for ; len(remaining) > 0 && size < maxAppendBytes; remaining = remaining[1:] {
 				batch.Envelopes = append(batch.Envelopes, remaining[0].encode())
 				size += remaining[0].estimateSize()

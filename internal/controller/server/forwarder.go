@@ -43,7 +43,10 @@ func newForwarder(config Config) *forwarder {
 	transport := &http.Transport{
 		// The trusted authorities can change while the controller runs.
 		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			dialer := tls.Dialer{Config: config.Credentials.Trust().NewAPIClientConfig(), NetDialer: &net.Dialer{Timeout: time.Second}}
+			dialer := tls.Dialer{
+				Config:    config.Credentials.Trust().NewAPIClientConfig(),
+				NetDialer: &net.Dialer{Timeout: time.Second},
+			}
 			dialer.Config.NextProtos = []string{"h2"}
 			return dialer.DialContext(ctx, network, address)
 		},
@@ -102,7 +105,11 @@ func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-func (f *forwarder) forwardUnary(ctx context.Context, shardIndex int, request connect.AnyRequest) (connect.AnyResponse, error) {
+func (f *forwarder) forwardUnary(
+	ctx context.Context,
+	shardIndex int,
+	request connect.AnyRequest,
+) (connect.AnyResponse, error) {
 	encoded, err := f.forward(ctx, shardIndex, request.Spec(), mustMarshal(request.Any().(generatedMessage)))
 	if err != nil {
 		return nil, err
@@ -112,10 +119,20 @@ func (f *forwarder) forwardUnary(ctx context.Context, shardIndex int, request co
 }
 
 // startWrite forwards a streamed write without blocking.
-func (f *forwarder) startWrite(ctx context.Context, shardIndex int, request *fathomv1.WriteRequest, done func(*commandv1.Result)) {
+func (f *forwarder) startWrite(
+	ctx context.Context,
+	shardIndex int,
+	request *fathomv1.WriteRequest,
+	done func(*commandv1.Result),
+) {
 	encodedRequest := mustMarshal(request)
 	go func() {
-		encoded, err := f.forward(ctx, shardIndex, connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure}, encodedRequest)
+		encoded, err := f.forward(
+			ctx,
+			shardIndex,
+			connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure},
+			encodedRequest,
+		)
 		response := new(fathomv1.WriteResponse)
 		if err == nil {
 			err = response.UnmarshalVT(encoded)
@@ -129,8 +146,15 @@ func (f *forwarder) startWrite(ctx context.Context, shardIndex int, request *fat
 }
 
 // forward tries the shard's replicas in turn, as long as the call has certainly had no effect.
-func (f *forwarder) forward(ctx context.Context, shardIndex int, spec connect.Spec, request encodedMessage) ([]byte, error) {
-	failure := newNotSavedError(newError(connect.CodeUnavailable, "%s reaches no replica of shard %d", f.shards.controllerName, shardIndex))
+func (f *forwarder) forward(
+	ctx context.Context,
+	shardIndex int,
+	spec connect.Spec,
+	request encodedMessage,
+) ([]byte, error) {
+	failure := newNotSavedError(
+		newError(connect.CodeUnavailable, "%s reaches no replica of shard %d", f.shards.controllerName, shardIndex),
+	)
 	isRead := spec.IdempotencyLevel == connect.IdempotencyNoSideEffects
 	for _, replica := range f.shards.node.ListRemoteReplicas(shardIndex) {
 		response, err := f.callReplica(ctx, shardIndex, replica, spec.Procedure, request)
@@ -165,7 +189,8 @@ func (f *forwarder) callReplica(
 	}()
 	request := connect.NewRequest(&encoded)
 	request.Header().Set("Authorization", "Bearer "+f.tokenKey.Sign(getCaller(ctx).GetId()))
-	request.Header().Set(forwardedAgeHeader, strconv.FormatInt(time.Since(getConnection(ctx).acceptTime).Milliseconds()+1, 10))
+	request.Header().
+		Set(forwardedAgeHeader, strconv.FormatInt(time.Since(getConnection(ctx).acceptTime).Milliseconds()+1, 10))
 	url := "https://" + decodeMetadata(replica).APIAddress + procedure
 	client := connect.NewClient[encodedMessage, encodedMessage](f.httpClient, url, connect.WithCodec(apicodec.Binary{}))
 	response, err := client.CallUnary(ctx, request)
@@ -179,7 +204,10 @@ func (f *forwarder) callReplica(
 func extractWriteError(err error) *fathomv1.WriteError {
 	reported, _ := errors.AsType[*connect.Error](err)
 	if !connect.IsWireError(err) {
-		return machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, newError(connect.CodeUnavailable, "forward the call: %s", err.Error()))
+		return machine.NewWriteError(
+			fathomv1.Outcome_OUTCOME_UNKNOWN,
+			newError(connect.CodeUnavailable, "forward the call: %s", err.Error()),
+		)
 	}
 	for _, detail := range reported.Details() {
 		value, _ := detail.Value()
@@ -187,7 +215,11 @@ func extractWriteError(err error) *fathomv1.WriteError {
 			return failure
 		}
 	}
-	return &fathomv1.WriteError{Outcome: fathomv1.Outcome_OUTCOME_UNKNOWN, Code: uint32(reported.Code()), Message: reported.Message()}
+	return &fathomv1.WriteError{
+		Outcome: fathomv1.Outcome_OUTCOME_UNKNOWN,
+		Code:    uint32(reported.Code()),
+		Message: reported.Message(),
+	}
 }
 
 // encodedMessage passes through apicodec.Binary unchanged.

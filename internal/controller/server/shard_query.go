@@ -19,7 +19,10 @@ func (s *Shards) isLocal(shardIndex int) bool {
 
 // queryShards sends each tenant shard its result of getQuery, unless that is nil. The answers are indexed by shard.
 // After an error, those of the other shards are still valid.
-func (s *Shards) queryShards(ctx context.Context, getQuery func(shardIndex int) *commandv1.ShardQuery) ([]*commandv1.ShardAnswer, error) {
+func (s *Shards) queryShards(
+	ctx context.Context,
+	getQuery func(shardIndex int) *commandv1.ShardQuery,
+) ([]*commandv1.ShardAnswer, error) {
 	answers := make([]*commandv1.ShardAnswer, len(s.tenantShards))
 	var group errgroup.Group
 	for _, tenants := range s.tenantShards[1:] {
@@ -37,7 +40,11 @@ func (s *Shards) queryAllShards(ctx context.Context, query *commandv1.ShardQuery
 	return s.queryShards(ctx, func(int) *commandv1.ShardQuery { return query })
 }
 
-func (s *Shards) queryShard(ctx context.Context, shardIndex int, query *commandv1.ShardQuery) (*commandv1.ShardAnswer, error) {
+func (s *Shards) queryShard(
+	ctx context.Context,
+	shardIndex int,
+	query *commandv1.ShardQuery,
+) (*commandv1.ShardAnswer, error) {
 	if s.isLocal(shardIndex) {
 		return s.answerQuery(ctx, shardIndex, query)
 	}
@@ -62,7 +69,11 @@ func (s *Shards) handleCall(ctx context.Context, shardIndex int, request []byte)
 	return answer.MarshalVT()
 }
 
-func (s *Shards) answerQuery(ctx context.Context, shardIndex int, query *commandv1.ShardQuery) (*commandv1.ShardAnswer, error) {
+func (s *Shards) answerQuery(
+	ctx context.Context,
+	shardIndex int,
+	query *commandv1.ShardQuery,
+) (*commandv1.ShardAnswer, error) {
 	if query.TenantUsage {
 		return &commandv1.ShardAnswer{TenantUsage: mustMarshal(s.usage.EncodeReport())}, nil
 	}
@@ -105,7 +116,10 @@ func readAnswer(state machine.TenantState, query *commandv1.ShardQuery) (*comman
 	}
 	for _, id := range query.TenantIds {
 		if tenant := replica.Tenant(id); tenant != nil {
-			answer.Tenants = append(answer.Tenants, &fathomv1.Tenant{Id: id, Name: state.Catalog.TenantName(id), Version: tenant.Version()})
+			answer.Tenants = append(
+				answer.Tenants,
+				&fathomv1.Tenant{Id: id, Name: state.Catalog.TenantName(id), Version: tenant.Version()},
+			)
 		}
 	}
 	answer.RuleNames = map[uint64]string{}

@@ -18,9 +18,15 @@ func describeControllers(status raftnode.Status, addProblem func(string, ...any)
 	for _, member := range status.Members {
 		metadata := decodeMetadata(member.Member)
 		described := &fathomv1.Controller{
-			Name: member.Name, Zone: member.Zone,
-			ApiAddress: metadata.APIAddress, PeerAddress: member.PeerAddress, FeedAddress: metadata.FeedAddress,
-			Reachable: member.IsReachable, Learner: member.IsLearner, Leaving: member.IsLeaving, Impaired: member.IsImpaired,
+			Name:        member.Name,
+			Zone:        member.Zone,
+			ApiAddress:  metadata.APIAddress,
+			PeerAddress: member.PeerAddress,
+			FeedAddress: metadata.FeedAddress,
+			Reachable:   member.IsReachable,
+			Learner:     member.IsLearner,
+			Leaving:     member.IsLeaving,
+			Impaired:    member.IsImpaired,
 		}
 		for shardIndex, placement := range status.Placements {
 			if slices.Contains(placement.Voters, member.Name) {
@@ -38,7 +44,11 @@ func describeControllers(status raftnode.Status, addProblem func(string, ...any)
 	return controllers
 }
 
-func (s *Shards) describeShards(ctx context.Context, status raftnode.Status, addProblem func(string, ...any)) (shards []*fathomv1.ShardStatus) {
+func (s *Shards) describeShards(
+	ctx context.Context,
+	status raftnode.Status,
+	addProblem func(string, ...any),
+) (shards []*fathomv1.ShardStatus) {
 	ctx, cancel := context.WithTimeout(ctx, countTimeout)
 	defer cancel()
 	// A shard that does not answer is listed without counts.
@@ -47,10 +57,17 @@ func (s *Shards) describeShards(ctx context.Context, status raftnode.Status, add
 	for shardIndex, shard := range status.Shards {
 		placement := status.Placements[shardIndex]
 		described := &fathomv1.ShardStatus{
-			Index: uint32(shardIndex), Leader: shard.LeaderName, Term: shard.Term, CommitIndex: shard.CommitIndex,
-			Replicas: placement.Voters, MoveSource: placement.Source, MoveTarget: placement.Target, MoveStep: placement.MoveStep,
-			TenantCount: answers[shardIndex].GetTenantCount(), PortCount: answers[shardIndex].GetPortCount(),
-			Serving: shard.LeaderName != "",
+			Index:       uint32(shardIndex),
+			Leader:      shard.LeaderName,
+			Term:        shard.Term,
+			CommitIndex: shard.CommitIndex,
+			Replicas:    placement.Voters,
+			MoveSource:  placement.Source,
+			MoveTarget:  placement.Target,
+			MoveStep:    placement.MoveStep,
+			TenantCount: answers[shardIndex].GetTenantCount(),
+			PortCount:   answers[shardIndex].GetPortCount(),
+			Serving:     shard.LeaderName != "",
 		}
 		if shard.Placement == raftnode.Placed {
 			described.AppliedIndex = shard.Applied.Index

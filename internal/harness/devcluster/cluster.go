@@ -57,14 +57,27 @@ type Cluster struct {
 func Create(directory string, size Size) (*Cluster, error) {
 	hostsPerSimhost := cmp.Or(size.HostsPerSimhost, defaultHostsPerSimhost)
 	err := errors.Join(
-		checkCount("controllers", size.Controllers, 1, MaxControllers), checkCount("frontends", size.Frontends, 1, MaxReplicas),
-		checkCount("gateways", size.Gateways, 1, MaxReplicas), checkCount("hosts", size.Hosts, 0, MaxHosts),
-		checkCount("hosts-per-simhost", hostsPerSimhost, 1, MaxHosts))
+		checkCount(
+			"controllers",
+			size.Controllers,
+			1,
+			MaxControllers,
+		),
+		checkCount("frontends", size.Frontends, 1, MaxReplicas),
+		checkCount("gateways", size.Gateways, 1, MaxReplicas),
+		checkCount("hosts", size.Hosts, 0, MaxHosts),
+		checkCount("hosts-per-simhost", hostsPerSimhost, 1, MaxHosts),
+	)
 	if err != nil {
 		return nil, err
 	}
 	simhostCount := (size.Hosts + hostsPerSimhost - 1) / hostsPerSimhost
-	if err := checkCount("processes", size.Controllers+size.Frontends+size.Gateways+simhostCount, 1, maxProcesses); err != nil {
+	if err := checkCount(
+		"processes",
+		size.Controllers+size.Frontends+size.Gateways+simhostCount,
+		1,
+		maxProcesses,
+	); err != nil {
 		return nil, err
 	}
 	address, err := findFreeNetwork()

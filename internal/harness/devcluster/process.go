@@ -119,7 +119,9 @@ func (c *Cluster) launchProcess(process inventory.Process) error {
 	}
 	defer log.Close()
 	command := exec.Command(c.Command[0], slices.Concat(c.Command[1:], process.Arguments)...)
-	command.Dir, command.Stdout, command.Stderr = c.Directory, log, log
+	command.Dir = c.Directory
+	command.Stdout = log
+	command.Stderr = log
 	command.Env = append(command.Environ(), c.ExtraEnvironment[process.Role]...)
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if !c.IsDetached {
@@ -153,7 +155,10 @@ func (c *Cluster) signalProcess(name string, signal syscall.Signal, expected Sta
 }
 
 func (c *Cluster) signalEach(names []string, signal syscall.Signal, expected State) error {
-	return c.runForEach(names, func(process inventory.Process) error { return c.signalProcess(process.Name, signal, expected) })
+	return c.runForEach(
+		names,
+		func(process inventory.Process) error { return c.signalProcess(process.Name, signal, expected) },
+	)
 }
 
 // Kill ends the named processes with SIGKILL.

@@ -2,26 +2,22 @@ package pebblefs
 
 import (
 	"errors"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"fathom.example/fathom/internal/base/durable"
 )
 
 // CreateDirectory creates path and its ancestors with mode 0700, and makes each new entry durable.
 func CreateDirectory(fileSystem vfs.FS, path string) error {
-	if _, err := fileSystem.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := fileSystem.PathDir(path)
-	if parent != path {
-		if err := CreateDirectory(fileSystem, parent); err != nil {
+	return durable.DirectoryOperations{
+		Stat: func(path string) error {
+			_, err := fileSystem.Stat(path)
 			return err
-		}
-	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return SyncDirectory(fileSystem, parent)
+		},
+		Make: func(path string) error { return fileSystem.MkdirAll(path, 0o700) },
+		Sync: func(path string) error { return SyncDirectory(fileSystem, path) },
+	}.CreateDirectory(path)
 }
 
 // SyncDirectory makes the entries of the directory at path durable.

@@ -55,7 +55,10 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 		snapshotPath: d.joinPath(dataName, "snapshots"),
 	}
 	logPath := d.joinPath(dataName, "log")
-	if err := errors.Join(pebblefs.CreateDirectory(d.fs, store.snapshotPath), pebblefs.CreateDirectory(d.fs, logPath)); err != nil {
+	if err := errors.Join(
+		pebblefs.CreateDirectory(d.fs, store.snapshotPath),
+		pebblefs.CreateDirectory(d.fs, logPath),
+	); err != nil {
 		return nil, err
 	}
 	if err := pebblefs.CheckFormat(d.fs, logPath); err != nil {
@@ -102,7 +105,10 @@ func (d *Directory) ReadLog(shardIndex int, readSnapshot func(*shardv1.Snapshot,
 	if err != nil || log.Snapshot.File == nil {
 		return log, err
 	}
-	return log, store.ReadSnapshot(log.Snapshot.File, func(input io.Reader) error { return readSnapshot(log.Snapshot, input) })
+	return log, store.ReadSnapshot(
+		log.Snapshot.File,
+		func(input io.Reader) error { return readSnapshot(log.Snapshot, input) },
+	)
 }
 
 // classifyReadError marks err as ErrCorrupt unless the operating system caused
@@ -164,7 +170,8 @@ func (s *Store) loadLog(shardIndex int) (Log, error) {
 	}
 	lastIndex := log.Snapshot.Index
 	for _, entry := range log.Entries {
-		if lastIndex++; entry.GetIndex() != lastIndex {
+		lastIndex++
+		if entry.GetIndex() != lastIndex {
 			return log, fmt.Errorf("found entry %d, expected %d", entry.GetIndex(), lastIndex)
 		}
 	}
@@ -239,7 +246,8 @@ func addUpdate(batch *pebble.Batch, update Update) error {
 			setMessage(batch, encodeKey(shardIndex, kindSnapshot), update.Snapshot))
 	}
 	if update.TruncateIndex != 0 {
-		start, end := encodeEntryKey(shardIndex, update.TruncateIndex), encodeEntryKey(shardIndex, math.MaxUint64)
+		start := encodeEntryKey(shardIndex, update.TruncateIndex)
+		end := encodeEntryKey(shardIndex, math.MaxUint64)
 		err = errors.Join(err, batch.DeleteRange(start, end, nil))
 	}
 	for _, entry := range update.Entries {

@@ -65,15 +65,26 @@ func makeTextWriter(text string) func(io.Writer) error {
 func writeTestSnapshot(t *testing.T, store *Store, index uint64) *shardv1.SnapshotFile {
 	file, err := store.CreateSnapshot(makeTextWriter("state"))
 	require.NoError(t, err)
-	require.NoError(t, store.Write([]Update{{Snapshot: &shardv1.Snapshot{Index: index, Term: 1, File: file}, MustSync: true}}))
+	require.NoError(
+		t,
+		store.Write([]Update{{Snapshot: &shardv1.Snapshot{Index: index, Term: 1, File: file}, MustSync: true}}),
+	)
 	return file
 }
 
 func TestSyncedUpdatesSurvivePowerLoss(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	store := openTestStore(t, disk)
-	require.NoError(t, store.Write([]Update{{Entries: makeEntries(1, 1, 6)}, {ShardIndex: 1, Entries: makeEntries(1, 1, 2)}}))
-	require.NoError(t, store.Write([]Update{{TruncateIndex: 4, Entries: makeEntries(2, 4, 4), HardState: &raftpb.HardState{Vote: new(uint64(3))}}}))
+	require.NoError(
+		t,
+		store.Write([]Update{{Entries: makeEntries(1, 1, 6)}, {ShardIndex: 1, Entries: makeEntries(1, 1, 2)}}),
+	)
+	require.NoError(
+		t,
+		store.Write(
+			[]Update{{TruncateIndex: 4, Entries: makeEntries(2, 4, 4), HardState: &raftpb.HardState{Vote: new(uint64(3))}}},
+		),
+	)
 	file := writeTestSnapshot(t, store, 2)
 	_, err := store.CreateSnapshot(makeTextWriter("unreferenced"))
 	require.NoError(t, err)

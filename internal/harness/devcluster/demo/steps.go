@@ -35,7 +35,10 @@ func (d *demo) showIsolation(ctx context.Context) error {
 		if _, err := d.writeAndWait(ctx, tenant, &fathomv1.Operation{Kind: create}); err != nil {
 			return err
 		}
-		if err := errors.Join(d.bootVM(ctx, tenant, "web", 1, "10.0.0.10"), d.bootVM(ctx, tenant, "db", 2, "10.0.0.11")); err != nil {
+		if err := errors.Join(
+			d.bootVM(ctx, tenant, "web", 1, "10.0.0.10"),
+			d.bootVM(ctx, tenant, "db", 2, "10.0.0.11"),
+		); err != nil {
 			return err
 		}
 	}
@@ -79,8 +82,18 @@ func (d *demo) showOffload(ctx context.Context) error {
 
 func (d *demo) showRevocation(ctx context.Context) error {
 	startedAt := time.Now()
-	rule := &fathomv1.FirewallRule{Name: "no-bulk", Direction: "ingress", Action: "deny", Protocol: "udp", Ports: []string{"5001"}}
-	if _, err := d.writeAndWait(ctx, "acme", &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}); err != nil {
+	rule := &fathomv1.FirewallRule{
+		Name:      "no-bulk",
+		Direction: "ingress",
+		Action:    "deny",
+		Protocol:  "udp",
+		Ports:     []string{"5001"},
+	}
+	if _, err := d.writeAndWait(
+		ctx,
+		"acme",
+		&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}},
+	); err != nil {
 		return err
 	}
 	d.printLine("%s from the API call until every host and gateway reported the rule in force", formatElapsed(startedAt))

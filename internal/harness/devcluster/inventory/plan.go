@@ -46,14 +46,19 @@ func Create(directory string, layout Layout) (*Inventory, error) {
 	inventory.UnderlayMTU = layout.UnderlayMTU
 	options := bootstrap.Options{TenantShardCount: layout.TenantShardCount, UnderlayMTU: layout.UnderlayMTU}
 	for _, process := range inventory.ListByRole(Controller) {
-		options.Controllers = append(options.Controllers, bootstrap.Controller{Name: process.Name, APIAddress: process.Address, PeerAddress: process.PeerAddress})
+		options.Controllers = append(
+			options.Controllers,
+			bootstrap.Controller{Name: process.Name, APIAddress: process.Address, PeerAddress: process.PeerAddress},
+		)
 	}
 	authority, err := bootstrap.CreateCluster(directory, options)
 	if err != nil {
 		return nil, err
 	}
 	for index, process := range inventory.Processes {
-		inventory.Processes[index].Arguments = append(inventory.buildArguments(process), layout.ExtraArguments[process.Role]...)
+		inventory.Processes[index].Arguments = append(
+			inventory.buildArguments(process),
+			layout.ExtraArguments[process.Role]...)
 		if process.Role != Frontend && process.Role != Gateway {
 			continue
 		}
@@ -79,12 +84,19 @@ func assignAddresses(layout Layout) (*Inventory, error) {
 				nextPorts[ip] = port + count
 				return netip.AddrPortFrom(ip, uint16(port))
 			}
-			process := Process{Name: fmt.Sprintf("%s-%d", role, index+1), Role: role, IP: ip, Address: allocatePorts(1), MetricsAddress: allocatePorts(1)}
+			process := Process{
+				Name:           fmt.Sprintf("%s-%d", role, index+1),
+				Role:           role,
+				IP:             ip,
+				Address:        allocatePorts(1),
+				MetricsAddress: allocatePorts(1),
+			}
 			process.Zone = cmp.Or(layout.Zones[ip], fmt.Sprintf("zone-%d", 1+index%ZoneCount))
 			switch role {
 			case Controller:
 				process.DataDirectory = filepath.Join("data", process.Name)
-				process.FeedAddress, process.PeerAddress = allocatePorts(1), allocatePorts(1)
+				process.FeedAddress = allocatePorts(1)
+				process.PeerAddress = allocatePorts(1)
 			case Frontend:
 				process.FeedAddress = allocatePorts(1)
 			case Gateway:
@@ -96,7 +108,12 @@ func assignAddresses(layout Layout) (*Inventory, error) {
 				process.FirstHostAddress = allocatePorts(process.HostCount)
 			}
 			if nextPorts[ip]-1 > lastPort {
-				return nil, fmt.Errorf("address %s needs %d ports: at most %d are available", ip, nextPorts[ip]-FirstPort, lastPort-FirstPort+1)
+				return nil, fmt.Errorf(
+					"address %s needs %d ports: at most %d are available",
+					ip,
+					nextPorts[ip]-FirstPort,
+					lastPort-FirstPort+1,
+				)
 			}
 			inventory.Processes = append(inventory.Processes, process)
 		}
@@ -105,17 +122,38 @@ func assignAddresses(layout Layout) (*Inventory, error) {
 }
 
 func (i *Inventory) buildArguments(process Process) []string {
-	arguments := []string{string(process.Role), "--zone", process.Zone, "--metrics-address", process.MetricsAddress.String()}
+	arguments := []string{
+		string(process.Role),
+		"--zone",
+		process.Zone,
+		"--metrics-address",
+		process.MetricsAddress.String(),
+	}
 	getFeedAddress := func(process Process) netip.AddrPort { return process.FeedAddress }
 	replicaArguments := []string{"--credentials", process.Name,
 		"--controllers", i.joinAddresses(Controller, getFeedAddress),
 		"--peers", i.joinAddresses(Frontend, getFeedAddress) + "," + i.joinAddresses(Gateway, getFeedAddress)}
 	switch process.Role {
 	case Controller:
-		return append(arguments, "--credentials", process.Name, "--data-dir", process.DataDirectory, "--api-address", process.Address.String(),
-			"--peer-address", process.PeerAddress.String(), "--feed-address", process.FeedAddress.String())
+		return append(
+			arguments,
+			"--credentials",
+			process.Name,
+			"--data-dir",
+			process.DataDirectory,
+			"--api-address",
+			process.Address.String(),
+			"--peer-address",
+			process.PeerAddress.String(),
+			"--feed-address",
+			process.FeedAddress.String(),
+		)
 	case Frontend:
-		return slices.Concat(arguments, replicaArguments, []string{"--session-address", process.Address.String(), "--feed-address", process.FeedAddress.String()})
+		return slices.Concat(
+			arguments,
+			replicaArguments,
+			[]string{"--session-address", process.Address.String(), "--feed-address", process.FeedAddress.String()},
+		)
 	case Gateway:
 		return slices.Concat(arguments, replicaArguments, []string{"--underlay-address", process.Address.String()})
 	default:
