@@ -42,14 +42,16 @@ func (c *comparer) prepare() (err error) {
 		return fmt.Errorf("--repeats: %d must be between 1 and %d", c.repeatCount, maxRepeatCount)
 	}
 	c.overrides.Seed = cmp.Or(c.overrides.Seed, 1+rand.Uint64N(1e9))
-	c.options.OutputDirectory = cmp.Or(c.options.OutputDirectory, formatOutputDirectory(c.command.Name(), c.overrides.Seed))
+	c.options.OutputDirectory = cmp.Or(c.options.OutputDirectory,
+		formatOutputDirectory(c.command.Name(), c.overrides.Seed))
 	c.options.Scale = cmp.Or(c.overrides.Scale, 1)
 	c.options.Progress = c.command.ErrOrStderr()
 	c.options.FathomPath, err = findFathom(c.options.FathomPath)
 	return errors.Join(err, requirePositiveFlags(c.command))
 }
 
-// compare runs the workload file at path in directory, and prints the comparison. It returns errFailedRun unless that passed.
+// compare runs the workload file at path in directory, and prints the comparison.
+// It returns errFailedRun unless that passed.
 func (c *comparer) compare(path, directory string) (err error) {
 	options := c.options
 	options.OutputDirectory = directory

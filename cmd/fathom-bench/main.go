@@ -86,7 +86,8 @@ func checkRun(command *cobra.Command, directory, faultsPath string, format clifl
 	if err != nil {
 		return err
 	}
-	command.PrintErrf("checked the history in %.1f s and wrote %s\n", time.Since(start).Seconds(), filepath.Join(directory, report.HTMLFileName))
+	command.PrintErrf("checked the history in %.1f s and wrote %s\n", time.Since(start).Seconds(),
+		filepath.Join(directory, report.HTMLFileName))
 	if err := printResult(command, format, result, report.WriteText); err != nil || result.Passed {
 		return err
 	}
@@ -109,11 +110,13 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check DIR",
 		Short: "Judge a recorded run again, and rewrite its report",
-		Long:  "Judge a recorded run again, and rewrite its report.\n\nDIR may instead hold only the history files of another driver; then the verdict has no figures.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Judge a recorded run again, and rewrite its report.\n\n" +
+			"DIR may instead hold only the history files of another driver; then the verdict has no figures.",
+		Args: cobra.ExactArgs(1),
 	}
 	format := addOutputFlag(command)
-	faultsPath := command.Flags().String("faults", "", "`FILE` that declares the faults that were applied from outside; it replaces earlier declarations")
+	faultsPath := command.Flags().String("faults", "",
+		"`FILE` that declares the faults that were applied from outside; it replaces earlier declarations")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if files, _ := history.ListFiles(arguments[0]); len(files) > 0 && *faultsPath == "" {
 			return checkHistory(command, arguments[0], *format)
@@ -128,8 +131,10 @@ func newLayoutCommand() *cobra.Command {
 		Use:   "layout MACHINES_FILE DIR",
 		Short: "Write the credentials, inventory and start scripts of a cluster on many machines",
 		Long: "Write the credentials, inventory and start scripts of a cluster on many machines.\n\n" +
-			"Copy DIR and the fathom binary to each machine, run DIR/start/ADDRESS.sh there, and pass DIR to run --cluster.",
-		Example: "  # machines.yaml\n  hosts: 4000\n  machines:\n    - {address: 192.0.2.1, zone: a, roles: [controller, frontend, gateway]}\n" +
+			"Copy DIR and the fathom binary to each machine, run DIR/start/ADDRESS.sh there, " +
+			"and pass DIR to run --cluster.",
+		Example: "  # machines.yaml\n  hosts: 4000\n  machines:\n" +
+			"    - {address: 192.0.2.1, zone: a, roles: [controller, frontend, gateway]}\n" +
 			"    - {address: 192.0.2.2, zone: b, roles: [simhost, simhost]}\n  arguments: {gateway: [--workers, \"2\"]}",
 		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -28,7 +28,8 @@ var binaryDirectory string
 
 func TestMain(m *testing.M) {
 	var err error
-	if binaryDirectory, err = os.MkdirTemp("", "fathom-bench-test"); err != nil {
+	binaryDirectory, err = os.MkdirTemp("", "fathom-bench-test")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(binaryDirectory)
@@ -89,7 +90,8 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 	}
 	require.NoError(t, device.Close())
 	directory := t.TempDir()
-	decoded, _ := runAndCheck(t, "run", "../../workloads/faults.yaml", "--scale", "0.002", "--duration", "12s", "--output-dir", directory)
+	decoded, _ := runAndCheck(t, "run", "../../workloads/faults.yaml", "--scale", "0.002", "--duration", "12s",
+		"--output-dir", directory)
 	require.Greater(t, len(decoded.Faults), 5)
 	require.Positive(t, decoded.WaitCount)
 	run, err := record.Load(directory)
@@ -100,10 +102,11 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 // startLayout starts a cluster from the scripts that layout writes, with loopback addresses for machines.
 func startLayout(t *testing.T) (directory string) {
 	directory = filepath.Join(t.TempDir(), "cluster with spaces")
+	network := fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(255))
 	machines := writeFile(t, fmt.Sprintf(`hosts: 100
 machines:
   - {address: %[1]s.1, zone: east, roles: [controller, frontend, gateway]}
-  - {address: %[1]s.2, zone: west, roles: [Simhost, simhost]}`, fmt.Sprintf("127.%d.%d", 1+rand.IntN(254), rand.IntN(255))))
+  - {address: %[1]s.2, zone: west, roles: [Simhost, simhost]}`, network))
 	_, stderr, exitCode := runBench(t, "layout", machines, directory)
 	require.Zero(t, exitCode, stderr)
 	t.Cleanup(func() {
@@ -131,17 +134,22 @@ machines:
 }
 
 func TestRunOnExistingClusterAndCheckAgain(t *testing.T) {
-	cluster, directory := startLayout(t), t.TempDir()
-	_, stderr, _ := runBench(t, "run", "../../workloads/failover.yaml", "--scale", "0.0005", "--cluster", cluster, "--output-dir", directory)
+	cluster := startLayout(t)
+	directory := t.TempDir()
+	_, stderr, _ := runBench(t, "run", "../../workloads/failover.yaml", "--scale", "0.0005", "--cluster", cluster,
+		"--output-dir", directory)
 	require.Contains(t, stderr, "kill of a controller needs a local cluster")
 
-	decoded, output := runAndCheck(t, "run", "../../workloads/reference.yaml", "--scale", "0.0005", "--duration", "3s", "--cluster", cluster, "--output-dir", directory)
+	decoded, output := runAndCheck(t, "run", "../../workloads/reference.yaml", "--scale", "0.0005", "--duration", "3s",
+		"--cluster", cluster, "--output-dir", directory)
 	for _, name := range analysis.FigureNames {
 		require.Greater(t, decoded.Get(name).Count, decoded.Get(name).InfiniteCount, name)
 	}
 	var fields map[string]any
 	require.NoError(t, json.Unmarshal(output, &fields))
-	for _, name := range []string{"host_count", "port_count", "tenant_count", "changes_per_second", "transition_loss_count", "gateway_byte_share"} {
+	for _, name := range []string{
+		"host_count", "port_count", "tenant_count", "changes_per_second", "transition_loss_count", "gateway_byte_share",
+	} {
 		require.Contains(t, fields, name)
 	}
 	require.FileExists(t, filepath.Join(directory, "latency.svg"))
@@ -155,7 +163,8 @@ func TestRunOnExistingClusterAndCheckAgain(t *testing.T) {
 	run, err := record.Load(directory)
 	require.NoError(t, err)
 	declare := func(target string) string {
-		return writeFile(t, fmt.Sprintf("faults: [{kind: pause, targets: [%s], start: %d, end: %d}]", target, run.StartTime/1e9+1, run.StartTime/1e9+2))
+		return writeFile(t, fmt.Sprintf("faults: [{kind: pause, targets: [%s], start: %d, end: %d}]", target,
+			run.StartTime/1e9+1, run.StartTime/1e9+2))
 	}
 	for _, target := range []string{"frontend-1", "gateway-1"} {
 		declared, _ := runAndCheck(t, "check", directory, "--faults", declare(target))
@@ -218,7 +227,8 @@ func TestTwoGeneratorsMakeOneRun(t *testing.T) {
 	for _, name := range []string{"routed", "tcp"} {
 		require.InDelta(t, 0.65, decoded.Classes[name].DeliveredShare, 0.34, "changes deny some flows of class %s", name)
 	}
-	require.Less(t, decoded.Classes["forged"].DeliveredShare, 0.2, "only a forwarding port may send from another address")
+	require.Less(t, decoded.Classes["forged"].DeliveredShare, 0.2,
+		"only a forwarding port may send from another address")
 }
 
 func TestBadInputIsRefused(t *testing.T) {
@@ -234,8 +244,12 @@ func TestBadInputIsRefused(t *testing.T) {
 		"is not empty":                   {"run", reference, "--output-dir", binaryDirectory},
 		"no cluster in directory":        {"run", reference, "--cluster", absent, "--output-dir", absent},
 		"run.json":                       {"check", absent},
-		"none has the role frontend":     {"layout", writeFile(t, "machines: [{address: 127.0.0.1, roles: [controller]}]"), absent},
-		`machines[0].roles: "router"`:    {"layout", writeFile(t, "machines: [{address: 127.0.0.1, roles: [router]}]"), absent},
+		"none has the role frontend": {
+			"layout", writeFile(t, "machines: [{address: 127.0.0.1, roles: [controller]}]"), absent,
+		},
+		`machines[0].roles: "router"`: {
+			"layout", writeFile(t, "machines: [{address: 127.0.0.1, roles: [router]}]"), absent,
+		},
 		`machines[0].address: "0.0.0.0"`: {"layout", writeFile(t, "machines: [{address: 0.0.0.0}]"), absent},
 	} {
 		_, stderr, exitCode := runBench(t, arguments...)

@@ -166,7 +166,9 @@ func repeatInNamespace(ctx context.Context, seed uint64) error {
 		return err
 	}
 	// In its own process group the child gets one signal, from this process, and not also the terminal's.
-	child.Stdout, child.Stderr, child.SysProcAttr.Setpgid = os.Stdout, os.Stderr, true
+	child.Stdout = os.Stdout
+	child.Stderr = os.Stderr
+	child.SysProcAttr.Setpgid = true
 	if err := child.Start(); err != nil {
 		return fmt.Errorf("%w: %w", faults.ErrNeedsNamespace, err)
 	}

@@ -50,7 +50,8 @@ type Options struct {
 }
 
 // Run executes the workload and records it in the output directory, for Check. The error wraps
-// faults.ErrNeedsNamespace if the workload cannot run in this process's network namespace; nothing has been written then.
+// faults.ErrNeedsNamespace if the workload cannot run in this process's network namespace; nothing has
+// been written then.
 func Run(ctx context.Context, options Options) error {
 	// The other generators may use the directory of the first.
 	if err := requireEmptyDirectory("output-dir", options.OutputDirectory); err != nil && options.Share.Index == 0 {

@@ -40,7 +40,9 @@ func Compare(ctx context.Context, options Options, repeatCount int) (*interferen
 }
 
 // runAndCheck runs w in a subdirectory of the output directory, and logs only that it does.
-func runAndCheck(ctx context.Context, options Options, w *workload.Workload, subdirectory string) (*analysis.Result, error) {
+func runAndCheck(
+	ctx context.Context, options Options, w *workload.Workload, subdirectory string,
+) (*analysis.Result, error) {
 	options.Workload = w
 	options.OutputDirectory = filepath.Join(options.OutputDirectory, subdirectory)
 	fmt.Fprintf(options.Progress, "running %s with seed %d\n", options.OutputDirectory, w.Seed)

@@ -106,10 +106,12 @@ func (l machineList) convert() (inventory.Layout, error) {
 	processCount := 0
 	for index, machine := range l.Machines {
 		if !machine.Address.Is4() || machine.Address.IsUnspecified() {
-			return layout, fmt.Errorf("machines[%d].address: %q must be an IPv4 address of the machine", index, machine.Address)
+			return layout, fmt.Errorf("machines[%d].address: %q must be an IPv4 address of the machine", index,
+				machine.Address)
 		}
 		if (machine.Zone == "") != (l.Machines[0].Zone == "") {
-			return layout, fmt.Errorf("machines[%d].zone: %q must be set for all machines or for none", index, machine.Zone)
+			return layout, fmt.Errorf("machines[%d].zone: %q must be set for all machines or for none", index,
+				machine.Zone)
 		}
 		layout.Zones[machine.Address] = strings.TrimSpace(machine.Zone)
 		for _, role := range machine.Roles {

@@ -187,7 +187,8 @@ func (r *runner) fetchRecordings(ctx context.Context) error {
 	})
 }
 
-// surgeBallastSize unused bytes raise the heap goal, so that a surge starts fewer garbage collections, which delay the generator.
+// surgeBallastSize unused bytes raise the heap goal, so that a surge starts fewer garbage collections,
+// which delay the generator.
 const surgeBallastSize = 300 << 20
 
 // runLoad returns when all changes have returned and the last probe has ended.
@@ -232,8 +233,10 @@ func (r *runner) saveProfiles(ctx context.Context, origin time.Time) {
 		processes = append(processes, r.target.ListByRole(role)[0])
 	}
 	_ = notify.Sleep(ctx, time.Until(origin.Add(r.Workload.Duration/4)))
-	path := fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", max(1, min(r.Workload.Duration/2, maxProfileDuration).Seconds()))
-	if err := monitor.SaveEndpoint(ctx, processes, path, filepath.Join(r.OutputDirectory, "profiles"), ".pprof"); err != nil {
+	path := fmt.Sprintf("/debug/pprof/profile?seconds=%.0f",
+		max(1, min(r.Workload.Duration/2, maxProfileDuration).Seconds()))
+	if err := monitor.SaveEndpoint(ctx, processes, path, filepath.Join(r.OutputDirectory, "profiles"),
+		".pprof"); err != nil {
 		r.logf("a profile is missing: %v", err)
 	}
 }
@@ -245,7 +248,8 @@ func (r *runner) findExitedProcesses() (errs []error) {
 	}
 	for _, process := range r.cluster.Processes {
 		if state, _ := r.cluster.GetState(process.Name); state == devcluster.Stopped {
-			errs = append(errs, fmt.Errorf("%s exited by itself; see %s", process.Name, r.cluster.GetLogPath(process.Name)), r.cluster.Start(process.Name))
+			errs = append(errs, fmt.Errorf("%s exited by itself; see %s", process.Name,
+				r.cluster.GetLogPath(process.Name)), r.cluster.Start(process.Name))
 		}
 	}
 	return errs
@@ -254,16 +258,21 @@ func (r *runner) findExitedProcesses() (errs []error) {
 // newProgressLogger returns a function that logs the rates every progressInterval of the measured period.
 func (r *runner) newProgressLogger(origin time.Time) func(record.FleetSample) {
 	var changeCount, packetCount int64
-	lastTime, nextTime := time.Now(), origin
+	lastTime := time.Now()
+	nextTime := origin
 	return func(sample record.FleetSample) {
 		packetCount += sample.SentPacketCount
 		if time.Now().Before(nextTime) || time.Since(origin) > r.Workload.Duration+time.Second {
 			return
 		}
-		seconds, savedCount := time.Since(lastTime).Seconds(), r.driver.SavedChangeCount.Load()
+		seconds := time.Since(lastTime).Seconds()
+		savedCount := r.driver.SavedChangeCount.Load()
 		r.logf("%3.0f of %.0f s: %.0f changes/s, %.0f packets/s, %d flows, %d direct rules, %d hosts connected",
 			time.Since(origin).Seconds(), r.Workload.Duration.Seconds(), float64(savedCount-changeCount)/seconds,
 			float64(packetCount)/seconds, sample.FlowCount, sample.DirectRuleCount, sample.ConnectedHostCount)
-		changeCount, packetCount, lastTime, nextTime = savedCount, 0, time.Now(), nextTime.Add(progressInterval)
+		changeCount = savedCount
+		packetCount = 0
+		lastTime = time.Now()
+		nextTime = nextTime.Add(progressInterval)
 	}
 }

@@ -38,7 +38,8 @@ func buildTrace(flowID uint64, outcomes string) *checker.FlowTrace {
 		case 'd':
 			delivery.Path = history.PathDirect
 		case 'o', 'n':
-			delivery.Send.Reply, delivery.Time = true, send.Time+2e6
+			delivery.Send.Reply = true
+			delivery.Time = send.Time + 2e6
 			if outcome == 'n' {
 				delivery.Send.Sender.PortID = bootedPortID
 			}
@@ -66,7 +67,8 @@ func TestProbeLatencies(t *testing.T) {
 		{plan.ProbeOffloadedRevocation, "ggd.....", probeResult{latency: 75 * time.Millisecond}},
 	} {
 		probe := record.Probe{Kind: test.kind, DueTime: startTime + int64(75*time.Millisecond), PortID: bootedPortID}
-		require.Equal(t, test.expected, measureProbe(probe, buildTrace(1, test.outcomes)), "%s %s", test.kind, test.outcomes)
+		require.Equal(t, test.expected, measureProbe(probe, buildTrace(1, test.outcomes)),
+			"%s %s", test.kind, test.outcomes)
 	}
 }
 
@@ -80,9 +82,18 @@ func newRun() *record.Run {
 
 func addWrite(c *collector, tenantID uint64, due, latency time.Duration, outcome simv1.Outcome) {
 	dueTime := startTime + int64(due)
-	c.visitEvent(&simv1.Event{Event: &simv1.Event_Write{Write: &simv1.Write{TenantId: tenantID, DueTime: dueTime, ReturnTime: dueTime + int64(latency), Outcome: outcome}}})
+	c.visitEvent(&simv1.Event{Event: &simv1.Event_Write{Write: &simv1.Write{
+		TenantId:   tenantID,
+		DueTime:    dueTime,
+		ReturnTime: dueTime + int64(latency),
+		Outcome:    outcome,
+	}}})
 	if outcome == simv1.Outcome_OUTCOME_SAVED {
-		c.visitVersion(&checker.VersionLatencies{TenantID: tenantID, DueTime: dueTime, Latencies: []time.Duration{2 * latency}})
+		c.visitVersion(&checker.VersionLatencies{
+			TenantID:  tenantID,
+			DueTime:   dueTime,
+			Latencies: []time.Duration{2 * latency},
+		})
 	}
 }
 
@@ -97,8 +108,14 @@ func TestRefusedAndUnobservedChangesAreInfinite(t *testing.T) {
 	addWrite(c, 1, 0, time.Millisecond, simv1.Outcome_OUTCOME_NOT_SAVED)
 	addWrite(c, 2, 600*time.Millisecond, time.Millisecond, simv1.Outcome_OUTCOME_SAVED)
 	result := c.buildResult(&checker.Result{})
-	require.Equal(t, []int{1, 1, 1, 1}, []int{result.Boot.InfiniteCount, result.Revocation.InfiniteCount, result.Version.InfiniteCount, result.RefusedChangeCount})
-	require.Equal(t, map[string]int{"boot_ms: no packet sent": 1, "revocation_ms: change refused": 1}, result.InfiniteProbes)
+	require.Equal(t, []int{1, 1, 1, 1}, []int{
+		result.Boot.InfiniteCount, result.Revocation.InfiniteCount, result.Version.InfiniteCount,
+		result.RefusedChangeCount,
+	})
+	require.Equal(t, map[string]int{
+		"boot_ms: no packet sent":       1,
+		"revocation_ms: change refused": 1,
+	}, result.InfiniteProbes)
 	require.EqualValues(t, 1, result.ChangesPerSecond)
 	require.Equal(t, 1, result.Refusal.Count)
 	require.EqualValues(t, 1, result.Refusal.Max)
@@ -120,7 +137,13 @@ func TestRefusedAndUnobservedChangesAreInfinite(t *testing.T) {
 func TestInvalidRuns(t *testing.T) {
 	analyze := func(modify func(*record.Run), verdict checker.Result) *Result {
 		run := newRun()
-		run.Probes = []record.Probe{{Kind: plan.ProbeRevocation, FlowID: 1, DueTime: startTime}, {Kind: plan.ProbeRevocation, FlowID: 2, DueTime: startTime}}
+		run.Probes = []record.Probe{
+			{
+				Kind:    plan.ProbeRevocation,
+				FlowID:  1,
+				DueTime: startTime,
+			}, {Kind: plan.ProbeRevocation, FlowID: 2, DueTime: startTime},
+		}
 		modify(run)
 		c := newCollector(run)
 		c.visitFlow(buildTrace(1, "g....."))
@@ -132,13 +155,17 @@ func TestInvalidRuns(t *testing.T) {
 	require.False(t, analyze(func(*record.Run) {}, checker.Result{Counts: healthy.Counts, ViolationCount: 1}).Passed)
 	require.Equal(t, []string{"the run has no samples"}, analyze(func(*record.Run) {}, checker.Result{}).InvalidReasons)
 	for expected, modify := range map[string]func(*record.Run){
-		"revocation_ms has 2 samples": func(run *record.Run) { run.MinimumSamples = map[string]int{FigureRevocation: 3} },
-		"generator was 21.0 ms late":  func(run *record.Run) { run.Generator.LatenessP99Milliseconds = 21 },
+		"revocation_ms has 2 samples": func(run *record.Run) {
+			run.MinimumSamples = map[string]int{FigureRevocation: 3}
+		},
+		"generator was 21.0 ms late": func(run *record.Run) { run.Generator.LatenessP99Milliseconds = 21 },
 		"sent 2.0% of packets": func(run *record.Run) {
 			run.Fleet = []record.FleetSample{{Time: startTime, SentPacketCount: 100, LatePacketCount: 2}}
 		},
 		"0 of 2 revocations were of offloaded flows": func(run *record.Run) { run.OffloadedShare = 1 },
-		"gateway-1 exited":                           func(run *record.Run) { run.Failures = []string{"gateway-1 exited"} },
+		"gateway-1 exited": func(run *record.Run) {
+			run.Failures = []string{"gateway-1 exited"}
+		},
 	} {
 		result := analyze(modify, healthy)
 		require.False(t, result.Passed, expected)
@@ -149,21 +176,31 @@ func TestInvalidRuns(t *testing.T) {
 func TestTrafficAndRecoveryFigures(t *testing.T) {
 	getTime := func(milliseconds int64) int64 { return startTime + milliseconds*1e6 }
 	run := newRun()
-	run.GatewayCapacity, run.Classes = 15, []record.Class{{Name: "continuity", MeasureGaps: true}}
+	run.GatewayCapacity = 15
+	run.Classes = []record.Class{{Name: "continuity", MeasureGaps: true}}
 	run.Faults = []record.Fault{{StartTime: getTime(400), UndoTime: getTime(500), EndTime: getTime(620)}}
 	run.Fleet = []record.FleetSample{
-		{Time: getTime(300), ConnectedHostCount: 10}, {Time: getTime(550), ConnectedHostCount: 4}, {Time: getTime(800), ConnectedHostCount: 10},
+		{Time: getTime(300), ConnectedHostCount: 10}, {Time: getTime(550), ConnectedHostCount: 4},
+		{Time: getTime(800), ConnectedHostCount: 10},
 	}
 	c := newCollector(run)
 	c.visitFlow(buildTrace(firstClassFlowID, "ggdddddd...d"))
 	addWrite(c, 1, 0, 900*time.Millisecond, simv1.Outcome_OUTCOME_SAVED)
 	addWrite(c, 1, 390*time.Millisecond, 300*time.Millisecond, simv1.Outcome_OUTCOME_SAVED)
 	result := c.buildResult(&checker.Result{})
-	require.InDeltaSlice(t, []float64{12, 0.75, 2.0 / 9, 1}, []float64{result.PacketsPerSecond, result.DeliveredShare, result.GatewayByteShare, result.OffloadedFlowShare}, 1e-9)
+	require.InDeltaSlice(t, []float64{12, 0.75, 2.0 / 9, 1}, []float64{
+		result.PacketsPerSecond, result.DeliveredShare, result.GatewayByteShare, result.OffloadedFlowShare,
+	}, 1e-9)
 	require.EqualValues(t, 200, result.GatewayOverloadMilliseconds)
 	require.Equal(t, []Recovery{{
-		Fault: run.Faults[0], AtSeconds: 0.4, WritesUnavailable: 300, HostsCurrent: 600, HostsConnected: new(stats.Milliseconds(400)), ForwardingGap: 150, Ready: 120,
-		WorstWindowP99: map[string]stats.Milliseconds{FigureBoot: 0, FigureRevocation: 0, FigureVersion: 600},
+		Fault:             run.Faults[0],
+		AtSeconds:         0.4,
+		WritesUnavailable: 300,
+		HostsCurrent:      600,
+		HostsConnected:    new(stats.Milliseconds(400)),
+		ForwardingGap:     150,
+		Ready:             120,
+		WorstWindowP99:    map[string]stats.Milliseconds{FigureBoot: 0, FigureRevocation: 0, FigureVersion: 600},
 	}}, result.Faults)
 }
 
@@ -197,15 +234,28 @@ func TestLevelsDistinguishLeakFromWarmupAndSpikes(t *testing.T) {
 func TestFanOutCountsOnlySavedChangesBetweenSamples(t *testing.T) {
 	run := newRun()
 	for _, milliseconds := range []int64{200, 700, 1200} {
-		run.Resources = append(run.Resources, record.ResourceSample{Time: startTime + milliseconds*1e6, Frontend: record.FrontendCounts{
-			Entries: 40, MaxEntriesPerHost: 7, ReprogrammedHosts: 3, ReprogrammingBytes: 200, VersionMessages: 25, SentBytes: 900,
-		}})
+		run.Resources = append(run.Resources,
+			record.ResourceSample{Time: startTime + milliseconds*1e6, Frontend: record.FrontendCounts{
+				Entries:            40,
+				MaxEntriesPerHost:  7,
+				ReprogrammedHosts:  3,
+				ReprogrammingBytes: 200,
+				VersionMessages:    25,
+				SentBytes:          900,
+			}})
 	}
 	c := newCollector(run)
 	for _, due := range []time.Duration{100, 300, 600, 800} {
 		addWrite(c, 1, due*time.Millisecond, time.Millisecond, simv1.Outcome_OUTCOME_SAVED)
 	}
 	addWrite(c, 1, 400*time.Millisecond, time.Millisecond, simv1.Outcome_OUTCOME_NOT_SAVED)
-	require.Equal(t, FanOut{EntryCount: 40, MaxEntriesPerHost: 7, HostsPerChange: 1.5, BytesPerChange: 100, VersionMessagesPerSecond: 50, BytesPerSecond: 1800},
+	require.Equal(t, FanOut{
+		EntryCount:               40,
+		MaxEntriesPerHost:        7,
+		HostsPerChange:           1.5,
+		BytesPerChange:           100,
+		VersionMessagesPerSecond: 50,
+		BytesPerSecond:           1800,
+	},
 		c.buildResult(&checker.Result{}).FanOut)
 }

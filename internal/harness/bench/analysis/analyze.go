@@ -41,7 +41,12 @@ type collector struct {
 func Analyze(directory string, run *record.Run) (*Result, error) {
 	c := newCollector(run)
 	verdict, err := checker.Check(filepath.Join(directory, record.HistoryDirectoryName),
-		checker.Options{VisitEvent: c.visitEvent, VisitFlow: c.visitFlow, VisitVersion: c.visitVersion, VisitCatchUp: c.visitCatchUp})
+		checker.Options{
+			VisitEvent:   c.visitEvent,
+			VisitFlow:    c.visitFlow,
+			VisitVersion: c.visitVersion,
+			VisitCatchUp: c.visitCatchUp,
+		})
 	if err != nil {
 		return nil, err
 	}
@@ -51,8 +56,10 @@ func Analyze(directory string, run *record.Run) (*Result, error) {
 func newCollector(run *record.Run) *collector {
 	c := &collector{
 		run: run, probeIndexes: map[uint64]int{}, probeResults: make([]probeResult, len(run.Probes)),
-		probePackets: make([]packetCounts, len(run.Probes)), traffic: newTrafficCollector(run), samples: map[string][]stats.Sample{},
-		exclusions: newExclusions(run), unjudgedTenants: map[uint64]bool{},
+		probePackets: make([]packetCounts, len(run.Probes)),
+		traffic:      newTrafficCollector(run),
+		samples:      map[string][]stats.Sample{},
+		exclusions:   newExclusions(run), unjudgedTenants: map[uint64]bool{},
 		excludedCounts: map[string]map[string]int{}, groups: map[string]*GroupFigures{},
 	}
 	for _, group := range run.TenantGroups {
@@ -104,7 +111,8 @@ func (c *collector) visitEvent(event *simv1.Event) {
 		c.addSample(FigureWrite, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.DueTime))
 	default:
 		if write.RequestId != "" { // A change that expired unsent has none.
-			c.addSample(FigureRefusedCall, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.InvokeTime))
+			c.addSample(FigureRefusedCall, write.TenantId, write.DueTime,
+				time.Duration(write.ReturnTime-write.InvokeTime))
 		}
 		c.addSample(FigureRefusal, write.TenantId, write.DueTime, time.Duration(write.ReturnTime-write.DueTime))
 		c.addSample(FigureWrite, write.TenantId, write.DueTime, stats.Infinite)
@@ -127,7 +135,10 @@ func (c *collector) visitVersion(version *checker.VersionLatencies) {
 func (c *collector) visitCatchUp(faultEndTime, reportTime int64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.catchUps = append(c.catchUps, stats.Sample{Due: time.Duration(faultEndTime - c.run.StartTime), Latency: time.Duration(reportTime - faultEndTime)})
+	c.catchUps = append(c.catchUps, stats.Sample{
+		Due:     time.Duration(faultEndTime - c.run.StartTime),
+		Latency: time.Duration(reportTime - faultEndTime),
+	})
 }
 
 func (c *collector) visitFlow(trace *checker.FlowTrace) {

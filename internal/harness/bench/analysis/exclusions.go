@@ -104,7 +104,9 @@ func (e *exclusions) findReason(sample stats.Sample, hosts ...uint32) string {
 
 func (e *exclusions) hasHostFault(sample stats.Sample, host uint32) bool {
 	affects := func(fault period) bool { return fault.affects(sample) }
-	simhostNumber := sort.Search(len(e.simhosts), func(index int) bool { return e.simhosts[index].FirstHost > int(host) })
+	simhostNumber := sort.Search(len(e.simhosts), func(index int) bool {
+		return e.simhosts[index].FirstHost > int(host)
+	})
 	return slices.ContainsFunc(e.hostFaults[host], affects) ||
 		slices.ContainsFunc(e.simhostFaults[uint32(simhostNumber)], affects)
 }

@@ -35,10 +35,13 @@ func measureFanOut(run *record.Run, writes stats.Series) FanOut {
 		switch {
 		case sample.Frontend == record.FrontendCounts{} || offset < 0 || offset > run.Duration:
 		case isFirst:
-			start, end, isFirst = offset, offset, false
+			start = offset
+			end = offset
+			isFirst = false
 		default:
 			total.Add(sample.Frontend)
-			end, intervalCount = offset, intervalCount+1
+			end = offset
+			intervalCount++
 		}
 	}
 	var changeCount float64
@@ -50,7 +53,10 @@ func measureFanOut(run *record.Run, writes stats.Series) FanOut {
 	seconds := (end - start).Seconds()
 	return FanOut{
 		EntryCount: divide(total.Entries, intervalCount), MaxEntriesPerHost: total.MaxEntriesPerHost,
-		HostsPerChange: divide(total.ReprogrammedHosts, changeCount), BytesPerChange: divide(total.ReprogrammingBytes, changeCount),
-		VersionMessagesPerSecond: divide(total.VersionMessages, seconds), BytesPerSecond: divide(total.SentBytes, seconds), Full: run.FullFanOut,
+		HostsPerChange:           divide(total.ReprogrammedHosts, changeCount),
+		BytesPerChange:           divide(total.ReprogrammingBytes, changeCount),
+		VersionMessagesPerSecond: divide(total.VersionMessages, seconds),
+		BytesPerSecond:           divide(total.SentBytes, seconds),
+		Full:                     run.FullFanOut,
 	}
 }

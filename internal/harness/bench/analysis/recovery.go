@@ -20,7 +20,8 @@ func measureRecoveries(run *record.Run, series figureSeries, versions, catchUps,
 	getOffset := func(unixTime int64) time.Duration { return time.Duration(unixTime - run.StartTime) }
 	recoveries := make([]Recovery, len(faults))
 	for index, fault := range faults {
-		start, end := getOffset(fault.StartTime)-recoveryLead, stats.Infinite
+		start := getOffset(fault.StartTime) - recoveryLead
+		end := stats.Infinite
 		if next := slices.IndexFunc(faults, func(other record.Fault) bool {
 			return other.StartTime > fault.StartTime+int64(simultaneityTolerance)
 		}); next >= 0 {
@@ -40,11 +41,13 @@ func measureRecoveries(run *record.Run, series figureSeries, versions, catchUps,
 				(other.Role == workload.RoleHost || other.Role == workload.RoleSimhost) &&
 				getOffset(other.StartTime) < end && (other.EndTime == 0 || other.EndTime > fault.StartTime)
 		}) {
-			recoveries[index].HostsConnected = new(stats.ToMilliseconds(measureReconnection(run, getOffset(fault.StartTime), end)))
+			reconnection := measureReconnection(run, getOffset(fault.StartTime), end)
+			recoveries[index].HostsConnected = new(stats.ToMilliseconds(reconnection))
 		}
 		recoveries[index].WorstWindowP99 = map[string]stats.Milliseconds{}
 		for figure := range Promises {
-			recoveries[index].WorstWindowP99[figure] = series[figure].FindWorstWindow(start, min(end, run.Duration), 1).P99
+			worst := series[figure].FindWorstWindow(start, min(end, run.Duration), 1)
+			recoveries[index].WorstWindowP99[figure] = worst.P99
 		}
 		if fault.EndTime != 0 {
 			recoveries[index].Ready = stats.ToMilliseconds(time.Duration(fault.EndTime - fault.UndoTime))
@@ -58,8 +61,10 @@ func measureRecoveries(run *record.Run, series figureSeries, versions, catchUps,
 func measureReconnection(run *record.Run, start, end time.Duration) (latency time.Duration) {
 	lowestCount := run.HostCount
 	for _, sample := range run.Fleet {
-		if offset := time.Duration(sample.Time - run.StartTime); offset >= start && offset < end && sample.ConnectedHostCount < lowestCount {
-			lowestCount, latency = sample.ConnectedHostCount, stats.Infinite
+		offset := time.Duration(sample.Time - run.StartTime)
+		if offset >= start && offset < end && sample.ConnectedHostCount < lowestCount {
+			lowestCount = sample.ConnectedHostCount
+			latency = stats.Infinite
 		} else if sample.ConnectedHostCount >= run.HostCount && latency == stats.Infinite {
 			latency = offset - start
 		}

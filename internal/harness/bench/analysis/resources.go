@@ -41,7 +41,8 @@ func summarizeResources(run *record.Run) (summaries []RoleResources) {
 		samplesByRole[sample.Role] = append(samplesByRole[sample.Role], sample)
 	}
 	for _, role := range roles {
-		samples, summary := samplesByRole[role], RoleResources{Role: role}
+		samples := samplesByRole[role]
+		summary := RoleResources{Role: role}
 		for _, sample := range samples {
 			summary.ProcessCount = max(summary.ProcessCount, sample.ProcessCount)
 			summary.MeanCores += sample.Cores / float64(len(samples))
@@ -69,7 +70,8 @@ func measureLevels(samples []record.ResourceSample) (levels []Level) {
 			for _, sample := range samples[len(samples)*third/3 : len(samples)*(third+1)/3] {
 				amounts = append(amounts, resource.getAmount(sample))
 			}
-			if slices.Sort(amounts); len(amounts) > 0 {
+			slices.Sort(amounts)
+			if len(amounts) > 0 {
 				level.Thirds[third] = amounts[len(amounts)/2]
 			}
 		}

@@ -72,7 +72,11 @@ type trafficCollector struct {
 }
 
 func newTrafficCollector(run *record.Run) *trafficCollector {
-	return &trafficCollector{run: run, bins: make([]TrafficBin, run.Duration/BinLength), classes: make([]trafficTotals, len(run.Classes))}
+	return &trafficCollector{
+		run:     run,
+		bins:    make([]TrafficBin, run.Duration/BinLength),
+		classes: make([]trafficTotals, len(run.Classes)),
+	}
 }
 
 // findBin returns nil for a time outside the measured period.
@@ -87,7 +91,8 @@ func (c *trafficCollector) addFlow(classIndex int, trace *checker.FlowTrace) {
 	if len(trace.Sends) == 0 {
 		return
 	}
-	flow, size := trafficTotals{flowCount: 1, pathChangeCount: trace.PathChangeCount, maxPathChanges: trace.PathChangeCount}, int64(trace.Flow.Size)
+	flow := trafficTotals{flowCount: 1, pathChangeCount: trace.PathChangeCount, maxPathChanges: trace.PathChangeCount}
+	size := int64(trace.Flow.Size)
 	flow.maxPathChangesPerMinute = countPathChangesPerMinute(trace)
 	for _, send := range trace.Sends {
 		if bin := c.findBin(send.Time); bin != nil {
@@ -110,7 +115,8 @@ func (c *trafficCollector) addFlow(classIndex int, trace *checker.FlowTrace) {
 			atomic.AddInt64(&bin.GatewayBytes, size)
 		}
 	}
-	firstSendTime, lastSendTime := trace.Sends[0].Time, trace.Sends[len(trace.Sends)-1].Time
+	firstSendTime := trace.Sends[0].Time
+	lastSendTime := trace.Sends[len(trace.Sends)-1].Time
 	if latency := measureOffload(trace); latency != stats.Infinite {
 		flow.firstDirect = []stats.Sample{{Due: max(0, time.Duration(firstSendTime-c.run.StartTime)), Latency: latency}}
 	}
@@ -185,7 +191,10 @@ func findGaps(trace *checker.FlowTrace, startTime int64) (gaps []stats.Sample) {
 	var gapStart int64
 	for index, send := range trace.Sends {
 		if gapStart != 0 && (isDelivered[send.Sequence] || index == len(trace.Sends)-1) {
-			gaps = append(gaps, stats.Sample{Due: time.Duration(gapStart - startTime), Latency: time.Duration(send.Time - gapStart)})
+			gaps = append(gaps, stats.Sample{
+				Due:     time.Duration(gapStart - startTime),
+				Latency: time.Duration(send.Time - gapStart),
+			})
 			gapStart = 0
 		} else if gapStart == 0 && !isDelivered[send.Sequence] {
 			gapStart = send.Time
@@ -203,7 +212,8 @@ func (c *trafficCollector) summarize() (Traffic, map[string]*TrafficFigures) {
 	}
 	traffic := Traffic{
 		TrafficFigures:        *total.summarize(c.run.Duration),
-		HeavyGatewayByteShare: c.longHeavy.summarize(c.run.Duration).GatewayByteShare, HeavyFlowCount: c.longHeavy.flowCount,
+		HeavyGatewayByteShare: c.longHeavy.summarize(c.run.Duration).GatewayByteShare,
+		HeavyFlowCount:        c.longHeavy.flowCount,
 	}
 	for _, bin := range c.bins {
 		rate := bin.GetGatewayPacketsPerSecond()
@@ -212,18 +222,24 @@ func (c *trafficCollector) summarize() (Traffic, map[string]*TrafficFigures) {
 			traffic.GatewayOverloadMilliseconds += stats.ToMilliseconds(BinLength)
 		}
 	}
-	sampleCount, flowCount, ruleCount := 0, 0, 0
+	sampleCount := 0
+	flowCount := 0
+	ruleCount := 0
 	for _, sample := range c.run.Fleet {
 		if c.findBin(sample.Time) != nil {
-			sampleCount, flowCount, ruleCount = sampleCount+1, flowCount+sample.FlowCount, ruleCount+sample.DirectRuleCount
+			sampleCount++
+			flowCount += sample.FlowCount
+			ruleCount += sample.DirectRuleCount
 			traffic.MaxDirectRulesPerHost = max(traffic.MaxDirectRulesPerHost, sample.MaxDirectRulesPerHost)
 		}
 	}
-	traffic.ConcurrentFlows, traffic.DirectRulesPerHost = divide(flowCount, sampleCount), divide(ruleCount, sampleCount*c.run.HostCount)
+	traffic.ConcurrentFlows = divide(flowCount, sampleCount)
+	traffic.DirectRulesPerHost = divide(ruleCount, sampleCount*c.run.HostCount)
 	return traffic, classes
 }
 
-// GetGatewayPacketsPerSecond returns the rate that was offered to the gateways: all packets but those delivered directly.
+// GetGatewayPacketsPerSecond returns the rate that was offered to the gateways: all packets but those
+// delivered directly.
 func (b TrafficBin) GetGatewayPacketsPerSecond() float64 {
 	return float64(max(0, b.SentPackets-b.DirectPackets)) / BinLength.Seconds()
 }

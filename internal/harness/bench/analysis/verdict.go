@@ -34,7 +34,8 @@ const exemptUnknownState = "unknown_tenant_state"
 // judge sets the verdict fields of the result.
 func (r *Result) judge(run *record.Run, groups map[string]figureSeries) {
 	r.LatePacketShare = measureLatePackets(run)
-	r.InvalidReasons, r.MissedPromises = r.findInvalidReasons(run), r.findMissedPromises(run, groups)
+	r.InvalidReasons = r.findInvalidReasons(run)
+	r.MissedPromises = r.findMissedPromises(run, groups)
 	r.Passed = r.ViolationCount == 0 && len(r.InvalidReasons) == 0 && len(r.MissedPromises) == 0
 }
 
@@ -48,7 +49,8 @@ func measureLatePackets(run *record.Run) float64 {
 				(fault.EndTime == 0 || sample.Time < fault.EndTime+int64(2*time.Second))
 		})
 		if sample.Time >= run.StartTime && !isExcused {
-			lateCount, sentCount = lateCount+sample.LatePacketCount, sentCount+sample.SentPacketCount
+			lateCount += sample.LatePacketCount
+			sentCount += sample.SentPacketCount
 		}
 	}
 	return divide(lateCount, max(lateCount, sentCount))
@@ -72,16 +74,20 @@ func (r *Result) findInvalidReasons(run *record.Run) []string {
 		for _, excludedCount := range r.ExcludedSamples[name] {
 			count += excludedCount
 		}
-		require(count >= run.MinimumSamples[name], "%s has %d samples; expected at least %d", name, count, run.MinimumSamples[name])
+		require(count >= run.MinimumSamples[name], "%s has %d samples; expected at least %d", name, count,
+			run.MinimumSamples[name])
 	}
 	require(run.Generator.LatenessP99Milliseconds <= maxLatenessMilliseconds,
-		"the change generator was %.1f ms late at p99; the limit is %d ms", run.Generator.LatenessP99Milliseconds, maxLatenessMilliseconds)
+		"the change generator was %.1f ms late at p99; the limit is %d ms", run.Generator.LatenessP99Milliseconds,
+		maxLatenessMilliseconds)
 	require(r.LatePacketShare <= maxLatePacketShare,
-		"the simulators sent %.1f%% of packets more than 10 ms late; the limit is %.0f%%", 100*r.LatePacketShare, 100*maxLatePacketShare)
+		"the simulators sent %.1f%% of packets more than 10 ms late; the limit is %.0f%%", 100*r.LatePacketShare,
+		100*maxLatePacketShare)
 	// A fault may prevent offload.
 	expectedCount := int(minOffloadedFraction * run.OffloadedShare * float64(r.Revocation.Count))
 	require(len(r.Faults) > 0 || r.OffloadedRevocation.Count >= expectedCount,
-		"%d of %d revocations were of offloaded flows; expected at least %d", r.OffloadedRevocation.Count, r.Revocation.Count, expectedCount)
+		"%d of %d revocations were of offloaded flows; expected at least %d", r.OffloadedRevocation.Count,
+		r.Revocation.Count, expectedCount)
 	return reasons
 }
 
@@ -115,8 +121,9 @@ func (r *Result) findMissedPromises(run *record.Run, groups map[string]figureSer
 			if p99+r.ClockErrorMilliseconds > limit {
 				missed = append(missed, fmt.Sprintf("%s has a p99 of %s; the promise is %s", subject, p99, limit))
 			} else if worst.P99+r.ClockErrorMilliseconds > limit {
-				missed = append(missed, fmt.Sprintf("%s has a p99 of %s in the 10 s from %s (%d samples); the promise is %s",
-					subject, worst.P99, worst.Start, worst.Count, limit))
+				missed = append(missed,
+					fmt.Sprintf("%s has a p99 of %s in the 10 s from %s (%d samples); the promise is %s",
+						subject, worst.P99, worst.Start, worst.Count, limit))
 			}
 		}
 	}

@@ -37,7 +37,12 @@ func newFaultRun(faults ...record.Fault) *record.Run {
 // newFault returns a fault from 10 s to 20 s whose targets are ready at 40 s.
 func newFault(kind, role workload.Keyword, targets ...uint32) record.Fault {
 	return record.Fault{
-		Kind: kind, Role: role, TargetNumbers: targets, StartTime: getTime(10), UndoTime: getTime(20), EndTime: getTime(40),
+		Kind:          kind,
+		Role:          role,
+		TargetNumbers: targets,
+		StartTime:     getTime(10),
+		UndoTime:      getTime(20),
+		EndTime:       getTime(40),
 	}
 }
 
@@ -99,10 +104,12 @@ func TestExclusionsHaveTimeLimits(t *testing.T) {
 		// expectedEnd is the second from which samples count again; 0 if none is excluded.
 		expectedEnd int
 	}{
-		"quorum":                 {[]record.Fault{newFault(workload.FaultKill, workload.RoleController, 1, 2, 3)}, 24},
-		"minority":               {[]record.Fault{newFault(workload.FaultKill, workload.RoleController, 1, 2)}, 0},
-		"slow majority":          {[]record.Fault{newFault(workload.FaultDelay, workload.RoleController, 1, 2, 3)}, 0},
-		"blocked rejoin":         {[]record.Fault{newFault(workload.FaultKill, workload.RoleController, 1), laterPause}, 34},
+		"quorum":        {[]record.Fault{newFault(workload.FaultKill, workload.RoleController, 1, 2, 3)}, 24},
+		"minority":      {[]record.Fault{newFault(workload.FaultKill, workload.RoleController, 1, 2)}, 0},
+		"slow majority": {[]record.Fault{newFault(workload.FaultDelay, workload.RoleController, 1, 2, 3)}, 0},
+		"blocked rejoin": {
+			[]record.Fault{newFault(workload.FaultKill, workload.RoleController, 1), laterPause}, 34,
+		},
 		"all frontends":          {[]record.Fault{newFault(workload.FaultKill, workload.RoleFrontend, 1, 2)}, 26},
 		"one frontend":           {[]record.Fault{newFault(workload.FaultKill, workload.RoleFrontend, 1)}, 0},
 		"gateways without hosts": {[]record.Fault{cutGateways(workload.RoleHost)}, 24},

@@ -75,7 +75,11 @@ func mountDisk(directory, mountPoint string) (*Disk, error) {
 	}
 	disk := &Disk{}
 	// With passthrough, the kernel would write to the underlying files without asking.
-	options := fuse.MountOptions{DirectMountStrict: true, DisableXAttrs: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH}
+	options := fuse.MountOptions{
+		DirectMountStrict:    true,
+		DisableXAttrs:        true,
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,
+	}
 	disk.server, err = fs.Mount(mountPoint, &diskNode{root.(*fs.LoopbackNode), disk}, &fs.Options{MountOptions: options})
 	return disk, err
 }

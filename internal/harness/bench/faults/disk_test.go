@@ -26,7 +26,8 @@ func TestDisk(t *testing.T) {
 	require.NoError(t, err)
 	defer disk.Close()
 	writeAndSync := func(name string) (output string) {
-		command := exec.Command("dd", "if=/dev/zero", "of="+filepath.Join(mountPoint, name), "count=1", "conv=fsync", "status=none")
+		command := exec.Command("dd", "if=/dev/zero", "of="+filepath.Join(mountPoint, name), "count=1", "conv=fsync",
+			"status=none")
 		command.Env = []string{"LC_ALL=C"}
 		content, _ := command.CombinedOutput()
 		return string(content)

@@ -129,14 +129,16 @@ func (d declaration) convert(run *record.Run) (intervals []*simv1.Fault, entries
 	return intervals, entries
 }
 
-// findEndTime returns when the fault of the named process ended. For a restart that is when the process was ready, or 0 if it never was.
+// findEndTime returns when the fault of the named process ended.
+// For a restart that is when the process was ready, or 0 if it never was.
 func (d declaration) findEndTime(name string, run *record.Run) int64 {
 	undoTime := convertUnixSeconds(d.End)
 	if undoTime == 0 || !slices.Contains(workload.RestartFaultKinds, d.Kind) {
 		return undoTime
 	}
 	for _, outage := range run.Outages {
-		if outage.Process == name && outage.StartTime < undoTime+int64(outageTolerance) && (outage.EndTime == 0 || outage.EndTime > undoTime) {
+		if outage.Process == name && outage.StartTime < undoTime+int64(outageTolerance) &&
+			(outage.EndTime == 0 || outage.EndTime > undoTime) {
 			return outage.EndTime
 		}
 	}

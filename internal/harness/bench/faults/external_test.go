@@ -40,7 +40,9 @@ func TestDeclaredRestartLastsUntilItsProcessesWereReady(t *testing.T) {
 	} {
 		run, err := declareFault(t, declaration+", start: 110, end: 115")
 		require.NoError(t, err)
-		require.Equal(t, []int64{115e9, expectedEndTime}, []int64{run.ExternalFaults[0].UndoTime, run.ExternalFaults[0].EndTime}, declaration)
+		require.Equal(t, []int64{115e9, expectedEndTime}, []int64{
+			run.ExternalFaults[0].UndoTime, run.ExternalFaults[0].EndTime,
+		}, declaration)
 	}
 }
 

@@ -37,7 +37,8 @@ func buildHostFault(fault plan.Fault) *simv1.HostFault {
 	}
 	switch fault.Kind {
 	case workload.FaultCutControl:
-		result.CutControlIn, result.CutControlOut = true, true
+		result.CutControlIn = true
+		result.CutControlOut = true
 	case workload.FaultCutDirect:
 		result.CutDirect = true
 	case workload.FaultPause:
@@ -45,9 +46,11 @@ func buildHostFault(fault plan.Fault) *simv1.HostFault {
 	case workload.FaultKill:
 		result.Crashed = true
 	case workload.FaultRollback:
-		result.Crashed, result.Disk = true, simv1.DiskFault_DISK_FAULT_ROLLBACK
+		result.Crashed = true
+		result.Disk = simv1.DiskFault_DISK_FAULT_ROLLBACK
 	case workload.FaultWipe:
-		result.Crashed, result.Disk = true, simv1.DiskFault_DISK_FAULT_WIPE
+		result.Crashed = true
+		result.Disk = simv1.DiskFault_DISK_FAULT_WIPE
 	}
 	return result
 }
@@ -55,7 +58,9 @@ func buildHostFault(fault plan.Fault) *simv1.HostFault {
 // applyToHosts applies and undoes fault through the control API. The simulators record the intervals.
 func (i *Injector) applyToHosts(ctx context.Context, fault plan.Fault) error {
 	return i.Target.ForEachSimulator(func(_ int, simulator *target.Simulator) error {
-		hosts := slices.DeleteFunc(slices.Clone(fault.Targets), func(host uint32) bool { return !simulator.HasHost(host) })
+		hosts := slices.DeleteFunc(slices.Clone(fault.Targets), func(host uint32) bool {
+			return !simulator.HasHost(host)
+		})
 		if len(hosts) == 0 {
 			return nil
 		}
@@ -67,7 +72,8 @@ func (i *Injector) applyToHosts(ctx context.Context, fault plan.Fault) error {
 			}
 			_ = notify.Sleep(ctx, duration) // The next call fails if ctx has ended.
 		}
-		err := callSimulator(ctx, simulator.SetHostFault, &simv1.SetHostFaultRequest{Hosts: hosts, Fault: buildHostFault(fault)})
+		err := callSimulator(ctx, simulator.SetHostFault,
+			&simv1.SetHostFaultRequest{Hosts: hosts, Fault: buildHostFault(fault)})
 		if err != nil {
 			return err
 		}
@@ -77,13 +83,16 @@ func (i *Injector) applyToHosts(ctx context.Context, fault plan.Fault) error {
 }
 
 // callSimulator repeats call while the simulator, which may have a fault of its own, does not answer.
-func callSimulator[Request, Response any](ctx context.Context, call func(context.Context, *Request) (*Response, error), request *Request) error {
+func callSimulator[Request, Response any](
+	ctx context.Context, call func(context.Context, *Request) (*Response, error), request *Request,
+) error {
 	_, err := backoff.Retry(ctx, func() (*Response, error) {
 		response, err := call(ctx, request)
 		if connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeUnavailable {
 			return nil, backoff.Permanent(err)
 		}
 		return response, err
-	}, backoff.WithBackOff(backoff.NewConstantBackOff(simulatorRetryInterval)), backoff.WithMaxElapsedTime(recoveryTimeout))
+	}, backoff.WithBackOff(backoff.NewConstantBackOff(simulatorRetryInterval)),
+		backoff.WithMaxElapsedTime(recoveryTimeout))
 	return err
 }

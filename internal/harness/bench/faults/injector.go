@@ -80,7 +80,8 @@ type Injector struct {
 	Logf func(format string, arguments ...any)
 
 	mutex sync.Mutex
-	// affected holds the names of the targets that have a fault, and lostDisks those of the controllers among them that lost their disks.
+	// affected holds the names of the targets that have a fault, and lostDisks those of the controllers
+	// among them that lost their disks.
 	affected, lostDisks map[string]bool
 }
 
@@ -117,8 +118,10 @@ func ResolveZones(faults []plan.Fault, cluster *inventory.Inventory) error {
 
 // Run applies each fault at origin plus its time, and returns when all are undone and their targets are ready.
 func (i *Injector) Run(ctx context.Context, origin time.Time, faults []plan.Fault) ([]record.Fault, error) {
-	i.affected, i.lostDisks = map[string]bool{}, map[string]bool{}
-	applied, errs := make([]record.Fault, len(faults)), make([]error, len(faults))
+	i.affected = map[string]bool{}
+	i.lostDisks = map[string]bool{}
+	applied := make([]record.Fault, len(faults))
+	errs := make([]error, len(faults))
 	var running sync.WaitGroup
 	for index, fault := range faults {
 		if notify.Sleep(ctx, time.Until(origin.Add(fault.At))) != nil {
@@ -127,13 +130,16 @@ func (i *Injector) Run(ctx context.Context, origin time.Time, faults []plan.Faul
 		running.Go(func() { applied[index], errs[index] = i.apply(ctx, fault) })
 	}
 	running.Wait()
-	return slices.DeleteFunc(applied, func(fault record.Fault) bool { return fault.StartTime == 0 }), errors.Join(errs...)
+	return slices.DeleteFunc(applied, func(fault record.Fault) bool {
+		return fault.StartTime == 0
+	}), errors.Join(errs...)
 }
 
 // apply returns the zero record if all targets already have a fault.
 func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, error) {
 	if fault.Role == workload.RoleSimhost && fault.Kind == workload.FaultCutControl {
-		fault.Role, fault.Targets = workload.RoleHost, i.listHosts(fault.Targets)
+		fault.Role = workload.RoleHost
+		fault.Targets = i.listHosts(fault.Targets)
 	}
 	names := i.acquireTargets(&fault)
 	defer i.releaseTargets(names)
@@ -170,7 +176,8 @@ func (i *Injector) acquireTargets(fault *plan.Fault) (names []string) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	var targets []uint32
-	losesDisk := fault.Role == workload.RoleController && (fault.Kind == workload.FaultWipe || fault.Kind == workload.FaultRollback)
+	losesDisk := fault.Role == workload.RoleController &&
+		(fault.Kind == workload.FaultWipe || fault.Kind == workload.FaultRollback)
 	for _, number := range fault.Targets {
 		if losesDisk && fault.IsRandom && len(i.lostDisks) >= len(i.Target.ListByRole(inventory.Controller))/2 {
 			break
@@ -180,7 +187,8 @@ func (i *Injector) acquireTargets(fault *plan.Fault) (names []string) {
 			if losesDisk {
 				i.lostDisks[name] = true
 			}
-			targets, names = append(targets, number), append(names, name)
+			targets = append(targets, number)
+			names = append(names, name)
 		}
 	}
 	fault.Targets = targets

@@ -14,9 +14,18 @@ import (
 
 func TestRandomFaultsSpareAMajorityOfControllerDisks(t *testing.T) {
 	controllers := &inventory.Inventory{Processes: slices.Repeat([]inventory.Process{{Role: inventory.Controller}}, 5)}
-	injector := &Injector{Target: &target.Target{Inventory: controllers}, affected: map[string]bool{}, lostDisks: map[string]bool{}}
+	injector := &Injector{
+		Target:    &target.Target{Inventory: controllers},
+		affected:  map[string]bool{},
+		lostDisks: map[string]bool{},
+	}
 	acquireControllers := func(kind workload.Keyword, numbers ...uint32) []string {
-		return injector.acquireTargets(&plan.Fault{Kind: kind, Role: workload.RoleController, Targets: numbers, IsRandom: true})
+		return injector.acquireTargets(&plan.Fault{
+			Kind:     kind,
+			Role:     workload.RoleController,
+			Targets:  numbers,
+			IsRandom: true,
+		})
 	}
 	wiped := acquireControllers(workload.FaultWipe, 1)
 	require.Equal(t, []string{"controller-2"}, acquireControllers(workload.FaultRollback, 1, 2, 3))

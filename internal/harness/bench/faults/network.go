@@ -83,21 +83,38 @@ func NewNetwork() (*Network, error) {
 	if err := enableLoopback(); err != nil {
 		return nil, err
 	}
-	link := &netlink.Tuntap{LinkAttrs: netlink.LinkAttrs{Name: deviceName}, Mode: netlink.TUNTAP_MODE_TUN, Flags: netlink.TUNTAP_NO_PI, Queues: 1, NonPersist: true}
+	link := &netlink.Tuntap{
+		LinkAttrs:  netlink.LinkAttrs{Name: deviceName},
+		Mode:       netlink.TUNTAP_MODE_TUN,
+		Flags:      netlink.TUNTAP_NO_PI,
+		Queues:     1,
+		NonPersist: true,
+	}
 	if err := netlink.LinkAdd(link); err != nil {
 		return nil, fmt.Errorf("create the TUN device %s: %w", deviceName, err)
 	}
-	setOption := func(path, value string) error { return os.WriteFile("/proc/sys/net/ipv4/conf/"+path, []byte(value), 0) }
+	setOption := func(path, value string) error {
+		return os.WriteFile("/proc/sys/net/ipv4/conf/"+path, []byte(value), 0)
+	}
 	err := errors.Join(
 		setOption(deviceName+"/route_localnet", "1"), setOption(deviceName+"/accept_local", "1"),
 		setOption(deviceName+"/rp_filter", "0"), setOption("all/rp_filter", "0"),
 		netlink.LinkSetMTU(link, deviceMTU), netlink.LinkSetTxQLen(link, queueLength), netlink.LinkSetUp(link),
-		netlink.RouteAdd(&netlink.Route{LinkIndex: link.Index, Table: routingTable, Dst: convertPrefix(netip.MustParsePrefix("127.0.0.0/8"))}),
-		netlink.RuleAdd(newRule(localRulePriority, unix.RT_TABLE_LOCAL)), netlink.RuleDel(newRule(0, unix.RT_TABLE_LOCAL)))
+		netlink.RouteAdd(&netlink.Route{
+			LinkIndex: link.Index,
+			Table:     routingTable,
+			Dst:       convertPrefix(netip.MustParsePrefix("127.0.0.0/8")),
+		}),
+		netlink.RuleAdd(newRule(localRulePriority, unix.RT_TABLE_LOCAL)),
+		netlink.RuleDel(newRule(0, unix.RT_TABLE_LOCAL)))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("configure the TUN device %s: %w", deviceName, err), link.Fds[0].Close())
 	}
-	network := &Network{device: link.Fds[0], impairments: map[netip.Addr]impairment{}, delayQueues: map[time.Duration]chan delayedPacket{}}
+	network := &Network{
+		device:      link.Fds[0],
+		impairments: map[netip.Addr]impairment{},
+		delayQueues: map[time.Duration]chan delayedPacket{},
+	}
 	go network.forwardPackets()
 	return network, nil
 }
@@ -107,7 +124,9 @@ func (n *Network) Close() error { return n.device.Close() }
 
 func newRule(priority, table int) *netlink.Rule {
 	rule := netlink.NewRule()
-	rule.Priority, rule.Table, rule.Family = priority, table, unix.AF_INET
+	rule.Priority = priority
+	rule.Table = table
+	rule.Family = unix.AF_INET
 	return rule
 }
 
@@ -117,10 +136,16 @@ func convertPrefix(prefix netip.Prefix) *net.IPNet {
 
 // buildRules returns the rules for locally generated packets from and to address, within its cluster.
 func buildRules(address netip.Addr) (outbound, inbound *netlink.Rule) {
-	process, cluster := convertPrefix(netip.PrefixFrom(address, address.BitLen())), convertPrefix(netip.PrefixFrom(address, clusterPrefixBits))
-	outbound, inbound = newRule(faultRulePriority, routingTable), newRule(faultRulePriority, routingTable)
-	outbound.IifName, outbound.Src, outbound.Dst = "lo", process, cluster
-	inbound.IifName, inbound.Src, inbound.Dst = "lo", cluster, process
+	process := convertPrefix(netip.PrefixFrom(address, address.BitLen()))
+	cluster := convertPrefix(netip.PrefixFrom(address, clusterPrefixBits))
+	outbound = newRule(faultRulePriority, routingTable)
+	inbound = newRule(faultRulePriority, routingTable)
+	outbound.IifName = "lo"
+	outbound.Src = process
+	outbound.Dst = cluster
+	inbound.IifName = "lo"
+	inbound.Src = cluster
+	inbound.Dst = process
 	return outbound, inbound
 }
 
@@ -156,7 +181,8 @@ func (n *Network) forwardPackets() {
 		if size < ipv4HeaderSize || buffer[0]>>4 != 4 {
 			continue
 		}
-		source, destination := netip.AddrFrom4([4]byte(buffer[12:])), netip.AddrFrom4([4]byte(buffer[16:]))
+		source := netip.AddrFrom4([4]byte(buffer[12:]))
+		destination := netip.AddrFrom4([4]byte(buffer[16:]))
 		copyCount, delay := n.decideDelivery(source, destination)
 		for range copyCount {
 			n.writePacket(buffer[:size], delay)

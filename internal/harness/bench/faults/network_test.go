@@ -44,7 +44,10 @@ func TestNetwork(t *testing.T) {
 		t.Cleanup(func() { socket.Close() })
 		return socket
 	}
-	victim, peer, bystander, harness := listen("127.9.9.1:7000"), listen("127.9.9.2:7000"), listen("127.9.9.3:7000"), listen("127.0.0.1:7000")
+	victim := listen("127.9.9.1:7000")
+	peer := listen("127.9.9.2:7000")
+	bystander := listen("127.9.9.3:7000")
+	harness := listen("127.0.0.1:7000")
 	// countArrivals sends one datagram, waits for the expected copies, and then briefly for others.
 	countArrivals := func(sender, receiver *net.UDPConn, expectedCount int) (count int) {
 		_, err := sender.WriteTo([]byte("x"), receiver.LocalAddr())
@@ -66,7 +69,10 @@ func TestNetwork(t *testing.T) {
 		workload.FaultLoss: {0, 0}, workload.FaultDuplicate: {2, 2}, workload.FaultDelay: {1, 1},
 	} {
 		address := netip.MustParseAddr("127.9.9.1")
-		require.NoError(t, network.impair(address, getImpairment(plan.Fault{Kind: kind, FaultParameters: workload.FaultParameters{Probability: 1, Delay: delay}})))
+		require.NoError(t, network.impair(address, getImpairment(plan.Fault{
+			Kind:            kind,
+			FaultParameters: workload.FaultParameters{Probability: 1, Delay: delay},
+		})))
 		start := time.Now()
 		require.Equal(t, expected.outbound, countArrivals(victim, peer, expected.outbound), kind)
 		require.True(t, kind != workload.FaultDelay || time.Since(start) >= delay)

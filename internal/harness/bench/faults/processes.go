@@ -136,10 +136,17 @@ func (i *Injector) undoFault(ctx context.Context, fault plan.Fault, names []stri
 // snapshotDisks copies the data directories of rollback's targets. It pauses them meanwhile, so that
 // each copy is a state that a crash could have left, and records that pause as a fault.
 func (i *Injector) snapshotDisks(rollback *simv1.Fault) error {
-	pause := &simv1.Fault{Kind: simv1.FaultKind_FAULT_KIND_PAUSE, Role: rollback.Role, Targets: rollback.Targets, StartTime: history.Now()}
+	pause := &simv1.Fault{
+		Kind:      simv1.FaultKind_FAULT_KIND_PAUSE,
+		Role:      rollback.Role,
+		Targets:   rollback.Targets,
+		StartTime: history.Now(),
+	}
 	err := i.Cluster.Pause(pause.Targets...)
 	if err == nil {
-		err = i.forEachDataDirectory(pause.Targets, func(directory string) error { return os.CopyFS(directory+snapshotSuffix, os.DirFS(directory)) })
+		err = i.forEachDataDirectory(pause.Targets, func(directory string) error {
+			return os.CopyFS(directory+snapshotSuffix, os.DirFS(directory))
+		})
 	}
 	err = errors.Join(err, i.Cluster.Resume(pause.Targets...))
 	pause.EndTime = history.Now()

@@ -47,7 +47,8 @@ type Runs struct {
 	Without, With []*analysis.Result
 }
 
-// Compare judges the latency, refusals and losses of each group that is in both kinds of run, and the memory of each role.
+// Compare judges the latency, refusals and losses of each group that is in both kinds of run, and the
+// memory of each role.
 func (r Runs) Compare(heavyTenantCount int) *Comparison {
 	comparison := &Comparison{Workload: r.With[0].Workload}
 	for _, group := range slices.Sorted(maps.Keys(r.Without[0].Groups)) {
@@ -55,7 +56,9 @@ func (r Runs) Compare(heavyTenantCount int) *Comparison {
 	}
 	// A simulator is left out, because it holds the VMs and agents of hundreds of hosts.
 	for _, role := range []inventory.Role{inventory.Controller, inventory.Frontend, inventory.Gateway} {
-		memory := r.measure(string(role)+" MB", func(result *analysis.Result) float64 { return getPeakMemory(result, role) })
+		memory := r.measure(string(role)+" MB", func(result *analysis.Result) float64 {
+			return getPeakMemory(result, role)
+		})
 		memory.judge(getMedian(memory.Without) + float64(maxMegabytesPerHeavyTenant*heavyTenantCount))
 		comparison.Measurements = append(comparison.Measurements, memory)
 	}

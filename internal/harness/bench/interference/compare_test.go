@@ -31,12 +31,14 @@ func TestComparisonAppliesEachLimit(t *testing.T) {
 		"5 ms more":       {func(r *analysis.Result) { r.Groups["small"].RoundTrip.P99 = 7 }, true},
 		"6 ms more":       {func(r *analysis.Result) { r.Groups["small"].RoundTrip.P99 = 8 }, false},
 		"refusal":         {func(r *analysis.Result) { r.Groups["small"].RefusedChangeCount = 1 }, false},
-		"own refusal":     {func(r *analysis.Result) { r.Groups["heavy"] = &analysis.GroupFigures{RefusedChangeCount: 1} }, true},
-		"loss":            {func(r *analysis.Result) { r.Groups["small"].LostPacketCount = 1 }, false},
-		"200 MB more":     {func(r *analysis.Result) { r.Resources[0].PeakProcessMegabytes = 300 }, true},
-		"201 MB more":     {func(r *analysis.Result) { r.Resources[0].PeakProcessMegabytes = 301 }, false},
-		"violation":       {func(r *analysis.Result) { r.ViolationCount = 1 }, false},
-		"invalid run":     {func(r *analysis.Result) { r.InvalidReasons = []string{"late"} }, false},
+		"own refusal": {
+			func(r *analysis.Result) { r.Groups["heavy"] = &analysis.GroupFigures{RefusedChangeCount: 1} }, true,
+		},
+		"loss":        {func(r *analysis.Result) { r.Groups["small"].LostPacketCount = 1 }, false},
+		"200 MB more": {func(r *analysis.Result) { r.Resources[0].PeakProcessMegabytes = 300 }, true},
+		"201 MB more": {func(r *analysis.Result) { r.Resources[0].PeakProcessMegabytes = 301 }, false},
+		"violation":   {func(r *analysis.Result) { r.ViolationCount = 1 }, false},
+		"invalid run": {func(r *analysis.Result) { r.InvalidReasons = []string{"late"} }, false},
 	} {
 		runs := interference.Runs{Without: []*analysis.Result{newResult()}, With: []*analysis.Result{newResult()}}
 		test.modify(runs.With[0])

@@ -104,7 +104,8 @@ func (g *generator) addRoutes() { g.tenant.Routes = new(catalog.DefaultRouteQuot
 
 func (g *generator) addOffloadedFlows() {
 	class := workload.TrafficClass{
-		Pattern:          draw(g, workload.PatternRandomPairs, workload.PatternIncast, workload.PatternAllToAll, workload.PatternRouted),
+		Pattern: draw(g, workload.PatternRandomPairs, workload.PatternIncast, workload.PatternAllToAll,
+			workload.PatternRouted),
 		Flows:            draw(g, 400, 1200),
 		PacketsPerSecond: workload.NewConstant(20),
 		PacketBytes:      1300,
@@ -122,7 +123,8 @@ func (g *generator) addOffloadedFlows() {
 // addGatewayTraffic adds 20,000 packets per second that stay below the offload threshold.
 func (g *generator) addGatewayTraffic() {
 	class := workload.TrafficClass{
-		Pattern:          draw(g, workload.PatternRandomPairs, workload.PatternScan, workload.PatternRouted, workload.PatternDenied),
+		Pattern: draw(g, workload.PatternRandomPairs, workload.PatternScan, workload.PatternRouted,
+			workload.PatternDenied),
 		Flows:            2000,
 		PacketsPerSecond: workload.NewConstant(10),
 		PacketBytes:      100,

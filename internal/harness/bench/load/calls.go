@@ -119,7 +119,10 @@ func (s *callStream) waitForLatestVersion(ctx context.Context, name string) erro
 
 // buildUpdates returns operations that each give the tenant's UpdatedRule a random priority.
 func (s *callStream) buildUpdates() []*fathomv1.Operation {
-	const firstPriority, priorityCount = 100, 60_000
+	const (
+		firstPriority = 100
+		priorityCount = 60_000
+	)
 	name := formatRuleName(s.driver.plan.Tenants[s.tenant].UpdatedRule)
 	operations := make([]*fathomv1.Operation, s.Operations)
 	for index := range operations {

@@ -50,7 +50,8 @@ func (d *Driver) RunChanges(ctx context.Context, origin int64) {
 		case queue <- index:
 		default:
 			workers.Go(func() {
-				for next, isOpen := index, true; isOpen; next, isOpen = <-queue {
+				d.runChange(ctx, index, origin)
+				for next := range queue {
 					d.runChange(ctx, next, origin)
 				}
 			})
@@ -59,7 +60,8 @@ func (d *Driver) RunChanges(ctx context.Context, origin int64) {
 }
 
 func (d *Driver) runChange(ctx context.Context, index int, origin int64) {
-	change, state := &d.plan.Changes[index], &d.changes[index]
+	change := &d.plan.Changes[index]
+	state := &d.changes[index]
 	state.lateness = time.Duration(history.Now()-origin) - change.Due
 	for _, prerequisite := range d.plan.GetPrerequisites(change) {
 		d.changes[prerequisite].returned.Wait()
@@ -109,7 +111,8 @@ func (d *Driver) sendChange(
 	if change.Due >= 0 {
 		call.dueTime = origin + int64(change.Due)
 	}
-	// Without this, each change of a chain would add its own timeout, and the driver's backlog would prolong an overload.
+	// Without this, each change of a chain would add its own timeout, and the driver's backlog would
+	// prolong an overload.
 	if now := history.Now(); time.Duration(now-origin) > change.Due+d.changeTimeout {
 		d.history.AddWrite(&simv1.Write{
 			DueTime:    call.dueTime,

@@ -33,8 +33,11 @@ func (d *Driver) RunFlows(ctx context.Context, origin int64) error {
 		}
 		for len(flows) > 0 && sleepUntil(ctx, origin+int64(flows[0].Start-FlowLead+flowBatchPeriod)) {
 			request := &simv1.StartFlowsRequest{}
-			for horizon := time.Duration(history.Now()-origin) + FlowLead; len(flows) > 0 && flows[0].Start <= horizon && len(request.Flows) < maxFlowsPerCall; flows = flows[1:] {
-				if flow := d.buildFlow(flows[0], origin+simulator.ClockOffset.Load()); flow.PortId != 0 {
+			horizon := time.Duration(history.Now()-origin) + FlowLead
+			for len(flows) > 0 && flows[0].Start <= horizon && len(request.Flows) < maxFlowsPerCall {
+				flow := d.buildFlow(flows[0], origin+simulator.ClockOffset.Load())
+				flows = flows[1:]
+				if flow.PortId != 0 {
 					request.Flows = append(request.Flows, flow)
 				} else {
 					d.skippedFlowCount.Add(1)
@@ -58,9 +61,17 @@ func (d *Driver) RunFlows(ctx context.Context, origin int64) error {
 func (d *Driver) buildFlow(flow *plan.Flow, origin int64) *simv1.Flow {
 	result := &simv1.Flow{
 		Id: flow.ID, Host: flow.Host, PortId: d.portIDs[flow.Source].Load(),
-		DestinationAddress: flow.Destination.String(), DestinationPort: uint32(flow.DestinationPort), DestinationCount: flow.DestinationCount,
-		PacketsPerSecond: flow.PacketsPerSecond, Size: uint32(flow.PacketBytes), Echo: flow.Replies, BestEffort: flow.BestEffort,
-		StartTime: origin + int64(flow.Start), Duration: int64(flow.Duration), OnPeriod: int64(flow.On), OffPeriod: int64(flow.Off),
+		DestinationAddress: flow.Destination.String(),
+		DestinationPort:    uint32(flow.DestinationPort),
+		DestinationCount:   flow.DestinationCount,
+		PacketsPerSecond:   flow.PacketsPerSecond,
+		Size:               uint32(flow.PacketBytes),
+		Echo:               flow.Replies,
+		BestEffort:         flow.BestEffort,
+		StartTime:          origin + int64(flow.Start),
+		Duration:           int64(flow.Duration),
+		OnPeriod:           int64(flow.On),
+		OffPeriod:          int64(flow.Off),
 	}
 	result.SourcePort = uint32(flow.SourcePort)
 	if flow.TCP {

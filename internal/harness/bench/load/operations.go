@@ -46,13 +46,16 @@ func buildDeleteTenant() *fathomv1.Operation {
 func (d *Driver) buildCreatePort(index int32) *fathomv1.Operation {
 	port := d.plan.Ports[index]
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{
-		Name: formatPortName(index), Host: formatHostName(port.Host), Addresses: []string{d.plan.GetAddress(index).String()},
-		Tags: formatTags(port.Tag), IpForwarding: port.IPForwarding,
+		Name:      formatPortName(index),
+		Host:      formatHostName(port.Host),
+		Addresses: []string{d.plan.GetAddress(index).String()},
+		Tags:      formatTags(port.Tag), IpForwarding: port.IPForwarding,
 	}}}
 }
 
 func buildDeletePort(index int32) *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: formatPortName(index)}}}
+	deletion := &fathomv1.DeletePort{Name: formatPortName(index)}
+	return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: deletion}}
 }
 
 func buildMovePort(index int32, host uint32) *fathomv1.Operation {

@@ -33,9 +33,15 @@ func (d *Driver) RunReads(ctx context.Context) {
 			continue
 		}
 		readers.Go(func() {
-			name, invokeTime := d.plan.Tenants[index].Name, history.Now()
+			name := d.plan.Tenants[index].Name
+			invokeTime := history.Now()
 			if tenant, err := d.target.Client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: name}); err == nil {
-				d.history.AddRead(&simv1.Read{InvokeTime: invokeTime, ReturnTime: history.Now(), TenantId: tenant.Id, Version: tenant.Version})
+				d.history.AddRead(&simv1.Read{
+					InvokeTime: invokeTime,
+					ReturnTime: history.Now(),
+					TenantId:   tenant.Id,
+					Version:    tenant.Version,
+				})
 			}
 		})
 	}
@@ -74,8 +80,11 @@ func (d *Driver) readResources(ctx context.Context, tenant int32) error {
 	if err != nil {
 		return err
 	}
-	read.Version, read.Rules, read.Routes = rules.Version, rules.Rules, routes.Routes
-	read.AllRules, read.AllRoutes = rules.NextPageToken == "", routes.NextPageToken == ""
+	read.Version = rules.Version
+	read.Rules = rules.Rules
+	read.Routes = routes.Routes
+	read.AllRules = rules.NextPageToken == ""
+	read.AllRoutes = routes.NextPageToken == ""
 	for !read.AllPorts {
 		ports, err := d.target.Client.ListPorts(ctx, request)
 		if err != nil {
@@ -84,7 +93,8 @@ func (d *Driver) readResources(ctx context.Context, tenant int32) error {
 		if ports.Version != read.Version {
 			return fmt.Errorf("version changed from %d to %d after the last write returned", read.Version, ports.Version)
 		}
-		read.Ports, read.AllPorts = append(read.Ports, ports.Ports...), ports.NextPageToken == ""
+		read.Ports = append(read.Ports, ports.Ports...)
+		read.AllPorts = ports.NextPageToken == ""
 		request.PageToken = ports.NextPageToken
 	}
 	read.ReturnTime = history.Now()

@@ -21,7 +21,8 @@ name: quota
 duration: 10s
 fleet: {hosts: 10, ports: 90, tenants: 1}
 tenants:
-  named: [{name: full, ports: 90, max_ports: 100, firewall_rules: 200, max_rules: 200, routes: 100, max_routes: 100, change_share: 1}]
+  named: [{name: full, ports: 90, max_ports: 100, firewall_rules: 200, max_rules: 200,
+    routes: 100, max_routes: 100, change_share: 1}]
 addresses: {reuse: last}
 changes: {rate: 300, mix: {boot: 2, delete: 2, firewall: 2, route: 2, move: 1, tag: 1}, active_flow_share: 0.1}
 traffic: [{name: routed, pattern: routed, flows: 50, packets_per_second: 1, packet_bytes: 64}]

@@ -142,9 +142,16 @@ func selectBatch(operations []*fathomv1.Operation) []*fathomv1.Operation {
 }
 
 // writePersistently repeats write while it is not saved for a temporary reason. Each attempt needs a new request ID.
-func writePersistently(ctx context.Context, write func(attempt int) (*fathomv1.WriteResponse, error)) (*fathomv1.WriteResponse, error) {
+func writePersistently(
+	ctx context.Context, write func(attempt int) (*fathomv1.WriteResponse, error),
+) (*fathomv1.WriteResponse, error) {
 	attempt := 0
-	delays := &backoff.ExponentialBackOff{InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 500 * time.Millisecond}
+	delays := &backoff.ExponentialBackOff{
+		InitialInterval:     20 * time.Millisecond,
+		RandomizationFactor: 0.5,
+		Multiplier:          2,
+		MaxInterval:         500 * time.Millisecond,
+	}
 	return backoff.Retry(ctx, func() (*fathomv1.WriteResponse, error) {
 		attempt++
 		response, err := write(attempt)

@@ -39,7 +39,9 @@ func (d *Driver) RunEarlyWaits(ctx context.Context, interval time.Duration) {
 }
 
 // measureInForce records one sample of in_force_ms. response is nil if change was not saved.
-func (d *Driver) measureInForce(ctx context.Context, change *plan.Change, origin int64, response *fathomv1.WriteResponse) {
+func (d *Driver) measureInForce(
+	ctx context.Context, change *plan.Change, origin int64, response *fathomv1.WriteResponse,
+) {
 	sample := record.Wait{DueTime: origin + int64(change.Due), TenantID: d.tenantIDs[change.Tenant].Load()}
 	if response != nil {
 		wait := d.waitForVersion(ctx, response.TenantId, response.Version, inForceTimeout)

@@ -13,8 +13,11 @@ import (
 	"fathom.example/fathom/internal/harness/history"
 )
 
-// SampleFleet sums the simulators' status every interval until ctx ends. It passes each sample to observe, and returns all.
-func SampleFleet(ctx context.Context, cluster *target.Target, interval time.Duration, observe func(record.FleetSample)) (samples []record.FleetSample) {
+// SampleFleet sums the simulators' status every interval until ctx ends.
+// It passes each sample to observe, and returns all.
+func SampleFleet(
+	ctx context.Context, cluster *target.Target, interval time.Duration, observe func(record.FleetSample),
+) (samples []record.FleetSample) {
 	previous := cluster.GetStatuses(ctx)
 	for notify.Sleep(ctx, interval) == nil {
 		sample := record.FleetSample{Time: history.Now()}

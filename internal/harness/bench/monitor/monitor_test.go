@@ -20,7 +20,11 @@ import (
 func TestLatePacketsNeverExceedDuePackets(t *testing.T) {
 	var sample record.FleetSample
 	previous := &simv1.GetStatusResponse{SentPacketCount: 100}
-	addPacketCounts(&sample, &simv1.GetStatusResponse{SentPacketCount: 200, LatePacketCount: 39, SkippedPacketCount: 300}, previous)
+	addPacketCounts(&sample, &simv1.GetStatusResponse{
+		SentPacketCount:    200,
+		LatePacketCount:    39,
+		SkippedPacketCount: 300,
+	}, previous)
 	require.Equal(t, record.FleetSample{SentPacketCount: 400, LatePacketCount: 339}, sample)
 }
 
@@ -42,7 +46,12 @@ fathom_device_dropped_packets_total{reason="transmit"} %d
 	totals.addIncrease("simhost-2", newUsage(3, 107), newUsage(50, 100))
 	require.Equal(t, []record.DropCount{
 		{Location: "device", Reason: "transmit", PacketCount: 7, BySource: map[string]int64{"192.0.2.1": 7}},
-		{Location: "agent", Reason: "socket_overflow", PacketCount: 8, BySource: map[string]int64{"simhost-1": 5, "simhost-2": 3}},
+		{
+			Location:    "agent",
+			Reason:      "socket_overflow",
+			PacketCount: 8,
+			BySource:    map[string]int64{"simhost-1": 5, "simhost-2": 3},
+		},
 	}, totals.listCounts(processes))
 }
 
@@ -59,7 +68,10 @@ func TestOutageLastsUntilTheProcessIsReady(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	process := inventory.Process{Name: "gateway-1", MetricsAddress: netip.MustParseAddrPort(server.Listener.Addr().String())}
+	process := inventory.Process{
+		Name:           "gateway-1",
+		MetricsAddress: netip.MustParseAddrPort(server.Listener.Addr().String()),
+	}
 	outages := WatchReadiness(ctx, []inventory.Process{process})
 	require.Len(t, outages, 1)
 	require.GreaterOrEqual(t, time.Duration(outages[0].EndTime-outages[0].StartTime), 2*outageInterval)

@@ -48,7 +48,8 @@ type usage struct {
 	diskBytes float64
 }
 
-// SampleResources measures each role, and the harness, until ctx ends. It also returns the increase of each drop counter.
+// SampleResources measures each role, and the harness, until ctx ends.
+// It also returns the increase of each drop counter.
 func SampleResources(ctx context.Context, cluster *target.Target) ([]record.ResourceSample, []record.DropCount) {
 	processes := append(slices.Clone(cluster.Processes), inventory.Process{Role: record.HarnessRole})
 	var samples []record.ResourceSample
@@ -109,7 +110,8 @@ func measureAll(ctx context.Context, cluster *target.Target, period time.Duratio
 	var scrapers sync.WaitGroup
 	for index, process := range cluster.Processes {
 		scrapers.Go(func() {
-			_ = notify.Sleep(ctx, period*time.Duration(index+1)/time.Duration(len(uses))) // fetch fails if ctx has ended.
+			_ = notify.Sleep(ctx,
+				period*time.Duration(index+1)/time.Duration(len(uses))) // fetch fails if ctx has ended.
 			if metrics, err := fetch(ctx, process, "/metrics"); err == nil {
 				uses[index] = parseUsage(string(metrics))
 				if process.DataDirectory != "" {
@@ -203,7 +205,8 @@ func SaveEndpoint(ctx context.Context, processes []inventory.Process, urlPath, d
 }
 
 func fetch(ctx context.Context, process inventory.Process, urlPath string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+process.MetricsAddress.String()+urlPath, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+process.MetricsAddress.String()+urlPath,
+		nil)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,8 @@ type arrival struct {
 	due    time.Duration
 	tenant int32
 	kind   mixKind
-	// isExtra marks a change of a surge or of an extra_change_rate. These are not probed, because they would take nearly all samples.
+	// isExtra marks a change of a surge or of an extra_change_rate.
+	// These are not probed, because they would take nearly all samples.
 	isExtra bool
 	// batch is set for a batch of a burst.
 	batch *burstBatch
@@ -94,7 +95,8 @@ func (g *generator) scheduleChanges() error {
 func (g *generator) newTenantChoice() weightedChoice {
 	named := g.workload.Tenants.Named
 	weights := make([]float64, len(g.Tenants))
-	otherShare, zipfTotal := 1.0, 0.0
+	otherShare := 1.0
+	zipfTotal := 0.0
 	for index, tenant := range named {
 		weights[index] = tenant.ChangeShare
 		otherShare -= tenant.ChangeShare
@@ -138,7 +140,12 @@ func (g *generator) scheduleBurst(burst workload.Burst) {
 				g.arrivals = append(g.arrivals, arrival{due: bootTime, tenant: tenant, kind: mixBoot, batch: batch})
 			}
 			if deletionTime < g.workload.Duration && burst.DeleteDuration > 0 {
-				g.arrivals = append(g.arrivals, arrival{due: deletionTime, tenant: tenant, kind: mixDelete, batch: batch})
+				g.arrivals = append(g.arrivals, arrival{
+					due:    deletionTime,
+					tenant: tenant,
+					kind:   mixDelete,
+					batch:  batch,
+				})
 			}
 		}
 	}
@@ -166,7 +173,12 @@ func (g *generator) drawWait() bool {
 
 // addArrivalChange adds exactly one change, unless it fails.
 func (g *generator) addArrivalChange(arrival *arrival) {
-	tenant, kind := arrival.tenant, arrival.kind
+	isOrdinary := arrival.batch == nil && arrival.probeCount == 0 && arrival.kind != mixBoot
+	if isOrdinary && g.random.Float64() < g.workload.Changes.ActiveFlowShare && g.changeActiveFlow(arrival.kind) {
+		return
+	}
+	tenant := arrival.tenant
+	kind := arrival.kind
 	mutablePorts := g.tenants[tenant].mutablePorts
 	switch {
 	case arrival.batch != nil && kind == mixBoot:
@@ -176,12 +188,11 @@ func (g *generator) addArrivalChange(arrival *arrival) {
 		g.deletePorts(arrival.batch.ports)
 	case arrival.probeCount > 0 && kind == mixFirewall:
 		g.probeRevocation(tenant)
-	case kind != mixBoot && g.random.Float64() < g.workload.Changes.ActiveFlowShare && g.changeActiveFlow(kind):
 	case kind == mixFirewall:
 		g.changePool(tenant, &g.tenants[tenant].rules, g.createRandomRule)
 	case kind == mixRoute:
 		g.changePool(tenant, &g.tenants[tenant].routes, g.createRandomRoute)
-	case kind == mixBoot && len(mutablePorts) > 0 && (g.countFreeAddresses(tenant) == 0 || g.deletionDeficit > 0 && arrival.probeCount == 0):
+	case kind == mixBoot && len(mutablePorts) > 0 && g.mustDeleteInstead(arrival):
 		g.deletionDeficit--
 		g.changePort(mixDelete, mutablePorts[g.random.IntN(len(mutablePorts))])
 	case kind != mixBoot && len(mutablePorts) > 0:
@@ -198,6 +209,11 @@ func (g *generator) addArrivalChange(arrival *arrival) {
 			g.markMutable(port)
 		}
 	}
+}
+
+// mustDeleteInstead reports whether boot has no free address, or makes up for a deletion that became a boot.
+func (g *generator) mustDeleteInstead(boot *arrival) bool {
+	return g.countFreeAddresses(boot.tenant) == 0 || g.deletionDeficit > 0 && boot.probeCount == 0
 }
 
 // changeActiveFlow aims a change at an active flow, and reports whether it found one.
@@ -243,7 +259,8 @@ func (g *generator) changePort(kind mixKind, port int32) {
 		return
 	}
 	state := &g.ports[port]
-	state.host, state.changedAt = g.drawOtherHost(state.host), g.now
+	state.host = g.drawOtherHost(state.host)
+	state.changedAt = g.now
 	g.addPortChange(Change{Kind: MovePort, Resources: Range{port, 1}, Host: state.host})
 }
 

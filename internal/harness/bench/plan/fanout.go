@@ -13,7 +13,8 @@ type FullFanOut struct {
 
 // ComputeFullFanOut returns the cost of the plan on hostCount hosts under full fan-out.
 func (p *Plan) ComputeFullFanOut(hostCount int) (cost FullFanOut) {
-	entryCounts, tenantHostCounts := make([]int, hostCount+1), make([]int, len(p.Tenants))
+	entryCounts := make([]int, hostCount+1)
+	tenantHostCounts := make([]int, len(p.Tenants))
 	for index, tenant := range p.Tenants {
 		hosts := map[uint32]bool{}
 		for _, port := range p.Ports[tenant.Ports.First:tenant.Ports.End()] {

@@ -14,12 +14,19 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 	for index, timed := range g.workload.Faults.Timed {
 		targetCount := targetCounts[timed.Role]
 		if requested := max(timed.Index, timed.Count); requested > targetCount {
-			return fmt.Errorf("faults.timed[%d]: index or count %d exceeds the %d targets of role %s", index, requested, targetCount, timed.Role)
+			return fmt.Errorf("faults.timed[%d]: index or count %d exceeds the %d targets of role %s", index, requested,
+				targetCount, timed.Role)
 		}
 		if timed.At >= g.workload.Duration {
 			continue
 		}
-		fault := Fault{At: timed.At, Duration: timed.Duration, Kind: timed.Kind, Role: timed.Role, FaultParameters: timed.FaultParameters}
+		fault := Fault{
+			At:              timed.At,
+			Duration:        timed.Duration,
+			Kind:            timed.Kind,
+			Role:            timed.Role,
+			FaultParameters: timed.FaultParameters,
+		}
 		switch {
 		case timed.Zone != "":
 			fault.Zone = timed.Zone
@@ -35,7 +42,8 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 		g.addFault(fault)
 	}
 	for _, random := range g.workload.Faults.Random {
-		for at := convertSeconds(random.GapSeconds.Sample(g.random)); at < g.workload.Duration; at += convertSeconds(random.GapSeconds.Sample(g.random)) {
+		drawGap := func() time.Duration { return convertSeconds(random.GapSeconds.Sample(g.random)) }
+		for at := drawGap(); at < g.workload.Duration; at += drawGap() {
 			role := random.Roles[g.random.IntN(len(random.Roles))]
 			kinds := random.ListKinds(role)
 			fault := Fault{
@@ -63,7 +71,8 @@ func (g *generator) addZoneFault(fault Fault) {
 }
 
 func (g *generator) drawRandomTargets(random workload.RandomFaults, targetCount int) []uint32 {
-	count, excludedCount := 1, 0
+	count := 1
+	excludedCount := 0
 	if !random.Count.IsZero() {
 		count = random.Count.SampleInt(g.random)
 	}
@@ -97,10 +106,12 @@ func (g *generator) addFault(fault Fault) {
 }
 
 // aimAtOffloadedFlow points *target at the source host of a flow that was offloaded before fault began. The flow's
-// destination address goes to another host, and to another tenant on its old host. Without such a flow, *target stays a random host.
+// destination address goes to another host, and to another tenant on its old host.
+// Without such a flow, *target stays a random host.
 func (g *generator) aimAtOffloadedFlow(fault Fault, target *uint32) {
 	flow := g.drawActiveFlow(&g.heavyFlows, func(flow *Flow) bool {
-		return flow.Start+offloadLead < fault.At && flow.Start+flow.Duration > g.now+fault.Duration/2 && g.isMutable(flow.DestinationOwner)
+		return flow.Start+offloadLead < fault.At && flow.Start+flow.Duration > g.now+fault.Duration/2 &&
+			g.isMutable(flow.DestinationOwner)
 	})
 	if flow == nil {
 		return
@@ -115,11 +126,13 @@ func (g *generator) aimAtOffloadedFlow(fault Fault, target *uint32) {
 		g.replacePort(victim, g.drawOtherHost(host))
 	}
 	// The initial port with the same address in another tenant is created again on the victim's host.
-	tenant, offset := g.Ports[victim].Tenant, int32(g.Ports[victim].AddressOffset-firstAddressOffset)
+	tenant := g.Ports[victim].Tenant
+	offset := int32(g.Ports[victim].AddressOffset - firstAddressOffset)
 	for range maxDrawCount {
 		other := g.drawTenantBySize()
 		ports := g.Tenants[other].Ports
-		if other != tenant && g.Tenants[other].Subnet == g.Tenants[tenant].Subnet && offset < ports.Count && g.isMutable(ports.First+offset) {
+		if other != tenant && g.Tenants[other].Subnet == g.Tenants[tenant].Subnet && offset < ports.Count &&
+			g.isMutable(ports.First+offset) {
 			g.replacePort(ports.First+offset, host)
 			return
 		}

@@ -31,7 +31,8 @@ func replayChanges(t *testing.T, p *plan.Plan) {
 		tenant  int32
 		address netip.Addr
 	}
-	holders, lastChanges := map[address]int32{}, map[address]int32{}
+	holders := map[address]int32{}
+	lastChanges := map[address]int32{}
 	for _, tenant := range p.Tenants {
 		for port := tenant.Ports.First; port < tenant.Ports.End(); port++ {
 			holders[address{p.Ports[port].Tenant, p.GetAddress(port)}] = port
@@ -44,13 +45,16 @@ func replayChanges(t *testing.T, p *plan.Plan) {
 		for port := change.Resources.First; port < change.Resources.End() && change.Kind <= plan.UpdatePortTag; port++ {
 			key := address{change.Tenant, p.GetAddress(port)}
 			holder, isHeld := holders[key]
-			if change.Kind == plan.CreatePort == isHeld || isHeld && holder != port || !p.Tenants[change.Tenant].Subnet.Contains(key.address) {
-				t.Fatalf("change %d of kind %d names port %d; address %s is held: %v", index, change.Kind, port, key.address, isHeld)
+			if change.Kind == plan.CreatePort == isHeld || isHeld && holder != port ||
+				!p.Tenants[change.Tenant].Subnet.Contains(key.address) {
+				t.Fatalf("change %d of kind %d names port %d; address %s is held: %v", index, change.Kind, port,
+					key.address, isHeld)
 			}
 			if last, ok := lastChanges[key]; ok && !slices.Contains(p.GetPrerequisites(&change), last) {
 				t.Fatalf("change %d does not wait for change %d of address %s", index, last, key.address)
 			}
-			holders[key], lastChanges[key] = port, int32(index)
+			holders[key] = port
+			lastChanges[key] = int32(index)
 			if change.Kind == plan.DeletePort {
 				delete(holders, key)
 			}
@@ -77,7 +81,8 @@ func TestEveryWorkloadFileExpandsToValidChanges(t *testing.T) {
 
 func TestSeedDeterminesPlan(t *testing.T) {
 	generate := func(seed uint64) *plan.Plan {
-		_, generated := generatePlan(t, "faults.yaml", workload.Overrides{Scale: 0.002, Duration: 10 * time.Second, Seed: seed})
+		_, generated := generatePlan(t, "faults.yaml",
+			workload.Overrides{Scale: 0.002, Duration: 10 * time.Second, Seed: seed})
 		return generated
 	}
 	require.Equal(t, generate(1), generate(1))
@@ -115,7 +120,8 @@ func TestReferenceShape(t *testing.T) {
 	require.EqualValues(t, 2*2000, burstPorts, "the burst's ports are created and deleted")
 	require.Greater(t, reused/kinds[plan.CreatePort], 0.5)
 	require.InDeltaSlice(t, []float64{0.1, 0.4, 0.4, 0.15, 0.03, 0.02}, []float64{
-		largest / total, kinds[plan.CreatePort] / total, kinds[plan.DeletePort] / total, (kinds[plan.CreateRule] + kinds[plan.DeleteRule]) / total,
+		largest / total, kinds[plan.CreatePort] / total, kinds[plan.DeletePort] / total,
+		(kinds[plan.CreateRule] + kinds[plan.DeleteRule]) / total,
 		(kinds[plan.CreateRoute] + kinds[plan.DeleteRoute]) / total, kinds[plan.MovePort] / total,
 	}, 0.01)
 
@@ -128,14 +134,18 @@ func TestReferenceShape(t *testing.T) {
 
 	var flowCount, heavyCount, packetRate, byteRate, heavyByteRate float64
 	for _, flow := range p.Flows {
-		if class := plan.GetFlowClass(flow.ID); class != plan.None && flow.Start <= 30*time.Second && 30*time.Second < flow.Start+flow.Duration {
+		class := plan.GetFlowClass(flow.ID)
+		if class != plan.None && flow.Start <= 30*time.Second && 30*time.Second < flow.Start+flow.Duration {
 			rate := flow.PacketsPerSecond
 			if flow.Replies {
 				rate *= 2
 			}
-			flowCount, packetRate, byteRate = flowCount+1, packetRate+rate, byteRate+rate*float64(flow.PacketBytes)
+			flowCount++
+			packetRate += rate
+			byteRate += rate * float64(flow.PacketBytes)
 			if loaded.Traffic[class].Heavy {
-				heavyCount, heavyByteRate = heavyCount+1, heavyByteRate+rate*float64(flow.PacketBytes)
+				heavyCount++
+				heavyByteRate += rate * float64(flow.PacketBytes)
 			}
 		}
 	}
@@ -145,8 +155,14 @@ func TestReferenceShape(t *testing.T) {
 }
 
 func TestProbesStartEarlyAndTheirPortsAreLeftAlone(t *testing.T) {
-	loaded, p := generatePlan(t, "reference.yaml", workload.Overrides{Scale: 0.01, ChangeRate: 5000, Duration: 10 * time.Second, Seed: 1})
-	flows, firstRemovals := map[uint64]plan.Flow{}, map[int32]time.Duration{}
+	loaded, p := generatePlan(t, "reference.yaml", workload.Overrides{
+		Scale:      0.01,
+		ChangeRate: 5000,
+		Duration:   10 * time.Second,
+		Seed:       1,
+	})
+	flows := map[uint64]plan.Flow{}
+	firstRemovals := map[int32]time.Duration{}
 	for _, flow := range p.Flows {
 		flows[flow.ID] = flow
 	}
@@ -174,20 +190,24 @@ func TestProbesStartEarlyAndTheirPortsAreLeftAlone(t *testing.T) {
 
 func TestAddressReuseIsAimedAtHeavyFlowsOfCutOffHosts(t *testing.T) {
 	loaded, p := generatePlan(t, "faults.yaml", workload.Overrides{Scale: 0.01, Seed: 1})
-	faultCount, sameTenantCount, otherTenantCount := 0, 0, 0
+	faultCount := 0
+	sameTenantCount := 0
+	otherTenantCount := 0
 	for _, fault := range p.Faults {
 		if !fault.ReuseAddress {
 			continue
 		}
 		faultCount++
 		for _, change := range p.Changes {
-			if change.Due != fault.At+fault.Duration/4 || change.Kind != plan.CreatePort && change.Kind != plan.MovePort {
+			if change.Due != fault.At+fault.Duration/4 ||
+				change.Kind != plan.CreatePort && change.Kind != plan.MovePort {
 				continue
 			}
 			index := slices.IndexFunc(p.Flows, func(flow plan.Flow) bool {
 				class := plan.GetFlowClass(flow.ID)
 				return class != plan.None && loaded.Traffic[class].Heavy && flow.Host == fault.Targets[0] &&
-					flow.Destination == p.GetAddress(change.Resources.First) && flow.Start < fault.At && flow.Start+flow.Duration > change.Due
+					flow.Destination == p.GetAddress(change.Resources.First) && flow.Start < fault.At &&
+					flow.Start+flow.Duration > change.Due
 			})
 			require.NotEqual(t, -1, index)
 			if p.Ports[p.Flows[index].Source].Tenant == change.Tenant {
@@ -203,16 +223,20 @@ func TestAddressReuseIsAimedAtHeavyFlowsOfCutOffHosts(t *testing.T) {
 
 func TestImpossibleWorkloadsAreRefused(t *testing.T) {
 	for expected, modify := range map[string]func(*workload.Workload){
-		"is too small for the 6000 ports": func(w *workload.Workload) { w.Tenants.Named[0].Subnet = netip.MustParsePrefix("10.0.0.0/24") },
+		"is too small for the 6000 ports": func(w *workload.Workload) {
+			w.Tenants.Named[0].Subnet = netip.MustParsePrefix("10.0.0.0/24")
+		},
 		"traffic[0].group_size: 5000": func(w *workload.Workload) {
-			w.Traffic[0].Pattern, w.Traffic[0].GroupSize = workload.PatternIncast, 5000
+			w.Traffic[0].Pattern = workload.PatternIncast
+			w.Traffic[0].GroupSize = 5000
 		},
 		"index or count 9 exceeds the 2 targets": func(w *workload.Workload) {
 			w.Faults.Timed = []workload.TimedFault{{Kind: workload.FaultKill, Role: workload.RoleGateway, Index: 9}}
 		},
 		"the limit is 30000000": func(w *workload.Workload) { w.Changes.Rate = 1e6 },
 	} {
-		loaded, err := workload.Load(filepath.Join(workloadDirectory, "offload-reference.yaml"), workload.Overrides{Seed: 1})
+		loaded, err := workload.Load(filepath.Join(workloadDirectory, "offload-reference.yaml"),
+			workload.Overrides{Seed: 1})
 		require.NoError(t, err)
 		modify(loaded)
 		_, err = plan.Generate(loaded, loaded.CountTargets())

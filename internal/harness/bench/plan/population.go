@@ -54,7 +54,8 @@ func (g *generator) generatePopulation() error {
 	rangeChoice := newWeightedChoice(rangeWeights...)
 	specifications := slices.Clone(w.Tenants.Named)
 	for index, size := range g.drawTenantSizes() {
-		specifications = append(specifications, workload.NamedTenant{Name: fmt.Sprintf("tenant.%d", index+1), Ports: size})
+		specifications = append(specifications,
+			workload.NamedTenant{Name: fmt.Sprintf("tenant.%d", index+1), Ports: size})
 	}
 	g.Ports = make([]Port, 0, w.Fleet.Ports)
 	g.ports = make([]portState, 0, w.Fleet.Ports)
@@ -130,7 +131,8 @@ func (g *generator) drawTenantSizes() []int {
 		}
 		return total
 	}
-	low, high := 0.0, float64(portCount)
+	low := 0.0
+	high := float64(portCount)
 	for range 50 {
 		if middle := (low + high) / 2; applyFactor(middle) > portCount {
 			high = middle
@@ -150,7 +152,9 @@ func (g *generator) generateInitialPorts(tenant int32, specification workload.Na
 	state.nextAddressOffset = firstAddressOffset
 	first := int32(len(g.Ports))
 	g.Tenants[tenant].Ports = Range{first, int32(specification.Ports)}
-	state.stablePorts = Range{first, int32(max(workload.MinimumTenantPorts, specification.Ports/workload.StablePortDivisor))}
+	state.stablePorts = Range{
+		first, int32(max(workload.MinimumTenantPorts, specification.Ports/workload.StablePortDivisor)),
+	}
 	if g.countFreeAddresses(tenant) < specification.Ports {
 		return fmt.Errorf("addresses: subnet %s, or the port quota, is too small for the %d ports of tenant %q",
 			g.Tenants[tenant].Subnet, specification.Ports, specification.Name)
@@ -214,7 +218,12 @@ func (g *generator) addPort(tenant int32, host uint32) int32 {
 		return g.addSuccessor(oldest, host)
 	default:
 		state.nextAddressOffset++
-		return g.appendPort(Port{Tenant: tenant, Host: host, AddressOffset: state.nextAddressOffset - 1, Predecessor: None})
+		return g.appendPort(Port{
+			Tenant:        tenant,
+			Host:          host,
+			AddressOffset: state.nextAddressOffset - 1,
+			Predecessor:   None,
+		})
 	}
 }
 
@@ -269,5 +278,7 @@ func (g *generator) drawTenantBySize() int32 {
 
 // findNamedTenant returns the index of the element of tenants.named with the given name, or None.
 func (g *generator) findNamedTenant(name string) int32 {
-	return int32(slices.IndexFunc(g.workload.Tenants.Named, func(tenant workload.NamedTenant) bool { return tenant.Name == name }))
+	return int32(slices.IndexFunc(g.workload.Tenants.Named, func(tenant workload.NamedTenant) bool {
+		return tenant.Name == name
+	}))
 }

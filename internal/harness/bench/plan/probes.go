@@ -76,7 +76,11 @@ func (g *generator) selectProbes(kind mixKind, scope probeScope, drawTenant func
 		}
 	}
 	for len(candidates) < missingCount {
-		added := arrival{due: scope.start + drawDuration(g.random, scope.end-scope.start), tenant: scope.tenant, kind: kind}
+		added := arrival{
+			due:    scope.start + drawDuration(g.random, scope.end-scope.start),
+			tenant: scope.tenant,
+			kind:   kind,
+		}
 		if scope.tenant == None {
 			added.tenant = drawTenant()
 		}
@@ -93,7 +97,8 @@ func (g *generator) probeBoot(change, port int32) {
 	for range maxDrawCount {
 		if source := g.drawStablePort(g.Ports[port].Tenant); g.ports[source].host != g.ports[port].host {
 			flow := g.newProbeFlow(source, port, bootProbeLead)
-			flow.Replies, flow.AwaitedPort = true, port
+			flow.Replies = true
+			flow.AwaitedPort = port
 			g.addProbe(ProbeBoot, flow, change)
 			return
 		}
@@ -103,7 +108,8 @@ func (g *generator) probeBoot(change, port int32) {
 // probeRevocation adds a flow that starts before now, and a change that denies it.
 func (g *generator) probeRevocation(tenant int32) {
 	source, destination := g.drawStablePair(tenant)
-	kind, flow := ProbeRevocation, g.newProbeFlow(source, destination, revocationProbeLead)
+	kind := ProbeRevocation
+	flow := g.newProbeFlow(source, destination, revocationProbeLead)
 	if g.random.Float64() < g.workload.Probes.OffloadedShare {
 		kind = ProbeOffloadedRevocation
 		flow.PacketBytes = heavyProbeBytes
@@ -121,7 +127,8 @@ func (g *generator) probeOffload() {
 	for range maxDrawCount {
 		if source, destination := g.drawStablePair(g.drawTenantBySize()); g.markOffloaded(source, destination) {
 			flow := g.newProbeFlow(source, destination, 0)
-			flow.PacketBytes, flow.PacketsPerSecond = heavyProbeBytes, g.getOffloadProbeRate()
+			flow.PacketBytes = heavyProbeBytes
+			flow.PacketsPerSecond = g.getOffloadProbeRate()
 			g.addProbe(ProbeOffload, flow, None)
 			return
 		}
@@ -130,7 +137,8 @@ func (g *generator) probeOffload() {
 
 // getOffloadProbeRate returns the packets per second that make offloadProbeFactor times the threshold.
 func (g *generator) getOffloadProbeRate() float64 {
-	return offloadProbeFactor * cmp.Or(g.workload.Probes.OffloadThreshold, offload.DefaultThresholdBytesPerSecond) / heavyProbeBytes
+	return offloadProbeFactor * cmp.Or(g.workload.Probes.OffloadThreshold,
+		offload.DefaultThresholdBytesPerSecond) / heavyProbeBytes
 }
 
 // markOffloaded records that two ports carry a heavy flow, and reports whether it is their first.

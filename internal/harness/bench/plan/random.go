@@ -31,7 +31,8 @@ func (c weightedChoice) draw(random *rand.Rand) int {
 
 // removeAt removes one element of *elements in constant time, and returns it. The order changes.
 func removeAt[T any](elements *[]T, index int) T {
-	removed, last := (*elements)[index], len(*elements)-1
+	removed := (*elements)[index]
+	last := len(*elements) - 1
 	(*elements)[index] = (*elements)[last]
 	*elements = (*elements)[:last]
 	return removed

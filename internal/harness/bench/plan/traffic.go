@@ -31,21 +31,25 @@ func (g *generator) scheduleTraffic() error {
 		}
 		end := min(cmp.Or(class.End, g.workload.Duration), g.workload.Duration)
 		for slot := range class.Flows {
-			start, firstFraction := class.Start, 1.0
+			start := class.Start
+			firstFraction := 1.0
 			if start == 0 {
 				// The first flow is partly over, as it would be in a steady state.
-				start, firstFraction = -g.workload.Warmup+drawDuration(g.random, staggerPeriod), 1-g.random.Float64()
+				start = -g.workload.Warmup + drawDuration(g.random, staggerPeriod)
+				firstFraction = 1 - g.random.Float64()
 			}
 			for fraction := firstFraction; start < end; fraction = 1 {
 				duration := end - start
 				if !class.DurationSeconds.IsZero() {
-					duration = min(duration, convertSeconds(max(class.DurationSeconds.Min, fraction*class.DurationSeconds.Sample(g.random))))
+					duration = min(duration,
+						convertSeconds(max(class.DurationSeconds.Min, fraction*class.DurationSeconds.Sample(g.random))))
 				}
 				g.schedule(start, func() { g.startFlow(classIndex, pairs, slot, duration) })
 				start += duration
 			}
 			if len(g.events) > 2*maxScheduledCount {
-				return fmt.Errorf("traffic[%d].flows: %d makes the plan exceed the limit of %d changes and flows", classIndex, class.Flows, 2*maxScheduledCount)
+				return fmt.Errorf("traffic[%d].flows: %d makes the plan exceed the limit of %d changes and flows",
+					classIndex, class.Flows, 2*maxScheduledCount)
 			}
 		}
 	}
@@ -62,11 +66,13 @@ func (g *generator) drawClassTenant(class *workload.TrafficClass) int32 {
 // generateGroupPairs returns the fixed endpoints of each concurrent flow, for the patterns that have groups.
 func (g *generator) generateGroupPairs(classIndex int) ([]portPair, error) {
 	class := &g.workload.Traffic[classIndex]
-	memberCount, destinationCount := class.GroupSize, class.GroupSize
+	memberCount := class.GroupSize
+	destinationCount := class.GroupSize
 	switch class.Pattern {
 	case workload.PatternAllToAll:
 	case workload.PatternIncast:
-		memberCount, destinationCount = class.GroupSize+1, 1
+		memberCount = class.GroupSize + 1
+		destinationCount = 1
 	default:
 		return nil, nil
 	}
@@ -74,8 +80,10 @@ func (g *generator) generateGroupPairs(classIndex int) ([]portPair, error) {
 	for failureCount := 0; len(pairs) < class.Flows; {
 		ports := g.tenants[g.drawClassTenant(class)].stablePorts
 		if int(ports.Count) < memberCount {
-			if failureCount++; failureCount > maxDrawCount*class.Flows {
-				return nil, fmt.Errorf("traffic[%d].group_size: %d needs a tenant with %d ports", classIndex, class.GroupSize, memberCount*workload.StablePortDivisor)
+			failureCount++
+			if failureCount > maxDrawCount*class.Flows {
+				return nil, fmt.Errorf("traffic[%d].group_size: %d needs a tenant with %d ports", classIndex,
+					class.GroupSize, memberCount*workload.StablePortDivisor)
 			}
 			continue
 		}
@@ -100,7 +108,8 @@ func (g *generator) startFlow(classIndex int, groupPairs []portPair, slot int, d
 	case class.MeasureGaps:
 		pair.source, pair.destination = g.drawStablePair(g.drawClassTenant(class))
 	case class.Pattern == workload.PatternSameHost:
-		if pair, g.err = g.drawSameHostPair(classIndex); g.err != nil {
+		pair, g.err = g.drawSameHostPair(classIndex)
+		if g.err != nil {
 			return
 		}
 	case class.Pattern == workload.PatternRouted:
@@ -129,7 +138,8 @@ func (g *generator) startFlow(classIndex int, groupPairs []portPair, slot int, d
 		flow.ForgedSource = g.GetAddress(g.drawPort(tenant, pair.source))
 	case workload.PatternScan:
 		flow.Destination = addOffset(g.Tenants[tenant].Subnet.Addr(), firstAddressOffset)
-		flow.DestinationCount, flow.DestinationOwner = uint32(class.GroupSize), None
+		flow.DestinationCount = uint32(class.GroupSize)
+		flow.DestinationOwner = None
 	}
 	index := g.addFlow(classIndex, flow)
 	if class.ServerPacketsPerSecond > 0 {
@@ -139,7 +149,10 @@ func (g *generator) startFlow(classIndex int, groupPairs []portPair, slot int, d
 		g.routedFlows = append(g.routedFlows, index)
 	}
 	if class.BackgroundPacketsPerSecond > 0 {
-		flow.PacketsPerSecond, flow.PacketBytes, flow.On, flow.Off = class.BackgroundPacketsPerSecond, lightProbeBytes, 0, 0
+		flow.PacketsPerSecond = class.BackgroundPacketsPerSecond
+		flow.PacketBytes = lightProbeBytes
+		flow.On = 0
+		flow.Off = 0
 		g.addFlow(classIndex, flow)
 	}
 	if class.Heavy {
@@ -182,7 +195,8 @@ func (g *generator) drawPort(tenant, excluded int32) int32 {
 	state := &g.tenants[tenant]
 	for {
 		port := g.drawStablePort(tenant)
-		if index := g.random.IntN(len(state.mutablePorts) + int(state.stablePorts.Count)); index < len(state.mutablePorts) {
+		index := g.random.IntN(len(state.mutablePorts) + int(state.stablePorts.Count))
+		if index < len(state.mutablePorts) {
 			port = state.mutablePorts[index]
 		}
 		if port != excluded && g.now-g.ports[port].changedAt >= minimumSourceAge {
@@ -195,11 +209,13 @@ func (g *generator) drawSameHostPair(classIndex int) (portPair, error) {
 	class := &g.workload.Traffic[classIndex]
 	for range 100 * maxDrawCount {
 		tenant := g.drawClassTenant(class)
-		if port := g.drawStablePort(tenant); port+1 < g.tenants[tenant].stablePorts.End() && g.ports[port].host == g.ports[port+1].host {
+		port := g.drawStablePort(tenant)
+		if port+1 < g.tenants[tenant].stablePorts.End() && g.ports[port].host == g.ports[port+1].host {
 			return portPair{port, port + 1}, nil
 		}
 	}
-	return portPair{}, fmt.Errorf("traffic[%d].pattern: %q needs placement.ports_per_host of 2 or more", classIndex, class.Pattern)
+	return portPair{}, fmt.Errorf("traffic[%d].pattern: %q needs placement.ports_per_host of 2 or more", classIndex,
+		class.Pattern)
 }
 
 // addFlow assigns the ID, the host and a missing source port of flow, and returns its index.

@@ -27,7 +27,9 @@ func TestMergeConvertsTimesToTheFirstGeneratorsClock(t *testing.T) {
 		Probes:         []record.Probe{{DueTime: 6500}},
 		Waits:          []record.Wait{{DueTime: 6500, InForceTime: 6600}, {DueTime: 6500}},
 		Generator: record.Generator{
-			LatenessP99Milliseconds: 30, SkippedChangeCount: 2, Refusals: map[string]*record.Refusal{"not_sent": {Count: 5}},
+			LatenessP99Milliseconds: 30,
+			SkippedChangeCount:      2,
+			Refusals:                map[string]*record.Refusal{"not_sent": {Count: 5}},
 		},
 	}
 	require.NoError(t, first.SaveGenerator(directory, 0))
@@ -50,7 +52,12 @@ func TestMergeConvertsTimesToTheFirstGeneratorsClock(t *testing.T) {
 	var sample *simv1.ClockSample
 	_, err = files[0].Read(history.Visitor{Event: func(event *simv1.Event) { sample = event.GetClockSample() }})
 	require.NoError(t, err)
-	require.True(t, sample.EqualVT(&simv1.ClockSample{Source: "generator-2", Time: 5000, Offset: 1000, Error: 7}), sample)
+	require.True(t, sample.EqualVT(&simv1.ClockSample{
+		Source: "generator-2",
+		Time:   5000,
+		Offset: 1000,
+		Error:  7,
+	}), sample)
 
 	second.Seed = 9
 	require.NoError(t, second.SaveGenerator(directory, 1))

@@ -147,7 +147,8 @@ type Generator struct {
 	// SkippedFlowCount counts the flows whose source port did not exist or whose simulator did not answer.
 	SkippedFlowCount int64 `json:"skipped_flow_count"`
 	LateFlowCount    int64 `json:"late_flow_count"`
-	// Refusals counts the changes that were not saved, by error code; "not_sent" is for those that expired in the driver.
+	// Refusals counts the changes that were not saved, by error code; "not_sent" is for those that
+	// expired in the driver.
 	Refusals map[string]*Refusal `json:"refusals,omitempty"`
 }
 
@@ -214,7 +215,8 @@ type ResourceSample struct {
 	Frontend FrontendCounts `json:"frontend,omitzero"`
 }
 
-// FrontendCounts holds the ports and direct rules on the hosts of some frontends, and what those sent since the previous sample.
+// FrontendCounts holds the ports and direct rules on the hosts of some frontends, and what those sent
+// since the previous sample.
 type FrontendCounts struct {
 	Entries            float64 `json:"entries"`
 	MaxEntriesPerHost  float64 `json:"max_entries_per_host"`

@@ -38,16 +38,24 @@ type image struct {
 // Save writes the result as JSON, as a self-contained HTML page, and each plot as an SVG file, in directory.
 func Save(directory string, result *analysis.Result) error {
 	files := map[string]*bytes.Buffer{JSONFileName: {}, HTMLFileName: {}}
-	content := page{Result: result, Description: describeRun(result), Verdict: describeVerdict(result), Tables: buildTables(result)}
+	content := page{
+		Result:      result,
+		Description: describeRun(result),
+		Verdict:     describeVerdict(result),
+		Tables:      buildTables(result),
+	}
 	for _, chart := range buildCharts(result) {
 		svg, err := renderChart(chart, result)
 		if err != nil {
 			return err
 		}
 		files[chart.fileName] = svg
-		content.Images = append(content.Images, image{chart.title, template.URL("data:image/svg+xml;base64," + base64.StdEncoding.EncodeToString(svg.Bytes()))})
+		content.Images = append(content.Images, image{
+			chart.title, template.URL("data:image/svg+xml;base64," + base64.StdEncoding.EncodeToString(svg.Bytes())),
+		})
 	}
-	if err := errors.Join(WriteJSON(files[JSONFileName], result), pageTemplate.Execute(files[HTMLFileName], content)); err != nil {
+	if err := errors.Join(WriteJSON(files[JSONFileName], result), pageTemplate.Execute(files[HTMLFileName],
+		content)); err != nil {
 		return err
 	}
 	for name, buffer := range files {

@@ -28,7 +28,12 @@ func newFailedResult() *analysis.Result {
 		ExcludedSamples: map[string]map[string]int{analysis.FigureBoot: {"no_quorum": 7}},
 		Groups:          map[string]*analysis.GroupFigures{"small": small},
 		Drops: []record.DropCount{
-			{Location: "gateway", Reason: "overload", PacketCount: 9, BySource: map[string]int64{"gateway-1": 1, "gateway-2": 8}},
+			{
+				Location:    "gateway",
+				Reason:      "overload",
+				PacketCount: 9,
+				BySource:    map[string]int64{"gateway-1": 1, "gateway-2": 8},
+			},
 		},
 		Timeline: analysis.Timeline{
 			Run:       &record.Run{Duration: time.Second},

@@ -2,7 +2,6 @@
 package report
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,35 +12,11 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/harness/bench/analysis"
-	"fathom.example/fathom/internal/harness/bench/stats"
-	"fathom.example/fathom/internal/harness/bench/workload"
 	"fathom.example/fathom/internal/harness/checker"
 )
 
 // maxPrintedViolations limits the text; the JSON holds all examples.
 const maxPrintedViolations = 20
-
-// table is a section that the text and the HTML report share.
-type table struct {
-	Title  string
-	Header []string
-	Rows   [][]string
-}
-
-func newTable(title string, header ...string) *table { return &table{Title: title, Header: header} }
-
-// addRow formats a row whose cells are separated by '|' in format.
-func (t *table) addRow(format string, arguments ...any) {
-	t.Rows = append(t.Rows, strings.Split(fmt.Sprintf(strings.ReplaceAll(format, "|", "\x00"), arguments...), "\x00"))
-}
-
-// write separates the cells with tabs.
-func (t *table) write(writer *tabwriter.Writer) {
-	fmt.Fprintf(writer, "\n%s\n", strings.ToUpper(strings.Join(t.Header, "\t")))
-	for _, row := range t.Rows {
-		fmt.Fprintln(writer, strings.Join(row, "\t"))
-	}
-}
 
 // WriteJSON writes result as indented JSON.
 func WriteJSON(output io.Writer, result any) error {
@@ -63,15 +38,23 @@ func WriteText(output io.Writer, result *analysis.Result) error {
 
 func describeRun(r *analysis.Result) []string {
 	lines := []string{
-		fmt.Sprintf("Workload %s at scale %g, seed %d: %d hosts, %d ports, %d tenants, loaded in %.1f s and measured for %g s",
+		fmt.Sprintf("Workload %s at scale %g, seed %d: %d hosts, %d ports, %d tenants, "+
+			"loaded in %.1f s and measured for %g s",
 			r.Workload, r.Scale, r.Seed, r.HostCount, r.PortCount, r.TenantCount, r.LoadSeconds, r.DurationSeconds),
-		fmt.Sprintf("Machines: %d; the harness ran on %s; clock error %s ms", r.MachineCount, r.DriverMachine, r.ClockErrorMilliseconds),
-		fmt.Sprintf("Changes: %.0f/s saved, %d refused; generator lateness p99 %.1f ms, max %.1f ms; %.2f%% of packets late",
-			r.ChangesPerSecond, r.RefusedChangeCount, r.Generator.LatenessP99Milliseconds, r.Generator.LatenessMaxMilliseconds, 100*r.LatePacketShare),
-		fmt.Sprintf("Traffic: %.0f concurrent flows; %.2f%% of the bytes of %d long heavy flows crossed a gateway; gateway peak %.0f packets/s, %s ms above capacity",
-			r.ConcurrentFlows, 100*r.HeavyGatewayByteShare, r.HeavyFlowCount, r.PeakGatewayPacketsPerSecond, r.GatewayOverloadMilliseconds),
-		fmt.Sprintf("Offload: %.3f direct rules per host, at most %d; %d path changes, %d packets lost in them, %d reordered, %d duplicated",
-			r.DirectRulesPerHost, r.MaxDirectRulesPerHost, r.PathChangeCount, r.TransitionLossCount, r.ReorderedCount, r.DuplicateCount),
+		fmt.Sprintf("Machines: %d; the harness ran on %s; clock error %s ms", r.MachineCount, r.DriverMachine,
+			r.ClockErrorMilliseconds),
+		fmt.Sprintf("Changes: %.0f/s saved, %d refused; "+
+			"generator lateness p99 %.1f ms, max %.1f ms; %.2f%% of packets late",
+			r.ChangesPerSecond, r.RefusedChangeCount, r.Generator.LatenessP99Milliseconds,
+			r.Generator.LatenessMaxMilliseconds, 100*r.LatePacketShare),
+		fmt.Sprintf("Traffic: %.0f concurrent flows; %.2f%% of the bytes of %d long heavy flows crossed a gateway; "+
+			"gateway peak %.0f packets/s, %s ms above capacity",
+			r.ConcurrentFlows, 100*r.HeavyGatewayByteShare, r.HeavyFlowCount, r.PeakGatewayPacketsPerSecond,
+			r.GatewayOverloadMilliseconds),
+		fmt.Sprintf("Offload: %.3f direct rules per host, at most %d; "+
+			"%d path changes, %d packets lost in them, %d reordered, %d duplicated",
+			r.DirectRulesPerHost, r.MaxDirectRulesPerHost, r.PathChangeCount, r.TransitionLossCount, r.ReorderedCount,
+			r.DuplicateCount),
 		fmt.Sprintf("%s, under %d faults", describeCounts(r.Counts), len(r.Faults)),
 	}
 	for _, cause := range slices.Sorted(maps.Keys(r.InfiniteProbes)) {
@@ -89,7 +72,8 @@ func describeRun(r *analysis.Result) []string {
 			time.Duration(change.EndTime-change.StartTime).Seconds()))
 	}
 	for _, code := range slices.Sorted(maps.Keys(r.Generator.Refusals)) {
-		lines = append(lines, fmt.Sprintf("Refused (%s): %d, such as %s", code, r.Generator.Refusals[code].Count, r.Generator.Refusals[code].Example))
+		lines = append(lines, fmt.Sprintf("Refused (%s): %d, such as %s", code, r.Generator.Refusals[code].Count,
+			r.Generator.Refusals[code].Example))
 	}
 	return lines
 }
@@ -97,7 +81,8 @@ func describeRun(r *analysis.Result) []string {
 func describeVerdict(r *analysis.Result) (lines []string) {
 	for _, violation := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
 		offset := time.Duration(violation.Time - r.Timeline.Run.StartTime)
-		lines = append(lines, fmt.Sprintf("Violation of %s at %.3f s: %s", violation.Promise, offset.Seconds(), violation.Description))
+		lines = append(lines, fmt.Sprintf("Violation of %s at %.3f s: %s", violation.Promise, offset.Seconds(),
+			violation.Description))
 	}
 	for _, reason := range r.InvalidReasons {
 		lines = append(lines, "Invalid: "+reason)
@@ -110,8 +95,10 @@ func describeVerdict(r *analysis.Result) (lines []string) {
 	} else if scope.Group != "" || scope.Window != "" {
 		lines = append(lines, "Not judged: latency outside "+strings.TrimSpace(scope.Group+" "+scope.Window))
 	}
-	return append(lines, fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, in force %s ms, offload %s ms",
-		summarizeVerdict(r.Passed, r.Result), r.Boot.P99, r.Revocation.P99, r.Version.P99, r.InForce.P99, r.Offload.P99))
+	return append(lines,
+		fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, in force %s ms, offload %s ms",
+			summarizeVerdict(r.Passed, r.Result), r.Boot.P99, r.Revocation.P99, r.Version.P99, r.InForce.P99,
+			r.Offload.P99))
 }
 
 func formatVerdict(passed bool) string {
@@ -143,144 +130,7 @@ func WriteVerdict(output io.Writer, verdict *checker.Result) error {
 	for _, violation := range verdict.Violations {
 		lines = append(lines, fmt.Sprintf("Violation of %s: %s", violation.Promise, violation.Description))
 	}
-	_, err := fmt.Fprintf(output, "%s\n%s\n", strings.Join(lines, "\n"), summarizeVerdict(verdict.ViolationCount == 0, verdict))
+	_, err := fmt.Fprintf(output, "%s\n%s\n", strings.Join(lines, "\n"), summarizeVerdict(verdict.ViolationCount == 0,
+		verdict))
 	return err
-}
-
-// buildTables returns the tables that have rows.
-func buildTables(r *analysis.Result) []*table {
-	exemptions := newTable("Cases that the checker did not judge", "exemption", "count")
-	for _, reason := range slices.Sorted(maps.Keys(r.Exemptions)) {
-		exemptions.addRow("%s|%d", reason, r.Exemptions[reason])
-	}
-	tables := []*table{
-		buildLatencyTable(r), buildGroupTable(r), buildCallTable(r), buildTrafficTable(r), buildDropTable(r),
-		buildFanOutTable(r), buildFaultTable(r), buildResourceTable(r), buildLevelTable(r), exemptions,
-	}
-	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
-}
-
-func buildLatencyTable(r *analysis.Result) *table {
-	t := newTable("Latency", "figure", "samples of", "count", "infinite", "p50", "p99", "max", "worst 10 s p99")
-	addSummary := func(name, label string, s *stats.Summary) {
-		if s.Count > 0 {
-			t.addRow("%s|%s|%d|%d|%s|%s|%s|%s", name, label, s.Count, s.InfiniteCount, s.P50, s.P99, s.Max, s.WorstWindowP99)
-		}
-	}
-	for _, name := range analysis.FigureNames {
-		addRow := func(label string, figures *analysis.Figures) { addSummary(name, label, figures.Get(name)) }
-		addRow("all", &r.Figures)
-		if name == analysis.FigureOffloadedRevocation {
-			continue
-		}
-		for _, group := range slices.Sorted(maps.Keys(r.Groups)) {
-			addRow("group "+group, &r.Groups[group].Figures)
-		}
-		for _, window := range slices.Sorted(maps.Keys(r.Windows)) {
-			addRow("window "+window, r.Windows[window])
-		}
-	}
-	addSummary(analysis.FigureRefusal, "all", &r.Refusal)
-	addSummary(analysis.FigureRefusedCall, "all", &r.RefusedCall)
-	return t
-}
-
-func buildGroupTable(r *analysis.Result) *table {
-	t := newTable("Tenant groups", "group", "changes", "refused", "packets", "lost", "of those excused")
-	for _, name := range slices.Sorted(maps.Keys(r.Groups)) {
-		group := r.Groups[name]
-		t.addRow("%s|%d|%d|%d|%d|%d", name, group.Write.Count, group.RefusedChangeCount,
-			group.SentPacketCount, group.LostPacketCount, group.ExcusedLossCount)
-	}
-	return t
-}
-
-func buildCallTable(r *analysis.Result) *table {
-	t := newTable("Calls", "tenant", "call", "answered", "refused", "first refusal")
-	for _, calls := range r.Calls {
-		t.addRow("%s|%s|%d|%d|%s", calls.Tenant, calls.Kind, calls.SuccessCount, calls.Refusal.Count, calls.Refusal.Example)
-	}
-	return t
-}
-
-func buildDropTable(r *analysis.Result) *table {
-	t := newTable("Drop counters", "dropped by", "reason", "packets", "most at", "packets there")
-	for _, drops := range r.Drops {
-		source := slices.MaxFunc(slices.Sorted(maps.Keys(drops.BySource)), func(a, b string) int {
-			return cmp.Compare(drops.BySource[a], drops.BySource[b])
-		})
-		t.addRow("%s|%s|%d|%s|%d", drops.Location, drops.Reason, drops.PacketCount, source, drops.BySource[source])
-	}
-	return t
-}
-
-func buildTrafficTable(r *analysis.Result) *table {
-	t := newTable("Traffic", "class", "packets/s", "delivered", "gateway bytes", "offloaded flows", "path changes/min", "most per flow and min", "first direct p99 ms")
-	addRow := func(name string, f *analysis.TrafficFigures) {
-		t.addRow("%s|%.0f|%.2f%%|%.2f%%|%.2f%%|%.0f|%d|%s", name, f.PacketsPerSecond, 100*f.DeliveredShare,
-			100*f.GatewayByteShare, 100*f.OffloadedFlowShare, f.PathChangesPerMinute, f.MaxPathChangesPerMinute, f.FirstDirect.P99)
-	}
-	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
-		addRow(name, r.Classes[name])
-	}
-	if len(r.Classes) > 1 {
-		addRow("all", &r.TrafficFigures)
-	}
-	return t
-}
-
-func buildFanOutTable(r *analysis.Result) *table {
-	t, f := newTable("Fan-out", "cost", "measured", "with full fan-out"), r.FanOut
-	t.addRow("entries per host|%.1f|%.0f", f.EntryCount/float64(r.HostCount), float64(f.Full.EntryCount)/float64(r.HostCount))
-	t.addRow("most entries on one host|%.0f|%d", f.MaxEntriesPerHost, f.Full.MaxEntriesPerHost)
-	t.addRow("hosts reprogrammed per change|%.2f|%.0f", f.HostsPerChange, f.Full.HostsPerChange)
-	if f.HostsPerChange > 0 {
-		// Full fan-out is credited with updates of the measured size.
-		t.addRow("bytes of those updates per change|%.0f|%.0f", f.BytesPerChange, f.BytesPerChange/f.HostsPerChange*f.Full.HostsPerChange)
-	}
-	t.addRow("version messages per host and second|%.2f|", f.VersionMessagesPerSecond/float64(r.HostCount))
-	t.addRow("all bytes per host and second|%.0f|", f.BytesPerSecond/float64(r.HostCount))
-	return t
-}
-
-// selectFaults omits the faults of single hosts from a run that has many faults.
-func selectFaults(r *analysis.Result) []analysis.Recovery {
-	return slices.DeleteFunc(slices.Clone(r.Faults), func(f analysis.Recovery) bool { return f.Role == workload.RoleHost && len(r.Faults) > maxFaultLabels })
-}
-
-func buildFaultTable(r *analysis.Result) *table {
-	t := newTable("Faults", "at s", "fault", "targets", "for s", "worst 10 s p99 of boot, revocation, version",
-		"writes unavailable ms", "hosts current ms", "hosts connected ms", "catch-up ms", "forwarding gap ms", "ready ms")
-	for _, f := range selectFaults(r) {
-		if len(f.Peers) > 0 {
-			f.Targets += fmt.Sprint(" from ", f.Peers)
-		}
-		worst := f.WorstWindowP99
-		hostsConnected := "-"
-		if f.HostsConnected != nil {
-			hostsConnected = f.HostsConnected.String()
-		}
-		t.addRow("%.2f|%s|%s|%.2f|%s, %s, %s|%s|%s|%s|%s|%s|%s", f.AtSeconds, f.Kind, f.Targets, max(0, time.Duration(f.UndoTime-f.StartTime).Seconds()),
-			worst[analysis.FigureBoot], worst[analysis.FigureRevocation], worst[analysis.FigureVersion],
-			f.WritesUnavailable, f.HostsCurrent, hostsConnected, f.CatchUp, f.ForwardingGap, f.Ready)
-	}
-	return t
-}
-
-func buildResourceTable(r *analysis.Result) *table {
-	t := newTable("Resources", "role", "processes", "cores", "peak MB", "largest MB", "at the end", "kB/host")
-	for _, role := range r.Resources {
-		t.addRow("%s|%d|%.2f|%.0f|%.0f|%.0f|%.0f", role.Role, role.ProcessCount, role.MeanCores, role.PeakResidentMegabytes, role.PeakProcessMegabytes, role.FinalProcessMegabytes, role.KilobytesPerHost)
-	}
-	return t
-}
-
-func buildLevelTable(r *analysis.Result) *table {
-	t := newTable("Resource levels of the largest process", "role", "resource", "first third", "second third", "last third", "levels off")
-	for _, role := range r.Resources {
-		for _, level := range role.Levels {
-			t.addRow("%s|%s|%.0f|%.0f|%.0f|%t", role.Role, level.Resource, level.Thirds[0], level.Thirds[1], level.Thirds[2], level.LevelsOff)
-		}
-	}
-	return t
 }

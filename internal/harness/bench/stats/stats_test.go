@@ -21,7 +21,13 @@ func buildSeries(duration time.Duration, getLatency func(due time.Duration) time
 
 func TestPercentilesAreExactRanks(t *testing.T) {
 	series := buildSeries(time.Second, func(due time.Duration) time.Duration { return due/10 + time.Millisecond })
-	require.Equal(t, stats.Summary{Count: 100, P50: 50, P99: 99, Max: 100, WorstWindowP99: 99}, series.Summarize(0, time.Second))
+	require.Equal(t, stats.Summary{
+		Count:          100,
+		P50:            50,
+		P99:            99,
+		Max:            100,
+		WorstWindowP99: 99,
+	}, series.Summarize(0, time.Second))
 	require.Equal(t, 10, series.Summarize(100*time.Millisecond, 200*time.Millisecond).Count)
 	require.Equal(t, stats.Summary{}, series.Summarize(time.Second, time.Minute))
 }
@@ -42,7 +48,8 @@ func TestWorstWindowShowsWhatThePooledPercentileHides(t *testing.T) {
 }
 
 func TestInfiniteLatencyIsAJSONNumberAboveEveryLimit(t *testing.T) {
-	summary := stats.NewSeries([]stats.Sample{{Latency: time.Millisecond}, {Latency: stats.Infinite}}).Summarize(0, time.Second)
+	summary := stats.NewSeries([]stats.Sample{{Latency: time.Millisecond}, {Latency: stats.Infinite}}).Summarize(0,
+		time.Second)
 	require.Equal(t, "inf", summary.P99.String())
 	encoded, err := json.Marshal(summary)
 	require.NoError(t, err)

@@ -31,7 +31,8 @@ type Target struct {
 	// Directory holds the inventory and the client configuration.
 	Directory string
 	Client    *client.Client
-	// FloodClient has connections of its own, so that a flood does not queue ahead of other tenants' writes in the harness.
+	// FloodClient has connections of its own, so that a flood does not queue ahead of other tenants'
+	// writes in the harness.
 	FloodClient *client.Client
 	Simulators  []*Simulator
 }
@@ -60,14 +61,19 @@ func Open(directory string, writeTimeout time.Duration) (*Target, error) {
 	}
 	config.Timeout = writeTimeout
 	target := &Target{Inventory: processes, Directory: directory}
-	if target.Client, err = client.New(config); err != nil {
+	target.Client, err = client.New(config)
+	if err != nil {
 		return nil, err
 	}
-	if target.FloodClient, err = client.New(config); err != nil {
+	target.FloodClient, err = client.New(config)
+	if err != nil {
 		return nil, err
 	}
 	for _, process := range processes.ListByRole(inventory.Simhost) {
-		target.Simulators = append(target.Simulators, &Simulator{Process: process, Client: simclient.New(process.Address.String(), trust, config.Token)})
+		target.Simulators = append(target.Simulators, &Simulator{
+			Process: process,
+			Client:  simclient.New(process.Address.String(), trust, config.Token),
+		})
 	}
 	return target, nil
 }

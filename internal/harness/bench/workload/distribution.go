@@ -79,11 +79,15 @@ func (v *validator) checkDistribution(field string, d Distribution, lowest, high
 		name  string
 		value float64
 		kind  Keyword
-	}{{"mean", d.Mean, "exponential"}, {"median", d.Median, "lognormal"}, {"sigma", d.Sigma, "lognormal"}, {"alpha", d.Alpha, "pareto"}} {
+	}{
+		{"mean", d.Mean, "exponential"}, {"median", d.Median, "lognormal"}, {"sigma", d.Sigma, "lognormal"},
+		{"alpha", d.Alpha, "pareto"},
+	} {
 		if d.Kind == parameter.kind {
 			checkRange(v, field+"."+parameter.name, parameter.value, 0.001, 1e9)
 		} else {
-			v.require(parameter.value == 0, field+"."+parameter.name, parameter.value, "applies only to kind %s", parameter.kind)
+			v.require(parameter.value == 0, field+"."+parameter.name, parameter.value, "applies only to kind %s",
+				parameter.kind)
 		}
 	}
 	v.require(d.Kind != "pareto" || d.Min > 0, field+".min", d.Min, "must be positive for kind pareto")

@@ -155,7 +155,8 @@ func (v *validator) checkFaults(faults Faults) {
 		} else if fault.Role != "" {
 			v.checkKeyword(field+".role", fault.Role, processRoles...)
 		}
-		v.require(IsApplicable(fault.Kind, fault.Role), field+".kind", fault.Kind, "does not apply to role %s", fault.Role)
+		v.require(IsApplicable(fault.Kind, fault.Role), field+".kind", fault.Kind, "does not apply to role %s",
+			fault.Role)
 		checkRange(v, field+".index", fault.Index, 0, maxHosts)
 		checkRange(v, field+".count", fault.Count, 0, maxHosts)
 		selectorCount := min(fault.Index, 1) + min(fault.Count, 1) + min(len(fault.Zone), 1)
@@ -174,7 +175,8 @@ func (v *validator) checkFaults(faults Faults) {
 		}
 		for _, role := range random.Roles {
 			v.checkKeyword(field+".roles", role, FaultRoles...)
-			v.require(len(random.ListKinds(role)) > 0, field+".kinds", random.Kinds, "has no kind that applies to role %s", role)
+			v.require(len(random.ListKinds(role)) > 0, field+".kinds", random.Kinds,
+				"has no kind that applies to role %s", role)
 			v.checkFaultParameters(field, random.FaultParameters, role, random.ListKinds(role))
 		}
 		if !random.Count.IsZero() {
@@ -203,7 +205,8 @@ func (v *validator) checkFaultParameters(field string, parameters FaultParameter
 	if slices.Contains(kinds, FaultDelay) || slices.Contains(kinds, FaultSlowDisk) {
 		checkRange(v, field+".delay", parameters.Delay, time.Millisecond, 10*time.Second)
 	}
-	v.require(!parameters.ReuseAddress || role == RoleHost, field+".reuse_address", true, "needs role host, not %s", role)
+	v.require(!parameters.ReuseAddress || role == RoleHost, field+".reuse_address", true, "needs role host, not %s",
+		role)
 }
 
 // IncludesPeer reports whether a fault with the given peers affects the traffic with role.

@@ -90,7 +90,8 @@ func (w *Workload) applyOverrides(overrides Overrides) error {
 	checkRange(&v, "--scale", overrides.Scale, 0, 10)
 	checkRange(&v, "--duration", overrides.Duration, 0, maxDuration)
 	checkRange(&v, "--change-rate", overrides.ChangeRate, 0, maxChangeRate)
-	v.require(overrides.ChangeTenant == "" || w.HasTenant(overrides.ChangeTenant), "--change-tenant", overrides.ChangeTenant, "is not in tenants.named")
+	v.require(overrides.ChangeTenant == "" || w.HasTenant(overrides.ChangeTenant), "--change-tenant",
+		overrides.ChangeTenant, "is not in tenants.named")
 	if err := errors.Join(v.errors...); err != nil {
 		return err
 	}
@@ -106,7 +107,8 @@ func (w *Workload) applyOverrides(overrides Overrides) error {
 			tenant := &w.Tenants.Named[index]
 			tenant.ChangeShare = 0
 			if tenant.Name == overrides.ChangeTenant {
-				tenant.ChangeShare, tenant.MaxWritesPerSecond = 1, maxChangeRate
+				tenant.ChangeShare = 1
+				tenant.MaxWritesPerSecond = maxChangeRate
 			}
 		}
 	}

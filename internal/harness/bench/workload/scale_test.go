@@ -16,7 +16,8 @@ fleet: {hosts: 200000, ports: 400000, tenants: 1000}
 tenants: {named: [{name: batch, ports: 8000}], sizes: 20}
 bursts: [{tenant: batch, duration: 1m, ports: 20000, batch_size: 1000}]
 traffic:
-  - &class {name: incast, pattern: incast, tenant: batch, group_size: 1000, flows: 1000, packets_per_second: 1, packet_bytes: 64}
+  - &class {name: incast, pattern: incast, tenant: batch, group_size: 1000, flows: 1000,
+     packets_per_second: 1, packet_bytes: 64}
   - {<<: *class, name: many, group_size: 1500, flows: 90000}
   - {<<: *class, name: small, group_size: 10}
   - {<<: *class, name: shuffle, pattern: all_to_all, group_size: 100, flows: 9900}

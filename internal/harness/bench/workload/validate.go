@@ -60,8 +60,10 @@ func (v *validator) checkName(field, name string, used map[string]bool) {
 func (v *validator) checkSubnet(field string, prefix netip.Prefix) {
 	v.require(prefix.IsValid() && !prefix.Addr().Is4In6(), field, prefix, "must be an IPv4 or IPv6 prefix")
 	v.require(prefix == prefix.Masked(), field, prefix, "has host bits set; the canonical form is %s", prefix.Masked())
-	v.require(!prefix.IsValid() || prefix.Addr().BitLen()-prefix.Bits() >= 5, field, prefix, "must hold at least 32 addresses")
-	v.require(!slices.ContainsFunc(RoutedRanges, prefix.Overlaps), field, prefix, "overlaps %v, which generated routes use", RoutedRanges)
+	v.require(!prefix.IsValid() || prefix.Addr().BitLen()-prefix.Bits() >= 5, field, prefix,
+		"must hold at least 32 addresses")
+	v.require(!slices.ContainsFunc(RoutedRanges, prefix.Overlaps), field, prefix,
+		"overlaps %v, which generated routes use", RoutedRanges)
 }
 
 // Validate returns an error that names each invalid field and its value.
@@ -85,8 +87,10 @@ func (w *Workload) Validate() error {
 		v.checkName(field+".name", window.Name, names)
 		v.checkPeriod(field, window.Start, window.End)
 	}
-	group, window := w.LatencyPromises.Group, w.LatencyPromises.Window
-	v.require(group == "" || group == SmallGroup || w.HasTenant(group), "latency_promises.group", group, "must be %s or in tenants.named", SmallGroup)
+	group := w.LatencyPromises.Group
+	window := w.LatencyPromises.Window
+	v.require(group == "" || group == SmallGroup || w.HasTenant(group), "latency_promises.group", group,
+		"must be %s or in tenants.named", SmallGroup)
 	v.require(window == "" || names[window], "latency_promises.window", window, "is not in windows")
 	return errors.Join(v.errors...)
 }
@@ -114,7 +118,8 @@ func (v *validator) checkPopulation(w *Workload) {
 	checkRange(v, "fleet.hosts", w.Fleet.Hosts, 2, maxHosts)
 	checkRange(v, "fleet.tenants", w.Fleet.Tenants, max(1, len(w.Tenants.Named)), maxPorts/MinimumTenantPorts)
 	names := map[string]bool{SmallGroup: true}
-	namedPorts, namedShare := 0, 0.0
+	namedPorts := 0
+	namedShare := 0.0
 	for index, tenant := range w.Tenants.Named {
 		field := fmt.Sprintf("tenants.named[%d]", index)
 		v.checkName(field+".name", tenant.Name, names)
@@ -130,8 +135,10 @@ func (v *validator) checkPopulation(w *Workload) {
 		v.checkDistribution("tenants.sizes", w.Tenants.Sizes, MinimumTenantPorts, maxPorts)
 		checkRange(v, "fleet.ports", w.Fleet.Ports, namedPorts+otherCount*int(w.Tenants.Sizes.Min), maxPorts)
 	} else {
-		v.require(w.Fleet.Ports == namedPorts, "fleet.ports", w.Fleet.Ports, "must equal the named tenants' total of %d", namedPorts)
-		v.require(w.Changes.Rate == 0 || namedShare > 0.999999, "tenants.named", namedShare, "is the sum of change_share, which must be 1 without other tenants")
+		v.require(w.Fleet.Ports == namedPorts, "fleet.ports", w.Fleet.Ports,
+			"must equal the named tenants' total of %d", namedPorts)
+		v.require(w.Changes.Rate == 0 || namedShare > 0.999999, "tenants.named", namedShare,
+			"is the sum of change_share, which must be 1 without other tenants")
 	}
 	checkRange(v, "tenants.small_ports", w.Tenants.SmallPorts, 0, maxPorts)
 	checkRange(v, "placement.ports_per_host", w.Placement.PortsPerHost, 1, 1000)
@@ -218,15 +225,18 @@ func (v *validator) checkTraffic(w *Workload) {
 			v.require(class.Protocol == ProtocolTCP && hasServer, field+".server_packets_per_second", rate,
 				"needs protocol tcp, and pattern random_pairs or same_host")
 		}
-		v.require(class.Tenant == "" || w.HasTenant(class.Tenant), field+".tenant", class.Tenant, "is not in tenants.named")
+		v.require(class.Tenant == "" || w.HasTenant(class.Tenant), field+".tenant", class.Tenant,
+			"is not in tenants.named")
 		checkRange(v, field+".flows", class.Flows, 1, maxFlows)
 		switch class.Pattern {
 		case PatternIncast, PatternAllToAll, PatternScan:
 			checkRange(v, field+".group_size", class.GroupSize, 2, 1<<16)
 		default:
-			v.require(class.GroupSize == 0, field+".group_size", class.GroupSize, "does not apply to pattern %s", class.Pattern)
+			v.require(class.GroupSize == 0, field+".group_size", class.GroupSize, "does not apply to pattern %s",
+				class.Pattern)
 		}
-		v.require(!class.MeasureGaps || class.Pattern == PatternRandomPairs, field+".measure_gaps", true, "needs pattern %s", PatternRandomPairs)
+		v.require(!class.MeasureGaps || class.Pattern == PatternRandomPairs, field+".measure_gaps", true,
+			"needs pattern %s", PatternRandomPairs)
 		v.checkDistribution(field+".packets_per_second", class.PacketsPerSecond, 0.1, 100_000)
 		checkRange(v, field+".background_packets_per_second", class.BackgroundPacketsPerSecond, 0, 100_000)
 		checkRange(v, field+".packet_bytes", class.PacketBytes, minPacketBytes, maxPacketBytes)

@@ -29,7 +29,8 @@ func (k *Keyword) UnmarshalText(text []byte) error {
 // Workload is a decoded workload file. All times are offsets from the start of the measured period.
 type Workload struct {
 	FormatVersion int `yaml:"format_version"`
-	// Extends is the path, relative to this file, of a workload that supplies the omitted fields. A list is replaced as a whole.
+	// Extends is the path, relative to this file, of a workload that supplies the omitted fields.
+	// A list is replaced as a whole.
 	Extends string `yaml:"extends"`
 	Name    string `yaml:"name"`
 	// Seed determines the whole plan. 0 selects a fresh seed for each run.
@@ -70,7 +71,8 @@ type LatencyPromises struct {
 // Cluster sizes the local cluster. A run against an existing cluster uses only GatewayCapacity.
 type Cluster struct {
 	Controllers int `yaml:"controllers"`
-	// ControllerCores, if set, is the GOMAXPROCS of local controllers, so that a load can saturate them before the generator.
+	// ControllerCores, if set, is the GOMAXPROCS of local controllers, so that a load can saturate them
+	// before the generator.
 	ControllerCores int `yaml:"controller_cores"`
 	// Frontends and Simhosts are minimums; HostsPerFrontend and HostsPerSimhost may raise them.
 	Simhosts         int `yaml:"simhosts"`
@@ -285,9 +287,16 @@ type ControllerChange struct {
 // getDefaults returns the values of the fields that a file omits.
 func getDefaults() Workload {
 	return Workload{
-		Duration:  time.Minute,
-		Warmup:    3 * time.Second,
-		Cluster:   Cluster{Controllers: 3, Simhosts: 1, Frontends: 2, Gateways: 2, HostsPerFrontend: 5000, HostsPerSimhost: 2500},
+		Duration: time.Minute,
+		Warmup:   3 * time.Second,
+		Cluster: Cluster{
+			Controllers:      3,
+			Simhosts:         1,
+			Frontends:        2,
+			Gateways:         2,
+			HostsPerFrontend: 5000,
+			HostsPerSimhost:  2500,
+		},
 		Tenants:   Tenants{SmallPorts: 100},
 		Placement: Placement{PortsPerHost: 1, Policy: "random"},
 		Addresses: Addresses{
@@ -296,6 +305,11 @@ func getDefaults() Workload {
 		},
 		Policy:  Policy{TaggedShare: 0.5, TagCount: 8},
 		Changes: Changes{Arrival: "poisson", ZipfExponent: 1, Timeout: 10 * time.Second},
-		Probes:  Probes{MinimumSamples: 1, Interval: 5 * time.Millisecond, Timeout: 2500 * time.Millisecond, OffloadedShare: 0.5},
+		Probes: Probes{
+			MinimumSamples: 1,
+			Interval:       5 * time.Millisecond,
+			Timeout:        2500 * time.Millisecond,
+			OffloadedShare: 0.5,
+		},
 	}
 }

@@ -88,8 +88,12 @@ func TestOverrides(t *testing.T) {
 		Arguments: []string{"frontend=--offload-policy=fixed"},
 	})
 	require.NoError(t, err)
-	require.Equal(t, []any{7 * time.Second, 9000.0, uint64(3), 5}, []any{loaded.Duration, loaded.Changes.Rate, loaded.Seed, loaded.Cluster.Controllers})
-	require.Equal(t, []float64{0, 1}, []float64{loaded.Tenants.Named[0].ChangeShare, loaded.Tenants.Named[1].ChangeShare})
+	require.Equal(t, []any{7 * time.Second, 9000.0, uint64(3), 5}, []any{
+		loaded.Duration, loaded.Changes.Rate, loaded.Seed, loaded.Cluster.Controllers,
+	})
+	require.Equal(t, []float64{0, 1}, []float64{
+		loaded.Tenants.Named[0].ChangeShare, loaded.Tenants.Named[1].ChangeShare,
+	})
 	require.Equal(t, []string{"--offload-policy=fixed"}, loaded.Cluster.Arguments[workload.RoleFrontend])
 
 	for expected, overrides := range map[string]workload.Overrides{
@@ -125,7 +129,8 @@ func TestDistributionMedians(t *testing.T) {
 		8:    {Kind: "lognormal", Median: 8, Sigma: 1, Min: 2, Max: 200},
 		4:    {Kind: "pareto", Alpha: 1, Min: 2, Max: 100},
 	} {
-		random, samples := rand.New(rand.NewPCG(1, 1)), make([]float64, 20_000)
+		random := rand.New(rand.NewPCG(1, 1))
+		samples := make([]float64, 20_000)
 		for index := range samples {
 			samples[index] = distribution.Sample(random)
 		}

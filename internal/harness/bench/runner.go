@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
@@ -107,95 +106,10 @@ func (r *runner) getHistoryDirectory() string {
 	return filepath.Join(r.OutputDirectory, record.HistoryDirectoryName)
 }
 
-func (r *runner) generatePlan(targetCounts map[workload.Keyword]int) (err error) {
-	if r.plan, err = plan.Generate(r.Workload, targetCounts); err == nil && r.ExternalFaults {
-		r.plan.Faults = slices.DeleteFunc(r.plan.Faults, faults.NeedsCluster)
-	}
-	return err
-}
-
-func (r *runner) startLocalCluster(ctx context.Context) (err error) {
-	counts := r.Workload.CountTargets()
-	if err = r.generatePlan(counts); err != nil {
-		return err
-	}
-	if slices.ContainsFunc(r.plan.Faults, faults.NeedsNetwork) || slices.ContainsFunc(r.plan.Faults, faults.NeedsDisk) {
-		if r.network, err = faults.NewNetwork(); err != nil {
-			return err
-		}
-	}
-	r.logf("seed %d: starting %d controllers, %d frontends, %d gateways and %d hosts in %d simulators", r.Workload.Seed, counts[workload.RoleController],
-		counts[workload.RoleFrontend], counts[workload.RoleGateway], counts[workload.RoleHost], counts[workload.RoleSimhost])
-	arguments := convertArguments(r.Workload.Cluster.Arguments)
-	if capacity := r.Workload.Cluster.GatewayCapacity; capacity > 0 {
-		arguments[inventory.Gateway] = append(arguments[inventory.Gateway], fmt.Sprintf("--capacity=%.0f", capacity/float64(counts[workload.RoleGateway])))
-	}
-	r.cluster, err = devcluster.Create(filepath.Join(r.OutputDirectory, "cluster"), devcluster.Size{
-		Controllers: counts[workload.RoleController], Frontends: counts[workload.RoleFrontend], Gateways: counts[workload.RoleGateway],
-		Hosts: r.Workload.Fleet.Hosts, HostsPerSimhost: r.Workload.GetHostsPerSimhost(), ExtraArguments: arguments,
-	})
-	if err != nil {
-		return err
-	}
-	if err := faults.ResolveZones(r.plan.Faults, r.cluster.Inventory); err != nil {
-		return err
-	}
-	r.disks, err = faults.AttachDisks(r.cluster, r.plan.Faults)
-	if err != nil {
-		return err
-	}
-	r.cluster.Command = []string{r.FathomPath}
-	if coreCount := r.Workload.Cluster.ControllerCores; coreCount > 0 {
-		r.cluster.ExtraEnvironment = map[inventory.Role][]string{inventory.Controller: {fmt.Sprintf("GOMAXPROCS=%d", coreCount)}}
-	}
-	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
-	defer cancel()
-	if err := r.cluster.Up(ctx); err != nil {
-		return err
-	}
-	r.target, err = target.Open(r.cluster.Directory, r.Workload.Changes.Timeout)
-	return err
-}
-
-func convertArguments(arguments map[workload.Keyword][]string) map[inventory.Role][]string {
-	converted := map[inventory.Role][]string{}
-	for role, list := range arguments {
-		converted[inventory.Role(role)] = list
-	}
-	return converted
-}
-
-func (r *runner) openExistingCluster(ctx context.Context) (err error) {
-	if r.target, err = target.Open(r.ClusterDirectory, r.Workload.Changes.Timeout); err != nil {
-		return err
-	}
-	if hostCount := r.target.CountHosts(); hostCount < r.Workload.Fleet.Hosts {
-		return fmt.Errorf("fleet.hosts: %d is more than the %d hosts of the cluster in %s; use a smaller --scale", r.Workload.Fleet.Hosts, hostCount, r.ClusterDirectory)
-	}
-	if err = r.generatePlan(r.target.CountTargets()); err != nil {
-		return err
-	}
-	if index := slices.IndexFunc(r.plan.Faults, faults.NeedsCluster); index >= 0 {
-		return fmt.Errorf("faults: %s of a %s needs a local cluster; pass --external-faults, apply it yourself, and declare it with check --faults",
-			r.plan.Faults[index].Kind, r.plan.Faults[index].Role)
-	}
-	if err := faults.ResolveZones(r.plan.Faults, r.target.Inventory); err != nil {
-		return err
-	}
-	if len(r.Workload.ControllerChanges) > 0 && !r.ExternalFaults {
-		return errors.New("controller_changes needs a local cluster; pass --external-faults, and make them yourself")
-	}
-	r.logf("seed %d: waiting for %d processes", r.Workload.Seed, len(r.target.Processes))
-	for _, process := range r.target.Processes {
-		if err := r.waitUntil(ctx, readinessTimeout, process.Name+" is not ready", process.CheckReadiness); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // waitUntil polls check until it returns nil, and logs its error every progressInterval.
-func (r *runner) waitUntil(ctx context.Context, timeout time.Duration, description string, check func(context.Context) error) error {
+func (r *runner) waitUntil(
+	ctx context.Context, timeout time.Duration, description string, check func(context.Context) error,
+) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for logTime := time.Now(); ; {
@@ -216,8 +130,10 @@ func (r *runner) waitUntil(ctx context.Context, timeout time.Duration, descripti
 // waitForFleet returns when all hosts are connected and there are at least expectedVMCount VMs.
 func (r *runner) waitForFleet(ctx context.Context, timeout time.Duration, expectedVMCount int) error {
 	return r.waitUntil(ctx, timeout, "the fleet is incomplete", func(ctx context.Context) error {
-		if hostCount, vmCount := r.target.CountAttachments(ctx); hostCount < r.target.CountHosts() || vmCount < expectedVMCount {
-			return fmt.Errorf("%d of %d hosts are connected, and %d VMs of at least %d are attached", hostCount, r.target.CountHosts(), vmCount, expectedVMCount)
+		hostCount, vmCount := r.target.CountAttachments(ctx)
+		if hostCount < r.target.CountHosts() || vmCount < expectedVMCount {
+			return fmt.Errorf("%d of %d hosts are connected, and %d VMs of at least %d are attached", hostCount,
+				r.target.CountHosts(), vmCount, expectedVMCount)
 		}
 		return nil
 	})
@@ -262,12 +178,22 @@ func (r *runner) newRecord() *record.Run {
 	w := r.Workload
 	run := &record.Run{
 		Description: record.Description{
-			Workload: w.Name, Scale: r.Scale, Seed: w.Seed, HostCount: r.target.CountHosts(), PortCount: w.Fleet.Ports, TenantCount: w.Fleet.Tenants,
+			Workload:     w.Name,
+			Scale:        r.Scale,
+			Seed:         w.Seed,
+			HostCount:    r.target.CountHosts(),
+			PortCount:    w.Fleet.Ports,
+			TenantCount:  w.Fleet.Tenants,
 			MachineCount: 1, DriverMachine: monitor.DescribeMachine(),
 		},
-		Duration: w.Duration, Windows: w.Windows, LatencyPromises: w.LatencyPromises, FullFanOut: r.plan.ComputeFullFanOut(w.Fleet.Hosts),
-		OffloadedShare: w.Probes.OffloadedShare, GatewayCapacity: w.Cluster.GatewayCapacity, MinimumSamples: getMinimumSamples(w),
-		GeneratorCount: max(1, r.Share.Count),
+		Duration:        w.Duration,
+		Windows:         w.Windows,
+		LatencyPromises: w.LatencyPromises,
+		FullFanOut:      r.plan.ComputeFullFanOut(w.Fleet.Hosts),
+		OffloadedShare:  w.Probes.OffloadedShare,
+		GatewayCapacity: w.Cluster.GatewayCapacity,
+		MinimumSamples:  getMinimumSamples(w),
+		GeneratorCount:  max(1, r.Share.Count),
 	}
 	machines := map[netip.Addr]bool{}
 	for _, process := range r.target.Processes {
@@ -281,7 +207,11 @@ func (r *runner) newRecord() *record.Run {
 	}
 	run.MachineCount = max(1, len(machines))
 	for _, class := range w.Traffic {
-		run.Classes = append(run.Classes, record.Class{Name: class.Name, Heavy: class.Heavy, MeasureGaps: class.MeasureGaps})
+		run.Classes = append(run.Classes, record.Class{
+			Name:        class.Name,
+			Heavy:       class.Heavy,
+			MeasureGaps: class.MeasureGaps,
+		})
 	}
 	return run
 }
