@@ -127,8 +127,11 @@ func testAudit(t *testing.T, c *testCluster) {
 		require.Len(t, page.Records, 1)
 		record := page.Records[0]
 		require.NoError(t, getError(time.Parse(time.RFC3339Nano, record.Time)))
-		record.Time, record.TokenId = "", 0
-		require.True(t, expected.EqualVT(record), record)
+		require.Equal(t, expected.Version, record.Version)
+		require.Equal(t, expected.TokenName, record.TokenName)
+		require.Equal(t, expected.Operation, record.Operation)
+		require.Len(t, record.Changes, int(expected.OperationCount))
+		require.Contains(t, record.Changes[len(record.Changes)-1], `_port":{"name":"web"}}`)
 		request.PageToken = page.NextPageToken
 	}
 	require.Empty(t, request.PageToken)

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,7 @@ import (
 
 	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/server"
@@ -82,6 +84,13 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	auditStore, err := audit.Open(config.FS, filepath.Join(config.DataDirectory, "audit"))
+	if err != nil {
+		return err
+	}
+	// A replay of the log restores the entries that a failed Close loses.
+	defer auditStore.Close()
+	shards.SetAuditStore(auditStore)
 	issuer := &server.Issuer{Shards: shards, Authority: config.Authority, Credentials: config.Credentials}
 	hub := link.NewHub(link.HubConfig{
 		RenewCertificate: issuer.RenewCertificate,
@@ -99,6 +108,7 @@ func Run(ctx context.Context, config Config) error {
 	// The node stops after the API, so that the writes in progress get their results.
 	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error { return node.Run(nodeContext) })
+	group.Go(func() error { return auditStore.Run(ctx) })
 	group.Go(func() error { return hub.Run(ctx, feedListener) })
 	group.Go(func() error {
 		defer stopNode()

@@ -1370,6 +1370,68 @@ func (*RemoveControllerResponse) Descriptor() ([]byte, []int) {
 	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{21}
 }
 
+type ListAllAuditRecordsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// RFC 3339; empty starts at the oldest record.
+	StartTime string `protobuf:"bytes,1,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
+	// Default 500, at most 5,000.
+	PageSize      uint32 `protobuf:"varint,2,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	PageToken     string `protobuf:"bytes,3,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAllAuditRecordsRequest) Reset() {
+	*x = ListAllAuditRecordsRequest{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAllAuditRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAllAuditRecordsRequest) ProtoMessage() {}
+
+func (x *ListAllAuditRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAllAuditRecordsRequest.ProtoReflect.Descriptor instead.
+func (*ListAllAuditRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListAllAuditRecordsRequest) GetStartTime() string {
+	if x != nil {
+		return x.StartTime
+	}
+	return ""
+}
+
+func (x *ListAllAuditRecordsRequest) GetPageSize() uint32 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *ListAllAuditRecordsRequest) GetPageToken() string {
+	if x != nil {
+		return x.PageToken
+	}
+	return ""
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1378,7 +1440,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1452,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1465,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{22}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{23}
 }
 
 type BackupResponse struct {
@@ -1415,7 +1477,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1489,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1502,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{23}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -1460,7 +1522,7 @@ type ListTenantUsageRequest struct {
 
 func (x *ListTenantUsageRequest) Reset() {
 	*x = ListTenantUsageRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1534,7 @@ func (x *ListTenantUsageRequest) String() string {
 func (*ListTenantUsageRequest) ProtoMessage() {}
 
 func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1547,7 @@ func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListTenantUsageRequest) GetLimit() uint32 {
@@ -1507,7 +1569,7 @@ type ListTenantUsageResponse struct {
 
 func (x *ListTenantUsageResponse) Reset() {
 	*x = ListTenantUsageResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1581,7 @@ func (x *ListTenantUsageResponse) String() string {
 func (*ListTenantUsageResponse) ProtoMessage() {}
 
 func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1594,7 @@ func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListTenantUsageResponse) GetTenants() []*TenantUsage {
@@ -1567,7 +1629,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1641,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1654,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TenantUsage) GetRole() string {
@@ -1641,7 +1703,7 @@ var File_fathom_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/v1/cluster_service.proto\x12\tfathom.v1\"\xd4\x01\n" +
+	"\x1ffathom/v1/cluster_service.proto\x12\tfathom.v1\x1a\x1ffathom/v1/network_service.proto\"\xd4\x01\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1733,7 +1795,13 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x15AddControllerResponse\"-\n" +
 	"\x17RemoveControllerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
-	"\x18RemoveControllerResponse\"\x0f\n" +
+	"\x18RemoveControllerResponse\"w\n" +
+	"\x1aListAllAuditRecordsRequest\x12\x1d\n" +
+	"\n" +
+	"start_time\x18\x01 \x01(\tR\tstartTime\x12\x1b\n" +
+	"\tpage_size\x18\x02 \x01(\rR\bpageSize\x12\x1d\n" +
+	"\n" +
+	"page_token\x18\x03 \x01(\tR\tpageToken\"\x0f\n" +
 	"\rBackupRequest\"$\n" +
 	"\x0eBackupResponse\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\".\n" +
@@ -1748,7 +1816,7 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tcpu_cores\x18\x04 \x01(\x01R\bcpuCores\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
-	"\x0fbusiest_process\x18\x06 \x01(\tR\x0ebusiestProcess2\xf2\b\n" +
+	"\x0fbusiest_process\x18\x06 \x01(\tR\x0ebusiestProcess2\xda\t\n" +
 	"\x0eClusterService\x12P\n" +
 	"\vCreateToken\x12\x1d.fathom.v1.CreateTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vRevokeToken\x12\x1d.fathom.v1.RevokeTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12N\n" +
@@ -1760,7 +1828,8 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x12GetPacketKeyStatus\x12$.fathom.v1.GetPacketKeyStatusRequest\x1a\x1a.fathom.v1.PacketKeyStatus\"\x03\x90\x02\x01\x12x\n" +
 	"\x18AdvancePacketKeyRotation\x12*.fathom.v1.AdvancePacketKeyRotationRequest\x1a+.fathom.v1.AdvancePacketKeyRotationResponse\"\x03\x90\x02\x02\x12W\n" +
 	"\rAddController\x12\x1f.fathom.v1.AddControllerRequest\x1a .fathom.v1.AddControllerResponse\"\x03\x90\x02\x02\x12`\n" +
-	"\x10RemoveController\x12\".fathom.v1.RemoveControllerRequest\x1a#.fathom.v1.RemoveControllerResponse\"\x03\x90\x02\x02\x12?\n" +
+	"\x10RemoveController\x12\".fathom.v1.RemoveControllerRequest\x1a#.fathom.v1.RemoveControllerResponse\"\x03\x90\x02\x02\x12f\n" +
+	"\x13ListAllAuditRecords\x12%.fathom.v1.ListAllAuditRecordsRequest\x1a#.fathom.v1.ListAuditRecordsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x06Backup\x12\x18.fathom.v1.BackupRequest\x1a\x19.fathom.v1.BackupResponse0\x01\x12]\n" +
 	"\x0fListTenantUsage\x12!.fathom.v1.ListTenantUsageRequest\x1a\".fathom.v1.ListTenantUsageResponse\"\x03\x90\x02\x01B\x97\x01\n" +
 	"\rcom.fathom.v1B\x13ClusterServiceProtoP\x01Z,fathom.example/fathom/api/fathom/v1;fathomv1\xa2\x02\x03FXX\xaa\x02\tFathom.V1\xca\x02\tFathom\\V1\xe2\x02\x15Fathom\\V1\\GPBMetadata\xea\x02\n" +
@@ -1778,7 +1847,7 @@ func file_fathom_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_cluster_service_proto_rawDescData
 }
 
-var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*Token)(nil),                            // 0: fathom.v1.Token
 	(*CreateTokenRequest)(nil),               // 1: fathom.v1.CreateTokenRequest
@@ -1802,18 +1871,20 @@ var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*AddControllerResponse)(nil),            // 19: fathom.v1.AddControllerResponse
 	(*RemoveControllerRequest)(nil),          // 20: fathom.v1.RemoveControllerRequest
 	(*RemoveControllerResponse)(nil),         // 21: fathom.v1.RemoveControllerResponse
-	(*BackupRequest)(nil),                    // 22: fathom.v1.BackupRequest
-	(*BackupResponse)(nil),                   // 23: fathom.v1.BackupResponse
-	(*ListTenantUsageRequest)(nil),           // 24: fathom.v1.ListTenantUsageRequest
-	(*ListTenantUsageResponse)(nil),          // 25: fathom.v1.ListTenantUsageResponse
-	(*TenantUsage)(nil),                      // 26: fathom.v1.TenantUsage
+	(*ListAllAuditRecordsRequest)(nil),       // 22: fathom.v1.ListAllAuditRecordsRequest
+	(*BackupRequest)(nil),                    // 23: fathom.v1.BackupRequest
+	(*BackupResponse)(nil),                   // 24: fathom.v1.BackupResponse
+	(*ListTenantUsageRequest)(nil),           // 25: fathom.v1.ListTenantUsageRequest
+	(*ListTenantUsageResponse)(nil),          // 26: fathom.v1.ListTenantUsageResponse
+	(*TenantUsage)(nil),                      // 27: fathom.v1.TenantUsage
+	(*ListAuditRecordsResponse)(nil),         // 28: fathom.v1.ListAuditRecordsResponse
 }
 var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	0,  // 0: fathom.v1.TokenWriteResponse.token:type_name -> fathom.v1.Token
 	0,  // 1: fathom.v1.ListTokensResponse.tokens:type_name -> fathom.v1.Token
 	11, // 2: fathom.v1.UpdateCertificatePolicyRequest.revoke:type_name -> fathom.v1.CertificateOwner
 	12, // 3: fathom.v1.UpdateCertificatePolicyRequest.api_names:type_name -> fathom.v1.DNSNames
-	26, // 4: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
+	27, // 4: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
 	1,  // 5: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
 	2,  // 6: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
 	4,  // 7: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
@@ -1824,22 +1895,24 @@ var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	16, // 12: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
 	18, // 13: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
 	20, // 14: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
-	22, // 15: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
-	24, // 16: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
-	3,  // 17: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
-	3,  // 18: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
-	5,  // 19: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
-	7,  // 20: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
-	9,  // 21: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
-	13, // 22: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
-	15, // 23: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
-	17, // 24: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
-	19, // 25: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
-	21, // 26: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
-	23, // 27: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
-	25, // 28: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
-	17, // [17:29] is the sub-list for method output_type
-	5,  // [5:17] is the sub-list for method input_type
+	22, // 15: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
+	23, // 16: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
+	25, // 17: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
+	3,  // 18: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
+	3,  // 19: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
+	5,  // 20: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
+	7,  // 21: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
+	9,  // 22: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
+	13, // 23: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
+	15, // 24: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
+	17, // 25: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
+	19, // 26: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
+	21, // 27: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
+	28, // 28: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
+	24, // 29: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
+	26, // 30: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
+	18, // [18:31] is the sub-list for method output_type
+	5,  // [5:18] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1850,6 +1923,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 	if File_fathom_v1_cluster_service_proto != nil {
 		return
 	}
+	file_fathom_v1_network_service_proto_init()
 	file_fathom_v1_cluster_service_proto_msgTypes[10].OneofWrappers = []any{
 		(*UpdateCertificatePolicyRequest_Revoke)(nil),
 		(*UpdateCertificatePolicyRequest_AuthorityStep)(nil),
@@ -1861,7 +1935,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_cluster_service_proto_rawDesc), len(file_fathom_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

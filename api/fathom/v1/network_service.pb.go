@@ -1202,8 +1202,16 @@ type AuditRecord struct {
 	// The kind of the first operation, such as "create_port".
 	Operation      string `protobuf:"bytes,5,opt,name=operation,proto3" json:"operation,omitempty"`
 	OperationCount uint32 `protobuf:"varint,6,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Empty for a change of hosts, tokens, keys or certificates, whose version is its log index.
+	Tenant    string `protobuf:"bytes,7,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	TenantId  uint64 `protobuf:"varint,8,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	RequestId string `protobuf:"bytes,9,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The JSON form of each operation. Empty for a record that the first release made.
+	Changes []string `protobuf:"bytes,10,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The beginning of changes, for display.
+	Summary       string `protobuf:"bytes,11,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AuditRecord) Reset() {
@@ -1278,10 +1286,47 @@ func (x *AuditRecord) GetOperationCount() uint32 {
 	return 0
 }
 
+func (x *AuditRecord) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *AuditRecord) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *AuditRecord) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *AuditRecord) GetChanges() []string {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *AuditRecord) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
 type ListAuditRecordsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*AuditRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// True if a controller that may have further records did not answer.
+	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1328,6 +1373,13 @@ func (x *ListAuditRecordsResponse) GetNextPageToken() string {
 		return x.NextPageToken
 	}
 	return ""
+}
+
+func (x *ListAuditRecordsResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 var File_fathom_v1_network_service_proto protoreflect.FileDescriptor
@@ -1415,7 +1467,7 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\x12ListRoutesResponse\x12(\n" +
 	"\x06routes\x18\x01 \x03(\v2\x10.fathom.v1.RouteR\x06routes\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xbc\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xc4\x02\n" +
 	"\vAuditRecord\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\tR\x04time\x12\x19\n" +
@@ -1423,10 +1475,20 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\n" +
 	"token_name\x18\x04 \x01(\tR\ttokenName\x12\x1c\n" +
 	"\toperation\x18\x05 \x01(\tR\toperation\x12'\n" +
-	"\x0foperation_count\x18\x06 \x01(\rR\x0eoperationCount\"t\n" +
+	"\x0foperation_count\x18\x06 \x01(\rR\x0eoperationCount\x12\x16\n" +
+	"\x06tenant\x18\a \x01(\tR\x06tenant\x12\x1b\n" +
+	"\ttenant_id\x18\b \x01(\x04R\btenantId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\t \x01(\tR\trequestId\x12\x18\n" +
+	"\achanges\x18\n" +
+	" \x03(\tR\achanges\x12\x18\n" +
+	"\asummary\x18\v \x01(\tR\asummary\"\x94\x01\n" +
 	"\x18ListAuditRecordsResponse\x120\n" +
 	"\arecords\x18\x01 \x03(\v2\x16.fathom.v1.AuditRecordR\arecords\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken*c\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x03 \x01(\bR\n" +
+	"incomplete*c\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_SAVED\x10\x01\x12\x13\n" +

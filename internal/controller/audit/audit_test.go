@@ -4,41 +4,75 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 )
 
-const tenantID = 257
+func openStore(t *testing.T, fileSystem vfs.FS) *Store {
+	store, err := Open(fileSystem, "")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store
+}
 
-func appendVersions(log *Log, first, last uint64) {
-	deletion := &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{}}}
+// appendVersions makes one version a minute.
+func appendVersions(store *Store, tenantID, first, last uint64) {
 	for version := first; version <= last; version++ {
-		log.Append(tenantID, NewRecord(version, time.UnixMilli(int64(version)), 9, []*fathomv1.Operation{deletion, {}}))
+		store.Append(&commandv1.AuditEntry{TenantId: tenantID, Version: version, UnixMs: int64(version) * time.Minute.Milliseconds()})
 	}
 }
 
-func TestLogKeepsTheLatestRecords(t *testing.T) {
-	log := New()
-	appendVersions(log, 1, 5*MinRecordCount+1)
-	records := log.ListRecords(tenantID)
-	require.Len(t, records, MinRecordCount+1)
-	for index, record := range records {
-		version := uint64(5*MinRecordCount + 1 - index)
-		require.Equal(t, Record{version, time.UnixMilli(int64(version)), 9, 2, record.operationField}, record)
-		require.Equal(t, "delete_port", record.FirstOperation())
+func listVersions(t *testing.T, tenantID uint64, stores ...*Store) (versions []uint64) {
+	for query := (&commandv1.AuditQuery{TenantId: tenantID, Limit: 70}); ; {
+		var pages []*commandv1.AuditPage
+		for _, store := range stores {
+			page, err := store.ReadPage(query)
+			require.NoError(t, err)
+			pages = append(pages, page)
+		}
+		merged := MergePages(query, pages)
+		for _, entry := range merged.Entries {
+			versions = append(versions, entry.Version)
+		}
+		query.Cursor = merged.NextCursor
+		if query.Cursor == nil {
+			return versions
+		}
 	}
-	log.DeleteTenant(tenantID)
-	require.Empty(t, log.ListRecords(tenantID))
 }
 
-func TestCaptureIsIndependentOfLaterRecords(t *testing.T) {
-	log, loaded := New(), New()
-	appendVersions(log, 1, MinRecordCount+10)
-	captured, expected := log.Capture(), log.ListRecords(tenantID)
-	appendVersions(log, MinRecordCount+11, 3*MinRecordCount)
-	loaded.Load(captured)
-	require.Equal(t, expected, loaded.ListRecords(tenantID))
-	appendVersions(loaded, MinRecordCount+11, 3*MinRecordCount)
-	require.Equal(t, log.ListRecords(tenantID), loaded.ListRecords(tenantID))
+func TestControllersWithGapsTogetherListEveryVersionOnce(t *testing.T) {
+	const versionCount = 5000
+	first := openStore(t, vfs.NewMem())
+	second := openStore(t, vfs.NewMem())
+	for _, tenantID := range []uint64{1, 2, 3} {
+		appendVersions(first, tenantID, 1, 1000)
+		appendVersions(second, tenantID, 900, 3000)
+		appendVersions(first, tenantID, 2990, versionCount)
+	}
+	versions := listVersions(t, 2, first, second)
+	require.Len(t, versions, versionCount)
+	require.IsDecreasing(t, versions)
+	require.Len(t, listVersions(t, 0, first, second), 3*versionCount)
+	require.Empty(t, listVersions(t, 4, first, second))
+}
+
+func TestSyncedEntriesSurviveAPowerLoss(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	store := openStore(t, fileSystem)
+	appendVersions(store, 1, 1, 2)
+	require.NoError(t, store.Sync())
+	require.Equal(t, []uint64{2, 1}, listVersions(t, 1, openStore(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))))
+}
+
+func TestFullStoreLosesItsOldestHour(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	appendVersions(store, 1, 1, 61)
+	require.NoError(t, store.Sync())
+	require.NoError(t, expireOldestHour(store.database, maxSize))
+	require.Len(t, listVersions(t, 1, store), 61)
+	require.NoError(t, expireOldestHour(store.database, 0))
+	require.Equal(t, []uint64{61, 60}, listVersions(t, 1, store))
 }

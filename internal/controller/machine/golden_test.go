@@ -22,6 +22,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model/feature"
@@ -84,6 +85,9 @@ func startGoldenNode(t *testing.T, dataDirectory string, snapshotThreshold uint6
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	n := &goldenNode{t: t, system: NewSystem(2, &countingPublisher{}), tenants: NewTenants(1, 2, &countingPublisher{})}
+	n.tenants.Audit, err = audit.Open(nil, t.TempDir())
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, n.tenants.Audit.Close()) })
 	n.Node, err = raftnode.New(raftnode.Config{
 		Credentials: credentials, DataDirectory: dataDirectory, Bootstrap: goldenBootstrap, Listener: listener,
 		StateMachines: []raftnode.StateMachine{n.system, n.tenants}, SnapshotThreshold: snapshotThreshold, Logger: slog.New(slog.DiscardHandler),
@@ -149,12 +153,17 @@ func (n *goldenNode) describeState() []byte {
 		n.tenants.Read(func(state TenantState) {
 			tenant, err := state.Catalog.GetTenant(name)
 			require.NoError(n.t, err)
-			var audit []string
-			for _, record := range state.Audit.ListRecords(tenant.Id) {
-				audit = append(audit, fmt.Sprint(record.Version, record.Time.UnixMilli(), record.TokenID, record.OperationCount, " ", record.FirstOperation()))
+			page, err := n.tenants.Audit.ReadPage(&commandv1.AuditQuery{TenantId: tenant.Id, Limit: input.MaxPageSize})
+			require.NoError(n.t, err)
+			var auditRecords []string
+			for _, entry := range page.Entries {
+				record, err := audit.DescribeEntry(entry)
+				require.NoError(n.t, err)
+				auditRecords = append(auditRecords,
+					fmt.Sprint(record.Version, entry.UnixMs, record.TokenId, record.OperationCount, " ", record.Operation))
 			}
 			described[name] = map[string]any{
-				"id": tenant.Id, "quota": tenant.Quota, "audit": audit, "departures": n.tenants.Departures.ListHosts(tenant.Id),
+				"id": tenant.Id, "quota": tenant.Quota, "audit": auditRecords, "departures": n.tenants.Departures.ListHosts(tenant.Id),
 				"subnets": describePage(state.Catalog.ListSubnets(name, catalog.Page{})),
 				"ports":   describePage(state.Catalog.ListPorts(name, catalog.Page{})),
 				"rules":   describePage(state.Catalog.ListRules(name, catalog.Page{})),

@@ -14,6 +14,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
 	"fathom.example/fathom/internal/model"
@@ -29,6 +30,9 @@ type Publisher interface {
 
 // base is what both state machines have.
 type base struct {
+	// Audit, if set before the first Apply or Restore, receives an entry for each change.
+	Audit *audit.Store
+
 	shardIndex, shardCount int
 	publisher              Publisher
 	// featureVersion is the highest feature version of an applied entry.

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// recordsPerChunk keeps a chunk of audit logs, the largest records, at a few MB.
+	// recordsPerChunk keeps chunks small.
 	recordsPerChunk = 256
 	maxChunkSize    = 256 << 20
 )
@@ -33,6 +33,10 @@ func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks i
 		chunks = append(chunks, &commandv1.SnapshotChunk{RequestSegment: segment})
 	}
 	return func(output io.Writer) error {
+		// The log entries that the snapshot replaces will not be replayed.
+		if err := b.Audit.Sync(); err != nil {
+			return err
+		}
 		writeChunk := func(chunk *commandv1.SnapshotChunk) error {
 			_, err := protodelim.MarshalTo(output, chunk)
 			return err

@@ -99,6 +99,9 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	if command.GetHeader() != nil {
 		entry.Result = s.executeOnce(command.GetHeader(), 0, func() (result *commandv1.Result, err error) {
 			result, change, err = s.execute(entry, &command)
+			if err == nil {
+				s.appendAuditEntry(entry, &command)
+			}
 			if written := result.GetToken(); written != nil {
 				s.hashChange(binary.AppendUvarint(nil, written.GetVersion()))
 			}
@@ -119,6 +122,22 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 		records = append(records, &feed.Record{Index: entry.Index, Data: data})
 	}
 	s.advancePosition(entry.Index, records)
+}
+
+func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.SystemCommand) {
+	content := &commandv1.SystemCommand{Kind: command.GetKind()}
+	if step := command.GetPacketKeyStep(); step != nil {
+		withoutSecret := &commandv1.PacketKeyStep{Step: step.GetStep()}
+		content.Kind = &commandv1.SystemCommand_PacketKeyStep{PacketKeyStep: withoutSecret}
+	} else if command.GetSetCertificatePolicy() != nil {
+		// The policy can hold an authority's key.
+		content.Kind = &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: &commandv1.SetCertificatePolicy{}}
+	}
+	encoded, err := content.MarshalVT()
+	mustSucceed(err)
+	s.Audit.Append(&commandv1.AuditEntry{
+		Version: entry.Index, UnixMs: entry.Time.UnixMilli(), TokenId: command.GetHeader().GetTokenId(), Content: encoded,
+	})
 }
 
 // execute returns a nil change for a command that replicas do not see, or that fails.

@@ -15,7 +15,6 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/admission"
-	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/requestlog"
@@ -46,7 +45,6 @@ type TenantCommandResult struct {
 // TenantState is the state of a tenant shard, as Tenants.Read shows it.
 type TenantState struct {
 	Catalog  *catalog.Shard
-	Audit    *audit.Log
 	Position raftnode.Position
 	// RegistryIndex is the index of the system shard that has every host that Catalog names.
 	RegistryIndex uint64
@@ -77,7 +75,6 @@ type Tenants struct {
 	OnWrite func(AppliedWrite)
 
 	catalog               *catalog.Shard
-	audit                 *audit.Log
 	requiredRegistryIndex uint64
 	barrierRegistryIndex  uint64
 	// isFreeingMemory is set while freeDeletedTenants runs.
@@ -92,7 +89,6 @@ func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
 	t := &Tenants{
 		base:    base{shardIndex: shardIndex, shardCount: shardCount, publisher: publisher, requests: requestlog.New(nil)},
 		catalog: catalog.NewShard(shardIndex),
-		audit:   audit.New(),
 	}
 	t.summaries.Store(&sync.Map{})
 	t.resetPosition(raftnode.Position{})
@@ -103,7 +99,7 @@ func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
 func (t *Tenants) Read(read func(TenantState)) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	read(TenantState{Catalog: t.catalog, Audit: t.audit, Position: t.position, RegistryIndex: t.requiredRegistryIndex})
+	read(TenantState{Catalog: t.catalog, Position: t.position, RegistryIndex: t.requiredRegistryIndex})
 }
 
 // FindSummary returns the summary of the tenant with this normalized name. It never waits for Apply.
@@ -255,10 +251,11 @@ func (t *Tenants) executeWrite(entry *raftnode.Entry, write *commandv1.Write, re
 			t.isFreeingMemory = true
 			go t.freeDeletedTenants()
 		}
-		t.audit.DeleteTenant(result.TenantID)
-	} else {
-		t.audit.Append(result.TenantID, audit.NewRecord(result.Version, entry.Time, write.GetHeader().GetTokenId(), request.GetOperations()))
 	}
+	t.Audit.Append(&commandv1.AuditEntry{
+		TenantId: result.TenantID, Version: result.Version, UnixMs: entry.Time.UnixMilli(),
+		TokenId: write.GetHeader().GetTokenId(), Content: write.GetRequest(),
+	})
 	return result, nil
 }
 
@@ -299,13 +296,10 @@ func (t *Tenants) StartEpoch(position raftnode.Position) {
 func (t *Tenants) Snapshot() raftnode.SnapshotFunc {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	departures, auditLogs := t.Departures.capture(), t.audit.Capture()
+	departures := t.Departures.capture()
 	listChunks := func() (chunks []*commandv1.SnapshotChunk) {
 		for part := range slices.Chunk(departures, recordsPerChunk) {
 			chunks = append(chunks, &commandv1.SnapshotChunk{Departures: encodeDepartures(part)})
-		}
-		for part := range slices.Chunk(auditLogs, recordsPerChunk) {
-			chunks = append(chunks, &commandv1.SnapshotChunk{AuditLogs: part})
 		}
 		return chunks
 	}
@@ -320,6 +314,11 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	if err != nil {
 		return err
 	}
+	for _, log := range loaded.GetAuditLogs() {
+		if err := t.Audit.ImportLog(log); err != nil {
+			return err
+		}
+	}
 	restored, err := loader.Finish()
 	if err != nil {
 		return err
@@ -327,8 +326,6 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.catalog = restored
-	t.audit = audit.New()
-	t.audit.Load(loaded.GetAuditLogs())
 	t.Departures.replace(decodeDepartures(loaded.GetDepartures()), position.Index)
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barrierRegistryIndex = loaded.GetHeader().GetBarrierRegistryIndex()

@@ -11,7 +11,6 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
@@ -187,36 +186,4 @@ func (s *networkService) GetRoute(ctx context.Context, request *fathomv1.GetRequ
 func (s *networkService) ListRoutes(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListRoutesResponse, error) {
 	page, err := listResources(ctx, s.shards, request, (*catalog.Shard).ListRoutes)
 	return &fathomv1.ListRoutesResponse{Routes: page.items, NextPageToken: page.nextToken, Version: page.version}, err
-}
-
-// ListAuditRecords implements NetworkService. The page token is the last listed version.
-func (s *networkService) ListAuditRecords(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListAuditRecordsResponse, error) {
-	lastVersion, limit, err := parseNumericPage(request)
-	if err != nil {
-		return nil, err
-	}
-	var records []audit.Record
-	err = s.shards.readTenant(ctx, s.shards.waitForShard, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
-		records = state.Audit.ListRecords(tenant.ID())
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
-		return nil, err
-	}
-	records = slices.DeleteFunc(records, func(record audit.Record) bool { return lastVersion != 0 && record.Version >= lastVersion })
-	response := &fathomv1.ListAuditRecordsResponse{}
-	if len(records) > limit {
-		records, response.NextPageToken = records[:limit], strconv.FormatUint(records[limit-1].Version, 10)
-	}
-	for _, record := range records {
-		response.Records = append(response.Records, &fathomv1.AuditRecord{
-			Version: record.Version, Time: record.Time.UTC().Format(time.RFC3339Nano),
-			TokenId: record.TokenID, TokenName: s.shards.findToken(record.TokenID).GetName(),
-			Operation: record.FirstOperation(), OperationCount: uint32(record.OperationCount),
-		})
-	}
-	return response, nil
 }

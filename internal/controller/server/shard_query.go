@@ -62,6 +62,10 @@ func (s *Shards) handleCall(ctx context.Context, shardIndex int, request []byte)
 	if err := query.UnmarshalVT(request); err != nil {
 		return nil, err
 	}
+	if query.Audit != nil {
+		page, err := s.system.Audit.ReadPage(query.Audit)
+		return mustMarshal(page), err
+	}
 	answer, err := s.answerQuery(ctx, shardIndex, query)
 	if err != nil {
 		return nil, err

@@ -36,6 +36,8 @@ type ShardQuery struct {
 	PortIds   []uint64 `protobuf:"varint,5,rep,packed,name=port_ids,json=portIds,proto3" json:"port_ids,omitempty"`
 	// An encoded TenantCommand with a host barrier, which is proposed.
 	HostBarrier []byte `protobuf:"bytes,6,opt,name=host_barrier,json=hostBarrier,proto3" json:"host_barrier,omitempty"`
+	// Does not depend on the shard, and is answered with an AuditPage instead of a ShardAnswer.
+	Audit *AuditQuery `protobuf:"bytes,7,opt,name=audit,proto3" json:"audit,omitempty"`
 	// Asks for the names of these rules. It maps each rule's ID to its tenant's.
 	RuleTenantIds map[uint64]uint64 `protobuf:"bytes,10,rep,name=rule_tenant_ids,json=ruleTenantIds,proto3" json:"rule_tenant_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Asks for tenant_usage alone, which does not depend on the shard.
@@ -112,6 +114,13 @@ func (x *ShardQuery) GetPortIds() []uint64 {
 func (x *ShardQuery) GetHostBarrier() []byte {
 	if x != nil {
 		return x.HostBarrier
+	}
+	return nil
+}
+
+func (x *ShardQuery) GetAudit() *AuditQuery {
+	if x != nil {
+		return x.Audit
 	}
 	return nil
 }
@@ -236,7 +245,7 @@ var File_fathom_command_v1_shard_query_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\n" +
-	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\xac\x03\n" +
+	"#fathom/command/v1/shard_query.proto\x12\x11fathom.command.v1\x1a\x1dfathom/command/v1/audit.proto\x1a\x1ffathom/v1/network_service.proto\x1a\x19fathom/v1/resources.proto\"\xe1\x03\n" +
 	"\n" +
 	"ShardQuery\x12'\n" +
 	"\x0frequires_quorum\x18\x01 \x01(\bR\x0erequiresQuorum\x12@\n" +
@@ -245,7 +254,8 @@ const file_fathom_command_v1_shard_query_proto_rawDesc = "" +
 	"\n" +
 	"tenant_ids\x18\x04 \x03(\x04R\ttenantIds\x12\x19\n" +
 	"\bport_ids\x18\x05 \x03(\x04R\aportIds\x12!\n" +
-	"\fhost_barrier\x18\x06 \x01(\fR\vhostBarrier\x12X\n" +
+	"\fhost_barrier\x18\x06 \x01(\fR\vhostBarrier\x123\n" +
+	"\x05audit\x18\a \x01(\v2\x1d.fathom.command.v1.AuditQueryR\x05audit\x12X\n" +
 	"\x0frule_tenant_ids\x18\n" +
 	" \x03(\v20.fathom.command.v1.ShardQuery.RuleTenantIdsEntryR\rruleTenantIds\x12!\n" +
 	"\ftenant_usage\x18\v \x01(\bR\vtenantUsage\x1a@\n" +
@@ -288,20 +298,22 @@ var file_fathom_command_v1_shard_query_proto_goTypes = []any{
 	nil,                           // 2: fathom.command.v1.ShardQuery.RuleTenantIdsEntry
 	nil,                           // 3: fathom.command.v1.ShardAnswer.RuleNamesEntry
 	(*v1.ListTenantsRequest)(nil), // 4: fathom.v1.ListTenantsRequest
-	(*v1.Tenant)(nil),             // 5: fathom.v1.Tenant
-	(*v1.Port)(nil),               // 6: fathom.v1.Port
+	(*AuditQuery)(nil),            // 5: fathom.command.v1.AuditQuery
+	(*v1.Tenant)(nil),             // 6: fathom.v1.Tenant
+	(*v1.Port)(nil),               // 7: fathom.v1.Port
 }
 var file_fathom_command_v1_shard_query_proto_depIdxs = []int32{
 	4, // 0: fathom.command.v1.ShardQuery.list_tenants:type_name -> fathom.v1.ListTenantsRequest
-	2, // 1: fathom.command.v1.ShardQuery.rule_tenant_ids:type_name -> fathom.command.v1.ShardQuery.RuleTenantIdsEntry
-	5, // 2: fathom.command.v1.ShardAnswer.tenants:type_name -> fathom.v1.Tenant
-	6, // 3: fathom.command.v1.ShardAnswer.ports:type_name -> fathom.v1.Port
-	3, // 4: fathom.command.v1.ShardAnswer.rule_names:type_name -> fathom.command.v1.ShardAnswer.RuleNamesEntry
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 1: fathom.command.v1.ShardQuery.audit:type_name -> fathom.command.v1.AuditQuery
+	2, // 2: fathom.command.v1.ShardQuery.rule_tenant_ids:type_name -> fathom.command.v1.ShardQuery.RuleTenantIdsEntry
+	6, // 3: fathom.command.v1.ShardAnswer.tenants:type_name -> fathom.v1.Tenant
+	7, // 4: fathom.command.v1.ShardAnswer.ports:type_name -> fathom.v1.Port
+	3, // 5: fathom.command.v1.ShardAnswer.rule_names:type_name -> fathom.command.v1.ShardAnswer.RuleNamesEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_shard_query_proto_init() }
@@ -309,6 +321,7 @@ func file_fathom_command_v1_shard_query_proto_init() {
 	if File_fathom_command_v1_shard_query_proto != nil {
 		return
 	}
+	file_fathom_command_v1_audit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

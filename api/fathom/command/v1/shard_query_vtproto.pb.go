@@ -27,6 +27,7 @@ func (m *ShardQuery) CloneVT() *ShardQuery {
 	r := new(ShardQuery)
 	r.RequiresQuorum = m.RequiresQuorum
 	r.HostId = m.HostId
+	r.Audit = m.Audit.CloneVT()
 	r.TenantUsage = m.TenantUsage
 	if rhs := m.ListTenants; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ListTenantsRequest }); ok {
@@ -162,6 +163,9 @@ func (this *ShardQuery) EqualVT(that *ShardQuery) bool {
 		}
 	}
 	if string(this.HostBarrier) != string(that.HostBarrier) {
+		return false
+	}
+	if !this.Audit.EqualVT(that.Audit) {
 		return false
 	}
 	if len(this.RuleTenantIds) != len(that.RuleTenantIds) {
@@ -328,6 +332,16 @@ func (m *ShardQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x52
 		}
+	}
+	if m.Audit != nil {
+		size, err := m.Audit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if len(m.HostBarrier) > 0 {
 		i -= len(m.HostBarrier)
@@ -584,6 +598,10 @@ func (m *ShardQuery) SizeVT() (n int) {
 	}
 	l = len(m.HostBarrier)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Audit != nil {
+		l = m.Audit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.RuleTenantIds) > 0 {
@@ -963,6 +981,42 @@ func (m *ShardQuery) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.HostBarrier = append(m.HostBarrier[:0], dAtA[iNdEx:postIndex]...)
 			if m.HostBarrier == nil {
 				m.HostBarrier = []byte{}
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Audit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Audit == nil {
+				m.Audit = &AuditQuery{}
+			}
+			if err := m.Audit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
 			}
 			iNdEx = postIndex
 		case 10:

@@ -63,6 +63,9 @@ const (
 	// ClusterServiceRemoveControllerProcedure is the fully-qualified name of the ClusterService's
 	// RemoveController RPC.
 	ClusterServiceRemoveControllerProcedure = "/fathom.v1.ClusterService/RemoveController"
+	// ClusterServiceListAllAuditRecordsProcedure is the fully-qualified name of the ClusterService's
+	// ListAllAuditRecords RPC.
+	ClusterServiceListAllAuditRecordsProcedure = "/fathom.v1.ClusterService/ListAllAuditRecords"
 	// ClusterServiceBackupProcedure is the fully-qualified name of the ClusterService's Backup RPC.
 	ClusterServiceBackupProcedure = "/fathom.v1.ClusterService/Backup"
 	// ClusterServiceListTenantUsageProcedure is the fully-qualified name of the ClusterService's
@@ -88,6 +91,8 @@ type ClusterServiceClient interface {
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
+	// Lists the changes of all tenants, deleted ones included, and of the cluster, by hour, tenant and version.
+	ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
 	// Lists the tenants that cost each role the most CPU time. It works without a quorum.
@@ -175,6 +180,13 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		listAllAuditRecords: connect.NewClient[v1.ListAllAuditRecordsRequest, v1.ListAuditRecordsResponse](
+			httpClient,
+			baseURL+ClusterServiceListAllAuditRecordsProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ListAllAuditRecords")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 		backup: connect.NewClient[v1.BackupRequest, v1.BackupResponse](
 			httpClient,
 			baseURL+ClusterServiceBackupProcedure,
@@ -203,6 +215,7 @@ type clusterServiceClient struct {
 	advancePacketKeyRotation *connect.Client[v1.AdvancePacketKeyRotationRequest, v1.AdvancePacketKeyRotationResponse]
 	addController            *connect.Client[v1.AddControllerRequest, v1.AddControllerResponse]
 	removeController         *connect.Client[v1.RemoveControllerRequest, v1.RemoveControllerResponse]
+	listAllAuditRecords      *connect.Client[v1.ListAllAuditRecordsRequest, v1.ListAuditRecordsResponse]
 	backup                   *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	listTenantUsage          *connect.Client[v1.ListTenantUsageRequest, v1.ListTenantUsageResponse]
 }
@@ -297,6 +310,15 @@ func (c *clusterServiceClient) RemoveController(ctx context.Context, req *v1.Rem
 	return nil, err
 }
 
+// ListAllAuditRecords calls fathom.v1.ClusterService.ListAllAuditRecords.
+func (c *clusterServiceClient) ListAllAuditRecords(ctx context.Context, req *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error) {
+	response, err := c.listAllAuditRecords.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Backup calls fathom.v1.ClusterService.Backup.
 func (c *clusterServiceClient) Backup(ctx context.Context, req *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error) {
 	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
@@ -329,6 +351,8 @@ type ClusterServiceHandler interface {
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
+	// Lists the changes of all tenants, deleted ones included, and of the cluster, by hour, tenant and version.
+	ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
 	// Lists the tenants that cost each role the most CPU time. It works without a quorum.
@@ -412,6 +436,13 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceListAllAuditRecordsHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceListAllAuditRecordsProcedure,
+		svc.ListAllAuditRecords,
+		connect.WithSchema(clusterServiceMethods.ByName("ListAllAuditRecords")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceBackupHandler := connect.NewServerStreamHandlerSimple(
 		ClusterServiceBackupProcedure,
 		svc.Backup,
@@ -447,6 +478,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceAddControllerHandler.ServeHTTP(w, r)
 		case ClusterServiceRemoveControllerProcedure:
 			clusterServiceRemoveControllerHandler.ServeHTTP(w, r)
+		case ClusterServiceListAllAuditRecordsProcedure:
+			clusterServiceListAllAuditRecordsHandler.ServeHTTP(w, r)
 		case ClusterServiceBackupProcedure:
 			clusterServiceBackupHandler.ServeHTTP(w, r)
 		case ClusterServiceListTenantUsageProcedure:
@@ -498,6 +531,10 @@ func (UnimplementedClusterServiceHandler) AddController(context.Context, *v1.Add
 
 func (UnimplementedClusterServiceHandler) RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.RemoveController is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.ListAllAuditRecords is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error {

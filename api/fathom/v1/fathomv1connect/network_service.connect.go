@@ -96,7 +96,7 @@ type NetworkServiceClient interface {
 	ListRules(context.Context, *v1.ListRequest) (*v1.ListRulesResponse, error)
 	GetRoute(context.Context, *v1.GetRequest) (*v1.Route, error)
 	ListRoutes(context.Context, *v1.ListRequest) (*v1.ListRoutesResponse, error)
-	// Lists who made the tenant's latest versions, newest first.
+	// Lists who made each version of the tenant, and what it changed, newest first.
 	ListAuditRecords(context.Context, *v1.ListRequest) (*v1.ListAuditRecordsResponse, error)
 }
 
@@ -371,7 +371,7 @@ type NetworkServiceHandler interface {
 	ListRules(context.Context, *v1.ListRequest) (*v1.ListRulesResponse, error)
 	GetRoute(context.Context, *v1.GetRequest) (*v1.Route, error)
 	ListRoutes(context.Context, *v1.ListRequest) (*v1.ListRoutesResponse, error)
-	// Lists who made the tenant's latest versions, newest first.
+	// Lists who made each version of the tenant, and what it changed, newest first.
 	ListAuditRecords(context.Context, *v1.ListRequest) (*v1.ListAuditRecordsResponse, error)
 }
 

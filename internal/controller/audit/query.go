@@ -1,0 +1,155 @@
+package audit
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+)
+
+// A page ends once it has maxPageBytes, or has skipped maxSeekCount times over other tenants' entries.
+const (
+	maxPageBytes = 512 << 10
+	maxSeekCount = 2000
+)
+
+// NewStartCursor returns the cursor of a query for all tenants that begins with the hour of startTime.
+func NewStartCursor(startTime time.Time) []byte {
+	return encodeKey(getHour(startTime.UnixMilli()), 0, 0)
+}
+
+// ReadPage answers query from this controller's entries.
+func (s *Store) ReadPage(query *commandv1.AuditQuery) (*commandv1.AuditPage, error) {
+	if err := s.commitPending(); err != nil {
+		return nil, err
+	}
+	reader := pageReader{query: query, page: &commandv1.AuditPage{}}
+	err := s.useDatabase(func(database *pebble.DB) (err error) {
+		reader.iterator, err = database.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		if query.GetTenantId() == 0 {
+			err = reader.readAll()
+		} else {
+			err = reader.readTenant()
+		}
+		return errors.Join(err, reader.iterator.Close())
+	})
+	return reader.page, err
+}
+
+type pageReader struct {
+	query     *commandv1.AuditQuery
+	iterator  *pebble.Iterator
+	page      *commandv1.AuditPage
+	byteCount int
+}
+
+// addEntry sets the page's NextCursor if the current entry fills it.
+func (r *pageReader) addEntry() error {
+	entry := &commandv1.AuditEntry{}
+	r.page.Entries = append(r.page.Entries, entry)
+	r.byteCount += len(r.iterator.Value())
+	if len(r.page.Entries) >= int(r.query.GetLimit()) || r.byteCount >= maxPageBytes {
+		r.page.NextCursor = slices.Clone(r.iterator.Key())
+	}
+	return entry.UnmarshalVT(r.iterator.Value())
+}
+
+func (r *pageReader) readAll() error {
+	r.iterator.SeekGE(append(slices.Clone(r.query.GetCursor()), 0))
+	for ; r.iterator.Valid() && r.page.NextCursor == nil; r.iterator.Next() {
+		if err := r.addEntry(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *pageReader) readTenant() error {
+	tenantID := r.query.GetTenantId()
+	if len(r.query.GetCursor()) == 0 {
+		r.iterator.Last()
+	} else {
+		r.iterator.SeekLT(r.query.GetCursor())
+	}
+	for seekCount := 0; r.iterator.Valid() && r.page.NextCursor == nil; {
+		hour := binary.BigEndian.Uint32(r.iterator.Key())
+		foundID := binary.BigEndian.Uint64(r.iterator.Key()[hourSize:])
+		if foundID == tenantID {
+			if err := r.addEntry(); err != nil || r.page.Entries[len(r.page.Entries)-1].GetVersion() == 1 {
+				r.page.NextCursor = nil
+				return err
+			}
+			r.iterator.Prev()
+			continue
+		}
+		if foundID < tenantID {
+			if hour == 0 {
+				break
+			}
+			hour--
+		}
+		end := encodeKey(hour, tenantID, math.MaxUint64)
+		r.iterator.SeekLT(end)
+		seekCount++
+		if seekCount == maxSeekCount {
+			r.page.NextCursor = end
+		}
+	}
+	return nil
+}
+
+// MergePages combines the answers of several controllers to query. Each
+// lacks the changes that it did not apply, because it was down or had no replica.
+func MergePages(query *commandv1.AuditQuery, pages []*commandv1.AuditPage) *commandv1.AuditPage {
+	compareKeys := bytes.Compare
+	if query.GetTenantId() != 0 {
+		compareKeys = func(a, b []byte) int { return bytes.Compare(b, a) }
+	}
+	merged := &commandv1.AuditPage{}
+	for _, page := range pages {
+		merged.Entries = append(merged.Entries, page.GetEntries()...)
+		cursor := page.GetNextCursor()
+		if len(cursor) > 0 && (merged.NextCursor == nil || compareKeys(cursor, merged.NextCursor) < 0) {
+			merged.NextCursor = cursor
+		}
+	}
+	compareEntries := func(a, b *commandv1.AuditEntry) int { return compareKeys(getKey(a), getKey(b)) }
+	merged.Entries = slices.DeleteFunc(merged.Entries, func(entry *commandv1.AuditEntry) bool {
+		return merged.NextCursor != nil && compareKeys(getKey(entry), merged.NextCursor) > 0
+	})
+	slices.SortFunc(merged.Entries, compareEntries)
+	merged.Entries = slices.CompactFunc(merged.Entries, func(a, b *commandv1.AuditEntry) bool {
+		return compareEntries(a, b) == 0
+	})
+	if limit := int(query.GetLimit()); len(merged.Entries) > limit {
+		merged.Entries = merged.Entries[:limit]
+		merged.NextCursor = getKey(merged.Entries[limit-1])
+	}
+	return merged
+}
+
+// IsWithoutGaps reports whether page, an answer to a query for a tenant at currentVersion, lacks no entry.
+func IsWithoutGaps(query *commandv1.AuditQuery, page *commandv1.AuditPage, currentVersion uint64) bool {
+	expectedVersion := currentVersion
+	if cursor := query.GetCursor(); len(cursor) >= 8 {
+		expectedVersion = binary.BigEndian.Uint64(cursor[len(cursor)-8:]) - 1
+	} else if len(page.GetEntries()) > 0 {
+		expectedVersion = max(expectedVersion, page.GetEntries()[0].GetVersion())
+	}
+	for _, entry := range page.GetEntries() {
+		if entry.GetVersion() != expectedVersion {
+			return false
+		}
+		expectedVersion--
+	}
+	return expectedVersion == 0 || len(page.GetEntries()) == int(query.GetLimit())
+}
