@@ -79,6 +79,7 @@ func (e *engine) followPlacement(shardIndex int, membership *shardv1.Membership)
 func (e *engine) startGroup(shardIndex int, log storage.Log) *group {
 	g := newGroup(e, shardIndex, log)
 	e.groups[shardIndex].Store(g)
+	e.groupCount++
 	e.tasks.Go(func() {
 		g.applier.run()
 		if !g.isRemoved.Load() {
@@ -90,6 +91,7 @@ func (e *engine) startGroup(shardIndex int, log storage.Log) *group {
 		// Only now may another group use the state machine.
 		e.post(func() {
 			e.groups[shardIndex].Store(nil)
+			e.groupCount--
 			e.followPlacement(shardIndex, e.getMembership())
 		})
 	})

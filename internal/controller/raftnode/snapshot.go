@@ -10,8 +10,12 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode/storage"
 )
 
-// maxReplayDuration bounds the time that a restart spends on one shard's log, however small its entries are.
-const maxReplayDuration = 4 * time.Second
+const (
+	// maxReplayDuration bounds the CPU time that a restart spends on the logs of all local shards.
+	maxReplayDuration = 4 * time.Second
+	// minApplyToSnapshotRatio overrides that bound under heavy load, so that snapshots stay a small part of the work.
+	minApplyToSnapshotRatio = 4
+)
 
 type snapshotState struct {
 	// current is the most recent snapshot. Its file is durable, and its record
@@ -21,6 +25,8 @@ type snapshotState struct {
 	logSize uint64
 	// applyDuration is the time that the state machine has taken for those entries.
 	applyDuration time.Duration
+	// writeDuration is the time that the last snapshot took.
+	writeDuration time.Duration
 	// isRequested is set if a follower needs a more recent snapshot.
 	isRequested bool
 	isSendingTo map[uint64]bool
@@ -107,7 +113,10 @@ func (g *group) startSnapshotIfDue() {
 	threshold := max(e.node.config.SnapshotThreshold, state.current.GetFile().GetSize())
 	// Members differ by up to a quarter, so that a quorum's disks are not busy together.
 	threshold += threshold / 32 * (e.selfID % 8)
-	if e.isWritingSnapshot() || !state.isRequested && state.logSize < threshold && state.applyDuration < maxReplayDuration {
+	maxApplyDuration := max(maxReplayDuration/time.Duration(e.groupCount), minApplyToSnapshotRatio*state.writeDuration)
+	isDue := state.isRequested || state.logSize >= threshold || state.applyDuration >= maxApplyDuration
+	// A replica that is starting needs the processor for its log.
+	if !isDue || e.isWritingSnapshot() || !g.isServing() && !state.isRequested {
 		return
 	}
 	e.snapshotWriter = g
@@ -124,8 +133,8 @@ func (e *engine) isWritingSnapshot() bool {
 // writeSnapshot runs in its own goroutine.
 func (g *group) writeSnapshot(captured capturedSnapshot) {
 	e := g.engine
+	startTime := time.Now()
 	if captured.encode != nil {
-		startTime := time.Now()
 		file, err := e.store.CreateSnapshot(captured.encode)
 		if err != nil {
 			e.stop(fmt.Errorf("write a snapshot of shard %d: %w", g.index, err))
@@ -138,6 +147,7 @@ func (g *group) writeSnapshot(captured capturedSnapshot) {
 		if e.snapshotWriter == g {
 			e.snapshotWriter = nil
 		}
+		g.snapshots.writeDuration = time.Since(startTime)
 		g.compactLog(captured.snapshot)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
@@ -141,13 +142,21 @@ type Log struct {
 // the snapshot files that none of them refers to.
 func (s *Store) LoadLogs(shardCount int) ([]Log, error) {
 	logs := make([]Log, shardCount)
-	referencedNames := make(map[string]bool)
+	var loaders errgroup.Group
 	for shardIndex := range logs {
-		log, err := s.loadLog(shardIndex)
-		if err != nil {
-			return nil, s.classifyReadError(fmt.Errorf("load shard %d: %w", shardIndex, err))
-		}
-		logs[shardIndex] = log
+		loaders.Go(func() (err error) {
+			logs[shardIndex], err = s.loadLog(shardIndex)
+			if err != nil {
+				return s.classifyReadError(fmt.Errorf("load shard %d: %w", shardIndex, err))
+			}
+			return nil
+		})
+	}
+	if err := loaders.Wait(); err != nil {
+		return nil, err
+	}
+	referencedNames := make(map[string]bool)
+	for _, log := range logs {
 		referencedNames[log.Snapshot.GetFile().GetName()] = true
 	}
 	return logs, s.removeSnapshotsExcept(referencedNames)
