@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Checks rejoin.pml with spin: the protocol has no violation, each mutation has
+# Checks rejoin.pml and placement.pml with spin: the protocol has no violation, each mutation has
 # one, and both ways to rejoin are reachable. Needs spin and a C compiler.
 #
 # usage: spec/check.sh [--full]     --full adds larger bounds: about 10 minutes and 7 GB
 set -euo pipefail
 
-model=$(dirname "$(realpath "$0")")/rejoin.pml
+spec_directory=$(dirname "$(realpath "$0")")
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
@@ -15,12 +15,12 @@ check_model() {
   local expected=$1 actual=incomplete optimization=-O0
   shift
   [[ $expected == safe ]] && optimization=-O2
-  spin -o2 -a "${@/#/-D}" "$model"
+  spin -o2 -a "${@/#/-D}" "$spec_directory/$model"
   cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
   ./pan -E -n -m100000 -w24 >output.txt || true
-  if grep -Eq 'assertion violated.*(committedLog|termsWithLeader)' output.txt; then
+  if grep -Eq 'assertion violated.*(committedLog|termsWithLeader|commitIndex)' output.txt; then
     actual=violation
-  elif grep -Eq 'assertion violated.*(grantTerm|wereAllSilent)' output.txt; then
+  elif grep -Eq 'assertion violated.*(grantTerm|wereAllSilent|recordedVersion)' output.txt; then
     actual=reachable
   elif grep -q 'errors: 0' output.txt && ! grep -Eq 'not completed|depth too small' output.txt; then
     actual=safe
@@ -33,6 +33,23 @@ check_model() {
   fi
 }
 
+model=placement.pml
+# INTACT is the bit set of replicas that never lose data.
+check_model safe INTACT=0 MAX_RESTARTS=1
+check_model reachable INTACT=0 MAX_RESTARTS=0 WITNESS_MOVES
+check_model violation INTACT=60 MAX_RESTARTS=3 MUTATION_NO_PLACEMENT_READ
+check_model violation INTACT=0 MAX_RESTARTS=0 MUTATION_DELETE_BEFORE_RECORD
+# The system shard is safe unless a majority of one former configuration returns with old disks.
+check_model violation SYSTEM_SHARD INTACT=60 MAX_RESTARTS=3
+if [[ ${1:-} == --full ]]; then
+  check_model safe INTACT=60 MAX_RESTARTS=3
+  check_model safe INTACT=0 MAX_RESTARTS=2
+  for intact in 54 45 27; do
+    check_model safe SYSTEM_SHARD "INTACT=$intact" MAX_RESTARTS=3
+  done
+fi
+
+model=rejoin.pml
 # CANDIDATES is the number of nodes that campaign. DAMAGEABLE is the bit set of
 # nodes that may lose data. ROLLBACK=0 allows only an empty disk.
 old_disk=(NODES=3 CANDIDATES=3 DAMAGEABLE=1 ROLLBACK=1 ASYNC_WRITES=0 MAX_TERM=2 MAX_LENGTH=2)

@@ -28,9 +28,10 @@ const (
 
 // Defaults of Config. See journal/raft-elections.md and journal/raft-storage.md.
 const (
-	DefaultElectionTimeout = 400 * time.Millisecond
-	// DefaultTotalLogSize, divided by the shard count, is the default SnapshotThreshold.
-	DefaultTotalLogSize = 128 << 20
+	DefaultElectionTimeout   = 400 * time.Millisecond
+	DefaultSnapshotThreshold = 16 << 20
+	// maxTotalLogSize lowers the default SnapshotThreshold of a cluster with many shards.
+	maxTotalLogSize = 144 << 20
 )
 
 // DefaultReplicaCount is the default of Bootstrap.ReplicaCount. It survives the loss of two members.
@@ -145,7 +146,8 @@ func (c *Config) validate() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
-	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, DefaultTotalLogSize/uint64(max(1, c.Bootstrap.ShardCount)))
+	logSizePerShard := maxTotalLogSize / uint64(max(1, c.Bootstrap.ShardCount))
+	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, min(DefaultSnapshotThreshold, logSizePerShard))
 	if err := c.Bootstrap.Validate(); err != nil {
 		return err
 	}

@@ -1,0 +1,161 @@
+/*
+ * Rejoin while the replicas of one shard move: internal/controller/raftnode/hosting.go and rejoin.go.
+ *
+ * rejoin.pml covers terms, votes and uncommitted entries for fixed members. This model keeps only
+ * the committed log, whose first entry is a write and whose others are the steps of three moves:
+ *
+ *   voters  012  0123  123  1234  234  2345  345
+ *
+ * Any replica may restart. One placed replica may have lost data at a time, and so may every
+ * replica whose removal is recorded. With SYSTEM_SHARD there is no placement to read, and removed
+ * replicas keep their data; the replicas in the set INTACT then never lose any.
+ *
+ * Asserted: a candidate that can win an election holds every committed entry.
+ */
+
+#define NODES 6
+#define LAST_INDEX 7
+
+#define SILENT 0
+#define CONFIRMED 1
+#define REJOINED 2
+#define DELETED 3
+
+#define HAS(set, node) (((set) >> (node)) & 1)
+#define COUNT(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
+#define MAX(a, b) ((a) > (b) -> (a) : (b))
+/* The version of the configuration after the entry at index. */
+#define VERSION(index) ((index) - ((index) > 0))
+#define VOTERS(version) (((version) % 2 == 0 -> 7 : 15) << ((version) / 2))
+#define IS_QUORUM(set, version) (2 * COUNT((set) & VOTERS(version)) > COUNT(VOTERS(version)))
+/* The placement holds the recorded voters and the target of the next move. */
+#define IS_REMOVED(node) ((node) < recordedVersion / 2)
+#define IS_PLACED(node) (!IS_REMOVED(node) && (node) <= recordedVersion / 2 + 3)
+
+byte lastIndex[NODES];
+byte floor[NODES];
+byte phase[NODES];
+byte commitIndex;
+byte recordedVersion;
+/* The replicas that have lost data and not reached their floor since. */
+byte damaged;
+byte restartCount;
+
+hidden byte k, set, version, highestIndex;
+
+inline restart() { restartCount++; phase[i] = SILENT; floor[i] = 0 }
+
+inline clearIfCaughtUp(n) {
+	if
+	:: phase[n] == REJOINED && lastIndex[n] >= floor[n] -> floor[n] = 0; damaged = damaged & ~(1 << n)
+	:: else
+	fi
+}
+
+#if defined(SYSTEM_SHARD) || defined(MUTATION_NO_PLACEMENT_READ)
+#define MAY_CONFIRM (i <= recordedVersion / 2 + 3)
+#define KNOWN_VERSION 0
+#else
+#define MAY_CONFIRM IS_PLACED(i)
+#define KNOWN_VERSION recordedVersion
+#endif
+
+#if defined(SYSTEM_SHARD)
+#define MAY_DELETE false
+#elif defined(MUTATION_DELETE_BEFORE_RECORD)
+/* The source of the current move deletes its data, and goes on answering as an empty replica. */
+#define MAY_DELETE (i == recordedVersion / 2 && lastIndex[i] > 0)
+#else
+#define MAY_DELETE (IS_REMOVED(i) && phase[i] != DELETED)
+#endif
+
+#define MAY_LOSE_DATA (restartCount < MAX_RESTARTS && !HAS(INTACT, i) && \
+	(IS_REMOVED(i) || IS_PLACED(i) && ((damaged & ~(1 << i)) >> (recordedVersion / 2)) == 0))
+
+proctype replica(byte i) {
+end:	do
+	/* Commit the next entry without this replica. A move starts when the last one is recorded. */
+	:: d_step { HAS(VOTERS(VERSION(commitIndex)), i) && commitIndex < LAST_INDEX && VERSION(commitIndex) < recordedVersion + 2 ->
+		set = 0;
+		for (k : 0 .. NODES - 1) { set = set | ((phase[k] == REJOINED && k != i) << k) };
+		set = set & VOTERS(VERSION(commitIndex));
+		if
+		:: IS_QUORUM(set, VERSION(commitIndex)) ->
+			commitIndex++;
+			for (k : 0 .. NODES - 1) { lastIndex[k] = (HAS(set, k) -> commitIndex : lastIndex[k]); clearIfCaughtUp(k) }
+		:: else
+		fi; skip }
+	/* Catch up, as a voter or as a learner. */
+	:: d_step { phase[i] == REJOINED && IS_PLACED(i) && lastIndex[i] < commitIndex ->
+		lastIndex[i] = commitIndex; clearIfCaughtUp(i) }
+	/* Record a completed move. */
+	:: d_step { i == 0 && VERSION(commitIndex) == recordedVersion + 2 -> recordedVersion = recordedVersion + 2 }
+	:: d_step { MAY_DELETE ->
+		lastIndex[i] = 0; floor[i] = 0;
+#ifndef MUTATION_DELETE_BEFORE_RECORD
+		phase[i] = DELETED; damaged = damaged & ~(1 << i)
+#endif
+		}
+
+	/* Restart with the disk intact, empty, as it was before any move, or one configuration earlier. */
+	:: d_step { restartCount < MAX_RESTARTS && phase[i] == REJOINED -> restart() }
+	:: d_step { MAY_LOSE_DATA && lastIndex[i] > 0 -> lastIndex[i] = 0; damaged = damaged | (1 << i); restart() }
+	:: d_step { MAY_LOSE_DATA && i < 3 && commitIndex > 1 -> lastIndex[i] = 1; damaged = damaged | (1 << i); restart() }
+	:: d_step { MAY_LOSE_DATA && lastIndex[i] > 2 -> lastIndex[i] = lastIndex[i] - 1; damaged = damaged | (1 << i); restart() }
+
+	/* Read the placement linearizably. Only a confirmed replica reports. */
+	:: d_step { phase[i] == SILENT && MAY_CONFIRM -> phase[i] = CONFIRMED }
+	/* Rejoin with a grant, which a quorum of the current voters must commit. */
+	:: d_step { phase[i] == CONFIRMED && IS_PLACED(i) ->
+		set = 0;
+		for (k : 0 .. NODES - 1) { set = set | ((phase[k] == REJOINED) << k) };
+		if
+		:: IS_QUORUM(set, VERSION(commitIndex)) -> floor[i] = commitIndex; phase[i] = REJOINED; clearIfCaughtUp(i)
+		:: else
+		fi; skip }
+	/* Rejoin with reports. Only voters are heard, and each later configuration that they name adds its own. */
+	:: d_step { phase[i] == CONFIRMED ->
+		highestIndex = lastIndex[i];
+		version = MAX(KNOWN_VERSION, VERSION(highestIndex));
+		do
+		:: true ->
+			set = 0;
+			for (k : 0 .. NODES - 1) {
+				if
+				:: HAS(VOTERS(version), k) && (phase[k] == CONFIRMED || phase[k] == REJOINED) ->
+					set = set | (1 << k); highestIndex = MAX(highestIndex, lastIndex[k])
+				:: else
+				fi
+			};
+			if
+			:: VERSION(highestIndex) > version -> version = VERSION(highestIndex)
+			:: else -> break
+			fi
+		od;
+		if
+		:: set == VOTERS(version) -> floor[i] = highestIndex; phase[i] = REJOINED; clearIfCaughtUp(i)
+		:: else
+		fi; skip }
+	/* Campaign in the configuration of the own log. */
+	:: d_step { phase[i] == REJOINED && floor[i] == 0 && lastIndex[i] < commitIndex && HAS(VOTERS(VERSION(lastIndex[i])), i) ->
+		set = 0;
+		for (k : 0 .. NODES - 1) {
+			set = set | ((phase[k] == REJOINED && MAX(lastIndex[k], floor[k]) <= lastIndex[i]) << k)
+		};
+		version = VERSION(lastIndex[i]);
+		if
+		:: IS_QUORUM(set, version) -> assert(lastIndex[i] == commitIndex)
+		:: else
+		fi }
+#ifdef WITNESS_MOVES
+	:: assert(recordedVersion < VERSION(LAST_INDEX))
+#endif
+	od
+}
+
+init {
+	byte i;
+	atomic {
+		for (i : 0 .. NODES - 1) { phase[i] = (i < 3 -> REJOINED : SILENT); run replica(i) }
+	}
+}
