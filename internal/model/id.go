@@ -6,8 +6,6 @@
 // capture a Shard or Registry, but not concurrently with a change to it.
 package model
 
-import "fathom.example/fathom/internal/model/input"
-
 // SystemShard is the index of the shard that holds the registry.
 const SystemShard = 0
 
@@ -26,6 +24,3 @@ func CounterOfID(id uint64) uint64 { return id >> shardIndexBits }
 
 // ShardOfID returns the index of the shard that issued id.
 func ShardOfID(id uint64) int { return int(id & MaxTenantShardCount) }
-
-// ShardOfName is input.ShardOfName.
-var ShardOfName = input.ShardOfName

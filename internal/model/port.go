@@ -6,13 +6,14 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/ruleset"
 )
 
 // Limits of one port.
 const (
 	MaxAddressesPerPort = 8
-	MaxTagsPerPort      = 16
+	MaxTagsPerPort      = input.MaxTagsPerPort
 )
 
 const inlineTagCount = 4

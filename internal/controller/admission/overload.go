@@ -147,6 +147,8 @@ func (o *overloadControl) detectOverload(latency, load float64, duration time.Du
 }
 
 func (o *overloadControl) updateUsualLatency(latency float64) {
+	// The first intervals of an overload must not pass for the usual latency.
+	latency = min(latency, 2*o.usualLatency+latencyExcess.Seconds())
 	if o.usualLatency == 0 {
 		o.usualLatency = latency
 	}

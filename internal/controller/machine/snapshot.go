@@ -60,7 +60,7 @@ func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks i
 
 // readSnapshot passes the catalog's chunks to loadCatalog. It returns the request
 // log, and one chunk that has the header and the concatenated repeated fields.
-func readSnapshot(input io.Reader, loadCatalog func([]byte) error) (*requestlog.Log, *commandv1.SnapshotChunk, error) {
+func (b *base) readSnapshot(input io.Reader, loadCatalog func([]byte) error) (*requestlog.Log, *commandv1.SnapshotChunk, error) {
 	reader := bufio.NewReader(input)
 	merged, err := readChunk(reader)
 	if err != nil {
@@ -69,7 +69,7 @@ func readSnapshot(input io.Reader, loadCatalog func([]byte) error) (*requestlog.
 	if merged.GetHeader() == nil {
 		return nil, nil, errors.New("snapshot does not start with a header")
 	}
-	requests := requestlog.New(merged.GetHeader().GetRequestClock())
+	requests := requestlog.New(merged.GetHeader().GetRequestClock(), b.shardCount)
 	for {
 		chunk, err := readChunk(reader)
 		switch {

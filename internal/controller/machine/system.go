@@ -61,7 +61,10 @@ type System struct {
 // NewSystem returns the state of a new cluster.
 func NewSystem(shardCount int, publisher Publisher) *System {
 	s := &System{
-		base:     base{shardIndex: model.SystemShard, shardCount: shardCount, publisher: publisher, requests: requestlog.New(nil)},
+		base: base{
+			shardIndex: model.SystemShard, shardCount: shardCount, publisher: publisher,
+			requests: requestlog.New(nil, shardCount),
+		},
 		registry: catalog.NewRegistry(),
 		tokens:   token.NewTable(),
 	}
@@ -255,7 +258,7 @@ func (s *System) Snapshot() raftnode.SnapshotFunc {
 // Restore implements raftnode.StateMachine.
 func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 	loader := catalog.NewRegistryLoader()
-	requests, loaded, err := readSnapshot(snapshot, loader.Load)
+	requests, loaded, err := s.readSnapshot(snapshot, loader.Load)
 	if err != nil {
 		return err
 	}

@@ -87,7 +87,10 @@ type Tenants struct {
 // NewTenants returns the empty state of the tenant shard at shardIndex.
 func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
 	t := &Tenants{
-		base:    base{shardIndex: shardIndex, shardCount: shardCount, publisher: publisher, requests: requestlog.New(nil)},
+		base: base{
+			shardIndex: shardIndex, shardCount: shardCount, publisher: publisher,
+			requests: requestlog.New(nil, shardCount),
+		},
 		catalog: catalog.NewShard(shardIndex),
 	}
 	t.summaries.Store(&sync.Map{})
@@ -310,7 +313,7 @@ func (t *Tenants) Snapshot() raftnode.SnapshotFunc {
 // Restore implements raftnode.StateMachine.
 func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error {
 	loader := catalog.NewLoader(t.shardIndex)
-	requests, loaded, err := readSnapshot(snapshot, loader.Load)
+	requests, loaded, err := t.readSnapshot(snapshot, loader.Load)
 	if err != nil {
 		return err
 	}

@@ -22,8 +22,9 @@ const (
 	// MaxAttemptDelay is the time from the earliest possible sending of an attempt
 	// to its execution, below which IsAttemptExpired is never true.
 	MaxAttemptDelay = 50 * time.Second
-	// RetainedBytes is the size up to which the log discards nothing.
-	RetainedBytes = 16 << 20
+	// The log discards nothing up to RetainedBytes, or up to its shard's part of totalRetainedBytes if that is less.
+	RetainedBytes      = 16 << 20
+	totalRetainedBytes = 128 << 20
 	// MaxTenantBytes is the size of a tenant's records above which its new records hold only summaries.
 	MaxTenantBytes = 24 << 20
 
@@ -38,7 +39,8 @@ var ErrKeyReused = errors.New("request_id: already used by a request with differ
 
 // Log is not safe for concurrent use.
 type Log struct {
-	records recordList
+	shardCount int
+	records    recordList
 	// overflow has the latest full results of which records has a summary. It is not
 	// part of a snapshot, and so never decides whether a request is executed.
 	overflow recordList
@@ -48,13 +50,15 @@ type Log struct {
 	elapsedMs, lastUnixMs int64
 }
 
-// New returns an empty log whose clock continues from clock, which may be nil.
-func New(clock *commandv1.RequestClock) *Log {
+// New returns the empty log of one of shardCount shards. Its clock continues from clock, which may be nil.
+func New(clock *commandv1.RequestClock, shardCount int) *Log {
 	return &Log{
 		records: newRecordList(), overflow: newRecordList(), byteCountByTenant: map[uint64]int{},
-		elapsedMs: clock.GetElapsedMs(), lastUnixMs: clock.GetLastUnixMs(),
+		elapsedMs: clock.GetElapsedMs(), lastUnixMs: clock.GetLastUnixMs(), shardCount: shardCount,
 	}
 }
+
+func (l *Log) getRetainedBytes() int { return min(RetainedBytes, totalRetainedBytes/l.shardCount) }
 
 // Size returns the size of the retained results in bytes.
 func (l *Log) Size() int { return l.records.byteCount + l.overflow.byteCount }
@@ -84,7 +88,8 @@ func (l *Log) Find(key Key, contentHash uint64) (*commandv1.Result, error) {
 // IsAttemptExpired reports whether the log may have discarded the record of another
 // attempt of a request, given that this attempt was not sent before earliestSendClockMs.
 func (l *Log) IsAttemptExpired(earliestSendClockMs int64) bool {
-	if l.records.byteCount < RetainedBytes || l.elapsedMs-earliestSendClockMs <= MaxAttemptDelay.Milliseconds() {
+	mayHaveDiscarded := l.records.byteCount >= l.getRetainedBytes()
+	if !mayHaveDiscarded || l.elapsedMs-earliestSendClockMs <= MaxAttemptDelay.Milliseconds() {
 		return false
 	}
 	return earliestSendClockMs-(RetryWindow+maxClockStep).Milliseconds() <= l.records.segments[0].elapsedMs
@@ -165,8 +170,10 @@ func (l *Log) AdvanceClock(now time.Time, version feature.Version) {
 	l.elapsedMs += min(max(now.UnixMilli()-l.lastUnixMs, 0), maxClockStep.Milliseconds())
 	l.lastUnixMs = now.UnixMilli()
 	retention := RetryWindow + maxClockStep
+	retainedBytes := RetainedBytes
 	if version >= feature.Version2 {
 		retention += MaxAttemptDelay
+		retainedBytes = l.getRetainedBytes()
 	}
 	hasExpiredSegment := func(list *recordList) bool {
 		return len(list.segments) > 0 && l.elapsedMs-list.segments[0].elapsedMs > retention.Milliseconds()
@@ -174,7 +181,7 @@ func (l *Log) AdvanceClock(now time.Time, version feature.Version) {
 	for range 2 {
 		if hasExpiredSegment(&l.overflow) {
 			l.overflow.discardOldestSegment(func(record) {})
-		} else if hasExpiredSegment(&l.records) && l.records.byteCount-len(l.records.segments[0].data) >= RetainedBytes {
+		} else if hasExpiredSegment(&l.records) && l.records.byteCount-len(l.records.segments[0].data) >= retainedBytes {
 			l.records.discardOldestSegment(l.uncountRecord)
 		}
 	}

@@ -36,7 +36,7 @@ func hasResult(log *Log, number int) bool {
 }
 
 func TestFindReturnsTheAddedResult(t *testing.T) {
-	log := New(nil)
+	log := New(nil, 2)
 	results := []*commandv1.Result{{}, largeResult, {Error: &fathomv1.WriteError{Message: strings.Repeat("y", 2*segmentSize)}}, {Write: &fathomv1.WriteResponse{Version: 7}}}
 	for number, result := range results {
 		log.Add(makeKey(number), uint64(100+number), result)
@@ -58,7 +58,7 @@ func TestFindReturnsTheAddedResult(t *testing.T) {
 func TestSizeIsBoundedAndRetentionHolds(t *testing.T) {
 	const interval = 100 * time.Millisecond
 	const retainedCount = int((RetryWindow + MaxAttemptDelay) / interval)
-	log := New(nil)
+	log := New(nil, 2)
 	for number := range 5 * retainedCount {
 		addResult(log, number, startTime.Add(time.Duration(number)*interval))
 		require.True(t, hasResult(log, max(0, number-retainedCount)))
@@ -68,7 +68,7 @@ func TestSizeIsBoundedAndRetentionHolds(t *testing.T) {
 }
 
 func TestResultsBelowRetainedBytesDoNotExpire(t *testing.T) {
-	log := New(nil)
+	log := New(nil, 2)
 	for number := range RetainedBytes / resultSize {
 		addResult(log, number, startTime.Add(time.Duration(number)*time.Second))
 	}
@@ -76,7 +76,7 @@ func TestResultsBelowRetainedBytesDoNotExpire(t *testing.T) {
 }
 
 func TestClockJumpsDoNotExpireResults(t *testing.T) {
-	log := New(nil)
+	log := New(nil, 2)
 	for number := range 2 * RetainedBytes / resultSize {
 		addResult(log, number, startTime)
 	}
@@ -88,13 +88,13 @@ func TestClockJumpsDoNotExpireResults(t *testing.T) {
 
 func TestLoadedLogExpiresTheSameResults(t *testing.T) {
 	const capturedCount = 501
-	original := New(nil)
+	original := New(nil, 2)
 	getTime := func(number int) time.Time { return startTime.Add(time.Duration(number) * 300 * time.Millisecond) }
 	for number := range capturedCount {
 		addResult(original, number, getTime(number))
 	}
 	clock, segments := original.Capture()
-	loaded := New(clock)
+	loaded := New(clock, 2)
 	for _, segment := range segments {
 		require.NoError(t, loaded.LoadSegment(segment))
 	}
@@ -105,12 +105,12 @@ func TestLoadedLogExpiresTheSameResults(t *testing.T) {
 		require.Equal(t, original.byteCountByTenant, loaded.byteCountByTenant)
 	}
 	require.False(t, hasResult(loaded, capturedCount))
-	require.Error(t, New(nil).LoadSegment(&commandv1.RequestSegment{Data: segments[0].Data[:100]}))
+	require.Error(t, New(nil, 2).LoadSegment(&commandv1.RequestSegment{Data: segments[0].Data[:100]}))
 }
 
 func TestAttemptIsExpiredWheneverItsRecordCanBeGone(t *testing.T) {
 	const interval = 100 * time.Millisecond
-	log := New(nil)
+	log := New(nil, 2)
 	addResult(log, 0, startTime)
 	lastRetryClockMs := log.GetClockMs() + RetryWindow.Milliseconds()
 	for number := 1; number < 3000; number++ {
@@ -123,7 +123,7 @@ func TestAttemptIsExpiredWheneverItsRecordCanBeGone(t *testing.T) {
 
 func TestLargeResultsOfOneTenantBecomeSummaries(t *testing.T) {
 	const heavyTenantID, lightTenantID, writeCount = 257, 513, 4000
-	log := New(nil)
+	log := New(nil, 2)
 	addWrite := func(number int, tenantID uint64) {
 		rule := &fathomv1.OperationResult_Rule{Rule: &fathomv1.FirewallRule{Name: strings.Repeat("x", resultSize)}}
 		log.AddWithinBudget(makeKey(number), 0, &commandv1.Result{Write: &fathomv1.WriteResponse{

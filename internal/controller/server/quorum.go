@@ -46,6 +46,7 @@ func (s *Shards) checkServing(shardIndex int) error {
 	return nil
 }
 
+// CheckAllServing returns an error unless every local replica is serving.
 func (s *Shards) CheckAllServing() error {
 	for shardIndex := range s.listPlacedShards() {
 		if err := s.checkServing(shardIndex); err != nil {

@@ -16,6 +16,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/session/sessioncodec"
@@ -101,7 +102,7 @@ func (c *testCluster) tryWrite(tenant string, operations ...*fathomv1.Operation)
 	if err != nil {
 		return catalog.Result{}, err
 	}
-	shard := model.ShardOfName(tenant, testShardCount-1)
+	shard := input.ShardOfName(tenant, testShardCount-1)
 	result, err := c.shards[shard].Write(catalog.Request{Tenant: tenant, Operations: operations, HostIDs: hostIDs})
 	if err == nil {
 		c.applyRecord(shard, result.Change)

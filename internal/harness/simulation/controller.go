@@ -9,6 +9,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
@@ -61,7 +62,7 @@ func (c *controller) commitChange(shard int, change interface{ MarshalVT() ([]by
 func (c *controller) write(tenant string, operations ...*fathomv1.Operation) []*fathomv1.OperationResult {
 	hostIDs, err := c.registry.ResolveHosts(operations)
 	mustSucceed(err)
-	shard := model.ShardOfName(tenant, shardCount-1)
+	shard := input.ShardOfName(tenant, shardCount-1)
 	result, err := c.shards[shard].Write(catalog.Request{Tenant: tenant, Operations: operations, HostIDs: hostIDs})
 	if err != nil {
 		return nil

@@ -9,6 +9,7 @@ import (
 
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // Case is a workload file that adds heavy tenants to another one.
@@ -91,11 +92,11 @@ func (g *generator) addPorts() {
 
 func (g *generator) addRules() {
 	g.tenant.FirewallRules = new(draw(g, 200, catalog.DefaultRuleQuota, catalog.DefaultRuleQuota))
-	g.tenant.RuleWidth.Prefixes = draw(g, 1, catalog.MaxPrefixesPerRule)
+	g.tenant.RuleWidth.Prefixes = draw(g, 1, input.MaxPrefixesPerRule)
 	g.tenant.BlockList = g.random.IntN(4) == 0
 	if !g.tenant.BlockList {
-		g.tenant.RuleWidth.PortRanges = draw(g, 1, catalog.MaxPortRangesPerRule)
-		g.tenant.RuleWidth.Tags = draw(g, 1, catalog.MaxTagsPerRule)
+		g.tenant.RuleWidth.PortRanges = draw(g, 1, input.MaxPortRangesPerRule)
+		g.tenant.RuleWidth.Tags = draw(g, 1, input.MaxTagsPerRule)
 		g.tenant.TaggedShare = new(draw(g, 0, 0.5, 1))
 	}
 }
@@ -162,7 +163,7 @@ func (g *generator) addCalls() {
 		Concurrency: draw(g, 16, 256),
 	}
 	if calls.IsWrite() {
-		calls.Operations = catalog.MaxOperationsPerWrite
+		calls.Operations = input.MaxOperationsPerWrite
 		calls.Rate /= 10
 	}
 	g.tenant.Calls = append(g.tenant.Calls, calls)
@@ -182,7 +183,7 @@ func (g *generator) addBulkChange() {
 		DeleteDuration: g.duration / 3,
 		// Random boots need some of the remaining quota too.
 		Ports:           burstPortCount * 3 / 4,
-		BatchSize:       catalog.MaxOperationsPerWrite,
+		BatchSize:       input.MaxOperationsPerWrite,
 		ConcurrentCalls: g.random.IntN(2) == 0,
 	})
 }

@@ -10,9 +10,9 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // RunCalls makes the calls of the named tenants from origin until duration has passed. The error is
@@ -78,7 +78,7 @@ func (s *callStream) run(ctx context.Context, origin int64, duration time.Durati
 
 func (s *callStream) makeCall(ctx context.Context) (err error) {
 	name := s.driver.plan.Tenants[s.tenant].Name
-	list := &fathomv1.ListRequest{Tenant: name, PageSize: catalog.MaxPageSize}
+	list := &fathomv1.ListRequest{Tenant: name, PageSize: input.MaxPageSize}
 	switch s.Kind {
 	case workload.CallWait:
 		err = s.waitForLatestVersion(ctx, name)
@@ -89,7 +89,7 @@ func (s *callStream) makeCall(ctx context.Context) (err error) {
 	case workload.CallListAuditRecords:
 		_, err = s.api.ListAuditRecords(ctx, list)
 	case workload.CallListFlows:
-		_, err = s.api.ListFlows(ctx, &fathomv1.ListFlowsRequest{Tenant: name, Limit: catalog.MaxPageSize})
+		_, err = s.api.ListFlows(ctx, &fathomv1.ListFlowsRequest{Tenant: name, Limit: input.MaxPageSize})
 	case workload.CallListDropCounters:
 		_, err = s.api.ListDropCounters(ctx, &fathomv1.ListDropCountersRequest{Tenant: name})
 	case workload.CallDryRun:

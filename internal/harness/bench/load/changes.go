@@ -12,10 +12,10 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/stats"
 	"fathom.example/fathom/internal/harness/history"
+	"fathom.example/fathom/internal/model/input"
 )
 
 var (
@@ -98,7 +98,7 @@ func (d *Driver) sendChange(
 	if len(call.operations) == 0 {
 		return nil, errNoResource
 	}
-	if len(call.operations) > catalog.MaxOperationsPerWrite {
+	if len(call.operations) > input.MaxOperationsPerWrite {
 		// After refused deletions, a batch also deletes the holders of its addresses. Each half fits in a write.
 		rest := change
 		change.Resources.Count /= 2

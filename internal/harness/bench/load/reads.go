@@ -11,9 +11,9 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/history"
+	"fathom.example/fathom/internal/model/input"
 )
 
 const (
@@ -70,7 +70,7 @@ func (d *Driver) ReadFinalState(ctx context.Context) error {
 }
 
 func (d *Driver) readResources(ctx context.Context, tenant int32) error {
-	request := &fathomv1.ListRequest{Tenant: d.plan.Tenants[tenant].Name, PageSize: catalog.MaxPageSize}
+	request := &fathomv1.ListRequest{Tenant: d.plan.Tenants[tenant].Name, PageSize: input.MaxPageSize}
 	read := &simv1.Read{InvokeTime: history.Now(), TenantId: d.tenantIDs[tenant].Load()}
 	rules, err := d.target.Client.ListRules(ctx, request)
 	if err != nil {

@@ -12,8 +12,8 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/harness/bench/plan"
+	"fathom.example/fathom/internal/model/input"
 )
 
 const (
@@ -130,7 +130,7 @@ func (d *Driver) loadTenant(ctx context.Context, index int32) error {
 
 // selectBatch returns as many of the first operations as fit in one write.
 func selectBatch(operations []*fathomv1.Operation) []*fathomv1.Operation {
-	operations = operations[:min(len(operations), catalog.MaxOperationsPerWrite)]
+	operations = operations[:min(len(operations), input.MaxOperationsPerWrite)]
 	byteCount := 0
 	for index, operation := range operations {
 		byteCount += operation.SizeVT()

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 )
 
 const (
@@ -41,7 +42,7 @@ func (w *Workload) applyScale(scale float64) {
 		burst := &w.Bursts[index]
 		scaleCount(&burst.Ports, scale, 1)
 		scaleCount(&burst.BatchSize, scale, 1)
-		burst.BatchSize = min(burst.BatchSize, catalog.MaxOperationsPerWrite)
+		burst.BatchSize = min(burst.BatchSize, input.MaxOperationsPerWrite)
 	}
 	for index := range w.Traffic {
 		w.scaleTrafficClass(&w.Traffic[index], scale)

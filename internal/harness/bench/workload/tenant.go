@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 )
 
 // NamedTenant is a tenant that bursts and traffic classes can refer to. It is reported separately.
@@ -138,7 +139,7 @@ func (v *validator) checkNamedTenant(field string, tenant NamedTenant) {
 		checkRange(v, field+".rate", calls.Rate, 0.01, 100_000)
 		checkRange(v, field+".concurrency", calls.Concurrency, 0, 10_000)
 		if calls.IsWrite() {
-			checkRange(v, field+".operations", calls.Operations, 1, catalog.MaxOperationsPerWrite)
+			checkRange(v, field+".operations", calls.Operations, 1, input.MaxOperationsPerWrite)
 		} else {
 			v.require(calls.Operations == 0, field+".operations", calls.Operations, "does not apply to %s", calls.Kind)
 		}
@@ -146,9 +147,9 @@ func (v *validator) checkNamedTenant(field string, tenant NamedTenant) {
 }
 
 func (v *validator) checkRuleWidth(field string, width RuleWidth) {
-	checkRange(v, field+".prefixes", width.Prefixes, 0, catalog.MaxPrefixesPerRule)
-	checkRange(v, field+".port_ranges", width.PortRanges, 0, catalog.MaxPortRangesPerRule)
-	checkRange(v, field+".tags", width.Tags, 0, catalog.MaxTagsPerRule)
+	checkRange(v, field+".prefixes", width.Prefixes, 0, input.MaxPrefixesPerRule)
+	checkRange(v, field+".port_ranges", width.PortRanges, 0, input.MaxPortRangesPerRule)
+	checkRange(v, field+".tags", width.Tags, 0, input.MaxTagsPerRule)
 }
 
 func (v *validator) checkTransientTenants(list []TransientTenants) {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/geneve"
 )
 
@@ -206,7 +207,7 @@ func (v *validator) checkChanges(w *Workload) {
 		checkRange(v, field+".duration", burst.Duration, time.Millisecond, maxDuration)
 		checkRange(v, field+".delete_duration", burst.DeleteDuration, 0, maxDuration)
 		checkRange(v, field+".ports", burst.Ports, 1, maxPorts)
-		checkRange(v, field+".batch_size", burst.BatchSize, 1, catalog.MaxOperationsPerWrite)
+		checkRange(v, field+".batch_size", burst.BatchSize, 1, input.MaxOperationsPerWrite)
 	}
 }
 
