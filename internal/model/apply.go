@@ -16,6 +16,7 @@ type Delta struct {
 	TenantDeleted  bool
 	SubnetsChanged bool
 	// Ports has an element per port mutation, in order, so a port may appear more than once.
+	// A tenant's deletion lists none.
 	Ports []PortDelta
 	// Rules has the old and the new form of each changed rule.
 	Rules []Rule
@@ -80,11 +81,6 @@ func (s *Shard) applyDecoded(change *statev1.Change, rules []Rule, delta *Delta)
 		if err := transaction.apply(mutation, delta); err != nil {
 			transaction.Rollback()
 			return fmt.Errorf("tenant %d version %d: %w", change.TenantId, change.Version, err)
-		}
-	}
-	if change.DeleteTenant && s.options.ListDeletedPorts {
-		for transaction.tenant.firstPortSlot != 0 {
-			transaction.tenant.removePort(transaction.tenant.firstPortSlot, delta)
 		}
 	}
 	transaction.Commit()

@@ -11,8 +11,6 @@ type Options struct {
 	IndexHosts bool
 	// IndexRules makes the lookups of a tenant with many rules fast, at some cost in memory and in time per change.
 	IndexRules bool
-	// ListDeletedPorts makes the Delta of a tenant's deletion list its ports, which takes time for each.
-	ListDeletedPorts bool
 }
 
 // Shard is the state of all tenants of one shard.

@@ -291,7 +291,7 @@ func (f *Forwarder) flush(now time.Time) {
 	f.controlBuffer = f.controlBuffer[:0]
 }
 
-// forwardQueued runs packets from a queue through the packet path and releases them.
+// forwardQueued runs packets from a queue through the packet path.
 func (f *Forwarder) forwardQueued(now time.Time, packets []*queuedPacket) {
 	var header geneve.Header
 	for _, queued := range packets {
@@ -299,10 +299,6 @@ func (f *Forwarder) forwardQueued(now time.Time, packets []*queuedPacket) {
 		f.addJob(now, &header, &queued.digest, queued.data)
 	}
 	f.flush(now)
-	for index, queued := range packets {
-		queuedPacketPool.Put(queued)
-		packets[index] = nil
-	}
 }
 
 // serveBacklog forwards up to one batch, and returns when the next is due or the zero time.
@@ -313,6 +309,9 @@ func (f *Forwarder) serveBacklog(now time.Time) time.Time {
 	packets := buffer[:f.gateway.limiter.take(now, requestedCount)]
 	f.backlog.popBatch(packets, owner)
 	f.forwardQueued(now, packets)
+	for _, queued := range packets {
+		queued.recycle()
+	}
 	if owner != nil && len(packets) > 0 {
 		cost := f.measureCost(now, len(packets))
 		f.gateway.config.ChargeTenant(owner.id, cost, 0)
@@ -339,5 +338,7 @@ func (f *Forwarder) scanHold(now time.Time) {
 	for _, query := range f.scanned.queries {
 		f.sendControl(&geneve.Header{Control: geneve.ControlVersionQuery, TenantID: query.tenantID}, query.peer, nil)
 	}
+	// These packets are not recycled, because another Forwarder may still be sending earlier ones of their chunk.
 	f.forwardQueued(now, f.scanned.released)
+	clear(f.scanned.released)
 }

@@ -105,7 +105,7 @@ func (h *hold) admit(now time.Time, tenantID, version uint64, datagram []byte) (
 	if !h.memory.hasCapacity(&tenant.queue, HoldLimitBytes) {
 		return netip.AddrPort{}, packet.DropHoldOverflow
 	}
-	if tenant.queue.head == nil && tenant.queryDelay > firstQueryDelay {
+	if tenant.queue.packetCount == 0 && tenant.queryDelay > firstQueryDelay {
 		// The peer's last answer is too old for this packet, so the delay starts again.
 		tenant.nextQueryAt, tenant.queryDelay = now, firstQueryDelay
 	}
@@ -168,22 +168,22 @@ func (h *hold) scan(now time.Time, state *model.State, result *scanResult, drops
 	h.lastScanAt, h.isScanRequested = now, false
 	h.scanOrder = slices.DeleteFunc(h.scanOrder, func(tenant *heldTenant) bool {
 		ownVersion, peerVersion := getTenantVersion(state, tenant.id), tenant.getPeerVersion(now)
-		for head := tenant.queue.head; head != nil; head = tenant.queue.head {
+		for head := tenant.queue.getHead(); head != nil; head = tenant.queue.getHead() {
 			if head.version <= max(ownVersion, peerVersion) {
 				result.released = append(result.released, h.memory.pop(&tenant.queue))
 			} else if now.After(head.expiresAt) {
-				queuedPacketPool.Put(h.memory.pop(&tenant.queue))
+				h.memory.pop(&tenant.queue)
 				drops.add(tenant.id, packet.DropHoldTimeout)
 			} else {
 				break
 			}
 		}
 		isPassing := peerVersion > ownVersion
-		if tenant.queue.head == nil && !isPassing {
+		if tenant.queue.packetCount == 0 && !isPassing {
 			delete(h.tenants, tenant.id)
 			return true
 		}
-		if !now.Before(tenant.nextQueryAt) && (tenant.queue.head != nil || now.Sub(tenant.lastPacketAt) < maxQueryDelay) {
+		if !now.Before(tenant.nextQueryAt) && (tenant.queue.packetCount > 0 || now.Sub(tenant.lastPacketAt) < maxQueryDelay) {
 			h.appendQueries(now, tenant, result)
 		}
 		return false

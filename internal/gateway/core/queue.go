@@ -3,12 +3,18 @@ package core
 import (
 	"sync"
 	"time"
+	"unsafe"
 
 	"fathom.example/fathom/internal/network/geneve"
 )
 
-// queuedPacketOverhead is the size of a queuedPacket without its data.
-const queuedPacketOverhead = 96
+const (
+	// A queue grows by small chunks up to the size of a large one, so that many short queues fit in the limit.
+	smallChunkBytes = 2 << 10
+	largeChunkBytes = 16 << 10
+
+	queuedPacketBytes = int(unsafe.Sizeof(queuedPacket{}))
+)
 
 // queuedPacket is a copy of an authenticated datagram.
 type queuedPacket struct {
@@ -17,18 +23,55 @@ type queuedPacket struct {
 	// version and expiresAt are set only in the hold.
 	version   uint64
 	expiresAt time.Time
-	next      *queuedPacket
+	// emptiedChunk is set by pop in the last packet of a chunk.
+	emptiedChunk *queueChunk
 }
 
-var queuedPacketPool = sync.Pool{New: func() any { return new(queuedPacket) }}
+// queueChunk stores consecutive packets of a queue in adjacent memory, which the CPU and the kernel read faster.
+type queueChunk struct {
+	data        []byte
+	packets     []queuedPacket
+	poppedCount int
+	next        *queueChunk
+	pool        *sync.Pool
+}
 
-func (p *queuedPacket) getSize() int { return cap(p.data) + queuedPacketOverhead }
+var smallChunkPool, largeChunkPool sync.Pool
+
+func allocateChunk(minBytes int) *queueChunk {
+	pool := &smallChunkPool
+	size := smallChunkBytes
+	if minBytes > smallChunkBytes {
+		pool = &largeChunkPool
+		size = max(largeChunkBytes, minBytes)
+	}
+	if chunk, _ := pool.Get().(*queueChunk); chunk != nil && cap(chunk.data) >= minBytes {
+		return chunk
+	}
+	return &queueChunk{data: make([]byte, 0, size), pool: pool}
+}
+
+// recycle allows the reuse of the memory of p and of all packets that left its queue before it.
+func (p *queuedPacket) recycle() {
+	if chunk := p.emptiedChunk; chunk != nil {
+		*chunk = queueChunk{data: chunk.data[:0], packets: chunk.packets[:0], pool: chunk.pool}
+		chunk.pool.Put(chunk)
+	}
+}
 
 // packetQueue is one tenant's packets in order of arrival.
 type packetQueue struct {
-	head, tail  *queuedPacket
+	first, last *queueChunk
 	packetCount int
 	byteCount   int
+}
+
+// getHead returns the first packet, or nil.
+func (q *packetQueue) getHead() *queuedPacket {
+	if q.first == nil {
+		return nil
+	}
+	return &q.first.packets[q.first.poppedCount]
 }
 
 // queueMemory accounts for a set of packetQueues that share a memory limit.
@@ -43,26 +86,44 @@ func (m *queueMemory) hasCapacity(queue *packetQueue, limitBytes int) bool {
 	return queue.byteCount < limitBytes-m.byteCount
 }
 
-// push appends a copy of datagram to queue and returns it.
+// push appends a copy of datagram to queue. The result may be modified until the next push.
 func (m *queueMemory) push(queue *packetQueue, datagram []byte) *queuedPacket {
-	queued := queuedPacketPool.Get().(*queuedPacket)
-	*queued = queuedPacket{data: append(queued.data[:0], datagram...)}
-	if queue.head == nil {
-		queue.head = queued
-	} else {
-		queue.tail.next = queued
+	if queue.first == nil || len(queue.last.data)+len(datagram) > cap(queue.last.data) {
+		m.appendChunk(queue, len(datagram))
 	}
-	queue.tail = queued
-	m.account(queue, 1, queued.getSize())
-	return queued
+	chunk := queue.last
+	start := len(chunk.data)
+	chunk.data = append(chunk.data, datagram...)
+	chunk.packets = append(chunk.packets, queuedPacket{data: chunk.data[start:len(chunk.data):len(chunk.data)]})
+	m.account(queue, 1, queuedPacketBytes)
+	return &chunk.packets[len(chunk.packets)-1]
 }
 
-// pop removes the first packet of a queue that is not empty. The caller returns it to queuedPacketPool.
+func (m *queueMemory) appendChunk(queue *packetQueue, minBytes int) {
+	if queue.byteCount >= largeChunkBytes {
+		minBytes = max(minBytes, largeChunkBytes)
+	}
+	chunk := allocateChunk(minBytes)
+	if queue.first == nil {
+		queue.first = chunk
+	} else {
+		queue.last.next = chunk
+	}
+	queue.last = chunk
+	m.account(queue, 0, cap(chunk.data))
+}
+
+// pop removes the first packet of a queue that is not empty.
 func (m *queueMemory) pop(queue *packetQueue) *queuedPacket {
-	queued := queue.head
-	queue.head = queued.next
-	queued.next = nil
-	m.account(queue, -1, -queued.getSize())
+	queued := queue.getHead()
+	chunk := queue.first
+	chunk.poppedCount++
+	m.account(queue, -1, -queuedPacketBytes)
+	if chunk.poppedCount == len(chunk.packets) {
+		queued.emptiedChunk = chunk
+		queue.first = chunk.next
+		m.account(queue, 0, -cap(chunk.data))
+	}
 	return queued
 }
 

@@ -63,7 +63,12 @@ func (s *Socket) open(queue int) (err error) {
 	}
 	// Copy mode works with every driver. Zero-copy mode has not been tested.
 	address := unix.SockaddrXDP{Flags: unix.XDP_COPY | unix.XDP_USE_NEED_WAKEUP, Ifindex: uint32(s.device.link.Index), QueueID: uint32(queue)}
-	return os.NewSyscallError("bind", unix.Bind(s.fd, &address))
+	if err := unix.Bind(s.fd, &address); err != nil {
+		return os.NewSyscallError("bind", err)
+	}
+	// A kernel without this option sends 32 frames per system call, which is only slower.
+	_ = unix.SetsockoptInt(s.fd, unix.SOL_XDP, unix.XDP_MAX_TX_SKB_BUDGET, sendFrameCount)
+	return nil
 }
 
 func (s *Socket) createRings() error {

@@ -14,8 +14,8 @@ const maxRuleCount = math.MaxUint16 - 1
 
 // A table within both limits is scanned and has no index; see journal/rule-lookup.md.
 const (
-	maxScannedRuleCount = 32
-	maxScannedTermCount = 192
+	maxScannedRuleCount = 64
+	maxScannedTermCount = 256
 )
 
 // Table holds rules in no particular order. The zero value is empty.

@@ -65,14 +65,6 @@ func (poller *Poller) AddDescriptor(fd, token int) error {
 	return poller.changeRegistration(unix.EPOLL_CTL_ADD, fd, token)
 }
 
-// SuspendIfBusy suspends socket if a Read returned a full batch of datagramCount.
-func (poller *Poller) SuspendIfBusy(socket *Socket, token, datagramCount int) error {
-	if datagramCount < DefaultBatchSize {
-		return nil
-	}
-	return poller.Suspend(socket.fd, token)
-}
-
 // Suspend unregisters fd until the next Wait. The kernel otherwise locks its wait queue, and may wake a thread,
 // for each datagram that it receives or sends. Only the goroutine that calls Wait may call it.
 func (poller *Poller) Suspend(fd, token int) error {

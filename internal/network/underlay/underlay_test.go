@@ -164,7 +164,9 @@ func TestWaitReportsSuspendedSocket(t *testing.T) {
 	poller := newTestPoller(t, listenOnLoopback(t, Options{}), socket)
 	for range 2 {
 		for _, datagramCount := range []int{1, DefaultBatchSize, DefaultBatchSize} {
-			require.NoError(t, poller.SuspendIfBusy(socket, 1, datagramCount))
+			if datagramCount >= DefaultBatchSize {
+				require.NoError(t, poller.Suspend(socket.Descriptor(), 1))
+			}
 		}
 		writer.Write(socket, socket.Address(), []byte("data"))
 		writer.Flush()

@@ -30,7 +30,7 @@ func (s sink) stopIfUnknown(err error) error {
 }
 
 func (s sink) StartSnapshot(shard int) {
-	options := model.Options{IndexHosts: s.config.IndexHosts, IndexRules: true, ListDeletedPorts: s.config.IndexHosts}
+	options := model.Options{IndexHosts: s.config.IndexHosts, IndexRules: true}
 	s.loaders[shard] = newShardLoader(shard, options)
 }
 

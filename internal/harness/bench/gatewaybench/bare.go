@@ -36,7 +36,9 @@ func forwardUnchecked(socket *underlay.Socket) error {
 	reader, writer := underlay.NewReader(underlay.DefaultBatchSize), underlay.NewWriter()
 	for {
 		datagrams, isDrained, err := reader.Read(socket)
-		err = errors.Join(err, poller.SuspendIfBusy(socket, 0, len(datagrams)))
+		if !isDrained {
+			err = errors.Join(err, poller.Suspend(socket.Descriptor(), 0))
+		}
 		for _, datagram := range datagrams {
 			if len(datagram.Data) >= 2 {
 				writer.WriteInPlace(socket, netip.AddrPortFrom(datagram.Source.Addr(), getSinkPort(datagram.Data)), datagram.Data)
