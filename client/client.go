@@ -59,10 +59,13 @@ func New(config Config) (*Client, error) {
 		return nil, fmt.Errorf("ca_certificate: %w", err)
 	}
 	c := &Client{
-		config:    config,
-		throttle:  newRetryThrottle(),
-		timeout:   cmp.Or(config.Timeout, DefaultTimeout),
-		transport: newTransport(config.Endpoints, config.Token, trust.NewAPIClientConfig(), cmp.Or(config.FailoverTimeout, DefaultFailoverTimeout)),
+		config:   config,
+		throttle: newRetryThrottle(),
+		timeout:  cmp.Or(config.Timeout, DefaultTimeout),
+		transport: newTransport(
+			config.Endpoints, config.Token, trust.NewAPIClientConfig(),
+			cmp.Or(config.FailoverTimeout, DefaultFailoverTimeout),
+		),
 	}
 	const baseURL = "https://" + auth.APIServerName
 	options := connect.WithClientOptions(

@@ -175,7 +175,8 @@ func TestCallsShareTheTimeoutOfASilentController(t *testing.T) {
 	require.NoError(t, err)
 	defer silent.Close()
 	config := startFakeCluster(t, savedAnswer).client.Config()
-	config.Endpoints, config.FailoverTimeout = []string{config.Endpoints[0], silent.Addr().String()}, 2*time.Second
+	config.Endpoints = []string{config.Endpoints[0], silent.Addr().String()}
+	config.FailoverTimeout = 2 * time.Second
 	c, err := New(config)
 	require.NoError(t, err)
 	defer c.Close()
@@ -210,7 +211,8 @@ func TestBlockedStreamRefusesOnlyTheTenantWithABacklog(t *testing.T) {
 func TestRouterPrefersTheLeader(t *testing.T) {
 	router := newWriteRouter(nil, []*endpoint{{address: "leader"}, {address: "follower"}})
 	defer router.close()
-	leader, follower := newWriteStream(), newWriteStream()
+	leader := newWriteStream()
+	follower := newWriteStream()
 	router.streams = map[string]*writeStream{"leader": leader, "follower": follower}
 	addresses := slices.Repeat([]string{"follower"}, 9)
 	addresses[input.ShardOfName("acme", 8)] = "leader"

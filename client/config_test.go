@@ -28,7 +28,8 @@ func TestLoadConfig(t *testing.T) {
 
 func TestSavedConfigHasAFormatVersion(t *testing.T) {
 	t.Setenv(TokenVariable, "")
-	path, saved := filepath.Join(t.TempDir(), "client.yaml"), Config{Endpoints: []string{"192.0.2.1:7400"}, Token: "saved"}
+	path := filepath.Join(t.TempDir(), "client.yaml")
+	saved := Config{Endpoints: []string{"192.0.2.1:7400"}, Token: "saved"}
 	require.NoError(t, saved.Save(path))
 	text, err := os.ReadFile(path)
 	require.NoError(t, err)

@@ -71,7 +71,10 @@ func convertErrorDetail(detail *fathomv1.WriteError) *WriteError {
 	if outcome != fathomv1.Outcome_OUTCOME_NOT_SAVED && outcome != fathomv1.Outcome_OUTCOME_REFUSED {
 		outcome = fathomv1.Outcome_OUTCOME_UNKNOWN
 	}
-	return &WriteError{Outcome: outcome, Cause: connect.NewWireError(connect.Code(detail.GetCode()), errors.New(detail.GetMessage()))}
+	return &WriteError{
+		Outcome: outcome,
+		Cause:   connect.NewWireError(connect.Code(detail.GetCode()), errors.New(detail.GetMessage())),
+	}
 }
 
 // classifyError returns the failure of one attempt that ended with err.

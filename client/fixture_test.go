@@ -58,18 +58,25 @@ func startFakeCluster(t *testing.T, answers ...answer) *fakeCluster {
 	credentials, err := authority.IssueCredentials(auth.RoleController, "controller", netip.MustParseAddr("127.0.0.1"))
 	require.NoError(t, err)
 	c := &fakeCluster{answers: answers}
-	config := Config{CACertificate: string(authority.EncodePEM()), Token: "token", Timeout: MaxTimeout, FailoverTimeout: time.Minute}
+	config := Config{
+		CACertificate:   string(authority.EncodePEM()),
+		Token:           "token",
+		Timeout:         MaxTimeout,
+		FailoverTimeout: time.Minute,
+	}
 	_, handler := fathomv1connect.NewNetworkServiceHandler(c)
 	for range 2 {
 		server := httptest.NewUnstartedServer(handler)
-		server.EnableHTTP2, server.TLS = true, credentials.NewAPIServerConfig()
+		server.EnableHTTP2 = true
+		server.TLS = credentials.NewAPIServerConfig()
 		server.Config.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
 			c.connectionCount.Add(1)
 			return ctx
 		}
 		server.StartTLS()
 		t.Cleanup(server.Close)
-		c.servers, config.Endpoints = append(c.servers, server), append(config.Endpoints, server.Listener.Addr().String())
+		c.servers = append(c.servers, server)
+		config.Endpoints = append(config.Endpoints, server.Listener.Addr().String())
 	}
 	c.client, err = New(config)
 	require.NoError(t, err)
@@ -111,7 +118,9 @@ func (c *fakeCluster) Write(_ context.Context, request *fathomv1.WriteRequest) (
 	return nil, coded
 }
 
-func (c *fakeCluster) StreamWrites(_ context.Context, stream *connect.BidiStream[fathomv1.StreamWritesRequest, fathomv1.StreamWritesResponse]) error {
+func (c *fakeCluster) StreamWrites(
+	_ context.Context, stream *connect.BidiStream[fathomv1.StreamWritesRequest, fathomv1.StreamWritesResponse],
+) error {
 	defer c.finishedStreamCount.Add(1)
 	for response := (&fathomv1.StreamWritesResponse{LeaderAddresses: make([]string, 2)}); ; {
 		if err := stream.Send(response); err != nil {

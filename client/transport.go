@@ -121,8 +121,11 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	if !ok {
 		target = t.selectEndpoint()
 	}
-	request = request.Clone(context.WithValue(request.Context(), dialRequestKey{}, dialRequest{target, target.lastDialError.Load()}))
-	request.URL.Host, request.Host = target.address, target.address
+	request = request.Clone(
+		context.WithValue(request.Context(), dialRequestKey{}, dialRequest{target, target.lastDialError.Load()}),
+	)
+	request.URL.Host = target.address
+	request.Host = target.address
 	request.Header.Set("Authorization", t.authorization)
 	return t.http.RoundTrip(request)
 }

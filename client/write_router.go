@@ -94,7 +94,10 @@ func (r *writeRouter) selectStream(ctx context.Context, tenant string, excluded 
 		case <-ctx.Done():
 			return nil, newUnavailableError(fathomv1.Outcome_OUTCOME_NOT_SAVED, lastFailure)
 		case <-r.ctx.Done():
-			return nil, &WriteError{Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED, Cause: connect.NewError(connect.CodeFailedPrecondition, errClosed)}
+			return nil, &WriteError{
+				Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED,
+				Cause:   connect.NewError(connect.CodeFailedPrecondition, errClosed),
+			}
 		}
 	}
 }

@@ -68,8 +68,15 @@ func newWriteStream() *writeStream {
 }
 
 // write makes one attempt. size is the encoded size of request.
-func (s *writeStream) write(ctx context.Context, request *fathomv1.WriteRequest, size int) (*fathomv1.WriteResponse, *WriteError) {
-	write := &pendingWrite{message: fathomv1.StreamedWrite{Request: request}, size: size, queueTime: time.Now(), done: make(chan struct{})}
+func (s *writeStream) write(
+	ctx context.Context, request *fathomv1.WriteRequest, size int,
+) (*fathomv1.WriteResponse, *WriteError) {
+	write := &pendingWrite{
+		message:   fathomv1.StreamedWrite{Request: request},
+		size:      size,
+		queueTime: time.Now(),
+		done:      make(chan struct{}),
+	}
 	s.mutex.Lock()
 	if s.failure != nil {
 		s.mutex.Unlock()
@@ -77,7 +84,10 @@ func (s *writeStream) write(ctx context.Context, request *fathomv1.WriteRequest,
 	}
 	if oldest, ok := s.queue.PeekOldest(request.GetTenant()); ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
 		s.mutex.Unlock()
-		return nil, &WriteError{Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED, Cause: connect.NewError(connect.CodeResourceExhausted, errSendBacklog)}
+		return nil, &WriteError{
+			Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED,
+			Cause:   connect.NewError(connect.CodeResourceExhausted, errSendBacklog),
+		}
 	}
 	s.lastSequence++
 	write.message.Sequence = s.lastSequence

@@ -28,7 +28,9 @@ func getError[T any](_ T, err error) error { return err }
 
 func testTenantToken(t *testing.T, c *testCluster) {
 	ctx := t.Context()
-	written := c.mustWrite(t, "own", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-2"))
+	written := c.mustWrite(
+		t, "own", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-2"),
+	)
 	foreign := c.mustWrite(t, "foreign", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"))
 	tenantClient := c.newTenantClient(t, "own")
 
@@ -67,8 +69,14 @@ func testTenantToken(t *testing.T, c *testCluster) {
 
 	c.mustWrite(t, "own", newTenantDeletion())
 	c.mustWrite(t, "own", newTenantCreation("10.0.0.0/24"))
-	requireError(t, getError(tenantClient.Write(ctx, newWrite("own", newPortCreation("web", "")))), connect.CodePermissionDenied, "deleted tenant")
-	requireError(t, getError(tenantClient.ListPorts(ctx, &fathomv1.ListRequest{Tenant: "own"})), connect.CodePermissionDenied, "deleted tenant")
+	requireError(
+		t, getError(tenantClient.Write(ctx, newWrite("own", newPortCreation("web", "")))), connect.CodePermissionDenied,
+		"deleted tenant",
+	)
+	requireError(
+		t, getError(tenantClient.ListPorts(ctx, &fathomv1.ListRequest{Tenant: "own"})), connect.CodePermissionDenied,
+		"deleted tenant",
+	)
 }
 
 // A tenant that reuses a name must not receive the retained results of the deleted one.
@@ -87,9 +95,18 @@ func testRequestIDScope(t *testing.T, c *testCluster) {
 
 func testTokenLifecycle(t *testing.T, c *testCluster) {
 	ctx := t.Context()
-	requireError(t, getError(c.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{Name: "operator"})), connect.CodeFailedPrecondition, "last operator token")
-	requireError(t, getError(c.client.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "neither"})), connect.CodeInvalidArgument, "exactly one")
-	requireError(t, getError(c.client.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "orphan", Tenant: "absent"})), connect.CodeNotFound, `"absent"`)
+	requireError(
+		t, getError(c.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{Name: "operator"})),
+		connect.CodeFailedPrecondition, "last operator token",
+	)
+	requireError(
+		t, getError(c.client.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "neither"})),
+		connect.CodeInvalidArgument, "exactly one",
+	)
+	requireError(
+		t, getError(c.client.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "orphan", Tenant: "absent"})),
+		connect.CodeNotFound, `"absent"`,
+	)
 
 	request := &fathomv1.CreateTokenRequest{Name: "second", Operator: true, RequestId: "second"}
 	created, err := c.client.CreateToken(ctx, request)
@@ -106,7 +123,10 @@ func testTokenLifecycle(t *testing.T, c *testCluster) {
 		err := getError(revoked.Write(ctx, newWrite("revoked", newTenantDeletion())))
 		require.ErrorIs(t, err, client.ErrNotSaved)
 		requireError(t, err, connect.CodeUnauthenticated, "revoked")
-		requireError(t, getError(revoked.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "revoked"})), connect.CodeUnauthenticated, "revoked")
+		requireError(
+			t, getError(revoked.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "revoked"})),
+			connect.CodeUnauthenticated, "revoked",
+		)
 	}
 	tokens, err := c.client.ListTokens(ctx, &fathomv1.ListTokensRequest{PageSize: 1})
 	require.NoError(t, err)
@@ -116,7 +136,9 @@ func testTokenLifecycle(t *testing.T, c *testCluster) {
 
 func testAudit(t *testing.T, c *testCluster) {
 	c.mustWrite(t, "audited", newTenantCreation("10.0.0.0/24"), newPortCreation("web", ""))
-	require.NoError(t, getError(c.newTenantClient(t, "audited").Write(t.Context(), newWrite("audited", newPortDeletion("web")))))
+	require.NoError(
+		t, getError(c.newTenantClient(t, "audited").Write(t.Context(), newWrite("audited", newPortDeletion("web")))),
+	)
 	request := &fathomv1.ListRequest{Tenant: "audited", PageSize: 1}
 	for _, expected := range []*fathomv1.AuditRecord{
 		{Version: 2, TokenName: "audited", Operation: "delete_port", OperationCount: 1},
@@ -149,13 +171,20 @@ func testRateLimit(t *testing.T, c *testCluster) {
 	shortTimeoutClient := c.newClient(t, func(config *client.Config) { config.Timeout = 300 * time.Millisecond })
 	for index := 0; ; index++ {
 		require.NoError(t, ctx.Err(), "no write was refused")
-		err := getError(shortTimeoutClient.NetworkServiceClient.Write(ctx, newWrite("limited", newPortCreation(formatPortName(index), ""))))
+		err := getError(
+			shortTimeoutClient.NetworkServiceClient.Write(
+				ctx, newWrite("limited", newPortCreation(formatPortName(index), "")),
+			),
+		)
 		if connect.CodeOf(err) != connect.CodeResourceExhausted || !errors.Is(err, client.ErrNotSaved) {
 			continue
 		}
 		require.ErrorContains(t, err, "limit of 1 writes per second")
 		require.NotErrorIs(t, err, client.ErrRefused)
-		requireError(t, getError(c.client.GetPort(ctx, &fathomv1.GetRequest{Tenant: "limited", Name: formatPortName(index)})), connect.CodeNotFound, "port")
+		requireError(
+			t, getError(c.client.GetPort(ctx, &fathomv1.GetRequest{Tenant: "limited", Name: formatPortName(index)})),
+			connect.CodeNotFound, "port",
+		)
 		break
 	}
 	c.mustWrite(t, "unlimited", newPortCreation("web", ""))
@@ -177,7 +206,9 @@ func testCertificates(t *testing.T, c *testCluster) {
 	}
 	requireRenewal(t, c, filepath.Join(c.Directory, "controller-1"), auth.RoleController)
 
-	require.NoError(t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: "certified", Fence: true})))
+	require.NoError(
+		t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: "certified", Fence: true})),
+	)
 	for _, arguments := range [][]string{{"host", "certified"}, {"host", "absent"}, {"operator", "name"}} {
 		exitCode, _ := c.runCommand(t, "certificate", "issue", arguments[0], arguments[1], "--credentials", t.TempDir())
 		require.Equal(t, cli.ExitFailure, exitCode)

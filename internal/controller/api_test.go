@@ -91,7 +91,9 @@ func testInvalidWrites(t *testing.T, c *testCluster) {
 	created := c.mustWrite(t, "invalid", newTenantCreation("10.0.0.0/24"))
 	valid := newPortCreation("web", "")
 	withUnknownField := newPortCreation("web", "")
-	withUnknownField.GetCreatePort().ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1))
+	withUnknownField.GetCreatePort().ProtoReflect().SetUnknown(
+		protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1),
+	)
 	for _, test := range []struct {
 		request      *fathomv1.WriteRequest
 		expectedCode connect.Code
@@ -129,20 +131,28 @@ func testDryRun(t *testing.T, c *testCluster) {
 
 func testReadsAreLinearizable(t *testing.T, c *testCluster) {
 	c.mustWrite(t, "linear", newTenantCreation("10.0.0.0/24"))
-	clients := []*client.Client{c.newPinnedClient(t, "controller-1"), c.newPinnedClient(t, "controller-2"), c.newPinnedClient(t, "controller-3")}
+	clients := []*client.Client{
+		c.newPinnedClient(t, "controller-1"), c.newPinnedClient(t, "controller-2"),
+		c.newPinnedClient(t, "controller-3"),
+	}
 	for index := range 30 {
 		host := fmt.Sprintf("linear-%d", index)
 		c.enrollHost(t, host, fmt.Sprintf("127.0.1.1:%d", 1000+index))
 		_, err := clients[index%3].Write(t.Context(), newWrite("linear", newPortCreation(formatPortName(index), host)))
 		require.NoError(t, err)
-		port, err := clients[(index+1)%3].GetPort(t.Context(), &fathomv1.GetRequest{Tenant: "linear", Name: formatPortName(index)})
+		port, err := clients[(index+1)%3].GetPort(
+			t.Context(), &fathomv1.GetRequest{Tenant: "linear", Name: formatPortName(index)},
+		)
 		require.NoError(t, err)
 		require.Equal(t, host, port.Host)
 	}
 }
 
 func testTenantPagination(t *testing.T, c *testCluster) {
-	requireError(t, getError(c.client.ListTenants(t.Context(), &fathomv1.ListTenantsRequest{PageToken: "a/b"})), connect.CodeInvalidArgument, `page_token "a/b"`)
+	requireError(
+		t, getError(c.client.ListTenants(t.Context(), &fathomv1.ListTenantsRequest{PageToken: "a/b"})),
+		connect.CodeInvalidArgument, `page_token "a/b"`,
+	)
 	var expected, listed []string
 	for index := range 10 {
 		expected = append(expected, fmt.Sprintf("paged-%d", index))
@@ -177,7 +187,9 @@ func testProtocols(t *testing.T, c *testCluster) {
 		return &http.Client{Transport: transport}
 	}
 	postJSON := func(token, body string) (int, string) {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, baseURL+fathomv1connect.NetworkServiceWriteProcedure, strings.NewReader(body))
+		request, err := http.NewRequestWithContext(
+			t.Context(), http.MethodPost, baseURL+fathomv1connect.NetworkServiceWriteProcedure, strings.NewReader(body),
+		)
 		require.NoError(t, err)
 		request.Header.Set("Content-Type", "application/json")
 		request.Header.Set("Authorization", "Bearer "+token)
@@ -209,7 +221,11 @@ func testProtocols(t *testing.T, c *testCluster) {
 
 	ctx, call := connect.NewClientContext(t.Context())
 	call.RequestHeader().Set("Authorization", "Bearer "+config.Token)
-	tenant, err := fathomv1connect.NewNetworkServiceClient(newHTTPClient(true), baseURL, connect.WithGRPC()).GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "json"})
+	tenant, err := fathomv1connect.NewNetworkServiceClient(
+		newHTTPClient(true), baseURL, connect.WithGRPC(),
+	).GetTenant(
+		ctx, &fathomv1.GetTenantRequest{Name: "json"},
+	)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, tenant.Version)
 
@@ -231,10 +247,26 @@ func testProtocols(t *testing.T, c *testCluster) {
 }
 
 func testTrace(t *testing.T, c *testCluster) {
-	denySSH := &fathomv1.FirewallRule{Name: "no-ssh", Direction: "ingress", Action: "deny", Protocol: "tcp", Ports: []string{"22"}}
-	c.requireInForce(t, c.mustWrite(t, "trace", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-2"),
-		&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: denySSH}},
-		&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: &fathomv1.Route{Name: "nat", Prefix: "192.0.2.0/24", NextHop: "db"}}}))
+	denySSH := &fathomv1.FirewallRule{
+		Name:      "no-ssh",
+		Direction: "ingress",
+		Action:    "deny",
+		Protocol:  "tcp",
+		Ports:     []string{"22"},
+	}
+	c.requireInForce(
+		t,
+		c.mustWrite(
+			t, "trace", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"),
+			newPortCreation("db", "host-2"),
+			&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: denySSH}},
+			&fathomv1.Operation{
+				Kind: &fathomv1.Operation_CreateRoute{
+					CreateRoute: &fathomv1.Route{Name: "nat", Prefix: "192.0.2.0/24", NextHop: "db"},
+				},
+			},
+		),
+	)
 	for _, test := range []struct {
 		to, protocol, sourceAddress string
 		port                        uint32
@@ -248,9 +280,24 @@ func testTrace(t *testing.T, c *testCluster) {
 		{to: "198.51.100.1", expected: "drop/no_route///"},
 		{to: "db", sourceAddress: "10.0.0.77", expected: "drop/spoofed_source///"},
 	} {
-		trace, err := c.client.Trace(t.Context(), &fathomv1.TraceRequest{Tenant: "trace", From: "web", To: test.to, Protocol: test.protocol, Port: test.port, SourceAddress: test.sourceAddress})
+		trace, err := c.client.Trace(
+			t.Context(),
+			&fathomv1.TraceRequest{
+				Tenant:        "trace",
+				From:          "web",
+				To:            test.to,
+				Protocol:      test.protocol,
+				Port:          test.port,
+				SourceAddress: test.sourceAddress,
+			},
+		)
 		require.NoError(t, err)
-		require.Equal(t, test.expected, strings.Join([]string{trace.Verdict, trace.Reason, trace.Route, trace.Destination.Port, trace.Destination.Rule}, "/"))
+		require.Equal(
+			t, test.expected,
+			strings.Join(
+				[]string{trace.Verdict, trace.Reason, trace.Route, trace.Destination.Port, trace.Destination.Rule}, "/",
+			),
+		)
 		require.Equal(t, "host-1", trace.Source.Host)
 		require.EqualValues(t, 1, trace.Source.GetAppliedVersion())
 	}
@@ -261,7 +308,8 @@ func testTrace(t *testing.T, c *testCluster) {
 		"port 53":        {To: "db", Port: 53},
 		`protocol "any"`: {To: "db", Protocol: "any"},
 	} {
-		request.Tenant, request.From = "trace", "web"
+		request.Tenant = "trace"
+		request.From = "web"
 		_, err := c.client.Trace(t.Context(), request)
 		requireError(t, err, connect.CodeInvalidArgument, expectedText)
 	}

@@ -51,7 +51,9 @@ type Config struct {
 // Run serves until ctx ends.
 func Run(ctx context.Context, config Config) error {
 	if clusterID := config.Credentials.Identity().ClusterID; clusterID != config.Bootstrap.ClusterID {
-		return fmt.Errorf("bootstrap file has cluster_id %q: the certificate belongs to %q", config.Bootstrap.ClusterID, clusterID)
+		return fmt.Errorf(
+			"bootstrap file has cluster_id %q: the certificate belongs to %q", config.Bootstrap.ClusterID, clusterID,
+		)
 	}
 	var listeners [3]net.Listener
 	for index, address := range []string{config.APIAddress, config.PeerAddress, config.FeedAddress} {
@@ -62,7 +64,9 @@ func Run(ctx context.Context, config Config) error {
 		defer listener.Close()
 		listeners[index] = listener
 	}
-	apiListener, peerListener, feedListener := listeners[0], listeners[1], listeners[2]
+	apiListener := listeners[0]
+	peerListener := listeners[1]
+	feedListener := listeners[2]
 	hasServed, err := config.UsageMarker.IsSet(config.Bootstrap.ClusterID)
 	if err != nil {
 		return err

@@ -65,7 +65,8 @@ func testConcurrentCreations(t *testing.T, fail func(*devcluster.Cluster, ...str
 				_, _ = c.client.Write(ctx, request)
 				cancel()
 			}
-			if responses[index], err = c.client.Write(t.Context(), request); err == nil && finishedCount.Add(1) == writerCount {
+			if responses[index], err = c.client.Write(t.Context(), request); err == nil &&
+				finishedCount.Add(1) == writerCount {
 				return fail(c.Cluster, leader)
 			}
 			return err
@@ -78,11 +79,13 @@ func testConcurrentCreations(t *testing.T, fail func(*devcluster.Cluster, ...str
 		portByName[port.Name] = port
 	}
 	require.Len(t, portByName, portCount)
-	versions, addresses := map[uint64]bool{}, map[string]bool{}
+	versions := map[uint64]bool{}
+	addresses := map[string]bool{}
 	for index, response := range responses {
 		port := response.Results[0].GetPort()
 		require.True(t, port.EqualVT(portByName[formatPortName(index)]), port)
-		versions[response.Version], addresses[port.Addresses[0]] = true, true
+		versions[response.Version] = true
+		addresses[port.Addresses[0]] = true
 	}
 	require.Len(t, versions, portCount)
 	require.Len(t, addresses, portCount)
@@ -116,7 +119,10 @@ func TestFloodingTenantDoesNotStarveOthers(t *testing.T) {
 		for !isStopped.Load() {
 			request := newWrite("flood", churn...)
 			request.RequestId = client.NewRequestID()
-			assert.NoError(t, floodStream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: request}}}))
+			assert.NoError(
+				t,
+				floodStream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: request}}}),
+			)
 		}
 		assert.NoError(t, floodStream.CloseRequest())
 	})
@@ -137,7 +143,9 @@ func TestFloodingTenantDoesNotStarveOthers(t *testing.T) {
 	for index := range 20 {
 		request := newWrite("small", newPortCreation(formatPortName(index), ""))
 		request.RequestId = client.NewRequestID()
-		require.NoError(t, smallStream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: request}}}))
+		require.NoError(
+			t, smallStream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: request}}}),
+		)
 		for hasResult := false; !hasResult; {
 			response, err := smallStream.Receive()
 			require.NoError(t, err)
@@ -152,7 +160,13 @@ func TestFloodingTenantDoesNotStarveOthers(t *testing.T) {
 func TestDiagnosticsWorkWithoutQuorum(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	ctx := t.Context()
-	c.requireInForce(t, c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-1")))
+	c.requireInForce(
+		t,
+		c.mustWrite(
+			t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"),
+			newPortCreation("db", "host-1"),
+		),
+	)
 	survivor := c.newPinnedClient(t, "controller-1")
 	require.NoError(t, getError(survivor.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "acme"})))
 	require.NoError(t, c.Kill("controller-2", "controller-3"))
@@ -178,12 +192,17 @@ func TestDiagnosticsWorkWithoutQuorum(t *testing.T) {
 	}
 
 	shortTimeoutClient := c.newClient(t, func(config *client.Config) { config.Timeout = 500 * time.Millisecond })
-	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(getError(shortTimeoutClient.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "acme"}))))
+	require.Equal(
+		t, connect.CodeUnavailable,
+		connect.CodeOf(getError(shortTimeoutClient.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "acme"}))),
+	)
 	require.ErrorIs(t, getError(shortTimeoutClient.Write(ctx, newWrite("acme", newPortDeletion("web")))), client.ErrNotSaved)
 
 	// The operator gives up the other two controllers.
 	require.NoError(t, c.Stop("controller-1"))
-	c.mustRunCommand(t, "cluster", "recover", "--data-dir", c.getDataDirectory(t, "controller-1"), "--survivors", "controller-1")
+	c.mustRunCommand(
+		t, "cluster", "recover", "--data-dir", c.getDataDirectory(t, "controller-1"), "--survivors", "controller-1",
+	)
 	require.NoError(t, c.Start("controller-1"))
 	c.requireInForce(t, c.mustWrite(t, "acme", newPortDeletion("web")))
 }
@@ -213,7 +232,10 @@ func TestRestoreStartsNewEpoch(t *testing.T) {
 	c.startAll(t)
 
 	require.Len(t, c.listPorts(t, "acme"), 99)
-	requireError(t, getError(c.client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{Tenant: "acme", Version: 150})), connect.CodeFailedPrecondition, "discarded")
+	requireError(
+		t, getError(c.client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{Tenant: "acme", Version: 150})),
+		connect.CodeFailedPrecondition, "discarded",
+	)
 	next := c.mustWrite(t, "acme", newPortCreation("port-149", "host-1"))
 	require.Greater(t, next.Version, last.Version)
 	require.Greater(t, next.Results[0].GetPort().Id, last.Results[0].GetPort().Id)
@@ -223,7 +245,10 @@ func TestRestoreStartsNewEpoch(t *testing.T) {
 	require.Equal(t, next.Version, host.Tenants[0].AppliedVersion)
 
 	c.newTenantClient(t, "acme")
-	requireError(t, getError(lostClient.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "acme"})), connect.CodeUnauthenticated, "invalid")
+	requireError(
+		t, getError(lostClient.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "acme"})), connect.CodeUnauthenticated,
+		"invalid",
+	)
 }
 
 func TestReplaceController(t *testing.T) {
@@ -237,7 +262,11 @@ func TestReplaceController(t *testing.T) {
 	require.NoError(t, err)
 	flags := c.mustRunCommand(t, "cluster", "replace", "controller-3", fmt.Sprintf("controller-4=%s:7440", old.IP),
 		"--from", filepath.Join(c.Directory, "controller-1"), "--credentials", filepath.Join(c.Directory, "controller-4"))
-	added := inventory.Process{Name: "controller-4", Role: inventory.Controller, Arguments: []string{"controller", "--data-dir", t.TempDir()}}
+	added := inventory.Process{
+		Name:      "controller-4",
+		Role:      inventory.Controller,
+		Arguments: []string{"controller", "--data-dir", t.TempDir()},
+	}
 	for flag, field := range map[string]string{"--credentials": "credentials", "--api-address": "api_address", "--peer-address": "peer_address", "--feed-address": "feed_address"} {
 		added.Arguments = append(added.Arguments, flag, flags[field].(string))
 	}
@@ -255,5 +284,11 @@ func TestReplaceController(t *testing.T) {
 
 	// The new controller is now needed for a quorum, and has the retained results.
 	require.NoError(t, c.Kill("controller-1"))
-	require.NoError(t, errors.Join(getError(addedClient.Write(t.Context(), request)), getError(addedClient.Write(t.Context(), newWrite("acme", newPortCreation("web", ""))))))
+	require.NoError(
+		t,
+		errors.Join(
+			getError(addedClient.Write(t.Context(), request)),
+			getError(addedClient.Write(t.Context(), newWrite("acme", newPortCreation("web", "")))),
+		),
+	)
 }

@@ -38,7 +38,17 @@ type testCluster struct {
 
 // startCluster runs one frontend, one gateway, and each host in its own process.
 func startCluster(t testing.TB, controllerCount, hostCount int) *testCluster {
-	return startSizedCluster(t, devcluster.Size{Controllers: controllerCount, Frontends: 1, Gateways: 1, Hosts: hostCount, HostsPerSimhost: 1, TenantShardCount: 2})
+	return startSizedCluster(
+		t,
+		devcluster.Size{
+			Controllers:      controllerCount,
+			Frontends:        1,
+			Gateways:         1,
+			Hosts:            hostCount,
+			HostsPerSimhost:  1,
+			TenantShardCount: 2,
+		},
+	)
 }
 
 func startSizedCluster(t testing.TB, size devcluster.Size) *testCluster {
@@ -119,7 +129,10 @@ func (c *testCluster) mustWrite(t testing.TB, tenant string, operations ...*fath
 
 func (c *testCluster) enrollHost(t testing.TB, name, underlayAddress string) {
 	t.Helper()
-	_, err := c.client.EnrollHosts(t.Context(), &fathomv1.EnrollHostsRequest{Hosts: []*fathomv1.HostEnrollment{{Name: name, UnderlayAddress: underlayAddress}}})
+	_, err := c.client.EnrollHosts(
+		t.Context(),
+		&fathomv1.EnrollHostsRequest{Hosts: []*fathomv1.HostEnrollment{{Name: name, UnderlayAddress: underlayAddress}}},
+	)
 	require.NoError(t, err)
 }
 
@@ -161,7 +174,9 @@ func newWrite(tenant string, operations ...*fathomv1.Operation) *fathomv1.WriteR
 }
 
 func newTenantCreation(subnet string) *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{subnet}}}}
+	return &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{subnet}}},
+	}
 }
 
 func newTenantDeletion() *fathomv1.Operation {

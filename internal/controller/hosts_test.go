@@ -28,7 +28,8 @@ func testHostEnrollment(t *testing.T, c *testCluster) {
 	require.ErrorIs(t, err, client.ErrRefused)
 	requireError(t, err, connect.CodeInvalidArgument, "hosts[1].public_key")
 
-	request.Hosts[1].PublicKey, request.RequestId = publicKey, "enrollment"
+	request.Hosts[1].PublicKey = publicKey
+	request.RequestId = "enrollment"
 	first, err := c.client.EnrollHosts(t.Context(), request)
 	require.NoError(t, err)
 	retried, err := c.client.EnrollHosts(t.Context(), request)
@@ -51,10 +52,19 @@ func testHostDeletion(t *testing.T, c *testCluster) {
 	bind.RequestId = "bind"
 	require.NoError(t, getError(c.client.Write(ctx, bind)))
 
-	requireError(t, getError(c.client.DeleteHost(ctx, &fathomv1.DeleteHostRequest{Name: "doomed"})), connect.CodeFailedPrecondition, "cordoned first")
+	requireError(
+		t, getError(c.client.DeleteHost(ctx, &fathomv1.DeleteHostRequest{Name: "doomed"})),
+		connect.CodeFailedPrecondition, "cordoned first",
+	)
 	require.NoError(t, getError(c.client.UpdateHost(ctx, &fathomv1.UpdateHostRequest{Name: "doomed", Cordoned: new(true)})))
-	requireError(t, getError(c.client.Write(ctx, newWrite("resident", newPortCreation("db", "doomed")))), connect.CodeFailedPrecondition, "cordoned")
-	requireError(t, getError(c.client.DeleteHost(ctx, &fathomv1.DeleteHostRequest{Name: "doomed"})), connect.CodeFailedPrecondition, "has 1 ports")
+	requireError(
+		t, getError(c.client.Write(ctx, newWrite("resident", newPortCreation("db", "doomed")))),
+		connect.CodeFailedPrecondition, "cordoned",
+	)
+	requireError(
+		t, getError(c.client.DeleteHost(ctx, &fathomv1.DeleteHostRequest{Name: "doomed"})),
+		connect.CodeFailedPrecondition, "has 1 ports",
+	)
 	ports, err := c.client.ListHostPorts(ctx, &fathomv1.GetHostRequest{Name: "doomed"})
 	require.NoError(t, err)
 	require.Len(t, ports.Ports, 1)
@@ -65,7 +75,9 @@ func testHostDeletion(t *testing.T, c *testCluster) {
 	require.NoError(t, getError(c.client.DeleteHost(ctx, deletion)))
 	require.NoError(t, getError(c.client.DeleteHost(ctx, deletion)), "a retry returns the first result")
 	require.NoError(t, getError(c.client.Write(ctx, bind)), "a retry returns the first result although its host is gone")
-	requireError(t, getError(c.client.GetHost(ctx, &fathomv1.GetHostRequest{Name: "doomed"})), connect.CodeNotFound, `"doomed"`)
+	requireError(
+		t, getError(c.client.GetHost(ctx, &fathomv1.GetHostRequest{Name: "doomed"})), connect.CodeNotFound, `"doomed"`,
+	)
 	c.requireInForce(t, emptied)
 }
 
@@ -78,7 +90,9 @@ func testHostDeletionRacesBind(t *testing.T, c *testCluster) {
 		var bindErr error
 		var binder sync.WaitGroup
 		binder.Go(func() { _, bindErr = c.client.Write(t.Context(), newWrite("racer", newPortCreation(host, host))) })
-		require.NoError(t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: host, Cordoned: new(true)})))
+		require.NoError(
+			t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: host, Cordoned: new(true)})),
+		)
 		deleteErr := getError(c.client.DeleteHost(t.Context(), &fathomv1.DeleteHostRequest{Name: host}))
 		binder.Wait()
 		require.NotEqual(t, bindErr == nil, deleteErr == nil, "bind: %v, deletion: %v", bindErr, deleteErr)
@@ -87,19 +101,27 @@ func testHostDeletionRacesBind(t *testing.T, c *testCluster) {
 
 func TestWaitForVersionNamesPendingHosts(t *testing.T) {
 	c := startCluster(t, 1, 2)
-	created := c.mustWrite(t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-2"))
+	created := c.mustWrite(
+		t, "acme", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"), newPortCreation("db", "host-2"),
+	)
 	c.requireInForce(t, created)
 	host, err := c.client.GetHost(t.Context(), &fathomv1.GetHostRequest{Name: "host-2"})
 	require.NoError(t, err)
 	require.True(t, host.Connected)
 	require.Equal(t, "acme", host.Tenants[0].Tenant)
 	require.Equal(t, created.Version, host.Tenants[0].AppliedVersion)
-	requireError(t, getError(c.client.WaitForVersion(t.Context(), &fathomv1.WaitForVersionRequest{Tenant: "acme", Version: 2})), connect.CodeOutOfRange, "version 2")
+	requireError(
+		t, getError(c.client.WaitForVersion(t.Context(), &fathomv1.WaitForVersionRequest{Tenant: "acme", Version: 2})),
+		connect.CodeOutOfRange, "version 2",
+	)
 
 	requireOnlyHost2Pending := func(written *fathomv1.WriteResponse) {
 		t.Helper()
 		waitUntil(t, func(collect *assert.CollectT) {
-			response, err := c.client.WaitForVersion(t.Context(), &fathomv1.WaitForVersionRequest{TenantId: written.TenantId, Version: written.Version, TimeoutMs: 200})
+			response, err := c.client.WaitForVersion(
+				t.Context(),
+				&fathomv1.WaitForVersionRequest{TenantId: written.TenantId, Version: written.Version, TimeoutMs: 200},
+			)
 			require.NoError(collect, err)
 			assert.False(t, response.InForce)
 			require.Equal(collect, []string{"host-2"}, response.PendingHosts)
@@ -115,7 +137,9 @@ func TestWaitForVersionNamesPendingHosts(t *testing.T) {
 	require.NoError(t, c.Kill("frontend-1", "controller-1"))
 	require.NoError(t, c.Start("frontend-1", "controller-1"))
 	requireOnlyHost2Pending(removed)
-	response, err := c.client.WaitForVersion(t.Context(), &fathomv1.WaitForVersionRequest{Tenant: "acme", Version: removed.Version, TimeoutMs: 600_000})
+	response, err := c.client.WaitForVersion(
+		t.Context(), &fathomv1.WaitForVersionRequest{Tenant: "acme", Version: removed.Version, TimeoutMs: 600_000},
+	)
 	require.NoError(t, err, "by default the wait does not outlast the reachable hosts")
 	require.Equal(t, []string{"host-2"}, response.PendingHosts)
 
@@ -137,8 +161,16 @@ func TestPacketKeyRotationWithHostAway(t *testing.T) {
 		assert.Equal(t, 2.0, status["sending_key_id"])
 		require.Equal(collect, []any{"host-2"}, status["blocking_hosts"])
 	})
-	requireError(t, getError(c.client.AdvancePacketKeyRotation(t.Context(), &fathomv1.AdvancePacketKeyRotationRequest{Step: "activate"})), connect.CodeFailedPrecondition, "[host-2]")
-	requireError(t, getError(c.client.AdvancePacketKeyRotation(t.Context(), &fathomv1.AdvancePacketKeyRotationRequest{Step: "retire"})), connect.CodeFailedPrecondition, `next step is "activate"`)
+	requireError(
+		t,
+		getError(c.client.AdvancePacketKeyRotation(t.Context(), &fathomv1.AdvancePacketKeyRotationRequest{Step: "activate"})),
+		connect.CodeFailedPrecondition, "[host-2]",
+	)
+	requireError(
+		t,
+		getError(c.client.AdvancePacketKeyRotation(t.Context(), &fathomv1.AdvancePacketKeyRotationRequest{Step: "retire"})),
+		connect.CodeFailedPrecondition, `next step is "activate"`,
+	)
 
 	require.NoError(t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: "host-2", Fence: true})))
 	require.Equal(t, []any{3.0}, c.mustRunCommand(t, "key", "rotate", "--timeout", timeout)["key_ids"])

@@ -33,7 +33,10 @@ const (
 // 1,000 rules and 1,000 routes. -scale applies to the hosts. Run it with -benchtime 1x; it needs curl.
 func BenchmarkReads(b *testing.B) {
 	hostCount := int(30_000 * *benchmarkScale)
-	c := startSizedCluster(b, devcluster.Size{Controllers: *benchmarkControllers, Frontends: 1 + hostCount/6000, Gateways: 2, Hosts: hostCount})
+	c := startSizedCluster(
+		b,
+		devcluster.Size{Controllers: *benchmarkControllers, Frontends: 1 + hostCount/6000, Gateways: 2, Hosts: hostCount},
+	)
 	c.createLargeTenant(b, hostCount)
 	api := c.client
 	for _, pageSize := range []uint32{input.DefaultPageSize, input.MaxPageSize} {
@@ -44,15 +47,27 @@ func BenchmarkReads(b *testing.B) {
 			measureRead(b, c, "NetworkService/ListRules", api.ListRules, page, "rule"+list+" -t large")
 			measureRead(b, c, "NetworkService/ListRoutes", api.ListRoutes, page, "route"+list+" -t large")
 			measureRead(b, c, "NetworkService/ListAuditRecords", api.ListAuditRecords, page, "audit"+list+" -t large")
-			measureRead(b, c, "HostService/ListHosts", api.ListHosts, &fathomv1.ListHostsRequest{PageSize: pageSize}, "host"+list)
-			measureRead(b, c, "NetworkService/ListTenants", api.ListTenants, &fathomv1.ListTenantsRequest{PageSize: pageSize}, "tenant"+list)
+			measureRead(
+				b, c, "HostService/ListHosts", api.ListHosts, &fathomv1.ListHostsRequest{PageSize: pageSize},
+				"host"+list,
+			)
+			measureRead(
+				b, c, "NetworkService/ListTenants", api.ListTenants, &fathomv1.ListTenantsRequest{PageSize: pageSize},
+				"tenant"+list,
+			)
 		})
 	}
 	newGet := func(name string) *fathomv1.GetRequest { return &fathomv1.GetRequest{Tenant: largeTenant, Name: name} }
 	host := &fathomv1.GetHostRequest{Name: "host-1"}
 	trace := &fathomv1.TraceRequest{Tenant: largeTenant, From: "port-1", To: "port-2"}
-	measureRead(b, c, "NetworkService/ListSubnets", api.ListSubnets, &fathomv1.ListRequest{Tenant: largeTenant}, "subnet list -t large")
-	measureRead(b, c, "NetworkService/GetTenant", api.GetTenant, &fathomv1.GetTenantRequest{Name: largeTenant}, "tenant get large")
+	measureRead(
+		b, c, "NetworkService/ListSubnets", api.ListSubnets, &fathomv1.ListRequest{Tenant: largeTenant},
+		"subnet list -t large",
+	)
+	measureRead(
+		b, c, "NetworkService/GetTenant", api.GetTenant, &fathomv1.GetTenantRequest{Name: largeTenant},
+		"tenant get large",
+	)
 	measureRead(b, c, "NetworkService/GetSubnet", api.GetSubnet, newGet("subnet-1"), "subnet get subnet-1 -t large")
 	measureRead(b, c, "NetworkService/GetPort", api.GetPort, newGet("port-1"), "port get port-1 -t large")
 	measureRead(b, c, "NetworkService/GetRule", api.GetRule, newGet("rule-1"), "rule get rule-1 -t large")
@@ -60,8 +75,14 @@ func BenchmarkReads(b *testing.B) {
 	measureRead(b, c, "HostService/GetHost", api.GetHost, host, "host get host-1")
 	measureRead(b, c, "HostService/ListHostPorts", api.ListHostPorts, host, "port list --host host-1")
 	measureRead(b, c, "DiagnosticService/Trace", api.Trace, trace, "trace -t large --from port-1 --to port-2")
-	measureRead(b, c, "DiagnosticService/ListFlows", api.ListFlows, &fathomv1.ListFlowsRequest{Tenant: largeTenant}, "flow list -t large")
-	measureRead(b, c, "DiagnosticService/ListDropCounters", api.ListDropCounters, &fathomv1.ListDropCountersRequest{Tenant: largeTenant}, "drop list -t large")
+	measureRead(
+		b, c, "DiagnosticService/ListFlows", api.ListFlows, &fathomv1.ListFlowsRequest{Tenant: largeTenant},
+		"flow list -t large",
+	)
+	measureRead(
+		b, c, "DiagnosticService/ListDropCounters", api.ListDropCounters,
+		&fathomv1.ListDropCountersRequest{Tenant: largeTenant}, "drop list -t large",
+	)
 	measureRead(b, c, "DiagnosticService/GetStatus", api.GetStatus, &fathomv1.GetStatusRequest{}, "status")
 }
 
@@ -89,16 +110,28 @@ func (c *testCluster) createLargeTenant(b *testing.B, hostCount int) {
 			Name: fmt.Sprint("rule-", index), Direction: "ingress", Action: "deny", Protocol: "tcp",
 			Ports: []string{fmt.Sprint(index + 1)}, RemotePrefixes: []string{"10.0.0.0/8"}, TargetTags: []string{"web"},
 		}
-		route := &fathomv1.Route{Name: fmt.Sprint("route-", index), Prefix: fmt.Sprintf("172.%d.%d.0/24", 16+index/256, index%256), NextHop: formatPortName(index)}
-		require.NoError(b, c.writeUntilAdmitted(b, largeTenant,
-			&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}}))
+		route := &fathomv1.Route{
+			Name:    fmt.Sprint("route-", index),
+			Prefix:  fmt.Sprintf("172.%d.%d.0/24", 16+index/256, index%256),
+			NextHop: formatPortName(index),
+		}
+		require.NoError(b, c.writeUntilAdmitted(
+			b, largeTenant,
+			&fathomv1.Operation{
+				Kind: &fathomv1.Operation_CreateRule{CreateRule: rule},
+			},
+			&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}},
+		))
 	}
 	c.requireInForce(b, c.mustWrite(b, largeTenant, newPortDeletion(formatPortName(0))))
 }
 
 // measureRead reports the latency of one call through each kind of client. For curl and
 // the command line that includes starting a process and a TLS handshake.
-func measureRead[Request, Response any](b *testing.B, c *testCluster, method string, call func(context.Context, *Request) (*Response, error), request *Request, commandLine string) {
+func measureRead[Request, Response any](
+	b *testing.B, c *testCluster, method string, call func(context.Context, *Request) (*Response, error),
+	request *Request, commandLine string,
+) {
 	config := c.client.Config()
 	trust, err := auth.ParseTrust([]byte(config.CACertificate))
 	require.NoError(b, err)
@@ -106,7 +139,8 @@ func measureRead[Request, Response any](b *testing.B, c *testCluster, method str
 	require.NoError(b, err)
 	transport := &http.Transport{TLSClientConfig: trust.NewAPIClientConfig(), ForceAttemptHTTP2: true}
 	defer transport.CloseIdleConnections()
-	url, authorization := "https://"+config.Endpoints[0]+"/fathom.v1."+method, "Bearer "+config.Token
+	url := "https://" + config.Endpoints[0] + "/fathom.v1." + method
+	authorization := "Bearer " + config.Token
 	grpcClient := connect.NewClient[Request, Response](&http.Client{Transport: transport}, url, connect.WithGRPC())
 	callsByClient := map[string]func(ctx context.Context) error{
 		"go": func(ctx context.Context) error { return getError(call(ctx, request)) },
@@ -116,11 +150,16 @@ func measureRead[Request, Response any](b *testing.B, c *testCluster, method str
 			return getError(grpcClient.CallUnary(ctx, wrapped))
 		},
 		"curl": func(ctx context.Context) error {
-			return exec.CommandContext(ctx, "curl", "--fail", "--noproxy", "*", "--cacert", filepath.Join(c.Directory, auth.AuthorityCertificateFile),
-				"-H", "Authorization: "+authorization, "--json", string(body), url).Run()
+			return exec.CommandContext(
+				ctx, "curl", "--fail", "--noproxy", "*", "--cacert",
+				filepath.Join(c.Directory, auth.AuthorityCertificateFile), "-H", "Authorization: "+authorization,
+				"--json", string(body), url,
+			).Run()
 		},
 		"cli": func(ctx context.Context) error {
-			return exec.CommandContext(ctx, os.Args[0], append(strings.Fields(commandLine), "-o", "json", "--config", c.GetClientConfigPath())...).Run()
+			return exec.CommandContext(
+				ctx, os.Args[0],
+				append(strings.Fields(commandLine), "-o", "json", "--config", c.GetClientConfigPath())...).Run()
 		},
 	}
 	b.Run(path.Base(method), func(b *testing.B) {

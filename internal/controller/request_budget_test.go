@@ -26,20 +26,28 @@ func testRequestBudget(t *testing.T, c *testCluster) {
 	config := c.newTenantClient(t, "budget").Config()
 	trust, err := auth.ParseTrust([]byte(config.CACertificate))
 	require.NoError(t, err)
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: trust.NewAPIClientConfig(), ForceAttemptHTTP2: true}}
+	httpClient := &http.Client{
+		Transport: &http.Transport{TLSClientConfig: trust.NewAPIClientConfig(), ForceAttemptHTTP2: true},
+	}
 	defer httpClient.CloseIdleConnections()
-	baseURL, padding := "https://"+config.Endpoints[0], strings.Repeat(" ", apicodec.MaxUncheckedSize)
+	baseURL := "https://" + config.Endpoints[0]
+	padding := strings.Repeat(" ", apicodec.MaxUncheckedSize)
 
 	responses := make(chan string, maxLargeRequestCount+1)
 	var bodyEnds []io.Closer
 	for range cap(responses) {
 		reader, writer := io.Pipe()
 		bodyEnds = append(bodyEnds, writer)
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, baseURL+fathomv1connect.NetworkServiceWriteProcedure, reader)
+		request, err := http.NewRequestWithContext(
+			ctx, http.MethodPost, baseURL+fathomv1connect.NetworkServiceWriteProcedure, reader,
+		)
 		require.NoError(t, err)
 		request.Header = http.Header{"Content-Type": {"application/json"}, "Authorization": {"Bearer " + config.Token}}
 		go func() {
-			_, _ = io.WriteString(writer, `{"tenant": "budget", "dry_run": true, "operations": [{"create_port": {"name": "web"}}]}`+padding)
+			_, _ = io.WriteString(
+				writer,
+				`{"tenant": "budget", "dry_run": true, "operations": [{"create_port": {"name": "web"}}]}`+padding,
+			)
 		}()
 		go func() {
 			var text []byte
@@ -67,7 +75,8 @@ func testRequestBudget(t *testing.T, c *testCluster) {
 	require.NoError(t, err)
 	for index := range 4 * maxLargeRequestCount {
 		write := newWrite("budget"+padding, newPortCreation(formatPortName(index), ""))
-		write.RequestId, write.DryRun = fmt.Sprint(index), index%2 == 0
+		write.RequestId = fmt.Sprint(index)
+		write.DryRun = index%2 == 0
 		require.NoError(t, stream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: write}}}))
 		var response *fathomv1.StreamWritesResponse
 		for len(response.GetResults()) == 0 {

@@ -147,7 +147,8 @@ func (f *fleet) newRandomPortCreation() *fathomv1.Operation {
 func (c *testCluster) writeUntilAdmitted(b *testing.B, tenant string, operations ...*fathomv1.Operation) error {
 	for {
 		_, err := c.client.Write(b.Context(), newWrite(tenant, operations...))
-		if connect.CodeOf(err) != connect.CodeResourceExhausted || errors.Is(err, client.ErrRefused) || !errors.Is(err, client.ErrNotSaved) {
+		if connect.CodeOf(err) != connect.CodeResourceExhausted || errors.Is(err, client.ErrRefused) ||
+			!errors.Is(err, client.ErrNotSaved) {
 			return err
 		}
 	}
@@ -164,8 +165,17 @@ func (f *fleet) loadState(b *testing.B) (portCount int) {
 		group.Go(func() error {
 			request := &fathomv1.EnrollHostsRequest{}
 			for index := first; index < min(first+1000, f.hostCount); index++ {
-				address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(index >> 16), byte(index >> 8), byte(index)}), 6081)
-				request.Hosts = append(request.Hosts, &fathomv1.HostEnrollment{Name: fmt.Sprintf("host-%d", index), UnderlayAddress: address.String(), PublicKey: publicKey})
+				address := netip.AddrPortFrom(
+					netip.AddrFrom4([4]byte{127, byte(index >> 16), byte(index >> 8), byte(index)}), 6081,
+				)
+				request.Hosts = append(
+					request.Hosts,
+					&fathomv1.HostEnrollment{
+						Name:            fmt.Sprintf("host-%d", index),
+						UnderlayAddress: address.String(),
+						PublicKey:       publicKey,
+					},
+				)
 			}
 			return getError(f.client.EnrollHosts(b.Context(), request))
 		})
@@ -190,7 +200,10 @@ func (f *fleet) loadState(b *testing.B) (portCount int) {
 		})
 	}
 	require.NoError(b, group.Wait())
-	b.Logf("%d hosts enrolled in %.1f s; %d ports loaded in %.1f s", f.hostCount, enrolledTime.Sub(startTime).Seconds(), portCount, time.Since(enrolledTime).Seconds())
+	b.Logf(
+		"%d hosts enrolled in %.1f s; %d ports loaded in %.1f s", f.hostCount, enrolledTime.Sub(startTime).Seconds(),
+		portCount, time.Since(enrolledTime).Seconds(),
+	)
 	return portCount
 }
 
@@ -291,7 +304,8 @@ func (f *fleet) runLoad(b *testing.B, load writeLoad) (writeCount int) {
 				sample.acknowledged = time.Since(benchmarkStart)
 				return
 			}
-			sample.acknowledged, sample.version = time.Since(benchmarkStart), [2]uint64{response.TenantId, response.Version}
+			sample.acknowledged = time.Since(benchmarkStart)
+			sample.version = [2]uint64{response.TenantId, response.Version}
 			if creation := request.Operations[0].GetCreatePort(); creation != nil {
 				deletions <- newWrite(request.Tenant, newPortDeletion(creation.Name))
 			}
@@ -325,7 +339,10 @@ func (f *fleet) runBatches(b *testing.B, batchesPerSecond int) (samples []writeS
 		<-ticks
 		due := time.Since(benchmarkStart)
 		response, creationErr := f.client.Write(b.Context(), newWrite(formatTenantName(1), creations...))
-		samples = append(samples, writeSample{due, due, time.Since(benchmarkStart), [2]uint64{response.GetTenantId(), response.GetVersion()}})
+		samples = append(
+			samples,
+			writeSample{due, due, time.Since(benchmarkStart), [2]uint64{response.GetTenantId(), response.GetVersion()}},
+		)
 		<-ticks
 		if err := errors.Join(creationErr, getError(f.client.Write(b.Context(), newWrite(formatTenantName(1), deletions...)))); err != nil {
 			b.Error(err)
@@ -337,7 +354,8 @@ func (f *fleet) runBatches(b *testing.B, batchesPerSecond int) (samples []writeS
 func (f *fleet) newBatch(portCount int) (creations, deletions []*fathomv1.Operation) {
 	for range portCount {
 		creation := f.newRandomPortCreation()
-		creations, deletions = append(creations, creation), append(deletions, newPortDeletion(creation.GetCreatePort().Name))
+		creations = append(creations, creation)
+		deletions = append(deletions, newPortDeletion(creation.GetCreatePort().Name))
 	}
 	return creations, deletions
 }
@@ -357,7 +375,8 @@ func (f *fleet) startBackgroundLoad(ctx context.Context, b *testing.B, load writ
 		background.Go(func() {
 			names := f.ListNames(inventory.Controller)
 			for index := range int(benchmarkDuration.Seconds()) {
-				name, duration := names[index%len(names)], time.Duration(1+index%10)*50*time.Millisecond
+				name := names[index%len(names)]
+				duration := time.Duration(1+index%10) * 50 * time.Millisecond
 				assert.NoError(b, f.Pause(name))
 				time.Sleep(duration)
 				assert.NoError(b, f.Resume(name))

@@ -142,6 +142,8 @@ func TestClusterDirectoryReplaysToTheSameState(t *testing.T) {
 	c.requireRecordedOutputs("*")
 	c.requireOutput("apply -f acme.yaml", `{"changes": []}`)
 	c.requireEnforcement()
+	hasLatestFeatures := func() bool { return c.runCommand("status")["feature_version"] == json.Number("2") }
+	require.Eventually(t, hasLatestFeatures, time.Minute, 200*time.Millisecond)
 }
 
 func TestBackupRestoresTheSameResources(t *testing.T) {

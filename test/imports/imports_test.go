@@ -82,3 +82,12 @@ func TestCheckerSharesNoLogicWithTheProduct(t *testing.T) {
 		}
 	}
 }
+
+func TestClientsImportNoReplicatedState(t *testing.T) {
+	imports := listDependencies(t, "Imports")
+	for _, path := range []string{"client", "internal/cli", "internal/cli/manifest", "internal/model/input"} {
+		assert.NotEmpty(t, imports[path], path)
+		assert.NotContains(t, imports[path], "internal/model", path)
+		assert.NotContains(t, imports[path], "internal/controller/catalog", path)
+	}
+}

@@ -159,7 +159,8 @@ func LoadFile(path string) (*File, error) {
 	var file File
 	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(data, []byte("\uFEFF"))))
 	decoder.DisallowUnknownFields()
-	switch err = decoder.Decode(&file); {
+	err = decoder.Decode(&file)
+	switch {
 	case err != nil:
 	case file.FormatVersion != formatVersion:
 		err = fmt.Errorf("format_version %d: expected %d", file.FormatVersion, formatVersion)

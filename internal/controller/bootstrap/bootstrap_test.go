@@ -2,6 +2,7 @@ package bootstrap
 
 import (
 	"bytes"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"testing"
@@ -49,4 +50,32 @@ func TestUsageMarkerBelongsToOneCluster(t *testing.T) {
 	require.NoError(t, marker.Set("first"))
 	require.True(t, isSet("first"))
 	require.False(t, isSet("second"))
+}
+
+func TestCreatedClusterLoadsAndIsNeverReplaced(t *testing.T) {
+	directory := t.TempDir()
+	options := Options{TenantShardCount: -1, Controllers: []Controller{{
+		Name:        "controller-1",
+		APIAddress:  netip.MustParseAddrPort("192.0.2.1:7400"),
+		PeerAddress: netip.MustParseAddrPort("192.0.2.1:7401"),
+	}}}
+	_, err := CreateCluster(directory, options)
+	require.ErrorContains(t, err, "tenant shard count -1")
+	options.TenantShardCount = 3
+	authority, err := CreateCluster(directory, options)
+	require.NoError(t, err)
+	_, err = CreateCluster(directory, options)
+	require.ErrorContains(t, err, "already exists")
+
+	path := filepath.Join(directory, "controller-1", FileName)
+	file, err := LoadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, authority.ClusterID(), file.ClusterID)
+	require.Equal(t, 4, file.ShardCount)
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.EqualValues(t, 0o600, info.Mode().Perm())
+	config, err := os.ReadFile(filepath.Join(directory, ClientConfigFileName))
+	require.NoError(t, err)
+	require.Contains(t, string(config), file.TokenKey.Sign(token.InitialID))
 }

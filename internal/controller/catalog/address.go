@@ -68,7 +68,10 @@ func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, er
 		case !isInSubnet:
 			return nil, input.NewError(input.FailedPrecondition, field, address, "is not in any subnet of the tenant")
 		case !isAssignable(subnet, address):
-			return nil, input.NewError(input.FailedPrecondition, field, address, "is reserved as the network, router or broadcast address of %s", subnet)
+			return nil, input.NewError(
+				input.FailedPrecondition, field, address,
+				"is reserved as the network, router or broadcast address of %s", subnet,
+			)
 		case isOwned && owner.ID() != portID:
 			return nil, input.NewError(input.AlreadyExists, field, address, "is in use by port %s", w.PortName(owner.ID()))
 		}
@@ -97,7 +100,9 @@ func (w *write) allocateInSubnets(names []string) ([]netip.Addr, error) {
 		subnet, _ := w.tenant.Route(entry.id)
 		address, ok := w.allocateAddress(subnet)
 		if !ok {
-			return address, input.NewError(input.QuotaExceeded, field, entry.name, "subnet %s has no free address", subnet.Prefix)
+			return address, input.NewError(
+				input.QuotaExceeded, field, entry.name, "subnet %s has no free address", subnet.Prefix,
+			)
 		}
 		return address, nil
 	})
@@ -119,12 +124,15 @@ func (w *write) allocatePerFamily() ([]netip.Addr, error) {
 		if len(addresses) == 0 || addresses[len(addresses)-1].Is4() != isIPv4 {
 			fullSubnet = route.Prefix
 			if address, ok := w.allocateAddress(route); ok {
-				addresses, fullSubnet = append(addresses, address), netip.Prefix{}
+				addresses = append(addresses, address)
+				fullSubnet = netip.Prefix{}
 			}
 		}
 	}
 	if fullSubnet.IsValid() {
-		return nil, input.NewError(input.QuotaExceeded, "subnets", fullSubnet, "no subnet of this address family has a free address")
+		return nil, input.NewError(
+			input.QuotaExceeded, "subnets", fullSubnet, "no subnet of this address family has a free address",
+		)
 	}
 	return addresses, nil
 }

@@ -31,7 +31,8 @@ func (a allocator) findLowestFree(ownerID uint64) uint32 {
 func (a allocator) setUsed(ownerID uint64, index uint32, isUsed bool) {
 	const fullWord = ^uint64(0)
 	for level := range uint32(allocatorLevelCount) {
-		key, bit := allocatorKey{ownerID, level, index / 64}, uint64(1)<<(index%64)
+		key := allocatorKey{ownerID, level, index / 64}
+		bit := uint64(1) << (index % 64)
 		before := a[key]
 		after := before &^ bit
 		if isUsed {

@@ -19,7 +19,11 @@ func writeOperation(b *testing.B, shard *Shard, operation *fathomv1.Operation) {
 }
 
 func makeBoot(name string) *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name, Host: "host-1", Tags: []string{"web"}}}}
+	return &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreatePort{
+			CreatePort: &fathomv1.CreatePort{Name: name, Host: "host-1", Tags: []string{"web"}},
+		},
+	}
 }
 
 func makeDeletion(name string) *fathomv1.Operation {
@@ -69,10 +73,12 @@ func BenchmarkWrite(b *testing.B) {
 // Each iteration is one write that boots 1,000 ports in a tenant of 20,000.
 func BenchmarkBootBatch(b *testing.B) {
 	shard := newLargeShard(b, 20_000, 0)
-	boots, deletions := Request{Tenant: "acme", HostIDs: testHostIDs}, Request{Tenant: "acme"}
+	boots := Request{Tenant: "acme", HostIDs: testHostIDs}
+	deletions := Request{Tenant: "acme"}
 	for i := range input.MaxOperationsPerWrite {
 		name := fmt.Sprint("burst-", i)
-		boots.Operations, deletions.Operations = append(boots.Operations, makeBoot(name)), append(deletions.Operations, makeDeletion(name))
+		boots.Operations = append(boots.Operations, makeBoot(name))
+		deletions.Operations = append(deletions.Operations, makeDeletion(name))
 	}
 	for b.Loop() {
 		_, bootErr := shard.Write(boots)

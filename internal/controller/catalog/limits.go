@@ -77,7 +77,8 @@ func (w *write) setQuota(quota *fathomv1.Quota) error {
 	previous, existed := w.settings[tenantID]
 	w.settings[tenantID] = settings
 	w.onRollback(func() {
-		if delete(w.settings, tenantID); existed {
+		delete(w.settings, tenantID)
+		if existed {
 			w.settings[tenantID] = previous
 		}
 	})

@@ -204,7 +204,8 @@ func listPage[T any](names *nameTable, namespace scope, page Page, describe func
 		if len(items) == limit {
 			return items, lastName, nil
 		}
-		items, lastName = append(items, describe(entry)), entry.name
+		items = append(items, describe(entry))
+		lastName = entry.name
 	}
 	return items, "", nil
 }

@@ -76,7 +76,9 @@ func (r *Registry) RetirePacketKey() (*statev1.RegistryChange, error) {
 
 func (r *Registry) changeKeys(required KeyPhase, modify func(*statev1.PacketKeySet)) (*statev1.RegistryChange, error) {
 	if phase := r.KeyPhase(); phase != required {
-		return nil, input.NewError(input.FailedPrecondition, "key_phase", phase, "this step of the rotation requires phase %s", required)
+		return nil, input.NewError(
+			input.FailedPrecondition, "key_phase", phase, "this step of the rotation requires phase %s", required,
+		)
 	}
 	set := r.replica.PacketKeys().CloneVT()
 	modify(set)

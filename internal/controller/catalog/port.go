@@ -44,7 +44,9 @@ func setBitRateLimit(port *statev1.Port, value uint64) error {
 
 func setPacketRateLimit(port *statev1.Port, value uint64) error {
 	if value > maxPacketRateLimit {
-		return input.NewInvalidError("max_packets_per_second", value, "must be 1 to %d, or 0 for no limit", maxPacketRateLimit)
+		return input.NewInvalidError(
+			"max_packets_per_second", value, "must be 1 to %d, or 0 for no limit", maxPacketRateLimit,
+		)
 	}
 	port.MaxPacketsPerSecond = value
 	return nil
@@ -141,7 +143,8 @@ func (w *write) bindPort(port *statev1.Port, hostID uint64) {
 	if port.HostId == hostID {
 		return
 	}
-	port.HostId, port.BoundVersion = hostID, w.tenant.Version()
+	port.HostId = hostID
+	port.BoundVersion = w.tenant.Version()
 	port.Generation++
 	// A discarded history may have moved a port that predates the epoch. The epoch
 	// in seconds is above the generations that it issued.
@@ -171,7 +174,10 @@ func (w *write) findPort(name string, expectedGeneration *uint32) (nameEntry, mo
 	}
 	port, _ := w.tenant.Port(entry.id)
 	if expectedGeneration != nil && *expectedGeneration != port.Generation() {
-		err = input.NewError(input.Conflict, "expected_generation", *expectedGeneration, "port %s is at generation %d", entry.name, port.Generation())
+		err = input.NewError(
+			input.Conflict, "expected_generation", *expectedGeneration, "port %s is at generation %d", entry.name,
+			port.Generation(),
+		)
 	}
 	return entry, port, err
 }
@@ -183,7 +189,10 @@ func (w *write) updatePort(operation *fathomv1.UpdatePort) (*fathomv1.Port, erro
 	}
 	port := previous.Encode()
 	err = replaceFields(operation.UpdateFields, []updatableField{
-		{"addresses", len(operation.Addresses) > 0, func() error { return w.replaceAddresses(previous, port, operation.Addresses) }},
+		{
+			"addresses", len(operation.Addresses) > 0,
+			func() error { return w.replaceAddresses(previous, port, operation.Addresses) },
+		},
 		{"mac", operation.Mac != "", func() error { return setMAC(port, operation.Mac) }},
 		{"tags", len(operation.Tags) > 0, func() error { return w.replacePortTags(port, operation.Tags) }},
 		{"ip_forwarding", operation.IpForwarding, assignField(&port.IpForwarding, operation.IpForwarding)},
@@ -260,7 +269,9 @@ func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port 
 	var addresses [model.MaxAddressesPerPort]netip.Addr
 	return &fathomv1.Port{
 		Id: entry.id, Name: entry.name, TenantId: port.TenantID(), Tenant: tenantName,
-		Addresses: input.FormatList(port.AppendAddresses(addresses[:0]), netip.Addr.String), Mac: net.HardwareAddr(mac[:]).String(),
+		Addresses: input.FormatList(
+			port.AppendAddresses(addresses[:0]), netip.Addr.String,
+		), Mac: net.HardwareAddr(mac[:]).String(),
 		Tags: s.formatTags(port.TenantID(), listPortTags(port)), IpForwarding: port.IPForwarding(),
 		HostId: port.HostID(), Generation: port.Generation(), BoundVersion: port.BoundVersion(),
 		MaxBitsPerSecond: port.RateLimits().BitsPerSecond, MaxPacketsPerSecond: port.RateLimits().PacketsPerSecond,

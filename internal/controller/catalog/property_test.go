@@ -14,22 +14,34 @@ import (
 // drawOperation returns an operation over few names and addresses, so that many conflict.
 func drawOperation(t *rapid.T) string {
 	choose := func(values ...string) string { return rapid.SampledFrom(values).Draw(t, "value") }
-	name, host := choose("a", "b", "c", "d"), choose("host-1", "host-2", "host-3")
+	name := choose("a", "b", "c", "d")
+	host := choose("host-1", "host-2", "host-3")
 	tags := choose(``, `"x"`, `"y"`, `"x", "z"`, `"p", "q", "r", "s", "x"`)
 	addresses := choose(``, ``, `"10.0.0.2"`, `"10.0.0.3", "fd00::2"`, `"10.0.0.4", "10.0.1.2", "fd00::3", "fd00::4"`)
 	prefix := choose("10.0.0.0/29", "10.0.0.0/24", "10.0.1.0/30", "10.0.0.0/8", "fd00::/64", "::/0")
 	nextHop := choose("a", "b", "drop")
 	return choose(
-		fmt.Sprintf(`{"create_port": {"name": %q, "host": %q, "tags": [%s], "addresses": [%s]}}`, name, host, tags, addresses),
+		fmt.Sprintf(
+			`{"create_port": {"name": %q, "host": %q, "tags": [%s], "addresses": [%s]}}`, name, host, tags, addresses,
+		),
 		fmt.Sprintf(`{"create_port": {"name": %q, "tags": [%s]}}`, name, tags),
 		fmt.Sprintf(`{"update_port": {"name": %q, "tags": [%s], "addresses": [%s]}}`, name, tags, addresses),
 		fmt.Sprintf(`{"move_port": {"name": %q, "host": %q}}`, name, host),
 		fmt.Sprintf(`{"delete_%s": {"name": %q}}`, choose("port", "rule", "route", "subnet"), name),
 		fmt.Sprintf(`{"%s_subnet": {"name": %q, "prefix": %q}}`, choose("create", "update"), name, prefix),
 		fmt.Sprintf(`{"update_subnet": {"name": %q, "new_name": %q}}`, choose("a", "subnet-1"), name),
-		fmt.Sprintf(`{"%s_route": {"name": %q, "prefix": %q, "next_hop": %q}}`, choose("create", "update"), name, prefix, nextHop),
-		fmt.Sprintf(`{"create_rule": {"name": %q, "direction": "egress", "action": "deny", "target_tags": [%s], "remote_prefixes": [%q]}}`, name, tags, prefix),
-		fmt.Sprintf(`{"update_rule": {"rule": {"name": %q, "remote_tags": [%s]}, "update_fields": ["remote_tags"]}}`, name, tags),
+		fmt.Sprintf(
+			`{"%s_route": {"name": %q, "prefix": %q, "next_hop": %q}}`, choose("create", "update"), name, prefix,
+			nextHop,
+		),
+		fmt.Sprintf(
+			`{"create_rule": {"name": %q, "direction": "egress", "action": "deny", "target_tags": [%s], "remote_prefixes": [%q]}}`,
+			name, tags, prefix,
+		),
+		fmt.Sprintf(
+			`{"update_rule": {"rule": {"name": %q, "remote_tags": [%s]}, "update_fields": ["remote_tags"]}}`, name,
+			tags,
+		),
 		fmt.Sprintf(`{"update_tenant": {"quota": {"max_ports": %s}}}`, choose("2", "9")),
 	)
 }
@@ -68,9 +80,11 @@ func dumpReplica(replica *model.Shard) []string {
 // saw only the accepted writes, and a replica that applied the changes must agree.
 func TestReplicasAgree(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		leader, follower := newTestShard(t, "10.0.0.0/29", "fd00::/64"), newTestShard(t, "10.0.0.0/29", "fd00::/64")
+		leader := newTestShard(t, "10.0.0.0/29", "fd00::/64")
+		follower := newTestShard(t, "10.0.0.0/29", "fd00::/64")
 		replica := loadChunks(t, leader.Replica().Capture().Chunks(), model.NewLoader(1, model.Options{}))
-		snapshot, stateAtSnapshot := leader.Capture(), dumpShard(t, leader)
+		snapshot := leader.Capture()
+		stateAtSnapshot := dumpShard(t, leader)
 		for range 60 {
 			request := drawRequest(t)
 			request.DryRun = true
@@ -89,7 +103,8 @@ func TestReplicasAgree(t *testing.T) {
 			require.Equal(t, dumpReplica(leader.Replica()), dumpReplica(replica))
 			if rapid.IntRange(0, 9).Draw(t, "reload") == 5 {
 				require.Equal(t, stateAtSnapshot, dumpShard(t, loadChunks(t, snapshot.Chunks(), NewLoader(1))))
-				snapshot, stateAtSnapshot = leader.Capture(), dumpShard(t, leader)
+				snapshot = leader.Capture()
+				stateAtSnapshot = dumpShard(t, leader)
 				follower = loadChunks(t, snapshot.Chunks(), NewLoader(1))
 			}
 		}

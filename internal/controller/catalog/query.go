@@ -73,7 +73,9 @@ func getResource[T any](s *Shard, resource kind, tenantName, name string, descri
 	return describe(entry), nil
 }
 
-func listResources[T any](s *Shard, resource kind, tenantName string, page Page, describe func(nameEntry) T) ([]T, string, error) {
+func listResources[T any](
+	s *Shard, resource kind, tenantName string, page Page, describe func(nameEntry) T,
+) ([]T, string, error) {
 	tenant, err := s.FindTenant(tenantName)
 	if err != nil {
 		return nil, "", err

@@ -122,7 +122,9 @@ func (r *Registry) ResolveHosts(operations []*fathomv1.Operation) (map[string]ui
 		}
 		host, err := r.FindHost(name)
 		if err == nil && host.Cordoned {
-			err = input.NewError(input.FailedPrecondition, "host", host.Name, "is cordoned or fenced, so no port can be bound to it")
+			err = input.NewError(
+				input.FailedPrecondition, "host", host.Name, "is cordoned or fenced, so no port can be bound to it",
+			)
 		}
 		if err != nil {
 			return nil, input.PrefixField(err, "operations", i, len(operations))
@@ -153,7 +155,9 @@ func (r *Registry) parseUnderlayAddress(hostID uint64, value string) (netip.Addr
 		return address, err
 	}
 	if otherID, found := r.hostIDsByAddress[address]; found && otherID != hostID {
-		return address, input.NewError(input.AlreadyExists, field, address, "is in use by host %s", r.names.getName(hostScope, otherID))
+		return address, input.NewError(
+			input.AlreadyExists, field, address, "is in use by host %s", r.names.getName(hostScope, otherID),
+		)
 	}
 	return address, nil
 }
@@ -166,7 +170,9 @@ func (r *Registry) EnrollHosts(requested []*fathomv1.Host) (*statev1.RegistryCha
 		return nil, input.NewInvalidError("hosts", count, "a request must have 1 to %d hosts", MaxHostsPerEnroll)
 	}
 	if r.replica.HostCount()+count > MaxHostCount {
-		return nil, input.NewError(input.QuotaExceeded, "hosts", count, "the cluster would exceed the limit of %d hosts", MaxHostCount)
+		return nil, input.NewError(
+			input.QuotaExceeded, "hosts", count, "the cluster would exceed the limit of %d hosts", MaxHostCount,
+		)
 	}
 	change := &statev1.RegistryChange{}
 	var hosts []model.Host
@@ -179,7 +185,8 @@ func (r *Registry) EnrollHosts(requested []*fathomv1.Host) (*statev1.RegistryCha
 			return nil, input.PrefixField(err, "hosts", i, count)
 		}
 		r.indexHost(host)
-		hosts, change.PutHosts = append(hosts, host), append(change.PutHosts, host.Encode())
+		hosts = append(hosts, host)
+		change.PutHosts = append(change.PutHosts, host.Encode())
 	}
 	return r.commit(change), nil
 }
@@ -214,13 +221,16 @@ func (r *Registry) UpdateHost(name string, update HostUpdate) (*statev1.Registry
 		}
 	}
 	if update.Fence {
-		host.Fenced, host.Cordoned = true, true
+		host.Fenced = true
+		host.Cordoned = true
 	}
 	if update.Cordoned != nil {
 		host.Cordoned = *update.Cordoned
 	}
 	if host.Fenced && !host.Cordoned {
-		return nil, input.NewError(input.FailedPrecondition, "host", host.Name, "is fenced, which is permanent; delete it and enroll it again")
+		return nil, input.NewError(
+			input.FailedPrecondition, "host", host.Name, "is fenced, which is permanent; delete it and enroll it again",
+		)
 	}
 	r.unindexHost(previous)
 	r.indexHost(host)

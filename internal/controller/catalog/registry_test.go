@@ -14,7 +14,8 @@ import (
 )
 
 func TestHostLifecycle(t *testing.T) {
-	registry, replica := NewRegistry(), model.NewRegistry()
+	registry := NewRegistry()
+	replica := model.NewRegistry()
 	replicate := func(change *statev1.RegistryChange, err error) {
 		t.Helper()
 		require.NoError(t, err)

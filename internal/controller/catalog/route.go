@@ -14,11 +14,17 @@ func (w *write) parseRoutePrefix(value string) (netip.Prefix, error) {
 		return prefix, err
 	}
 	if subnet, _ := w.tenant.MatchRoute(prefix.Addr()); subnet.Subnet && subnet.Prefix.Bits() <= prefix.Bits() {
-		return prefix, input.NewError(input.FailedPrecondition, "prefix", prefix,
-			"is inside subnet %s (%s), whose addresses always resolve to their ports", w.RouteName(w.tenant.ID(), subnet), subnet.Prefix)
+		return prefix, input.NewError(
+			input.FailedPrecondition, "prefix", prefix,
+			"is inside subnet %s (%s), whose addresses always resolve to their ports",
+			w.RouteName(w.tenant.ID(), subnet), subnet.Prefix,
+		)
 	}
 	if other, found := w.tenant.RouteByPrefix(prefix); found {
-		return prefix, input.NewError(input.AlreadyExists, "prefix", prefix, "route %s already has this prefix", w.RouteName(w.tenant.ID(), other))
+		return prefix, input.NewError(
+			input.AlreadyExists, "prefix", prefix, "route %s already has this prefix",
+			w.RouteName(w.tenant.ID(), other),
+		)
 	}
 	return prefix, nil
 }
@@ -38,7 +44,9 @@ func (s *Shard) countRoutes(tenant *model.Tenant) int {
 }
 
 func (w *write) createRoute(operation *fathomv1.Route) (*fathomv1.Route, error) {
-	entry, err := w.registerResource(kindRoute, operation.GetName(), w.countRoutes(w.tenant), w.Quota(w.tenant.ID()).MaxRoutes)
+	entry, err := w.registerResource(
+		kindRoute, operation.GetName(), w.countRoutes(w.tenant), w.Quota(w.tenant.ID()).MaxRoutes,
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -94,9 +102,15 @@ func (s *Shard) describeRoute(entry nameEntry) *fathomv1.Route {
 }
 
 func (s *Shard) formatRoute(name string, route model.Route) *fathomv1.Route {
-	description := &fathomv1.Route{Id: route.ID, Name: name, Prefix: route.Prefix.String(), NextHop: s.PortName(route.NextHopPortID)}
+	description := &fathomv1.Route{
+		Id:      route.ID,
+		Name:    name,
+		Prefix:  route.Prefix.String(),
+		NextHop: s.PortName(route.NextHopPortID),
+	}
 	if description.NextHop == "" {
-		description.NextHop, description.NextHopDeleted = input.DropNextHop, route.NextHopPortID != 0
+		description.NextHop = input.DropNextHop
+		description.NextHopDeleted = route.NextHopPortID != 0
 	}
 	return description
 }

@@ -50,22 +50,29 @@ func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 				return
 			}
 		}
-		chunk, messages, nameCount := &statev1.CatalogChunk{}, make([]statev1.Name, entriesPerChunk), uint64(0)
+		chunk := &statev1.CatalogChunk{}
+		messages := make([]statev1.Name, entriesPerChunk)
+		nameCount := uint64(0)
 		for entry := range s.names {
 			if s.isDeleted[entry.scope.tenantID()] {
 				continue
 			}
 			message := &messages[len(chunk.Names)]
-			message.Scope, message.Id, message.Name = uint64(entry.scope), entry.id, entry.name
+			message.Scope = uint64(entry.scope)
+			message.Id = entry.id
+			message.Name = entry.name
 			nameCount++
-			if chunk.Names = append(chunk.Names, message); len(chunk.Names) == entriesPerChunk {
+			chunk.Names = append(chunk.Names, message)
+			if len(chunk.Names) == entriesPerChunk {
 				if !yield(chunk.MarshalVT()) {
 					return
 				}
 				chunk.Names = chunk.Names[:0]
 			}
 		}
-		chunk.Last, chunk.NameCount, chunk.Epoch = true, nameCount, s.epoch
+		chunk.Last = true
+		chunk.NameCount = nameCount
+		chunk.Epoch = s.epoch
 		yield(chunk.MarshalVT())
 	}
 }
@@ -100,7 +107,8 @@ func (l *Loader) Load(encoded []byte) error {
 	if count := l.shard.names.byID.Len(); chunk.Last && uint64(count) != chunk.NameCount {
 		return fmt.Errorf("catalog snapshot has %d names, expected %d", count, chunk.NameCount)
 	}
-	l.isComplete, l.shard.epoch = chunk.Last, chunk.Epoch
+	l.isComplete = chunk.Last
+	l.shard.epoch = chunk.Epoch
 	return nil
 }
 

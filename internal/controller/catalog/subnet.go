@@ -28,7 +28,9 @@ func (w *write) parseSubnetPrefix(field, value string) (netip.Prefix, error) {
 		return prefix, err
 	}
 	if longest := prefix.Addr().BitLen() - minSubnetHostBits; prefix.Bits() > longest {
-		return prefix, input.NewInvalidError(field, value, "is too small for a subnet; the prefix length must be at most %d", longest)
+		return prefix, input.NewInvalidError(
+			field, value, "is too small for a subnet; the prefix length must be at most %d", longest,
+		)
 	}
 	for _, reserved := range nonUnicastPrefixes {
 		if prefix.Overlaps(reserved) {
@@ -39,10 +41,16 @@ func (w *write) parseSubnetPrefix(field, value string) (netip.Prefix, error) {
 		switch {
 		case !other.Prefix.Overlaps(prefix):
 		case other.Subnet:
-			return prefix, input.NewError(input.AlreadyExists, field, value, "overlaps subnet %s (%s)", w.RouteName(w.tenant.ID(), other), other.Prefix)
+			return prefix, input.NewError(
+				input.AlreadyExists, field, value, "overlaps subnet %s (%s)", w.RouteName(w.tenant.ID(), other),
+				other.Prefix,
+			)
 		case other.Prefix.Bits() >= prefix.Bits():
-			return prefix, input.NewError(input.FailedPrecondition, field, value,
-				"contains route %s (%s), which would have no effect inside a subnet", w.RouteName(w.tenant.ID(), other), other.Prefix)
+			return prefix, input.NewError(
+				input.FailedPrecondition, field, value,
+				"contains route %s (%s), which would have no effect inside a subnet", w.RouteName(w.tenant.ID(), other),
+				other.Prefix,
+			)
 		}
 	}
 	return prefix, nil
@@ -56,9 +64,14 @@ func (w *write) countSubnets(delta int32) {
 // createSubnet reports an invalid prefix under the name field.
 func (w *write) createSubnet(subnet *fathomv1.Subnet, field string) (*fathomv1.Subnet, error) {
 	if subnet.GetRouterAddress() != "" {
-		return nil, input.NewInvalidError("router_address", subnet.RouterAddress, "is output only; the router has the address after the network address")
+		return nil, input.NewInvalidError(
+			"router_address", subnet.RouterAddress,
+			"is output only; the router has the address after the network address",
+		)
 	}
-	entry, err := w.registerResource(kindSubnet, subnet.GetName(), int(w.usage.subnetCount), w.Quota(w.tenant.ID()).MaxSubnets)
+	entry, err := w.registerResource(
+		kindSubnet, subnet.GetName(), int(w.usage.subnetCount), w.Quota(w.tenant.ID()).MaxSubnets,
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +136,8 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 		return err
 	}
 	// Guests keep their router address, and allocated offsets keep their meaning.
-	if w.usage.addressCounts[entry.id] > 0 && (prefix.Addr() != previous.Prefix.Addr() || prefix.Bits() > previous.Prefix.Bits()) {
+	if w.usage.addressCounts[entry.id] > 0 &&
+		(prefix.Addr() != previous.Prefix.Addr() || prefix.Bits() > previous.Prefix.Bits()) {
 		return input.NewError(input.FailedPrecondition, "prefix", prefix,
 			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name, previous.Prefix)
 	}
@@ -137,7 +151,9 @@ func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
 		return nil, err
 	}
 	if count := w.usage.addressCounts[entry.id]; count > 0 {
-		return nil, input.NewError(input.FailedPrecondition, "name", entry.name, "ports still use %d of the subnet's addresses", count)
+		return nil, input.NewError(
+			input.FailedPrecondition, "name", entry.name, "ports still use %d of the subnet's addresses", count,
+		)
 	}
 	description := w.describeSubnet(entry)
 	subnet, _ := w.tenant.Route(entry.id)
@@ -151,7 +167,9 @@ func (s *Shard) describeSubnet(entry nameEntry) *fathomv1.Subnet {
 	subnet, _ := s.replica.Tenant(entry.scope.tenantID()).Route(entry.id)
 	return &fathomv1.Subnet{
 		Id: entry.id, Name: entry.name, Prefix: subnet.Prefix.String(),
-		RouterAddress: model.RouterAddress(subnet.Prefix).String(), UsedAddressCount: uint32(s.usages[entry.scope.tenantID()].addressCounts[entry.id]),
+		RouterAddress: model.RouterAddress(
+			subnet.Prefix,
+		).String(), UsedAddressCount: uint32(s.usages[entry.scope.tenantID()].addressCounts[entry.id]),
 		DnsServers: formatDNSServers(subnet.DNS), SearchDomain: subnet.DNS.GetSearchDomain(),
 	}
 }

@@ -29,7 +29,10 @@ func (w *write) acquireTags(field string, tags []string) ([]uint32, error) {
 		if !found {
 			entry = nameEntry{w.getScope(kindTag), uint64(w.usage.allocator.findLowestFree(w.tenant.ID())), tag}
 			if entry.id >= MaxTagsPerTenant {
-				return nil, input.NewError(input.QuotaExceeded, field, tag, "the tenant has reached the limit of %d distinct tags", MaxTagsPerTenant)
+				return nil, input.NewError(
+					input.QuotaExceeded, field, tag, "the tenant has reached the limit of %d distinct tags",
+					MaxTagsPerTenant,
+				)
 			}
 			w.addName(entry)
 		}

@@ -48,7 +48,9 @@ func replaceFields(updateFields []string, fields []updatableField) error {
 		}
 	}
 	if replacedCount == 0 {
-		return input.NewInvalidError("update_fields", "", "the update changes nothing; set one of %s", strings.Join(names, ", "))
+		return input.NewInvalidError(
+			"update_fields", "", "the update changes nothing; set one of %s", strings.Join(names, ", "),
+		)
 	}
 	return nil
 }

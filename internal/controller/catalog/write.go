@@ -62,7 +62,11 @@ func (s *Shard) Write(request Request) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	result := Result{TenantID: w.tenant.ID(), Version: w.tenant.Version(), Results: make([]*fathomv1.OperationResult, 0, len(request.Operations))}
+	result := Result{
+		TenantID: w.tenant.ID(),
+		Version:  w.tenant.Version(),
+		Results:  make([]*fathomv1.OperationResult, 0, len(request.Operations)),
+	}
 	for i, operation := range request.Operations {
 		resource, err := w.execute(operation)
 		if err != nil {
@@ -127,7 +131,10 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 			return nil, err
 		}
 		if s.replica.TenantCount() >= MaxTenantsPerShard {
-			return nil, input.NewError(input.QuotaExceeded, "tenant", request.Tenant, "its shard has reached the limit of %d tenants", MaxTenantsPerShard)
+			return nil, input.NewError(
+				input.QuotaExceeded, "tenant", request.Tenant, "its shard has reached the limit of %d tenants",
+				MaxTenantsPerShard,
+			)
 		}
 	} else {
 		if w.tenantEntry, err = s.names.find(tenantScope, "tenant", request.Tenant); err != nil {

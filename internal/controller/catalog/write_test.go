@@ -104,7 +104,9 @@ func TestOperationList(t *testing.T) {
 	requireRefusal(t, err, input.InvalidArgument, `operations "1001"`)
 	_, err = shard.Write(Request{Tenant: "acme", Operations: parseOperations(t, create), ExpectedVersion: new(uint64(2))})
 	requireRefusal(t, err, input.Conflict, "at version 1")
-	result, err := shard.Write(Request{Tenant: " acme\n", Operations: parseOperations(t, create), ExpectedVersion: new(uint64(1))})
+	result, err := shard.Write(
+		Request{Tenant: " acme\n", Operations: parseOperations(t, create), ExpectedVersion: new(uint64(1))},
+	)
 	require.NoError(t, err)
 	require.EqualValues(t, 2, result.Version)
 }
@@ -182,8 +184,11 @@ func TestGenerationAndBoundVersion(t *testing.T) {
 
 func TestRouteDropsAfterItsNextHopIsRecreated(t *testing.T) {
 	shard := newTestShard(t, "10.0.0.0/24")
-	mustWrite(t, shard, `{"create_port": {"name": "nat"}}`, `{"create_route": {"name": "out", "prefix": "0.0.0.0/0", "next_hop": "nat"}}`,
-		`{"delete_port": {"name": "nat"}}`, `{"create_port": {"name": "nat"}}`)
+	mustWrite(
+		t, shard, `{"create_port": {"name": "nat"}}`,
+		`{"create_route": {"name": "out", "prefix": "0.0.0.0/0", "next_hop": "nat"}}`,
+		`{"delete_port": {"name": "nat"}}`, `{"create_port": {"name": "nat"}}`,
+	)
 	route, err := shard.GetRoute("acme", "out")
 	require.NoError(t, err)
 	require.Equal(t, input.DropNextHop, route.NextHop)

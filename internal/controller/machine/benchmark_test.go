@@ -19,8 +19,10 @@ func (m *testTenants) newBatch(batchIndex int) (creation, deletion *commandv1.Wr
 	hostIDs := map[string]uint64{}
 	for offset := range input.MaxOperationsPerWrite {
 		number := batchIndex*input.MaxOperationsPerWrite + offset + 1
-		name, host := fmt.Sprint("port-", number), fmt.Sprint("host-", number)
-		creations, deletions = append(creations, newPortCreation(name, host)), append(deletions, newPortDeletion(name))
+		name := fmt.Sprint("port-", number)
+		host := fmt.Sprint("host-", number)
+		creations = append(creations, newPortCreation(name, host))
+		deletions = append(deletions, newPortDeletion(name))
 		hostIDs[host] = model.MakeID(uint64(number), model.SystemShard)
 	}
 	creation = m.newWrite(rand.Text(), creations...)

@@ -60,7 +60,8 @@ func (d *Departures) Prune(isSettled func(hostID, index uint64) bool) {
 	isListed := map[[2]uint64]bool{}
 	for _, listed := range slices.Backward(captured) {
 		if key := [2]uint64{listed.tenantID, listed.hostID}; !isListed[key] && !isSettled(listed.hostID, listed.index) {
-			remaining, isListed[key] = append(remaining, listed), true
+			remaining = append(remaining, listed)
+			isListed[key] = true
 		}
 	}
 	slices.Reverse(remaining)
@@ -84,7 +85,9 @@ func (d *Departures) replace(departures []departure, maxIndex uint64) {
 
 func encodeDepartures(departures []departure) (messages []*commandv1.Departure) {
 	for _, listed := range departures {
-		messages = append(messages, &commandv1.Departure{TenantId: listed.tenantID, HostId: listed.hostID, Index: listed.index})
+		messages = append(
+			messages, &commandv1.Departure{TenantId: listed.tenantID, HostId: listed.hostID, Index: listed.index},
+		)
 	}
 	return messages
 }

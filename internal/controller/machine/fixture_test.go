@@ -33,7 +33,9 @@ type testTenants struct {
 func newTestTenants(t testing.TB) *testTenants {
 	m := &testTenants{t: t}
 	m.Tenants = NewTenants(1, 2, &m.published)
-	creation := &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/8"}}}}
+	creation := &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/8"}}},
+	}
 	require.Nil(t, m.applyWrite(m.newWrite("create-tenant", creation)).Error)
 	return m
 }
@@ -75,7 +77,9 @@ func (m *testTenants) reload() {
 }
 
 func newPortCreation(name, host string) *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name, Host: host, Tags: []string{"web"}}}}
+	return &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name, Host: host, Tags: []string{"web"}}},
+	}
 }
 
 func newPortDeletion(name string) *fathomv1.Operation {

@@ -41,7 +41,11 @@ const (
 	testTimeout      = 30 * time.Second
 )
 
-var goldenBootstrap = raftnode.Bootstrap{ClusterID: "golden", ShardCount: 2, Members: []raftnode.Member{{Name: goldenMemberName, PeerAddress: "127.0.0.1:7401"}}}
+var goldenBootstrap = raftnode.Bootstrap{
+	ClusterID:  "golden",
+	ShardCount: 2,
+	Members:    []raftnode.Member{{Name: goldenMemberName, PeerAddress: "127.0.0.1:7401"}},
+}
 
 // The commands run once before the snapshots and once after, with # replaced by 1 and 2.
 var (
@@ -90,7 +94,9 @@ func startGoldenNode(t *testing.T, dataDirectory string, snapshotThreshold uint6
 	t.Cleanup(func() { assert.NoError(t, n.tenants.Audit.Close()) })
 	n.Node, err = raftnode.New(raftnode.Config{
 		Credentials: credentials, DataDirectory: dataDirectory, Bootstrap: goldenBootstrap, Listener: listener,
-		StateMachines: []raftnode.StateMachine{n.system, n.tenants}, SnapshotThreshold: snapshotThreshold, Logger: slog.New(slog.DiscardHandler),
+		StateMachines: []raftnode.StateMachine{
+			n.system, n.tenants,
+		}, SnapshotThreshold: snapshotThreshold, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
@@ -101,7 +107,10 @@ func startGoldenNode(t *testing.T, dataDirectory string, snapshotThreshold uint6
 		runner.Wait()
 	}
 	t.Cleanup(n.stop)
-	require.EventuallyWithT(t, func(collect *assert.CollectT) { require.Empty(collect, n.Status().WaitReason) }, testTimeout, 10*time.Millisecond)
+	require.EventuallyWithT(
+		t, func(collect *assert.CollectT) { require.Empty(collect, n.Status().WaitReason) }, testTimeout,
+		10*time.Millisecond,
+	)
 	return n
 }
 
@@ -208,7 +217,10 @@ func TestGoldenData(t *testing.T) {
 		requireState := func(t *testing.T, dataDirectory string) {
 			expected, err := os.ReadFile(filepath.Join(directory, "state.json"))
 			require.NoError(t, err)
-			require.JSONEq(t, string(expected), string(startGoldenNode(t, dataDirectory, raftnode.DefaultSnapshotThreshold).describeState()))
+			require.JSONEq(
+				t, string(expected),
+				string(startGoldenNode(t, dataDirectory, raftnode.DefaultSnapshotThreshold).describeState()),
+			)
 		}
 		t.Run(filepath.Base(directory)+"/data_directory", func(t *testing.T) {
 			dataDirectory := t.TempDir()

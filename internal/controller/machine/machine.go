@@ -149,7 +149,11 @@ var errAttemptExpired = connect.NewError(connect.CodeAborted, fmt.Errorf(
 func NewHeader(scope, requestID string, content []byte, tokenID uint64) *commandv1.Header {
 	key := sha256.Sum256([]byte(scope + "\x00" + requestID))
 	contentHash := sha256.Sum256(content)
-	return &commandv1.Header{Key: key[:requestlog.KeySize], ContentHash: binary.LittleEndian.Uint64(contentHash[:]), TokenId: tokenID}
+	return &commandv1.Header{
+		Key:         key[:requestlog.KeySize],
+		ContentHash: binary.LittleEndian.Uint64(contentHash[:]),
+		TokenId:     tokenID,
+	}
 }
 
 type command interface {

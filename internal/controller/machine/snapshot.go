@@ -23,7 +23,10 @@ const (
 
 // newSnapshotFunc captures the request log, and returns a function that encodes
 // it with header, catalogChunks and the result of listChunks. The caller holds the mutex.
-func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks iter.Seq2[[]byte, error], listChunks func() []*commandv1.SnapshotChunk) raftnode.SnapshotFunc {
+func (b *base) newSnapshotFunc(
+	header *commandv1.SnapshotHeader, catalogChunks iter.Seq2[[]byte, error],
+	listChunks func() []*commandv1.SnapshotChunk,
+) raftnode.SnapshotFunc {
 	clock, segments := b.requests.Capture()
 	header.FeatureVersion = uint32(max(b.GetFeatureVersion(), feature.Version1))
 	header.RequestClock = clock
@@ -60,7 +63,9 @@ func (b *base) newSnapshotFunc(header *commandv1.SnapshotHeader, catalogChunks i
 
 // readSnapshot passes the catalog's chunks to loadCatalog. It returns the request
 // log, and one chunk that has the header and the concatenated repeated fields.
-func (b *base) readSnapshot(input io.Reader, loadCatalog func([]byte) error) (*requestlog.Log, *commandv1.SnapshotChunk, error) {
+func (b *base) readSnapshot(
+	input io.Reader, loadCatalog func([]byte) error,
+) (*requestlog.Log, *commandv1.SnapshotChunk, error) {
 	reader := bufio.NewReader(input)
 	merged, err := readChunk(reader)
 	if err != nil {

@@ -144,7 +144,9 @@ func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.Syst
 }
 
 // execute returns a nil change for a command that replicas do not see, or that fails.
-func (s *System) execute(entry *raftnode.Entry, command *commandv1.SystemCommand) (*commandv1.Result, *statev1.RegistryChange, error) {
+func (s *System) execute(
+	entry *raftnode.Entry, command *commandv1.SystemCommand,
+) (*commandv1.Result, *statev1.RegistryChange, error) {
 	switch kind := command.GetKind().(type) {
 	case *commandv1.SystemCommand_EnrollHosts:
 		return s.enrollHosts(kind.EnrollHosts)
@@ -184,7 +186,9 @@ func (s *System) enrollHosts(request *fathomv1.EnrollHostsRequest) (*commandv1.R
 	return &commandv1.Result{Enrollment: response}, change, nil
 }
 
-func (s *System) updateHost(index uint64, request *fathomv1.UpdateHostRequest) (*commandv1.Result, *statev1.RegistryChange, error) {
+func (s *System) updateHost(
+	index uint64, request *fathomv1.UpdateHostRequest,
+) (*commandv1.Result, *statev1.RegistryChange, error) {
 	change, err := s.registry.UpdateHost(request.GetName(), catalog.HostUpdate{
 		UnderlayAddress: request.GetUnderlayAddress(), Cordoned: request.Cordoned, Fence: request.GetFence(),
 	})
@@ -206,7 +210,12 @@ func (s *System) deleteHost(command *commandv1.DeleteHost) (*commandv1.Result, *
 	}
 	// After an uncordon, a port could have been bound since the host was seen empty.
 	if host.GetId() != command.GetHostId() || s.lastUncordonIndex > command.GetRegistryIndex() {
-		return nil, nil, connect.NewError(connect.CodeAborted, fmt.Errorf("name %q: a host was uncordoned or replaced during the deletion; send a new request", command.GetName()))
+		return nil, nil, connect.NewError(
+			connect.CodeAborted,
+			fmt.Errorf(
+				"name %q: a host was uncordoned or replaced during the deletion; send a new request", command.GetName(),
+			),
+		)
 	}
 	change, err := s.registry.DeleteHost(command.GetName())
 	return &commandv1.Result{Host: &fathomv1.HostWriteResponse{Version: change.GetVersion(), Host: host}}, change, err
@@ -282,5 +291,9 @@ func (s *System) Restore(position raftnode.Position, snapshot io.Reader) error {
 func (s *System) CaptureReplica() feed.ShardSnapshot {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return feed.ShardSnapshot{Epoch: s.position.Epoch, Index: s.position.Index, Encode: feed.NewChunkEncoder(s.registry.Capture().Chunks())}
+	return feed.ShardSnapshot{
+		Epoch:  s.position.Epoch,
+		Index:  s.position.Index,
+		Encode: feed.NewChunkEncoder(s.registry.Capture().Chunks()),
+	}
 }

@@ -24,12 +24,16 @@ import (
 
 var (
 	errHostsChanged     = connect.NewError(connect.CodeUnavailable, errors.New("a host was cordoned during the write"))
-	errForeignRequestID = connect.NewError(connect.CodeInvalidArgument, errors.New("request_id: already used by a deleted tenant of the same name"))
+	errForeignRequestID = connect.NewError(
+		connect.CodeInvalidArgument, errors.New("request_id: already used by a deleted tenant of the same name"),
+	)
 )
 
 // NewTenantDeniedError is the refusal of a token that does not belong to the tenant with this name.
 func NewTenantDeniedError(tenant string) error {
-	return connect.NewError(connect.CodePermissionDenied, fmt.Errorf("tenant %q: the token belongs to another or a deleted tenant", tenant))
+	return connect.NewError(
+		connect.CodePermissionDenied, fmt.Errorf("tenant %q: the token belongs to another or a deleted tenant", tenant),
+	)
 }
 
 // TenantCommandResult is the raftnode.Entry.Result of a TenantCommand.
@@ -236,7 +240,9 @@ func (t *Tenants) checkAttempt(write *commandv1.Write, request *fathomv1.WriteRe
 	return nil
 }
 
-func (t *Tenants) executeWrite(entry *raftnode.Entry, write *commandv1.Write, request *fathomv1.WriteRequest) (catalog.Result, error) {
+func (t *Tenants) executeWrite(
+	entry *raftnode.Entry, write *commandv1.Write, request *fathomv1.WriteRequest,
+) (catalog.Result, error) {
 	result, err := t.catalog.Write(newCatalogRequest(write, request, t.GetFeatureVersion()))
 	if err != nil {
 		return result, err
@@ -281,7 +287,9 @@ func newCatalogRequest(write *commandv1.Write, request *fathomv1.WriteRequest, v
 }
 
 func convertResult(result catalog.Result) *commandv1.Result {
-	return &commandv1.Result{Write: &fathomv1.WriteResponse{TenantId: result.TenantID, Version: result.Version, Results: result.Results}}
+	return &commandv1.Result{
+		Write: &fathomv1.WriteResponse{TenantId: result.TenantID, Version: result.Version, Results: result.Results},
+	}
 }
 
 // StartEpoch implements raftnode.StateMachine.
@@ -290,7 +298,8 @@ func (t *Tenants) StartEpoch(position raftnode.Position) {
 	defer t.mutex.Unlock()
 	t.catalog.JumpEpoch(position.Epoch)
 	// Indexes of the previous epoch say nothing about this one.
-	t.requiredRegistryIndex, t.barrierRegistryIndex = 0, 0
+	t.requiredRegistryIndex = 0
+	t.barrierRegistryIndex = 0
 	t.Departures.replace(t.Departures.capture(), position.Index)
 	t.resetPosition(position)
 }
@@ -306,7 +315,10 @@ func (t *Tenants) Snapshot() raftnode.SnapshotFunc {
 		}
 		return chunks
 	}
-	header := &commandv1.SnapshotHeader{RequiredRegistryIndex: t.requiredRegistryIndex, BarrierRegistryIndex: t.barrierRegistryIndex}
+	header := &commandv1.SnapshotHeader{
+		RequiredRegistryIndex: t.requiredRegistryIndex,
+		BarrierRegistryIndex:  t.barrierRegistryIndex,
+	}
 	return t.newSnapshotFunc(header, t.catalog.Capture().Chunks(), listChunks)
 }
 

@@ -14,16 +14,21 @@ import (
 
 const testHostID = 1 << 8
 
-func (m *testTenants) newBoundWrite(requestID string, registryIndex uint64, operations ...*fathomv1.Operation) *commandv1.Write {
+func (m *testTenants) newBoundWrite(
+	requestID string, registryIndex uint64, operations ...*fathomv1.Operation,
+) *commandv1.Write {
 	write := m.newWrite(requestID, operations...)
-	write.HostIds, write.RegistryIndex = map[string]uint64{"host-1": testHostID}, registryIndex
+	write.HostIds = map[string]uint64{"host-1": testHostID}
+	write.RegistryIndex = registryIndex
 	return write
 }
 
 func TestRetryAfterSnapshotReturnsTheFirstResult(t *testing.T) {
 	m := newTestTenants(t)
-	refusedWrite, savedWrite := m.newWrite("refused", newPortDeletion("web")), m.newWrite("saved", newPortCreation("web", ""))
-	refusal, saved := m.applyWrite(refusedWrite), m.applyWrite(savedWrite)
+	refusedWrite := m.newWrite("refused", newPortDeletion("web"))
+	savedWrite := m.newWrite("saved", newPortCreation("web", ""))
+	refusal := m.applyWrite(refusedWrite)
+	saved := m.applyWrite(savedWrite)
 	require.Equal(t, fathomv1.Outcome_OUTCOME_REFUSED, refusal.Error.Outcome)
 	require.EqualValues(t, 2, saved.Write.Version)
 
@@ -47,7 +52,12 @@ func TestSummaryFollowsTheTenantWithoutTheMutex(t *testing.T) {
 	require.Equal(t, 7, getWriteRate())
 	m.reload()
 	require.Equal(t, 7, getWriteRate())
-	m.applyWrite(m.newWrite("delete", &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}}))
+	m.applyWrite(
+		m.newWrite(
+			"delete",
+			&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}},
+		),
+	)
 	require.Zero(t, getWriteRate())
 }
 
@@ -67,7 +77,9 @@ func TestDeparturesLastUntilTheHostHasSettled(t *testing.T) {
 	m := newTestTenants(t)
 	var tenantID uint64
 	for _, requestID := range []string{"first", "second"} {
-		tenantID = m.applyWrite(m.newBoundWrite(requestID, 1, newPortCreation("web", "host-1"), newPortDeletion("web"))).Write.TenantId
+		tenantID = m.applyWrite(
+			m.newBoundWrite(requestID, 1, newPortCreation("web", "host-1"), newPortDeletion("web")),
+		).Write.TenantId
 	}
 	m.reload()
 	for _, settledIndex := range []uint64{0, m.position.Index - 1} {
@@ -96,20 +108,34 @@ func TestLaterFeatureVersionIsNotApplied(t *testing.T) {
 	require.Panics(t, func() { m.Apply(entries) })
 
 	header, _ := (&commandv1.SnapshotChunk{Header: &commandv1.SnapshotHeader{FeatureVersion: uint32(feature.Latest) + 1}}).MarshalVT()
-	require.ErrorContains(t, m.Restore(m.position, bytes.NewReader(append([]byte{byte(len(header))}, header...))), "feature version 3")
+	require.ErrorContains(
+		t, m.Restore(m.position, bytes.NewReader(append([]byte{byte(len(header))}, header...))), "feature version 3",
+	)
 }
 
 func TestRetainedRefusalDoesNotReachALaterTenant(t *testing.T) {
 	m := newTestTenants(t)
 	first, _ := m.FindSummary("acme")
-	write, otherContent := m.newWrite("refused", newPortDeletion("web")), m.newWrite("refused", newPortDeletion("db"))
+	write := m.newWrite("refused", newPortDeletion("web"))
+	otherContent := m.newWrite("refused", newPortDeletion("db"))
 	refusal := m.applyWrite(write).Error
-	write.TokenTenantId, otherContent.TokenTenantId = first.ID, first.ID
+	write.TokenTenantId = first.ID
+	otherContent.TokenTenantId = first.ID
 	require.True(t, refusal.EqualVT(m.applyWrite(write).Error), "a retry with the first tenant's token")
 	require.Contains(t, m.applyWrite(otherContent).Error.GetMessage(), "different content")
 
-	m.applyWrite(m.newWrite("delete", &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}}))
-	second := m.applyWrite(m.newWrite("recreate", &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}}))
+	m.applyWrite(
+		m.newWrite(
+			"delete",
+			&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}},
+		),
+	)
+	second := m.applyWrite(
+		m.newWrite(
+			"recreate",
+			&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}},
+		),
+	)
 	m.reload()
 	write.TokenTenantId = second.Write.TenantId
 	require.Contains(t, m.applyWrite(write).Error.GetMessage(), "deleted tenant")

@@ -117,7 +117,11 @@ func (l *Log) AddWithinBudget(key Key, contentHash uint64, result *commandv1.Res
 func summarizeResult(result *commandv1.Result) *commandv1.Result {
 	if failure := result.GetError(); failure != nil {
 		return &commandv1.Result{
-			Error:           &fathomv1.WriteError{Outcome: failure.GetOutcome(), Code: failure.GetCode(), Message: "refused earlier"},
+			Error: &fathomv1.WriteError{
+				Outcome: failure.GetOutcome(),
+				Code:    failure.GetCode(),
+				Message: "refused earlier",
+			},
 			RefusedTenantId: result.GetRefusedTenantId(),
 		}
 	}

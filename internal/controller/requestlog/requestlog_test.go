@@ -37,7 +37,10 @@ func hasResult(log *Log, number int) bool {
 
 func TestFindReturnsTheAddedResult(t *testing.T) {
 	log := New(nil, 2)
-	results := []*commandv1.Result{{}, largeResult, {Error: &fathomv1.WriteError{Message: strings.Repeat("y", 2*segmentSize)}}, {Write: &fathomv1.WriteResponse{Version: 7}}}
+	results := []*commandv1.Result{
+		{}, largeResult, {Error: &fathomv1.WriteError{Message: strings.Repeat("y", 2*segmentSize)}},
+		{Write: &fathomv1.WriteResponse{Version: 7}},
+	}
 	for number, result := range results {
 		log.Add(makeKey(number), uint64(100+number), result)
 	}

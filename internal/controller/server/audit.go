@@ -60,7 +60,9 @@ func (s *clusterService) ListAllAuditRecords(
 	}
 	var startTime time.Time
 	if text := input.Trim(request.GetStartTime()); text != "" && startTime.UnmarshalText([]byte(text)) != nil {
-		return nil, newError(connect.CodeInvalidArgument, "start_time %.100q: expected RFC 3339, such as 2027-01-31T08:00:00Z", text)
+		return nil, newError(
+			connect.CodeInvalidArgument, "start_time %.100q: expected RFC 3339, such as 2027-01-31T08:00:00Z", text,
+		)
 	}
 	if len(query.Cursor) == 0 {
 		query.Cursor = audit.NewStartCursor(startTime)

@@ -21,7 +21,9 @@ const (
 	maxOperatorCalls = 16384
 )
 
-var errInvalidToken = connect.NewError(connect.CodeUnauthenticated, errors.New("authorization: the bearer token is missing, invalid, expired or revoked"))
+var errInvalidToken = connect.NewError(
+	connect.CodeUnauthenticated, errors.New("authorization: the bearer token is missing, invalid, expired or revoked"),
+)
 
 // authenticator checks the token of each call, and bounds the calls in progress.
 type authenticator struct {
@@ -70,7 +72,9 @@ func (a *authenticator) admitCall(request *http.Request) (caller, error) {
 		limit = maxTenantCalls
 	}
 	if !a.callCounts.Acquire(authenticated.GetTenantId(), 1, limit) {
-		return caller{}, newError(connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit)
+		return caller{}, newError(
+			connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit,
+		)
 	}
 	return authenticated, nil
 }
@@ -88,7 +92,8 @@ func (a *authenticator) authenticate(ctx context.Context, procedure, authorizati
 	switch {
 	case procedure == fathomv1connect.DiagnosticServiceGetStatusProcedure:
 		err = a.shards.checkTokensLoaded()
-	case hasService(procedure, fathomv1connect.DiagnosticServiceName), procedure == fathomv1connect.HostServiceGetHostProcedure:
+	case hasService(procedure, fathomv1connect.DiagnosticServiceName),
+		procedure == fathomv1connect.HostServiceGetHostProcedure:
 		err = a.shards.checkServing(model.SystemShard)
 	default:
 		err = a.shards.checkQuorumContact(model.SystemShard)

@@ -22,7 +22,10 @@ func (p *writePipeline) watchReplicaLag(ctx context.Context) {
 // getReplicaLag returns the lag that most frontends, or most gateways, have reached.
 func (p *writePipeline) getReplicaLag() time.Duration {
 	now := time.Now()
-	return max(computeMajorityLag(p.members.hub.ListMembers(auth.RoleFrontend), now), computeMajorityLag(p.members.hub.ListMembers(auth.RoleGateway), now))
+	return max(
+		computeMajorityLag(p.members.hub.ListMembers(auth.RoleFrontend), now),
+		computeMajorityLag(p.members.hub.ListMembers(auth.RoleGateway), now),
+	)
 }
 
 // computeMajorityLag uses each responsive member's lag at its last report, because

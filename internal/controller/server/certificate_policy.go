@@ -37,7 +37,9 @@ func getNextAuthorityStep(policy *certificatev1.Policy) string {
 }
 
 func findRevocation(policy *certificatev1.Policy, identity string) int {
-	return slices.IndexFunc(policy.Revocations, func(entry *certificatev1.Revocation) bool { return entry.Identity == identity })
+	return slices.IndexFunc(
+		policy.Revocations, func(entry *certificatev1.Revocation) bool { return entry.Identity == identity },
+	)
 }
 
 // UpdateCertificatePolicy implements ClusterService.
@@ -72,20 +74,27 @@ func (s *clusterService) UpdateCertificatePolicy(
 	return result.GetCertificatePolicy(), err
 }
 
-func (s *clusterService) addRevocation(ctx context.Context, policy *certificatev1.Policy, target *fathomv1.CertificateOwner) error {
+func (s *clusterService) addRevocation(
+	ctx context.Context, policy *certificatev1.Policy, target *fathomv1.CertificateOwner,
+) error {
 	identity, err := s.resolveIdentity(ctx, &fathomv1.IssueCertificateRequest{Role: target.GetRole(), Name: target.GetName()})
 	if err != nil {
 		return err
 	}
 	if _, isMember := s.inspector.listServers()[identity.String()]; isMember && identity.Role == auth.RoleController {
-		return newError(connect.CodeFailedPrecondition, "name %q: remove the controller from the cluster first", identity.Name)
+		return newError(
+			connect.CodeFailedPrecondition, "name %q: remove the controller from the cluster first", identity.Name,
+		)
 	}
 	now := time.Now()
 	policy.Revocations = slices.DeleteFunc(policy.Revocations, func(entry *certificatev1.Revocation) bool {
 		return entry.Identity == identity.String() || now.Sub(time.Unix(entry.Time, 0)) > revocationRetention
 	})
 	if len(policy.Revocations) >= maxRevocationCount {
-		return newError(connect.CodeResourceExhausted, "name %q: the limit of %d revocations is reached", target.GetName(), maxRevocationCount)
+		return newError(
+			connect.CodeResourceExhausted, "name %q: the limit of %d revocations is reached", target.GetName(),
+			maxRevocationCount,
+		)
 	}
 	revocation := &certificatev1.Revocation{Identity: identity.String(), Version: policy.Version, Time: now.Unix()}
 	policy.Revocations = append(policy.Revocations, revocation)
@@ -93,7 +102,9 @@ func (s *clusterService) addRevocation(ctx context.Context, policy *certificatev
 }
 
 // advanceAuthority makes change the next step of replacing the authority.
-func (s *clusterService) advanceAuthority(ctx context.Context, change *commandv1.SetCertificatePolicy, requestedStep string) error {
+func (s *clusterService) advanceAuthority(
+	ctx context.Context, change *commandv1.SetCertificatePolicy, requestedStep string,
+) error {
 	status, err := s.GetCertificateStatus(ctx, nil)
 	if err != nil {
 		return err
@@ -104,8 +115,10 @@ func (s *clusterService) advanceAuthority(ctx context.Context, change *commandv1
 	case !strings.EqualFold(strings.TrimSpace(requestedStep), step):
 		return newError(connect.CodeFailedPrecondition, "authority_step %.100q: the next step is %q", requestedStep, step)
 	case status.BlockingCount > 0:
-		return newError(connect.CodeFailedPrecondition, "authority_step %q: %d processes %v have not completed the step before it",
-			step, status.BlockingCount, status.Blocking[:min(len(status.Blocking), maxNamesInError)])
+		return newError(
+			connect.CodeFailedPrecondition, "authority_step %q: %d processes %v have not completed the step before it",
+			step, status.BlockingCount, status.Blocking[:min(len(status.Blocking), maxNamesInError)],
+		)
 	case step == machine.KeyStepAdd:
 		var certificate []byte
 		certificate, change.AuthorityKey, err = auth.GenerateAuthority(s.issuer.Authority.ClusterID())

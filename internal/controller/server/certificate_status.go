@@ -130,13 +130,18 @@ func (i *certificateInspector) addToStatus(response *fathomv1.GetStatusResponse)
 	latest := cmp.Or(i.latest.Load(), &inspection{expireTime: i.issuer.Credentials.Certificate().NotAfter})
 	response.CertificateExpireTime = latest.expireTime.UTC().Format(time.RFC3339)
 	if count := len(latest.overdue); count > 0 {
-		response.Problems = append(response.Problems, fmt.Sprintf("%d certificates were not renewed in time, and the first expires at %s: %s",
-			count, response.CertificateExpireTime, strings.Join(latest.overdue[:min(count, maxNamesInError)], ", ")))
+		response.Problems = append(
+			response.Problems,
+			fmt.Sprintf("%d certificates were not renewed in time, and the first expires at %s: %s",
+				count, response.CertificateExpireTime, strings.Join(latest.overdue[:min(count, maxNamesInError)], ", ")),
+		)
 	}
 }
 
 // GetCertificateStatus implements ClusterService.
-func (s *clusterService) GetCertificateStatus(ctx context.Context, _ *fathomv1.GetCertificateStatusRequest) (*fathomv1.CertificateStatus, error) {
+func (s *clusterService) GetCertificateStatus(
+	ctx context.Context, _ *fathomv1.GetCertificateStatusRequest,
+) (*fathomv1.CertificateStatus, error) {
 	policy, err := s.issuer.readPolicy(ctx)
 	if err != nil {
 		return nil, err

@@ -21,7 +21,9 @@ import (
 const maxCertificateAddresses = 16
 
 // IssueCertificate implements ClusterService.
-func (s *clusterService) IssueCertificate(ctx context.Context, request *fathomv1.IssueCertificateRequest) (*fathomv1.IssueCertificateResponse, error) {
+func (s *clusterService) IssueCertificate(
+	ctx context.Context, request *fathomv1.IssueCertificateRequest,
+) (*fathomv1.IssueCertificateResponse, error) {
 	if len(request.GetCertificate()) > 0 {
 		return s.renewCertificate(ctx, request)
 	}
@@ -38,7 +40,10 @@ func (s *clusterService) IssueCertificate(ctx context.Context, request *fathomv1
 		return nil, err
 	}
 	if count := len(request.GetAddresses()); count > maxCertificateAddresses || count > 0 && role != auth.RoleController {
-		return nil, newError(connect.CodeInvalidArgument, "addresses: has %d elements; a controller may have %d, other roles none", count, maxCertificateAddresses)
+		return nil, newError(
+			connect.CodeInvalidArgument, "addresses: has %d elements; a controller may have %d, other roles none",
+			count, maxCertificateAddresses,
+		)
 	}
 	addresses := make([]netip.Addr, len(request.GetAddresses()))
 	for index, address := range request.GetAddresses() {
@@ -54,24 +59,34 @@ func (s *clusterService) IssueCertificate(ctx context.Context, request *fathomv1
 	return &fathomv1.IssueCertificateResponse{Certificate: certificate}, nil
 }
 
-func (s *clusterService) renewCertificate(ctx context.Context, request *fathomv1.IssueCertificateRequest) (*fathomv1.IssueCertificateResponse, error) {
+func (s *clusterService) renewCertificate(
+	ctx context.Context, request *fathomv1.IssueCertificateRequest,
+) (*fathomv1.IssueCertificateResponse, error) {
 	if _, err := s.issuer.readPolicy(ctx); err != nil {
 		return nil, err
 	}
 	current, err := x509.ParseCertificate(request.Certificate)
 	if err != nil || !request.EqualVT(&fathomv1.IssueCertificateRequest{Certificate: request.Certificate}) {
-		return nil, newError(connect.CodeInvalidArgument, "certificate of %d bytes: expected X.509 DER, and no other field", len(request.Certificate))
+		return nil, newError(
+			connect.CodeInvalidArgument, "certificate of %d bytes: expected X.509 DER, and no other field",
+			len(request.Certificate),
+		)
 	}
 	renewed, err := s.issuer.renewIfValidAt(current, current.NotAfter)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	slog.Info("audit", "action", "IssueCertificateRequest", "target", current.Subject.CommonName, "token", getCaller(ctx).GetName())
+	slog.Info(
+		"audit", "action", "IssueCertificateRequest", "target", current.Subject.CommonName, "token",
+		getCaller(ctx).GetName(),
+	)
 	return &fathomv1.IssueCertificateResponse{Certificate: renewed}, nil
 }
 
 // resolveIdentity returns the identity of the process that request names.
-func (s *clusterService) resolveIdentity(ctx context.Context, request *fathomv1.IssueCertificateRequest) (auth.Identity, error) {
+func (s *clusterService) resolveIdentity(
+	ctx context.Context, request *fathomv1.IssueCertificateRequest,
+) (auth.Identity, error) {
 	role := auth.Role(strings.ToLower(strings.TrimSpace(request.GetRole())))
 	var name string
 	var err error
@@ -79,7 +94,10 @@ func (s *clusterService) resolveIdentity(ctx context.Context, request *fathomv1.
 	case role == auth.RoleHost:
 		name, err = s.getHostIdentityName(ctx, request)
 	case role != auth.RoleController && role != auth.RoleFrontend && role != auth.RoleGateway:
-		err = newError(connect.CodeInvalidArgument, "role %.100q: expected controller, frontend, gateway or host", request.GetRole())
+		err = newError(
+			connect.CodeInvalidArgument, "role %.100q: expected controller, frontend, gateway or host",
+			request.GetRole(),
+		)
 	case request.GetHostId() != 0:
 		err = newError(connect.CodeInvalidArgument, "host_id %d: valid only for role host", request.GetHostId())
 	default:
@@ -103,7 +121,10 @@ func (s *clusterService) getHostIdentityName(ctx context.Context, request *fatho
 	case request.GetHostId() == 0:
 		host, err = s.shards.findHost(request.GetName())
 	case request.GetName() != "":
-		err = newError(connect.CodeInvalidArgument, "name %.100q, host_id %d: only one may be set", request.GetName(), request.GetHostId())
+		err = newError(
+			connect.CodeInvalidArgument, "name %.100q, host_id %d: only one may be set", request.GetName(),
+			request.GetHostId(),
+		)
 	default:
 		s.shards.system.Read(func(state machine.SystemState) { host, _ = state.Registry.Replica().Host(request.GetHostId()) })
 		if host.ID == 0 {
@@ -119,7 +140,10 @@ func (s *clusterService) getHostIdentityName(ctx context.Context, request *fatho
 func checkPublicKey(field string, publicKeyDER []byte) error {
 	key, _ := x509.ParsePKIXPublicKey(publicKeyDER)
 	if _, ok := key.(*ecdsa.PublicKey); !ok {
-		return newError(connect.CodeInvalidArgument, "%s of %d bytes: not an ECDSA public key in PKIX DER form", field, len(publicKeyDER))
+		return newError(
+			connect.CodeInvalidArgument, "%s of %d bytes: not an ECDSA public key in PKIX DER form", field,
+			len(publicKeyDER),
+		)
 	}
 	return nil
 }

@@ -24,19 +24,26 @@ const (
 )
 
 // ListFlows implements DiagnosticService.
-func (s *diagnosticService) ListFlows(ctx context.Context, request *fathomv1.ListFlowsRequest) (*fathomv1.ListFlowsResponse, error) {
+func (s *diagnosticService) ListFlows(
+	ctx context.Context, request *fathomv1.ListFlowsRequest,
+) (*fathomv1.ListFlowsResponse, error) {
 	limit, err := parseLimit("limit", request.GetLimit())
 	if err != nil {
 		return nil, err
 	}
 	// A flow has a rule at each end. A host or port filter must match either end.
-	filter := &queryv1.FlowsRequest{Limit: 2 * uint32(limit), InitiatorsOnly: request.GetHost() == "" && request.GetPort() == ""}
+	filter := &queryv1.FlowsRequest{
+		Limit:          2 * uint32(limit),
+		InitiatorsOnly: request.GetHost() == "" && request.GetPort() == "",
+	}
 	if filter.TenantId, filter.PortId, err = s.resolveFilter(ctx, request.GetTenant(), request.GetPort()); err != nil {
 		return nil, err
 	}
 	if request.GetHost() != "" {
 		if !getCaller(ctx).isOperator() {
-			return nil, newError(connect.CodePermissionDenied, "host %.100q: only an operator token may see hosts", request.GetHost())
+			return nil, newError(
+				connect.CodePermissionDenied, "host %.100q: only an operator token may see hosts", request.GetHost(),
+			)
 		}
 		host, err := s.shards.findHost(request.GetHost())
 		if err != nil {
@@ -44,7 +51,9 @@ func (s *diagnosticService) ListFlows(ctx context.Context, request *fathomv1.Lis
 		}
 		filter.HostId = host.ID
 	}
-	answers := slices.Collect(s.members.queryMembers(ctx, auth.RoleFrontend, &queryv1.Request{Query: &queryv1.Request_Flows{Flows: filter}}))
+	answers := slices.Collect(
+		s.members.queryMembers(ctx, auth.RoleFrontend, &queryv1.Request{Query: &queryv1.Request_Flows{Flows: filter}}),
+	)
 	response := &fathomv1.ListFlowsResponse{StalenessMs: s.shards.getStalenessMs(answers...)}
 	response.Unresponsive, response.Incomplete = listUnresponsive(getCaller(ctx), answers)
 	var rules []*queryv1.Flow
@@ -79,7 +88,10 @@ func mergeRules(rules []*queryv1.Flow) (flows []*queryv1.Flow) {
 
 // resolveFilter returns the IDs of a tenant and one of its ports, or 0 for an
 // empty name. For a tenant token the tenant defaults to its own.
-func (s *diagnosticService) resolveFilter(ctx context.Context, tenantName, portName string) (tenantID, portID uint64, err error) {
+func (s *diagnosticService) resolveFilter(
+	ctx context.Context,
+	tenantName, portName string,
+) (tenantID, portID uint64, err error) {
 	if err := s.shards.acceptStale(ctx, model.SystemShard); err != nil {
 		return 0, 0, err
 	}
@@ -87,15 +99,18 @@ func (s *diagnosticService) resolveFilter(ctx context.Context, tenantName, portN
 	if tenantName == "" && portName == "" {
 		return 0, 0, nil
 	}
-	err = s.shards.readTenant(ctx, s.shards.acceptStale, tenantName, func(state machine.TenantState, tenant *model.Tenant) error {
-		tenantID = tenant.ID()
-		if portName == "" {
-			return nil
-		}
-		port, err := state.Catalog.GetPort(tenantName, portName)
-		portID = port.GetId()
-		return err
-	})
+	err = s.shards.readTenant(
+		ctx, s.shards.acceptStale, tenantName,
+		func(state machine.TenantState, tenant *model.Tenant) error {
+			tenantID = tenant.ID()
+			if portName == "" {
+				return nil
+			}
+			port, err := state.Catalog.GetPort(tenantName, portName)
+			portID = port.GetId()
+			return err
+		},
+	)
 	return tenantID, portID, err
 }
 
@@ -124,8 +139,12 @@ func (s *Shards) describeFlows(ctx context.Context, flows []*queryv1.Flow) (desc
 	for _, flow := range flows {
 		described = append(described, &fathomv1.Flow{
 			Tenant: names.getTenantName(flow.GetTenantId()),
-			Port:   names.getPortName(flow.GetPortId()), Host: s.getHostName(caller, flow.GetHostId()), LocalPrefix: decodePrefix(flow.GetLocalPrefix()).String(),
-			PeerPort: names.getPortName(flow.GetPeerPortId()), PeerHost: s.getHostName(caller, flow.GetPeerHostId()), RemotePrefix: decodePrefix(flow.GetRemotePrefix()).String(),
+			Port: names.getPortName(
+				flow.GetPortId(),
+			), Host: s.getHostName(caller, flow.GetHostId()), LocalPrefix: decodePrefix(flow.GetLocalPrefix()).String(),
+			PeerPort: names.getPortName(
+				flow.GetPeerPortId(),
+			), PeerHost: s.getHostName(caller, flow.GetPeerHostId()), RemotePrefix: decodePrefix(flow.GetRemotePrefix()).String(),
 			BytesPerSecond: flow.GetBytesPerSecond(), AgeMs: flow.GetAgeMs(),
 		})
 	}
@@ -139,12 +158,16 @@ func decodePrefix(encoded []byte) (prefix netip.Prefix) {
 }
 
 // ListDropCounters implements DiagnosticService.
-func (s *diagnosticService) ListDropCounters(ctx context.Context, request *fathomv1.ListDropCountersRequest) (*fathomv1.ListDropCountersResponse, error) {
+func (s *diagnosticService) ListDropCounters(
+	ctx context.Context, request *fathomv1.ListDropCountersRequest,
+) (*fathomv1.ListDropCountersResponse, error) {
 	tenantID, _, err := s.resolveFilter(ctx, request.GetTenant(), "")
 	if err != nil {
 		return nil, err
 	}
-	query := &queryv1.Request{Query: &queryv1.Request_DropCounters{DropCounters: &queryv1.DropCountersRequest{TenantId: tenantID}}}
+	query := &queryv1.Request{
+		Query: &queryv1.Request_DropCounters{DropCounters: &queryv1.DropCountersRequest{TenantId: tenantID}},
+	}
 	var answers []queryAnswer
 	sums := dropSums{}
 	for role, location := range map[auth.Role]string{auth.RoleFrontend: locationHost, auth.RoleGateway: locationGateway} {
@@ -153,7 +176,10 @@ func (s *diagnosticService) ListDropCounters(ctx context.Context, request *fatho
 			sums.add(location, answer.response.GetDropCounters().GetCounters())
 		}
 	}
-	response := &fathomv1.ListDropCountersResponse{Counters: s.shards.describeDropCounters(ctx, sums), StalenessMs: s.shards.getStalenessMs(answers...)}
+	response := &fathomv1.ListDropCountersResponse{
+		Counters:    s.shards.describeDropCounters(ctx, sums),
+		StalenessMs: s.shards.getStalenessMs(answers...),
+	}
 	response.Unresponsive, response.Incomplete = listUnresponsive(getCaller(ctx), answers)
 	return response, nil
 }
@@ -176,7 +202,10 @@ func (d dropSums) add(location string, counters []*queryv1.DropCounter) dropSums
 // describeDropCounters returns the largest sums, in descending order.
 func (s *Shards) describeDropCounters(ctx context.Context, sums dropSums) (counters []*fathomv1.DropCounter) {
 	keys := slices.SortedFunc(maps.Keys(sums), func(a, b dropKey) int {
-		return cmp.Or(cmp.Compare(sums[b], sums[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason), cmp.Compare(a.location, b.location))
+		return cmp.Or(
+			cmp.Compare(sums[b], sums[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason),
+			cmp.Compare(a.location, b.location),
+		)
 	})
 	keys = keys[:min(len(keys), input.MaxPageSize)]
 	var tenantIDs []uint64

@@ -18,15 +18,29 @@ func TestMergeRulesKeepsTheHeavierEndOfEachFlow(t *testing.T) {
 		return encoded
 	}
 	newRule := func(portID uint64, local string, peerPortID uint64, remote string, rate uint64) *queryv1.Flow {
-		return &queryv1.Flow{PortId: portID, LocalPrefix: encodePrefix(local), PeerPortId: peerPortID, RemotePrefix: encodePrefix(remote), BytesPerSecond: rate}
+		return &queryv1.Flow{
+			PortId:         portID,
+			LocalPrefix:    encodePrefix(local),
+			PeerPortId:     peerPortID,
+			RemotePrefix:   encodePrefix(remote),
+			BytesPerSecond: rate,
+		}
 	}
-	request, reply := newRule(1, "10.0.0.1", 2, "10.0.0.2", 30), newRule(2, "10.0.0.2", 1, "10.0.0.1", 40)
-	otherAddress, otherTenant := newRule(1, "10.0.0.3", 2, "10.0.0.2", 20), newRule(3, "10.0.0.1", 4, "10.0.0.2", 10)
-	require.Equal(t, []*queryv1.Flow{reply, otherAddress, otherTenant}, mergeRules([]*queryv1.Flow{otherTenant, request, otherAddress, reply}))
+	request := newRule(1, "10.0.0.1", 2, "10.0.0.2", 30)
+	reply := newRule(2, "10.0.0.2", 1, "10.0.0.1", 40)
+	otherAddress := newRule(1, "10.0.0.3", 2, "10.0.0.2", 20)
+	otherTenant := newRule(3, "10.0.0.1", 4, "10.0.0.2", 10)
+	require.Equal(
+		t, []*queryv1.Flow{reply, otherAddress, otherTenant},
+		mergeRules([]*queryv1.Flow{otherTenant, request, otherAddress, reply}),
+	)
 }
 
 func TestOnlyOperatorsSeeTheNamesOfUnresponsiveMembers(t *testing.T) {
-	answers := []queryAnswer{{member: auth.Identity{Name: "frontend-1"}, response: &queryv1.Response{}}, {member: auth.Identity{Name: "gateway-1"}}}
+	answers := []queryAnswer{
+		{member: auth.Identity{Name: "frontend-1"}, response: &queryv1.Response{}},
+		{member: auth.Identity{Name: "gateway-1"}},
+	}
 	for tenantID, expectedNames := range map[uint64][]string{0: {"gateway-1"}, 257: nil} {
 		token := caller{&fathomv1.Token{TenantId: tenantID}}
 		names, isIncomplete := listUnresponsive(token, answers)

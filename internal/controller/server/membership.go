@@ -18,7 +18,9 @@ import (
 const backupChunkSize = 1 << 20
 
 // AddController implements ClusterService.
-func (s *clusterService) AddController(ctx context.Context, request *fathomv1.AddControllerRequest) (*fathomv1.AddControllerResponse, error) {
+func (s *clusterService) AddController(
+	ctx context.Context, request *fathomv1.AddControllerRequest,
+) (*fathomv1.AddControllerResponse, error) {
 	name, err := input.NormalizeName("name", request.GetName())
 	if err != nil {
 		return nil, err
@@ -35,7 +37,9 @@ func (s *clusterService) AddController(ctx context.Context, request *fathomv1.Ad
 }
 
 // RemoveController implements ClusterService.
-func (s *clusterService) RemoveController(ctx context.Context, request *fathomv1.RemoveControllerRequest) (*fathomv1.RemoveControllerResponse, error) {
+func (s *clusterService) RemoveController(
+	ctx context.Context, request *fathomv1.RemoveControllerRequest,
+) (*fathomv1.RemoveControllerResponse, error) {
 	name, err := input.NormalizeName("name", request.GetName())
 	if err != nil {
 		return nil, err
@@ -63,7 +67,9 @@ func (w backupWriter) Write(data []byte) (written int, err error) {
 }
 
 // Backup implements ClusterService.
-func (s *clusterService) Backup(ctx context.Context, _ *fathomv1.BackupRequest, stream *connect.ServerStream[fathomv1.BackupResponse]) error {
+func (s *clusterService) Backup(
+	ctx context.Context, _ *fathomv1.BackupRequest, stream *connect.ServerStream[fathomv1.BackupResponse],
+) error {
 	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
 	if err := s.shards.node.Backup(ctx, output); err != nil {
 		return machine.ConvertError(err)

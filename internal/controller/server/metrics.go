@@ -33,11 +33,16 @@ func newMetrics(registerer prometheus.Registerer, s *Shards) *metrics {
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix(metricPrefix, registerer))
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 16)
 	addGauge := func(name, help string, labels prometheus.Labels, getValue func() int) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, func() float64 { return float64(getValue()) })
+		factory.NewGaugeFunc(
+			prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels},
+			func() float64 { return float64(getValue()) },
+		)
 	}
 	addGauge("hosts", "Enrolled hosts.", nil, s.countHosts)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "staleness_seconds", Help: "Time since every shard was known to be current."},
-		func() float64 { return s.GetClusterStaleness().Seconds() })
+	factory.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "staleness_seconds", Help: "Time since every shard was known to be current."},
+		func() float64 { return s.GetClusterStaleness().Seconds() },
+	)
 	for _, tenants := range s.tenantShards[1:] {
 		labels := prometheus.Labels{"shard": strconv.Itoa(tenants.index)}
 		addGauge("tenants", "Tenants in the shard.", labels, func() int {
@@ -51,13 +56,35 @@ func newMetrics(registerer prometheus.Registerer, s *Shards) *metrics {
 		addGauge("request_log_bytes", "Size of the results retained for retries.", labels, tenants.GetRequestLogSize)
 	}
 	return &metrics{
-		factory:       factory,
-		calls:         factory.NewCounterVec(prometheus.CounterOpts{Name: "calls_total", Help: "Unary API calls."}, []string{"method", "code"}),
-		rejectedCalls: factory.NewCounterVec(prometheus.CounterOpts{Name: "rejected_calls_total", Help: "API calls rejected before their request was read."}, []string{"code"}),
-		failedWrites:  factory.NewCounterVec(prometheus.CounterOpts{Name: "failed_writes_total", Help: "Write attempts that returned an error."}, []string{"outcome", "code"}),
-		callDuration:  factory.NewHistogramVec(prometheus.HistogramOpts{Name: "call_duration_seconds", Help: "Duration of unary API calls.", Buckets: buckets}, []string{"method"}),
-		writeDuration: factory.NewHistogram(prometheus.HistogramOpts{Name: "write_duration_seconds", Help: "Time from the receipt of a successful write to its result.", Buckets: buckets}),
-		operations:    factory.NewCounter(prometheus.CounterOpts{Name: "operations_total", Help: "Operations in the successful writes that this controller received."}),
+		factory: factory,
+		calls: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: "calls_total", Help: "Unary API calls."}, []string{"method", "code"},
+		),
+		rejectedCalls: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: "rejected_calls_total", Help: "API calls rejected before their request was read."},
+			[]string{"code"},
+		),
+		failedWrites: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: "failed_writes_total", Help: "Write attempts that returned an error."},
+			[]string{"outcome", "code"},
+		),
+		callDuration: factory.NewHistogramVec(
+			prometheus.HistogramOpts{Name: "call_duration_seconds", Help: "Duration of unary API calls.", Buckets: buckets},
+			[]string{"method"},
+		),
+		writeDuration: factory.NewHistogram(
+			prometheus.HistogramOpts{
+				Name:    "write_duration_seconds",
+				Help:    "Time from the receipt of a successful write to its result.",
+				Buckets: buckets,
+			},
+		),
+		operations: factory.NewCounter(
+			prometheus.CounterOpts{
+				Name: "operations_total",
+				Help: "Operations in the successful writes that this controller received.",
+			},
+		),
 	}
 }
 
@@ -76,7 +103,8 @@ func (m *metrics) addWriteGauges(writes *writePipeline) {
 }
 
 func (m *metrics) observeCall(procedure string, err error, duration time.Duration) {
-	method, code := path.Base(procedure), "ok"
+	method := path.Base(procedure)
+	code := "ok"
 	if err != nil {
 		code = connect.CodeOf(err).String()
 	}

@@ -27,7 +27,9 @@ const maxNamesInError = 10
 const initialKeyRetryInterval = 20 * time.Millisecond
 
 // GetPacketKeyStatus implements ClusterService.
-func (s *clusterService) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.GetPacketKeyStatusRequest) (*fathomv1.PacketKeyStatus, error) {
+func (s *clusterService) GetPacketKeyStatus(
+	ctx context.Context, _ *fathomv1.GetPacketKeyStatusRequest,
+) (*fathomv1.PacketKeyStatus, error) {
 	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
@@ -35,7 +37,9 @@ func (s *clusterService) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.Get
 	var position raftnode.Position
 	s.shards.system.Read(func(state machine.SystemState) {
 		keys := state.Registry.Replica().PacketKeys()
-		status.Version, status.SendingKeyId, status.NextStep = keys.GetVersion(), keys.GetSendingKeyId(), machine.GetNextKeyStep(state.Registry)
+		status.Version = keys.GetVersion()
+		status.SendingKeyId = keys.GetSendingKeyId()
+		status.NextStep = machine.GetNextKeyStep(state.Registry)
 		for _, key := range keys.GetKeys() {
 			status.KeyIds = append(status.KeyIds, key.GetId())
 		}
@@ -45,12 +49,15 @@ func (s *clusterService) GetPacketKeyStatus(ctx context.Context, _ *fathomv1.Get
 		return status, nil
 	}
 	blockingHosts := s.findHostsWithoutKeySet(ctx)
-	status.BlockingHosts, status.BlockingHostCount = s.shards.listHostNames(getCaller(ctx), blockingHosts), uint32(len(blockingHosts))
+	status.BlockingHosts = s.shards.listHostNames(getCaller(ctx), blockingHosts)
+	status.BlockingHostCount = uint32(len(blockingHosts))
 	// A gateway that is cut off from the controllers may still forward packets, so it blocks too.
 	gatewayContext, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	var err error
-	status.BlockingGateways, err = s.members.hub.WaitForGateways(gatewayContext, model.SystemShard, position.Epoch, position.Index)
+	status.BlockingGateways, err = s.members.hub.WaitForGateways(
+		gatewayContext, model.SystemShard, position.Epoch, position.Index,
+	)
 	if err != nil && len(status.GetBlockingGateways()) == 0 {
 		// Hosts keep their last pool, which this controller may not know, until a gateway connects.
 		status.BlockingGateways = []string{"(no gateway is connected)"}
@@ -78,23 +85,36 @@ func (s *clusterService) findHostsWithoutKeySet(ctx context.Context) hostSet {
 }
 
 // AdvancePacketKeyRotation implements ClusterService.
-func (s *clusterService) AdvancePacketKeyRotation(ctx context.Context, request *fathomv1.AdvancePacketKeyRotationRequest) (*fathomv1.AdvancePacketKeyRotationResponse, error) {
+func (s *clusterService) AdvancePacketKeyRotation(
+	ctx context.Context, request *fathomv1.AdvancePacketKeyRotationRequest,
+) (*fathomv1.AdvancePacketKeyRotationResponse, error) {
 	status, err := s.GetPacketKeyStatus(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
-	step := &commandv1.PacketKeyStep{Step: strings.ToLower(strings.TrimSpace(request.GetStep())), KeySetVersion: status.GetVersion()}
+	step := &commandv1.PacketKeyStep{
+		Step:          strings.ToLower(strings.TrimSpace(request.GetStep())),
+		KeySetVersion: status.GetVersion(),
+	}
 	var refusal error
 	switch hosts, gateways := status.GetBlockingHosts(), status.GetBlockingGateways(); {
 	case step.GetStep() != status.GetNextStep():
-		refusal = newError(connect.CodeFailedPrecondition, "step %.100q: the next step is %q", request.GetStep(), status.GetNextStep())
+		refusal = newError(
+			connect.CodeFailedPrecondition, "step %.100q: the next step is %q", request.GetStep(), status.GetNextStep(),
+		)
 	case len(hosts)+len(gateways) > 0:
-		refusal = newError(connect.CodeFailedPrecondition, "step %q: %d hosts %v and %d gateways %v have not acknowledged the key set", step.GetStep(),
-			status.GetBlockingHostCount(), hosts[:min(len(hosts), maxNamesInError)], len(gateways), gateways[:min(len(gateways), maxNamesInError)])
+		refusal = newError(
+			connect.CodeFailedPrecondition, "step %q: %d hosts %v and %d gateways %v have not acknowledged the key set",
+			step.GetStep(), status.GetBlockingHostCount(), hosts[:min(len(hosts), maxNamesInError)], len(gateways),
+			gateways[:min(len(gateways), maxNamesInError)],
+		)
 	case step.GetStep() == machine.KeyStepAdd:
 		step.Secret = newPacketKeySecret()
 	}
-	result, err := s.writes.writeSystem(ctx, request, status.GetNextStep(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_PacketKeyStep{PacketKeyStep: step}}, refusal)
+	result, err := s.writes.writeSystem(
+		ctx, request, status.GetNextStep(),
+		&commandv1.SystemCommand{Kind: &commandv1.SystemCommand_PacketKeyStep{PacketKeyStep: step}}, refusal,
+	)
 	return result.GetPacketKey(), err
 }
 

@@ -45,7 +45,8 @@ func (q *memberQuerier) queryMembers(ctx context.Context, role auth.Role, reques
 				answer := queryAnswer{member: member.Identity}
 				if member.IsResponsive() {
 					response := &queryv1.Response{}
-					if body, err := q.hub.Query(ctx, member.Identity, encoded); err == nil && response.UnmarshalVT(body) == nil {
+					if body, err := q.hub.Query(ctx, member.Identity, encoded); err == nil &&
+						response.UnmarshalVT(body) == nil {
 						answer.response = response
 					}
 				}

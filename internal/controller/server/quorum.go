@@ -41,7 +41,9 @@ func (s *Shards) GetClusterStaleness() (staleness time.Duration) {
 // checkServing returns an error while a shard's local state must not be exposed, even as stale.
 func (s *Shards) checkServing(shardIndex int) error {
 	if status := s.node.ShardStatus(shardIndex); !status.IsServing {
-		return newError(connect.CodeUnavailable, "%s is not serving shard %d: %s", s.controllerName, shardIndex, status.WaitReason)
+		return newError(
+			connect.CodeUnavailable, "%s is not serving shard %d: %s", s.controllerName, shardIndex, status.WaitReason,
+		)
 	}
 	return nil
 }

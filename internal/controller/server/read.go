@@ -18,11 +18,16 @@ import (
 )
 
 // getResource reads one named resource linearizably.
-func getResource[T any](ctx context.Context, s *Shards, request *fathomv1.GetRequest, get func(*catalog.Shard, string, string) (*T, error)) (resource *T, err error) {
-	err = s.readTenant(ctx, s.waitForShard, request.GetTenant(), func(state machine.TenantState, _ *model.Tenant) (err error) {
-		resource, err = get(state.Catalog, request.GetTenant(), request.GetName())
-		return err
-	})
+func getResource[T any](
+	ctx context.Context, s *Shards, request *fathomv1.GetRequest, get func(*catalog.Shard, string, string) (*T, error),
+) (resource *T, err error) {
+	err = s.readTenant(
+		ctx, s.waitForShard, request.GetTenant(),
+		func(state machine.TenantState, _ *model.Tenant) (err error) {
+			resource, err = get(state.Catalog, request.GetTenant(), request.GetName())
+			return err
+		},
+	)
 	return resource, err
 }
 
@@ -93,7 +98,10 @@ func parseLimit(field string, value uint32) (int, error) {
 // parseNumericPage parses a request whose page token is a number, or 0 if empty.
 func parseNumericPage(request pageRequest) (cursor uint64, limit int, err error) {
 	if cursor, err = strconv.ParseUint(cmp.Or(request.GetPageToken(), "0"), 10, 64); err != nil {
-		return 0, 0, newError(connect.CodeInvalidArgument, "page_token %.100q: not the next_page_token of this list", request.GetPageToken())
+		return 0, 0, newError(
+			connect.CodeInvalidArgument, "page_token %.100q: not the next_page_token of this list",
+			request.GetPageToken(),
+		)
 	}
 	limit, err = parseLimit("page_size", request.GetPageSize())
 	return cursor, limit, err
@@ -105,13 +113,18 @@ func (s *networkService) GetTenant(ctx context.Context, request *fathomv1.GetTen
 }
 
 func (s *Shards) getTenant(ctx context.Context, name string) (*fathomv1.Tenant, error) {
-	return getResource(ctx, s, &fathomv1.GetRequest{Tenant: name}, func(state *catalog.Shard, name, _ string) (*fathomv1.Tenant, error) {
-		return state.GetTenant(name)
-	})
+	return getResource(
+		ctx, s, &fathomv1.GetRequest{Tenant: name},
+		func(state *catalog.Shard, name, _ string) (*fathomv1.Tenant, error) {
+			return state.GetTenant(name)
+		},
+	)
 }
 
 // ListTenants implements NetworkService. It merges a page of every shard.
-func (s *networkService) ListTenants(ctx context.Context, request *fathomv1.ListTenantsRequest) (*fathomv1.ListTenantsResponse, error) {
+func (s *networkService) ListTenants(
+	ctx context.Context, request *fathomv1.ListTenantsRequest,
+) (*fathomv1.ListTenantsResponse, error) {
 	limit, err := parseLimit("page_size", request.GetPageSize())
 	if err != nil {
 		return nil, err
@@ -143,7 +156,9 @@ func (s *networkService) GetSubnet(ctx context.Context, request *fathomv1.GetReq
 }
 
 // ListSubnets implements NetworkService.
-func (s *networkService) ListSubnets(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListSubnetsResponse, error) {
+func (s *networkService) ListSubnets(
+	ctx context.Context, request *fathomv1.ListRequest,
+) (*fathomv1.ListSubnetsResponse, error) {
 	page, err := listResources(ctx, s.shards, request, (*catalog.Shard).ListSubnets)
 	return &fathomv1.ListSubnetsResponse{Subnets: page.items, NextPageToken: page.nextToken, Version: page.version}, err
 }
@@ -163,7 +178,13 @@ func (s *networkService) ListPorts(ctx context.Context, request *fathomv1.ListRe
 	if err != nil {
 		return nil, err
 	}
-	return &fathomv1.ListPortsResponse{Ports: page.items, NextPageToken: page.nextToken, Version: page.version}, s.shards.describePortHosts(ctx, page.items...)
+	return &fathomv1.ListPortsResponse{
+			Ports:         page.items,
+			NextPageToken: page.nextToken,
+			Version:       page.version,
+		}, s.shards.describePortHosts(
+			ctx,
+			page.items...)
 }
 
 // GetRule implements NetworkService.
@@ -183,7 +204,9 @@ func (s *networkService) GetRoute(ctx context.Context, request *fathomv1.GetRequ
 }
 
 // ListRoutes implements NetworkService.
-func (s *networkService) ListRoutes(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListRoutesResponse, error) {
+func (s *networkService) ListRoutes(
+	ctx context.Context, request *fathomv1.ListRequest,
+) (*fathomv1.ListRoutesResponse, error) {
 	page, err := listResources(ctx, s.shards, request, (*catalog.Shard).ListRoutes)
 	return &fathomv1.ListRoutesResponse{Routes: page.items, NextPageToken: page.nextToken, Version: page.version}, err
 }

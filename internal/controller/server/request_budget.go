@@ -18,7 +18,10 @@ const (
 	maxTenantCharge = 16 * maxMessageCharge
 )
 
-var errRequestBudget = newError(connect.CodeResourceExhausted, "the tenant's limit of %d bytes of requests in progress is reached; retry later", maxTenantCharge)
+var errRequestBudget = newError(
+	connect.CodeResourceExhausted, "the tenant's limit of %d bytes of requests in progress is reached; retry later",
+	maxTenantCharge,
+)
 
 // chargedBody charges a request body to a tenant as it is read, before it is decoded. Beyond the limit it fails
 // instead of waiting, because waiting calls would fill the HTTP/2 connection window that the charged calls need.

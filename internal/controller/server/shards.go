@@ -96,7 +96,9 @@ func (s *Shards) acceptStale(ctx context.Context, shardIndex int) error {
 }
 
 // readTenant calls read with the state of the tenant with this name, if the caller may see it.
-func (s *Shards) readTenant(ctx context.Context, prepare consistency, name string, read func(machine.TenantState, *model.Tenant) error) error {
+func (s *Shards) readTenant(
+	ctx context.Context, prepare consistency, name string, read func(machine.TenantState, *model.Tenant) error,
+) error {
 	name, err := input.NormalizeName("tenant", name)
 	if err != nil {
 		return err
@@ -111,7 +113,8 @@ func (s *Shards) readTenant(ctx context.Context, prepare consistency, name strin
 	}
 	tenants.Read(func(state machine.TenantState) {
 		var tenant *model.Tenant
-		switch tenant, err = state.Catalog.FindTenant(name); {
+		tenant, err = state.Catalog.FindTenant(name)
+		switch {
 		case !caller.isOperator() && (err != nil || tenant.ID() != caller.GetTenantId()):
 			err = machine.NewTenantDeniedError(name)
 		case err == nil:
@@ -174,7 +177,8 @@ func (s *Shards) countHosts() (hostCount int) {
 
 func (t *tenantShard) countResources() (tenantCount, portCount int) {
 	t.Read(func(state machine.TenantState) {
-		tenantCount, portCount = state.Catalog.Replica().TenantCount(), state.Catalog.Replica().PortCount()
+		tenantCount = state.Catalog.Replica().TenantCount()
+		portCount = state.Catalog.Replica().PortCount()
 	})
 	return tenantCount, portCount
 }

@@ -22,12 +22,15 @@ type systemRequest interface {
 
 // writeSystem saves command as the effect of request, and logs who changed target.
 // If refusal is set, it is the result instead, unless request is a retry.
-func (p *writePipeline) writeSystem(ctx context.Context, request systemRequest, target string, command *commandv1.SystemCommand, refusal error) (*commandv1.Result, error) {
+func (p *writePipeline) writeSystem(
+	ctx context.Context, request systemRequest, target string, command *commandv1.SystemCommand, refusal error,
+) (*commandv1.Result, error) {
 	requestID, err := normalizeRequestID(request.GetRequestId())
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
 	}
-	action, caller := string(request.ProtoReflect().Descriptor().Name()), getCaller(ctx)
+	action := string(request.ProtoReflect().Descriptor().Name())
+	caller := getCaller(ctx)
 	command.Header = machine.NewHeader("", requestID, append(mustMarshal(request), action...), caller.GetId())
 	if refusal != nil {
 		command.Header.Refusal = newRefusal(refusal)

@@ -16,10 +16,15 @@ import (
 )
 
 // CreateToken implements ClusterService.
-func (s *clusterService) CreateToken(ctx context.Context, request *fathomv1.CreateTokenRequest) (*fathomv1.TokenWriteResponse, error) {
+func (s *clusterService) CreateToken(
+	ctx context.Context, request *fathomv1.CreateTokenRequest,
+) (*fathomv1.TokenWriteResponse, error) {
 	name, err := input.NormalizeName("name", request.GetName())
 	if err == nil && request.GetOperator() == (request.GetTenant() != "") {
-		err = newError(connect.CodeInvalidArgument, "tenant %.100q, operator %t: exactly one must be set", request.GetTenant(), request.GetOperator())
+		err = newError(
+			connect.CodeInvalidArgument, "tenant %.100q, operator %t: exactly one must be set", request.GetTenant(),
+			request.GetOperator(),
+		)
 	}
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
@@ -39,7 +44,10 @@ func (s *clusterService) CreateToken(ctx context.Context, request *fathomv1.Crea
 		creation.TenantId = tenant.GetId()
 		refusal = err
 	}
-	result, err := s.writes.writeSystem(ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}}, refusal)
+	result, err := s.writes.writeSystem(
+		ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}},
+		refusal,
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -49,12 +57,17 @@ func (s *clusterService) CreateToken(ctx context.Context, request *fathomv1.Crea
 }
 
 // RevokeToken implements ClusterService.
-func (s *clusterService) RevokeToken(ctx context.Context, request *fathomv1.RevokeTokenRequest) (*fathomv1.TokenWriteResponse, error) {
+func (s *clusterService) RevokeToken(
+	ctx context.Context, request *fathomv1.RevokeTokenRequest,
+) (*fathomv1.TokenWriteResponse, error) {
 	name, err := input.NormalizeName("name", request.GetName())
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
 	}
-	result, err := s.writes.writeSystem(ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_RevokeTokenName{RevokeTokenName: name}}, nil)
+	result, err := s.writes.writeSystem(
+		ctx, request, name,
+		&commandv1.SystemCommand{Kind: &commandv1.SystemCommand_RevokeTokenName{RevokeTokenName: name}}, nil,
+	)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +80,9 @@ func (s *clusterService) RevokeToken(ctx context.Context, request *fathomv1.Revo
 }
 
 // ListTokens implements ClusterService. The page token is the last listed ID.
-func (s *clusterService) ListTokens(ctx context.Context, request *fathomv1.ListTokensRequest) (*fathomv1.ListTokensResponse, error) {
+func (s *clusterService) ListTokens(
+	ctx context.Context, request *fathomv1.ListTokensRequest,
+) (*fathomv1.ListTokensResponse, error) {
 	lastID, limit, err := parseNumericPage(request)
 	if err != nil {
 		return nil, err
@@ -78,7 +93,10 @@ func (s *clusterService) ListTokens(ctx context.Context, request *fathomv1.ListT
 	var tokens []*fathomv1.Token
 	s.shards.system.Read(func(state machine.SystemState) { tokens = state.Tokens.List(lastID, limit+1) })
 	if len(tokens) > limit {
-		return &fathomv1.ListTokensResponse{Tokens: tokens[:limit], NextPageToken: strconv.FormatUint(tokens[limit-1].GetId(), 10)}, nil
+		return &fathomv1.ListTokensResponse{
+			Tokens:        tokens[:limit],
+			NextPageToken: strconv.FormatUint(tokens[limit-1].GetId(), 10),
+		}, nil
 	}
 	return &fathomv1.ListTokensResponse{Tokens: tokens}, nil
 }

@@ -204,7 +204,9 @@ func encodeWrite(request *fathomv1.WriteRequest) (encoded []byte, err error) {
 func normalizeRequestID(requestID string) (string, error) {
 	requestID = strings.TrimSpace(requestID)
 	if requestID == "" || len(requestID) > maxRequestIDLength {
-		return "", newError(connect.CodeInvalidArgument, "request_id %.140q: must have 1 to %d bytes", requestID, maxRequestIDLength)
+		return "", newError(
+			connect.CodeInvalidArgument, "request_id %.140q: must have 1 to %d bytes", requestID, maxRequestIDLength,
+		)
 	}
 	return requestID, nil
 }
@@ -250,7 +252,10 @@ func estimateWork(request *fathomv1.WriteRequest, encodedSize int) admission.Wri
 // resolveHosts records in write the IDs of the hosts that request names. If that
 // fails it records the refusal, which applies unless the write is a retry, and returns false.
 func (p *writePipeline) resolveHosts(write *commandv1.Write, request *fathomv1.WriteRequest) bool {
-	if !slices.ContainsFunc(request.GetOperations(), func(operation *fathomv1.Operation) bool { return catalog.GetBoundHostName(operation) != "" }) {
+	if !slices.ContainsFunc(
+		request.GetOperations(),
+		func(operation *fathomv1.Operation) bool { return catalog.GetBoundHostName(operation) != "" },
+	) {
 		return true
 	}
 	var err error

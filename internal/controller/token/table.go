@@ -125,5 +125,7 @@ func (t *Table) appendToken(token *fathomv1.Token) {
 }
 
 func (t *Table) findIndex(id uint64) (int, bool) {
-	return slices.BinarySearchFunc(t.tokens, id, func(token *fathomv1.Token, id uint64) int { return cmp.Compare(token.GetId(), id) })
+	return slices.BinarySearchFunc(
+		t.tokens, id, func(token *fathomv1.Token, id uint64) int { return cmp.Compare(token.GetId(), id) },
+	)
 }

@@ -58,7 +58,9 @@ func ParsePrefix(field, value string) (netip.Prefix, error) {
 	switch {
 	case err != nil:
 		if address, err := ParseAddress(field, value); err == nil {
-			return netip.Prefix{}, NewInvalidError(field, value, "has no prefix length; for one address use %s/%d", address, address.BitLen())
+			return netip.Prefix{}, NewInvalidError(
+				field, value, "has no prefix length; for one address use %s/%d", address, address.BitLen(),
+			)
 		}
 		return netip.Prefix{}, NewInvalidError(field, value,
 			"must be a prefix such as 10.0.0.0/24 or fd00::/64, without leading zeros in IPv4")
@@ -95,7 +97,9 @@ func parsePortRange(field, value string) (uint32, error) {
 	last, isLastValid := parseDecimal(Trim(lastText), 16)
 	switch {
 	case !isFirstValid || !isLastValid:
-		return 0, NewInvalidError(field, value, "must be a port from 0 to 65535 or a range such as 8000-8999, without leading zeros")
+		return 0, NewInvalidError(
+			field, value, "must be a port from 0 to 65535 or a range such as 8000-8999, without leading zeros",
+		)
 	case first > last:
 		return 0, NewInvalidError(field, value, "is a descending range; use %d-%d", last, first)
 	}

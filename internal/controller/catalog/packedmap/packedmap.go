@@ -58,7 +58,8 @@ func (m *Map) Insert(key, value []byte) bool {
 	}
 	captureCount := m.captureCount.Load()
 	if m.count == 0 {
-		m.branches, m.count = [][]leaf{{makeLeaf(records(nil).insert(0, key, value), captureCount)}}, 1
+		m.branches = [][]leaf{{makeLeaf(records(nil).insert(0, key, value), captureCount)}}
+		m.count = 1
 		return true
 	}
 	branchIndex, leafIndex := m.findLeaf(key)
@@ -100,7 +101,9 @@ func (m *Map) Delete(key []byte) bool {
 	case leafIndex+1 < len(branch) && len(data)+len(branch[leafIndex+1].data) <= maxMergedSize:
 		m.replaceLeaves(branchIndex, leafIndex, 2, makeLeaf(append(data, branch[leafIndex+1].data...), captureCount))
 	case leafIndex > 0 && len(branch[leafIndex-1].data)+len(data) <= maxMergedSize:
-		m.replaceLeaves(branchIndex, leafIndex-1, 2, makeLeaf(slices.Insert(data, 0, branch[leafIndex-1].data...), captureCount))
+		m.replaceLeaves(
+			branchIndex, leafIndex-1, 2, makeLeaf(slices.Insert(data, 0, branch[leafIndex-1].data...), captureCount),
+		)
 	default:
 		branch[leafIndex] = makeLeaf(data, captureCount)
 	}

@@ -41,7 +41,8 @@ func TestMapAgreesWithBuiltinMap(t *testing.T) {
 	var packed Map
 	reference := map[string]string{}
 	for _, insertionPercent := range []int{90, 50, 5, 0, 0, 80} {
-		capture, expectedCapture := packed.Capture(), listPairsFrom(reference, "")
+		capture := packed.Capture()
+		expectedCapture := listPairsFrom(reference, "")
 		for range 60_000 {
 			key := makeRandomKey(random)
 			expectedValue, exists := reference[key]
