@@ -23,4 +23,3 @@ build_variant no-read-limit $underlay/reader.go 's/= 4 \* maxMessageLength/= 409
 build_variant no-moderation $gateway/moderation.go 's/minSenderBitCount = 32/minSenderBitCount = 65/'
 build_variant no-flood-filter $gateway/worker.go 's/config.Capacity == 0/false/'
 build_variant huge-pages $gateway/gateway.go 's/daemon.SetDefaultGCPercent(gcPercent)/&; daemon.RequestHugePages(1 << 30)/'
-build_variant verdict-cache $gateway/core/verdictcache.go 's/verdictCacheSize = 0/verdictCacheSize = 1 << 20/'

@@ -36,7 +36,6 @@ type Forwarder struct {
 	prefetcher model.Prefetcher
 	backlog    backlog
 	allowances allowances
-	cache      verdictCache
 	// queueingDelay is the last argument of SetQueueingDelay.
 	queueingDelay time.Duration
 	// sampler selects the packet to whose tenant a mixed batch is charged.
@@ -56,8 +55,6 @@ type job struct {
 	verdict  verdict
 	// isRepeat is true if the previous job has the same request, and so the same verdict. The packets of a heavy flow arrive in runs.
 	isRepeat bool
-	isCached bool
-	cached   *cachedVerdict
 }
 
 // NewForwarder returns a Forwarder that sends through output.
@@ -229,13 +226,10 @@ func (f *Forwarder) decideBatch(now time.Time) {
 	config := &f.gateway.config
 	config.StateReadLock.Lock()
 	defer config.StateReadLock.Unlock()
-	if verdictCacheSize > 0 {
-		f.cache.lookUp(config.State, f.jobs)
-	}
 	for index := range f.jobs {
 		current := &f.jobs[index]
 		current.isRepeat = index > 0 && current.request == f.jobs[index-1].request
-		if shard := config.State.GetShard(current.request.tenantID); shard != nil && !current.isRepeat && !current.isCached {
+		if shard := config.State.GetShard(current.request.tenantID); shard != nil && !current.isRepeat {
 			f.prefetcher.Add(shard, current.request.tenantID, current.request.source.PortID, current.request.destinationAddress)
 		}
 	}
@@ -244,9 +238,8 @@ func (f *Forwarder) decideBatch(now time.Time) {
 		current := &f.jobs[index]
 		if current.isRepeat {
 			current.verdict = f.jobs[index-1].verdict
-		} else if !current.isCached {
+		} else {
 			current.verdict = decide(config.State, &current.request)
-			storeVerdict(config.State, current)
 		}
 		if current.verdict.isStateTooOld {
 			current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(
