@@ -118,7 +118,9 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			if !connect.IsWireError(err) && ctx.Err() == nil {
 				target.markFailed()
 			}
-			target = nil
+			if connect.CodeOf(err) != connect.CodeResourceExhausted {
+				target = nil
+			}
 			return classifyError(err)
 		})
 		switch {

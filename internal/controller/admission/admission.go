@@ -20,6 +20,8 @@ type Class uint8
 const (
 	// Write covers writes and dry runs.
 	Write Class = iota
+	// Wait covers waits for a version.
+	Wait
 	// Read covers every other call.
 	Read
 	// Decoding covers the bytes of requests, whether or not they are valid and admitted.
@@ -27,8 +29,15 @@ const (
 )
 
 const (
-	// maxShare is the cost per second that a tenant may cause in one class, under the default quota.
+	// maxShare is the cost per second of a tenant's writes under the default quota, and of its waits.
 	maxShare = time.Second
+	// Reads and decoding may have the same burst, but decay this many times more slowly.
+	readDecaySeconds = 4
+	// Writes above minLongWriteCost stop their shard and the feed for several milliseconds. Their costs, decaying
+	// over longWriteDecaySeconds, are limited so that they delay less than 1% of other tenants' writes.
+	minLongWriteCost      = 100 * time.Millisecond
+	longWriteDecaySeconds = 15
+	maxLongWriteUsage     = 5 * time.Second
 	// burstSeconds is the size of a tenant's token bucket of writes, in seconds of its quota.
 	burstSeconds = 2
 	// evictionSampleSize is the number of accounts that are checked for idleness when one is added.
@@ -65,7 +74,9 @@ type accountKey struct {
 type account struct {
 	updateTime time.Time
 	// usage is the decaying sum of finished calls, and demand that of all calls, refused ones included.
-	usage, demand float64
+	usage, demand  float64
+	longWriteUsage float64
+	class          Class
 	// pending is the estimated cost of the calls in progress.
 	pending time.Duration
 	// admissionCredit accumulates the fraction of the tenant's writes that an overload admits.
@@ -76,17 +87,31 @@ type account struct {
 func (a *account) decay(now time.Time) {
 	if elapsed := now.Sub(a.updateTime); elapsed > 0 {
 		factor := math.Exp(-elapsed.Seconds())
+		if a.class == Read || a.class == Decoding {
+			factor = math.Exp(-elapsed.Seconds() / readDecaySeconds)
+		}
+		if a.longWriteUsage > 0 {
+			a.longWriteUsage *= math.Exp(-elapsed.Seconds() / longWriteDecaySeconds)
+		}
 		a.usage *= factor
 		a.demand *= factor
 		a.updateTime = now
 	}
 }
 
-// isIdle reports whether forgetting the account gains its tenant less than one small write.
+func (a *account) addUsage(cost time.Duration) {
+	a.usage += cost.Seconds()
+	if cost > minLongWriteCost {
+		a.longWriteUsage += cost.Seconds()
+	}
+}
+
+// isIdle reports whether forgetting the account gains its tenant almost nothing.
 func (a *account) isIdle(now time.Time) bool {
 	a.decay(now)
 	hasFullBucket := a.writes == nil || a.writes.TokensAt(now) >= float64(a.writes.Burst())
-	return a.pending == 0 && max(a.usage, a.demand) < callCost.Seconds() && hasFullBucket
+	return a.pending == 0 && max(a.usage, a.demand) < callCost.Seconds() && hasFullBucket &&
+		a.longWriteUsage < minLongWriteCost.Seconds()
 }
 
 // Controller holds state only for recently active tenants. The zero value is ready for concurrent use.
@@ -110,7 +135,8 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	account := c.getAccount(request, now)
-	if account.usage+account.pending.Seconds() > maxShare.Seconds()*request.GetWeight() {
+	if account.usage+account.pending.Seconds() > maxShare.Seconds()*request.GetWeight() ||
+		request.Cost > minLongWriteCost && account.longWriteUsage > maxLongWriteUsage.Seconds()*request.GetWeight() {
 		return Ticket{}, ErrShareExceeded
 	}
 	if request.Class == Write {
@@ -132,7 +158,7 @@ func (t Ticket) Finish(cost time.Duration, now time.Time) {
 	defer t.controller.mutex.Unlock()
 	t.account.decay(now)
 	t.account.pending -= t.request.Cost
-	t.account.usage += cost.Seconds()
+	t.account.addUsage(cost)
 	if t.request.Class == Write {
 		t.account.demand = max(0, t.account.demand+(cost-t.request.Cost).Seconds())
 		t.controller.overload.finishWrite(t.request.Cost, now.Sub(t.startTime))
@@ -150,7 +176,7 @@ func (c *Controller) Charge(request Request, now time.Time) {
 	}
 	account := c.getAccount(request, now)
 	account.writes.ReserveN(now, 1)
-	account.usage += request.Cost.Seconds()
+	account.addUsage(request.Cost)
 	account.demand += request.Cost.Seconds()
 }
 
@@ -179,7 +205,7 @@ func (c *Controller) getAccount(request Request, now time.Time) *account {
 			c.accounts = map[accountKey]*account{}
 		}
 		c.evictIdleAccounts(now)
-		found = &account{updateTime: now}
+		found = &account{updateTime: now, class: request.Class}
 		c.accounts[key] = found
 	}
 	quota := rate.Limit(request.WritesPerSecond)

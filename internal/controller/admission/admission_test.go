@@ -34,13 +34,13 @@ func countAdmitted(controller *Controller, request Request, interval time.Durati
 func TestShareFollowsCost(t *testing.T) {
 	var controller Controller
 	largeResultCost := WriteWork{OperationCount: 1000, ByteCount: 2_700_000}.ComputeCost()
-	require.InDelta(t, 12, countAdmitted(&controller, newWrite("heavy", largeResultCost), time.Millisecond), 2)
+	require.InDelta(t, 6, countAdmitted(&controller, newWrite("heavy", largeResultCost), time.Millisecond), 2)
 	require.Equal(
 		t, 10*catalog.DefaultWriteRate,
 		countAdmitted(&controller, newWrite("busy", bootCost), time.Second/catalog.DefaultWriteRate),
 	)
 	read := Request{Tenant: "heavy", Class: Read, Cost: 10 * time.Millisecond}
-	require.InDelta(t, 1100, countAdmitted(&controller, read, time.Millisecond), 50)
+	require.InDelta(t, 330, countAdmitted(&controller, read, time.Millisecond), 50)
 }
 
 func TestCallsInProgressCount(t *testing.T) {

@@ -51,6 +51,10 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 			itemCount := min(cmp.Or(page.GetPageSize(), input.DefaultPageSize), input.MaxPageSize)
 			admitted.Cost += time.Duration(itemCount) * listedItemCost
 		}
+		_, isWait := request.Any().(*fathomv1.WaitForVersionRequest)
+		if isWait {
+			admitted.Class = admission.Wait
+		}
 		ticket, err := r.admission.Admit(admitted, time.Now())
 		if err != nil {
 			return nil, connect.NewError(connect.CodeResourceExhausted, err)
@@ -60,7 +64,7 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 			ticket.Finish(cost, time.Now())
 			r.usage.Charge(tenantID, cost, byteCount)
 		}
-		if _, isWait := request.Any().(*fathomv1.WaitForVersionRequest); isWait {
+		if isWait {
 			// A wait is idle for most of its time, so it does not count as work in progress.
 			finish(0)
 			return next(ctx, request)
