@@ -17,9 +17,10 @@ const (
 	// maxReadDuration is how long an overloaded worker reads a queue for each turn that it serves. Its ratio to a
 	// turn is the overload, as a multiple of the forwarding rate, up to which the socket is kept drained.
 	maxReadDuration = 2 * time.Millisecond
-	// If a receive queue grows beyond floodFillRatio while it is read, the throttle starts
-	// without waiting for a tenant's queue to fill.
-	floodFillRatio = 0.25
+	// If a receive queue grows beyond floodFillRatio during minFloodReadCount reads, the throttle starts without
+	// waiting for a tenant's queue to fill. Fewer reads mean that the worker was paused, not flooded.
+	floodFillRatio    = 0.4
+	minFloodReadCount = 8
 	// xdpRetryInterval is how soon frames are offered again to an interface whose queue was full.
 	xdpRetryInterval = time.Millisecond
 )
@@ -197,7 +198,8 @@ func (w *worker) receive(current *pass, queueIndex int) error {
 	queue := w.queues[queueIndex]
 	deadline := current.now.Add(maxReadDuration)
 	var initialRatio float64
-	for readCount := 0; current.now.Before(deadline); readCount++ {
+	readCount := 0
+	for ; current.now.Before(deadline); readCount++ {
 		busyTime := time.Duration(w.busyNanoseconds.Load()) + current.now.Sub(current.startedAt)
 		datagrams, isDrained, err := queue.Read()
 		if err != nil {
@@ -219,7 +221,7 @@ func (w *worker) receive(current *pass, queueIndex int) error {
 	}
 	current.hasMoreWork = true
 	ratio, err := queue.ReadFillRatio()
-	if ratio > max(initialRatio, floodFillRatio) {
+	if readCount >= minFloodReadCount && ratio > max(initialRatio, floodFillRatio) {
 		w.forwarder.MarkLongestQueuesAsFloods()
 		w.udp.requestUpdate()
 	}
