@@ -23,7 +23,9 @@ func newDatapathCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config.Programs, config.BareCommand, config.Output = programs, []string{executable, command.Name(), bare.Name()}, command.OutOrStdout()
+			config.Programs = programs
+			config.BareCommand = []string{executable, command.Name(), bare.Name()}
+			config.Output = command.OutOrStdout()
 			return gatewaybench.Run(command.Context(), config)
 		},
 	}
@@ -31,12 +33,24 @@ func newDatapathCommand() *cobra.Command {
 	flags.StringSliceVar(&config.CaseNames, "cases", gatewaybench.ListCaseNames(), "kinds of traffic")
 	flags.IntVar(&config.PortCount, "ports", 2_000_000, "ports in the gateway's state")
 	flags.IntVar(&config.CoreCount, "cores", 1, "CPUs and workers of each forwarder; the load needs twice as many, plus 4")
-	flags.StringSliceVar(&config.TableNames, "tables", nil, "measurements, from "+strings.Join(gatewaybench.ListTableNames(), ",")+" (default: all)")
-	flags.BoolVar(&config.UseVeth, "veth", false, "measure throughput over a veth pair without segmentation offload instead of loopback; needs root, iproute2 and ethtool")
-	flags.BoolVar(&config.UseSegmentationOffload, "segmentation-offload", false, "with --veth, give the gateways' device UDP segmentation offload")
+	flags.StringSliceVar(
+		&config.TableNames, "tables", nil,
+		"measurements, from "+strings.Join(gatewaybench.ListTableNames(), ",")+" (default: all)",
+	)
+	flags.BoolVar(
+		&config.UseVeth, "veth", false,
+		"measure throughput over a veth pair without segmentation offload instead of loopback; needs root, iproute2 and ethtool",
+	)
+	flags.BoolVar(
+		&config.UseSegmentationOffload, "segmentation-offload", false,
+		"with --veth, give the gateways' device UDP segmentation offload",
+	)
 	flags.BoolVar(&config.UseXDP, "xdp", false, "with --veth, start the gateway with --xdp-interface")
 	flags.BoolVar(&config.IncludeOVS, "ovs", false, "with --veth, also measure the userspace datapath of Open vSwitch")
-	flags.IntSliceVar(&config.FloodThreadCounts, "flood-threads", []int{2, 8}, "threads with which one tenant floods, for each overload measurement")
+	flags.IntSliceVar(
+		&config.FloodThreadCounts, "flood-threads", []int{2, 8},
+		"threads with which one tenant floods, for each overload measurement",
+	)
 	flags.IntVar(&config.RunCount, "runs", 5, "alternating runs of each forwarder in each case")
 	flags.DurationVar(&config.Duration, "duration", time.Second, "length of one run")
 	flags.Uint64Var(&config.Seed, "seed", 1, "seed of the state and the flows")

@@ -37,7 +37,8 @@ type Config struct {
 	// dropped fairly between tenants, and the reported load is relative to it.
 	Capacity int
 	// XDPInterface, if set, is the network interface on which packets bypass the kernel's IP layer through
-	// AF_XDP. That forwards 2.3 times the packets of light flows per core (journal/af-xdp.md). It is off by default because it
+	// AF_XDP. That forwards 2.3 times the packets of light flows per core (journal/af-xdp.md). It is off
+	// by default because it
 	// needs privileges and IPv4, bypasses the machine's packet filter, and cannot use segmentation offload for
 	// heavy flows. Set it on a dedicated gateway machine whose CPU is limited by light flows.
 	XDPInterface string
@@ -51,7 +52,9 @@ func (c *Config) validate() error {
 	case len(c.Controllers) == 0:
 		return errors.New("controllers is empty: expected at least one feed address")
 	case !address.IsValid() || address.IsUnspecified() || address.IsMulticast() || address.Is4In6() || address.Zone() != "":
-		return fmt.Errorf("underlay-address %q: expected IP:PORT with a unicast address that hosts can reach", c.UnderlayAddress)
+		return fmt.Errorf(
+			"underlay-address %q: expected IP:PORT with a unicast address that hosts can reach", c.UnderlayAddress,
+		)
 	case c.WorkerCount < 0 || c.WorkerCount > MaxWorkerCount:
 		return fmt.Errorf("workers %d: expected 0 to %d", c.WorkerCount, MaxWorkerCount)
 	case c.Capacity < 0:

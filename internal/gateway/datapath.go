@@ -51,9 +51,12 @@ func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*
 		}
 		datapath.workers = append(datapath.workers, created)
 	}
-	if statistics, err := datapath.workers[0].udp.socket.ReadStatistics(); err == nil && statistics.QueueLimitBytes < underlay.DefaultBufferBytes {
-		slog.Warn("receive buffers are small, so bursts may be lost: raise net.core.rmem_max and net.core.wmem_max, or grant CAP_NET_ADMIN",
-			"buffer_bytes", statistics.QueueLimitBytes, "expected_bytes", underlay.DefaultBufferBytes)
+	if statistics, err := datapath.workers[0].udp.socket.ReadStatistics(); err == nil &&
+		statistics.QueueLimitBytes < underlay.DefaultBufferBytes {
+		slog.Warn(
+			"receive buffers are small, so bursts may be lost: raise net.core.rmem_max and net.core.wmem_max, or grant CAP_NET_ADMIN",
+			"buffer_bytes", statistics.QueueLimitBytes, "expected_bytes", underlay.DefaultBufferBytes,
+		)
 	}
 	return datapath, nil
 }

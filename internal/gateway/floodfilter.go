@@ -16,10 +16,12 @@ type admission struct {
 }
 
 // buildFloodFilter returns a socket filter that drops packets of the listed tenants at random. It passes
-// control messages, confirmation requests, and datagrams that receive offload has combined, which may be of several tenants.
+// control messages, confirmation requests, and datagrams that receive offload has combined, which may
+// be of several tenants.
 func buildFloodFilter(admissions []admission) []bpf.Instruction {
 	const header, payload = packet.UDPHeaderLength, packet.UDPHeaderLength + geneve.HeaderLength
-	pass, drop := bpf.RetConstant{Val: math.MaxUint32}, bpf.RetConstant{}
+	pass := bpf.RetConstant{Val: math.MaxUint32}
+	drop := bpf.RetConstant{}
 	program := []bpf.Instruction{
 		// A load beyond the end would drop the datagram.
 		bpf.LoadExtension{Num: bpf.ExtLen},

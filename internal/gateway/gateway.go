@@ -106,10 +106,12 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 	var lastPacketAt, drainDeadline time.Time
 	var receivedCount uint64
 	for notify.Sleep(serveContext, statusInterval) == nil {
-		now, statistics := time.Now(), s.datapath.GetStatistics()
+		now := time.Now()
+		statistics := s.datapath.GetStatistics()
 		s.load.update(now, statistics)
 		if statistics.Received != receivedCount || s.datapath.GetHeldCount() > 0 || statistics.OverloadedWorkerCount > 0 {
-			receivedCount, lastPacketAt = statistics.Received, now
+			receivedCount = statistics.Received
+			lastPacketAt = now
 		}
 		if !s.isReady.Load() && s.follower.CheckReadiness() == nil {
 			slog.Info("ready", "underlay_address", s.datapath.Address(), "worker_count", s.config.WorkerCount)
@@ -117,7 +119,8 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		}
 		if ctx.Err() != nil && !s.isDraining.Swap(true) {
 			slog.Info("draining", "timeout", s.config.DrainTimeout.String())
-			lastPacketAt, drainDeadline = now, now.Add(s.config.DrainTimeout)
+			lastPacketAt = now
+			drainDeadline = now.Add(s.config.DrainTimeout)
 		}
 		// A draining gateway forwards but answers no probe, so that hosts without a frontend leave it too.
 		s.datapath.SetServing(s.checkReadiness() == nil)
@@ -139,8 +142,13 @@ func (s *server) checkReadiness() error {
 
 func (s *server) getInfo() *feedv1.MemberInfo {
 	return &feedv1.MemberInfo{
-		Address: s.datapath.Address().String(), IsReady: s.isReady.Load(), IsDraining: s.isDraining.Load(), Load: float32(s.load.get()),
-		Zone: s.config.Zone, FeedAddress: s.feedAddress,
+		Address: s.datapath.Address().
+			String(),
+		IsReady:     s.isReady.Load(),
+		IsDraining:  s.isDraining.Load(),
+		Load:        float32(s.load.get()),
+		Zone:        s.config.Zone,
+		FeedAddress: s.feedAddress,
 	}
 }
 

@@ -58,7 +58,10 @@ func newFixture(t *testing.T) *fixture {
 	f.poller, err = underlay.NewPoller()
 	require.NoError(t, err)
 	require.NoError(t, f.poller.Add(f.socket, 0))
-	t.Cleanup(func() { _, _ = f.poller.Close(), f.socket.Close() })
+	t.Cleanup(func() {
+		_ = f.poller.Close()
+		_ = f.socket.Close()
+	})
 	f.PutHost(model.Host{ID: hostID, UnderlayAddress: f.socket.Address()})
 	for _, id := range []uint64{tenantID, otherTenantID} {
 		f.Commit(id, gatewaytest.PutRule(&statev1.Rule{Id: id + 2<<8}),
@@ -87,7 +90,10 @@ func newHeader(id, version uint64) geneve.Header {
 }
 
 func (f *fixture) send(gateway netip.AddrPort, header geneve.Header) {
-	f.writer.Write(f.socket, gateway, gatewaytest.SealPacket(testRing, header, packet.AppendUDP(nil, vmAddress, vmAddress, make([]byte, 1000))))
+	f.writer.Write(
+		f.socket, gateway,
+		gatewaytest.SealPacket(testRing, header, packet.AppendUDP(nil, vmAddress, vmAddress, make([]byte, 1000))),
+	)
 	f.writer.Flush()
 }
 
@@ -104,7 +110,8 @@ func (f *fixture) receive() (header geneve.Header) {
 			f.received = append(f.received, header)
 		}
 	}
-	header, f.received = f.received[0], f.received[1:]
+	header = f.received[0]
+	f.received = f.received[1:]
 	return header
 }
 
@@ -121,7 +128,9 @@ func (f *fixture) newConfig(controller *gatewaytest.Controller, name string) Con
 	}
 }
 
-func (f *fixture) waitForState(controller *gatewaytest.Controller, name string, state feedv1.MemberState) (found link.Member) {
+func (f *fixture) waitForState(
+	controller *gatewaytest.Controller, name string, state feedv1.MemberState,
+) (found link.Member) {
 	require.Eventually(f.t, func() bool {
 		for _, found = range controller.ListMembers(auth.RoleGateway) {
 			if found.Identity.Name == name && found.State == state {
@@ -179,7 +188,10 @@ func TestDropCountersReachQueriesAndMetrics(t *testing.T) {
 	require.NoError(t, err)
 	var response queryv1.Response
 	require.NoError(t, response.UnmarshalVT(answer))
-	require.Equal(t, []*queryv1.DropCounter{{TenantId: tenantID, Reason: "source_binding", PacketCount: 1}}, response.GetDropCounters().Counters)
+	require.Equal(
+		t, []*queryv1.DropCounter{{TenantId: tenantID, Reason: "source_binding", PacketCount: 1}},
+		response.GetDropCounters().Counters,
+	)
 	_, err = controller.Query(t.Context(), config.Credentials.Identity(), nil)
 	require.ErrorContains(t, err, "only drop_counters")
 

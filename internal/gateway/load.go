@@ -34,5 +34,6 @@ func (m *loadMeter) update(now time.Time, statistics Statistics) {
 		weight := 1 - math.Exp(-elapsed/loadTimeConstant.Seconds())
 		m.loadBits.Store(math.Float64bits(m.get() + weight*(min(sample, 1)-m.get())))
 	}
-	m.previous, m.previousAt = statistics, now
+	m.previous = statistics
+	m.previousAt = now
 }

@@ -17,8 +17,10 @@ var (
 	dropsMetric      = describeMetric("dropped_packets_total", "Dropped packets by reason.", "reason")
 	busyMetric       = describeMetric("worker_busy_seconds_total", "Time that workers spent on packets.")
 	heldMetric       = describeMetric("held_packets", "Packets that wait for a newer tenant version.")
-	overloadedMetric = describeMetric("overloaded_workers", "Workers that queue packets by tenant because they cannot keep up.")
-	loadMetric       = describeMetric("load_ratio", "Used share of the gateway's capacity, as reported to controllers.")
+	overloadedMetric = describeMetric(
+		"overloaded_workers", "Workers that queue packets by tenant because they cannot keep up.",
+	)
+	loadMetric = describeMetric("load_ratio", "Used share of the gateway's capacity, as reported to controllers.")
 )
 
 // collector exports the datapath's counters. No label has a tenant, so the cardinality is fixed.

@@ -28,7 +28,9 @@ func (s *server) handleQuery(_ context.Context, query []byte) ([]byte, error) {
 		return nil, err
 	}
 	response := queryv1.Response{
-		Result:      &queryv1.Response_DropCounters{DropCounters: selectDropCounters(counts, request.GetDropCounters().TenantId)},
+		Result: &queryv1.Response_DropCounters{
+			DropCounters: selectDropCounters(counts, request.GetDropCounters().TenantId),
+		},
 		StalenessMs: uint32(min(s.follower.GetStaleness().Milliseconds(), math.MaxUint32)),
 	}
 	return response.MarshalVT()

@@ -16,9 +16,11 @@ import (
 const (
 	throttleInterval        = 20 * time.Millisecond
 	maxThrottledTenantCount = 16
-	// admissionFactor times what a tenant is served still reaches its queue, so that the queue, not the filter, sets its share.
+	// admissionFactor times what a tenant is served still reaches its queue, so that the queue, not the
+	// filter, sets its share.
 	admissionFactor = 1.1
-	// minAdmittedShare bounds the loss of a tenant's single datagrams when its flood is of combined ones, which the filter passes.
+	// minAdmittedShare bounds the loss of a tenant's single datagrams when its flood is of combined ones,
+	// which the filter passes.
 	minAdmittedShare = 1.0 / 32
 )
 
@@ -44,12 +46,15 @@ func (t *throttle) requestUpdate() { t.updatedAt = time.Time{} }
 
 // update adjusts the filter if that is due, and removes it as soon as the backlog is empty.
 func (t *throttle) update(now time.Time) error {
-	if hasBacklog := t.forwarder.HasBacklog(); hasBacklog && now.Sub(t.updatedAt) < throttleInterval || !hasBacklog && len(t.admissions) == 0 {
+	hasBacklog := t.forwarder.HasBacklog()
+	if hasBacklog && now.Sub(t.updatedAt) < throttleInterval ||
+		!hasBacklog && len(t.admissions) == 0 {
 		return nil
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	previous, floods := t.admissions, t.forwarder.SampleFloods()
+	previous := t.admissions
+	floods := t.forwarder.SampleFloods()
 	t.updatedAt = now
 	if err := t.setAdmissions(computeAdmissions(previous, floods)); err != nil {
 		filterErrorLog.Do(func() { slog.Warn("cannot set the flood filter", "error", err) })
@@ -59,7 +64,8 @@ func (t *throttle) update(now time.Time) error {
 		return err
 	}
 	// The kernel has one counter for all drops. They are divided in proportion to each tenant's excess.
-	remainingCount, remainingWeight := statistics.OverflowCount-t.kernelDropCount, 0.0
+	remainingCount := statistics.OverflowCount - t.kernelDropCount
+	remainingWeight := 0.0
 	for _, admitted := range previous {
 		remainingWeight += 1/admitted.share - 1
 	}
@@ -67,7 +73,9 @@ func (t *throttle) update(now time.Time) error {
 		weight := 1/admitted.share - 1
 		count := uint32(float64(remainingCount)*min(weight/remainingWeight, 1) + 0.5)
 		t.forwarder.CountOverloadDrops(admitted.tenantID, uint64(count))
-		t.filteredCount, remainingCount, remainingWeight = t.filteredCount+count, remainingCount-count, remainingWeight-weight
+		t.filteredCount += count
+		remainingCount -= count
+		remainingWeight -= weight
 	}
 	t.kernelDropCount = statistics.OverflowCount
 	return nil
@@ -85,7 +93,8 @@ func (t *throttle) setAdmissions(admissions []admission) (err error) {
 	return err
 }
 
-// computeAdmissions returns the shares of the tenants with the largest excess, given the floods that passed the previous shares.
+// computeAdmissions returns the shares of the tenants with the largest excess, given the floods that
+// passed the previous shares.
 func computeAdmissions(previous []admission, floods []core.Flood) (admissions []admission) {
 	for _, flood := range floods {
 		share := admissionFactor * float64(flood.ServedCount+1) / float64(flood.OfferedCount+1)

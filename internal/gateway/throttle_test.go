@@ -21,7 +21,10 @@ func TestFloodFilterDropsOnlySingleDataPacketsOfItsTenants(t *testing.T) {
 	for _, address := range []netip.AddrPort{vmAddress, netip.MustParseAddrPort("[fd00::1]:53")} {
 		sendTogether := func(headers ...geneve.Header) {
 			for _, header := range headers {
-				f.writer.Write(f.socket, f.socket.Address(), gatewaytest.SealPacket(testRing, header, packet.AppendUDP(nil, address, address, nil)))
+				f.writer.Write(
+					f.socket, f.socket.Address(),
+					gatewaytest.SealPacket(testRing, header, packet.AppendUDP(nil, address, address, nil)),
+				)
 			}
 			f.writer.Flush()
 		}
@@ -53,10 +56,17 @@ func TestAdmissionsFollowTheExcess(t *testing.T) {
 		if len(admissions) > 0 {
 			share = admissions[0].share
 		}
-		admissions = computeAdmissions(admissions, []core.Flood{{TenantID: tenantID, OfferedCount: int(sentCount * share), ServedCount: servedCount}})
+		admissions = computeAdmissions(
+			admissions,
+			[]core.Flood{{TenantID: tenantID, OfferedCount: int(sentCount * share), ServedCount: servedCount}},
+		)
 		require.InEpsilon(t, admissionFactor*servedCount, sentCount*admissions[0].share, 0.02)
 	}
-	belowShare := core.Flood{TenantID: tenantID, OfferedCount: int(servedCount * admissions[0].share), ServedCount: servedCount}
+	belowShare := core.Flood{
+		TenantID:     tenantID,
+		OfferedCount: int(servedCount * admissions[0].share),
+		ServedCount:  servedCount,
+	}
 	require.Empty(t, computeAdmissions(admissions, []core.Flood{belowShare}))
 	require.Len(t, computeAdmissions(nil, slices.Repeat([]core.Flood{{OfferedCount: 100}}, 100)), maxThrottledTenantCount)
 }
@@ -64,8 +74,13 @@ func TestAdmissionsFollowTheExcess(t *testing.T) {
 func TestThrottleCountsItsDropsAndEndsWithTheBacklog(t *testing.T) {
 	f := newFixture(t)
 	datapath := f.newDatapath()
-	w, now := datapath.workers[0], time.Unix(1, 0)
-	flood := packet.Datagram{Data: gatewaytest.SealPacket(testRing, newHeader(tenantID, 1), packet.AppendUDP(nil, vmAddress, vmAddress, make([]byte, 1000)))}
+	w := datapath.workers[0]
+	now := time.Unix(1, 0)
+	flood := packet.Datagram{
+		Data: gatewaytest.SealPacket(
+			testRing, newHeader(tenantID, 1), packet.AppendUDP(nil, vmAddress, vmAddress, make([]byte, 1000)),
+		),
+	}
 	w.forwarder.SetQueueingDelay(time.Second)
 	w.forwarder.Receive(now, slices.Repeat([]packet.Datagram{flood}, core.BacklogLimitBytes/1000))
 	require.NoError(t, w.udp.update(now))

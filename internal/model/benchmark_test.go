@@ -27,24 +27,34 @@ const (
 )
 
 func buildFleetShard() *Shard {
-	shard, random := NewShard(1, Options{}), rand.New(rand.NewPCG(1, 2))
+	shard := NewShard(1, Options{})
+	random := rand.New(rand.NewPCG(1, 2))
 	tenants := make([]*Tenant, fleetTenantsPerShard)
 	for i := range tenants {
 		transaction := shard.Begin(nil)
 		tenants[i] = transaction.Tenant()
 		for j := range fleetRulesPerTenant {
 			transaction.PutRule(&statev1.Rule{
-				Id: transaction.NextID(), Priority: 100, Protocol: 6, PortRanges: []uint32{PackPortRange(22, 22)}, TargetTagIds: []uint32{1},
+				Id:             transaction.NextID(),
+				Priority:       100,
+				Protocol:       6,
+				PortRanges:     []uint32{PackPortRange(22, 22)},
+				TargetTagIds:   []uint32{1},
 				RemotePrefixes: [][]byte{EncodePrefix(netip.PrefixFrom(makeTestAddress(j), 32))},
 			})
 		}
 		for j := range fleetRoutesPerTenant {
-			transaction.PutRoute(Route{ID: transaction.NextID(), Prefix: netip.PrefixFrom(makeTestAddress(j<<16), 16), Subnet: j == 0})
+			transaction.PutRoute(
+				Route{ID: transaction.NextID(), Prefix: netip.PrefixFrom(makeTestAddress(j<<16), 16), Subnet: j == 0},
+			)
 		}
 	}
 	for range fleetPortsPerShard {
 		transaction := shard.Begin(tenants[random.IntN(1+random.IntN(len(tenants)))])
-		port := makeTestPort(transaction.NextID(), MakeID(1+random.Uint64N(fleetHostCount), 0), makeTestAddress(transaction.Tenant().PortCount()))
+		port := makeTestPort(
+			transaction.NextID(), MakeID(1+random.Uint64N(fleetHostCount), 0),
+			makeTestAddress(transaction.Tenant().PortCount()),
+		)
 		port.TagIds = []uint32{1, 2}
 		transaction.PutPort(port)
 	}
@@ -121,7 +131,8 @@ func BenchmarkLoadFleet(b *testing.B) {
 				}
 				for _, port := range chunk.Ports {
 					tenant := tenants[port.TenantId]
-					tenant.byID[port.Id], tenant.byAddress[netip.AddrFrom4([4]byte(port.Ipv4Addresses))] = port, port
+					tenant.byID[port.Id] = port
+					tenant.byAddress[netip.AddrFrom4([4]byte(port.Ipv4Addresses))] = port
 				}
 			}
 			return tenants

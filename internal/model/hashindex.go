@@ -52,7 +52,8 @@ func (h *hashIndex) reserve(count int) {
 		return
 	}
 	previous := h.entries
-	h.entries, h.count = make([]hashEntry, 1<<bits.Len(uint(count*4/3))), 0
+	h.entries = make([]hashEntry, 1<<bits.Len(uint(count*4/3)))
+	h.count = 0
 	for _, entry := range previous {
 		if entry.slot != 0 {
 			h.insert(entry.hash, entry.slot)
@@ -81,7 +82,8 @@ func (h *hashIndex) remove(hash, slot uint32) {
 	}
 	for i := (gap + 1) & mask; h.entries[i].slot != 0; i = (i + 1) & mask {
 		if (i-h.entries[i].hash)&mask >= (i-gap)&mask {
-			h.entries[gap], gap = h.entries[i], i
+			h.entries[gap] = h.entries[i]
+			gap = i
 		}
 	}
 	h.entries[gap] = hashEntry{}

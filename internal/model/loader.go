@@ -98,7 +98,8 @@ func (l *Loader) loadHeader(encoded []byte) error {
 	if err := cmp.Or(header.UnmarshalVT(encoded), checkHeader(header, l.shard.index)); err != nil {
 		return err
 	}
-	l.header, l.shard.nextCounter = header, header.NextCounter
+	l.header = header
+	l.shard.nextCounter = header.NextCounter
 	portCount := int(min(header.PortCount, maxReservedPortCount))
 	l.shard.ports.byID.reserve(portCount)
 	l.shard.ports.byAddress.reserve(portCount)
@@ -157,7 +158,12 @@ func (l *Loader) loadRule(encoded []byte) error {
 
 func (l *Loader) loadPort(encoded []byte) error {
 	port := &l.port
-	*port = statev1.Port{Ipv4Addresses: port.Ipv4Addresses[:0], Ipv6Addresses: port.Ipv6Addresses[:0], Mac: port.Mac[:0], TagIds: port.TagIds[:0]}
+	*port = statev1.Port{
+		Ipv4Addresses: port.Ipv4Addresses[:0],
+		Ipv6Addresses: port.Ipv6Addresses[:0],
+		Mac:           port.Mac[:0],
+		TagIds:        port.TagIds[:0],
+	}
 	if err := port.UnmarshalVT(encoded); err != nil {
 		return err
 	}

@@ -167,7 +167,8 @@ func (p Port) encodeInto(message *statev1.Port) {
 
 // SetPortAddresses replaces the addresses in message.
 func SetPortAddresses(message *statev1.Port, addresses []netip.Addr) {
-	message.Ipv4Addresses, message.Ipv6Addresses = message.Ipv4Addresses[:0], message.Ipv6Addresses[:0]
+	message.Ipv4Addresses = message.Ipv4Addresses[:0]
+	message.Ipv6Addresses = message.Ipv6Addresses[:0]
 	for _, address := range addresses {
 		if octets := address.As16(); address.Is4() {
 			message.Ipv4Addresses = append(message.Ipv4Addresses, octets[12:]...)
@@ -179,8 +180,10 @@ func SetPortAddresses(message *statev1.Port, addresses []netip.Addr) {
 
 // decodePort fills record and overflow, and reports whether the port needs overflow.
 func decodePort(tenantID uint64, message *statev1.Port, record *portRecord, overflow *portOverflow) (bool, error) {
-	ipv4, ipv6 := message.Ipv4Addresses, message.Ipv6Addresses
-	ipv4Count, ipv6Count := len(ipv4)/4, len(ipv6)/16
+	ipv4 := message.Ipv4Addresses
+	ipv6 := message.Ipv6Addresses
+	ipv4Count := len(ipv4) / 4
+	ipv6Count := len(ipv6) / 16
 	if message.Id == 0 || len(ipv4)%4 != 0 || len(ipv6)%16 != 0 ||
 		ipv4Count+ipv6Count > MaxAddressesPerPort || len(message.TagIds) > MaxTagsPerPort {
 		return false, fmt.Errorf("port %d is malformed: %d IPv4 bytes, %d IPv6 bytes, %d tags",

@@ -37,8 +37,13 @@ type prefetchLookup struct {
 // Add adds a packet of a tenant of shard to the batch.
 func (p *Prefetcher) Add(shard *Shard, tenantID, sourcePortID uint64, destinationAddress netip.Addr) {
 	p.lookups = append(p.lookups, prefetchLookup{
-		shard: shard, destinationAddress: destinationAddress,
-		tenantHash: hashID(tenantID), sourceHash: hashID(sourcePortID), destinationHash: hashAddress(tenantID, destinationAddress),
+		shard:              shard,
+		destinationAddress: destinationAddress,
+		tenantHash: hashID(
+			tenantID,
+		),
+		sourceHash:      hashID(sourcePortID),
+		destinationHash: hashAddress(tenantID, destinationAddress),
 	})
 }
 
@@ -69,7 +74,8 @@ func (p *Prefetcher) runStep(registry *Registry, addLines func(*Prefetcher, *Reg
 		checksum += *line
 	}
 	clear(p.lines)
-	p.checksum, p.lines = checksum, p.lines[:0]
+	p.checksum = checksum
+	p.lines = p.lines[:0]
 }
 
 func (p *Prefetcher) addIndexEntries(_ *Registry, lookup *prefetchLookup) {
@@ -79,7 +85,8 @@ func (p *Prefetcher) addIndexEntries(_ *Registry, lookup *prefetchLookup) {
 }
 
 func (p *Prefetcher) addPorts(_ *Registry, lookup *prefetchLookup) {
-	tenants, ports := &lookup.shard.tenants, &lookup.shard.ports
+	tenants := &lookup.shard.tenants
+	ports := &lookup.shard.ports
 	lookup.tenantSlot = addIndexedRecord(p, &tenants.byID, &tenants.records, lookup.tenantHash)
 	addIndexedRecord(p, &ports.byID, &ports.records, lookup.sourceHash)
 	lookup.destinationSlot = addIndexedRecord(p, &ports.byAddress, &ports.records, lookup.destinationHash)
@@ -110,7 +117,8 @@ func (p *Prefetcher) addNextHopIndexEntry(_ *Registry, lookup *prefetchLookup) {
 		return
 	}
 	if route := lookup.tenant.routes.findLongestMatch(lookup.destinationAddress); route != nil {
-		lookup.isRouted, lookup.destinationHash = true, hashID(route.nextHopPortID)
+		lookup.isRouted = true
+		lookup.destinationHash = hashID(route.nextHopPortID)
 		p.addHashEntry(&lookup.shard.ports.byID, lookup.destinationHash)
 	}
 }

@@ -130,7 +130,8 @@ func (r *Registry) putHosts(messages []*statev1.Host) error {
 
 // JumpEpoch raises the ID counter, the version and the key set's version to at least epoch.
 func (r *Registry) JumpEpoch(epoch uint64) {
-	r.nextCounter, r.version = max(r.nextCounter, epoch), max(r.version, epoch)
+	r.nextCounter = max(r.nextCounter, epoch)
+	r.version = max(r.version, epoch)
 	r.packetKeys = r.packetKeys.CloneVT()
 	r.packetKeys.Version = r.version
 }
@@ -192,7 +193,8 @@ func (l *RegistryLoader) Load(encoded []byte) error {
 			return err
 		}
 		l.header = chunk.Header
-		l.registry.version, l.registry.nextCounter = l.header.RegistryVersion, l.header.NextCounter
+		l.registry.version = l.header.RegistryVersion
+		l.registry.nextCounter = l.header.NextCounter
 	}
 	if chunk.PacketKeys != nil {
 		l.registry.packetKeys = chunk.PacketKeys

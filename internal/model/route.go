@@ -74,7 +74,8 @@ type routeTable []routeRecord
 
 // countThrough returns the number of records whose key is at most key.
 func (t routeTable) countThrough(key *routeKey) int {
-	low, high := 0, len(t)
+	low := 0
+	high := len(t)
 	for low < high {
 		if middle := int(uint(low+high) / 2); key.precedes(&t[middle].key) {
 			high = middle
@@ -110,7 +111,8 @@ func (t routeTable) findLongestMatch(address netip.Addr) *routeRecord {
 		if commonLength >= int(record.key.length) {
 			return record
 		}
-		key.address, key.length = key.address.truncate(commonLength), uint8(commonLength)
+		key.address = key.address.truncate(commonLength)
+		key.length = uint8(commonLength)
 		t = t[:count-1]
 	}
 }

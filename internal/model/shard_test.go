@@ -51,7 +51,9 @@ const testHostCount = 40
 // requirePorts checks every index of shard against expected, whose messages have TenantId set.
 func requirePorts(t require.TestingT, shard *Shard, expected map[uint64]*statev1.Port) {
 	require.Equal(t, len(expected), shard.PortCount())
-	idsByHost, idsByTenant, addressCount := map[uint64][]uint64{}, map[uint64][]uint64{}, 0
+	idsByHost := map[uint64][]uint64{}
+	idsByTenant := map[uint64][]uint64{}
+	addressCount := 0
 	for _, id := range slices.Sorted(maps.Keys(expected)) {
 		port, found := shard.Port(id)
 		require.True(t, found)
@@ -91,10 +93,15 @@ func churnPorts(random *rand.Rand, tenant *Tenant, changeCount int, expected map
 			continue
 		}
 		addresses := []netip.Addr{
-			makeTestAddress(index), netip.AddrFrom16([16]byte{0xfd, byte(index >> 8), byte(index)}), makeTestAddress(1000 + index),
+			makeTestAddress(
+				index,
+			),
+			netip.AddrFrom16([16]byte{0xfd, byte(index >> 8), byte(index)}),
+			makeTestAddress(1000 + index),
 		}
 		port := makeTestPort(id, random.Uint64N(testHostCount), addresses[:1+random.IntN(3)]...)
-		port.TenantId, port.TagIds = tenant.ID(), []uint32{5, 4, 3, 2, 1, 0}[:random.IntN(7)]
+		port.TenantId = tenant.ID()
+		port.TagIds = []uint32{5, 4, 3, 2, 1, 0}[:random.IntN(7)]
 		transaction.PutPort(port)
 		expected[id] = port
 	}
@@ -104,10 +111,12 @@ func churnPorts(random *rand.Rand, tenant *Tenant, changeCount int, expected map
 func TestIndexesAndCapturesMatchMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-		shard, expected := NewShard(1, Options{IndexHosts: true}), map[uint64]*statev1.Port{}
+		shard := NewShard(1, Options{IndexHosts: true})
+		expected := map[uint64]*statev1.Port{}
 		tenants := []*Tenant{shard.Begin(nil).Tenant(), shard.Begin(nil).Tenant()}
 		for _, changeCount := range rapid.SliceOfN(rapid.IntRange(0, 800), 1, 6).Draw(t, "change counts") {
-			snapshot, expectedAtCapture := shard.Capture(), maps.Clone(expected)
+			snapshot := shard.Capture()
+			expectedAtCapture := maps.Clone(expected)
 			// Encoding overlaps the changes, so the race detector checks the copy-on-write.
 			var churn sync.WaitGroup
 			churn.Go(func() { churnPorts(random, tenants[random.IntN(2)], changeCount, expected) })
@@ -121,10 +130,14 @@ func TestIndexesAndCapturesMatchMap(t *testing.T) {
 }
 
 func TestDelta(t *testing.T) {
-	shard, tenantID, portID := NewShard(1, Options{}), MakeID(1, 1), MakeID(2, 1)
+	shard := NewShard(1, Options{})
+	tenantID := MakeID(1, 1)
+	portID := MakeID(2, 1)
 	var delta Delta
 	applyChange := func(change *statev1.Change, mutations ...*statev1.Mutation) {
-		change.TenantId, change.Version, change.Mutations = tenantID, delta.Version+1, mutations
+		change.TenantId = tenantID
+		change.Version = delta.Version + 1
+		change.Mutations = mutations
 		require.NoError(t, shard.Apply(change, &delta))
 	}
 	listPortChanges := func() [2]bool {
@@ -134,11 +147,18 @@ func TestDelta(t *testing.T) {
 	require.False(t, shard.IsDeleted(tenantID))
 	subnet := Route{ID: MakeID(3, 1), Prefix: netip.MustParsePrefix("10.0.0.0/8"), Subnet: true}
 	applyChange(&statev1.Change{CreateTenant: true}, makeRouteMutation(subnet.Prefix, subnet.Encode()))
-	require.Equal(t, Delta{TenantID: tenantID, Version: 1, SubnetsChanged: true, RoutePrefixes: []netip.Prefix{subnet.Prefix}}, delta)
+	require.Equal(
+		t, Delta{TenantID: tenantID, Version: 1, SubnetsChanged: true, RoutePrefixes: []netip.Prefix{subnet.Prefix}},
+		delta,
+	)
 
 	route := Route{ID: MakeID(4, 1), Prefix: netip.MustParsePrefix("::/0")}
-	allow, deny := &statev1.Rule{Id: MakeID(5, 1)}, &statev1.Rule{Id: MakeID(5, 1), Deny: true}
-	applyChange(&statev1.Change{}, makeRouteMutation(route.Prefix, route.Encode()), makeRuleMutation(0, allow), makeRuleMutation(0, deny))
+	allow := &statev1.Rule{Id: MakeID(5, 1)}
+	deny := &statev1.Rule{Id: MakeID(5, 1), Deny: true}
+	applyChange(
+		&statev1.Change{}, makeRouteMutation(route.Prefix, route.Encode()), makeRuleMutation(0, allow),
+		makeRuleMutation(0, deny),
+	)
 	require.Equal(t, []netip.Prefix{route.Prefix}, delta.RoutePrefixes)
 	require.False(t, delta.SubnetsChanged)
 	require.Len(t, delta.Rules, 3)
@@ -149,7 +169,8 @@ func TestDelta(t *testing.T) {
 	port := makeTestPort(portID, 7, makeTestAddress(2))
 	applyChange(&statev1.Change{}, makePortMutation(portID, port))
 	require.Equal(t, [2]bool{true, true}, listPortChanges())
-	port.HostId, port.Generation = 8, 2
+	port.HostId = 8
+	port.Generation = 2
 	applyChange(&statev1.Change{}, makePortMutation(portID, port))
 	require.Equal(t, [2]bool{true, false}, listPortChanges())
 	move := delta.Ports[0]
@@ -177,7 +198,8 @@ func encodeShard(t *testing.T, shard *Shard) (encoded []byte) {
 }
 
 func TestApplyRefusesChangeThatDoesNotFollow(t *testing.T) {
-	tenantID, foreignPortID := MakeID(1, 1), MakeID(3, 1)
+	tenantID := MakeID(1, 1)
+	foreignPortID := MakeID(3, 1)
 	wrapMutation := func(mutation *statev1.Mutation) *statev1.Change {
 		return &statev1.Change{TenantId: tenantID, Version: 2, Mutations: []*statev1.Mutation{
 			makePortMutation(0, makeTestPort(MakeID(4, 1), 0)),

@@ -35,14 +35,16 @@ func (s *slab[T]) get(slot uint32) *T { return s.pages.get(slot) }
 
 // edit returns a record for writing, and adds pages up to its slot if necessary.
 func (s *slab[T]) edit(slot uint32) *T {
-	page, captureCount := int(slot/slabPageSize), s.captureCount.Load()
+	page := int(slot / slabPageSize)
+	captureCount := s.captureCount.Load()
 	for page >= len(s.pages) {
 		s.pages = append(s.pages, new([slabPageSize]T))
 		s.pageCaptureCounts = append(s.pageCaptureCounts, captureCount)
 	}
 	if s.pageCaptureCounts[page] != captureCount {
 		pageCopy := *s.pages[page]
-		s.pages[page], s.pageCaptureCounts[page] = &pageCopy, captureCount
+		s.pages[page] = &pageCopy
+		s.pageCaptureCounts[page] = captureCount
 	}
 	return s.get(slot)
 }

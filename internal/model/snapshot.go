@@ -61,13 +61,15 @@ func (s *Shard) Capture() *Snapshot {
 // retain. It may run concurrently with changes to the shard.
 func (s *Snapshot) Chunks() iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
-		chunk, resourceCount := &statev1.ShardChunk{Header: s.header}, 0
+		chunk := &statev1.ShardChunk{Header: s.header}
+		resourceCount := 0
 		for i := range s.tenants {
 			if resourceCount >= tenantChunkResourceCount {
 				if !yield(chunk.MarshalVT()) {
 					return
 				}
-				chunk, resourceCount = &statev1.ShardChunk{}, 0
+				chunk = &statev1.ShardChunk{}
+				resourceCount = 0
 			}
 			tenant := s.tenants[i].encode()
 			chunk.Tenants = append(chunk.Tenants, tenant)

@@ -14,7 +14,8 @@ import (
 func TestOverloadGivesMaxMinFairShares(t *testing.T) {
 	// Packets per millisecond. With a capacity of 20 the fair share is (20 - 1 - 5) / 2 = 7.
 	const capacity, milliseconds = 20, 2000
-	offeredRates, expectedRates := []int{1, 5, 15, 60}, []int{1, 5, 7, 7}
+	offeredRates := []int{1, 5, 15, 60}
+	expectedRates := []int{1, 5, 7, 7}
 	f := newFixture(t, capacity*1000)
 	getTenantID := func(index int) uint64 { return otherTenantID + uint64(index)*100<<8 }
 	var batch []message
@@ -41,7 +42,8 @@ func TestOverloadGivesMaxMinFairShares(t *testing.T) {
 }
 
 func TestBacklogIsBoundedAndServesALightTenantFirst(t *testing.T) {
-	f, flood := newFixture(t, 0), newRequest(tenantID)
+	f := newFixture(t, 0)
+	flood := newRequest(tenantID)
 	f.createTenant(otherTenantID)
 	flood.payload = append(flood.payload, make([]byte, 1200)...)
 	const floodCount = BacklogLimitBytes / 1200
@@ -52,7 +54,11 @@ func TestBacklogIsBoundedAndServesALightTenantFirst(t *testing.T) {
 	sent := f.receive(flood, newRequest(otherTenantID))
 	require.Equal(t, geneve.ControlGatewayReply, sent[0].header.Control, "an overloaded gateway is alive")
 	require.EqualValues(t, otherTenantID, sent[1].header.TenantID)
-	require.Equal(t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: packet.DropOverload}: uint64(floodCount + 3 - len(sent))}, f.getDropCounts())
+	require.Equal(
+		t,
+		map[packet.DropKey]uint64{{TenantID: tenantID, Reason: packet.DropOverload}: uint64(floodCount + 3 - len(sent))},
+		f.getDropCounts(),
+	)
 }
 
 func TestBacklogKeepsOrderAndIsDecidedWhenServed(t *testing.T) {

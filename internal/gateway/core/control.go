@@ -78,7 +78,9 @@ func (f *Forwarder) relayMessage(now time.Time, header *geneve.Header, datagram 
 
 // sendAnswer sends header back as a control message of answerType, if the gateway is serving.
 // An answer is never longer than its request, so replayed requests amplify nothing.
-func (f *Forwarder) sendAnswer(header geneve.Header, answerType geneve.ControlType, destination netip.AddrPort, body []byte) {
+func (f *Forwarder) sendAnswer(
+	header geneve.Header, answerType geneve.ControlType, destination netip.AddrPort, body []byte,
+) {
 	if f.gateway.isServing.Load() {
 		header.Control = answerType
 		f.sendControl(&header, destination, body)

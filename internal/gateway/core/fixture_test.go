@@ -79,18 +79,34 @@ func newFixture(t testing.TB, capacity int) *fixture {
 
 // createTenant creates three ports, a default route to one of them, and a rule that allows only UDP to servicePort.
 func (f *fixture) createTenant(id uint64) {
-	f.Commit(id,
+	f.Commit(
+		id,
 		gatewaytest.PutRoute(model.Route{ID: id + subnetOffset, Prefix: netip.MustParsePrefix("10.0.0.0/24"), Subnet: true}),
-		gatewaytest.PutPort(&statev1.Port{Id: id + clientOffset, HostId: clientHost.ID, Generation: 1, BoundVersion: 1}, clientAddress),
-		gatewaytest.PutPort(&statev1.Port{Id: id + serverOffset, HostId: serverHost.ID, Generation: 1, BoundVersion: 1}, serverAddress),
-		gatewaytest.PutPort(&statev1.Port{Id: id + routerOffset, HostId: routerHost.ID, Generation: 1, BoundVersion: 1, IpForwarding: true}, routerAddress),
-		gatewaytest.PutRoute(model.Route{ID: id + routeOffset, Prefix: netip.MustParsePrefix("0.0.0.0/0"), NextHopPortID: id + routerOffset}),
-		putServiceRule(id, false))
+		gatewaytest.PutPort(
+			&statev1.Port{Id: id + clientOffset, HostId: clientHost.ID, Generation: 1, BoundVersion: 1},
+			clientAddress,
+		),
+		gatewaytest.PutPort(
+			&statev1.Port{Id: id + serverOffset, HostId: serverHost.ID, Generation: 1, BoundVersion: 1},
+			serverAddress,
+		),
+		gatewaytest.PutPort(
+			&statev1.Port{Id: id + routerOffset, HostId: routerHost.ID, Generation: 1, BoundVersion: 1, IpForwarding: true},
+			routerAddress,
+		),
+		gatewaytest.PutRoute(
+			model.Route{ID: id + routeOffset, Prefix: netip.MustParsePrefix("0.0.0.0/0"), NextHopPortID: id + routerOffset},
+		),
+		putServiceRule(id, allowAction),
+	)
 }
 
 func putServiceRule(id uint64, isDeny bool) *statev1.Mutation {
 	return gatewaytest.PutRule(&statev1.Rule{
-		Id: id + ruleOffset, Deny: isDeny, Protocol: uint32(packet.ProtocolUDP), PortRanges: []uint32{model.PackPortRange(servicePort, servicePort)},
+		Id:         id + ruleOffset,
+		Deny:       isDeny,
+		Protocol:   uint32(packet.ProtocolUDP),
+		PortRanges: []uint32{model.PackPortRange(servicePort, servicePort)},
 	})
 }
 
@@ -99,7 +115,9 @@ func getBinding(portOffset uint64) geneve.Binding {
 }
 
 func buildUDP(source, destination netip.Addr) []byte {
-	return packet.AppendUDP(nil, netip.AddrPortFrom(source, clientPort), netip.AddrPortFrom(destination, servicePort), []byte("data"))
+	return packet.AppendUDP(
+		nil, netip.AddrPortFrom(source, clientPort), netip.AddrPortFrom(destination, servicePort), []byte("data"),
+	)
 }
 
 // newRequest returns a permitted packet from the client to the server of a tenant.
@@ -117,7 +135,9 @@ func newRequest(id uint64) message {
 func newReply() message {
 	return message{
 		address: serverHost.UnderlayAddress,
-		payload: packet.AppendUDP(nil, netip.AddrPortFrom(serverAddress, servicePort), netip.AddrPortFrom(clientAddress, clientPort), nil),
+		payload: packet.AppendUDP(
+			nil, netip.AddrPortFrom(serverAddress, servicePort), netip.AddrPortFrom(clientAddress, clientPort), nil,
+		),
 		header: geneve.Header{
 			TenantID: tenantID, Version: 1, Source: getBinding(serverOffset), Flags: geneve.FlagReply,
 			Service:      geneve.Service{Protocol: packet.ProtocolUDP, Port: clientPort},
@@ -143,7 +163,10 @@ func (f *fixture) Flush() {
 
 func sealMessages(messages ...message) (datagrams []packet.Datagram) {
 	for _, input := range messages {
-		datagrams = append(datagrams, packet.Datagram{Data: gatewaytest.SealPacket(testRing, input.header, input.payload), Source: input.address})
+		datagrams = append(
+			datagrams,
+			packet.Datagram{Data: gatewaytest.SealPacket(testRing, input.header, input.payload), Source: input.address},
+		)
 	}
 	return datagrams
 }
@@ -169,7 +192,9 @@ func (f *fixture) advance(duration time.Duration) (sent []message) {
 			f.now = dueAt
 		}
 	}
-	f.now, sent, f.sent = end, f.sent, nil
+	f.now = end
+	sent = f.sent
+	f.sent = nil
 	return sent
 }
 
@@ -185,3 +210,9 @@ func (f *fixture) requireOne(sent []message) message {
 	require.Len(f.t, sent, 1, "drops: %v", f.getDropCounts())
 	return sent[0]
 }
+
+// The values of the isDeny parameter of putServiceRule.
+const (
+	allowAction = false
+	denyAction  = true
+)

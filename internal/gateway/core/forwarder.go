@@ -53,7 +53,8 @@ type job struct {
 	digest   geneve.TailDigest
 	request  request
 	verdict  verdict
-	// isRepeat is true if the previous job has the same request, and so the same verdict. The packets of a heavy flow arrive in runs.
+	// isRepeat is true if the previous job has the same request, and so the same verdict. The packets of a
+	// heavy flow arrive in runs.
 	isRepeat bool
 }
 
@@ -252,7 +253,9 @@ func (f *Forwarder) sendBatch(now time.Time) {
 	var forwardedCount, forwardedBytes uint64
 	for index := range f.jobs {
 		current := &f.jobs[index]
-		header, payload, reason := &current.header, current.datagram[geneve.HeaderLength:], current.verdict.dropReason
+		header := &current.header
+		payload := current.datagram[geneve.HeaderLength:]
+		reason := current.verdict.dropReason
 		header.Flags &^= geneve.FlagDirect | geneve.FlagDecided
 		switch {
 		case reason != packet.DropNone:
@@ -266,7 +269,8 @@ func (f *Forwarder) sendBatch(now time.Time) {
 			header.Flags &^= geneve.FlagConfirm
 			header.SubpathIndex = 0 // The peer has answered a version query on this subpath.
 		default:
-			if reason = current.verdict.apply(header, payload); reason == packet.DropNone {
+			reason = current.verdict.apply(header, payload)
+			if reason == packet.DropNone {
 				f.gateway.subpaths.selectSubpath(now, header, current.verdict.nextHop)
 				forwardedCount++
 				forwardedBytes += uint64(len(payload))

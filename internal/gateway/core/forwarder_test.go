@@ -22,16 +22,24 @@ func TestPermittedPacketGetsVersionAndDestination(t *testing.T) {
 
 	expected := request
 	expected.address = serverHost.UnderlayAddress
-	expected.header.Version, expected.header.Destination = version, getBinding(serverOffset)
-	expected.header.Flags, expected.header.HopCount = geneve.FlagDecided, 1
-	require.Equal(t, slices.Repeat([]message{expected}, 3*batchSize), f.receive(slices.Repeat([]message{request}, 3*batchSize)...))
+	expected.header.Version = version
+	expected.header.Destination = getBinding(serverOffset)
+	expected.header.Flags = geneve.FlagDecided
+	expected.header.HopCount = 1
+	require.Equal(
+		t, slices.Repeat([]message{expected}, 3*batchSize),
+		f.receive(slices.Repeat([]message{request}, 3*batchSize)...),
+	)
 	require.Empty(t, f.getDropCounts())
 	require.EqualValues(t, 3*batchSize*len(request.payload), f.forwarder.Counters.ForwardedBytes.Load())
 }
 
 func TestDropReasons(t *testing.T) {
 	putClient := func(hostID uint64, generation uint32) *statev1.Mutation {
-		return gatewaytest.PutPort(&statev1.Port{Id: tenantID + clientOffset, HostId: hostID, Generation: generation, BoundVersion: 2}, clientAddress)
+		return gatewaytest.PutPort(
+			&statev1.Port{Id: tenantID + clientOffset, HostId: hostID, Generation: generation, BoundVersion: 2},
+			clientAddress,
+		)
 	}
 	putServer := func(hostID uint64) *statev1.Mutation {
 		return gatewaytest.PutPort(&statev1.Port{Id: tenantID + serverOffset, HostId: hostID, Generation: 2}, serverAddress)
@@ -52,14 +60,15 @@ func TestDropReasons(t *testing.T) {
 		{"unbound destination", putServer(0), nil, packet.DropDestinationUnbound},
 		{"unregistered host", putServer(9 << 8), nil, packet.DropDestinationUnbound},
 		{"deleted next hop", gatewaytest.DeletePort(tenantID + routerOffset), func(m *message) { m.payload = buildUDP(clientAddress, externalAddress) }, packet.DropRoute},
-		{"deny rule", putServiceRule(tenantID, true), nil, packet.DropFirewall},
+		{"deny rule", putServiceRule(tenantID, denyAction), nil, packet.DropFirewall},
 		{"other service", nil, func(m *message) { m.header.Service.Port++ }, packet.DropFirewall},
 		{"hop limit", nil, func(m *message) { m.header.HopCount = geneve.MaxHopCount }, packet.DropHopLimit},
 		{"truncated payload", nil, func(m *message) { m.payload = m.payload[:24] }, packet.DropMalformed},
 		{"control message for a host", nil, func(m *message) { m.header.Control = geneve.ControlFirstHostType }, packet.DropMisdirected},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			f, request := newFixture(t, 0), newRequest(tenantID)
+			f := newFixture(t, 0)
+			request := newRequest(tenantID)
 			f.createTenant(otherTenantID)
 			if test.mutation != nil {
 				f.Commit(tenantID, test.mutation)
@@ -72,7 +81,10 @@ func TestDropReasons(t *testing.T) {
 			if test.name == "deny rule" {
 				ruleID = tenantID + ruleOffset
 			}
-			require.Equal(t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: test.expected, RuleID: ruleID}: 1}, f.getDropCounts())
+			require.Equal(
+				t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: test.expected, RuleID: ruleID}: 1},
+				f.getDropCounts(),
+			)
 		})
 	}
 }
@@ -80,21 +92,28 @@ func TestDropReasons(t *testing.T) {
 func TestTenantsWithEqualAddressesGetTheirOwnVerdicts(t *testing.T) {
 	f := newFixture(t, 0)
 	f.createTenant(otherTenantID)
-	f.Commit(otherTenantID, putServiceRule(otherTenantID, true))
+	f.Commit(otherTenantID, putServiceRule(otherTenantID, denyAction))
 	sent := f.receive(newRequest(otherTenantID), newRequest(tenantID), newRequest(otherTenantID))
 	require.Equal(t, getBinding(serverOffset), f.requireOne(sent).header.Destination)
-	require.Equal(t, map[packet.DropKey]uint64{{TenantID: otherTenantID, Reason: packet.DropFirewall, RuleID: otherTenantID + ruleOffset}: 2}, f.getDropCounts())
+	require.Equal(
+		t,
+		map[packet.DropKey]uint64{
+			{TenantID: otherTenantID, Reason: packet.DropFirewall, RuleID: otherTenantID + ruleOffset}: 2,
+		},
+		f.getDropCounts(),
+	)
 }
 
 func TestReplyNeedsItsOpenerAndTheOpeningRule(t *testing.T) {
-	f, unmarked := newFixture(t, 0), newReply()
+	f := newFixture(t, 0)
+	unmarked := newReply()
 	unmarked.header.Flags = 0
 	require.Equal(t, getBinding(clientOffset), f.requireOne(f.receive(newReply(), unmarked)).header.Destination)
 
-	f.Commit(tenantID, putServiceRule(tenantID, true))
+	f.Commit(tenantID, putServiceRule(tenantID, denyAction))
 	require.Empty(t, f.receive(newReply()), "the rule no longer allows the opening direction")
 
-	f.Commit(tenantID, putServiceRule(tenantID, false), gatewaytest.DeletePort(tenantID+clientOffset),
+	f.Commit(tenantID, putServiceRule(tenantID, allowAction), gatewaytest.DeletePort(tenantID+clientOffset),
 		gatewaytest.PutPort(&statev1.Port{Id: tenantID + 9<<8, HostId: clientHost.ID, Generation: 1}, clientAddress))
 	require.Empty(t, f.receive(newReply()), "a new port has the opener's address")
 	require.Equal(t, map[packet.DropKey]uint64{
@@ -104,25 +123,32 @@ func TestReplyNeedsItsOpenerAndTheOpeningRule(t *testing.T) {
 }
 
 func TestReturnedFlagIsKeptOnlyForTheSameBinding(t *testing.T) {
-	f, returned := newFixture(t, 0), newRequest(tenantID)
-	returned.header.Flags, returned.header.Destination = geneve.FlagReturned, getBinding(serverOffset)
+	f := newFixture(t, 0)
+	returned := newRequest(tenantID)
+	returned.header.Flags = geneve.FlagReturned
+	returned.header.Destination = getBinding(serverOffset)
 	require.Equal(t, geneve.FlagDecided|geneve.FlagReturned, f.requireOne(f.receive(returned)).header.Flags)
 
-	f.Commit(tenantID, gatewaytest.PutPort(&statev1.Port{Id: tenantID + serverOffset, HostId: routerHost.ID, Generation: 2}, serverAddress))
+	f.Commit(
+		tenantID,
+		gatewaytest.PutPort(&statev1.Port{Id: tenantID + serverOffset, HostId: routerHost.ID, Generation: 2}, serverAddress),
+	)
 	sent := f.requireOne(f.receive(returned))
 	require.Equal(t, geneve.FlagDecided, sent.header.Flags)
 	require.Equal(t, routerHost.UnderlayAddress, sent.address)
 }
 
 func TestRoutesAndTTL(t *testing.T) {
-	f, request := newFixture(t, 0), newRequest(tenantID)
+	f := newFixture(t, 0)
+	request := newRequest(tenantID)
 	request.payload = buildUDP(clientAddress, externalAddress)
 	sent := f.requireOne(f.receive(request))
 	require.Equal(t, getBinding(routerOffset), sent.header.Destination)
 	require.Equal(t, sent.payload, f.requireOne(f.receive(sent)).payload, "a returned packet is not decremented again")
 
 	// The next hop sends every packet back unchanged.
-	looped, deliveryCount := request, 0
+	looped := request
+	deliveryCount := 0
 	looped.header.Source = getBinding(routerOffset)
 	for sent := f.receive(looped); len(sent) > 0 && deliveryCount <= packet.DefaultTTL; sent = f.receive(looped) {
 		looped.payload = sent[0].payload
@@ -131,7 +157,16 @@ func TestRoutesAndTTL(t *testing.T) {
 	require.Equal(t, packet.DefaultTTL-1, deliveryCount)
 	require.Equal(t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: packet.DropTTLExpired}: 1}, f.getDropCounts())
 
-	f.Commit(tenantID, gatewaytest.PutRoute(model.Route{ID: tenantID + 9<<8, Prefix: netip.PrefixFrom(externalAddress, 32), NextHopPortID: tenantID + serverOffset}))
+	f.Commit(
+		tenantID,
+		gatewaytest.PutRoute(
+			model.Route{
+				ID:            tenantID + 9<<8,
+				Prefix:        netip.PrefixFrom(externalAddress, 32),
+				NextHopPortID: tenantID + serverOffset,
+			},
+		),
+	)
 	require.Equal(t, getBinding(serverOffset), f.requireOne(f.receive(request)).header.Destination)
 }
 
@@ -146,7 +181,15 @@ func TestAuthenticationFollowsTheKeySet(t *testing.T) {
 	f.requireOne(f.receive(newRequest(tenantID)))
 	f.SetKeys(2)
 	require.Empty(t, f.receive(newRequest(tenantID)))
-	require.Equal(t, map[packet.DropKey]uint64{{TenantID: 0, Reason: packet.DropAuthentication}: 1, {TenantID: 0, Reason: packet.DropMalformed}: 1, {TenantID: 0, Reason: packet.DropUnknownKey}: 1}, f.getDropCounts())
+	require.Equal(
+		t,
+		map[packet.DropKey]uint64{
+			{TenantID: 0, Reason: packet.DropAuthentication}: 1,
+			{TenantID: 0, Reason: packet.DropMalformed}:      1,
+			{TenantID: 0, Reason: packet.DropUnknownKey}:     1,
+		},
+		f.getDropCounts(),
+	)
 }
 
 func TestGatewayWithoutKeysDropsEverything(t *testing.T) {
@@ -158,7 +201,11 @@ func TestGatewayWithoutKeysDropsEverything(t *testing.T) {
 
 func TestOnlyAServingGatewayAnswers(t *testing.T) {
 	f := newFixture(t, 0)
-	probe := message{clientHost.UnderlayAddress, geneve.Header{Control: geneve.ControlGatewayProbe, Version: 7}, []byte("body")}
+	probe := message{
+		clientHost.UnderlayAddress,
+		geneve.Header{Control: geneve.ControlGatewayProbe, Version: 7},
+		[]byte("body"),
+	}
 	expected := probe
 	expected.header.Control = geneve.ControlGatewayReply
 	require.Equal(t, []message{expected, expected}, f.receive(probe, probe))
@@ -194,10 +241,14 @@ func (discardOutput) Flush()                      {}
 
 func TestReceiveDoesNotAllocate(t *testing.T) {
 	f := newFixture(t, 0)
-	routed, denied, probe := newRequest(tenantID), newRequest(tenantID), message{header: geneve.Header{Control: geneve.ControlGatewayProbe}}
-	routed.payload, routed.header.Flags = buildUDP(clientAddress, externalAddress), geneve.FlagConfirm
+	routed := newRequest(tenantID)
+	denied := newRequest(tenantID)
+	probe := message{header: geneve.Header{Control: geneve.ControlGatewayProbe}}
+	routed.payload = buildUDP(clientAddress, externalAddress)
+	routed.header.Flags = geneve.FlagConfirm
 	denied.header.Service.Port++
-	originals, datagrams := sealMessages(newReply(), routed, denied, probe), sealMessages(newReply(), routed, denied, probe)
+	originals := sealMessages(newReply(), routed, denied, probe)
+	datagrams := sealMessages(newReply(), routed, denied, probe)
 	forwarder := f.gateway.NewForwarder(discardOutput{})
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		for index := range datagrams {
@@ -211,7 +262,9 @@ func TestReceiveDoesNotAllocate(t *testing.T) {
 
 // FuzzReceive seals its input, as a host with a bug would, so that it reaches the decision.
 func FuzzReceive(f *testing.F) {
-	routed, future, probe := newRequest(tenantID), newRequest(otherTenantID), message{header: geneve.Header{Control: geneve.ControlVersionQuery}}
+	routed := newRequest(tenantID)
+	future := newRequest(otherTenantID)
+	probe := message{header: geneve.Header{Control: geneve.ControlVersionQuery}}
 	routed.payload = buildUDP(clientAddress, externalAddress)
 	for _, datagram := range sealMessages(newRequest(tenantID), newReply(), routed, future, probe) {
 		f.Add(datagram.Data)

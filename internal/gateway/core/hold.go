@@ -107,10 +107,12 @@ func (h *hold) admit(now time.Time, tenantID, version uint64, datagram []byte) (
 	}
 	if tenant.queue.packetCount == 0 && tenant.queryDelay > firstQueryDelay {
 		// The peer's last answer is too old for this packet, so the delay starts again.
-		tenant.nextQueryAt, tenant.queryDelay = now, firstQueryDelay
+		tenant.nextQueryAt = now
+		tenant.queryDelay = firstQueryDelay
 	}
 	queued := h.memory.push(&tenant.queue, datagram)
-	queued.version, queued.expiresAt = version, now.Add(HoldTimeout)
+	queued.version = version
+	queued.expiresAt = now.Add(HoldTimeout)
 	return netip.AddrPort{}, packet.DropNone
 }
 
@@ -119,8 +121,11 @@ func (h *hold) admit(now time.Time, tenantID, version uint64, datagram []byte) (
 func (h *hold) recordAnswer(now time.Time, peer netip.AddrPort, tenantID, version uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if tenant := h.tenants[tenantID]; tenant != nil && version >= tenant.getPeerVersion(now) && slices.Contains(h.peers, peer) {
-		tenant.peer, tenant.peerVersion, tenant.peerAnsweredAt = peer, version, now
+	if tenant := h.tenants[tenantID]; tenant != nil && version >= tenant.getPeerVersion(now) &&
+		slices.Contains(h.peers, peer) {
+		tenant.peer = peer
+		tenant.peerVersion = version
+		tenant.peerAnsweredAt = now
 		h.isScanRequested = true
 	}
 }
@@ -165,9 +170,11 @@ func (h *hold) getNextScanTime() time.Time {
 func (h *hold) scan(now time.Time, state *model.State, result *scanResult, drops *dropCounters) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.lastScanAt, h.isScanRequested = now, false
+	h.lastScanAt = now
+	h.isScanRequested = false
 	h.scanOrder = slices.DeleteFunc(h.scanOrder, func(tenant *heldTenant) bool {
-		ownVersion, peerVersion := getTenantVersion(state, tenant.id), tenant.getPeerVersion(now)
+		ownVersion := getTenantVersion(state, tenant.id)
+		peerVersion := tenant.getPeerVersion(now)
 		for head := tenant.queue.getHead(); head != nil; head = tenant.queue.getHead() {
 			if head.version <= max(ownVersion, peerVersion) {
 				result.released = append(result.released, h.memory.pop(&tenant.queue))

@@ -40,9 +40,13 @@ func TestPacketWaitsForItsVersion(t *testing.T) {
 func TestHeldPacketIsDecidedAtTheNewVersion(t *testing.T) {
 	f := newFixture(t, 0)
 	require.Empty(t, f.receive(newRequestAtVersion(2)))
-	f.Commit(tenantID, putServiceRule(tenantID, true))
+	f.Commit(tenantID, putServiceRule(tenantID, denyAction))
 	require.Empty(t, f.advance(holdScanInterval))
-	require.Equal(t, map[packet.DropKey]uint64{{TenantID: tenantID, Reason: packet.DropFirewall, RuleID: tenantID + ruleOffset}: 1}, f.getDropCounts())
+	require.Equal(
+		t,
+		map[packet.DropKey]uint64{{TenantID: tenantID, Reason: packet.DropFirewall, RuleID: tenantID + ruleOffset}: 1},
+		f.getDropCounts(),
+	)
 }
 
 func TestFutureTenantWaitsAndDeletedTenantDrops(t *testing.T) {
@@ -56,7 +60,8 @@ func TestFutureTenantWaitsAndDeletedTenantDrops(t *testing.T) {
 }
 
 func TestHoldIsBoundedPerTenantAndInTime(t *testing.T) {
-	f, flood := newFixture(t, 0), newRequestAtVersion(2)
+	f := newFixture(t, 0)
+	flood := newRequestAtVersion(2)
 	flood.payload = append(flood.payload, make([]byte, 1200)...)
 	const floodCount = HoldLimitBytes / 1200
 	require.Empty(t, f.receive(slices.Repeat([]message{flood}, floodCount)...))
@@ -67,7 +72,8 @@ func TestHoldIsBoundedPerTenantAndInTime(t *testing.T) {
 	f.createTenant(otherTenantID)
 	f.requireOne(f.advance(HoldTimeout + 2*holdScanInterval))
 	require.Equal(t, map[packet.DropKey]uint64{
-		{TenantID: tenantID, Reason: packet.DropHoldOverflow}: floodCount - heldCount, {TenantID: tenantID, Reason: packet.DropHoldTimeout}: heldCount,
+		{TenantID: tenantID, Reason: packet.DropHoldOverflow}: floodCount - heldCount,
+		{TenantID: tenantID, Reason: packet.DropHoldTimeout}:  heldCount,
 	}, f.getDropCounts())
 	require.Zero(t, f.gateway.hold.memory)
 	require.Zero(t, f.forwarder.Poll(f.now))
@@ -132,7 +138,10 @@ func TestPacketsPassToAPeerThatHasTheVersion(t *testing.T) {
 
 func TestVersionAnswerFromAnotherAddressIsIgnored(t *testing.T) {
 	f := newGatewayPair(t).stale
-	answer := message{address: clientHost.UnderlayAddress, header: geneve.Header{Control: geneve.ControlVersionAnswer, TenantID: tenantID, Version: 2}}
+	answer := message{
+		address: clientHost.UnderlayAddress,
+		header:  geneve.Header{Control: geneve.ControlVersionAnswer, TenantID: tenantID, Version: 2},
+	}
 	require.Empty(t, f.receive(newRequestAtVersion(2)))
 	require.Empty(t, f.receive(answer))
 	require.Empty(t, f.advance(holdScanInterval))

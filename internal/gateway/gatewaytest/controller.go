@@ -61,7 +61,10 @@ func (c *Controller) captureShard(shard int) (feed.ShardSnapshot, error) {
 	c.network.RLock()
 	defer c.network.RUnlock()
 	state := c.network.State
-	snapshot := feed.ShardSnapshot{Index: state.Positions.Indexes[shard], RegistryIndex: state.Positions.Indexes[model.SystemShard]}
+	snapshot := feed.ShardSnapshot{
+		Index:         state.Positions.Indexes[shard],
+		RegistryIndex: state.Positions.Indexes[model.SystemShard],
+	}
 	if shard == model.SystemShard {
 		snapshot.Encode = feed.NewChunkEncoder(state.Registry.Capture().Chunks())
 	} else {

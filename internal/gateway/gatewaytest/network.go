@@ -72,9 +72,11 @@ func (n *Network) DeleteTenant(tenantID uint64) {
 func (n *Network) applyChange(change *statev1.Change) uint64 {
 	n.Lock()
 	defer n.Unlock()
-	change.Version, change.CreateTenant = 1, true
+	change.Version = 1
+	change.CreateTenant = true
 	if tenant := n.State.GetTenant(change.TenantId); tenant != nil {
-		change.Version, change.CreateTenant = tenant.Version()+1, false
+		change.Version = tenant.Version() + 1
+		change.CreateTenant = false
 	}
 	panicOnError(n.State.GetShard(change.TenantId).Apply(change, nil))
 	for n.State.HasDeferredWork() {
@@ -91,7 +93,9 @@ func (n *Network) publish(shard int, encode func() ([]byte, error)) {
 	if n.source != nil {
 		data, err := encode()
 		panicOnError(err)
-		n.source.Publish(shard, indexes[shard], []*feed.Record{{Index: indexes[shard], RegistryIndex: registryIndex, Data: data}})
+		n.source.Publish(
+			shard, indexes[shard], []*feed.Record{{Index: indexes[shard], RegistryIndex: registryIndex, Data: data}},
+		)
 	}
 }
 

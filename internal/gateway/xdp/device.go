@@ -49,7 +49,8 @@ func (d *Device) open(interfaceName string) error {
 	if err != nil {
 		return err
 	}
-	if d.link = link.Attrs(); d.link.EncapType != "ether" {
+	d.link = link.Attrs()
+	if d.link.EncapType != "ether" {
 		return fmt.Errorf("link type is %s, expected ether", d.link.EncapType)
 	}
 	for queue := range d.link.NumRxQueues {
@@ -61,7 +62,8 @@ func (d *Device) open(interfaceName string) error {
 			}
 			break
 		}
-		d.Sockets, d.resources = append(d.Sockets, socket), append(d.resources, socket)
+		d.Sockets = append(d.Sockets, socket)
+		d.resources = append(d.resources, socket)
 	}
 	if err := d.RefreshNextHops(); err != nil {
 		return err

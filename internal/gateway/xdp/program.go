@@ -18,7 +18,9 @@ const (
 )
 
 func (d *Device) attachProgram() error {
-	sockets, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.XSKMap, KeySize: 4, ValueSize: 4, MaxEntries: uint32(len(d.Sockets))})
+	sockets, err := ebpf.NewMap(
+		&ebpf.MapSpec{Type: ebpf.XSKMap, KeySize: 4, ValueSize: 4, MaxEntries: uint32(len(d.Sockets))},
+	)
 	if err != nil {
 		return err
 	}
@@ -28,7 +30,9 @@ func (d *Device) attachProgram() error {
 			return err
 		}
 	}
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{Name: "fathom_gateway", Type: ebpf.XDP, Instructions: d.buildProgram(sockets)})
+	program, err := ebpf.NewProgram(
+		&ebpf.ProgramSpec{Name: "fathom_gateway", Type: ebpf.XDP, Instructions: d.buildProgram(sockets)},
+	)
 	if err != nil {
 		return err
 	}
@@ -55,8 +59,14 @@ func (d *Device) buildProgram(sockets *ebpf.Map) asm.Instructions {
 	}
 	requireBytes := func(offset int, mask int32, values ...byte) {
 		for index, value := range values {
-			program = append(program,
-				asm.LoadMem(asm.R4, asm.R2, int16(offset+index), asm.Byte), asm.And.Imm(asm.R4, mask), asm.JNE.Imm(asm.R4, int32(value), "pass"))
+			program = append(
+				program,
+				asm.LoadMem(
+					asm.R4, asm.R2, int16(offset+index), asm.Byte,
+				),
+				asm.And.Imm(asm.R4, mask),
+				asm.JNE.Imm(asm.R4, int32(value), "pass"),
+			)
 		}
 	}
 	requireBytes(offsetEtherType, 0xff, 0x08, 0x00, 0x45)

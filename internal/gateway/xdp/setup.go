@@ -43,10 +43,16 @@ func (s *Socket) open(queue int) (err error) {
 	if s.fd, err = unix.Socket(unix.AF_XDP, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0); err != nil {
 		return os.NewSyscallError("socket", err)
 	}
-	if s.frames, err = s.mapMemory(-1, 0, (receiveFrameCount+sendFrameCount)*frameSize, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
+	if s.frames, err = s.mapMemory(
+		-1, 0, (receiveFrameCount+sendFrameCount)*frameSize, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS,
+	); err != nil {
 		return err
 	}
-	region := unix.XDPUmemReg{Addr: uint64(uintptr(unsafe.Pointer(&s.frames[0]))), Len: uint64(len(s.frames)), Size: frameSize}
+	region := unix.XDPUmemReg{
+		Addr: uint64(uintptr(unsafe.Pointer(&s.frames[0]))),
+		Len:  uint64(len(s.frames)),
+		Size: frameSize,
+	}
 	if _, _, errno := unix.Syscall6(unix.SYS_SETSOCKOPT, uintptr(s.fd), unix.SOL_XDP, unix.XDP_UMEM_REG,
 		uintptr(unsafe.Pointer(&region)), unsafe.Sizeof(region), 0); errno != 0 {
 		return os.NewSyscallError("set XDP_UMEM_REG", errno)
@@ -62,7 +68,11 @@ func (s *Socket) open(queue int) (err error) {
 		s.freeFrames = append(s.freeFrames, uint64((receiveFrameCount+index)*frameSize))
 	}
 	// Copy mode works with every driver. Zero-copy mode has not been tested.
-	address := unix.SockaddrXDP{Flags: unix.XDP_COPY | unix.XDP_USE_NEED_WAKEUP, Ifindex: uint32(s.device.link.Index), QueueID: uint32(queue)}
+	address := unix.SockaddrXDP{
+		Flags:   unix.XDP_COPY | unix.XDP_USE_NEED_WAKEUP,
+		Ifindex: uint32(s.device.link.Index),
+		QueueID: uint32(queue),
+	}
 	if err := unix.Bind(s.fd, &address); err != nil {
 		return os.NewSyscallError("bind", err)
 	}

@@ -71,8 +71,13 @@ func (s *Socket) Read() (datagrams []packet.Datagram, isDrained bool, err error)
 		*s.fill.getEntry(s.fillPosition) = descriptor.Addr &^ (frameSize - 1)
 		s.fillPosition++
 		frame := s.frames[descriptor.Addr:][:descriptor.Len]
-		if end := offsetUDPHeader + int(binary.BigEndian.Uint16(frame[offsetUDPLength:])); end > headersLength && end <= len(frame) {
-			source := netip.AddrPortFrom(netip.AddrFrom4([4]byte(frame[offsetSourceIP:])), binary.BigEndian.Uint16(frame[offsetUDPHeader:]))
+		if end := offsetUDPHeader + int(
+			binary.BigEndian.Uint16(frame[offsetUDPLength:]),
+		); end > headersLength &&
+			end <= len(frame) {
+			source := netip.AddrPortFrom(
+				netip.AddrFrom4([4]byte(frame[offsetSourceIP:])), binary.BigEndian.Uint16(frame[offsetUDPHeader:]),
+			)
 			s.datagrams = append(s.datagrams, packet.Datagram{
 				Data: frame[headersLength:end:end], Source: source, ECN: packet.GetECN(frame[offsetIPHeader:]),
 			})
@@ -90,16 +95,20 @@ func (s *Socket) ReadFillRatio() (float64, error) {
 // Send queues a copy of datagram, without a UDP checksum. It returns false if the caller must send it
 // through the kernel instead: the next hop is unknown, the datagram exceeds the MTU, or no frame is free.
 func (s *Socket) Send(destination netip.AddrPort, datagram []byte) bool {
-	device, udpLength := s.device, packet.UDPHeaderLength+len(datagram)
+	device := s.device
+	udpLength := packet.UDPHeaderLength + len(datagram)
 	mac, isKnown := device.nextHops.Load().findMAC(destination.Addr())
-	if !isKnown || len(s.freeFrames) == 0 || packet.IPv4HeaderLength+udpLength > device.link.MTU || headersLength+len(datagram) > frameSize {
+	if !isKnown || len(s.freeFrames) == 0 || packet.IPv4HeaderLength+udpLength > device.link.MTU ||
+		headersLength+len(datagram) > frameSize {
 		return false
 	}
 	offset := s.freeFrames[len(s.freeFrames)-1]
 	s.freeFrames = s.freeFrames[:len(s.freeFrames)-1]
 	frame := append(append(s.frames[offset:offset], mac[:]...), device.link.HardwareAddr...)
 	frame = binary.BigEndian.AppendUint16(frame, unix.ETH_P_IP)
-	frame = packet.AppendIPHeader(frame, device.address.Addr(), destination.Addr(), packet.ProtocolUDP, packet.DefaultTTL, udpLength)
+	frame = packet.AppendIPHeader(
+		frame, device.address.Addr(), destination.Addr(), packet.ProtocolUDP, packet.DefaultTTL, udpLength,
+	)
 	outer := geneve.GetOuterFields(datagram)
 	packet.SetECN(frame[offsetIPHeader:], outer.ECN)
 	sourcePort := device.address.Port()
@@ -126,7 +135,8 @@ func (s *Socket) Flush() {
 		}
 		isProgressing = s.send.consumer.Load() != position
 	}
-	position, end := s.completion.consumer.Load(), s.completion.producer.Load()
+	position := s.completion.consumer.Load()
+	end := s.completion.producer.Load()
 	for ; position != end; position++ {
 		s.freeFrames = append(s.freeFrames, *s.completion.getEntry(position))
 	}
@@ -141,5 +151,8 @@ func (s *Socket) ReadStatistics() (underlay.Statistics, error) {
 		uintptr(unsafe.Pointer(&counters)), uintptr(unsafe.Pointer(&length)), 0); errno != 0 {
 		return underlay.Statistics{}, os.NewSyscallError("get XDP_STATISTICS", errno)
 	}
-	return underlay.Statistics{OverflowCount: uint32(counters.Rx_dropped + counters.Rx_ring_full), SendErrorCount: s.sendErrorCount.Load()}, nil
+	return underlay.Statistics{
+		OverflowCount:  uint32(counters.Rx_dropped + counters.Rx_ring_full),
+		SendErrorCount: s.sendErrorCount.Load(),
+	}, nil
 }

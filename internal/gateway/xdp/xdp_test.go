@@ -44,13 +44,18 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	defer gatewayNamespace.Close()
 	require.NoError(t, unix.Unshare(unix.CLONE_NEWNET))
-	f.runScript(`ip link add host up numtxqueues 2 numrxqueues 2 type veth peer name gateway numtxqueues 2 numrxqueues 2 netns /proc/self/fd/3
-		ip address add 192.0.2.1/24 dev host; ip address add 198.51.100.1/32 dev host`, gatewayNamespace)
-	f.host, f.routedHost = f.listen("192.0.2.1:1000"), f.listen("198.51.100.1:1000")
+	f.runScript(
+		`ip link add host up numtxqueues 2 numrxqueues 2 type veth peer name gateway numtxqueues 2 numrxqueues 2 netns /proc/self/fd/3
+		ip address add 192.0.2.1/24 dev host; ip address add 198.51.100.1/32 dev host`,
+		gatewayNamespace,
+	)
+	f.host = f.listen("192.0.2.1:1000")
+	f.routedHost = f.listen("198.51.100.1:1000")
 	require.NoError(t, unix.Setns(int(gatewayNamespace.Fd()), unix.CLONE_NEWNET))
 	f.runScript(`ip link set gateway up; ip address add 192.0.2.2/24 dev gateway
 		ip route add default via 192.0.2.1; ip route add blackhole 203.0.113.0/24`)
-	f.gateway, f.otherService = f.listen(gatewayAddress.String()), f.listen("192.0.2.2:6082")
+	f.gateway = f.listen(gatewayAddress.String())
+	f.otherService = f.listen("192.0.2.2:6082")
 	if f.device, err = Open("gateway", gatewayAddress); errors.Is(err, unix.EAFNOSUPPORT) {
 		t.Skip("the kernel has no AF_XDP")
 	}
@@ -103,7 +108,8 @@ func TestDatagramsAreEchoedUntilEveryRingHasWrapped(t *testing.T) {
 	require.Len(t, f.device.Sockets, 2)
 	f.resolveRouter()
 	for index := range 2*receiveFrameCount + 100 {
-		host, socket := []*underlay.Socket{f.host, f.routedHost}[index%2], f.device.Sockets[index%2]
+		host := []*underlay.Socket{f.host, f.routedHost}[index%2]
+		socket := f.device.Sockets[index%2]
 		data := bytes.Repeat([]byte{byte(index)}, 1+index%1472)
 		f.send(host, f.gateway, data)
 		require.Equal(t, []packet.Datagram{{Data: data, Source: host.Address()}}, f.receive(nil))
@@ -116,7 +122,8 @@ func TestDatagramsAreEchoedUntilEveryRingHasWrapped(t *testing.T) {
 func TestFlushSendsAWholeRing(t *testing.T) {
 	f := newFixture(t)
 	f.resolveRouter()
-	socket, count := f.device.Sockets[0], 0
+	socket := f.device.Sockets[0]
+	count := 0
 	for ; socket.Send(f.host.Address(), []byte{byte(count)}); count++ {
 		require.True(t, socket.HasUnsentFrames())
 	}

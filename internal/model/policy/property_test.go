@@ -45,9 +45,18 @@ func drawList[T any](n *networkPair, draw func() T) []T {
 
 func (n *networkPair) drawAddress(isIPv4 bool) netip.Addr {
 	if isIPv4 {
-		return netip.AddrFrom4([4]byte{choose[byte](n, 10, 10, 10, 11, 200), 0, choose[byte](n, 0, 0, 1), byte(n.random.IntN(8))})
+		return netip.AddrFrom4(
+			[4]byte{choose[byte](n, 10, 10, 10, 11, 200), 0, choose[byte](n, 0, 0, 1), byte(n.random.IntN(8))},
+		)
 	}
-	return netip.AddrFrom16([16]byte{0: choose[byte](n, 0xfd, 0xfd, 0xfd, 10), 7: choose[byte](n, 0, 0, 1), 8: choose[byte](n, 0, 0, 128), 15: byte(n.random.IntN(8))})
+	return netip.AddrFrom16(
+		[16]byte{
+			0:  choose[byte](n, 0xfd, 0xfd, 0xfd, 10),
+			7:  choose[byte](n, 0, 0, 1),
+			8:  choose[byte](n, 0, 0, 128),
+			15: byte(n.random.IntN(8)),
+		},
+	)
 }
 
 func (n *networkPair) drawPrefix() netip.Prefix {
@@ -102,7 +111,8 @@ func (n *networkPair) addRule() {
 	}
 	if rule.protocol == 6 || rule.protocol == 17 {
 		rule.portRanges = drawList(n, func() [2]uint16 {
-			a, b := n.drawPortNumber(), n.drawPortNumber()
+			a := n.drawPortNumber()
+			b := n.drawPortNumber()
 			message.PortRanges = append(message.PortRanges, model.PackPortRange(min(a, b), max(a, b)))
 			return [2]uint16{min(a, b), max(a, b)}
 		})
@@ -117,10 +127,15 @@ func (n *networkPair) addRule() {
 // toggleRoute deletes the route for a random prefix, or creates it.
 func (n *networkPair) toggleRoute() {
 	prefix := n.drawPrefix()
-	if slices.ContainsFunc(testSubnets, func(subnet netip.Prefix) bool { return subnet.Overlaps(prefix) && subnet.Bits() <= prefix.Bits() }) {
+	if slices.ContainsFunc(
+		testSubnets,
+		func(subnet netip.Prefix) bool { return subnet.Overlaps(prefix) && subnet.Bits() <= prefix.Bits() },
+	) {
 		return
 	}
-	if index := slices.IndexFunc(n.reference.routes, func(route referenceRoute) bool { return route.prefix == prefix }); index >= 0 {
+	if index := slices.IndexFunc(
+		n.reference.routes, func(route referenceRoute) bool { return route.prefix == prefix },
+	); index >= 0 {
 		n.transaction.DeleteRoute(prefix)
 		n.reference.routes = slices.Delete(n.reference.routes, index, index+1)
 		return
@@ -151,7 +166,8 @@ func (n *networkPair) applyRandomChanges(ruleCount int) {
 }
 
 func (n *networkPair) checkRandomPacket(t *rapid.T) {
-	source, isIPv4 := choose(n, n.reference.ports...), choose(n, true, false)
+	source := choose(n, n.reference.ports...)
+	isIPv4 := choose(n, true, false)
 	sourceAddress := choose(n, append([]netip.Addr{n.drawAddress(isIPv4)}, source.addresses...)...)
 	destinationAddress := n.drawAddress(isIPv4)
 	path := Resolve(n.transaction.Tenant(), source.id, sourceAddress, destinationAddress)
@@ -159,7 +175,8 @@ func (n *networkPair) checkRandomPacket(t *rapid.T) {
 	if path.Destination.Exists() {
 		destinationID = path.Destination.ID()
 	}
-	permissions, scope := n.compiler.Compile(&path), path.Scope()
+	permissions := n.compiler.Compile(&path)
+	scope := path.Scope()
 	require.True(t, scope.Contains(destinationAddress))
 	for range 8 {
 		traffic := Traffic{

@@ -57,14 +57,17 @@ func (n *referenceNetwork) findDestination(address netip.Addr) *referencePort {
 	return n.findPort(func(port referencePort) bool { return port.id == best.nextHopID })
 }
 
-func (n *referenceNetwork) decide(egress bool, target, remote *referencePort, remoteAddress netip.Addr, service Service) Decision {
+func (n *referenceNetwork) decide(
+	egress bool, target, remote *referencePort, remoteAddress netip.Addr, service Service,
+) Decision {
 	hasTag := func(tags []uint32, port *referencePort) bool {
 		return slices.ContainsFunc(tags, func(tag uint32) bool { return slices.Contains(port.tags, tag) })
 	}
 	isInternal := slices.ContainsFunc(n.routes, func(route referenceRoute) bool {
 		return route.isSubnet && route.prefix.Contains(remoteAddress)
 	})
-	decision, bestRank := Decision{Allowed: egress}, []uint64{1 << 16}
+	decision := Decision{Allowed: egress}
+	bestRank := []uint64{1 << 16}
 	for _, rule := range n.rules {
 		isMatch := rule.egress == egress &&
 			(rule.protocol == 0 || rule.protocol == service.Protocol) &&
@@ -76,14 +79,17 @@ func (n *referenceNetwork) decide(egress bool, target, remote *referencePort, re
 				slices.ContainsFunc(rule.remotePrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(remoteAddress) }))
 		rank := []uint64{uint64(rule.priority), map[bool]uint64{true: 0, false: 1}[rule.deny], rule.id}
 		if isMatch && slices.Compare(rank, bestRank) < 0 {
-			decision, bestRank = Decision{Allowed: !rule.deny, RuleID: rule.id}, rank
+			decision = Decision{Allowed: !rule.deny, RuleID: rule.id}
+			bestRank = rank
 		}
 	}
 	return decision
 }
 
 // evaluate returns the ID of the destination port, or 0, and the expected explanation.
-func (n *referenceNetwork) evaluate(sourceID uint64, sourceAddress, destinationAddress netip.Addr, traffic Traffic) (uint64, Explanation) {
+func (n *referenceNetwork) evaluate(
+	sourceID uint64, sourceAddress, destinationAddress netip.Addr, traffic Traffic,
+) (uint64, Explanation) {
 	source := n.findPort(func(port referencePort) bool { return port.id == sourceID })
 	destination := n.findDestination(destinationAddress)
 	if source == nil || destination == nil || !source.ipForwarding && !slices.Contains(source.addresses, sourceAddress) {

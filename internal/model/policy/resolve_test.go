@@ -32,7 +32,11 @@ func buildTenant(shard *model.Shard, portCount, ruleCount, routeCount int) (*mod
 	transaction.PutRule(&statev1.Rule{Id: transaction.NextID(), Priority: 65534})
 	portIDs := make([]uint64, portCount)
 	for i := range portIDs {
-		port := &statev1.Port{Id: transaction.NextID(), HostId: 256, TagIds: []uint32{random.Uint32N(testTagCount), random.Uint32N(testTagCount)}}
+		port := &statev1.Port{
+			Id:     transaction.NextID(),
+			HostId: 256,
+			TagIds: []uint32{random.Uint32N(testTagCount), random.Uint32N(testTagCount)},
+		}
 		model.SetPortAddresses(port, []netip.Addr{makePortAddress(i)})
 		transaction.PutPort(port)
 		portIDs[i] = port.Id
@@ -44,7 +48,8 @@ func buildTenant(shard *model.Shard, portCount, ruleCount, routeCount int) (*mod
 			Protocol: 6, PortRanges: []uint32{model.PackPortRange(first, first+uint16(random.IntN(2)*100))},
 		}
 		if i%2 == 0 {
-			rule.TargetTagIds, rule.RemoteTagIds = []uint32{random.Uint32N(testTagCount)}, []uint32{random.Uint32N(testTagCount)}
+			rule.TargetTagIds = []uint32{random.Uint32N(testTagCount)}
+			rule.RemoteTagIds = []uint32{random.Uint32N(testTagCount)}
 		} else {
 			prefix := netip.PrefixFrom(makePortAddress(random.IntN(portCount)), 16+4*random.IntN(5)).Masked()
 			rule.RemotePrefixes = [][]byte{model.EncodePrefix(prefix)}
@@ -52,7 +57,9 @@ func buildTenant(shard *model.Shard, portCount, ruleCount, routeCount int) (*mod
 		transaction.PutRule(rule)
 	}
 	for i := range routeCount {
-		transaction.PutRoute(model.Route{ID: transaction.NextID(), Prefix: netip.PrefixFrom(makeRoutedAddress(i), 24), NextHopPortID: portIDs[1]})
+		transaction.PutRoute(
+			model.Route{ID: transaction.NextID(), Prefix: netip.PrefixFrom(makeRoutedAddress(i), 24), NextHopPortID: portIDs[1]},
+		)
 	}
 	transaction.Tenant().Firewall().UpdateIndex(math.MaxInt)
 	return transaction, portIDs
@@ -63,7 +70,9 @@ func TestOutcomeAndScope(t *testing.T) {
 	_, foreignPortIDs := buildTenant(shard, 5, 1, 0)
 	transaction, portIDs := buildTenant(shard, 3, 1, 0)
 	for prefix, nextHopID := range map[string]uint64{"0.0.0.0/1": portIDs[1], "12.0.0.0/8": 0, "13.0.0.0/8": foreignPortIDs[1]} {
-		transaction.PutRoute(model.Route{ID: transaction.NextID(), Prefix: netip.MustParsePrefix(prefix), NextHopPortID: nextHopID})
+		transaction.PutRoute(
+			model.Route{ID: transaction.NextID(), Prefix: netip.MustParsePrefix(prefix), NextHopPortID: nextHopID},
+		)
 	}
 	transaction.PutPort(&statev1.Port{Id: portIDs[2], Ipv4Addresses: []byte{10, 0, 0, 2}})
 	for _, test := range []struct {
@@ -82,7 +91,10 @@ func TestOutcomeAndScope(t *testing.T) {
 		{portIDs[0], "10.0.0.0", "8.8.8.8", "resolved 8.0.0.0/7"},
 		{portIDs[0], "10.0.0.0", "100.0.0.1", "resolved 64.0.0.0/2"},
 	} {
-		path := Resolve(transaction.Tenant(), test.sourceID, netip.MustParseAddr(test.source), netip.MustParseAddr(test.destination))
+		path := Resolve(
+			transaction.Tenant(), test.sourceID, netip.MustParseAddr(test.source),
+			netip.MustParseAddr(test.destination),
+		)
 		require.Equal(t, test.result, fmt.Sprint(path.Outcome, path.Scope()))
 		require.Equal(t, path.Outcome == Resolved, path.Permits(Traffic{}))
 	}
@@ -93,7 +105,8 @@ func TestPacketPathDoesNotAllocate(t *testing.T) {
 		transaction, portIDs := buildTenant(model.NewShard(1, model.Options{}), 10, ruleCount, 10)
 		traffic := Traffic{Service: Service{17, 53}, Reply: true, OpenerPortID: portIDs[1], Opening: Service{17, 53}}
 		path := Resolve(transaction.Tenant(), portIDs[0], makePortAddress(0), makeRoutedAddress(3))
-		permissions, isPermitted := new(Compiler).Compile(&path), false
+		permissions := new(Compiler).Compile(&path)
+		isPermitted := false
 		require.Zero(t, testing.AllocsPerRun(10, func() {
 			path := Resolve(transaction.Tenant(), portIDs[0], makePortAddress(0), makeRoutedAddress(3))
 			isPermitted = path.Permits(traffic) && permissions.Permits(traffic, portIDs[1])
@@ -111,7 +124,8 @@ func BenchmarkResolve(b *testing.B) {
 		runFlows := func(name string, isRouted bool, use func(Path)) {
 			b.Run(fmt.Sprintf("%s/rules=%d", name, size), func(b *testing.B) {
 				for b.Loop() {
-					source, destination := random.IntN(portCount), makePortAddress(random.IntN(portCount))
+					source := random.IntN(portCount)
+					destination := makePortAddress(random.IntN(portCount))
 					if isRouted {
 						destination = makeRoutedAddress(random.IntN(size))
 					}

@@ -12,7 +12,8 @@ import (
 // per interval, like a network card that moderates its interrupts, so that one wake-up serves many sockets and no
 // sender pays for waking a thread. After an interval without any datagram it waits as a Poller does.
 //
-// The sockets are in an epoll instance of their own, because every event of one that the Go runtime watches wakes a thread.
+// The sockets are in an epoll instance of their own, because every event of one that the Go runtime
+// watches wakes a thread.
 type CoalescingPoller struct {
 	interval time.Duration
 	// sockets is a blocking descriptor, which keeps the Go runtime from watching it. It is only polled.
@@ -52,7 +53,9 @@ func NewCoalescingPoller(interval time.Duration) (*CoalescingPoller, error) {
 // watchSockets makes the next event of a socket, or one that is pending, end a Wait of the idle poller.
 func (poller *CoalescingPoller) watchSockets(operation int) (err error) {
 	controlErr := poller.idle.connection.Control(func(idleFD uintptr) {
-		err = unix.EpollCtl(int(idleFD), operation, poller.socketsFD, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+		err = unix.EpollCtl(
+			int(idleFD), operation, poller.socketsFD, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT},
+		)
 	})
 	return errors.Join(controlErr, os.NewSyscallError("epoll_ctl", err))
 }
@@ -73,8 +76,12 @@ func (poller *CoalescingPoller) Wait(hasBacklog bool) ([]int, error) {
 		time.Sleep(poller.interval - time.Since(poller.polledAt))
 	}
 	for {
-		sockets.tokens, poller.polledAt = sockets.tokens[:0], time.Now()
-		if err := sockets.connection.Control(func(fd uintptr) { sockets.collectEvents(fd) }); err != nil || len(sockets.tokens) > 0 {
+		sockets.tokens = sockets.tokens[:0]
+		poller.polledAt = time.Now()
+		if err := sockets.connection.Control(
+			func(fd uintptr) { sockets.collectEvents(fd) },
+		); err != nil ||
+			len(sockets.tokens) > 0 {
 			return sockets.tokens, err
 		}
 		if err := poller.watchSockets(unix.EPOLL_CTL_MOD); err != nil {

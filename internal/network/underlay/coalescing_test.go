@@ -10,7 +10,9 @@ import (
 func TestCoalescingPollerReportsSocketsUntilClosed(t *testing.T) {
 	for _, interval := range []time.Duration{0, time.Millisecond} {
 		const token, roundCount = 7, 100
-		socket, reader, writer := listenOnLoopback(t, Options{}), NewReader(1), NewWriter()
+		socket := listenOnLoopback(t, Options{})
+		reader := NewReader(1)
+		writer := NewWriter()
 		poller, err := NewCoalescingPoller(interval)
 		require.NoError(t, err)
 		require.NoError(t, poller.Add(socket, token))
@@ -43,7 +45,8 @@ func TestCoalescingPollerReportsSocketsUntilClosed(t *testing.T) {
 }
 
 func TestCoalescingPollerDelaysOnlyWithoutBacklog(t *testing.T) {
-	socket, writer := listenOnLoopback(t, Options{}), NewWriter()
+	socket := listenOnLoopback(t, Options{})
+	writer := NewWriter()
 	writer.Write(socket, socket.Address(), []byte{1})
 	writer.Flush()
 	for interval, hasBacklog := range map[time.Duration]bool{50 * time.Millisecond: false, time.Hour: true} {

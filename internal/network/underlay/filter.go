@@ -27,11 +27,16 @@ func (socket *Socket) attachProgram(option int, program []bpf.Instruction) error
 	if err != nil {
 		return err
 	}
-	filter := unix.SockFprog{Len: uint16(len(assembled)), Filter: (*unix.SockFilter)(unsafe.Pointer(unsafe.SliceData(assembled)))}
+	filter := unix.SockFprog{
+		Len:    uint16(len(assembled)),
+		Filter: (*unix.SockFilter)(unsafe.Pointer(unsafe.SliceData(assembled))),
+	}
 	return unix.SetsockoptSockFprog(socket.fd, unix.SOL_SOCKET, option, &filter)
 }
 
 // DetachFilter removes the filter that AttachFilter set.
 func (socket *Socket) DetachFilter() error {
-	return os.NewSyscallError("set SO_DETACH_FILTER", unix.SetsockoptInt(socket.fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+	return os.NewSyscallError(
+		"set SO_DETACH_FILTER", unix.SetsockoptInt(socket.fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0),
+	)
 }

@@ -50,6 +50,8 @@ func (raw *rawAddress) getLength() uint32 {
 // transferMessages calls recvmmsg or sendmmsg. The socket is non-blocking, so the call bypasses the
 // scheduler, which would otherwise hand this thread's processor to another thread during a long batch.
 func transferMessages(call uintptr, socket *Socket, messages []messageHeader) (int, unix.Errno) {
-	count, _, errno := unix.RawSyscall6(call, uintptr(socket.fd), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(
+		call, uintptr(socket.fd), uintptr(unsafe.Pointer(&messages[0])), uintptr(len(messages)), 0, 0, 0,
+	)
 	return int(count), errno
 }

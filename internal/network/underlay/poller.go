@@ -117,7 +117,9 @@ func (poller *Poller) Wait(deadline time.Time) ([]int, error) {
 
 // collectEvents polls without blocking, and returns false if the goroutine is to park.
 func (poller *Poller) collectEvents(fd uintptr) bool {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(unsafe.Pointer(&poller.events)), maxEventsPerWait, 0, 0, 0)
+	count, _, errno := unix.RawSyscall6(
+		unix.SYS_EPOLL_PWAIT, fd, uintptr(unsafe.Pointer(&poller.events)), maxEventsPerWait, 0, 0, 0,
+	)
 	poller.errno = errno
 	if errno != 0 {
 		return true

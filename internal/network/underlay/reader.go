@@ -43,12 +43,14 @@ func NewReader(batchSize int) *Reader {
 	reader.nextBatchSize = batchSize
 	memory := make([]byte, batchSize*slotStride)
 	for index := range reader.slots {
-		slot, message := &reader.slots[index], &reader.messages[index]
+		slot := &reader.slots[index]
+		message := &reader.messages[index]
 		slot.buffer = memory[index*slotStride:][:maxMessageLength]
 		slot.vector.Base = &slot.buffer[0]
 		slot.vector.SetLen(maxMessageLength)
 		message.Name = (*byte)(unsafe.Pointer(&slot.source))
-		message.Iov, message.Iovlen = &slot.vector, 1
+		message.Iov = &slot.vector
+		message.Iovlen = 1
 		message.Control = (*byte)(unsafe.Pointer(&slot.control))
 		resetLengths(message)
 	}
@@ -73,8 +75,10 @@ func (reader *Reader) Read(socket *Socket) (datagrams []packet.Datagram, isDrain
 	datagrams = reader.datagrams[:0]
 	byteCount := 0
 	for index := range count {
-		slot, message := &reader.slots[index], &reader.messages[index]
-		data, source := slot.buffer[:message.length], slot.source.get()
+		slot := &reader.slots[index]
+		message := &reader.messages[index]
+		data := slot.buffer[:message.length]
+		source := slot.source.get()
 		byteCount += len(data)
 		segmentLength, ecn := slot.control.parseControls(message)
 		for len(data) > 0 {

@@ -35,7 +35,9 @@ func newTestPoller(t *testing.T, sockets ...*Socket) *Poller {
 }
 
 // receiveDatagrams returns copies of the next count datagrams, by index in sockets.
-func receiveDatagrams(t require.TestingT, poller *Poller, reader *Reader, sockets []*Socket, count int) map[int][]packet.Datagram {
+func receiveDatagrams(
+	t require.TestingT, poller *Poller, reader *Reader, sockets []*Socket, count int,
+) map[int][]packet.Datagram {
 	received := map[int][]packet.Datagram{}
 	for deadline := time.Now().Add(testTimeout); count > 0; {
 		tokens, err := poller.Wait(deadline)
@@ -45,7 +47,9 @@ func receiveDatagrams(t require.TestingT, poller *Poller, reader *Reader, socket
 			datagrams, _, err := reader.Read(sockets[token])
 			require.NoError(t, err)
 			for _, datagram := range datagrams {
-				received[token] = append(received[token], packet.Datagram{Data: slices.Clone(datagram.Data), Source: datagram.Source})
+				received[token] = append(
+					received[token], packet.Datagram{Data: slices.Clone(datagram.Data), Source: datagram.Source},
+				)
 			}
 			count -= len(datagrams)
 		}
@@ -55,9 +59,12 @@ func receiveDatagrams(t require.TestingT, poller *Poller, reader *Reader, socket
 
 func TestDatagramsKeepBoundariesAndOrder(t *testing.T) {
 	sockets := []*Socket{listenOnLoopback(t, Options{}), listenOnLoopback(t, Options{}), listenOnLoopback(t, Options{})}
-	poller, reader, writer := newTestPoller(t, sockets...), NewReader(8), NewWriter()
+	poller := newTestPoller(t, sockets...)
+	reader := NewReader(8)
+	writer := NewWriter()
 	rapid.Check(t, func(t *rapid.T) {
-		expected, total := map[int][]packet.Datagram{}, 0
+		expected := map[int][]packet.Datagram{}
+		total := 0
 		for range rapid.IntRange(1, 12).Draw(t, "runCount") {
 			source := sockets[rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "source")]
 			target := rapid.IntRange(0, 2).Draw(t, "target")
@@ -77,7 +84,8 @@ func TestDatagramsKeepBoundariesAndOrder(t *testing.T) {
 
 func TestWriterFlushesWhenFull(t *testing.T) {
 	sockets := []*Socket{listenOnLoopback(t, Options{})}
-	poller, writer := newTestPoller(t, sockets...), NewWriter()
+	poller := newTestPoller(t, sockets...)
+	writer := NewWriter()
 	for length, count := range map[int]int{2: maxQueuedDatagrams + 1, 1400: arenaLength/1400 + 1} {
 		for index := range count {
 			writer.Allocate(sockets[0], sockets[0].Address(), length)[0] = byte(index)
@@ -106,7 +114,9 @@ func TestWriterSendsSeparatelyIfSegmentationIsRefused(t *testing.T) {
 }
 
 func TestOverflowIsCounted(t *testing.T) {
-	sender, receiver, writer := listenOnLoopback(t, Options{}), listenOnLoopback(t, Options{BufferBytes: 4096}), NewWriter()
+	sender := listenOnLoopback(t, Options{})
+	receiver := listenOnLoopback(t, Options{BufferBytes: 4096})
+	writer := NewWriter()
 	for range 100 {
 		writer.Write(sender, receiver.Address(), make([]byte, 1000))
 		writer.Flush()
@@ -147,7 +157,10 @@ func TestWaitReturnsOnDeadlineWakeAndClose(t *testing.T) {
 
 func TestBatchDoesNotAllocate(t *testing.T) {
 	socket := listenOnLoopback(t, Options{})
-	poller, reader, writer, data := newTestPoller(t, socket), NewReader(4), NewWriter(), make([]byte, 100)
+	poller := newTestPoller(t, socket)
+	reader := NewReader(4)
+	writer := NewWriter()
+	data := make([]byte, 100)
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		writer.Write(socket, socket.Address(), data)
 		writer.WriteInPlace(socket, socket.Address(), data)
@@ -160,7 +173,8 @@ func TestBatchDoesNotAllocate(t *testing.T) {
 }
 
 func TestWaitReportsSuspendedSocket(t *testing.T) {
-	socket, writer := listenOnLoopback(t, Options{}), NewWriter()
+	socket := listenOnLoopback(t, Options{})
+	writer := NewWriter()
 	poller := newTestPoller(t, listenOnLoopback(t, Options{}), socket)
 	for range 2 {
 		for _, datagramCount := range []int{1, DefaultBatchSize, DefaultBatchSize} {

@@ -173,7 +173,8 @@ func (writer *Writer) appendMessage(group *writeGroup) {
 	firstVector := len(writer.vectors)
 	entry := &writer.entries[group.first]
 	for count := range group.count {
-		base, length := unsafe.SliceData(entry.data), uint64(len(entry.data))
+		base := unsafe.SliceData(entry.data)
+		length := uint64(len(entry.data))
 		// Datagrams that are adjacent in memory share a vector, which the kernel copies faster.
 		if last := len(writer.vectors) - 1; count > 0 && getEndAddress(&writer.vectors[last]) == uintptr(unsafe.Pointer(base)) {
 			writer.vectors[last].Len += length
@@ -184,7 +185,8 @@ func (writer *Writer) appendMessage(group *writeGroup) {
 	}
 	group.raw.set(group.destination)
 	var message messageHeader
-	message.Name, message.Namelen = (*byte)(unsafe.Pointer(&group.raw)), group.raw.getLength()
+	message.Name = (*byte)(unsafe.Pointer(&group.raw))
+	message.Namelen = group.raw.getLength()
 	message.Iov = &writer.vectors[firstVector]
 	message.SetIovlen(len(writer.vectors) - firstVector)
 	if group.count > 1 {
@@ -225,7 +227,9 @@ func (writer *Writer) sendMessages(sender *Socket) {
 // sendSeparately sends the datagrams of a refused message one by one: the kernel refuses
 // segmentation on a route with a small MTU, and on some devices without checksum offload.
 func (writer *Writer) sendSeparately(sender *Socket, group *writeGroup, message messageHeader) {
-	message.Control, message.Controllen, message.Iovlen = nil, 0, 1
+	message.Control = nil
+	message.Controllen = 0
+	message.Iovlen = 1
 	entry := &writer.entries[group.first]
 	for range group.count {
 		*message.Iov = unix.Iovec{Base: unsafe.SliceData(entry.data), Len: uint64(len(entry.data))}

@@ -33,7 +33,8 @@ func forwardUnchecked(socket *underlay.Socket) error {
 	if err := poller.Add(socket, 0); err != nil {
 		return err
 	}
-	reader, writer := underlay.NewReader(underlay.DefaultBatchSize), underlay.NewWriter()
+	reader := underlay.NewReader(underlay.DefaultBatchSize)
+	writer := underlay.NewWriter()
 	for {
 		datagrams, isDrained, err := reader.Read(socket)
 		if !isDrained {

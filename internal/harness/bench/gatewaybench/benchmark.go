@@ -43,7 +43,8 @@ type Config struct {
 	TableNames []string
 	// UseVeth replaces loopback by a veth pair that carries each packet as a frame of its own.
 	UseVeth bool
-	// UseSegmentationOffload lets the gateways' veth device take a run of packets at once, as a network card with that offload does.
+	// UseSegmentationOffload lets the gateways' veth device take a run of packets at once, as a network
+	// card with that offload does.
 	UseSegmentationOffload bool
 	// UseXDP makes the only gateway use AF_XDP on the veth pair.
 	UseXDP bool
@@ -84,7 +85,10 @@ func (c *Config) validate(cpuCount int) (cases []Case, err error) {
 	case c.CoreCount < 1 || c.CoreCount >= cpuCount:
 		return nil, fmt.Errorf("cores %d: expected at least 1, and fewer than the %d available CPUs", c.CoreCount, cpuCount)
 	case slices.ContainsFunc(c.TableNames, func(name string) bool { return !slices.Contains(supportedTables, name) }):
-		return nil, fmt.Errorf("tables %v: expected some of %v with veth %t and %d binaries", c.TableNames, supportedTables, c.UseVeth, len(c.Programs))
+		return nil, fmt.Errorf(
+			"tables %v: expected some of %v with veth %t and %d binaries", c.TableNames, supportedTables, c.UseVeth,
+			len(c.Programs),
+		)
 	case c.UseSegmentationOffload && !c.UseVeth:
 		return nil, errors.New("segmentation-offload without veth: loopback always has it")
 	case c.UseXDP && (!c.UseVeth || len(c.Programs) > 1):
@@ -206,7 +210,16 @@ func (s *session) startForwarders(ctx context.Context, directory string) error {
 		if err := credentials.Save(filepath.Join(directory, name)); err != nil {
 			return err
 		}
-		arguments := []string{program, "gateway", "--credentials", filepath.Join(directory, name), "--controllers", s.controller.ListAddresses()[0], "--log-level", "warn"}
+		arguments := []string{
+			program,
+			"gateway",
+			"--credentials",
+			filepath.Join(directory, name),
+			"--controllers",
+			s.controller.ListAddresses()[0],
+			"--log-level",
+			"warn",
+		}
 		if s.UseXDP {
 			arguments = append(arguments, "--xdp-interface", s.hosts.deviceName)
 		}
@@ -231,6 +244,9 @@ func (s *session) addForwarder(ctx context.Context, name string, arguments []str
 	// Probes that were queued during the start arrive meanwhile, and the process returns unused memory.
 	err = errors.Join(notify.Sleep(ctx, s.Duration), s.hosts.drainSinks(ctx))
 	used, usageError := forwarder.readUsage()
-	printRow(s.Output, name, fmt.Sprintf("%.2f", startDuration.Seconds()), fmt.Sprint(used.residentBytes/1e6), fmt.Sprint(used.peakResidentBytes/1e6))
+	printRow(
+		s.Output, name, fmt.Sprintf("%.2f", startDuration.Seconds()), fmt.Sprint(used.residentBytes/1e6),
+		fmt.Sprint(used.peakResidentBytes/1e6),
+	)
 	return errors.Join(err, usageError)
 }

@@ -31,7 +31,8 @@ func (f *fleet) commitChanges(ctx context.Context, changes changeLoad) {
 			var creations, deletions []*statev1.Mutation
 			for index := range changes.operationCount {
 				id := f.allocateID(model.ShardOfID(tenant.id))
-				creations, deletions = append(creations, f.makePort(id, tenant.portCount+index)), append(deletions, gatewaytest.DeletePort(id))
+				creations = append(creations, f.makePort(id, tenant.portCount+index))
+				deletions = append(deletions, gatewaytest.DeletePort(id))
 			}
 			f.Commit(tenant.id, creations...)
 			f.Commit(tenant.id, deletions...)
@@ -57,10 +58,15 @@ func (s *session) reportChanges(ctx context.Context) error {
 			}
 		}
 	}
-	printHeader(s.Output, "Changes/s x operations", "Added latency p50, µs", "p99, µs", "Maximum, µs", "Saturated: kpackets/s", "Longest feed lag, ms")
+	printHeader(
+		s.Output, "Changes/s x operations", "Added latency p50, µs", "p99, µs", "Maximum, µs",
+		"Saturated: kpackets/s", "Longest feed lag, ms",
+	)
 	for index, result := range results {
-		printRow(s.Output, changeLoads[index].String(), result.medians.String(), result.tails.String(), result.maximums.String(),
-			result.rates.String(), result.lags.String())
+		printRow(
+			s.Output, changeLoads[index].String(), result.medians.String(), result.tails.String(),
+			result.maximums.String(), result.rates.String(), result.lags.String(),
+		)
 	}
 	return nil
 }
@@ -84,5 +90,7 @@ func (s *session) measureWithChanges(ctx context.Context, changes changeLoad, re
 		}
 		result.lags = append(result.lags, longestLag.Seconds()*1e3)
 	})
-	return s.measureThroughput(ctx, &load{forwarderProcess: gateway, traffic: Cases[0], flows: s.lightFlows}, &result.throughputSamples)
+	return s.measureThroughput(
+		ctx, &load{forwarderProcess: gateway, traffic: Cases[0], flows: s.lightFlows}, &result.throughputSamples,
+	)
 }

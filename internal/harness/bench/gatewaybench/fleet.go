@@ -90,10 +90,15 @@ func (f *fleet) allocateID(shard int) uint64 {
 
 func (f *fleet) addTenant(rank, portCount int) {
 	shard := 1 + rank%tenantShardCount
-	tenant := fleetTenant{id: f.allocateID(shard), portCount: portCount, routeCount: int(math.Pow(50, math.Pow(f.random.Float64(), 2)))}
+	tenant := fleetTenant{
+		id:         f.allocateID(shard),
+		portCount:  portCount,
+		routeCount: int(math.Pow(50, math.Pow(f.random.Float64(), 2))),
+	}
 	ruleCount := min(max(int(8*math.Exp(f.random.NormFloat64())), 2), 200)
 	if rank == 0 {
-		tenant.routeCount, ruleCount = largePolicySize, largePolicySize
+		tenant.routeCount = largePolicySize
+		ruleCount = largePolicySize
 	}
 	tenant.firstPortCounter = f.lastCounter + 1
 	var mutations []*statev1.Mutation
@@ -105,7 +110,11 @@ func (f *fleet) addTenant(rank, portCount int) {
 		gatewaytest.PutRoute(model.Route{ID: f.allocateID(shard), Prefix: netip.MustParsePrefix("10.0.0.0/8"), Subnet: true}),
 		gatewaytest.PutRule(&statev1.Rule{Id: f.allocateID(shard), Priority: 65534}))
 	for index := range tenant.routeCount {
-		route := model.Route{ID: f.allocateID(shard), Prefix: getRoutePrefix(index), NextHopPortID: tenant.getPortID(f.random.IntN(portCount))}
+		route := model.Route{
+			ID:            f.allocateID(shard),
+			Prefix:        getRoutePrefix(index),
+			NextHopPortID: tenant.getPortID(f.random.IntN(portCount)),
+		}
 		mutations = append(mutations, gatewaytest.PutRoute(route))
 	}
 	for range ruleCount - 1 {
@@ -156,7 +165,8 @@ func (f *fleet) makeRule(id uint64, portCount int) *statev1.Mutation {
 		rule.PortRanges[0] += f.random.Uint32N(50)
 	}
 	if f.random.IntN(2) == 0 {
-		rule.TargetTagIds, rule.RemoteTagIds = []uint32{f.random.Uint32N(tagCount)}, []uint32{f.random.Uint32N(tagCount)}
+		rule.TargetTagIds = []uint32{f.random.Uint32N(tagCount)}
+		rule.RemoteTagIds = []uint32{f.random.Uint32N(tagCount)}
 	} else {
 		prefix := netip.PrefixFrom(getPortAddress(f.random.IntN(portCount)), 16+4*f.random.IntN(4))
 		rule.RemotePrefixes = [][]byte{model.EncodePrefix(prefix.Masked())}

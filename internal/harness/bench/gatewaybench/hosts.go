@@ -45,7 +45,8 @@ func newHosts(cpus []int, useVeth bool) (*hosts, error) {
 			return nil, errors.Join(err, h.close())
 		}
 		if index < sinkCount {
-			h.sinks, h.sinksByPort[socket.Address().Port()] = append(h.sinks, socket), socket
+			h.sinks = append(h.sinks, socket)
+			h.sinksByPort[socket.Address().Port()] = socket
 		} else {
 			h.sources = append(h.sources, socket)
 		}

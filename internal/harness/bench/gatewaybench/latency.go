@@ -75,19 +75,23 @@ func (p *prober) measureDelay(chosen *flow, target netip.AddrPort, timeout time.
 
 // measureAddedDelays returns, in ascending order, by how much target delays packets of random flows
 // beyond the median time of a packet sent straight to its sink.
-func (h *hosts) measureAddedDelays(flows []flow, target netip.AddrPort, duration time.Duration) (delays []time.Duration, err error) {
+func (h *hosts) measureAddedDelays(
+	flows []flow, target netip.AddrPort, duration time.Duration,
+) (delays []time.Duration, err error) {
 	if err := pinGoroutine(h.cpus[0]); err != nil {
 		return nil, err
 	}
 	var directDelays []time.Duration
 	for p, end := h.newProber(), time.Now().Add(duration); len(delays) == 0 || time.Now().Before(end); {
-		chosen, nextProbeAt := &flows[rand.N(len(flows))], time.Now().Add(latencyProbeInterval)
+		chosen := &flows[rand.N(len(flows))]
+		nextProbeAt := time.Now().Add(latencyProbeInterval)
 		directDelay, _, directError := p.measureDelay(chosen, h.sinksByPort[chosen.sinkPort].Address(), lossTimeout)
 		delay, isReceived, err := p.measureDelay(chosen, target, lossTimeout)
 		if err != nil || directError != nil || !isReceived {
 			return nil, errors.Join(errors.New("a latency probe was lost"), err, directError)
 		}
-		delays, directDelays = append(delays, delay), append(directDelays, directDelay)
+		delays = append(delays, delay)
+		directDelays = append(directDelays, directDelay)
 		for time.Now().Before(nextProbeAt) { // Sleeping would add this thread's wake-up to the next sample.
 		}
 	}

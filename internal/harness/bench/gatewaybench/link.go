@@ -57,7 +57,8 @@ func newLink(useVeth bool) (*link, error) {
 	if !useVeth {
 		return l, nil
 	}
-	l.hostIP, l.forwarderIP = netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("192.0.2.2")
+	l.hostIP = netip.MustParseAddr("192.0.2.1")
+	l.forwarderIP = netip.MustParseAddr("192.0.2.2")
 	l.deviceName = fmt.Sprintf("f%07x", rand.N(1<<28))
 	err := runInNamespace(netns.None(), func() (err error) {
 		if l.hostNamespace, err = netns.New(); err == nil {

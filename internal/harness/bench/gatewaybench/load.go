@@ -49,7 +49,9 @@ func (l *load) countInFlight() int64 {
 func (l *load) run(ctx context.Context, measure func() error) error {
 	var initial procfs.NetDevLine
 	if l.isVeth() {
-		if err := runInNamespace(l.hostNamespace, func() (err error) { initial, err = l.readCounters(); return err }); err != nil {
+		if err := runInNamespace(
+			l.hostNamespace, func() (err error) { initial, err = l.readCounters(); return err },
+		); err != nil {
 			return err
 		}
 	}
@@ -72,7 +74,8 @@ func (l *load) run(ctx context.Context, measure func() error) error {
 	stopSending()
 	err = errors.Join(err, senders.Wait())
 	for deadline := time.Now().Add(lossTimeout); err == nil && l.floodThreadCount == 0 && l.countInFlight() > 0; {
-		if err = notify.Sleep(ctx, time.Millisecond); time.Now().After(deadline) {
+		err = notify.Sleep(ctx, time.Millisecond)
+		if time.Now().After(deadline) {
 			err = fmt.Errorf("%d of %d packets were lost", l.countInFlight(), l.sentCount.Load())
 		}
 	}
@@ -95,7 +98,8 @@ func (l *load) send(ctx context.Context, cpu int) error {
 			continue
 		}
 		l.sentCount.Add(int64(l.traffic.BurstLength))
-		chosen, source := &l.flows[rand.N(len(l.flows))], l.sources[rand.N(len(l.sources))]
+		chosen := &l.flows[rand.N(len(l.flows))]
+		source := l.sources[rand.N(len(l.sources))]
 		for range l.traffic.BurstLength {
 			l.queuePacket(&codec, writer, source, chosen, l.traffic.PacketLength)
 		}
@@ -126,7 +130,10 @@ func (l *load) receive(ctx context.Context, cpu, thread, threadCount int) error 
 	}
 	var sinks []*underlay.Socket
 	for index := thread; index < len(l.sinks); index += threadCount {
-		if port := l.sinks[index].Address().Port(); slices.ContainsFunc(l.flows, func(f flow) bool { return f.sinkPort == port }) {
+		if port := l.sinks[index].Address().
+			Port(); slices.ContainsFunc(
+			l.flows, func(f flow) bool { return f.sinkPort == port },
+		) {
 			sinks = append(sinks, l.sinks[index])
 		}
 	}

@@ -19,15 +19,22 @@ func (s *session) reportOverload(ctx context.Context) error {
 	flows := s.lightFlows
 	floodTenantID := s.fleet.tenants[0].id
 	victim := flows[slices.IndexFunc(flows, func(f flow) bool { return f.tenantID != floodTenantID })]
-	flows = slices.DeleteFunc(slices.Clone(flows), func(f flow) bool { return f.tenantID != floodTenantID || f.sinkPort == victim.sinkPort })
-	printHeader(s.Output, "Flooding threads", "Forwarder", "Offered kpackets/s", "Forwarded kpackets/s", "Other tenant's loss per 10,000")
+	flows = slices.DeleteFunc(
+		slices.Clone(flows),
+		func(f flow) bool { return f.tenantID != floodTenantID || f.sinkPort == victim.sinkPort },
+	)
+	printHeader(
+		s.Output, "Flooding threads", "Forwarder", "Offered kpackets/s", "Forwarded kpackets/s",
+		"Other tenant's loss per 10,000",
+	)
 	for _, threadCount := range s.FloodThreadCounts {
 		results := make([]struct{ offered, forwarded, loss samples }, len(s.forwarders))
 		for range s.RunCount {
 			for index, forwarder := range s.forwarders {
 				flood := &load{forwarderProcess: forwarder, traffic: Cases[0], flows: flows, floodThreadCount: threadCount}
 				err := flood.run(ctx, func() error {
-					start, result := time.Now(), &results[index]
+					start := time.Now()
+					result := &results[index]
 					loss, err := s.measureLoss(ctx, &victim, forwarder)
 					milliseconds := time.Since(start).Seconds() * 1e3
 					result.offered = append(result.offered, float64(flood.sentCount.Load())/milliseconds)
@@ -41,7 +48,10 @@ func (s *session) reportOverload(ctx context.Context) error {
 			}
 		}
 		for index, result := range results {
-			printRow(s.Output, fmt.Sprint(threadCount), s.forwarders[index].name, result.offered.String(), result.forwarded.String(), result.loss.String())
+			printRow(
+				s.Output, fmt.Sprint(threadCount), s.forwarders[index].name, result.offered.String(),
+				result.forwarded.String(), result.loss.String(),
+			)
 		}
 	}
 	return nil
@@ -54,7 +64,10 @@ func (s *session) measureLoss(ctx context.Context, victim *flow, forwarder *forw
 	var sentCount, receivedCount int
 	for start := time.Now(); time.Since(start) < 2*s.Duration; {
 		for elapsed := min(time.Since(start), s.Duration); sentCount <= int(elapsed.Milliseconds())*victimPacketsPerMillisecond; sentCount++ {
-			victim.writeDatagram(&p.codec, p.ring, p.writer.Allocate(p.sources[0], forwarder.address, geneve.HeaderLength+smallPacketLength))
+			victim.writeDatagram(
+				&p.codec, p.ring,
+				p.writer.Allocate(p.sources[0], forwarder.address, geneve.HeaderLength+smallPacketLength),
+			)
 			p.writer.Flush()
 		}
 		count, err := discardDatagrams(p.reader, p.sinksByPort[victim.sinkPort])

@@ -39,7 +39,8 @@ ovs-appctl tnl/neigh/set underlay 192.0.2.3 $SINK_MAC
 // startOVS starts Open vSwitch on a veth pair of its own, with its files in directory and its polling
 // thread on cpu. It returns the process paused, because that thread would take the CPU from the other forwarders.
 func startOVS(ctx context.Context, directory string, hostCPUs []int, cpu int) (_ *forwarderProcess, err error) {
-	senders, err := newHosts(hostCPUs, true)
+	const usesVeth = true
+	senders, err := newHosts(hostCPUs, usesVeth)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +74,8 @@ func startOVS(ctx context.Context, directory string, hostCPUs []int, cpu int) (_
 		if err != nil {
 			return nil, err
 		}
-		stopFunctions, p.process = append(stopFunctions, stop), command.Process
+		stopFunctions = append(stopFunctions, stop)
+		p.process = command.Process
 	}
 	if err := senders.runScript(senders.forwarderNamespace, ovsScript, environment...); err != nil {
 		return nil, err

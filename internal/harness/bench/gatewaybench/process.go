@@ -35,7 +35,8 @@ type forwarderProcess struct {
 func startProcess(command *exec.Cmd, namespace netns.NsHandle, cpus []int) (stop func(), err error) {
 	command.Stderr = os.Stderr
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	started, exited := make(chan struct{}), make(chan struct{})
+	started := make(chan struct{})
+	exited := make(chan struct{})
 	var exitError error
 	// The child inherits the affinity of its parent thread, and is killed if that thread ends.
 	go func() {
@@ -63,7 +64,9 @@ func startProcess(command *exec.Cmd, namespace netns.NsHandle, cpus []int) (stop
 }
 
 // startForwarder runs arguments on cpus, with one worker for each, on a free port.
-func startForwarder(ctx context.Context, senders *hosts, name string, arguments []string, cpus []int) (*forwarderProcess, error) {
+func startForwarder(
+	ctx context.Context, senders *hosts, name string, arguments []string, cpus []int,
+) (*forwarderProcess, error) {
 	reserved, err := senders.listen()
 	if err != nil {
 		return nil, err
@@ -83,7 +86,9 @@ func startForwarder(ctx context.Context, senders *hosts, name string, arguments 
 }
 
 // queuePacket queues a packet of chosen with packetLength bytes, in the forwarder's encapsulation.
-func (p *forwarderProcess) queuePacket(codec *geneve.Codec, writer *underlay.Writer, source *underlay.Socket, chosen *flow, packetLength int) {
+func (p *forwarderProcess) queuePacket(
+	codec *geneve.Codec, writer *underlay.Writer, source *underlay.Socket, chosen *flow, packetLength int,
+) {
 	datagram := writer.Allocate(source, p.address, p.getDatagramLength(packetLength))
 	if p.isOVS {
 		chosen.writePacket(datagram[copy(datagram, ovsHeaders):], ephemeralPort, chosen.servicePort)

@@ -20,10 +20,13 @@ type throughputSamples struct {
 func (s *session) reportThroughput(ctx context.Context) error {
 	printHeader(s.Output, "Case", "Forwarder", "kpackets/s", "kpackets per CPU second", "% of bare", "User ns", "Kernel ns")
 	for _, traffic := range s.cases {
-		flows, results := s.fleet.createFlows(traffic), make([]throughputSamples, len(s.forwarders))
+		flows := s.fleet.createFlows(traffic)
+		results := make([]throughputSamples, len(s.forwarders))
 		for range s.RunCount {
 			for index, forwarder := range s.forwarders {
-				if err := s.measureThroughput(ctx, &load{forwarderProcess: forwarder, traffic: traffic, flows: flows}, &results[index]); err != nil {
+				if err := s.measureThroughput(
+					ctx, &load{forwarderProcess: forwarder, traffic: traffic, flows: flows}, &results[index],
+				); err != nil {
 					return fmt.Errorf("%s in case %s: %w", forwarder.name, traffic.Name, err)
 				}
 			}
@@ -33,14 +36,18 @@ func (s *session) reportThroughput(ctx context.Context) error {
 			for run := range percentages {
 				percentages[run] *= 100 / results[0].cpuRates[run]
 			}
-			printRow(s.Output, traffic.Name, s.forwarders[index].name, result.rates.String(), result.cpuRates.String(), percentages.String(),
-				fmt.Sprintf("%.0f", result.userNanoseconds.getMedian()), fmt.Sprintf("%.0f", result.kernelNanoseconds.getMedian()))
+			printRow(
+				s.Output, traffic.Name, s.forwarders[index].name, result.rates.String(), result.cpuRates.String(),
+				percentages.String(), fmt.Sprintf("%.0f", result.userNanoseconds.getMedian()),
+				fmt.Sprintf("%.0f", result.kernelNanoseconds.getMedian()),
+			)
 		}
 	}
 	return nil
 }
 
-// measureThroughput runs traffic and adds one sample to result. On a veth pair, kernel time includes the receive thread's.
+// measureThroughput runs traffic and adds one sample to result. On a veth pair, kernel time includes
+// the receive thread's.
 func (s *session) measureThroughput(ctx context.Context, traffic *load, result *throughputSamples) (err error) {
 	processIDs := []int{traffic.process.Pid}
 	if traffic.isVeth() {
@@ -59,12 +66,15 @@ func (s *session) measureThroughput(ctx context.Context, traffic *load, result *
 	return traffic.run(ctx, func() error {
 		warmUpError := notify.Sleep(ctx, warmUpDuration)
 		before, beforeError := sumCPUTime(processIDs)
-		start, startCount := time.Now(), traffic.receivedCount.Load()
+		start := time.Now()
+		startCount := traffic.receivedCount.Load()
 		sleepError := notify.Sleep(ctx, s.Duration)
 		after, afterError := sumCPUTime(processIDs)
-		seconds, count := time.Since(start).Seconds(), float64(traffic.receivedCount.Load()-startCount)
+		seconds := time.Since(start).Seconds()
+		count := float64(traffic.receivedCount.Load() - startCount)
 
-		userSeconds, kernelSeconds := after.userSeconds-before.userSeconds, after.kernelSeconds-before.kernelSeconds
+		userSeconds := after.userSeconds - before.userSeconds
+		kernelSeconds := after.kernelSeconds - before.kernelSeconds
 		result.rates = append(result.rates, count/seconds/1e3)
 		result.cpuRates = append(result.cpuRates, count/(userSeconds+kernelSeconds)/1e3)
 		result.userNanoseconds = append(result.userNanoseconds, userSeconds*1e9/count)

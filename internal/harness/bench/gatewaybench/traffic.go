@@ -90,17 +90,25 @@ type flow struct {
 func (f *fleet) createFlows(traffic Case) []flow {
 	flows := make([]flow, max(int(traffic.FlowsPerPort*float64(len(f.portTenants))), fewFlowCount))
 	for index := range flows {
-		tenant, routedCount := &f.tenants[f.portTenants[f.random.IntN(len(f.portTenants))]], routedFlowsInTen
+		tenant := &f.tenants[f.portTenants[f.random.IntN(len(f.portTenants))]]
+		routedCount := routedFlowsInTen
 		if traffic.RuleCount > 0 {
 			tenant = f.getShapedTenant(traffic)
 			routedCount = 0
 		}
 		if traffic.HasLargePolicy {
-			tenant, routedCount = &f.tenants[0], 5
+			tenant = &f.tenants[0]
+			routedCount = 5
 		}
-		sourceIndex, destinationIndex := f.random.IntN(tenant.portCount), f.random.IntN(tenant.portCount)
-		created := flow{tenantID: tenant.id, sourcePortID: tenant.getPortID(sourceIndex), servicePort: uint16(2 + 2*f.random.IntN(maxRulePort/2))}
-		source, destination := getPortAddress(sourceIndex), getPortAddress(destinationIndex)
+		sourceIndex := f.random.IntN(tenant.portCount)
+		destinationIndex := f.random.IntN(tenant.portCount)
+		created := flow{
+			tenantID:     tenant.id,
+			sourcePortID: tenant.getPortID(sourceIndex),
+			servicePort:  uint16(2 + 2*f.random.IntN(maxRulePort/2)),
+		}
+		source := getPortAddress(sourceIndex)
+		destination := getPortAddress(destinationIndex)
 		if index%10 < routedCount {
 			destination = getRoutePrefix(f.random.IntN(tenant.routeCount)).Addr().Next()
 		} else if index%10 >= 10-replyFlowsInTen {
@@ -108,7 +116,9 @@ func (f *fleet) createFlows(traffic Case) []flow {
 		}
 		path := policy.Resolve(f.State.GetTenant(tenant.id), created.sourcePortID, source, destination)
 		host, _ := f.State.Registry.Host(path.Destination.HostID())
-		created.source, created.destination, created.sinkPort = source.As4(), destination.As4(), host.UnderlayAddress.Port()
+		created.source = source.As4()
+		created.destination = destination.As4()
+		created.sinkPort = host.UnderlayAddress.Port()
 		flows[index] = created
 	}
 	return flows
@@ -123,8 +133,11 @@ func (f *flow) writeDatagram(codec *geneve.Codec, ring *geneve.KeyRing, datagram
 	}
 	sourcePort := uint16(ephemeralPort)
 	if f.openerPortID != 0 {
-		header.Flags, header.OpenerPortID, header.OpenerService = geneve.FlagReply, f.openerPortID, header.Service
-		sourcePort, header.Service.Port = f.servicePort, ephemeralPort
+		header.Flags = geneve.FlagReply
+		header.OpenerPortID = f.openerPortID
+		header.OpenerService = header.Service
+		sourcePort = f.servicePort
+		header.Service.Port = ephemeralPort
 	}
 	f.writePacket(datagram[geneve.HeaderLength:], sourcePort, header.Service.Port)
 	codec.Seal(ring, &header, datagram)
@@ -132,8 +145,13 @@ func (f *flow) writeDatagram(codec *geneve.Codec, ring *geneve.KeyRing, datagram
 
 func (f *flow) writePacket(data []byte, sourcePort, destinationPort uint16) {
 	segmentLength := len(data) - packet.IPv4HeaderLength
-	headers := packet.AppendIPHeader(data[:0], netip.AddrFrom4(f.source), netip.AddrFrom4(f.destination), packet.ProtocolUDP, packet.DefaultTTL, segmentLength)
-	binary.BigEndian.PutUint64(data[len(headers):], uint64(sourcePort)<<48|uint64(destinationPort)<<32|uint64(segmentLength)<<16)
+	headers := packet.AppendIPHeader(
+		data[:0], netip.AddrFrom4(f.source), netip.AddrFrom4(f.destination), packet.ProtocolUDP, packet.DefaultTTL,
+		segmentLength,
+	)
+	binary.BigEndian.PutUint64(
+		data[len(headers):], uint64(sourcePort)<<48|uint64(destinationPort)<<32|uint64(segmentLength)<<16,
+	)
 	binary.BigEndian.PutUint16(data[len(data)-2:], f.sinkPort)
 }
 
