@@ -19,7 +19,7 @@ const (
 	maxStreamedSize           = 16 << 10
 	maxStreamedOperationCount = 32
 	// A stream message is full at maxBatchSize bytes of requests, or at maxBatchLength requests.
-	maxBatchSize   = 64 << 10
+	maxBatchSize   = 32 << 10
 	maxBatchLength = 1024
 	// sendQuantum is the number of bytes that one tenant adds to a message before the others have their turn.
 	sendQuantum = 256

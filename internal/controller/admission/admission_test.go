@@ -141,7 +141,7 @@ func TestReplicaLagSlowsOnlyHeavyTenants(t *testing.T) {
 	server := newSimulatedServer()
 	server.runPhase(20*time.Second, 10, 40)
 	server.controller.SetReplicaLag(400 * time.Millisecond)
-	result := server.runPhase(2*time.Second, 10, 40)
+	result := server.runPhase(sustainedDuration+time.Second, 10, 40)
 	require.Zero(t, result.smallRefusalCount)
 	require.Greater(t, result.heavyRefusalCount, 5000)
 }

@@ -11,13 +11,12 @@ const (
 	// maxSmallWriteCost bounds the writes whose latency is measured. A larger one is slow by itself.
 	maxSmallWriteCost = time.Millisecond
 
-	// Shedding starts soon if the load has just risen by surgeFactor and a backlog grows.
-	// Otherwise it starts late, because the cause may be a stall that ends by itself.
+	// Shedding starts when the latency has been slowLatencyExcess above its usual value for sustainedDuration, which
+	// outlasts an election or a stall. If the load has just risen by surgeFactor, surgeDuration is enough.
+	slowLatencyExcess = 30 * time.Millisecond
+	sustainedDuration = 1500 * time.Millisecond
 	surgeFactor       = 1.5
-	surgeLatency      = 30 * time.Millisecond
-	surgeDuration     = 150 * time.Millisecond
-	sustainedLatency  = 150 * time.Millisecond
-	sustainedDuration = 500 * time.Millisecond
+	surgeDuration     = 200 * time.Millisecond
 	// toleratedLag is the lag of frontends and gateways that does not count as latency.
 	toleratedLag = 100 * time.Millisecond
 	// recoveryDuration without a refusal ends the shedding.
@@ -50,6 +49,12 @@ type intervalStatistics struct {
 	latencyCount        int
 }
 
+// slowPeriod sums the latest consecutive intervals of high latency.
+type slowPeriod struct {
+	duration                  time.Duration
+	offeredCost, finishedCost float64
+}
+
 // overloadControl finds the cost per second that the cluster can save promptly, and divides
 // it by max-min fairness: a tenant whose demand is below the share is never refused.
 type overloadControl struct {
@@ -57,14 +62,9 @@ type overloadControl struct {
 	replicaLag time.Duration
 	// usualLatency, in seconds, and usualLoad, a cost per second, are averages outside overloads.
 	usualLatency, usualLoad float64
+	lastLatency             float64
 
-	// slow sums the latest consecutive intervals above surgeLatency.
-	slow struct {
-		duration                  time.Duration
-		offeredCost, finishedCost float64
-	}
-	// verySlowDuration is the length of the latest consecutive intervals above sustainedLatency.
-	verySlowDuration time.Duration
+	slow slowPeriod
 
 	isShedding      bool
 	lastRefusalTime time.Time
@@ -119,6 +119,7 @@ func (o *overloadControl) finishInterval(now time.Time) {
 		} else if o.detectOverload(latency, load, duration) {
 			o.startShedding(now)
 		}
+		o.lastLatency = latency
 	}
 	if o.isShedding {
 		o.share = o.interval.computeShare(o.budget / load)
@@ -129,21 +130,16 @@ func (o *overloadControl) finishInterval(now time.Time) {
 func (o *overloadControl) detectOverload(latency, load float64, duration time.Duration) bool {
 	isSurge := load > surgeFactor*o.usualLoad
 	o.usualLoad += usualWeight * (load - o.usualLoad)
-	o.verySlowDuration += duration
-	if latency < sustainedLatency.Seconds() {
-		o.verySlowDuration = 0
-	}
-	if latency < o.usualLatency+surgeLatency.Seconds() {
+	if latency < o.usualLatency+slowLatencyExcess.Seconds() {
 		o.updateUsualLatency(latency)
-		o.resetSlowIntervals()
+		o.slow = slowPeriod{}
 		return false
 	}
 	o.slow.duration += duration
 	o.slow.offeredCost += o.interval.offeredCost
 	o.slow.finishedCost += o.interval.finishedCost
-	isBacklogGrowing := surgeFactor*o.slow.finishedCost < o.slow.offeredCost || o.replicaLag > 2*toleratedLag
-	isOverloadedBySurge := isSurge && isBacklogGrowing && o.slow.duration >= surgeDuration
-	return load > minBudget.Seconds() && (isOverloadedBySurge || o.verySlowDuration >= sustainedDuration)
+	hasLoad := o.slow.offeredCost/o.slow.duration.Seconds() > minBudget.Seconds()
+	return hasLoad && (o.slow.duration >= sustainedDuration || isSurge && o.slow.duration >= surgeDuration)
 }
 
 func (o *overloadControl) updateUsualLatency(latency float64) {
@@ -155,25 +151,20 @@ func (o *overloadControl) updateUsualLatency(latency float64) {
 	o.usualLatency += usualWeight * (latency - o.usualLatency)
 }
 
-func (o *overloadControl) resetSlowIntervals() {
-	o.slow.duration = 0
-	o.slow.offeredCost = 0
-	o.slow.finishedCost = 0
-	o.verySlowDuration = 0
-}
-
 // startShedding begins at half of the measured capacity, so that the backlog drains.
 func (o *overloadControl) startShedding(now time.Time) {
 	o.isShedding = true
 	o.lastRefusalTime = now
 	o.budget = max(minBudget.Seconds(), o.slow.finishedCost/o.slow.duration.Seconds()/2)
-	o.resetSlowIntervals()
+	o.slow = slowPeriod{}
 }
 
 func (o *overloadControl) adjustBudget(latency float64) {
 	switch {
 	case latency <= max(latencyFactor*o.usualLatency, o.usualLatency+latencyExcess.Seconds()):
 		o.budget *= budgetIncrease
+	case latency < budgetDecrease*o.lastLatency:
+		// The backlog is draining already.
 	case o.budget > minBudget.Seconds():
 		o.budget = max(minBudget.Seconds(), o.budget*budgetDecrease)
 	default:

@@ -66,8 +66,8 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 			MaxReadFrameSize:              64 << 10,
 			MaxConcurrentStreams:          1024,
 			MaxReceiveBufferPerConnection: 4<<20 - 1,
-			// Writes in this buffer wait where no queue limit can refuse them.
-			MaxReceiveBufferPerStream: 512 << 10,
+			// Writes in this buffer wait first in, first out, where admission cannot see them.
+			MaxReceiveBufferPerStream: 128 << 10,
 			SendPingTimeout:           30 * time.Second,
 			WriteByteTimeout:          30 * time.Second,
 		},
