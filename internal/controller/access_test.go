@@ -3,6 +3,7 @@ package controller_test
 import (
 	"context"
 	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -261,5 +262,23 @@ func testLimitedTokens(t *testing.T, c *testCluster) {
 	temporary := newClient(&fathomv1.CreateTokenRequest{Name: "temporary", Operator: true, LifetimeSeconds: 1})
 	waitUntil(t, func(collect *assert.CollectT) {
 		require.ErrorContains(collect, getError(temporary.GetStatus(ctx, &fathomv1.GetStatusRequest{})), "expired")
+	})
+}
+
+func TestRevokedTokenGetsNoStatusFromAControllerWithoutState(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	ctx := t.Context()
+	revoked := c.newPinnedClient(t, "controller-1")
+	require.NoError(t, getError(c.client.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "second", Operator: true})))
+	require.NoError(t, getError(c.client.RevokeToken(ctx, &fathomv1.RevokeTokenRequest{Name: "operator"})))
+	require.NoError(t, c.Kill("controller-1", "controller-2", "controller-3"))
+	require.NoError(t, os.RemoveAll(c.getDataDirectory(t, "controller-1")))
+	require.NoError(t, c.Start("controller-1"))
+	waitUntil(t, func(collect *assert.CollectT) {
+		callContext, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		defer cancel()
+		_, err := revoked.GetStatus(callContext, &fathomv1.GetStatusRequest{})
+		assert.Error(t, err)
+		require.ErrorContains(collect, err, "is not serving shard 0")
 	})
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 )
 
 func openStore(t *testing.T, fileSystem vfs.FS) *Store {
-	store, err := Open(fileSystem, "")
+	store, err := Open(fileSystem, "/audit")
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	return store
@@ -77,4 +78,14 @@ func TestFullStoreLosesItsOldestHour(t *testing.T) {
 	require.Len(t, listVersions(t, 1, store), 61)
 	require.NoError(t, expireOldestHour(store.database, 0))
 	require.Equal(t, []uint64{61, 60}, listVersions(t, 1, store))
+}
+
+func TestEntriesOutlastAFailureOfTheDisk(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	store.failStop.RecordFailure(errors.New("no space left"))
+	appendVersions(store, 1, 1, 2)
+	err := store.Sync()
+	require.ErrorContains(t, err, "no space left")
+	require.NoError(t, store.recoverDatabase(err))
+	require.Equal(t, []uint64{2, 1}, listVersions(t, 1, store))
 }

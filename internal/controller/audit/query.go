@@ -26,7 +26,7 @@ func NewStartCursor(startTime time.Time) []byte {
 
 // ReadPage answers query from this controller's entries.
 func (s *Store) ReadPage(query *commandv1.AuditQuery) (*commandv1.AuditPage, error) {
-	if err := s.commitPending(); err != nil {
+	if err := s.commitPending(pebble.NoSync); err != nil {
 		return nil, err
 	}
 	reader := pageReader{query: query, page: &commandv1.AuditPage{}}

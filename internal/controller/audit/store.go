@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/base/durable/pebblefs"
 	"fathom.example/fathom/internal/base/notify"
 )
 
@@ -24,7 +25,11 @@ const (
 	maxSize     = 64 << 30
 	diskDivisor = 4
 
-	commitInterval    = 250 * time.Millisecond
+	// maxUnsyncedSize bounds the entries that wait for a failed disk. Later ones are lost on this controller.
+	maxUnsyncedSize = 128 << 20
+	memTableSize    = 16 << 20
+
+	syncInterval      = time.Second
 	sizeCheckInterval = time.Minute
 	hourSize          = 4
 )
@@ -46,48 +51,81 @@ func getKey(entry *commandv1.AuditEntry) []byte {
 type Store struct {
 	fileSystem vfs.FS
 	directory  string
-	// databaseMutex is held for reading while database is in use, and database is nil after Close.
+	// databaseMutex is held for reading while database is in use. database is nil while it is closed.
 	databaseMutex sync.RWMutex
 	database      *pebble.DB
-	// commitMutex lets a commit return only after the earlier ones.
+	failStop      *pebblefs.FailStopFS
+
+	// commitMutex lets a commit return only after the earlier ones, and guards unsynced.
 	commitMutex sync.Mutex
+	// unsynced has the entries that must be written again after a failure of the disk.
+	unsynced *pebble.Batch
 
 	mutex   sync.Mutex
 	pending *pebble.Batch
 }
 
-// Open creates the store if necessary. It moves a corrupt one aside, because other controllers have its entries.
+// Open creates the store if necessary.
 func Open(fileSystem vfs.FS, directory string) (*Store, error) {
-	fileSystem = cmp.Or(fileSystem, vfs.Default)
-	options := &pebble.Options{FS: fileSystem, Logger: quietLogger{pebble.DefaultLogger}, MemTableSize: 16 << 20}
-	database, err := pebble.Open(directory, options)
+	s := &Store{
+		fileSystem: cmp.Or(fileSystem, vfs.Default), directory: directory,
+		unsynced: &pebble.Batch{}, pending: &pebble.Batch{},
+	}
+	err := s.reopenDatabase(nil)
 	if pebble.IsCorruptionError(err) {
-		newPath := directory + "-corrupt-" + time.Now().UTC().Format("20060102T150405")
-		slog.Error("the audit store is corrupt; starting an empty one", "moved_to", newPath, "error", err)
-		if err := fileSystem.Rename(directory, newPath); err != nil {
-			return nil, err
-		}
-		database, err = pebble.Open(directory, options)
+		err = s.reopenDatabase(err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open the audit store %q: %w", directory, err)
 	}
-	return &Store{fileSystem: fileSystem, directory: directory, database: database, pending: &pebble.Batch{}}, nil
+	return s, nil
 }
 
-type quietLogger struct{ pebble.Logger }
+// reopenDatabase moves the database aside if cause is a corruption, because other controllers have its entries.
+func (s *Store) reopenDatabase(cause error) (err error) {
+	// The failure that led here says more than that of closing.
+	_ = s.closeDatabase()
+	s.databaseMutex.Lock()
+	defer s.databaseMutex.Unlock()
+	if err := pebblefs.CreateDirectory(s.fileSystem, s.directory); err != nil {
+		return err
+	}
+	if err := pebblefs.CheckFormat(s.fileSystem, s.directory); err != nil {
+		return err
+	}
+	if pebble.IsCorruptionError(cause) {
+		newPath := s.directory + "-corrupt-" + time.Now().UTC().Format("20060102T150405")
+		slog.Error("the audit store is corrupt; starting an empty one", "moved_to", newPath, "error", cause)
+		if err := s.fileSystem.Rename(s.directory, newPath); err != nil {
+			return err
+		}
+	}
+	failStop := pebblefs.NewFailStopFS(s.fileSystem, func(error) {})
+	s.failStop = failStop
+	s.database, err = pebble.Open(s.directory, &pebble.Options{
+		FS:           failStop,
+		Logger:       pebblefs.NewLogger(slog.Default()),
+		MemTableSize: memTableSize,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { failStop.RecordFailure(info.Details) },
+		},
+	})
+	return err
+}
 
-func (quietLogger) Infof(string, ...any) {}
-
-// Close saves the appended entries. Later calls fail.
-func (s *Store) Close() error {
-	err := s.Sync()
+func (s *Store) closeDatabase() error {
 	s.databaseMutex.Lock()
 	defer s.databaseMutex.Unlock()
 	database := s.database
+	if database == nil {
+		return nil
+	}
 	s.database = nil
-	return errors.Join(err, database.Close())
+	return database.Close()
 }
+
+// Close saves the appended entries. It must follow the end of Run.
+func (s *Store) Close() error { return errors.Join(s.Sync(), s.closeDatabase()) }
 
 func (s *Store) useDatabase(use func(*pebble.DB) error) error {
 	s.databaseMutex.RLock()
@@ -95,7 +133,10 @@ func (s *Store) useDatabase(use func(*pebble.DB) error) error {
 	if s.database == nil {
 		return pebble.ErrClosed
 	}
-	return use(s.database)
+	if err := s.failStop.GetError(); err != nil {
+		return err
+	}
+	return errors.Join(use(s.database), s.failStop.GetError())
 }
 
 // Append adds a copy of entry without waiting for the disk. Repeating it, as a replay of the log does, has no effect.
@@ -118,40 +159,70 @@ func (s *Store) Sync() error {
 	if s == nil {
 		return nil
 	}
-	if err := s.commitPending(); err != nil {
-		return err
-	}
-	return s.useDatabase(func(database *pebble.DB) error { return database.LogData(nil, pebble.Sync) })
+	return s.commitPending(pebble.Sync)
 }
 
-func (s *Store) commitPending() error {
+func (s *Store) commitPending(options *pebble.WriteOptions) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	s.mutex.Lock()
 	batch := s.pending
 	s.pending = &pebble.Batch{}
 	s.mutex.Unlock()
-	return s.useDatabase(func(database *pebble.DB) error { return database.Apply(batch, pebble.NoSync) })
+	if s.unsynced.Len() < maxUnsyncedSize {
+		if err := s.unsynced.Apply(batch, nil); err != nil {
+			return err
+		}
+	}
+	err := s.useDatabase(func(database *pebble.DB) error {
+		if s.unsynced.Empty() {
+			return nil
+		}
+		return errors.Join(database.Apply(batch, pebble.NoSync), database.LogData(nil, options))
+	})
+	if err == nil && options.Sync {
+		s.unsynced.Reset()
+	}
+	return err
 }
 
-// Run writes appended entries and bounds the store's size, until ctx ends or the disk fails.
+// recoverDatabase reopens the database after the failure cause, and queues the entries that it may have lost.
+func (s *Store) recoverDatabase(cause error) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	if err := s.reopenDatabase(cause); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	defer s.unsynced.Reset()
+	return s.pending.Apply(s.unsynced, nil)
+}
+
+// Run writes appended entries and bounds the store's size until ctx ends. It outlasts a failure of the disk.
 func (s *Store) Run(ctx context.Context) error {
-	for elapsed := time.Duration(0); notify.Sleep(ctx, commitInterval) == nil; elapsed += commitInterval {
-		if err := s.commitPending(); err != nil {
-			return fmt.Errorf("write the audit store: %w", err)
+	var err error
+	for elapsed := time.Duration(0); notify.Sleep(ctx, syncInterval) == nil; elapsed += syncInterval {
+		if err != nil {
+			slog.Error("cannot write the audit store", "error", err)
+			err = s.recoverDatabase(err)
 		}
-		if elapsed%sizeCheckInterval != 0 {
-			continue
+		if err == nil {
+			err = s.Sync()
 		}
-		sizeLimit := uint64(maxSize)
-		if disk, err := s.fileSystem.GetDiskUsage(s.directory); err == nil {
-			sizeLimit = min(sizeLimit, disk.TotalBytes/diskDivisor)
-		}
-		if err := s.useDatabase(func(database *pebble.DB) error { return expireOldestHour(database, sizeLimit) }); err != nil {
-			return fmt.Errorf("expire audit records: %w", err)
+		if err == nil && elapsed%sizeCheckInterval == 0 {
+			err = s.useDatabase(func(database *pebble.DB) error { return expireOldestHour(database, s.getSizeLimit()) })
 		}
 	}
 	return ctx.Err()
+}
+
+func (s *Store) getSizeLimit() uint64 {
+	disk, err := s.fileSystem.GetDiskUsage(s.directory)
+	if err != nil {
+		return maxSize
+	}
+	return min(maxSize, disk.TotalBytes/diskDivisor)
 }
 
 // expireOldestHour does nothing while the database has at most sizeLimit bytes.

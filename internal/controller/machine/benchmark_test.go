@@ -3,7 +3,9 @@ package machine
 import (
 	"crypto/rand"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,4 +50,38 @@ func BenchmarkApplyBootBatch(b *testing.B) {
 		require.Nil(b, m.applyWrite(deletion).Error)
 		b.StartTimer()
 	}
+}
+
+// Each iteration applies one log entry of 1,000 priority updates to a rule with the longest lists.
+func BenchmarkApplyLargestResults(b *testing.B) {
+	m := newTestTenants(b)
+	rule := &fathomv1.FirewallRule{Name: "wide", Direction: "ingress", Action: "deny", Protocol: "tcp"}
+	for index := range input.MaxPrefixesPerRule {
+		rule.RemotePrefixes = append(rule.RemotePrefixes, fmt.Sprintf("10.%d.0.0/16", index))
+		rule.Ports = append(rule.Ports, fmt.Sprintf("%d-%d", 100*index, 100*index+9))
+	}
+	creation := &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}
+	require.Nil(b, m.applyWrite(m.newWrite("create", creation)).Error)
+	update := &fathomv1.UpdateRule{Rule: &fathomv1.FirewallRule{Name: "wide", Priority: new(uint32(1))}}
+	operations := []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}}
+	for b.Loop() {
+		require.Nil(b, m.applyWrite(m.newWrite(rand.Text(), slices.Repeat(operations, input.MaxOperationsPerWrite)...)).Error)
+	}
+}
+
+// Each iteration deletes a tenant of 100,000 ports, each on its own host. Run it with -benchtime 3x.
+func BenchmarkApplyTenantDeletion(b *testing.B) {
+	deletion := &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}
+	var deletionTime time.Duration
+	for b.Loop() {
+		m := newTestTenants(b)
+		for batchIndex := range 100 {
+			creation, _ := m.newBatch(batchIndex)
+			require.Nil(b, m.applyWrite(creation).Error)
+		}
+		startTime := time.Now()
+		require.Nil(b, m.applyWrite(m.newWrite("delete", &fathomv1.Operation{Kind: deletion})).Error)
+		deletionTime += time.Since(startTime)
+	}
+	b.ReportMetric(float64(deletionTime)/float64(b.N), "ns/op")
 }

@@ -129,7 +129,7 @@ func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
 // checkTokensLoaded returns an error until the local token table has every revocation that this controller has stored.
 func (s *Shards) checkTokensLoaded() error {
 	status := s.node.ShardStatus(model.SystemShard)
-	if s.system.GetFeatureVersion() != 0 && status.Applied.Index > 0 && status.Applied.Index >= status.CommitIndex {
+	if s.hasPacketKey() && status.Applied.Index >= status.CommitIndex {
 		return nil
 	}
 	return s.checkServing(model.SystemShard)

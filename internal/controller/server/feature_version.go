@@ -27,7 +27,7 @@ func (s *Shards) getFeatureVersion() (feature.Version, error) {
 	if version == feature.Latest {
 		return version, nil
 	}
-	if version == 0 {
+	if !s.hasPacketKey() {
 		return 0, newError(connect.CodeUnavailable, "the system shard is not initialized yet")
 	}
 	// A replica that is still replaying its log may not have reached the entry that raised the version.
