@@ -8,6 +8,7 @@ import (
 	"time"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/model/policy/policytest"
 )
 
 // tenantVersion is the oracle's model of one version of a tenant, as docs/network-model.md defines
@@ -28,10 +29,7 @@ type referencePort struct {
 	addresses []netip.Addr
 }
 
-type referenceRule struct {
-	*fathomv1.FirewallRule
-	remotePrefixes []netip.Prefix
-}
+type referenceRule = *policytest.Rule[string]
 
 type referenceRoute struct {
 	prefix        netip.Prefix
@@ -58,9 +56,10 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 		case operation.GetDeleteTenant() != nil:
 			return &tenantVersion{isDeleted: true}
 		case operation.GetCreateTenant() != nil:
-			next.rules[defaultRuleName] = referenceRule{&fathomv1.FirewallRule{
+			next.rules[defaultRuleName] = convertRule(&fathomv1.FirewallRule{
 				Direction: "ingress", Action: "allow", Protocol: "any", Priority: new(uint32(65534)),
-			}, subnets}
+				Id: 1, RemotePrefixes: []string{"internal"},
+			})
 		case operation.GetUpdateSubnet() != nil:
 			next.subnetGrowthBits = subnets[0].Bits() - netip.MustParsePrefix(results[index].GetSubnet().Prefix).Bits()
 		case operation.GetDeletePort() != nil:
@@ -72,7 +71,7 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 		case port != nil:
 			next.ports[port.Id] = &referencePort{port, parseAll(port.Addresses, netip.MustParseAddr)}
 		case rule != nil:
-			next.rules[rule.Name] = referenceRule{rule, slices.Concat(parseAll(rule.RemotePrefixes, expandPrefix)...)}
+			next.rules[rule.Name] = convertRule(rule)
 		case route != nil:
 			added := referenceRoute{prefix: netip.MustParsePrefix(route.Prefix)}
 			if nextHop := next.findPort(func(port *referencePort) bool { return port.Name == route.NextHop }); nextHop != nil {
@@ -82,6 +81,26 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 		}
 	}
 	return next
+}
+
+var protocolNumbers = map[string]uint8{"any": 0, "icmp": 1, "tcp": 6, "udp": 17, "icmpv6": 58}
+
+// convertRule supports single port numbers only, which is all that the workload writes.
+func convertRule(message *fathomv1.FirewallRule) referenceRule {
+	return &policytest.Rule[string]{
+		ID:             message.Id,
+		Priority:       message.GetPriority(),
+		Direction:      policytest.Direction(message.Direction),
+		IsDeny:         message.Action == "deny",
+		Protocol:       protocolNumbers[message.Protocol],
+		RemotePrefixes: slices.Concat(parseAll(message.RemotePrefixes, expandPrefix)...),
+		RemoteTags:     message.RemoteTags,
+		TargetTags:     message.TargetTags,
+		PortRanges: parseAll(message.Ports, func(text string) [2]uint16 {
+			port, _ := strconv.Atoi(text)
+			return [2]uint16{uint16(port), uint16(port)}
+		}),
+	}
 }
 
 func expandPrefix(text string) []netip.Prefix {
@@ -144,15 +163,15 @@ func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *ref
 		return destination
 	}
 	answered := p.getAnsweredConnection()
-	ingressRule := v.findDecidingRule("ingress", destination, source, p.source, p.getService())
-	isExplicitlyDenied := ingressRule.GetAction() == "deny" ||
-		!v.allowsDirection("egress", source, destination, p.destination, p.getService())
+	ingress := v.decide("ingress", destination, source, p.source, p.getService())
+	isExplicitlyDenied := !ingress.Allowed && ingress.RuleID != 0 ||
+		!v.decide("egress", source, destination, p.destination, p.getService()).Allowed
 	if answered.isGuess() && isExplicitlyDenied {
 		return nil
 	}
 	for _, openerPortID := range openerPortIDs {
 		opener := v.ports[openerPortID]
-		isOtherNextHop := opener != nil && opener.IpForwarding && !isInSubnet(p.destination) && ingressRule.GetAction() == "allow"
+		isOtherNextHop := opener != nil && opener.IpForwarding && !isInSubnet(p.destination) && ingress.Allowed
 		if (opener == destination || isOtherNextHop) && v.allowsFlow(opener, p.destination, source, p.source, answered.getService()) {
 			return destination
 		}
@@ -180,35 +199,15 @@ func (v *tenantVersion) findConditionalReceiver(p *sentPacket) *referencePort {
 }
 
 func (v *tenantVersion) allowsFlow(source *referencePort, sourceAddress netip.Addr, destination *referencePort, destinationAddress netip.Addr, used service) bool {
-	return v.allowsDirection("egress", source, destination, destinationAddress, used) && v.allowsDirection("ingress", destination, source, sourceAddress, used)
+	return v.decide("egress", source, destination, destinationAddress, used).Allowed &&
+		v.decide("ingress", destination, source, sourceAddress, used).Allowed
 }
 
-func (v *tenantVersion) allowsDirection(direction string, target, remote *referencePort, remoteAddress netip.Addr, used service) bool {
-	if rule := v.findDecidingRule(direction, target, remote, remoteAddress, used); rule != nil {
-		return rule.Action == "allow"
-	}
-	return direction == "egress"
-}
-
-// findDecidingRule returns nil for the implied rule.
-func (v *tenantVersion) findDecidingRule(direction string, target, remote *referencePort, remoteAddress netip.Addr, used service) (best *fathomv1.FirewallRule) {
-	for _, rule := range v.rules {
-		precedes := best == nil || rule.GetPriority() < best.GetPriority() || rule.GetPriority() == best.GetPriority() && rule.Action == "deny"
-		if precedes && rule.Direction == direction && rule.matches(target, remote, remoteAddress, used) {
-			best = rule.FirewallRule
-		}
-	}
-	return best
-}
-
-// matches supports single port numbers only, which is all that the workload writes.
-func (r referenceRule) matches(target, remote *referencePort, remoteAddress netip.Addr, used service) bool {
-	hasAnyTag := func(port *referencePort, tags []string) bool {
-		return slices.ContainsFunc(tags, func(tag string) bool { return slices.Contains(port.Tags, tag) })
-	}
-	return (r.Protocol == "any" || r.Protocol == used.protocol) &&
-		(len(r.Ports) == 0 || slices.Contains(r.Ports, strconv.Itoa(int(used.port)))) &&
-		(len(r.TargetTags) == 0 || hasAnyTag(target, r.TargetTags)) &&
-		(len(r.RemoteTags)+len(r.remotePrefixes) == 0 || hasAnyTag(remote, r.RemoteTags) ||
-			slices.ContainsFunc(r.remotePrefixes, func(prefix netip.Prefix) bool { return prefix.Contains(remoteAddress) }))
+func (v *tenantVersion) decide(
+	direction policytest.Direction, target, remote *referencePort, remoteAddress netip.Addr, used service,
+) policytest.Decision {
+	return policytest.Decide(maps.Values(v.rules), &policytest.Packet[string]{
+		Direction: direction, Protocol: protocolNumbers[used.protocol], Port: used.port,
+		RemoteAddress: remoteAddress, RemoteTags: remote.Tags, TargetTags: target.Tags,
+	})
 }

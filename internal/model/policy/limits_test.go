@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/ruleset/rulesettest"
@@ -140,15 +141,21 @@ func benchmarkShapedTenant(b *testing.B, tenant *shapedTenant) {
 			compiler.Compile(tenant.resolvePath())
 		}
 	})
+	state := model.NewState(2, model.Options{})
+	state.Shards[1] = tenant.shard
 	for _, operationCount := range []int{1, 1000} {
 		b.Run(fmt.Sprint("write=", operationCount), func(b *testing.B) {
 			var pauses []time.Duration
 			var total time.Duration
 			for b.Loop() {
-				change := tenant.makeRewrite(operationCount)
+				encoded, err := tenant.makeRewrite(operationCount).MarshalVT()
+				require.NoError(b, err)
 				startedAt := time.Now()
-				require.NoError(b, tenant.shard.Apply(change, &model.Delta{}))
-				pauses = append(pauses, time.Since(startedAt))
+				decoded, err := model.DecodeBatch(1, []*feedv1.Record{{Data: encoded}})
+				require.NoError(b, err)
+				lockedAt := time.Now()
+				require.NoError(b, state.ApplyDecoded(1, 0, decoded, model.NopObserver{}))
+				pauses = append(pauses, time.Since(lockedAt))
 				tenant.finishDeferredWork()
 				total += time.Since(startedAt)
 			}

@@ -11,6 +11,7 @@ import (
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/policy/policytest"
 )
 
 // networkPair applies the same random changes to a replica and to the reference.
@@ -99,26 +100,30 @@ func (n *networkPair) addPort() {
 }
 
 func (n *networkPair) addRule() {
-	rule := referenceRule{
-		id: n.transaction.NextID(), priority: choose[uint32](n, 0, 1, 2, 3, 1000, 65535),
-		egress: choose(n, true, false), deny: choose(n, true, false), protocol: choose[uint8](n, 0, 1, 6, 6, 6, 17, 17, 255),
-		remotePrefixes: drawList(n, n.drawPrefix), remoteTags: drawList(n, n.drawTag), targetTags: drawList(n, n.drawTag),
-		remoteInternal: choose(n, true, false, false),
+	rule := &policytest.Rule[uint32]{
+		ID: n.transaction.NextID(), Priority: choose[uint32](n, 0, 1, 2, 3, 1000, 65535),
+		Direction: choose(n, policytest.Egress, policytest.Ingress), IsDeny: choose(n, true, false),
+		Protocol: choose[uint8](n, 0, 1, 6, 6, 6, 17, 17, 255), RemotePrefixes: drawList(n, n.drawPrefix),
+		RemoteTags: drawList(n, n.drawTag), TargetTags: drawList(n, n.drawTag),
 	}
 	message := &statev1.Rule{
-		Id: rule.id, Priority: rule.priority, Egress: rule.egress, Deny: rule.deny, Protocol: uint32(rule.protocol),
-		RemoteTagIds: rule.remoteTags, TargetTagIds: rule.targetTags, RemoteInternal: rule.remoteInternal,
+		Id: rule.ID, Priority: rule.Priority, Egress: rule.Direction == policytest.Egress, Deny: rule.IsDeny,
+		Protocol: uint32(rule.Protocol), RemoteTagIds: rule.RemoteTags, TargetTagIds: rule.TargetTags,
+		RemoteInternal: choose(n, true, false, false),
 	}
-	if rule.protocol == 6 || rule.protocol == 17 {
-		rule.portRanges = drawList(n, func() [2]uint16 {
+	if rule.Protocol == 6 || rule.Protocol == 17 {
+		rule.PortRanges = drawList(n, func() [2]uint16 {
 			a := n.drawPortNumber()
 			b := n.drawPortNumber()
 			message.PortRanges = append(message.PortRanges, model.PackPortRange(min(a, b), max(a, b)))
 			return [2]uint16{min(a, b), max(a, b)}
 		})
 	}
-	for _, prefix := range rule.remotePrefixes {
+	for _, prefix := range rule.RemotePrefixes {
 		message.RemotePrefixes = append(message.RemotePrefixes, model.EncodePrefix(prefix))
+	}
+	if message.RemoteInternal {
+		rule.RemotePrefixes = append(rule.RemotePrefixes, testSubnets...)
 	}
 	n.transaction.PutRule(message)
 	n.reference.rules = append(n.reference.rules, rule)
@@ -160,7 +165,7 @@ func (n *networkPair) applyRandomChanges(ruleCount int) {
 	}
 	for len(n.reference.rules) > ruleCount*2/3 {
 		index := n.random.IntN(len(n.reference.rules))
-		n.transaction.DeleteRule(n.reference.rules[index].id)
+		n.transaction.DeleteRule(n.reference.rules[index].ID)
 		n.reference.rules = slices.Delete(n.reference.rules, index, index+1)
 	}
 }
