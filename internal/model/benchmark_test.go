@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -175,4 +176,24 @@ func BenchmarkApply(b *testing.B) {
 			b.Fatal(err)
 		}
 	}
+}
+
+// BenchmarkDeleteTenant measures for how long the steps of deleting 1,000,000 ports hold a replica's write lock.
+func BenchmarkDeleteTenant(b *testing.B) {
+	var pauses []time.Duration
+	for b.Loop() {
+		shard := NewShard(1, Options{IndexHosts: true})
+		deletion := makeDeletion(createLargeTenant(shard, 1_000_000))
+		runtime.GC()
+		startedAt := time.Now()
+		require.NoError(b, shard.Apply(deletion, &Delta{}))
+		for shard.HasDeferredWork() {
+			shard.RunDeferredWork()
+			pauses = append(pauses, time.Since(startedAt))
+			startedAt = time.Now()
+		}
+	}
+	slices.Sort(pauses)
+	b.ReportMetric(float64(pauses[len(pauses)/2].Microseconds()), "median-pause-µs")
+	b.ReportMetric(float64(slices.Max(pauses).Microseconds()), "max-pause-µs")
 }

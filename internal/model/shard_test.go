@@ -277,3 +277,45 @@ func TestDeferredPortRemoval(t *testing.T) {
 	require.False(t, shard.HasDeferredWork())
 	requirePorts(t, shard, nil)
 }
+
+func createLargeTenant(shard *Shard, portCount int) *Tenant {
+	transaction := shard.Begin(nil)
+	for index := range portCount {
+		transaction.PutPort(makeTestPort(transaction.NextID(), testHostCount+uint64(index/10), makeTestAddress(index)))
+	}
+	transaction.Commit()
+	return transaction.Tenant()
+}
+
+func makeDeletion(tenant *Tenant) *statev1.Change {
+	return &statev1.Change{TenantId: tenant.ID(), Version: tenant.Version() + 1, DeleteTenant: true}
+}
+
+func TestDeletionReturnsMemory(t *testing.T) {
+	shard := NewShard(1, Options{IndexHosts: true})
+	remaining := shard.Begin(nil).Tenant()
+	expected := map[uint64]*statev1.Port{}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2 {
+		require.NoError(t, shard.Apply(makeDeletion(createLargeTenant(shard, 50_000)), nil))
+		for shard.HasDeferredWork() {
+			shard.RunDeferredWork()
+			requirePortsByID(t, shard, expected)
+		}
+		distinctPages := map[*[slabPageSize]portRecord]bool{}
+		for _, page := range shard.ports.records.pages {
+			distinctPages[page] = true
+		}
+		require.Less(t, len(distinctPages), 10)
+		require.LessOrEqual(t, len(shard.ports.byID.entries), minShrinkSize)
+		churnPorts(random, remaining, 500, expected)
+		requirePorts(t, shard, expected)
+	}
+}
+
+func requirePortsByID(t *testing.T, shard *Shard, expected map[uint64]*statev1.Port) {
+	require.Equal(t, len(expected), shard.PortCount())
+	for id := range expected {
+		require.False(t, shard.IsDeleted(id))
+	}
+}

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync/atomic"
 )
@@ -17,6 +19,10 @@ type slab[T any] struct {
 	captureCount      atomic.Uint64
 	freeSlots         []uint32
 	lastSlot          uint32
+	// freeCounts has the number of each page's slots that are in freeSlots.
+	freeCounts []uint16
+	// emptyPage replaces every page whose slots are all free, so that a large deletion returns its memory.
+	emptyPage *[slabPageSize]T
 }
 
 type slabPages[T any] []*[slabPageSize]T
@@ -40,6 +46,7 @@ func (s *slab[T]) edit(slot uint32) *T {
 	for page >= len(s.pages) {
 		s.pages = append(s.pages, new([slabPageSize]T))
 		s.pageCaptureCounts = append(s.pageCaptureCounts, captureCount)
+		s.freeCounts = append(s.freeCounts, 0)
 	}
 	if s.pageCaptureCounts[page] != captureCount {
 		pageCopy := *s.pages[page]
@@ -53,6 +60,7 @@ func (s *slab[T]) allocate() uint32 {
 	if count := len(s.freeSlots); count > 0 {
 		slot := s.freeSlots[count-1]
 		s.freeSlots = s.freeSlots[:count-1]
+		s.freeCounts[slot/slabPageSize]--
 		return slot
 	}
 	s.lastSlot++
@@ -63,6 +71,13 @@ func (s *slab[T]) release(slot uint32) {
 	var zero T
 	*s.edit(slot) = zero
 	s.freeSlots = append(s.freeSlots, slot)
+	page := slot / slabPageSize
+	s.freeCounts[page]++
+	if s.freeCounts[page] == slabPageSize {
+		s.emptyPage = cmp.Or(s.emptyPage, s.pages[page])
+		s.pages[page] = s.emptyPage
+		s.pageCaptureCounts[page] = math.MaxUint64 // The next edit copies the page.
+	}
 }
 
 // capture returns pages that later edits do not modify. It may run concurrently with readers.
