@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -26,6 +27,8 @@ const (
 	maxRoundTimeout  = 500 * time.Millisecond
 	minRoundInterval = 50 * time.Millisecond
 	maxHostsPerQuery = 65536
+	// lateAnswerTimeout is how long the first round continues after all known hosts have confirmed.
+	lateAnswerTimeout = 10 * time.Millisecond
 
 	departurePruneInterval = 5 * time.Second
 )
@@ -44,6 +47,8 @@ type versionWait struct {
 	// isWholeTenant adds the hosts that only frontends know to hold the tenant.
 	isWholeTenant bool
 	pending       hostSet
+	// portHostIDs lists the hosts of a whole tenant's ports. The first round adds those to pending that do not confirm.
+	portHostIDs []uint64
 	// hasFrontendAnswered is false while pending says nothing about the hosts.
 	hasFrontendAnswered bool
 }
@@ -151,8 +156,9 @@ func (w *versionWait) addCurrentHosts(state machine.TenantState, portNames []str
 		w.pending.add(port.GetHostId())
 	}
 	if w.isWholeTenant {
+		w.portHostIDs = make([]uint64, 0, tenant.PortCount())
 		for port := range tenant.Ports() {
-			w.pending.add(port.HostID())
+			w.portHostIDs = append(w.portHostIDs, port.HostID())
 		}
 	}
 	return nil
@@ -162,12 +168,12 @@ func (w *versionWait) addCurrentHosts(state machine.TenantState, portNames []str
 // Unless waitsForUnreachable is set, it returns true once only unreachable hosts are pending.
 func (v *versionWaiter) waitForHosts(ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool) (isUnreachable bool) {
 	if wait.isWholeTenant {
-		v.addFrontendHosts(ctx, wait)
+		v.addFrontendHosts(ctx, wait, computeRoundTimeout(deadline))
 	}
 	lastProgress := time.Now()
 	for len(wait.pending) > 0 {
 		roundStart := time.Now()
-		if v.runWaitRound(ctx, wait, min(max(time.Until(deadline), 0), maxRoundTimeout)) {
+		if v.runWaitRound(ctx, wait, computeRoundTimeout(deadline)) {
 			lastProgress = time.Now()
 		}
 		if len(wait.pending) == 0 || !time.Now().Before(deadline) {
@@ -183,16 +189,52 @@ func (v *versionWaiter) waitForHosts(ctx context.Context, wait *versionWait, dea
 	return false
 }
 
-// addFrontendHosts merges every frontend's view of the whole tenant into wait.pending.
-func (v *versionWaiter) addFrontendHosts(ctx context.Context, wait *versionWait) {
-	var confirmed []uint64
-	for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, nil, 0)) {
-		wait.pending.add(answer.response.GetWait().GetPendingHostIds()...)
-		confirmed = append(confirmed, answer.response.GetWait().GetConfirmedHostIds()...)
+func computeRoundTimeout(deadline time.Time) time.Duration {
+	return min(max(time.Until(deadline), 0), maxRoundTimeout)
+}
+
+// addFrontendHosts is the first round for a whole tenant, and usually the only one. It names no host: each frontend
+// answers when its hosts of the tenant have reported. The hosts that remain are then in wait.pending.
+func (v *versionWaiter) addFrontendHosts(ctx context.Context, wait *versionWait, timeout time.Duration) {
+	// This list shrinks from its end, so checking for completion after every answer takes linear time in all.
+	required := slices.AppendSeq(wait.portHostIDs, maps.Keys(wait.pending))
+	confirmed := make(hostSet, len(required))
+	confirmed.add(0)
+	isConfirmed := func(hostID uint64) bool {
+		_, found := confirmed[hostID]
+		return found
 	}
-	wait.pending.remove(confirmed...)
+	addAnswer := func(answer queryAnswer) {
+		progress := answer.response.GetWait()
+		wait.hasFrontendAnswered = wait.hasFrontendAnswered || progress != nil
+		confirmed.add(progress.GetConfirmedHostIds()...)
+		required = append(required, progress.GetPendingHostIds()...)
+		for len(required) > 0 && isConfirmed(required[len(required)-1]) {
+			required = required[:len(required)-1]
+		}
+	}
+
+	// A frontend that lags, or has a session that its host has abandoned, would answer only at the timeout.
+	roundContext, cancelRound := context.WithCancel(ctx)
+	defer cancelRound()
+	scheduleCancellation := sync.OnceFunc(func() { time.AfterFunc(lateAnswerTimeout, cancelRound) })
+	for answer := range v.members.queryMembers(roundContext, auth.RoleFrontend, newWaitQuery(wait, nil, timeout)) {
+		addAnswer(answer)
+		if len(required) == 0 {
+			scheduleCancellation()
+		}
+	}
+	if roundContext.Err() != nil {
+		for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, nil, 0)) {
+			addAnswer(answer)
+		}
+	}
+
+	clear(wait.pending)
+	wait.pending.add(slices.DeleteFunc(required, isConfirmed)...)
 	v.shards.system.Read(func(state machine.SystemState) {
-		maps.DeleteFunc(wait.pending, func(hostID uint64, _ struct{}) bool { return state.Registry.Replica().IsDeleted(hostID) })
+		registry := state.Registry.Replica()
+		maps.DeleteFunc(wait.pending, func(hostID uint64, _ struct{}) bool { return registry.IsDeleted(hostID) })
 	})
 }
 
