@@ -143,6 +143,9 @@ func checkApply(t *testing.T) {
 	)
 	requireFailure(t, "tenant delete other", ExitNotSaved, "bound to hosts (web)")
 	requireSuccess(t, "tenant delete other --force --wait", `{"version": 2, "in_force": true}`)
+	auditLog := runCommand(t, "audit export --since 2020-01-01T00:00:00Z", "").stdout
+	require.Regexp(t, `"changes":\[\{"delete_tenant":\{"force":true.*"tenant":"other"`, auditLog)
+	require.Contains(t, auditLog, `"operation":"enroll_hosts"`)
 }
 
 func checkTenantToken(t *testing.T) {

@@ -14,7 +14,6 @@ func init() {
 	register(newTraceCommand)
 	register(newFlowCommand)
 	register(newDropCommand)
-	register(newAuditCommand)
 }
 
 const (
@@ -86,15 +85,4 @@ func newDropCommand() *cobra.Command {
 	})
 	s.addTenantFlag(list, false)
 	return newGroupCommand("drop", "Inspect dropped packets", list)
-}
-
-func newAuditCommand() *cobra.Command {
-	s := &session{}
-	table := output.Table{List: "records", Columns: "version time token_name operation operation_count"}
-	list := s.newListCommand("List who made a tenant's latest versions, newest first", table,
-		func(ctx context.Context, size uint32, token string) (pageResponse, error) {
-			return s.client.ListAuditRecords(ctx, s.makeListRequest(size, token))
-		})
-	s.addTenantFlag(list, true)
-	return newGroupCommand("audit", "Inspect the audit log", list)
 }

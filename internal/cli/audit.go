@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/model/input"
+)
+
+func init() { register(newAuditCommand) }
+
+func newAuditCommand() *cobra.Command {
+	s := &session{}
+	table := output.Table{List: "records", Columns: "version time token_name operation operation_count summary"}
+	list := s.newListCommand("List who changed a tenant and how, newest first", table,
+		func(ctx context.Context, size uint32, token string) (pageResponse, error) {
+			return s.client.ListAuditRecords(ctx, s.makeListRequest(size, token))
+		})
+	s.addTenantFlag(list, true)
+	return newGroupCommand("audit", "Inspect the audit log", list, newAuditExportCommand())
+}
+
+func newAuditExportCommand() *cobra.Command {
+	s := &session{}
+	request := &fathomv1.ListAllAuditRecordsRequest{PageSize: input.MaxPageSize}
+	command := s.newCommand("export", "Print every change in the cluster as a line of JSON (operators only)",
+		func(ctx context.Context, _ []string) error { return s.exportAuditRecords(ctx, request) })
+	s.flags.StringVar(&request.StartTime, "since", "", "start at this `time`, such as 2027-01-31T08:00:00Z")
+	return command
+}
+
+func (s *session) exportAuditRecords(
+	ctx context.Context, request *fathomv1.ListAllAuditRecordsRequest,
+) error {
+	var incompleteErr error
+	for encoder := json.NewEncoder(s.stdout); ; {
+		page, err := s.client.ListAllAuditRecords(ctx, request)
+		if err != nil {
+			return err
+		}
+		if page.GetIncomplete() {
+			incompleteErr = errors.New("a controller did not answer, so records that only it has are missing")
+		}
+		for _, record := range page.GetRecords() {
+			changes := make([]json.RawMessage, len(record.GetChanges()))
+			for index, change := range record.GetChanges() {
+				changes[index] = json.RawMessage(change)
+			}
+			object := output.FromMessage(record)
+			object["changes"] = changes
+			delete(object, "summary")
+			if err := encoder.Encode(object); err != nil {
+				return err
+			}
+		}
+		request.PageToken = page.GetNextPageToken()
+		if request.PageToken == "" {
+			return incompleteErr
+		}
+	}
+}
