@@ -6,6 +6,7 @@ duration: 30s
 warmup: 8s
 
 cluster:
+  simhosts: 4
   arguments: {frontend: [--offload-threshold=2000]}
 
 fleet: {hosts: 2000, ports: 24000, tenants: 201}

@@ -4,6 +4,7 @@ format_version: 1
 name: ordinary-tenants
 duration: 15s
 
+cluster: {simhosts: 2}
 fleet: {hosts: 400, ports: 4000, tenants: 200}
 tenants: {sizes: 20}
 policy: {firewall_rules: 8, routes: 2, tag_count: 64}
