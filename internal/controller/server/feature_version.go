@@ -54,7 +54,7 @@ func (u *featureUpgrader) listOutdatedProcesses() (names []string) {
 			}
 		}
 	}
-	return names
+	return append(names, u.members.hub.ListOutdatedMembers()...)
 }
 
 // raiseFeatureVersion returns when the cluster has feature.Latest. The system

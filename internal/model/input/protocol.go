@@ -53,7 +53,11 @@ func ParseProtocol(field, value string) (uint8, error) {
 func parseProtocolOfVersion(field, value string, version feature.Version) (uint8, error) {
 	keyword := cmp.Or(NormalizeKeyword(value), "any")
 	for _, protocol := range protocolNames {
-		if protocol.name == keyword && protocol.firstVersion <= version {
+		if protocol.name == keyword && protocol.firstVersion > version {
+			return 0, NewInvalidError(field, value, "is valid once the cluster's upgrade is complete; until then use %s",
+				formatProtocolOfVersion(protocol.number, version))
+		}
+		if protocol.name == keyword {
 			return protocol.number, nil
 		}
 	}
@@ -65,9 +69,11 @@ func parseProtocolOfVersion(field, value string, version feature.Version) (uint8
 }
 
 // FormatProtocol is the inverse of ParseProtocol.
-func FormatProtocol(number uint8) string {
+func FormatProtocol(number uint8) string { return formatProtocolOfVersion(number, feature.Latest) }
+
+func formatProtocolOfVersion(number uint8, version feature.Version) string {
 	for _, protocol := range protocolNames {
-		if protocol.number == number {
+		if protocol.number == number && protocol.firstVersion <= version {
 			return protocol.name
 		}
 	}

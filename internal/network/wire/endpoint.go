@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -31,9 +30,14 @@ type Endpoint struct {
 	protocol    Protocol
 	config      *tls.Config
 	credentials *auth.Credentials
-	// other, if set, accepts the clients that ask for its protocol, and handleOther serves them.
-	other       *Endpoint
-	handleOther func(context.Context, *Conn)
+	// additions is keyed by protocol name.
+	additions map[string]addedProtocol
+}
+
+// addedProtocol accepts and serves the clients that ask for it.
+type addedProtocol struct {
+	endpoint *Endpoint
+	handle   func(context.Context, *Conn)
 }
 
 // NewEndpoint returns an endpoint that connects only with peers that have one of peerRoles.
@@ -43,16 +47,20 @@ func NewEndpoint(credentials *auth.Credentials, protocol Protocol, peerRoles ...
 	return e
 }
 
-// AddProtocol makes Serve also accept a second protocol, from peers with one of peerRoles. It must precede Serve.
+// AddProtocol makes Serve also accept another protocol, from peers with one of peerRoles. It must precede Serve.
 func (e *Endpoint) AddProtocol(protocol Protocol, peerRoles []auth.Role, handle func(context.Context, *Conn)) {
-	e.other = NewEndpoint(e.credentials, protocol, peerRoles...)
-	e.handleOther = handle
+	if e.additions == nil {
+		e.additions = map[string]addedProtocol{}
+	}
+	e.additions[protocol.Name] = addedProtocol{NewEndpoint(e.credentials, protocol, peerRoles...), handle}
 }
 
 func (e *Endpoint) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	recordClientHello(hello)
-	if e.other != nil && slices.Contains(hello.SupportedProtos, e.other.protocol.Name) {
-		return e.other.config, nil
+	for _, name := range hello.SupportedProtos {
+		if added, found := e.additions[name]; found {
+			return added.endpoint.config, nil
+		}
 	}
 	return nil, nil
 }
@@ -159,8 +167,9 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 					handle(ctx, conn)
 					return
 				}
-				conn.maxFrameSize = e.other.protocol.MaxFrameSize
-				e.handleOther(ctx, conn)
+				added := e.additions[conn.stream.ConnectionState().NegotiatedProtocol]
+				conn.maxFrameSize = added.endpoint.protocol.MaxFrameSize
+				added.handle(ctx, conn)
 			})
 		})
 	}

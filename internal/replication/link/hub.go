@@ -52,6 +52,8 @@ type Hub struct {
 	gatewaysChanged notify.Signal
 	stableAdvanced  notify.Signal
 	status          atomic.Pointer[hubStatus]
+	// outdatedDialTimes holds the time.Time of the latest dial of each outdated member, by name.
+	outdatedDialTimes sync.Map
 
 	mutex   sync.Mutex
 	members map[auth.Identity]*memberRecord
@@ -85,6 +87,7 @@ func (h *Hub) Run(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { _ = h.stableAdvanced.RunCoalesced(ctx, stableInterval, time.Hour, h.sendStable) })
 	endpoint := wire.NewEndpoint(h.config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway)
 	renewal.AddService(endpoint, h.config.Credentials, h.config.RenewCertificate)
+	endpoint.AddProtocol(outdatedProtocol, []auth.Role{auth.RoleFrontend, auth.RoleGateway}, h.refuseOutdatedMember)
 	return endpoint.Serve(ctx, listener, h.serveLink)
 }
 
