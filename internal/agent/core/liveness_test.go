@@ -228,6 +228,7 @@ func TestFlowsLeaveOnlyTheSubpathsThatFail(t *testing.T) {
 		for _, failedMask := range []uint16{0x0001, 0x5555, 0xfeff} {
 			u := newUnderlay(t)
 			countSubpaths := func() int {
+				u.runFlows(10*time.Millisecond, 10*time.Millisecond, flowCount)
 				u.data = nil
 				u.runFlows(10*time.Millisecond, 10*time.Millisecond, flowCount)
 				isUsed := map[uint8]bool{}
@@ -245,6 +246,16 @@ func TestFlowsLeaveOnlyTheSubpathsThatFail(t *testing.T) {
 			require.Equal(t, geneve.SubpathCount, countSubpaths(), name)
 		}
 	}
+}
+
+func TestOffloadLosesNothingOnSubpathsThatHaveFailed(t *testing.T) {
+	u := newTestUnderlay(t)
+	u.isLost = func(datagram transit) bool { return datagram.isDirect() && datagram.header.SubpathIndex%2 == 0 }
+	u.clientHost.applyRules(client.BuildRule(server, serverHostAddress, true))
+	u.serverHost.applyRules(server.BuildRule(client, clientHostAddress, false))
+	u.runFlows(time.Second, 10*time.Millisecond, 64)
+	require.Equal(t, []core.Path{core.PathDirect}, u.clientHost.pathChanges)
+	require.Empty(t, u.lostData)
 }
 
 func TestFirstRetransmissionAvoidsAFailedNextHop(t *testing.T) {

@@ -3,9 +3,10 @@ package geneve
 import "fmt"
 
 const (
-	// DefaultUnderlayMTU and MaxUnderlayMTU bound the MTU of the network between a cluster's hosts and gateways.
+	// DefaultUnderlayMTU is also the lowest MTU of the network between a cluster's hosts and gateways.
 	DefaultUnderlayMTU = 1500
-	MaxUnderlayMTU     = 9000
+	// MaxUnderlayMTU is the highest.
+	MaxUnderlayMTU = 9000
 	// encapsulationLength is the length of the outer IPv6, UDP and Geneve headers. An IPv4 underlay has the same
 	// tenant MTU, so that a cluster can have hosts of both families.
 	encapsulationLength = 40 + 8 + HeaderLength

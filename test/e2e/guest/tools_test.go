@@ -92,7 +92,8 @@ func TestTsharkDecodesGeneve(t *testing.T) {
 	client.startDaemon("ping -q -i 0.2 %s", c.hosts[2].startGuest(12).ipv4)
 	underlay, capture := namespace{t: t}, filepath.Join(t.ArtifactDir(), "underlay.pcapng")
 	countPackets := func(filter string) int {
-		return strings.Count(underlay.run("tshark -n -r %s -o ip.check_checksum:TRUE -Y '%s' 2>/dev/null", capture, filter), "\n")
+		const command = "tshark -n -r %s -d udp.port==%d,geneve -o ip.check_checksum:TRUE -Y '%s' 2>/dev/null"
+		return strings.Count(underlay.run(command, capture, c.ListByRole("gateway")[0].Address.Port(), filter), "\n")
 	}
 	waitUntil(t, "the flows are offloaded", func() bool { return client.hasDirectPath(server.ipv4) && client.hasDirectPath(server.ipv6) })
 	// The agent's socket also carries its session with the frontend, which is not Geneve.
