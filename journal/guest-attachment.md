@@ -45,3 +45,22 @@ simulated flow left the path within 225 ms. Liveness checks rode on data packets
 is unanswered, so each step of the detection waited for a retransmission timeout, which doubles. The agent now probes
 after a burst that ends unconfirmed, and the stall is 215 to 221 ms.
 `TestTransferSurvivesUntilItsRuleIsDeleted` logs the stall of each event.
+
+## Offloads that a guest can enable
+
+A packet socket describes a frame with the 10-byte `virtio_net_hdr`, whatever the device permits. Three kinds of frames were lost.
+
+| Frame | Options | Choice |
+|---|---|---|
+| Above 64 kB (BIG TCP) | The limit `tso_max_size` of a veth cannot be set, so the agent must accept them. | Read buffers of 512 kB. A pooled buffer grows from 1 to 8 MB, of which only the written pages are resident. |
+| TCP inside a tunnel | Disabling the offload works for a veth, but a TAP device's offloads belong to the hypervisor. Parsing each encapsulation needs its UDP port. | The header gives the inner transport offset. The inner IP header is the one that ends there and whose length matches, for any tunnel. |
+| UDP segmentation before Linux 6.2 | Disabling it on every kernel would slow QUIC on current ones. | It is disabled by kernel release. This was not run on such a kernel. |
+
+A device also drops frames for which `sendmmsg` reports success: with a qdisc, and without carrier. The agent therefore reads the device's own
+counters each second. Bypassing the qdisc was rejected by reading: the kernel then drops frames that need software segmentation.
+
+## A MAC for each address
+
+With one MAC per port, a VM and its macvlan container took each other's packets. Learning per address leaves a silent second address unknown,
+so a packet now waits up to 50 ms for the answer to a query. The same wait covers packets that the host releases before the attachment has heard of
+its port. An address that receives and never sends is queried once a second, which finds one that moved without an announcement.

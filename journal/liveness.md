@@ -34,3 +34,66 @@ scans them at most every 10 ms.
 Each host uses the first two gateways of its own order. With 200,000 hosts and 12 gateways, 11 received between 473,905
 and 500,678 packets. The twelfth received 93,741; the cause was not established. In the second run all 12 received between
 408,347 and 467,444.
+
+## Congestion is not a failure
+
+The fixed timeout of 125 ms took every delay for a failure. One flow changed its path 75 times in 20 s behind a delay of 500 ms, and in a mass
+start the direct flows of congested machines went to the gateways together.
+
+| Design | Result |
+|---|---|
+| Fixed timeout (up to the parent of "Keep paths stable under congestion, and spread flows over source ports") | See the table below. |
+| A timeout that follows the round trip, alone | Not measured alone. It cannot know of a sudden delay, so every affected flow still falls back once, at the same moment. |
+| Fall back only if a gateway answers | Rejected by reasoning. When the receiver is congested, as in an incast, the gateways answer and do not help. |
+| **Fall back only if the peer answers through a gateway** | Both routes share the queues of the two hosts, so a late direct answer arrives before the relayed one. |
+
+Each relayed probe waits for the answer to the previous one, or backs off. A fixed interval of 25 ms would have sent the gateways as many packets as
+the flow itself. Three consecutive answers, each after a direct probe, keep random loss from looking like a cut.
+
+These runs used 20,000 hosts on 20 machines, `mass-start.yaml` at scale 0.1 without its incast, and one seed. One of ten simulator machines had
+a delay of 300 ms for 3 s, and then all had 100 ms for 8 s. Both runs were invalid, because 2.2% and 3.0% of packets were sent late.
+
+| | Fixed timeout | Relayed probes |
+|---|---:|---:|
+| Path changes, the first offloads included | 39,213 | 2,936 |
+| Most changes of one flow | 51 | 3 |
+| Bytes of steady flows that crossed a gateway | 4.94% | 0 |
+| Lost packets | 0 | 0 |
+| Boot p99, ms | 271 | 602 |
+
+An earlier pair is left out of the table: a partition of one gateway was still in force during its run with the fixed timeout (21,891 changes,
+against 2,926). Without added delay, the whole workload was valid and lost none of 4,995,572 packets. `delayed-host.yaml` now has one change per flow.
+
+The cost is that a flow stays for seconds on the path to a dead host. That matters only if its VM has moved and no frontend says so, and the limit is
+shorter in that case. The seeded simulation's bound on leaving a cut path had to change: it now grows with the network's delay, and restarts when a fault
+loses or delays a relayed probe.
+
+The first estimate of the round trip was the minimum of two samples. With jitter it made most answers overdue, and each caused probes. It is now
+the maximum of two.
+
+## Sparse flows and a gateway that only hosts cannot reach
+
+A flow of 1 packet/s lost up to 10 packets. Reports alone do not fix that when no flow is busy, since nobody notices. Hosts therefore also probe
+without traffic, at an interval that the frontend sets from its session count. In the full fleet that is about 16,000 probes a second. It replaces the rule that
+a sparse packet asks after 15 s.
+
+Demoting a reported gateway in the frontend would need a threshold that a few hosts cannot reach, and so would be slow. A suspicion that each
+host verifies by its own probe needs only two reports.
+
+| 20,000 hosts on 20 machines; one of three gateways cut from all hosts for 14 s; one run each | Before | After |
+|---|---:|---:|
+| Longest run of lost packets of 2,000 flows of 1 packet/s | 10 | 1 |
+| Their lost packets, about | 800 | 235 |
+| Lost packets of 100 flows of 100 packets/s, about | 750 | 700 |
+
+A third of the flows used that gateway, so the mean outages afterwards were about 0.35 s and 0.21 s.
+
+## Subpaths
+
+A UDP socket cannot choose its source port per datagram, and a raw socket has no segmentation offload. Each process therefore opens up to 15 more
+sockets. The header names the port for answers, so nobody reads those sockets. The writer takes the index and the ECN field from the sealed datagram,
+which left the interfaces of both state machines unchanged. A simulator with more than 256 hosts lacks the descriptors and uses one port per host,
+so the figures of large fleets include neither the checks per subpath nor a gateway's system call per source port.
+
+Seed 251 of the simulation found that a new direct rule sent packets on a subpath that another rule already knew to be cut. A direct path now uses a
+subpath only after it has answered.
