@@ -27,6 +27,7 @@ import (
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/renewal"
 	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/follower"
 )
 
@@ -221,7 +222,8 @@ func (s *server) wakeLoops() {
 
 func (s *server) runTicker(ctx context.Context) {
 	for notify.Sleep(ctx, core.TickInterval) == nil {
-		staleness := s.follower.GetStaleness()
+		// No other frontend is fresher in a shard that lacks its quorum, so that is no reason for hosts to leave.
+		staleness := s.follower.GetMinStaleness()
 		s.callExclusively(func() { s.core.Tick(s.readClock(), staleness) })
 	}
 }
@@ -240,6 +242,8 @@ func (s *server) getMemberInfo() *feedv1.MemberInfo {
 
 // runBarriers performs one linearizable read at a time, each for all the restarted agents that wait.
 func (s *server) runBarriers(ctx context.Context) {
+	retry := time.AfterFunc(0, func() { signalChannel(s.barrierRequests) })
+	defer retry.Stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -251,10 +255,14 @@ func (s *server) runBarriers(ctx context.Context) {
 		if sequence == 0 {
 			continue
 		}
-		if _, err := s.follower.ReadBarrier(ctx); err != nil {
+		unreadShards, err := s.follower.ReadBarrier(ctx)
+		if err != nil {
 			return
 		}
-		s.callExclusively(func() { s.core.CompleteBarrier(sequence) })
+		s.callExclusively(func() { s.core.CompleteBarrier(sequence, unreadShards...) })
+		if len(unreadShards) > 0 {
+			retry.Reset(feed.FreshnessLimit)
+		}
 	}
 }
 

@@ -49,6 +49,8 @@ type Machine struct {
 	packetKeys     *sessionv1.PacketKeys
 	frontends      *sessionv1.FrontendList
 	isSynchronized bool
+	// unreadShards is that of the last update that replaced the slice.
+	unreadShards []uint32
 
 	// attachedPorts includes ports that are not bound to the host.
 	attachedPorts densemap.Map[uint64, struct{}]
@@ -83,6 +85,8 @@ type progress struct {
 type tenant struct {
 	sliceVersion uint64
 	version      progress
+	// minReportedVersion is at or above every report from before the restart, which the disk may not have.
+	minReportedVersion uint64
 }
 
 // port is a binding on this host with its per-port state. A new generation is a new port value.

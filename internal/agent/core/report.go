@@ -191,7 +191,7 @@ func (m *Machine) repeatReport() {
 func (m *Machine) StartSession() *sessionv1.Hello {
 	hello := &sessionv1.Hello{
 		Epoch: m.epoch, Indexes: slices.Clone(m.indexes),
-		Restarted: !m.isSynchronized, Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
+		Restarted: m.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
 	}
 	m.permissionSets = nil
 	m.sequence, m.connectionSequence = progress{}, 0

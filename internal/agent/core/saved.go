@@ -45,7 +45,7 @@ func (m *Machine) BeginSave(saver *Saver) SavedState {
 		versions = sessioncodec.AppendVersions(versions, sessioncodec.TenantVersions{
 			TenantID: tenantID, Slice: t.sliceVersion, Applied: t.version.applied,
 		})
-		if m.isSynchronized {
+		if m.isSynchronized && t.version.applied >= t.minReportedVersion {
 			t.version.saving = t.version.applied
 		}
 	}

@@ -53,7 +53,7 @@ func TestRestartedHostUsesGatewaysAndReportsNothingUntilSynchronized(t *testing.
 	datagram := host.takeDatagram()
 	require.Contains(t, gateways, datagram.destination)
 	require.EqualValues(t, 15, datagram.header.Version)
-	require.Equal(t, []string{"a:1"}, host.Frontends())
+	require.Equal(t, []string{"a:1"}, host.GetFrontendList().GetAddresses())
 
 	host.save()
 	hello := host.StartSession()

@@ -3,11 +3,13 @@ package core
 import (
 	"fmt"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
@@ -75,7 +77,7 @@ func (m *Machine) validateSequence(update *sessionv1.Update) error {
 	case update.Replace:
 	case !m.isSynchronized && len(update.Versions)+len(update.Departures)+len(update.RemovedTenantIds) > 0:
 		return fmt.Errorf("update %d has more than direct rules: expected replace first", update.Sequence)
-	case m.isSynchronized && update.Sequence == 1:
+	case !m.needsBarrier() && update.Sequence == 1:
 		return fmt.Errorf("update has sequence %d without replace", update.Sequence)
 	}
 	return nil
@@ -106,7 +108,7 @@ func (m *Machine) applySlice(now Time, update *sessionv1.Update, decoded *decode
 	if update.Replace || len(update.RemovedTenantIds) > 0 {
 		m.removeObsoleteState(now, update, decoded, output)
 	}
-	m.applyVersions(update.Versions)
+	m.applyVersions(update)
 	for _, description := range decoded.ports {
 		m.applyPort(now, description, output)
 	}
@@ -124,7 +126,7 @@ func (m *Machine) applySlice(now Time, update *sessionv1.Update, decoded *decode
 		}
 	}
 	m.applyPermissionSets(decoded.permissionSets, update.RemovedPermissionSetIds)
-	if m.isSynchronized || update.Replace {
+	if len(update.Indexes) > 0 {
 		m.indexes = append(m.indexes[:0], update.Indexes...)
 	}
 	if update.Replace {
@@ -142,16 +144,25 @@ func (m *Machine) applyPermissionSets(added permissionSets, removedIDs []uint64)
 	}
 }
 
-// applyVersions raises the versions of the listed tenants. A tenant that is new on the host, and every tenant after a
-// restart, starts at its slice version, which is at or above anything that the host has reported.
-func (m *Machine) applyVersions(triples []uint64) {
-	for versions := range sessioncodec.IterateVersions(triples) {
+// applyVersions raises the versions of the listed tenants. A slice version is at or above anything that the host has
+// reported, so a tenant that is new on the host starts there. After a restart, a saved tenant is only not reported below
+// it: stamping that version would stop the tenant's flows for as long as no gateway has it.
+func (m *Machine) applyVersions(update *sessionv1.Update) {
+	previouslyUnread := m.unreadShards
+	if update.Replace {
+		m.unreadShards = update.UnreadShards
+	}
+	for versions := range sessioncodec.IterateVersions(update.Versions) {
 		t := m.tenants.Find(versions.TenantID)
-		if t == nil || !m.isSynchronized {
-			versions.Applied = versions.Slice
-		}
 		if t == nil {
+			versions.Applied = versions.Slice
 			t = m.tenants.Set(versions.TenantID, tenant{})
+		}
+		shard := uint32(model.ShardOfID(versions.TenantID))
+		if slices.Contains(m.unreadShards, shard) {
+			t.minReportedVersion = math.MaxUint64
+		} else if !m.isSynchronized || slices.Contains(previouslyUnread, shard) {
+			t.minReportedVersion = versions.Slice
 		}
 		t.sliceVersion = max(t.sliceVersion, versions.Slice)
 		t.version.applied = max(t.version.applied, versions.Applied)
@@ -234,8 +245,8 @@ func (m *Machine) removePort(now Time, p *port, output Output) {
 // Settings returns the frontend's parameters, or nil before the first session.
 func (m *Machine) Settings() *sessionv1.Settings { return m.settings }
 
-// Frontends returns the session addresses that the host has learned. The caller must not modify them.
-func (m *Machine) Frontends() []string { return m.frontends.GetAddresses() }
+// needsBarrier returns true until every shard has been read linearizably since the host's start.
+func (m *Machine) needsBarrier() bool { return !m.isSynchronized || len(m.unreadShards) > 0 }
 
 // IsSynchronized returns true once a frontend has sent a slice that it read linearizably after the host's start.
 func (m *Machine) IsSynchronized() bool { return m.isSynchronized }

@@ -14,7 +14,7 @@ func (h *Host) NewRenewer() *renewal.Renewer {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		if running := h.running.Load(); running != nil {
-			return running.machine.GetCertificatePolicy(), running.machine.Frontends()
+			return running.machine.GetCertificatePolicy(), running.machine.GetFrontendList().GetAddresses()
 		}
 		return nil, nil
 	}

@@ -51,7 +51,7 @@ func TestFormat1Opens(t *testing.T) {
 			Subnets:   []netip.Prefix{netip.MustParsePrefix("fd00::/64")},
 			Routers:   []netip.Addr{netip.MustParseAddr("fd00::1")},
 		}, status.Ports[1].Port)
-		require.Equal(t, []string{"192.0.2.200:7100"}, machine.Frontends())
+		require.Equal(t, []string{"192.0.2.200:7100"}, machine.GetFrontendList().GetAddresses())
 		hello := machine.StartSession()
 		require.EqualValues(t, 2, hello.Epoch)
 		require.Equal(t, []uint64{7, 8}, hello.Indexes)

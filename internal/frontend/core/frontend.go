@@ -82,6 +82,8 @@ type Frontend struct {
 	// Linearizable reads are numbered from 1.
 	startedBarrier   uint64
 	completedBarrier uint64
+	// lastReadBarriers has an entry for each shard that the completed barrier did not read: the last one that did.
+	lastReadBarriers map[uint32]uint64
 
 	stable     stableTracker
 	thresholds *offload.Thresholds
@@ -260,7 +262,8 @@ func (f *Frontend) Tick(now, staleness time.Duration) {
 // StartBarrier returns 0 unless a session awaits a linearizable read that has not started. The caller then starts
 // one, waits for the replica to reach its positions, and passes the result of this call to CompleteBarrier.
 func (f *Frontend) StartBarrier() (sequence uint64) {
-	if !slices.ContainsFunc(f.loops, func(loop *Loop) bool { return loop.sessions.requiredBarrier > f.startedBarrier }) {
+	isRequired := func(loop *Loop) bool { return loop.sessions.requiredBarrier > f.startedBarrier }
+	if len(f.lastReadBarriers) == 0 && !slices.ContainsFunc(f.loops, isRequired) {
 		return 0
 	}
 	f.startedBarrier++
@@ -268,11 +271,32 @@ func (f *Frontend) StartBarrier() (sequence uint64) {
 }
 
 // CompleteBarrier releases the sessions that were open when StartBarrier returned sequence.
-func (f *Frontend) CompleteBarrier(sequence uint64) {
+// unreadShards lacked a quorum, so those hosts report their tenants only after a later barrier.
+func (f *Frontend) CompleteBarrier(sequence uint64, unreadShards ...int) {
+	lastReadBarriers := map[uint32]uint64{}
+	for _, shard := range unreadShards {
+		lastRead, wasUnread := f.lastReadBarriers[uint32(shard)]
+		if !wasUnread {
+			lastRead = f.completedBarrier
+		}
+		lastReadBarriers[uint32(shard)] = lastRead
+	}
+	f.lastReadBarriers = lastReadBarriers
 	f.completedBarrier = max(f.completedBarrier, sequence)
 	for _, loop := range f.loops {
-		loop.sessions.activateWaiting()
+		loop.sessions.handleBarrier()
 	}
+}
+
+// listUnreadShards returns the shards that no barrier has read since the session's host restarted.
+func (f *Frontend) listUnreadShards(session *Session) (shards []uint32) {
+	for shard, lastRead := range f.lastReadBarriers {
+		if lastRead < session.requiredBarrier {
+			shards = append(shards, shard)
+		}
+	}
+	slices.Sort(shards)
+	return shards
 }
 
 // HasGateways reports whether a gateway has been known. From then on, a host has a pool no later than its next port.

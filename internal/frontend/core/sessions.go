@@ -37,6 +37,8 @@ type sessionTable struct {
 	open   indexedList[*Session]
 	// waiting holds the open sessions that are not active yet.
 	waiting []*Session
+	// partlyRead holds the active sessions whose last replace named unread shards.
+	partlyRead []partlyReadSession
 	// closed is in order of closing.
 	closed []*Session
 	// requiredBarrier is the highest of any session.
@@ -119,13 +121,45 @@ func (t *sessionTable) activateWaiting() {
 	t.waiting = slices.DeleteFunc(t.waiting, t.tryActivateSession)
 }
 
+type partlyReadSession struct {
+	session          *Session
+	unreadShardCount int
+}
+
+func (t *sessionTable) handleBarrier() {
+	t.partlyRead = slices.DeleteFunc(t.partlyRead, func(entry partlyReadSession) bool {
+		session := entry.session
+		hasProgress := len(t.frontend.listUnreadShards(session)) < entry.unreadShardCount
+		if hasProgress && session.phase == phaseActive {
+			t.markWholeSlice(session)
+		}
+		return hasProgress || session.phase != phaseActive
+	})
+	t.activateWaiting()
+}
+
+// hasPassedBarrier requires every shard for a host of the first release, which ignores Update.unread_shards.
+func (t *sessionTable) hasPassedBarrier(session *Session) bool {
+	return session.requiredBarrier <= t.frontend.completedBarrier &&
+		(session.acceptsRules || len(t.frontend.listUnreadShards(session)) == 0)
+}
+
+// takeUnreadShards returns the unread shards for the session's next replace.
+func (t *sessionTable) takeUnreadShards(session *Session) []uint32 {
+	shards := t.frontend.listUnreadShards(session)
+	if len(shards) > 0 {
+		t.partlyRead = append(t.partlyRead, partlyReadSession{session, len(shards)})
+	}
+	return shards
+}
+
 // tryActivateSession advances a waiting session, and reports whether it has stopped waiting.
 func (t *sessionTable) tryActivateSession(session *Session) bool {
 	previousPhase := session.phase
 	if session.phase == phaseCatchingUp {
 		t.checkPositions(session)
 	}
-	if session.phase == phaseAwaitingBarrier && session.requiredBarrier <= t.frontend.completedBarrier {
+	if session.phase == phaseAwaitingBarrier && t.hasPassedBarrier(session) {
 		session.phase = phaseActive
 		t.markWholeSlice(session)
 	}

@@ -123,6 +123,7 @@ func (b *updateBuilder) startReplace(session *Session) {
 	b.update.Replace = true
 	b.update.KeepsRules = session.acceptsRules
 	b.update.Epoch = b.frontend.state.Positions.Epoch
+	b.update.UnreadShards = b.loop.sessions.takeUnreadShards(session)
 	session.needsReplace = false
 	session.replaceSequence = session.sentSequence + 1
 	for _, tenantID := range sortKeys(session.tenants) {

@@ -102,8 +102,19 @@ func (f *frontend) advanceBarrier() {
 		f.barrierSequence = f.core.StartBarrier()
 		f.barrierPositions = f.controller.getHead()
 	}
-	if f.barrierSequence != 0 && f.state.Positions.Covers(f.barrierPositions) {
-		f.core.CompleteBarrier(f.barrierSequence)
-		f.barrierSequence = 0
+	if f.barrierSequence == 0 {
+		return
 	}
+	// A stalled shard stands for one without a quorum, which the barrier leaves unread.
+	var unreadShards []int
+	for shard, index := range f.barrierPositions.Indexes {
+		switch {
+		case shard != model.SystemShard && f.now < f.stalledUntil[shard]:
+			unreadShards = append(unreadShards, shard)
+		case f.state.Positions.Indexes[shard] < index:
+			return
+		}
+	}
+	f.core.CompleteBarrier(f.barrierSequence, unreadShards...)
+	f.barrierSequence = 0
 }

@@ -76,7 +76,7 @@ var mutations = []mutation{
 
 	{"stale_frontend_updates_host", "frontend/core/sessions.go", "state.Positions.Covers(session.helloPositions)", makeTrue, "protocol|reports"},
 	{"restart_without_linearizable_read", "frontend/core/sessions.go", "hello.Restarted", makeFalse, "reports"},
-	{"restart_below_slice_version", "agent/core/update.go", "versions.Applied = versions.Slice", skip, "reports"},
+	{"restart_below_slice_version", "agent/core/update.go", "t.minReportedVersion = versions.Slice", skip, "reports"},
 	{"report_before_save", "agent/core/saved.go", "t.version.saving = t.version.applied", "ORIGINAL; if MUTATED { t.version.durable = t.version.applied }", "enforcement|delivery|reports"},
 }
 

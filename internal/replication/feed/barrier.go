@@ -23,11 +23,11 @@ type barrierWait struct {
 	retryAt       time.Duration
 }
 
-// ReadBarrier returns once the sink holds everything that was committed before the call.
-// While a shard lacks a quorum, it blocks until ctx ends.
-func (s *Subscriber) ReadBarrier(ctx context.Context) (model.Positions, error) {
+// ReadBarrier returns once the sink holds everything that was committed before the call, except in the
+// tenant shards that it returns, which lack a quorum. While the system shard lacks one, it blocks until ctx ends.
+func (s *Subscriber) ReadBarrier(ctx context.Context) (unreadShards []int, err error) {
 	wait := barrierWait{id: s.lastBarrierID.Add(1)}
-	err := s.changed.WaitUntil(ctx, func() bool {
+	err = s.changed.WaitUntil(ctx, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if !s.applier.isEpochInstalled() {
@@ -37,9 +37,12 @@ func (s *Subscriber) ReadBarrier(ctx context.Context) (model.Positions, error) {
 		if s.clock >= wait.retryAt {
 			s.sendBarriers(&wait)
 		}
-		return len(wait.pendingShards) == 0 && s.applier.applied.Covers(wait.positions)
+		isAwaited := func(shard int) bool {
+			return shard == model.SystemShard || len(s.selector.listFreshControllers(s.clock, shard)) > 0
+		}
+		return !slices.ContainsFunc(wait.pendingShards, isAwaited) && s.applier.applied.Covers(wait.positions)
 	})
-	return wait.positions, err
+	return wait.pendingShards, err
 }
 
 // collectBarrierResults also takes the results of later calls, whose reads began after this one's call as well.

@@ -65,6 +65,11 @@ func TestShardWithoutQuorumStopsOnlyItself(t *testing.T) {
 		require.Greater(c.t, c.subscriber.GetStaleness(), FreshnessLimit)
 		require.Less(c.t, c.subscriber.GetShardStaleness(2), FreshnessLimit)
 		require.Less(c.t, c.subscriber.GetMinStaleness(), FreshnessLimit)
+
+		var unreadShards []int
+		go func() { unreadShards, _ = c.subscriber.ReadBarrier(c.t.Context()) }()
+		c.advanceTime(barrierRetryInterval)
+		require.Equal(c.t, []int{1}, unreadShards)
 	})
 }
 

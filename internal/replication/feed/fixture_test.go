@@ -219,7 +219,10 @@ func (c *testCluster) startBarrier() <-chan struct{} {
 	expected := getPositions(c.epoch, c.committed)
 	go func() {
 		defer close(completed)
-		_, err := c.subscriber.ReadBarrier(c.t.Context())
+		unreadShards, err := c.subscriber.ReadBarrier(c.t.Context())
+		for _, shard := range unreadShards {
+			expected.Indexes[shard] = 0
+		}
 		if applied := getPositions(c.appliedEpoch, c.applied); err == nil && !applied.Covers(expected) {
 			c.t.Errorf("barrier completed at %v: expected at least %v", applied, expected)
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
 	"fathom.example/fathom/internal/network/wire"
@@ -38,9 +39,10 @@ func requireWorkingLink(t *testing.T, hub *link.Hub, config link.ClientConfig, c
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
 	require.NoError(t, config.Subscriber.WaitUntilReady(ctx))
-	positions, err := config.Subscriber.ReadBarrier(ctx)
+	unreadShards, err := config.Subscriber.ReadBarrier(ctx)
 	require.NoError(t, err)
-	client.Acknowledge(positions)
+	require.Empty(t, unreadShards)
+	client.Acknowledge(model.Positions{Indexes: []uint64{0, 0}})
 	_, err = hub.WaitForGateways(ctx, 1, 0, 0)
 	require.NoError(t, err)
 	answer, err := hub.Query(ctx, config.Credentials.Identity(), []byte("query"))

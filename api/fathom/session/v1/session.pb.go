@@ -461,7 +461,7 @@ type Hello struct {
 	Report *Report `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// True if Greeting had a datagram_key and the host will use it.
 	AcceptsDatagrams bool `protobuf:"varint,7,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
-	// True if the host knows Update.permission_sets. Otherwise it gets no direct rule.
+	// True if the host knows Update.permission_sets and unread_shards. Otherwise it gets no direct rule.
 	AcceptsPermissionSets bool `protobuf:"varint,8,opt,name=accepts_permission_sets,json=acceptsPermissionSets,proto3" json:"accepts_permission_sets,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
@@ -695,8 +695,8 @@ type Update struct {
 	//	applied_version = max(applied_version, slice_version - lag)
 	//
 	// except that a tenant that is new on the host (also when it is in
-	// removed_tenant_ids of the same Update), and every tenant in the first
-	// Update after a restart, gets max(applied_version, slice_version).
+	// removed_tenant_ids of the same Update) gets slice_version. After a restart, a
+	// tenant is reported only once applied_version has reached its first slice_version.
 	//
 	// A tenant is listed whenever this Update changes its ports or rules. Tenants
 	// that are not listed keep their numbers.
@@ -741,7 +741,11 @@ type Update struct {
 	RemovedPermissionSetIds []uint64 `protobuf:"varint,18,rep,packed,name=removed_permission_set_ids,json=removedPermissionSetIds,proto3" json:"removed_permission_set_ids,omitempty"`
 	// With replace: the rules that are not listed stay. The frontend resolves them
 	// again later, and holds their tenants' versions back until then.
-	KeepsRules    bool `protobuf:"varint,19,opt,name=keeps_rules,json=keepsRules,proto3" json:"keeps_rules,omitempty"`
+	KeepsRules bool `protobuf:"varint,19,opt,name=keeps_rules,json=keepsRules,proto3" json:"keeps_rules,omitempty"`
+	// With replace, for a restarted host: the shards that lack a quorum, and so were not
+	// read linearizably. The host reports no version of their tenants, and keeps setting
+	// Hello.restarted. Another replace follows when they have been read.
+	UnreadShards  []uint32 `protobuf:"varint,30,rep,packed,name=unread_shards,json=unreadShards,proto3" json:"unread_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +911,13 @@ func (x *Update) GetKeepsRules() bool {
 		return x.KeepsRules
 	}
 	return false
+}
+
+func (x *Update) GetUnreadShards() []uint32 {
+	if x != nil {
+		return x.UnreadShards
+	}
+	return nil
 }
 
 // Settings are the frontend's parameters for the host.
@@ -1344,7 +1355,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1c\n" +
 	"\tinitiator\x18\x02 \x01(\bR\tinitiator\x12 \n" +
 	"\fpeer_port_id\x18\x03 \x01(\x04R\n" +
-	"peerPortId\"\x84\a\n" +
+	"peerPortId\"\xa9\a\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x18\n" +
@@ -1369,7 +1380,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x0fpermission_sets\x18\x11 \x03(\v2\x1e.fathom.session.v1.PermissionsR\x0epermissionSets\x12;\n" +
 	"\x1aremoved_permission_set_ids\x18\x12 \x03(\x04R\x17removedPermissionSetIds\x12\x1f\n" +
 	"\vkeeps_rules\x18\x13 \x01(\bR\n" +
-	"keepsRules\"\xfe\x01\n" +
+	"keepsRules\x12#\n" +
+	"\runread_shards\x18\x1e \x03(\rR\funreadShards\"\xfe\x01\n" +
 	"\bSettings\x12,\n" +
 	"\x12silence_timeout_ms\x18\x01 \x01(\rR\x10silenceTimeoutMs\x12(\n" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x125\n" +

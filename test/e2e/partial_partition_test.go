@@ -1,0 +1,72 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+)
+
+// partitionRoles drops all packets between the processes with role and those with any of otherRoles.
+func (c *cluster) partitionRoles(role inventory.Role, otherRoles ...inventory.Role) {
+	var expressions []string
+	for _, other := range c.ListNames(otherRoles...) {
+		address := c.getProcess(other).IP
+		expressions = append(expressions,
+			fmt.Sprint("ip saddr $process ip daddr ", address), fmt.Sprint("ip daddr $process ip saddr ", address))
+	}
+	for _, name := range c.ListNames(role) {
+		c.dropPackets(name, expressions...)
+	}
+}
+
+func (c *cluster) crashAndRestartAgent(host uint32) {
+	c.setHostFault(&simv1.HostFault{Crashed: true}, host)
+	c.setHostFault(nil, host)
+}
+
+func TestChangesTakeEffectWhileOneRoleIsCutFromTheControllers(t *testing.T) {
+	t.Parallel()
+	for _, role := range []inventory.Role{inventory.Frontend, inventory.Gateway} {
+		t.Run(string(role), func(t *testing.T) {
+			l := startCluster(t, devcluster.Size{}).startTraffic()
+			l.partitionRoles(role, inventory.Controller)
+			l.requireProgress()
+			// A restarted agent needs a read barrier.
+			n := l.tenants[0]
+			l.crashAndRestartAgent(n.spareHost)
+			n.enforce(newPortCreation("after-restart", n.spareHost))
+			l.requireNoLoss(0)
+			l.requireEnforcement()
+		})
+	}
+}
+
+func TestGatewaysRestartFromEachOther(t *testing.T) {
+	l := startCluster(t, devcluster.Size{}).startTraffic()
+	l.kill(l.ListNames(inventory.Controller)...)
+	l.kill(l.ListNames(inventory.Frontend)...)
+	for _, name := range l.ListNames(inventory.Gateway) {
+		l.kill(name)()
+	}
+	l.requireNoLoss(l.waitForPaths())
+}
+
+func TestRestartedAgentKeepsItsFlowsWhileAllGatewaysAreBehind(t *testing.T) {
+	l := startCluster(t, devcluster.Size{}).startTraffic()
+	n := l.tenants[0]
+	l.requireProgress()
+	l.partitionRoles(inventory.Gateway, inventory.Controller, inventory.Frontend)
+	added := n.write(newPortCreation("added", n.clientHost)).Results[0].GetPort()
+	l.crashAndRestartAgent(n.clientHost)
+	l.waitUntil(func(t *assert.CollectT) { require.Contains(t, l.getSimulatedHost(t, n.clientHost).PortIds, added.Id) })
+	startTime := l.connections[0].waitForPath(n.server, n.path)
+	l.connections[0].waitForSends(startTime + int64(time.Second))
+	l.connections[0].requireNoLoss(startTime, n.server)
+}
