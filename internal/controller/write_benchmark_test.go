@@ -62,6 +62,7 @@ func BenchmarkController(b *testing.B) {
 			{name: "5000PerSecond", rate: 5000},
 			{name: "Batches", rate: 5000, batchesPerSecond: 10},
 			{name: "10000PerSecondInOneTenant", rate: 10_000, isOneTenant: true},
+			{name: "19000PerSecondInOneTenant", rate: 19_000, isOneTenant: true},
 			{name: "50000PerSecond", rate: 50_000},
 			{name: "100000PerSecond", rate: 100_000},
 			{name: "200000PerSecond", rate: 200_000},

@@ -1,7 +1,6 @@
 package requestlog
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -14,7 +13,7 @@ const (
 	KeySize = 16
 
 	recordHeaderSize = KeySize + 8
-	segmentSize      = 128 << 10
+	segmentSize      = 1 << offsetBits
 )
 
 // Key identifies a request. It is part of a cryptographic hash.
@@ -48,32 +47,28 @@ type segment struct {
 	elapsedMs int64
 }
 
-// location addresses a record. Segment numbers wrap around.
-type location struct{ segmentNumber, offset uint32 }
-
 // recordList holds records in append-only segments without pointers, so the
 // garbage collector does not scan them and a snapshot does not copy them.
 type recordList struct {
 	segments           []segment
 	firstSegmentNumber uint32
-	// locations is keyed by the first half of a Key, which saves a third of its memory.
-	locations map[uint64]location
-	byteCount int
+	index              keyIndex
+	byteCount          int
 }
 
-func newRecordList() recordList { return recordList{locations: map[uint64]location{}} }
+func newRecordList() recordList { return recordList{index: newKeyIndex()} }
 
-// findRecord returns the record of key, or nil. isCollision reports that another key has the same first half.
-func (l *recordList) findRecord(key Key) (found record, isCollision bool) {
-	at, ok := l.locations[binary.LittleEndian.Uint64(key[:])]
+// findRecord returns the record of key, or nil.
+func (l *recordList) findRecord(key Key) record {
+	at, ok := l.index.findCandidate(key)
 	if !ok {
-		return nil, false
+		return nil
 	}
-	found = getFirstRecord(l.segments[at.segmentNumber-l.firstSegmentNumber].data[at.offset:])
-	if !bytes.HasPrefix(found, key[:]) {
-		return nil, true
+	data := l.segments[(at.getSegmentNumber()-l.firstSegmentNumber)%maxSegmentCount].data[at.getOffset():]
+	if Key(data) != key {
+		return nil
 	}
-	return found, false
+	return getFirstRecord(data)
 }
 
 func (l *recordList) appendRecord(key Key, contentHash uint64, result *commandv1.Result, elapsedMs int64) record {
@@ -99,7 +94,7 @@ func (l *recordList) appendRecord(key Key, contentHash uint64, result *commandv1
 // indexRecord registers the record at offset in the last segment.
 func (l *recordList) indexRecord(added record, offset int) {
 	segmentNumber := l.firstSegmentNumber + uint32(len(l.segments)-1)
-	l.locations[binary.LittleEndian.Uint64(added)] = location{segmentNumber, uint32(offset)}
+	l.index.addKey(Key(added), makeLocation(segmentNumber, offset))
 	l.byteCount += len(added)
 }
 
@@ -122,7 +117,7 @@ func (l *recordList) appendSegment(loaded segment, visit func(record)) error {
 func (l *recordList) discardOldestSegment(visit func(record)) {
 	for data := l.segments[0].data; len(data) > 0; {
 		discarded := getFirstRecord(data)
-		delete(l.locations, binary.LittleEndian.Uint64(discarded))
+		l.index.removeKey(Key(discarded))
 		l.byteCount -= len(discarded)
 		visit(discarded)
 		data = data[len(discarded):]

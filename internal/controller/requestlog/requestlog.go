@@ -68,14 +68,14 @@ func (l *Log) GetClockMs() int64 { return l.elapsedMs }
 
 // Find returns the result of a request, nil if there is none, or ErrKeyReused.
 func (l *Log) Find(key Key, contentHash uint64) (*commandv1.Result, error) {
-	found, isCollision := l.records.findRecord(key)
-	switch {
-	case isCollision, found != nil && found.getContentHash() != contentHash:
-		return nil, ErrKeyReused
-	case found == nil:
+	found := l.records.findRecord(key)
+	if found == nil {
 		return nil, nil
 	}
-	if full, _ := l.overflow.findRecord(key); full != nil && full.getContentHash() == contentHash {
+	if found.getContentHash() != contentHash {
+		return nil, ErrKeyReused
+	}
+	if full := l.overflow.findRecord(key); full != nil {
 		found = full
 	}
 	result := &commandv1.Result{}
@@ -102,6 +102,10 @@ func (l *Log) Add(key Key, contentHash uint64, result *commandv1.Result) {
 
 // AddWithinBudget is like Add, but beyond MaxTenantBytes it retains the full result only briefly, and then a summary.
 func (l *Log) AddWithinBudget(key Key, contentHash uint64, result *commandv1.Result) {
+	// The record of an expired request with the same key can outlast its summary.
+	for l.overflow.findRecord(key) != nil {
+		l.overflow.discardOldestSegment(func(record) {})
+	}
 	tenantID := max(result.GetWrite().GetTenantId(), result.GetRefusedTenantId())
 	if l.byteCountByTenant[tenantID] > MaxTenantBytes {
 		l.overflow.appendRecord(key, contentHash, result, l.elapsedMs)

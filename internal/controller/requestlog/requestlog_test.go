@@ -21,7 +21,8 @@ var (
 )
 
 func makeKey(number int) (key Key) {
-	binary.BigEndian.PutUint64(key[:], uint64(number))
+	// Every two keys share a prefix.
+	binary.BigEndian.PutUint64(key[:], uint64(number)<<31)
 	return key
 }
 
@@ -50,10 +51,6 @@ func TestFindReturnsTheAddedResult(t *testing.T) {
 		require.True(t, expected.EqualVT(found))
 		_, err = log.Find(makeKey(number), 0)
 		require.ErrorIs(t, err, ErrKeyReused)
-		collidingKey := makeKey(number)
-		collidingKey[KeySize-1]++
-		_, err = log.Find(collidingKey, uint64(100+number))
-		require.ErrorIs(t, err, ErrKeyReused)
 	}
 	require.False(t, hasResult(log, len(results)))
 }
@@ -67,7 +64,7 @@ func TestSizeIsBoundedAndRetentionHolds(t *testing.T) {
 		require.True(t, hasResult(log, max(0, number-retainedCount)))
 	}
 	require.Less(t, log.Size(), retainedCount*resultSize*11/10)
-	require.Less(t, len(log.records.locations), retainedCount*11/10)
+	require.Less(t, len(log.records.index.byPrefix)+len(log.records.index.collisions), retainedCount*11/10)
 }
 
 func TestResultsBelowRetainedBytesDoNotExpire(t *testing.T) {
