@@ -74,6 +74,8 @@ type GetStatusResponse struct {
 	StalenessMs uint64           `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// Selects the semantics of writes. It rises when every controller, frontend and gateway supports a higher one.
 	FeatureVersion uint32 `protobuf:"varint,11,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	// The MTU that the cluster expects of its underlay.
+	UnderlayMtu uint32 `protobuf:"varint,15,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
 	// RFC 3339: the earliest expiry of a certificate in use, as of the last minute.
 	CertificateExpireTime string `protobuf:"bytes,20,opt,name=certificate_expire_time,json=certificateExpireTime,proto3" json:"certificate_expire_time,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -183,6 +185,13 @@ func (x *GetStatusResponse) GetStalenessMs() uint64 {
 func (x *GetStatusResponse) GetFeatureVersion() uint32 {
 	if x != nil {
 		return x.FeatureVersion
+	}
+	return 0
+}
+
+func (x *GetStatusResponse) GetUnderlayMtu() uint32 {
+	if x != nil {
+		return x.UnderlayMtu
 	}
 	return 0
 }
@@ -1330,7 +1339,7 @@ var File_fathom_v1_diagnostic_service_proto protoreflect.FileDescriptor
 const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fathom/v1/diagnostic_service.proto\x12\tfathom.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xfe\x03\n" +
+	"\x10GetStatusRequest\"\xa1\x04\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1347,7 +1356,8 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"host_count\x18\t \x01(\x04R\thostCount\x12!\n" +
 	"\fstaleness_ms\x18\n" +
 	" \x01(\x04R\vstalenessMs\x12'\n" +
-	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\x126\n" +
+	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\x12!\n" +
+	"\funderlay_mtu\x18\x0f \x01(\rR\vunderlayMtu\x126\n" +
 	"\x17certificate_expire_time\x18\x14 \x01(\tR\x15certificateExpireTime\"\xd1\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +

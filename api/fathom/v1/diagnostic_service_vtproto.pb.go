@@ -48,6 +48,7 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.HostCount = m.HostCount
 	r.StalenessMs = m.StalenessMs
 	r.FeatureVersion = m.FeatureVersion
+	r.UnderlayMtu = m.UnderlayMtu
 	r.CertificateExpireTime = m.CertificateExpireTime
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -509,6 +510,9 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 		return false
 	}
 	if this.FeatureVersion != that.FeatureVersion {
+		return false
+	}
+	if this.UnderlayMtu != that.UnderlayMtu {
 		return false
 	}
 	if this.CertificateExpireTime != that.CertificateExpireTime {
@@ -1079,6 +1083,11 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.UnderlayMtu != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderlayMtu))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.FeatureVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
@@ -2206,6 +2215,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	if m.FeatureVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
 	}
+	if m.UnderlayMtu != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnderlayMtu))
+	}
 	l = len(m.CertificateExpireTime)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3041,6 +3053,25 @@ func (m *GetStatusResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FeatureVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderlayMtu", wireType)
+			}
+			m.UnderlayMtu = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnderlayMtu |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -119,10 +119,15 @@ func (m *Machine) receiveGatewayReply(now Time, source netip.AddrPort, header *g
 	s := &m.gateways
 	replying := s.findGateway(source)
 	requestedAt, isRecent := findRequestTime(now, source, header.Token)
-	if replying == nil || !isRecent || !replying.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) {
+	if replying == nil || !isRecent {
 		return
 	}
-	replying.needsReport = false
+	if requestedAt > replying.liveness.confirmedAt {
+		replying.needsReport = false // Even a late answer shows that the gateway has not failed.
+	}
+	if !replying.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) {
+		return
+	}
 	if replying.state == gatewayUnknown || replying.state == gatewayFailed && !s.isOutpaced(replying) {
 		replying.setState(now, gatewayUp)
 		s.selectActive(now)

@@ -297,6 +297,14 @@ func TestIdleHostReportsAGatewayOnlyWhileAnotherAnswers(t *testing.T) {
 	}
 }
 
+func TestDelayedHostReportsNoGateway(t *testing.T) {
+	u := newTestUnderlay(t)
+	u.getDelay = func(transit) time.Duration { return 150 * time.Millisecond }
+	u.runFlows(2*time.Second, 10*time.Millisecond, 1)
+	require.Positive(t, u.clientHost.getCounter("gateway_failures"))
+	require.Empty(t, u.clientHost.takeReport().FailedGateways)
+}
+
 func TestSuspectedGatewayIsAvoidedOnlyUntilItAnswers(t *testing.T) {
 	const flowCount = 32
 	u := newTestUnderlay(t)
@@ -332,6 +340,8 @@ func TestHostLeavesASlowGatewayButNotWhenAllAreSlow(t *testing.T) {
 		u.data = nil
 		u.runFlows(10*time.Second, 10*time.Millisecond, 16)
 		require.Equal(t, failureCount, u.clientHost.getCounter("gateway_failures"))
+		isReported := len(u.clientHost.takeReport().FailedGateways) > 0
+		require.Equal(t, len(test.slow) == 1, isReported)
 		for _, datagram := range u.data {
 			require.Contains(t, test.expected, datagram.destination)
 		}

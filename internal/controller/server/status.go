@@ -1,14 +1,17 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 var memberStateNames = map[feedv1.MemberState]string{
@@ -27,6 +30,9 @@ func (s *diagnosticService) GetStatus(ctx context.Context, _ *fathomv1.GetStatus
 		ClusterId: status.ClusterID, Epoch: status.Epoch, Controller: s.shards.controllerName,
 		HostCount: uint64(s.shards.countHosts()), StalenessMs: s.shards.getStalenessMs(),
 	}
+	s.shards.system.Read(func(state machine.SystemState) {
+		response.UnderlayMtu = cmp.Or(state.Registry.Replica().PacketKeys().GetUnderlayMtu(), geneve.DefaultUnderlayMTU)
+	})
 	addProblem := func(format string, arguments ...any) {
 		response.Problems = append(response.Problems, fmt.Sprintf(format, arguments...))
 	}

@@ -119,7 +119,7 @@ func parseAddress(field, text string) (netip.Addr, error) {
 func validateFlowNumbers(definition *simv1.Flow) error {
 	return errors.Join(
 		checkRange("packets_per_second", definition.PacketsPerSecond, minPacketsPerSecond, maxPacketsPerSecond),
-		checkRange("size", definition.Size, 0, geneve.TenantMTU),
+		checkRange("size", definition.Size, 0, geneve.MaxTenantMTU),
 		checkRange("destination_port", definition.DestinationPort, 0, math.MaxUint16),
 		checkRange("source_port", definition.SourcePort, 0, math.MaxUint16),
 		checkRange("start_time", definition.StartTime, 0, history.Now()+int64(maxFlowDuration)),

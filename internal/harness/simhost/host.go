@@ -61,6 +61,7 @@ func (h *simulatedHost) findVM(portID uint64) *vm {
 
 // addPort starts the VM of a new port, or updates the addresses of a running one.
 func (h *simulatedHost) addPort(port core.Port) {
+	h.simulator.tenantMTU.Store(uint32(port.MTU))
 	addresses := port.Addresses
 	if running := h.findVM(port.ID); running != nil {
 		running.addresses.Store(&addresses)

@@ -29,7 +29,7 @@ type scheduler struct {
 
 	queue   flowQueue
 	batch   sendBatch
-	payload [geneve.TenantMTU]byte
+	payload [geneve.MaxTenantMTU]byte
 }
 
 func (s *scheduler) addFlow(f *flow) {

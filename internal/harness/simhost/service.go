@@ -17,6 +17,7 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/api/fathom/sim/v1/simv1connect"
 	"fathom.example/fathom/internal/harness/history"
+	"fathom.example/fathom/internal/network/geneve"
 )
 
 const (
@@ -66,7 +67,9 @@ func (s service) findHosts(numbers []uint32) ([]*simulatedHost, error) {
 
 func (s service) buildFlow(definition *simv1.Flow, maxID uint64, now int64) (*flow, error) {
 	owner, err := s.findHost(definition.Host)
-	if err := errors.Join(err, checkRange("id", definition.Id, 1, maxID)); err != nil {
+	maxSize := cmp.Or(s.tenantMTU.Load(), geneve.MaxTenantMTU)
+	err = errors.Join(err, checkRange("id", definition.Id, 1, maxID), checkRange("size", definition.Size, 0, maxSize))
+	if err != nil {
 		return nil, err
 	}
 	return newFlow(definition, owner, now)

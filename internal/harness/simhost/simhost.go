@@ -78,6 +78,8 @@ type simulator struct {
 	snapshotDirectory string
 	// lastConnectTime is when the hosts were started or, if later, when one opened a session.
 	lastConnectTime atomic.Int64
+	// tenantMTU is 0 until a host has had a port.
+	tenantMTU atomic.Uint32
 }
 
 // Run runs the simulator until ctx ends.
