@@ -25,7 +25,7 @@ func newStatusCommand() *cobra.Command {
 	s := &session{}
 	return s.newCommand("status", "Show shards, leaders and lagging components; works without a quorum", func(ctx context.Context, _ []string) error {
 		return s.printResponse(
-			output.Table{Columns: "cluster_id epoch controller host_count certificate_expire_time staleness_ms"},
+			output.Table{Columns: "cluster_id epoch controller host_count connected_host_count certificate_expire_time staleness_ms"},
 			output.Table{Title: "Problems", List: "problems"},
 			output.Table{Title: "Controllers", List: "controllers", Columns: "name zone api_address reachable learner leaving impaired replica_count leader_count"},
 			output.Table{Title: "Shards", List: "shards", Columns: "index leader term commit_index applied_index serving tenant_count port_count staleness_ms " +

@@ -59,6 +59,10 @@ func (h queryHandler) answerQuery(ctx context.Context, request *queryv1.Request,
 		})
 		response.Result = &queryv1.Response_PacketKey{PacketKey: &queryv1.PacketKeyResponse{AcknowledgedHostIds: hostIDs}}
 		return err
+	case *queryv1.Request_HostHealth:
+		result, err := h.describeHostHealth(ctx, query.HostHealth)
+		response.Result = &queryv1.Response_HostHealth{HostHealth: result}
+		return err
 	case *queryv1.Request_DropCounters:
 		result, err := h.sumDropCounters(ctx, query.DropCounters.GetTenantId())
 		response.Result = &queryv1.Response_DropCounters{DropCounters: result}

@@ -78,6 +78,7 @@ type GetStatusResponse struct {
 	UnderlayMtu uint32 `protobuf:"varint,15,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
 	// RFC 3339: the earliest expiry of a certificate in use, as of the last minute.
 	CertificateExpireTime string `protobuf:"bytes,20,opt,name=certificate_expire_time,json=certificateExpireTime,proto3" json:"certificate_expire_time,omitempty"`
+	ConnectedHostCount    uint64 `protobuf:"varint,21,opt,name=connected_host_count,json=connectedHostCount,proto3" json:"connected_host_count,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -201,6 +202,13 @@ func (x *GetStatusResponse) GetCertificateExpireTime() string {
 		return x.CertificateExpireTime
 	}
 	return ""
+}
+
+func (x *GetStatusResponse) GetConnectedHostCount() uint64 {
+	if x != nil {
+		return x.ConnectedHostCount
+	}
+	return 0
 }
 
 type Controller struct {
@@ -663,9 +671,10 @@ func (x *TraceRequest) GetPort() uint32 {
 
 type TraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "deliver" or "drop".
+	// "deliver", "drop", "one_way" if the replies would be dropped, or "unknown" if
+	// the rules permit the packet, but one of its hosts does not answer.
 	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	// Why the packet is dropped, such as "no_route" or "ingress_denied".
+	// Why the verdict is not "deliver", such as "no_route" or "ingress_denied".
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	// "direct" if a direct rule covers a delivered packet, otherwise "gateway".
 	Path string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
@@ -1339,7 +1348,7 @@ var File_fathom_v1_diagnostic_service_proto protoreflect.FileDescriptor
 const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fathom/v1/diagnostic_service.proto\x12\tfathom.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xa1\x04\n" +
+	"\x10GetStatusRequest\"\xd3\x04\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1358,7 +1367,8 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	" \x01(\x04R\vstalenessMs\x12'\n" +
 	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\x12!\n" +
 	"\funderlay_mtu\x18\x0f \x01(\rR\vunderlayMtu\x126\n" +
-	"\x17certificate_expire_time\x18\x14 \x01(\tR\x15certificateExpireTime\"\xd1\x02\n" +
+	"\x17certificate_expire_time\x18\x14 \x01(\tR\x15certificateExpireTime\x120\n" +
+	"\x14connected_host_count\x18\x15 \x01(\x04R\x12connectedHostCount\"\xd1\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +

@@ -50,6 +50,7 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 	r.FeatureVersion = m.FeatureVersion
 	r.UnderlayMtu = m.UnderlayMtu
 	r.CertificateExpireTime = m.CertificateExpireTime
+	r.ConnectedHostCount = m.ConnectedHostCount
 	if rhs := m.Problems; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -516,6 +517,9 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 		return false
 	}
 	if this.CertificateExpireTime != that.CertificateExpireTime {
+		return false
+	}
+	if this.ConnectedHostCount != that.ConnectedHostCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1074,6 +1078,13 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConnectedHostCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConnectedHostCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.CertificateExpireTime) > 0 {
 		i -= len(m.CertificateExpireTime)
@@ -2222,6 +2233,9 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConnectedHostCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConnectedHostCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3108,6 +3122,25 @@ func (m *GetStatusResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.CertificateExpireTime = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConnectedHostCount", wireType)
+			}
+			m.ConnectedHostCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConnectedHostCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

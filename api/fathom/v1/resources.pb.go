@@ -679,7 +679,11 @@ type Host struct {
 	// No port can be bound to a cordoned host.
 	Cordoned bool `protobuf:"varint,4,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	// A fenced host's certificate is refused. Fencing is permanent and implies cordoned.
-	Fenced        bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
+	// Set by ListHosts and GetHost: "connected", "disconnected", "disk_failed", or "unknown" if a frontend did not answer.
+	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
+	// Why the agent cannot save its state. Such a host forwards packets, but reports no version.
+	DiskError     string `protobuf:"bytes,7,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -747,6 +751,20 @@ func (x *Host) GetFenced() bool {
 		return x.Fenced
 	}
 	return false
+}
+
+func (x *Host) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Host) GetDiskError() string {
+	if x != nil {
+		return x.DiskError
+	}
+	return ""
 }
 
 // One step of a write. A write holds up to 1,000 operations on one tenant. They
@@ -2002,13 +2020,16 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x19\n" +
 	"\bnext_hop\x18\x04 \x01(\tR\anextHop\x12(\n" +
-	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\"\x89\x01\n" +
+	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\"\xbe\x01\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
 	"\x10underlay_address\x18\x03 \x01(\tR\x0funderlayAddress\x12\x1a\n" +
 	"\bcordoned\x18\x04 \x01(\bR\bcordoned\x12\x16\n" +
-	"\x06fenced\x18\x05 \x01(\bR\x06fenced\"\xd9\a\n" +
+	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x14\n" +
+	"\x05state\x18\x06 \x01(\tR\x05state\x12\x1d\n" +
+	"\n" +
+	"disk_error\x18\a \x01(\tR\tdiskError\"\xd9\a\n" +
 	"\tOperation\x12>\n" +
 	"\rcreate_tenant\x18\x01 \x01(\v2\x17.fathom.v1.CreateTenantH\x00R\fcreateTenant\x12>\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x17.fathom.v1.UpdateTenantH\x00R\fupdateTenant\x12>\n" +

@@ -3,6 +3,7 @@ package host
 import (
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -120,4 +121,22 @@ func (s *session) observeVersions(pairs []uint64, scratch []core.TenantVersion) 
 	}
 	observe(scratch)
 	return scratch
+}
+
+// reportDiskError tells the frontend when the store fails or recovers. Other reports wait for
+// the store, so they cannot carry that. host.mutex must be held.
+func (s *session) reportDiskError(conn *connection) {
+	var diskError string
+	if err := s.instance.host.runtime.CheckStore(); err != nil {
+		diskError = strings.ToValidUTF8(err.Error(), "?")
+	}
+	if conn != s.reportable || diskError == conn.diskError {
+		return
+	}
+	conn.diskError = diskError
+	s.goroutines.Go(func() {
+		if conn.WriteMessage(&sessionv1.HostMessage{Report: &sessionv1.Report{DiskError: &diskError}}) != nil {
+			conn.Close()
+		}
+	})
 }

@@ -34,6 +34,8 @@ type connection struct {
 	greetingStaleness time.Duration
 	// hasSlice is true once the frontend has sent a sequenced update. It belongs to the session's goroutine.
 	hasSlice bool
+	// diskError is what the frontend was last told. host.mutex guards it.
+	diskError string
 }
 
 // session keeps a host connected to one frontend. Its goroutine reads and applies updates; reports are written and
@@ -258,6 +260,7 @@ func (s *session) checkSilence() {
 		if s.current == nil || s.ctx.Err() != nil {
 			return
 		}
+		s.reportDiskError(s.current)
 		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - s.instance.host.runtime.getTime()
 		if remaining <= 0 {
 			s.startSearch()

@@ -121,6 +121,7 @@ func (s *hostService) ListHosts(ctx context.Context, request *fathomv1.ListHosts
 	s.shards.system.Read(func(state machine.SystemState) {
 		response.Hosts, response.NextPageToken, err = state.Registry.ListHosts(newPage(request))
 	})
+	s.members.addHostStates(ctx, response.Hosts...)
 	return response, err
 }
 
@@ -174,6 +175,7 @@ func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequ
 		DropCounters: s.shards.describeDropCounters(ctx, dropSums{}.add(locationHost, session.GetDropCounters())),
 		StalenessMs:  s.shards.getStalenessMs(answer),
 	}
+	s.members.addHostStates(ctx, response.Host)
 	if session.GetKnown() {
 		response.LastContactAgeMs = new(session.GetLastContactAgeMs())
 	}

@@ -46,6 +46,7 @@ func (s *diagnosticService) GetStatus(ctx context.Context, _ *fathomv1.GetStatus
 		addProblem("feature version %d waits for the upgrade of %s", feature.Latest, strings.Join(outdated, ", "))
 	}
 	s.inspector.addToStatus(response)
+	s.addHostProblems(ctx, response)
 	response.Frontends = s.describeReplicas(auth.RoleFrontend, addProblem)
 	response.Gateways = s.describeReplicas(auth.RoleGateway, addProblem)
 	return response, nil

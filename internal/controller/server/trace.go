@@ -24,8 +24,8 @@ type tracedPacket struct {
 	tenantID, sourcePortID            uint64
 	sourceAddress, destinationAddress netip.Addr
 	service                           policy.Service
-	// sourceHostID and destinationHostID are set by evaluate; 0 if there is none.
-	sourceHostID, destinationHostID uint64
+	// These are set by evaluate; 0 if there is none.
+	sourceHostID, destinationHostID, destinationPortID uint64
 }
 
 // Trace implements DiagnosticService.
@@ -53,6 +53,8 @@ func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRe
 	if response.GetReason() == "" && slices.ContainsFunc(source.response.GetHost().GetFlows(), packet.matchesFlow) {
 		response.Path = "direct"
 	}
+	limitVerdictToHost(response, "source", packet.sourcePortID, source.response.GetHost())
+	limitVerdictToHost(response, "destination", packet.destinationPortID, destination.response.GetHost())
 	response.StalenessMs = s.shards.getStalenessMs(source, destination)
 	return response, nil
 }
@@ -141,6 +143,7 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 		response.Route, response.RoutePrefix = state.RouteName(p.tenantID, subnet), subnet.Prefix.String()
 	}
 	if path.Destination.Exists() {
+		p.destinationPortID = path.Destination.ID()
 		p.destinationHostID = path.Destination.HostID()
 		response.Destination.Port = state.PortName(path.Destination.ID())
 		for endpoint, decision := range map[*fathomv1.TraceEndpoint]policy.Decision{response.Source: explanation.Egress, response.Destination: explanation.Ingress} {
@@ -155,6 +158,9 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 		response.Reason = "source_unbound"
 	case path.Outcome != policy.Resolved:
 		response.Reason = path.Outcome.String()
+	case explanation.Permitted && path.Route.ID != 0 && !path.Destination.IPForwarding():
+		response.Verdict = "one_way"
+		response.Reason = "next_hop_without_ip_forwarding"
 	case explanation.Permitted:
 		response.Verdict = "deliver"
 	case !explanation.Egress.Allowed:
@@ -163,6 +169,20 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 		response.Reason = "ingress_denied"
 	}
 	return response
+}
+
+// limitVerdictToHost keeps the verdict "deliver" only if the host at that end answers, and has a VM on the port.
+func limitVerdictToHost(response *fathomv1.TraceResponse, end string, portID uint64, session *queryv1.HostResponse) {
+	switch {
+	case response.Verdict != "deliver":
+	case !session.GetIsConfirmed():
+		// A host that is only cut off from the frontends still forwards.
+		response.Verdict = "unknown"
+		response.Reason = end + "_host_unreachable"
+	case !slices.Contains(session.AttachedPortIds, portID):
+		response.Verdict = "drop"
+		response.Reason = end + "_detached"
+	}
 }
 
 func (p *tracedPacket) matchesFlow(flow *queryv1.Flow) bool {

@@ -228,3 +228,8 @@ func (s DropSums) Encode() []*queryv1.DropCounter {
 	}
 	return counters
 }
+
+// GetHealth returns the session's host, whether it is connected, and the disk error that it last reported.
+func (s *Session) GetHealth() (hostID uint64, isConnected bool, diskError string) {
+	return s.hostID, s.phase != phaseClosed, s.diskError
+}

@@ -14,6 +14,7 @@ import (
 // Limits of a host's reports.
 const (
 	maxDropCountersPerHost = 256
+	maxDiskErrorLength     = 200
 	maxDropReasonLength    = 64
 )
 
@@ -45,6 +46,9 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 			port.isAttached = attachment.Attached
 			session.ports[attachment.PortId] = port
 		}
+	}
+	if report.DiskError != nil {
+		session.diskError = fmt.Sprintf("%.*s", maxDiskErrorLength, report.GetDiskError())
 	}
 	for _, counter := range report.DropCounters {
 		session.recordDropCounter(counter)

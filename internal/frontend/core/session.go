@@ -79,6 +79,7 @@ type Session struct {
 	// refusal is the last message of a closed session, until Poll returns it.
 	refusal         *sessionv1.Refusal
 	redirectAddress string
+	diskError       string
 	dropCounters    map[dropKey]uint64
 }
 

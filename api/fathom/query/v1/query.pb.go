@@ -39,6 +39,7 @@ type Request struct {
 	//	*Request_DropCounters
 	//	*Request_SettledHosts
 	//	*Request_TenantUsage
+	//	*Request_HostHealth
 	Query         isRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -144,6 +145,15 @@ func (x *Request) GetTenantUsage() *TenantUsageRequest {
 	return nil
 }
 
+func (x *Request) GetHostHealth() *HostHealthRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Request_HostHealth); ok {
+			return x.HostHealth
+		}
+	}
+	return nil
+}
+
 type isRequest_Query interface {
 	isRequest_Query()
 }
@@ -176,6 +186,10 @@ type Request_TenantUsage struct {
 	TenantUsage *TenantUsageRequest `protobuf:"bytes,15,opt,name=tenant_usage,json=tenantUsage,proto3,oneof"`
 }
 
+type Request_HostHealth struct {
+	HostHealth *HostHealthRequest `protobuf:"bytes,20,opt,name=host_health,json=hostHealth,proto3,oneof"`
+}
+
 func (*Request_Wait) isRequest_Query() {}
 
 func (*Request_Host) isRequest_Query() {}
@@ -190,6 +204,8 @@ func (*Request_SettledHosts) isRequest_Query() {}
 
 func (*Request_TenantUsage) isRequest_Query() {}
 
+func (*Request_HostHealth) isRequest_Query() {}
+
 // Response has the result that corresponds to the query.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -202,6 +218,7 @@ type Response struct {
 	//	*Response_DropCounters
 	//	*Response_SettledHosts
 	//	*Response_TenantUsage
+	//	*Response_HostHealth
 	Result isResponse_Result `protobuf_oneof:"result"`
 	// The time since the responder last heard from a source in touch with a quorum.
 	StalenessMs   uint32 `protobuf:"varint,6,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
@@ -309,6 +326,15 @@ func (x *Response) GetTenantUsage() *TenantUsageResponse {
 	return nil
 }
 
+func (x *Response) GetHostHealth() *HostHealthResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_HostHealth); ok {
+			return x.HostHealth
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetStalenessMs() uint32 {
 	if x != nil {
 		return x.StalenessMs
@@ -348,6 +374,10 @@ type Response_TenantUsage struct {
 	TenantUsage *TenantUsageResponse `protobuf:"bytes,15,opt,name=tenant_usage,json=tenantUsage,proto3,oneof"`
 }
 
+type Response_HostHealth struct {
+	HostHealth *HostHealthResponse `protobuf:"bytes,20,opt,name=host_health,json=hostHealth,proto3,oneof"`
+}
+
 func (*Response_Wait) isResponse_Result() {}
 
 func (*Response_Host) isResponse_Result() {}
@@ -361,6 +391,8 @@ func (*Response_DropCounters) isResponse_Result() {}
 func (*Response_SettledHosts) isResponse_Result() {}
 
 func (*Response_TenantUsage) isResponse_Result() {}
+
+func (*Response_HostHealth) isResponse_Result() {}
 
 // WaitRequest asks which hosts enforce a tenant version. The frontend responds
 // as soon as it has that version and none of its connected hosts is pending, or
@@ -1493,11 +1525,109 @@ func (x *TenantUsage) GetBytesPerSecond() float64 {
 	return 0
 }
 
+type HostHealthRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty matches all.
+	HostIds       []uint64 `protobuf:"varint,1,rep,packed,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostHealthRequest) Reset() {
+	*x = HostHealthRequest{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostHealthRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostHealthRequest) ProtoMessage() {}
+
+func (x *HostHealthRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostHealthRequest.ProtoReflect.Descriptor instead.
+func (*HostHealthRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *HostHealthRequest) GetHostIds() []uint64 {
+	if x != nil {
+		return x.HostIds
+	}
+	return nil
+}
+
+type HostHealthResponse struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ConnectedHostIds []uint64               `protobuf:"varint,1,rep,packed,name=connected_host_ids,json=connectedHostIds,proto3" json:"connected_host_ids,omitempty"`
+	// By host ID.
+	DiskErrors    map[uint64]string `protobuf:"bytes,2,rep,name=disk_errors,json=diskErrors,proto3" json:"disk_errors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostHealthResponse) Reset() {
+	*x = HostHealthResponse{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostHealthResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostHealthResponse) ProtoMessage() {}
+
+func (x *HostHealthResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostHealthResponse.ProtoReflect.Descriptor instead.
+func (*HostHealthResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *HostHealthResponse) GetConnectedHostIds() []uint64 {
+	if x != nil {
+		return x.ConnectedHostIds
+	}
+	return nil
+}
+
+func (x *HostHealthResponse) GetDiskErrors() map[uint64]string {
+	if x != nil {
+		return x.DiskErrors
+	}
+	return nil
+}
+
 var File_fathom_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\"\xd9\x03\n" +
+	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\"\xa0\x04\n" +
 	"\aRequest\x122\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1c.fathom.query.v1.WaitRequestH\x00R\x04wait\x122\n" +
 	"\x04host\x18\x02 \x01(\v2\x1c.fathom.query.v1.HostRequestH\x00R\x04host\x125\n" +
@@ -1506,8 +1636,10 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"packet_key\x18\x04 \x01(\v2!.fathom.query.v1.PacketKeyRequestH\x00R\tpacketKey\x12K\n" +
 	"\rdrop_counters\x18\x05 \x01(\v2$.fathom.query.v1.DropCountersRequestH\x00R\fdropCounters\x12K\n" +
 	"\rsettled_hosts\x18\a \x01(\v2$.fathom.query.v1.SettledHostsRequestH\x00R\fsettledHosts\x12H\n" +
-	"\ftenant_usage\x18\x0f \x01(\v2#.fathom.query.v1.TenantUsageRequestH\x00R\vtenantUsageB\a\n" +
-	"\x05query\"\x85\x04\n" +
+	"\ftenant_usage\x18\x0f \x01(\v2#.fathom.query.v1.TenantUsageRequestH\x00R\vtenantUsage\x12E\n" +
+	"\vhost_health\x18\x14 \x01(\v2\".fathom.query.v1.HostHealthRequestH\x00R\n" +
+	"hostHealthB\a\n" +
+	"\x05query\"\xcd\x04\n" +
 	"\bResponse\x123\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1d.fathom.query.v1.WaitResponseH\x00R\x04wait\x123\n" +
 	"\x04host\x18\x02 \x01(\v2\x1d.fathom.query.v1.HostResponseH\x00R\x04host\x126\n" +
@@ -1516,7 +1648,9 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"packet_key\x18\x04 \x01(\v2\".fathom.query.v1.PacketKeyResponseH\x00R\tpacketKey\x12L\n" +
 	"\rdrop_counters\x18\x05 \x01(\v2%.fathom.query.v1.DropCountersResponseH\x00R\fdropCounters\x12L\n" +
 	"\rsettled_hosts\x18\a \x01(\v2%.fathom.query.v1.SettledHostsResponseH\x00R\fsettledHosts\x12I\n" +
-	"\ftenant_usage\x18\x0f \x01(\v2$.fathom.query.v1.TenantUsageResponseH\x00R\vtenantUsage\x12!\n" +
+	"\ftenant_usage\x18\x0f \x01(\v2$.fathom.query.v1.TenantUsageResponseH\x00R\vtenantUsage\x12F\n" +
+	"\vhost_health\x18\x14 \x01(\v2#.fathom.query.v1.HostHealthResponseH\x00R\n" +
+	"hostHealth\x12!\n" +
 	"\fstaleness_ms\x18\x06 \x01(\rR\vstalenessMsB\b\n" +
 	"\x06result\"~\n" +
 	"\vWaitRequest\x12\x1b\n" +
@@ -1597,7 +1731,16 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\vTenantUsage\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tcpu_cores\x18\x02 \x01(\x01R\bcpuCores\x12(\n" +
-	"\x10bytes_per_second\x18\x03 \x01(\x01R\x0ebytesPerSecondB\xb2\x01\n" +
+	"\x10bytes_per_second\x18\x03 \x01(\x01R\x0ebytesPerSecond\".\n" +
+	"\x11HostHealthRequest\x12\x19\n" +
+	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\"\xd7\x01\n" +
+	"\x12HostHealthResponse\x12,\n" +
+	"\x12connected_host_ids\x18\x01 \x03(\x04R\x10connectedHostIds\x12T\n" +
+	"\vdisk_errors\x18\x02 \x03(\v23.fathom.query.v1.HostHealthResponse.DiskErrorsEntryR\n" +
+	"diskErrors\x1a=\n" +
+	"\x0fDiskErrorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\xb2\x01\n" +
 	"\x13com.fathom.query.v1B\n" +
 	"QueryProtoP\x01Z1fathom.example/fathom/api/fathom/query/v1;queryv1\xa2\x02\x03FQX\xaa\x02\x0fFathom.Query.V1\xca\x02\x0fFathom\\Query\\V1\xe2\x02\x1bFathom\\Query\\V1\\GPBMetadata\xea\x02\x11Fathom::Query::V1b\x06proto3"
 
@@ -1613,7 +1756,7 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 	return file_fathom_query_v1_query_proto_rawDescData
 }
 
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*Request)(nil),              // 0: fathom.query.v1.Request
 	(*Response)(nil),             // 1: fathom.query.v1.Response
@@ -1635,6 +1778,9 @@ var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*TenantUsageRequest)(nil),   // 17: fathom.query.v1.TenantUsageRequest
 	(*TenantUsageResponse)(nil),  // 18: fathom.query.v1.TenantUsageResponse
 	(*TenantUsage)(nil),          // 19: fathom.query.v1.TenantUsage
+	(*HostHealthRequest)(nil),    // 20: fathom.query.v1.HostHealthRequest
+	(*HostHealthResponse)(nil),   // 21: fathom.query.v1.HostHealthResponse
+	nil,                          // 22: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	2,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
@@ -1644,24 +1790,27 @@ var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	14, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
 	4,  // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
 	17, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
-	3,  // 7: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	7,  // 8: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	11, // 9: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	13, // 10: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	15, // 11: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	5,  // 12: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
-	18, // 13: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
-	8,  // 14: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	9,  // 15: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	16, // 16: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	9,  // 17: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	16, // 18: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	19, // 19: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 7: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
+	3,  // 8: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
+	7,  // 9: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	11, // 10: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	13, // 11: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	15, // 12: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	5,  // 13: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	18, // 14: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
+	21, // 15: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
+	8,  // 16: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	9,  // 17: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	16, // 18: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	9,  // 19: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	16, // 20: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	19, // 21: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	22, // 22: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -1677,6 +1826,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Request_DropCounters)(nil),
 		(*Request_SettledHosts)(nil),
 		(*Request_TenantUsage)(nil),
+		(*Request_HostHealth)(nil),
 	}
 	file_fathom_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_Wait)(nil),
@@ -1686,6 +1836,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Response_DropCounters)(nil),
 		(*Response_SettledHosts)(nil),
 		(*Response_TenantUsage)(nil),
+		(*Response_HostHealth)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1693,7 +1844,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

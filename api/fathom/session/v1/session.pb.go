@@ -1023,8 +1023,10 @@ type Report struct {
 	DropCounters []*DropCounter `protobuf:"bytes,5,rep,name=drop_counters,json=dropCounters,proto3" json:"drop_counters,omitempty"`
 	// AddrPort each: the gateways that have just timed out while another one answered.
 	FailedGateways [][]byte `protobuf:"bytes,12,rep,name=failed_gateways,json=failedGateways,proto3" json:"failed_gateways,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Present when it changes: why the host cannot save its state, or empty if it can again.
+	DiskError     *string `protobuf:"bytes,20,opt,name=disk_error,json=diskError,proto3,oneof" json:"disk_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -1097,6 +1099,13 @@ func (x *Report) GetFailedGateways() [][]byte {
 		return x.FailedGateways
 	}
 	return nil
+}
+
+func (x *Report) GetDiskError() string {
+	if x != nil && x.DiskError != nil {
+		return *x.DiskError
+	}
+	return ""
 }
 
 // FlowReport is a measurement from which the frontend decides on offload.
@@ -1387,14 +1396,17 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x125\n" +
 	"\x17report_bytes_per_second\x18\x03 \x01(\x04R\x14reportBytesPerSecond\x12,\n" +
 	"\x12report_burst_bytes\x18\x04 \x01(\x04R\x10reportBurstBytes\x125\n" +
-	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\"\xbd\x02\n" +
+	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\"\xf0\x02\n" +
 	"\x06Report\x123\n" +
 	"\x15acknowledged_sequence\x18\x01 \x01(\x04R\x14acknowledgedSequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x123\n" +
 	"\x05flows\x18\x03 \x03(\v2\x1d.fathom.session.v1.FlowReportR\x05flows\x12?\n" +
 	"\vattachments\x18\x04 \x03(\v2\x1d.fathom.session.v1.AttachmentR\vattachments\x12C\n" +
 	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\x12'\n" +
-	"\x0ffailed_gateways\x18\f \x03(\fR\x0efailedGateways\"\xee\x02\n" +
+	"\x0ffailed_gateways\x18\f \x03(\fR\x0efailedGateways\x12\"\n" +
+	"\n" +
+	"disk_error\x18\x14 \x01(\tH\x00R\tdiskError\x88\x01\x01B\r\n" +
+	"\v_disk_error\"\xee\x02\n" +
 	"\n" +
 	"FlowReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".fathom.session.v1.FlowReport.KindR\x04kind\x12,\n" +
@@ -1497,6 +1509,7 @@ func file_fathom_session_v1_session_proto_init() {
 		return
 	}
 	file_fathom_session_v1_slice_proto_init()
+	file_fathom_session_v1_session_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -324,6 +324,10 @@ func (m *Report) CloneVT() *Report {
 		}
 		r.FailedGateways = tmpContainer
 	}
+	if rhs := m.DiskError; rhs != nil {
+		tmpVal := *rhs
+		r.DiskError = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -899,6 +903,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if p, q := this.DiskError, that.DiskError; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1818,6 +1825,15 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskError != nil {
+		i -= len(*m.DiskError)
+		copy(dAtA[i:], *m.DiskError)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.DiskError)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.FailedGateways) > 0 {
 		for iNdEx := len(m.FailedGateways) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FailedGateways[iNdEx])
@@ -2395,6 +2411,10 @@ func (m *Report) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DiskError != nil {
+		l = len(*m.DiskError)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4894,6 +4914,39 @@ func (m *Report) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.FailedGateways = append(m.FailedGateways, make([]byte, postIndex-iNdEx))
 			copy(m.FailedGateways[len(m.FailedGateways)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskError", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.DiskError = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
