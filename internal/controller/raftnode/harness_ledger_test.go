@@ -176,6 +176,9 @@ func (l *ledger) read(ctx context.Context, process *testProcess, shardIndex int)
 		return err
 	}
 	length := len(process.stateMachines[shardIndex].getValues())
+	if !process.ShardStatus(shardIndex).IsServing && length == 0 {
+		return errors.New("the replica was removed during the read")
+	}
 	assert.GreaterOrEqual(l.t, length, minLength, "stale read of shard %d on %s", shardIndex, process.name)
 	l.withShard(shardIndex, func(shard *shardLedger) { shard.knownLength = max(shard.knownLength, length) })
 	return nil

@@ -2,7 +2,6 @@ package raftnode
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -68,15 +67,22 @@ func (c *testCluster) waitUntilBalanced(nodes ...*testNode) {
 	})
 }
 
-// verifyReplicas writes through every voter that observer knows, and checks its state.
+// verifyReplicas writes through every voter that observer knows, and checks its state. No load may be running.
 func (c *testCluster) verifyReplicas(observer *testNode) {
 	c.t.Helper()
-	for shardIndex, placement := range observer.getProcess().Status().Placements {
-		for _, n := range c.findNodes(placement.Voters) {
-			c.waitUntil(func() error { return c.ledger.propose(context.Background(), n.getProcess(), shardIndex) })
-			c.waitUntil(func() error { return c.ledger.read(context.Background(), n.getProcess(), shardIndex) })
-			c.ledger.verifyValues(shardIndex, n.getProcess().stateMachines[shardIndex].getValues())
-		}
+	for shardIndex := range c.bootstrap.ShardCount {
+		c.waitUntil(func() error {
+			for _, n := range c.findNodes(observer.getProcess().Status().Placements[shardIndex].Voters) {
+				process := n.getProcess()
+				err := errors.Join(c.ledger.propose(c.t.Context(), process, shardIndex), c.ledger.read(c.t.Context(), process, shardIndex))
+				values := process.stateMachines[shardIndex].getValues()
+				if err != nil || !process.ShardStatus(shardIndex).IsServing {
+					return fmt.Errorf("%s does not serve shard %d: %w", n.member.Name, shardIndex, err)
+				}
+				c.ledger.verifyValues(shardIndex, values)
+			}
+			return nil
+		})
 	}
 }
 
