@@ -19,8 +19,6 @@ const attachmentColumns = "port_id state addresses mac device netns interface"
 
 var countersTable = output.Table{Title: "Counters", List: "counters", Columns: "name value"}
 
-func init() { register(newAgentCommand) }
-
 func newAgentCommand() *cobra.Command {
 	command := daemons.NewAgentCommand()
 	command.AddCommand(newAgentStatusCommand(), newAgentPortCommand())

@@ -18,8 +18,6 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-func init() { register(newApplyCommand) }
-
 // maxConflictAttemptCount bounds the attempts of apply and export while others write to the tenant.
 const maxConflictAttemptCount = 5
 

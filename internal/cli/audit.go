@@ -12,8 +12,6 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-func init() { register(newAuditCommand) }
-
 func newAuditCommand() *cobra.Command {
 	s := &session{}
 	table := output.Table{List: "records", Columns: "version time token_name operation operation_count summary"}

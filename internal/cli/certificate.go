@@ -16,8 +16,6 @@ import (
 	"fathom.example/fathom/internal/network/auth"
 )
 
-func init() { register(newCertificateCommand) }
-
 func newCertificateCommand() *cobra.Command {
 	return newGroupCommand("certificate", "Issue, renew and revoke the certificates of daemons (operators only)",
 		newCertificateStatusCommand(), newCertificateRevokeCommand(), newCertificateUpdateCommand(), newAuthorityCommand(),

@@ -22,8 +22,6 @@ import (
 	"fathom.example/fathom/internal/network/geneve"
 )
 
-func init() { register(newClusterCommand) }
-
 // A controller's peer and feed ports follow its API port.
 const (
 	defaultAPIPort = 7440

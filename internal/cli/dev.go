@@ -26,8 +26,6 @@ const (
 	devStartTimeout = 5 * time.Second
 )
 
-func init() { register(newDevCommand) }
-
 func newDevCommand() *cobra.Command {
 	command := &cobra.Command{Use: "dev", Short: "Run a cluster with simulated hosts on this machine"}
 	signalCommand := func(verb, summary string, action func(*devcluster.Cluster, ...string) error) *cobra.Command {

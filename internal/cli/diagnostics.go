@@ -9,13 +9,6 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-func init() {
-	register(newStatusCommand)
-	register(newTraceCommand)
-	register(newFlowCommand)
-	register(newDropCommand)
-}
-
 const (
 	flowColumns = "tenant port host local_prefix peer_port peer_host remote_prefix bytes_per_second age_ms"
 	dropColumns = "tenant reason rule location packet_count"

@@ -10,8 +10,6 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-func init() { register(newHostCommand) }
-
 const hostColumns = "name id underlay_address cordoned fenced"
 
 func newHostCommand() *cobra.Command {

@@ -12,8 +12,6 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-func init() { register(newKeyCommand) }
-
 const (
 	keyPollInterval = 200 * time.Millisecond
 	// lastKeyStep ends a rotation.

@@ -12,8 +12,6 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-func init() { register(newPortCommand) }
-
 var portKind = resourceKind{
 	noun: "port", columns: "name id addresses mac tags ip_forwarding host generation", fetchPage: (*session).fetchPorts,
 	get: func(s *session, ctx context.Context, request *fathomv1.GetRequest) (proto.Message, error) {

@@ -7,11 +7,6 @@ import (
 	"fathom.example/fathom/internal/cli/daemons"
 )
 
-var constructors []func() *cobra.Command
-
-// register adds a top-level command.
-func register(constructor func() *cobra.Command) { constructors = append(constructors, constructor) }
-
 // NewRootCommand returns the fathom command with all subcommands.
 func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
@@ -23,8 +18,28 @@ func NewRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(daemons.NewCommands()...)
-	for _, construct := range constructors {
-		root.AddCommand(construct())
-	}
+	root.AddCommand(
+		newAgentCommand(),
+		newApplyCommand(),
+		newAuditCommand(),
+		newCertificateCommand(),
+		newClusterCommand(),
+		newDevCommand(),
+		newDropCommand(),
+		newFlowCommand(),
+		newHostCommand(),
+		newKeyCommand(),
+		newPortCommand(),
+		newQuotaCommand(),
+		newRouteCommand(),
+		newRuleCommand(),
+		newStatusCommand(),
+		newSubnetCommand(),
+		newTenantCommand(),
+		newTokenCommand(),
+		newTraceCommand(),
+		newUsageCommand(),
+		newWaitCommand(),
+	)
 	return root
 }

@@ -10,8 +10,6 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-func init() { register(newRouteCommand) }
-
 var routeKind = resourceKind{
 	noun: "route", columns: "name prefix next_hop next_hop_deleted", fetchPage: (*session).fetchRoutes,
 	get: func(s *session, ctx context.Context, request *fathomv1.GetRequest) (proto.Message, error) {

@@ -11,8 +11,6 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-func init() { register(newRuleCommand) }
-
 var ruleKind = resourceKind{
 	noun: "rule", columns: "name direction priority action protocol ports remote_prefixes remote_tags target_tags",
 	fetchPage: (*session).fetchRules,

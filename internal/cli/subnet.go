@@ -10,8 +10,6 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 )
 
-func init() { register(newSubnetCommand) }
-
 var subnetKind = resourceKind{
 	noun: "subnet", columns: "name prefix router_address used_address_count dns_servers search_domain",
 	fetchPage: (*session).fetchSubnets,

@@ -10,11 +10,6 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-func init() {
-	register(newTenantCommand)
-	register(newQuotaCommand)
-}
-
 const (
 	tenantColumns = "name id version subnet_count port_count rule_count route_count"
 	quotaColumns  = "name quota.max_subnets quota.max_ports quota.max_rules quota.max_routes quota.max_writes_per_second"

@@ -12,8 +12,6 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-func init() { register(newTokenCommand) }
-
 const tokenColumns = "name id tenant access create_time expire_time revoked"
 
 const maxTokenLifetime = 100 * 365 * 24 * time.Hour

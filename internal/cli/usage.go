@@ -9,8 +9,6 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-func init() { register(newUsageCommand) }
-
 func newUsageCommand() *cobra.Command {
 	s := &session{}
 	request := &fathomv1.ListTenantUsageRequest{}

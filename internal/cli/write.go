@@ -17,8 +17,6 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-func init() { register(newWaitCommand) }
-
 // writer is a session of a command that writes to a tenant.
 type writer struct {
 	session
