@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/host"
+	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/renewal"
@@ -44,7 +46,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer listener.Close()
 	identity := config.Credentials.Identity()
 	a := &hostAgent{table: portTable{
-		owner: xxhash.Sum64String(identity.ClusterID + "/" + identity.Name), ports: map[uint64]*core.Port{}, attachments: map[uint64]*attachment{},
+		scheduler: worker.NewScheduler(runtime.GOMAXPROCS(0)),
+		owner:     xxhash.Sum64String(identity.ClusterID + "/" + identity.Name), ports: map[uint64]*core.Port{}, attachments: map[uint64]*attachment{},
 	}}
 	a.frontend.Store(new(""))
 	if a.runtime, err = host.NewRuntime(host.RuntimeConfig{DataDirectory: config.DataDirectory, PollerCount: 1}); err != nil {
@@ -55,7 +58,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, a.runtime.Close()) }()
 	a.table.host, err = a.runtime.NewHost(host.HostConfig{
 		Credentials: config.Credentials, UnderlayAddress: config.UnderlayAddress, Frontends: config.Frontends,
-		Limits: core.Config{ReplyPort: config.UnderlayAddress.Port()},
+		Limits:    core.Config{ReplyPort: config.UnderlayAddress.Port()},
+		Scheduler: a.table.scheduler,
 		Observer: host.Observer{
 			PortAdded:   func(port core.Port) { a.table.setPort(port.ID, &port) },
 			PortRemoved: func(port core.Port) { a.table.setPort(port.ID, nil) },

@@ -2,14 +2,24 @@ package agent
 
 import (
 	"cmp"
+	"sync"
 	"sync/atomic"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
 	"fathom.example/fathom/internal/agent/guest/device"
 	"fathom.example/fathom/internal/agent/host"
+	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/network/packet"
 )
+
+// frameBatch is frames from a guest, with the memory for their packets.
+type frameBatch struct {
+	buffer  *device.ReadBuffer
+	decoded guest.Batch
+}
+
+var frameBatchPool = sync.Pool{New: func() any { return &frameBatch{buffer: device.NewReadBuffer()} }}
 
 // attachment moves packets between one guest's device and the host.
 type attachment struct {
@@ -25,19 +35,19 @@ type attachment struct {
 	// firstPort is the first one that was set. After a restart it is the saved port, for which the device is configured.
 	firstPort atomic.Pointer[core.Port]
 
-	outbound, inbound *stage
+	// outbound serves the guest's frames.
+	outbound *worker.Queue[frameBatch]
 }
 
 // openAttachment makes the guest's frames queue until forwardFrames runs.
-func openAttachment(host *host.Host, guestDevice *device.Device) (*attachment, error) {
+func openAttachment(host *host.Host, scheduler *worker.Scheduler, guestDevice *device.Device) (*attachment, error) {
 	socket, err := guestDevice.OpenSocket()
 	if err != nil {
 		return nil, err
 	}
 	a := &attachment{device: guestDevice, socket: socket, host: host}
 	a.writer = guestWriter{neighbors: &a.link.Neighbors, socket: socket, countDrops: a.countDrops}
-	a.outbound = startStage(outboundQueueLength, func(batch *guest.Batch) { a.endpoint.Send(batch.Packets) })
-	a.inbound = startStage(inboundQueueLength, func(batch *guest.Batch) { a.writer.writePackets(batch.Packets) })
+	a.outbound = worker.NewQueue(scheduler, a, &frameBatchPool)
 	return a, nil
 }
 
@@ -50,6 +60,9 @@ func (a *attachment) connect() (err error) {
 // setPort sets the guest's port, which is nil if it is not bound to the host.
 func (a *attachment) setPort(port *core.Port) {
 	a.firstPort.CompareAndSwap(nil, port)
+	if port != nil {
+		a.outbound.TenantID.Store(port.TenantID)
+	}
 	a.link.SetPort(port)
 	a.sendAnnouncements()
 	a.writer.releasePackets()
@@ -71,34 +84,33 @@ func (a *attachment) refreshNeighbors() { a.socket.WriteFrames(a.link.Neighbors.
 func (a *attachment) sendAnnouncements() { a.socket.WriteFrames(a.link.BuildAnnouncements()) }
 
 // forwardFrames handles the guest's frames until close.
-func (a *attachment) forwardFrames() {
-	a.socket.ReadFrames(func(frames [][]byte) {
-		for len(frames) > 0 {
-			batch := batchPool.Get().(*guest.Batch)
-			for ; len(frames) > 0 && len(batch.Packets) < fullBatchSize; frames = frames[1:] {
-				if reason := a.link.Decode(frames[0], batch); reason != packet.DropNone {
-					a.countDrops(reason, 1)
-				}
-			}
-			if len(batch.Replies) > 0 {
-				a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(batch.Replies))
-			}
-			a.outbound.submit(batch)
-		}
-		a.writer.releasePackets()
-	})
+func (a *attachment) forwardFrames() { a.outbound.Run(a.socket) }
+
+// ReadBatch implements worker.Source.
+func (a *attachment) ReadBatch(batch *frameBatch) worker.Fill {
+	return worker.ComputeFill(a.socket.ReadFrames(batch.buffer))
 }
 
-// Deliver implements host.Attachment. It never waits, so a slow guest does not delay the packets of others.
-func (a *attachment) Deliver(deliveries []core.Delivery) {
-	batch := batchPool.Get().(*guest.Batch)
-	for _, delivery := range deliveries {
-		batch.AddCopy(delivery.Packet)
+// ProcessBatch implements worker.Source.
+func (a *attachment) ProcessBatch(batch *frameBatch, turn worker.Turn) {
+	decoded := &batch.decoded
+	decoded.Reset()
+	for _, frame := range batch.buffer.Frames {
+		if reason := a.link.Decode(frame, decoded); reason != packet.DropNone {
+			a.countDrops(reason, 1)
+		}
 	}
-	if !a.inbound.trySubmit(batch) {
-		a.countDrops(packet.DropGuestQueue, len(deliveries))
+	if len(decoded.Replies) > 0 {
+		a.countDrops(packet.DropGuestQueue, a.socket.WriteFrames(decoded.Replies))
 	}
+	if len(decoded.Packets) > 0 {
+		a.endpoint.SendBatch(host.Batch{Packets: decoded.Packets, HasValidChecksums: !decoded.HasGuestChecksums, Turn: turn})
+	}
+	a.writer.releasePackets()
 }
+
+// Deliver implements host.Attachment.
+func (a *attachment) Deliver(deliveries []core.Delivery) { a.writer.writeDeliveries(deliveries) }
 
 func (a *attachment) countDrops(reason packet.DropReason, count int) {
 	if count > 0 {
@@ -119,9 +131,7 @@ func (a *attachment) pollDevice() (isDeleted bool) {
 func (a *attachment) close() {
 	a.pollDevice()
 	a.socket.Close()
-	a.outbound.stop()
 	if a.endpoint != nil {
 		a.endpoint.Detach()
 	}
-	a.inbound.stop()
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -19,7 +20,12 @@ const (
 	minQueryInterval = time.Millisecond
 )
 
-var encoderPool = sync.Pool{New: func() any { return new(guest.Encoder) }}
+type packetEncoder struct {
+	guest.Encoder
+	packets [][]byte
+}
+
+var encoderPool = sync.Pool{New: func() any { return new(packetEncoder) }}
 
 // frameWriter is the part of a device.Socket that a guestWriter uses.
 type frameWriter interface {
@@ -40,10 +46,23 @@ type guestWriter struct {
 	queriedAt    time.Time
 }
 
+// writeDeliveries is writePackets for the packets of deliveries.
+func (w *guestWriter) writeDeliveries(deliveries []core.Delivery) {
+	encoder := encoderPool.Get().(*packetEncoder)
+	encoder.TrustsChecksums = true
+	for _, delivery := range deliveries {
+		encoder.packets = append(encoder.packets, delivery.Packet)
+		encoder.TrustsChecksums = encoder.TrustsChecksums && delivery.HasValidChecksum
+	}
+	w.writePackets(&encoder.Encoder, encoder.packets)
+	encoder.packets = encoder.packets[:0]
+	encoderPool.Put(encoder)
+}
+
 // writePackets neither blocks nor retains packets, and keeps their order.
-func (w *guestWriter) writePackets(packets [][]byte) {
+func (w *guestWriter) writePackets(encoder *guest.Encoder, packets [][]byte) {
 	if w.waitingBytes.Load() == 0 {
-		packets = w.writeUntilUnresolved(packets, w.neighbors.ResolveMAC)
+		packets = w.writeUntilUnresolved(encoder, packets, w.neighbors.ResolveMAC)
 	}
 	if len(packets) == 0 {
 		return
@@ -92,7 +111,7 @@ func (w *guestWriter) expirePackets() {
 type macResolver func(destination netip.Addr) (mac guest.MAC, isResolved bool)
 
 func (w *guestWriter) writeWaitingPackets(resolveMAC macResolver) {
-	remaining := w.writeUntilUnresolved(w.waiting.Packets, resolveMAC)
+	remaining := w.writeUntilUnresolved(new(guest.Encoder), w.waiting.Packets, resolveMAC)
 	if len(remaining) < len(w.waiting.Packets) {
 		w.queriedAt = time.Time{} // The next packet needs another query.
 	}
@@ -105,9 +124,7 @@ func (w *guestWriter) writeWaitingPackets(resolveMAC macResolver) {
 }
 
 // writeUntilUnresolved sends packets up to the first whose MAC is unknown, and returns the rest.
-func (w *guestWriter) writeUntilUnresolved(packets [][]byte, resolveMAC macResolver) [][]byte {
-	encoder := encoderPool.Get().(*guest.Encoder)
-	defer encoderPool.Put(encoder)
+func (w *guestWriter) writeUntilUnresolved(encoder *guest.Encoder, packets [][]byte, resolveMAC macResolver) [][]byte {
 	for len(packets) > 0 {
 		mac, count := measureRun(packets, resolveMAC)
 		if count == 0 {

@@ -60,7 +60,7 @@ func TestPacketWaitsForItsPortAndForTheGuestsMAC(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var link guest.Link
 		writer, recorder := newGuestWriter(&link)
-		writer.writePackets([][]byte{remotePort.BuildUDP(1, localPort, 2, 0)})
+		writer.writePackets(new(guest.Encoder), [][]byte{remotePort.BuildUDP(1, localPort, 2, 0)})
 		require.Empty(t, recorder.takeDestinations())
 
 		link.SetPort(decodeLocalPort(t))
@@ -82,11 +82,11 @@ func TestSilentGuestDelaysOnlyItsFirstPackets(t *testing.T) {
 		link.SetPort(port)
 		writer, recorder := newGuestWriter(&link)
 		packets := [][]byte{remotePort.BuildUDP(1, localPort, 2, 0)}
-		writer.writePackets(packets)
+		writer.writePackets(new(guest.Encoder), packets)
 		time.Sleep(resolutionTimeout)
 		synctest.Wait()
 		require.Equal(t, []guest.MAC{broadcastMAC, port.MAC}, recorder.takeDestinations())
-		writer.writePackets(packets)
+		writer.writePackets(new(guest.Encoder), packets)
 		require.Equal(t, []guest.MAC{port.MAC}, recorder.takeDestinations())
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"fathom.example/fathom/internal/agent/guest"
 	"fathom.example/fathom/internal/agent/guest/device"
 	"fathom.example/fathom/internal/agent/host"
+	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/base/notify"
 )
 
@@ -28,7 +29,8 @@ var (
 
 // portTable joins the ports that are bound to the host with their attachments. Either can come first.
 type portTable struct {
-	host *host.Host
+	scheduler *worker.Scheduler
+	host      *host.Host
 	// owner marks this agent's devices.
 	owner uint64
 
@@ -71,7 +73,7 @@ func (t *portTable) startHost() error {
 	}
 	var restored []*attachment
 	for _, guestDevice := range devices {
-		attached, err := openAttachment(t.host, guestDevice)
+		attached, err := openAttachment(t.host, t.scheduler, guestDevice)
 		if err == nil {
 			err = t.addAttachment(attached)
 		}
@@ -159,7 +161,7 @@ func (t *portTable) attachPort(ctx context.Context, portID uint64, target device
 // startAttachment configures the guest after the socket is open and before the host delivers to it. The first
 // packets of neither direction are therefore lost. port is nil if it is not bound to the host.
 func (t *portTable) startAttachment(guestDevice *device.Device, port *core.Port) error {
-	attached, err := openAttachment(t.host, guestDevice)
+	attached, err := openAttachment(t.host, t.scheduler, guestDevice)
 	if err != nil {
 		return err
 	}

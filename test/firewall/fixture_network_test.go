@@ -19,6 +19,7 @@ import (
 	gatewaycore "fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/gateway/gatewaytest"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -249,6 +250,7 @@ type host struct {
 	machine     *agentcore.Machine
 	disk        agentcore.SavedState
 	connections conntrack.MemoryStorage
+	codec       geneve.Codec
 }
 
 func (h *host) start() {
@@ -308,7 +310,10 @@ func (h *host) appendDeparture(departures []*sessionv1.Departure, p *port) []*se
 	return departures
 }
 
-// AllocateDatagram implements the agent's Output.
+// Transmit implements the agent's Output.
+func (h *host) Transmit(transmission agentcore.Transmission) { transmission.Seal(&h.codec, h) }
+
+// AllocateDatagram implements the agent's DatagramAllocator.
 func (h *host) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 	sent := packet.Datagram{Source: h.address, Data: make([]byte, length)}
 	h.network.queue = append(h.network.queue, queuedDatagram{sent, destination})

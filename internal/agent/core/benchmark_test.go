@@ -20,8 +20,13 @@ type discardingOutput struct {
 	buffer        [geneve.MaxDatagramLength]byte
 	last          []byte
 	deliveryCount int
+	codec         geneve.Codec
 }
 
+// Transmit implements the agent's Output.
+func (o *discardingOutput) Transmit(transmission core.Transmission) { transmission.Seal(&o.codec, o) }
+
+// AllocateDatagram implements the agent's DatagramAllocator.
 func (o *discardingOutput) AllocateDatagram(_ netip.AddrPort, length int) []byte {
 	o.last = o.buffer[:length]
 	return o.last

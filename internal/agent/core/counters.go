@@ -50,6 +50,15 @@ func (c *counters) addDrops(reason packet.DropReason, count uint64) {
 	c.drops[reason] += count
 }
 
+func (c *counters) addDeliveries(path Path, packetCount, byteCount int) {
+	if path == PathDirect {
+		c.events[counterDeliveredDirect] += uint64(packetCount)
+	} else {
+		c.events[counterDeliveredGateway] += uint64(packetCount)
+	}
+	c.events[counterDeliveredBytes] += uint64(byteCount)
+}
+
 func (c *counters) add(other *counters) {
 	for index, count := range other.events {
 		c.events[index] += count
@@ -80,8 +89,14 @@ func (c *counters) toMap() map[string]uint64 {
 
 // dropOnPort counts a discarded packet of p.
 func (m *Machine) dropOnPort(now Time, p *port, reason packet.DropReason) {
-	p.counters.addDrops(reason, 1)
-	m.report.addDrops(now, p.TenantID, reason, 1)
+	m.countPortDrops(now, p, reason, 1)
+}
+
+func (m *Machine) countPortDrops(now Time, p *port, reason packet.DropReason, count int) {
+	if reason != packet.DropNone && count > 0 {
+		p.counters.addDrops(reason, uint64(count))
+		m.report.addDrops(now, p.TenantID, reason, uint64(count))
+	}
 }
 
 // dropOnHost counts a discarded packet without a local port. tenantID is 0 if the packet was not authenticated.
@@ -92,10 +107,10 @@ func (m *Machine) dropOnHost(now Time, tenantID uint64, reason packet.DropReason
 
 // CountDrops counts packets that the driver discarded: on portID if that is bound to the host, otherwise on the host.
 func (m *Machine) CountDrops(now Time, portID uint64, reason packet.DropReason, count uint64) {
-	target, tenantID := &m.counters, uint64(0)
 	if p := m.ports.Get(portID); p != nil {
-		target, tenantID = &p.counters, p.TenantID
+		m.countPortDrops(now, p, reason, int(count))
+		return
 	}
-	target.addDrops(reason, count)
-	m.report.addDrops(now, tenantID, reason, count)
+	m.counters.addDrops(reason, count)
+	m.report.addDrops(now, 0, reason, count)
 }

@@ -95,10 +95,10 @@ func (m *Machine) answerDirectPacket(
 	m.sendDatagram(source, &answer, message.encode(0), output)
 }
 
-// checkDirectPath returns true if the packet with header and length bytes may use rule's path now. It then sets the
+// checkDirectPath returns true if the packets of run may use rule's path now. It then sets the
 // packet's subpath in header, and adds a request for confirmation when one is due.
 func (m *Machine) checkDirectPath(
-	now Time, p *port, rule *directRule, header *geneve.Header, length int, flowHash uint32, output Output,
+	now Time, p *port, rule *directRule, header *geneve.Header, run [][]byte, flowHash uint32, output Output,
 ) bool {
 	l := &rule.liveness
 	if rule.isConfirmed && now-max(l.sentAt, l.confirmedAt) >= confirmationLifetime {
@@ -112,7 +112,7 @@ func (m *Machine) checkDirectPath(
 	}
 	header.SubpathIndex = l.selectSubpath(now, flowHash, func(request probe) { m.probePath(now, p, rule, request, output) })
 	const sparseInterval = 0 // No other host would report the failure of this path.
-	if l.recordPacket(now, header.SubpathIndex, length, sparseInterval) {
+	if l.recordPackets(now, header.SubpathIndex, run, sparseInterval) {
 		header.Flags |= geneve.FlagConfirm
 		header.Token = makeRequestToken(now, rule.peerAddress)
 	}

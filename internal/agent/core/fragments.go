@@ -91,7 +91,7 @@ func (m *Machine) recordFirstFragment(now Time, p *port, info *packet.Info, traf
 		p.fragments.heldBytes -= len(data)
 		var heldInfo packet.Info
 		_ = heldInfo.Parse(data) // It was parsed before it was held.
-		if reason := m.fragmentAndTransmit(now, p, data, &heldInfo, traffic, output); reason != packet.DropNone {
+		if reason := m.fragmentAndTransmit(now, p, [][]byte{data}, &heldInfo, traffic, output); reason != packet.DropNone {
 			m.dropOnPort(now, p, reason)
 		}
 	}
@@ -99,14 +99,15 @@ func (m *Machine) recordFirstFragment(now Time, p *port, info *packet.Info, traf
 	p.fragments.forgetIfComplete(datagram, info)
 }
 
-// sendLaterFragment transmits a non-first fragment, or holds it until the first fragment is sent.
-func (m *Machine) sendLaterFragment(now Time, p *port, data []byte, info *packet.Info, output Output) packet.DropReason {
+// sendLaterFragment transmits a run of one non-first fragment, or holds it until the first fragment is sent.
+func (m *Machine) sendLaterFragment(now Time, p *port, run [][]byte, info *packet.Info, output Output) packet.DropReason {
 	datagram := m.trackFragment(now, p, info)
 	if datagram.hasFirstFragment {
 		traffic := datagram.traffic
 		p.fragments.forgetIfComplete(datagram, info)
-		return m.fragmentAndTransmit(now, p, data, info, traffic, output)
+		return m.fragmentAndTransmit(now, p, run, info, traffic, output)
 	}
+	data := run[0]
 	if p.fragments.heldBytes+len(data) > maxHeldFragmentBytes {
 		return packet.DropFragmentLimit
 	}

@@ -17,7 +17,7 @@ var gatewayProbeBackoff = backoff.Exponential{Min: 20 * time.Millisecond, Max: t
 
 // sendToGateway sends a data packet or a ControlRelay message to the active gateway that flowHash selects. It returns
 // false if the host knows none.
-func (m *Machine) sendToGateway(now Time, header *geneve.Header, payload []byte, flowHash uint32, output Output) bool {
+func (m *Machine) sendToGateway(now Time, header *geneve.Header, run [][]byte, flowHash uint32, output Output) bool {
 	s := &m.gateways
 	if len(s.active) == 0 {
 		return false
@@ -26,15 +26,15 @@ func (m *Machine) sendToGateway(now Time, header *geneve.Header, payload []byte,
 	selected := &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
 	l := &selected.liveness
 	header.SubpathIndex = l.selectSubpath(now, flowHash, func(request probe) { m.probeGateway(now, selected, request, output) })
-	if selected.state != gatewayFailed && l.recordPacket(now, header.SubpathIndex, len(payload), s.getSparseInterval(now)) {
+	if selected.state != gatewayFailed && l.recordPackets(now, header.SubpathIndex, run, s.getSparseInterval(now)) {
 		if header.Flags&geneve.FlagReturned == 0 {
 			header.Flags |= geneve.FlagConfirm
 			header.Token = makeRequestToken(now, selected.address)
 		} else { // A returned packet has a token of its own.
-			m.probeGateway(now, selected, probe{header.SubpathIndex, len(payload)}, output)
+			m.probeGateway(now, selected, probe{header.SubpathIndex, len(run[0])}, output)
 		}
 	}
-	m.sendDatagram(selected.address, header, payload, output)
+	m.sendDatagrams(selected.address, header, run, output)
 	if s.isDegraded && now >= s.probeAt {
 		m.probeCandidates(now, output)
 	}

@@ -65,6 +65,7 @@ type testHost struct {
 	datagrams   []sentDatagram
 	deliveries  []portDelivery
 	pathChanges []core.Path
+	codec       geneve.Codec
 }
 
 // newHost returns a synchronized host with attached ports.
@@ -79,6 +80,10 @@ func newHost(t testing.TB, address netip.AddrPort, ports ...agenttest.Port) *tes
 	return h
 }
 
+// Transmit implements the agent's Output.
+func (h *testHost) Transmit(transmission core.Transmission) { transmission.Seal(&h.codec, h) }
+
+// AllocateDatagram implements the agent's DatagramAllocator.
 func (h *testHost) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 	h.datagrams = append(h.datagrams, sentDatagram{destination: destination, data: make([]byte, length)})
 	return h.datagrams[len(h.datagrams)-1].data

@@ -130,9 +130,10 @@ func (l *liveness) findWitness(index uint8) (witness uint8, isFound bool) {
 	return 0, false
 }
 
-// recordPacket records a data packet of length bytes, and returns true if it is to carry a request. Sparse traffic
+// recordPackets records a run of data packets, and returns true if the first is to carry a request. Sparse traffic
 // carries one at least every sparseInterval.
-func (l *liveness) recordPacket(now Time, index uint8, length int, sparseInterval time.Duration) (isRequest bool) {
+func (l *liveness) recordPackets(now Time, index uint8, run [][]byte, sparseInterval time.Duration) (isRequest bool) {
+	length := len(run[0])
 	s := l.getSubpath(index)
 	switch {
 	case s.unansweredSince != 0:
@@ -147,8 +148,8 @@ func (l *liveness) recordPacket(now Time, index uint8, length int, sparseInterva
 	if now-s.sentAt >= tailProbeDelay {
 		s.runLength = 0
 	}
-	s.runLength++
-	s.uncheckedCount++
+	s.runLength += len(run)
+	s.uncheckedCount += len(run)
 	s.sentLength = min(length, len(probePadding))
 	s.sentAt = now
 	l.sentAt = now

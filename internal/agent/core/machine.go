@@ -58,6 +58,7 @@ type Machine struct {
 	returns       returnTracker
 	handoffs      handoffs
 	lastRejectAt  Time
+	lastDelivered deliveredPacket
 	paths         pathWatcher
 
 	counters counters
@@ -95,8 +96,9 @@ type port struct {
 	learnedAt  Time
 	isAttached bool
 
-	connections *conntrack.Table // nil until the first delivery
+	connections *conntrack.Table // nil while the port has no connection
 	fragments   fragmentTracker
+	limiter     rateLimiter
 	meters      meterTable
 	rules       ruleTable
 	counters    counters
@@ -240,10 +242,25 @@ func (m *Machine) sweep(now Time) {
 	}
 }
 
-// sendDatagram seals and sends a data packet or a control message.
-func (m *Machine) sendDatagram(destination netip.AddrPort, header *geneve.Header, payload []byte, output Output) {
-	header.ReplyPort = m.config.ReplyPort
-	datagram := output.AllocateDatagram(destination, geneve.HeaderLength+len(payload))
-	copy(datagram[geneve.HeaderLength:], payload)
-	m.codec.Seal(m.keyRing, header, datagram)
+// GetKeyRing returns the keys with which datagrams are authenticated, or nil.
+func (m *Machine) GetKeyRing() *geneve.KeyRing { return m.keyRing }
+
+// sendDatagrams sends payloads, which must stay unchanged, with one header.
+func (m *Machine) sendDatagrams(destination netip.AddrPort, header *geneve.Header, payloads [][]byte, output Output) {
+	if m.keyRing != nil {
+		header.ReplyPort = m.config.ReplyPort
+		output.Transmit(Transmission{destination, *header, payloads, m.keyRing})
+	}
+}
+
+// emptyPayloads saves most control messages an allocation.
+var emptyPayloads = [][]byte{nil}
+
+// sendDatagram sends a control message, whose body must stay unchanged.
+func (m *Machine) sendDatagram(destination netip.AddrPort, header *geneve.Header, body []byte, output Output) {
+	payloads := emptyPayloads
+	if len(body) > 0 {
+		payloads = [][]byte{body}
+	}
+	m.sendDatagrams(destination, header, payloads, output)
 }

@@ -18,13 +18,78 @@ const (
 	controlConnectionsReceived
 )
 
-// ReceiveDatagram processes one UDP payload. A delivered packet refers to the memory of datagram.
+// deliveredPacket describes the last packet that was delivered.
+type deliveredPacket struct {
+	port *port
+	path Path
+	// rule is the direct rule that metered the packet, or nil.
+	rule *directRule
+}
+
+// ReceiveDatagram authenticates and processes one UDP payload. A delivered packet refers to the memory of datagram.
 func (m *Machine) ReceiveDatagram(now Time, datagram packet.Datagram, output Output) {
-	var header geneve.Header
-	if reason := m.codec.Open(m.keyRing, &header, datagram.Data); reason != packet.DropNone {
+	if reason := m.codec.Authenticate(m.keyRing, datagram.Data); reason != packet.DropNone {
 		m.dropOnHost(now, 0, reason)
 		return
 	}
+	m.ReceiveAuthenticated(now, []packet.Datagram{datagram}, output)
+}
+
+// ReceiveAuthenticated is ReceiveDatagram for datagrams that the driver has authenticated with GetKeyRing. It decides
+// once for each run of packets.
+func (m *Machine) ReceiveAuthenticated(now Time, datagrams []packet.Datagram, output Output) {
+	var header geneve.Header
+	for len(datagrams) > 0 {
+		_ = header.Decode(datagrams[0].Data) // Authentication includes its checks.
+		m.lastDelivered = deliveredPacket{}
+		m.processDatagram(now, header, datagrams[0], output)
+		count := 1
+		// Each returned packet has a token of its own to redeem.
+		if len(datagrams) > 1 && m.lastDelivered.port != nil && header.Flags&geneve.FlagReturned == 0 {
+			count = m.deliverRestOfRun(now, &header, datagrams, output)
+		}
+		datagrams = datagrams[count:]
+	}
+}
+
+// deliverRestOfRun delivers the packets that continue the run of the first datagram, which has just been delivered.
+// It returns the length of the run.
+func (m *Machine) deliverRestOfRun(now Time, header *geneve.Header, datagrams []packet.Datagram, output Output) int {
+	p := m.lastDelivered.port
+	first := &datagrams[0]
+	var info packet.Info
+	if info.Parse(first.Data[geneve.HeaderLength:]) != nil || !info.StartsRun() {
+		return 1
+	}
+	delivery := Delivery{Path: m.lastDelivered.path, HasValidChecksum: header.Flags&geneve.FlagChecksummed != 0}
+	count := 1
+	byteCount := 0
+	for ; count < len(datagrams); count++ {
+		next := &datagrams[count]
+		if next.ECN != first.ECN || !geneve.HaveEqualFields(first.Data, next.Data) {
+			break
+		}
+		payload := next.Data[geneve.HeaderLength:]
+		if !packet.DecapsulateECN(payload, next.ECN) || !info.ContinuesRun(first.Data[geneve.HeaderLength:], payload) {
+			break
+		}
+		delivery.Packet = payload
+		byteCount += len(payload)
+		output.DeliverPacket(p.ID, delivery)
+	}
+	if count == 1 {
+		return 1
+	}
+	lastInfo := describeLastPacket(&info, delivery.Packet)
+	m.trackInbound(now, p, delivery.Packet, &lastInfo, header)
+	p.counters.addDeliveries(delivery.Path, count-1, byteCount)
+	if rule := m.lastDelivered.rule; rule != nil {
+		rule.receivedBytes += uint64(byteCount)
+	}
+	return count
+}
+
+func (m *Machine) processDatagram(now Time, header geneve.Header, datagram packet.Datagram, output Output) {
 	payload := datagram.Data[geneve.HeaderLength:]
 	source := header.GetReplyAddress(datagram.Source)
 	if header.Flags&geneve.FlagConfirm != 0 {
@@ -94,8 +159,9 @@ func (m *Machine) receiveFromGateway(now Time, header *geneve.Header, payload []
 	}
 	if rule := p.rules.findByAddress(info.Destination, info.Source); rule != nil {
 		rule.receivedBytes += uint64(len(payload))
+		m.lastDelivered.rule = rule
 	}
-	m.deliverPacket(now, p, header, &info, Delivery{payload, PathGateway}, output)
+	m.deliverPacket(now, p, header, &info, Delivery{Packet: payload, Path: PathGateway}, output)
 	return true
 }
 
@@ -123,7 +189,8 @@ func (m *Machine) receiveDirect(now Time, source netip.AddrPort, header *geneve.
 			header.Flags |= geneve.FlagOpeningDenied
 		}
 		rule.receivedBytes += uint64(len(payload))
-		m.deliverPacket(now, p, header, &info, Delivery{payload, PathDirect}, output)
+		m.lastDelivered.rule = rule
+		m.deliverPacket(now, p, header, &info, Delivery{Packet: payload, Path: PathDirect}, output)
 		return
 	}
 	if !isPathAccepted && (isConfirmRequested || now-m.lastRejectAt >= minRejectInterval) {
@@ -148,12 +215,10 @@ func (m *Machine) deliverPacket(now Time, p *port, header *geneve.Header, info *
 		m.dropOnPort(now, p, packet.DropFirewall)
 		return
 	}
-	if delivery.Path == PathDirect {
-		p.counters.events[counterDeliveredDirect]++
-	} else {
-		p.counters.events[counterDeliveredGateway]++
-	}
-	p.counters.events[counterDeliveredBytes] += uint64(len(delivery.Packet))
+	p.counters.addDeliveries(delivery.Path, 1, len(delivery.Packet))
+	m.lastDelivered.port = p
+	m.lastDelivered.path = delivery.Path
+	delivery.HasValidChecksum = header.Flags&geneve.FlagChecksummed != 0
 	output.DeliverPacket(p.ID, delivery)
 }
 
@@ -197,7 +262,7 @@ func (m *Machine) returnPacket(now Time, header *geneve.Header, payload []byte, 
 		m.dropOnHost(now, header.TenantID, packet.DropHopLimit)
 	case !m.returns.admit(now, header):
 		m.dropOnHost(now, header.TenantID, packet.DropReturnLimit)
-	case !m.sendToGateway(now, header, payload, hashFlow(&info), output):
+	case !m.sendToGateway(now, header, [][]byte{payload}, hashFlow(&info), output):
 		m.dropOnHost(now, header.TenantID, packet.DropNoGateway)
 	default:
 		m.counters.events[counterReturned]++

@@ -83,7 +83,7 @@ func (m *Machine) sendRelayProbe(now Time, p *port, rule *directRule, length int
 	message := pathMessage{flags: pathRequest, key: rule.key, requestToken: makeRequestToken(now, rule.peerAddress)}
 	body := geneve.AppendRelayAddress(nil, rule.peerAddress)
 	body = append(body, message.encode(length-geneve.RelayAddressLength)...)
-	m.sendToGateway(now, &header, body, mixToken(message.requestToken), output)
+	m.sendToGateway(now, &header, [][]byte{body}, mixToken(message.requestToken), output)
 }
 
 // mixToken returns a flow hash that differs between probes, so that they try each gateway and subpath.
@@ -103,7 +103,7 @@ func (m *Machine) receiveRelayedMessage(now Time, header *geneve.Header, body []
 		}
 		confirmation := pathMessage{flags: pathConfirm, key: message.key, confirmedToken: message.requestToken}
 		body := append(geneve.AppendRelayAddress(nil, peerAddress), confirmation.encode(0)...)
-		m.sendToGateway(now, &answer, body, mixToken(message.requestToken), output)
+		m.sendToGateway(now, &answer, [][]byte{body}, mixToken(message.requestToken), output)
 		return
 	}
 	p := m.findDestination(header)

@@ -12,27 +12,35 @@ import (
 
 var limitedBroadcast = netip.AddrFrom4([4]byte{255, 255, 255, 255})
 
-// SendPackets forwards IP packets from the VM of portID, and neither retains nor modifies them. It discards them and
-// returns false if the port is not bound to the host.
+// SendPackets forwards IP packets from the VM of portID, and does not modify them. It discards them and returns false
+// if the port is not bound to the host.
 func (m *Machine) SendPackets(now Time, portID uint64, packets [][]byte, output Output) bool {
 	p := m.ports.Get(portID)
 	if p == nil {
 		m.CountDrops(now, portID, packet.DropPortInactive, uint64(len(packets)))
 		return false
 	}
-	for _, data := range packets {
-		if reason := m.sendPacket(now, p, data, output); reason != packet.DropNone {
-			m.dropOnPort(now, p, reason)
+	var info packet.Info
+	for len(packets) > 0 {
+		if info.Parse(packets[0]) != nil {
+			m.dropOnPort(now, p, packet.DropMalformed)
+			packets = packets[1:]
+			continue
+		}
+		run := measureRun(packets, &info, p.MTU)
+		packets = packets[len(run):]
+		admitted := p.limiter.admit(now, p.Message, run)
+		m.countPortDrops(now, p, packet.DropRateLimit, len(run)-len(admitted))
+		if len(admitted) > 0 {
+			m.countPortDrops(now, p, m.sendRun(now, p, admitted, &info, output), len(admitted))
 		}
 	}
 	return true
 }
 
-func (m *Machine) sendPacket(now Time, p *port, data []byte, output Output) packet.DropReason {
-	var info packet.Info
+// sendRun decides once for a run of packets, of which the first has the headers info.
+func (m *Machine) sendRun(now Time, p *port, run [][]byte, info *packet.Info, output Output) packet.DropReason {
 	switch {
-	case info.Parse(data) != nil:
-		return packet.DropMalformed
 	case info.Destination.IsMulticast() || info.Destination == limitedBroadcast:
 		return packet.DropUnsupported
 	case !slices.Contains(p.Addresses, info.Source) && !p.Message.IpForwarding:
@@ -40,17 +48,18 @@ func (m *Machine) sendPacket(now Time, p *port, data []byte, output Output) pack
 	case m.keyRing == nil:
 		return packet.DropNotReady
 	case info.Length > p.MTU && info.DontFragment:
-		sendPacketTooBig(p, data, &info, output)
+		sendPacketTooBig(p, run[0], info, output)
 		return packet.DropTooBig
 	}
-	data = data[:info.Length]
 	if !info.HasTransportHeader() {
-		return m.sendLaterFragment(now, p, data, &info, output)
+		return m.sendLaterFragment(now, p, run, info, output)
 	}
-	traffic := m.trackOutbound(now, p, data, &info)
-	reason := m.fragmentAndTransmit(now, p, data, &info, traffic, output)
+	last := run[len(run)-1]
+	lastInfo := describeLastPacket(info, last)
+	traffic := m.trackOutbound(now, p, last, &lastInfo)
+	reason := m.fragmentAndTransmit(now, p, run, info, traffic, output)
 	if info.MoreFragments {
-		m.recordFirstFragment(now, p, &info, traffic, output)
+		m.recordFirstFragment(now, p, info, traffic, output)
 	}
 	return reason
 }
@@ -63,26 +72,30 @@ func sendPacketTooBig(p *port, data []byte, info *packet.Info, output Output) {
 	if index := slices.Index(p.Addresses, info.Source); index >= 0 {
 		source = p.Routers[index]
 	}
-	output.DeliverPacket(p.ID, Delivery{packet.AppendPacketTooBig(nil, source, data, info, p.MTU), PathLocal})
+	output.DeliverPacket(p.ID, Delivery{Packet: packet.AppendPacketTooBig(nil, source, data, info, p.MTU), Path: PathLocal})
 }
 
-// fragmentAndTransmit transmits data, as IPv4 fragments if it exceeds the MTU.
-func (m *Machine) fragmentAndTransmit(now Time, p *port, data []byte, info *packet.Info, traffic classification, output Output) packet.DropReason {
-	if len(data) <= p.MTU {
-		return m.transmit(now, p, data, info, traffic, output)
+// fragmentAndTransmit transmits run. A packet that exceeds the MTU is alone in its run, and becomes IPv4 fragments.
+func (m *Machine) fragmentAndTransmit(
+	now Time, p *port, run [][]byte, info *packet.Info, traffic classification, output Output,
+) packet.DropReason {
+	if info.Length <= p.MTU {
+		return m.transmit(now, p, run, info, traffic, output)
 	}
-	var buffer [geneve.MaxTenantMTU]byte
-	for offset := 0; ; {
+	var fragments [][]byte
+	for offset := 0; offset != 0 || len(fragments) == 0; {
 		var fragment []byte
-		fragment, offset = packet.AppendIPv4Fragment(buffer[:0], data, info, offset, p.MTU)
-		if reason := m.transmit(now, p, fragment, info, traffic, output); reason != packet.DropNone || offset == 0 {
-			return reason
-		}
+		fragment, offset = packet.AppendIPv4Fragment(make([]byte, 0, p.MTU), run[0], info, offset, p.MTU)
+		fragments = append(fragments, fragment)
 	}
+	return m.transmit(now, p, fragments, info, traffic, output)
 }
 
-// transmit sends one packet by a confirmed direct rule if that permits it, and otherwise to a gateway.
-func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, traffic classification, output Output) packet.DropReason {
+// transmit sends run by a confirmed direct rule if that permits it, and otherwise to a gateway.
+func (m *Machine) transmit(
+	now Time, p *port, run [][]byte, info *packet.Info, traffic classification, output Output,
+) packet.DropReason {
+	byteCount := countBytes(run)
 	header := geneve.Header{
 		TenantID:      p.TenantID,
 		Version:       max(m.tenants.Find(p.TenantID).version.applied, p.BoundVersion),
@@ -92,39 +105,35 @@ func (m *Machine) transmit(now Time, p *port, data []byte, info *packet.Info, tr
 		OpenerService: traffic.OpenerService,
 		Flags:         traffic.Flags,
 	}
-	p.counters.events[counterSentBytes] += uint64(len(data))
+	p.counters.events[counterSentBytes] += uint64(byteCount)
 	judged := policy.ReadTraffic(&header)
 	if rule := p.rules.findByAddress(info.Source, info.Destination); rule == nil {
-		m.meterPacket(now, p, info, makeServicePair(judged), len(data))
+		m.meterPacket(now, p, info, makeServicePair(judged), byteCount)
 	} else {
-		rule.sentBytes += uint64(len(data))
+		rule.sentBytes += uint64(byteCount)
 		// A routed packet whose TTL runs out is left to a gateway, which counts it.
 		if m.checkCoverage(now, rule, judged) &&
 			rule.outbound != nil && rule.outbound.Permits(judged, rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
-			m.checkDirectPath(now, p, rule, &header, len(data), hashFlow(info), output) {
-			m.transmitDirect(p, rule, &header, data, output)
+			m.checkDirectPath(now, p, rule, &header, run, hashFlow(info), output) {
+			m.transmitDirect(p, rule, &header, run, output)
 			return packet.DropNone
 		}
 	}
-	if !m.sendToGateway(now, &header, data, hashFlow(info), output) {
+	if !m.sendToGateway(now, &header, run, hashFlow(info), output) {
 		return packet.DropNoGateway
 	}
-	p.counters.events[counterSentGateway]++
+	p.counters.events[counterSentGateway] += uint64(len(run))
 	return packet.DropNone
 }
 
-func (m *Machine) transmitDirect(p *port, rule *directRule, header *geneve.Header, data []byte, output Output) {
+func (m *Machine) transmitDirect(p *port, rule *directRule, header *geneve.Header, run [][]byte, output Output) {
 	header.Destination = rule.peer
 	header.Flags |= geneve.FlagDirect
-	header.ReplyPort = m.config.ReplyPort
-	datagram := output.AllocateDatagram(rule.peerAddress, geneve.HeaderLength+len(data))
-	copy(datagram[geneve.HeaderLength:], data)
 	if rule.isRouted {
-		packet.DecrementTTL(datagram[geneve.HeaderLength:])
 		header.Flags |= geneve.FlagRouted
 	}
-	m.codec.Seal(m.keyRing, header, datagram)
-	p.counters.events[counterSentDirect]++
+	m.sendDatagrams(rule.peerAddress, header, run, output)
+	p.counters.events[counterSentDirect] += uint64(len(run))
 }
 
 // hashFlow returns a hash that is equal for all unfragmented packets of one direction of a connection.

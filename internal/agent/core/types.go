@@ -22,14 +22,16 @@ func (p Path) String() string { return [...]string{"gateway", "direct", "local"}
 
 // TenantVersion is a host's applied version of one tenant.
 type TenantVersion struct {
-	TenantID uint64 `json:"tenant_id"`
-	Version  uint64 `json:"version"`
+	TenantID uint64
+	Version  uint64
 }
 
 // Delivery is one IP packet for a VM.
 type Delivery struct {
 	Packet []byte
 	Path   Path
+	// HasValidChecksum is true if the source host computed the transport checksum.
+	HasValidChecksum bool
 }
 
 // PathChange records that an outbound flow switched between the gateways and a direct path.
@@ -45,52 +47,52 @@ type PathChange struct {
 // Status is a copy of a host's tables and counters.
 type Status struct {
 	// Synchronized is false from a start until a frontend has sent a linearizable slice.
-	Synchronized bool               `json:"synchronized"`
-	Tenants      []TenantStatus     `json:"tenants"`
-	Ports        []PortStatus       `json:"ports"`
-	DirectRules  []DirectRuleStatus `json:"direct_rules"`
-	Gateways     []GatewayStatus    `json:"gateways"`
+	Synchronized bool
+	Tenants      []TenantStatus
+	Ports        []PortStatus
+	DirectRules  []DirectRuleStatus
+	Gateways     []GatewayStatus
 	// Counters holds the nonzero host-wide counters by name, including those of removed ports.
-	Counters map[string]uint64 `json:"counters"`
+	Counters map[string]uint64
 }
 
 // TenantStatus holds the two versions of a tenant that has a port on the host.
 type TenantStatus struct {
-	TenantID       uint64 `json:"tenant_id"`
-	SliceVersion   uint64 `json:"slice_version"`
-	AppliedVersion uint64 `json:"applied_version"`
+	TenantID       uint64
+	SliceVersion   uint64
+	AppliedVersion uint64
 }
 
 // PortStatus is a port with its attachment state and its nonzero counters by name.
 type PortStatus struct {
 	Port
-	Attached        bool              `json:"attached"`
-	ConnectionCount int               `json:"connection_count"`
-	Counters        map[string]uint64 `json:"counters"`
+	Attached        bool
+	ConnectionCount int
+	Counters        map[string]uint64
 }
 
 // DirectRuleStatus describes one direct rule between a local port and a peer port.
 type DirectRuleStatus struct {
-	TenantID   uint64         `json:"tenant_id"`
-	PortID     uint64         `json:"port_id"`
-	PeerPortID uint64         `json:"peer_port_id"`
-	Local      netip.Prefix   `json:"local"`
-	Remote     netip.Prefix   `json:"remote"`
-	Peer       netip.AddrPort `json:"peer"`
+	TenantID   uint64
+	PortID     uint64
+	PeerPortID uint64
+	Local      netip.Prefix
+	Remote     netip.Prefix
+	Peer       netip.AddrPort
 	// Outbound and Inbound say whether packets of that direction resolve to the other port.
-	Outbound bool `json:"outbound"`
-	Inbound  bool `json:"inbound"`
+	Outbound bool
+	Inbound  bool
 	// Confirmed is true while outbound packets use the direct path.
-	Confirmed bool `json:"confirmed"`
+	Confirmed bool
 	// BytesPerSecond is the last measured rate of the busier direction.
-	BytesPerSecond uint64 `json:"bytes_per_second"`
+	BytesPerSecond uint64
 }
 
 // GatewayStatus describes one gateway, in the host's preference order.
 type GatewayStatus struct {
-	Address netip.AddrPort `json:"address"`
-	Failed  bool           `json:"failed"`
-	InUse   bool           `json:"in_use"`
+	Address netip.AddrPort
+	Failed  bool
+	InUse   bool
 }
 
 // Time is a monotonic timestamp with an arbitrary origin. It must be positive.
@@ -98,9 +100,8 @@ type Time = time.Duration
 
 // Output receives the effects of a call into a Machine. Its methods must not call the Machine.
 type Output interface {
-	// AllocateDatagram returns the buffer of a UDP payload for destination. The Machine fills it before it uses the
-	// Output again.
-	AllocateDatagram(destination netip.AddrPort, length int) []byte
+	// Transmit sends datagrams, now or before the caller reuses the memory that it passed in.
+	Transmit(transmission Transmission)
 	// DeliverPacket passes a packet to the VM of portID. The packet is part of the datagram that the caller passed
 	// in, or memory that the Machine does not use again.
 	DeliverPacket(portID uint64, delivery Delivery)

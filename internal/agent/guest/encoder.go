@@ -20,6 +20,9 @@ const (
 // segmentation offload, which the guest's stack processes once. The kernel segments it again for a guest without that
 // offload. The zero value is ready for use; it is not safe for concurrent use.
 type Encoder struct {
+	// TrustsChecksums skips the verification of the packets' checksums.
+	TrustsChecksums bool
+
 	frames  []Frame
 	parts   [][]byte
 	headers []byte
@@ -33,7 +36,7 @@ func (e *Encoder) Encode(destination MAC, packets [][]byte) []Frame {
 		first, headerStart, partStart := packets[0], len(e.headers), len(e.parts)
 		header := frameHeader{destination: destination, source: routerMAC, etherType: getEtherType(first)}
 		var info packet.Info
-		count, length := measureTCPRun(packets, &info)
+		count, length := e.measureTCPRun(packets, &info)
 		sharedLength := 0
 		if count == 1 {
 			e.headers = header.appendTo(e.headers)
@@ -67,11 +70,11 @@ func (e *Encoder) appendCoalescedHeaders(header frameHeader, first, last []byte,
 
 // measureTCPRun returns how many leading packets, at least 1, can be joined so that segmentation restores them
 // exactly. For a count above 1, length is that of the joined IP packet and info describes the first segment.
-func measureTCPRun(packets [][]byte, info *packet.Info) (count, length int) {
+func (e *Encoder) measureTCPRun(packets [][]byte, info *packet.Info) (count, length int) {
 	first := packets[0]
 	if len(packets) == 1 || info.Parse(first) != nil || info.Protocol != packet.ProtocolTCP || info.IsFragment() ||
 		info.TransportOffset != packet.GetIPHeaderLength(info.Source) || info.Length != len(first) ||
-		info.TCPFlags&^tcpFlagECE != packet.TCPAck || !hasValidChecksums(first, info) {
+		info.TCPFlags&^tcpFlagECE != packet.TCPAck || !e.hasValidChecksums(first, info) {
 		return 1, 0
 	}
 	for count, length = 1, len(first); count < min(len(packets), maxCoalescedCount); {
@@ -80,7 +83,7 @@ func measureTCPRun(packets [][]byte, info *packet.Info) (count, length int) {
 		if payloadLength <= 0 || len(next) > len(first) || length+payloadLength > maxCoalescedLength ||
 			!continuesIPHeader(first, next, info, count) ||
 			!continuesTCPHeader(first[info.TransportOffset:info.PayloadOffset], next[info.TransportOffset:info.PayloadOffset], length-info.PayloadOffset) ||
-			!hasValidChecksums(next, info) {
+			!e.hasValidChecksums(next, info) {
 			break
 		}
 		count, length = count+1, length+payloadLength
@@ -110,7 +113,10 @@ func continuesTCPHeader(first, next []byte, payloadOffset int) bool {
 }
 
 // hasValidChecksums guards coalescing, because the guest does not verify the checksum of a joined packet.
-func hasValidChecksums(data []byte, info *packet.Info) bool {
+func (e *Encoder) hasValidChecksums(data []byte, info *packet.Info) bool {
+	if e.TrustsChecksums {
+		return true
+	}
 	return packet.Sum(data[info.TransportOffset:], sumPseudoHeader(info, len(data))) == 0xffff &&
 		(info.Source.Is6() || packet.Sum(data[:info.TransportOffset], 0) == 0xffff)
 }

@@ -48,6 +48,8 @@ func (l *Link) BuildAnnouncements() []Frame {
 type Batch struct {
 	// Packets are IP packets to forward, with complete checksums.
 	Packets [][]byte
+	// HasGuestChecksums is true if the guest computed the transport checksum of one of Packets, which may be wrong.
+	HasGuestChecksums bool
 	// Replies are the virtual router's frames for the guest.
 	Replies []Frame
 	// memory holds the elements of Packets.

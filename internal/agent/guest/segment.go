@@ -71,6 +71,8 @@ func (b *Batch) addPacket(offload offloadHeader, data []byte, info *packet.Info)
 			checksum = 0xffff
 		}
 		binary.BigEndian.PutUint16(data[fieldOffset:], checksum)
+	} else {
+		b.HasGuestChecksums = true
 	}
 	b.AddCopy(data)
 	return packet.DropNone

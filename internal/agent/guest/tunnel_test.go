@@ -69,7 +69,7 @@ func TestSegmentationOfPacketsWithoutALengthField(t *testing.T) {
 			require.NoError(t, info.Parse(segment))
 			require.Equal(t, packet.GetIPHeaderLength(info.Source)+packet.TCPHeaderLength+segmentLength, info.Length)
 			require.EqualValues(t, index*segmentLength, binary.BigEndian.Uint32(segment[info.TransportOffset+tcpSequenceOffset:]))
-			require.True(t, hasValidChecksums(segment, &info))
+			require.True(t, new(Encoder).hasValidChecksums(segment, &info))
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -45,6 +46,9 @@ type HostConfig struct {
 	AllowSessionDatagram func(isInbound bool) bool
 	// Limits holds the limits of the host's tables. The zero value selects the defaults.
 	Limits core.Config
+	// Scheduler, if not nil, gives each port its own receive queue and goroutines. Without it one goroutine of the
+	// Runtime receives all of the host's packets, which costs a simulated host nothing.
+	Scheduler *worker.Scheduler
 	// Observer receives the host's events.
 	Observer Observer
 }

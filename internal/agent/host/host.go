@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/wire"
@@ -113,7 +114,6 @@ func (h *Host) getFilter() UnderlayFilter {
 // InjectOutbound sends datagram from the host's socket, bypassing the filter.
 func (h *Host) InjectOutbound(destination netip.AddrPort, datagram []byte) {
 	if step := h.beginStep(); step != nil {
-		step.filter = nil
 		copy(step.AllocateDatagram(destination, len(datagram)), datagram)
 		step.end()
 	}
@@ -237,13 +237,36 @@ func (h *Host) publishAttachment(portID uint64) {
 // Send forwards IP packets from the VM, synchronously, and neither retains nor modifies them. It returns false if
 // the host is stopped or the port is not bound to it; the packets are then discarded. Packets of one size and next
 // hop share one system call and one kernel buffer.
-func (e *Endpoint) Send(packets [][]byte) bool {
+func (e *Endpoint) Send(packets [][]byte) bool { return e.SendBatch(Batch{Packets: packets}) }
+
+// Batch is IP packets from a VM.
+type Batch struct {
+	Packets [][]byte
+	// HasValidChecksums is true if the caller computed all their transport checksums.
+	HasValidChecksums bool
+	// Turn orders batches that are sent concurrently.
+	Turn worker.Turn
+}
+
+// SendBatch is Send with the other fields of batch.
+func (e *Endpoint) SendBatch(batch Batch) bool {
 	step := e.host.beginStep()
 	if step == nil {
 		return false
 	}
 	defer step.end()
-	return !e.isDetached && step.machine.SendPackets(step.now, e.portID, packets, step)
+	if e.isDetached {
+		step.machine.CountDrops(step.now, e.portID, packet.DropPortInactive, uint64(len(batch.Packets)))
+		return false
+	}
+	step.turn = batch.Turn
+	isBound := step.machine.SendPackets(step.now, e.portID, batch.Packets, step)
+	if batch.HasValidChecksums {
+		for index := range step.transmissions {
+			step.transmissions[index].MarkChecksummed()
+		}
+	}
+	return isBound
 }
 
 // CountDrops counts packets of portID that its attachment discarded itself.

@@ -2,20 +2,14 @@ package host
 
 import (
 	"errors"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
-)
-
-const (
-	// readBatchSize is the number of messages per recvmmsg call. Each can hold 64 KiB of coalesced datagrams.
-	readBatchSize = 32
-	// maxDrainBatches bounds how long a flood of packets can delay an update.
-	maxDrainBatches = 256
 )
 
 // instance is a host between one start and the next stop.
@@ -26,10 +20,14 @@ type instance struct {
 	socket  *underlay.Socket
 	token   int
 	session *session
+	// portQueues is nil unless the host has a scheduler.
+	portQueues *portQueues
+	// keyRing is that of the state machine, for authentication outside a step.
+	keyRing atomic.Pointer[geneve.KeyRing]
 
 	// receiveMutex is held from a read of the socket until its packets are delivered, which keeps them in order.
 	receiveMutex sync.Mutex
-	// socketMutex is held for reading by every step, so that the socket is not closed under it.
+	// socketMutex is held for reading while a step sends, so that the socket is not closed under it.
 	socketMutex sync.RWMutex
 	// isStopped is written with receiveMutex, socketMutex and host.mutex held, and read with any of them.
 	isStopped bool
@@ -46,11 +44,14 @@ type instance struct {
 
 // startInstance makes machine the running state of h.
 func startInstance(h *Host, machine *core.Machine, hasSavedConnections bool) error {
-	socket, err := underlay.Listen(h.config.UnderlayAddress, underlay.Options{})
+	socket, err := listenOnUnderlay(&h.config)
 	if err != nil {
 		return err
 	}
 	i := &instance{host: h, socket: socket, machine: machine, hasStaleConnections: hasSavedConnections}
+	if h.config.Scheduler != nil {
+		i.portQueues = &portQueues{instance: i, scheduler: h.config.Scheduler}
+	}
 	i.session = newSession(i)
 	i.timer = time.AfterFunc(time.Hour, i.handleTimers)
 	ports := machine.ListPorts()
@@ -61,7 +62,7 @@ func startInstance(h *Host, machine *core.Machine, hasSavedConnections bool) err
 	}
 	h.running.Store(i)
 	step.end()
-	h.announcePorts(ports)
+	i.publishPorts(ports)
 
 	i.session.start()
 	if i.token, err = h.poller.add(i); err != nil {
@@ -69,6 +70,14 @@ func startInstance(h *Host, machine *core.Machine, hasSavedConnections bool) err
 		return errors.Join(err, i.closeSocket())
 	}
 	return nil
+}
+
+// publishPorts gives ports their receive queues, and announces them to the observer.
+func (i *instance) publishPorts(ports []*core.Port) {
+	if err := i.portQueues.assignPorts(ports); err != nil {
+		i.host.runtime.logger.Warn("some ports share a receive queue", "host_id", i.host.id, "error", err)
+	}
+	i.host.announcePorts(ports)
 }
 
 // stop ends the session and closes the socket. If isGraceful, it then waits until the state is saved.
@@ -88,6 +97,7 @@ func (i *instance) stop(isGraceful bool) error {
 func (i *instance) closeSocket() error {
 	i.receiveMutex.Lock()
 	defer i.receiveMutex.Unlock()
+	err := i.portQueues.close()
 	i.socketMutex.Lock()
 	defer i.socketMutex.Unlock()
 	i.host.mutex.Lock()
@@ -95,58 +105,7 @@ func (i *instance) closeSocket() error {
 	i.isStopped = true
 	i.host.running.Store(nil)
 	i.timer.Stop()
-	return i.socket.Close()
-}
-
-// receiveBatch processes one batch of queued datagrams, and returns true if the queue is then empty.
-func (i *instance) receiveBatch(reader *underlay.Reader) bool {
-	i.receiveMutex.Lock()
-	defer i.receiveMutex.Unlock()
-	if i.isStopped {
-		return true
-	}
-	datagrams, isDrained, err := reader.Read(i.socket)
-	if err != nil {
-		i.host.runtime.logger.Debug("underlay read failed", "host_id", i.host.id, "error", err)
-	}
-	if filter := i.host.getFilter(); filter != nil {
-		datagrams = slices.DeleteFunc(datagrams, func(datagram packet.Datagram) bool {
-			return !isSessionDatagram(datagram.Data) && !filter.AllowInbound(datagram.Source, datagram.Data)
-		})
-	}
-	if len(datagrams) > 0 {
-		step := i.beginStep()
-		for index := range datagrams {
-			if datagram := &datagrams[index]; isSessionDatagram(datagram.Data) {
-				i.session.receiveDatagram(step, datagram)
-			} else {
-				step.machine.ReceiveDatagram(step.now, *datagram, step)
-			}
-		}
-		step.end()
-	}
-	return isDrained
-}
-
-// drainSocket processes the datagrams that are queued now. It must not be called once the socket may be closed.
-func (i *instance) drainSocket() {
-	i.receiveMutex.Lock() // Waits for a batch that a poller has read but not processed.
-	statistics, _ := i.socket.ReadStatistics()
-	i.receiveMutex.Unlock()
-	if statistics.QueuedBytes == 0 {
-		return
-	}
-	drainer := &i.host.poller.drainer
-	drainer.mutex.Lock()
-	defer drainer.mutex.Unlock()
-	if drainer.reader == nil {
-		drainer.reader = underlay.NewReader(readBatchSize)
-	}
-	for range maxDrainBatches {
-		if i.receiveBatch(drainer.reader) {
-			return
-		}
-	}
+	return errors.Join(err, i.socket.Close())
 }
 
 // countSocketDrops adds the kernel's drops since the last call to the counters. It must be called within a step.
@@ -166,6 +125,9 @@ func (i *instance) countSocketDrops(now core.Time) {
 
 // scheduleWork starts the timer, the save and the report that the state machine needs. host.mutex must be held.
 func (i *instance) scheduleWork(now core.Time) {
+	if ring := i.machine.GetKeyRing(); ring != i.keyRing.Load() {
+		i.keyRing.Store(ring)
+	}
 	if deadline := i.machine.NextDeadline(); deadline != 0 && deadline != i.timerAt {
 		i.timerAt = deadline
 		i.timer.Reset(deadline - now)

@@ -105,7 +105,7 @@ func (s *session) writeReport(buffer *reportBuffer) {
 	case s.allowDatagram(outbound):
 		step := s.instance.beginStep() // It is not nil: an instance stops after its session.
 		length := buffer.report.SizeVT() + sessiondatagram.Overhead
-		conn.codec.Seal(step.getWriter().Allocate(s.instance.socket, buffer.datagramDestination, length), &buffer.report)
+		conn.codec.Seal(step.AllocateDatagram(buffer.datagramDestination, length), &buffer.report)
 		step.end()
 	}
 }

@@ -218,7 +218,7 @@ func (s *session) applyUpdate(update *sessionv1.Update) error {
 	}
 	step.end()
 	if havePortsChanged {
-		s.instance.host.announcePorts(ports)
+		s.instance.publishPorts(ports)
 	}
 	return err
 }

@@ -2,15 +2,20 @@ package host
 
 import (
 	"net/netip"
+	"slices"
 	"sync"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/worker"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
 )
 
 // step is exclusive access to a host's state machine, and the core.Output that collects the effects. end releases the
-// machine first and then performs the effects, so that system calls run in parallel and a VM can answer from Deliver.
+// machine first and then performs the effects, so that tags and system calls run in parallel and a VM can answer from
+// Deliver.
 type step struct {
 	instance *instance
 	machine  *core.Machine
@@ -20,14 +25,22 @@ type step struct {
 	// update is the memory into which session datagrams are decoded.
 	update sessionv1.Update
 
-	writer      *underlay.Writer // nil until the first datagram
-	filtered    []filteredDatagram
+	// turn orders the step's datagrams and deliveries after those of earlier batches.
+	turn          worker.Turn
+	codec         geneve.Codec
+	transmissions []core.Transmission
+	datagrams     []outgoingDatagram
+	// arena holds the last elements of datagrams.
+	arena       []byte
 	deliveries  []core.Delivery
 	runs        []deliveryRun
 	pathChanges []core.PathChange
 }
 
-type filteredDatagram struct {
+// minArenaLength is small, because a simulator has a step for each goroutine that waits for its host.
+const minArenaLength = 2048
+
+type outgoingDatagram struct {
 	destination netip.AddrPort
 	data        []byte
 }
@@ -47,32 +60,43 @@ var (
 
 // beginStep locks the state machine. It returns nil if the instance has stopped.
 func (i *instance) beginStep() *step {
-	i.socketMutex.RLock()
-	if i.isStopped {
-		i.socketMutex.RUnlock()
+	s := stepPool.Get().(*step)
+	if !s.begin(i) {
 		return nil
 	}
-	i.host.mutex.Lock()
-	s := stepPool.Get().(*step)
-	s.instance, s.machine, s.now, s.filter = i, i.machine, i.host.runtime.getTime(), i.host.getFilter()
 	return s
 }
 
-// AllocateDatagram implements core.Output.
-func (s *step) AllocateDatagram(destination netip.AddrPort, length int) []byte {
-	if s.filter != nil {
-		data := make([]byte, length)
-		s.filtered = append(s.filtered, filteredDatagram{destination, data})
-		return data
+// begin locks the state machine of i. If i has stopped, it releases the step and returns false.
+func (s *step) begin(i *instance) bool {
+	i.host.mutex.Lock()
+	if i.isStopped {
+		i.host.mutex.Unlock()
+		stepPool.Put(s)
+		return false
 	}
-	return s.getWriter().Allocate(s.instance.socket, destination, length)
+	s.instance = i
+	s.machine = i.machine
+	s.now = i.host.runtime.getTime()
+	s.filter = i.host.getFilter()
+	return true
 }
 
-func (s *step) getWriter() *underlay.Writer {
-	if s.writer == nil {
-		s.writer = writerPool.Get().(*underlay.Writer)
+// Transmit implements core.Output.
+func (s *step) Transmit(transmission core.Transmission) {
+	s.transmissions = append(s.transmissions, transmission)
+}
+
+// AllocateDatagram implements core.DatagramAllocator.
+func (s *step) AllocateDatagram(destination netip.AddrPort, length int) []byte {
+	if len(s.arena)+length > cap(s.arena) {
+		s.arena = make([]byte, 0, max(2*cap(s.arena), minArenaLength, length))
 	}
-	return s.writer
+	start := len(s.arena)
+	s.arena = s.arena[:start+length]
+	data := slices.Clip(s.arena[start:])
+	s.datagrams = append(s.datagrams, outgoingDatagram{destination, data})
+	return data
 }
 
 // DeliverPacket implements core.Output.
@@ -97,12 +121,13 @@ func (s *step) end() {
 	i.scheduleWork(s.now)
 	i.host.mutex.Unlock()
 	s.sendDatagrams()
-	i.socketMutex.RUnlock()
 
 	remaining := s.deliveries
 	for _, run := range s.runs {
 		if run.endpoint != nil {
 			run.endpoint.attachment.Deliver(remaining[:run.count])
+		} else {
+			i.host.CountDrops(run.portID, packet.DropPortInactive, uint64(run.count))
 		}
 		remaining = remaining[run.count:]
 	}
@@ -111,19 +136,41 @@ func (s *step) end() {
 	}
 	clear(s.deliveries)
 	clear(s.runs)
-	s.instance, s.machine, s.filter, s.writer, s.filtered = nil, nil, nil, nil, nil
-	s.deliveries, s.runs, s.pathChanges = s.deliveries[:0], s.runs[:0], s.pathChanges[:0]
+	clear(s.transmissions)
+	s.instance = nil
+	s.machine = nil
+	s.filter = nil
+	s.turn = worker.Turn{}
+	s.transmissions = s.transmissions[:0]
+	s.datagrams = s.datagrams[:0]
+	s.arena = s.arena[:0]
+	s.deliveries = s.deliveries[:0]
+	s.runs = s.runs[:0]
+	s.pathChanges = s.pathChanges[:0]
 	stepPool.Put(s)
 }
 
+// sendDatagrams seals the transmissions, waits for the step's turn and sends them. The filter sees only transmissions.
 func (s *step) sendDatagrams() {
-	for _, datagram := range s.filtered {
-		if s.filter.AllowOutbound(datagram.destination, datagram.data) {
-			s.getWriter().WriteInPlace(s.instance.socket, datagram.destination, datagram.data)
+	unfilteredCount := len(s.datagrams)
+	for index := range s.transmissions {
+		s.transmissions[index].Seal(&s.codec, s)
+	}
+	s.turn.Wait()
+	if len(s.datagrams) == 0 {
+		return
+	}
+	s.instance.socketMutex.RLock()
+	defer s.instance.socketMutex.RUnlock()
+	if s.instance.isStopped {
+		return
+	}
+	writer := writerPool.Get().(*underlay.Writer)
+	for index, datagram := range s.datagrams {
+		if s.filter == nil || index < unfilteredCount || s.filter.AllowOutbound(datagram.destination, datagram.data) {
+			writer.WriteInPlace(s.instance.socket, datagram.destination, datagram.data)
 		}
 	}
-	if s.writer != nil {
-		s.writer.Flush()
-		writerPool.Put(s.writer)
-	}
+	writer.Flush()
+	writerPool.Put(writer)
 }

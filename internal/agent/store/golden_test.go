@@ -19,8 +19,13 @@ type datagramOutput struct {
 	core.Output
 	destination netip.AddrPort
 	datagram    []byte
+	codec       geneve.Codec
 }
 
+// Transmit implements the agent's Output.
+func (o *datagramOutput) Transmit(transmission core.Transmission) { transmission.Seal(&o.codec, o) }
+
+// AllocateDatagram implements the agent's DatagramAllocator.
 func (o *datagramOutput) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 	o.destination, o.datagram = destination, make([]byte, length)
 	return o.datagram

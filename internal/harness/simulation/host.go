@@ -53,6 +53,7 @@ type host struct {
 	maxSessionDelay, maxSaveDelay time.Duration
 	// cutOffUntil ends a time in which no session message is sent successfully.
 	cutOffUntil time.Duration
+	codec       geneve.Codec
 }
 
 func newHost(s *simulation, index int) *host {
@@ -252,7 +253,10 @@ func (h *host) finishSave() {
 	h.machine.FinishSave()
 }
 
-// AllocateDatagram implements core.Output.
+// Transmit implements the agent's Output.
+func (h *host) Transmit(transmission core.Transmission) { transmission.Seal(&h.codec, h) }
+
+// AllocateDatagram implements the agent's DatagramAllocator.
 func (h *host) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 	data := make([]byte, length)
 	h.outbox = append(h.outbox, outgoingDatagram{destination, data})

@@ -37,7 +37,7 @@ var mutations = []mutation{
 	{"source_omits_applied_version", "agent/core/send.go", ".version.applied", makeZero, "enforcement"},
 	{"source_omits_bound_version", "agent/core/send.go", "p.BoundVersion", makeZero, "delivery"},
 	{"source_ignores_direct_permissions", "agent/core/send.go", "rule.outbound.Permits(judged, rule.peer.PortID)", makeTrue, "enforcement"},
-	{"source_ignores_confirmation", "agent/core/send.go", "m.checkDirectPath(now, p, rule, &header, len(data), hashFlow(info), output)", "(ORIGINAL || MUTATED)", "transition"},
+	{"source_ignores_confirmation", "agent/core/send.go", "m.checkDirectPath(now, p, rule, &header, run, hashFlow(info), output)", "(ORIGINAL || MUTATED)", "transition"},
 
 	{"gateway_decides_below_version", "gateway/core/decide.go", "tenant.Version() < r.version", makeFalse, "enforcement"},
 	{"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasCapacity(&tenant.queue, HoldLimitBytes)", makeTrue, "delivery"},

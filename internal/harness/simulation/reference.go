@@ -190,8 +190,8 @@ func (v *tenantVersion) findConditionalReceiver(p *sentPacket) *referencePort {
 	}
 	connection := p.getAnsweredConnection()
 	isError := p.kind == kindICMPError
-	mayDestinationOpen := v.allowsFlow(destination, p.destination, peer, p.source, connection.reverse().getService())
-	mayPeerOpen := v.allowsFlow(peer, p.source, destination, p.destination, connection.getService())
+	mayDestinationOpen := v.allowsFlow(destination, p.destination, peer, p.source, connection.getService())
+	mayPeerOpen := v.allowsFlow(peer, p.source, destination, p.destination, connection.reverse().getService())
 	if isError && (mayDestinationOpen || mayPeerOpen) || mayDestinationOpen && !isInSubnet(p.source) {
 		return destination
 	}

@@ -79,6 +79,14 @@ func (codec *Codec) Open(ring *KeyRing, header *Header, datagram []byte) packet.
 	return codec.Verify(ring, datagram, &TailDigest{})
 }
 
+// Authenticate is Open for a caller that decodes the header later.
+func (codec *Codec) Authenticate(ring *KeyRing, datagram []byte) packet.DropReason {
+	if !isWellFormed(datagram) {
+		return packet.DropMalformed
+	}
+	return codec.Verify(ring, datagram, &TailDigest{})
+}
+
 // Verify is the second half of Open: it authenticates a datagram that Header.Decode accepted, and overwrites digest.
 func (codec *Codec) Verify(ring *KeyRing, datagram []byte, digest *TailDigest) packet.DropReason {
 	key := ring.findKey(binary.BigEndian.Uint32(datagram[offsetKeyID:]))

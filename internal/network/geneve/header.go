@@ -4,6 +4,7 @@
 package geneve
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 )
@@ -25,13 +26,13 @@ const (
 	offsetVersion               = 24
 	OffsetSourcePortID          = 32
 	offsetSourceGeneration      = 40
-	offsetDestinationPortID     = 48
+	OffsetDestinationPortID     = 48
 	offsetToken                 = 56
 	offsetDestinationGeneration = 60
 	offsetOpenerPortID          = 64
 	OffsetFlags                 = 72
 	offsetHopCount              = 73
-	offsetControl               = 74
+	OffsetControl               = 74
 	offsetConnectionFlags       = 75
 	offsetService               = 76
 	offsetOpenerService         = 80
@@ -91,6 +92,8 @@ const (
 	FlagIfPeerOpened
 	// FlagUnlessGuess adds the condition that the opener is not a guess, because a deny rule matches the connection.
 	FlagUnlessGuess
+	// FlagChecksummed says that the source host computed the transport checksum, so nobody needs to verify it.
+	FlagChecksummed
 
 	// ConditionalFlags are the flags of which a conditional packet has at least one.
 	ConditionalFlags = FlagIfDestinationOpened | FlagIfPeerOpened
@@ -182,23 +185,33 @@ func (header *Header) AddHop() bool {
 	return true
 }
 
+// isWellFormed reports whether datagram is Geneve with exactly this package's option.
+func isWellFormed(datagram []byte) bool {
+	if len(datagram) < HeaderLength || len(datagram) > MaxDatagramLength {
+		return false
+	}
+	return datagram[0] == versionAndOptionLength &&
+		binary.BigEndian.Uint32(datagram[offsetOption:])&^optionReservedBits == optionHeader &&
+		(datagram[1]&controlBit != 0) == (ControlType(datagram[OffsetControl]) != ControlNone)
+}
+
+// HaveEqualFields reports whether two well-formed datagrams have the same Header.
+func HaveEqualFields(first, second []byte) bool {
+	return bytes.Equal(first[:offsetNonce], second[:offsetNonce])
+}
+
 // Decode overwrites header with the fields of datagram WITHOUT authenticating them; see Codec.Open.
 func (header *Header) Decode(datagram []byte) error {
-	if len(datagram) < HeaderLength || len(datagram) > MaxDatagramLength {
+	if !isWellFormed(datagram) {
 		return ErrMalformed
 	}
 	data := (*[HeaderLength]byte)(datagram)
-	header.Control = ControlType(data[offsetControl])
-	if data[0] != versionAndOptionLength ||
-		binary.BigEndian.Uint32(data[offsetOption:])&^optionReservedBits != optionHeader ||
-		(data[1]&controlBit != 0) != (header.Control != ControlNone) {
-		return ErrMalformed
-	}
+	header.Control = ControlType(data[OffsetControl])
 	header.TenantID = binary.BigEndian.Uint64(data[OffsetTenantID:])
 	header.Version = binary.BigEndian.Uint64(data[offsetVersion:])
 	header.Source.PortID = binary.BigEndian.Uint64(data[OffsetSourcePortID:])
 	header.Source.Generation = binary.BigEndian.Uint64(data[offsetSourceGeneration:])
-	header.Destination.PortID = binary.BigEndian.Uint64(data[offsetDestinationPortID:])
+	header.Destination.PortID = binary.BigEndian.Uint64(data[OffsetDestinationPortID:])
 	header.Token = binary.BigEndian.Uint32(data[offsetToken:])
 	header.Destination.Generation = uint64(binary.BigEndian.Uint32(data[offsetDestinationGeneration:]))
 	header.OpenerPortID = binary.BigEndian.Uint64(data[offsetOpenerPortID:])
@@ -232,13 +245,13 @@ func (header *Header) encode(datagram []byte) {
 	binary.BigEndian.PutUint64(data[offsetVersion:], header.Version)
 	binary.BigEndian.PutUint64(data[OffsetSourcePortID:], header.Source.PortID)
 	binary.BigEndian.PutUint64(data[offsetSourceGeneration:], header.Source.Generation)
-	binary.BigEndian.PutUint64(data[offsetDestinationPortID:], header.Destination.PortID)
+	binary.BigEndian.PutUint64(data[OffsetDestinationPortID:], header.Destination.PortID)
 	binary.BigEndian.PutUint32(data[offsetToken:], header.Token)
 	binary.BigEndian.PutUint32(data[offsetDestinationGeneration:], uint32(header.Destination.Generation))
 	binary.BigEndian.PutUint64(data[offsetOpenerPortID:], header.OpenerPortID)
 	data[OffsetFlags] = byte(header.Flags)
 	data[offsetHopCount] = header.HopCount
-	data[offsetControl] = byte(header.Control)
+	data[OffsetControl] = byte(header.Control)
 	data[offsetConnectionFlags] = byte(header.Flags >> 8)
 	encodeService(data[offsetService:], header.Service)
 	encodeService(data[offsetOpenerService:], header.OpenerService)

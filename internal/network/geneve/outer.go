@@ -22,7 +22,7 @@ func GetOuterFields(datagram []byte) (fields packet.OuterFields) {
 		return fields
 	}
 	fields.SourcePortIndex = datagram[offsetSubpathIndex] % SubpathCount
-	if ControlType(datagram[offsetControl]) == ControlNone {
+	if ControlType(datagram[OffsetControl]) == ControlNone {
 		fields.ECN = packet.GetECN(datagram[HeaderLength:])
 	}
 	return fields

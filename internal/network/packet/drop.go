@@ -38,9 +38,10 @@ const (
 	DropUnsupported        DropReason = 27 // Multicast, broadcast or a frame that is not IP.
 	DropGuestQueue         DropReason = 28 // The VM's interface refused the packet.
 	DropCongestionMark     DropReason = 29 // The underlay marked congestion on a packet that is not ECN-capable.
+	DropRateLimit          DropReason = 30 // The port exceeded its limit of bits or packets per second.
 
 	// DropReasonCount is the length of an array indexed by DropReason.
-	DropReasonCount = 30
+	DropReasonCount = 31
 )
 
 var dropReasonNames = [DropReasonCount]string{
@@ -74,6 +75,7 @@ var dropReasonNames = [DropReasonCount]string{
 	DropUnsupported:        "unsupported",
 	DropGuestQueue:         "guest_queue",
 	DropCongestionMark:     "congestion_mark",
+	DropRateLimit:          "rate_limit",
 }
 
 // String returns the reason's stable name.

@@ -14,13 +14,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/agent/guest"
+	"fathom.example/fathom/internal/agent/worker"
 )
 
 const (
 	// queueBytes is half the limit of each kernel queue of a socket. A TCP sender's whole window must fit, because
 	// nothing else pushes back on it.
 	queueBytes    = 8 << 20
-	readBatchSize = 16
+	readBatchSize = 32
 	// frameStride holds a frame of the highest gso_max_size that a guest can set. It is not a power of two, so that
 	// the headers of a batch are in different cache sets.
 	frameStride = 1<<19 + 5*64
@@ -51,30 +52,37 @@ func transferMessages(call, descriptor uintptr, messages []message) (int, syscal
 	return int(count), errno
 }
 
-type readBuffer struct {
-	transfer
-	frames [readBatchSize][]byte
+// ReadBuffer holds the frames of one call of ReadFrames. Only the memory that frames have used is resident.
+type ReadBuffer struct {
+	// Frames is valid until the next read.
+	Frames [][]byte
+
+	transfer transfer
 	// memory is last, so that the garbage collector does not scan it.
 	memory [readBatchSize][frameStride]byte
 }
 
-// Sockets share buffers, so that an idle guest holds none.
-var (
-	transferPool   = sync.Pool{New: func() any { return new(transfer) }}
-	readBufferPool = sync.Pool{New: func() any {
-		buffer := new(readBuffer)
-		for index := range buffer.memory {
-			buffer.addMessage(buffer.memory[index][:])
-		}
-		return buffer
-	}}
-)
+// NewReadBuffer returns an empty buffer, which any Socket can use.
+func NewReadBuffer() *ReadBuffer {
+	buffer := new(ReadBuffer)
+	for index := range buffer.memory {
+		buffer.transfer.addMessage(buffer.memory[index][:])
+	}
+	return buffer
+}
+
+var transferPool = sync.Pool{New: func() any { return new(transfer) }}
+
+var gb = worker.Knob("GB", 8)
 
 // Socket exchanges frames, each with a virtio_net_hdr, with the guest behind a device. It is safe for concurrent use.
 type Socket struct {
 	file       *os.File
 	connection syscall.RawConn
-	linkIndex  int
+	// sender is a second socket, which the Go runtime does not watch, because each sent frame would wake a thread.
+	sender           *os.File
+	senderConnection syscall.RawConn
+	linkIndex        int
 
 	// unsupportedCount counts the frames that the kernel could not pass to the socket since the last Poll.
 	unsupportedCount atomic.Uint64
@@ -92,11 +100,10 @@ func (d *Device) OpenSocket() (*Socket, error) {
 	}
 	socket := &Socket{file: os.NewFile(uintptr(descriptor), d.Name()), linkIndex: d.link.Attrs().Index}
 	socket.connection, err = socket.file.SyscallConn()
-	err = errors.Join(err,
+	err = errors.Join(err, socket.openSender(),
 		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, queueBytes),
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, queueBytes),
 		unix.Bind(descriptor, &unix.SockaddrLinklayer{Protocol: nl.Swap16(unix.ETH_P_ALL), Ifindex: d.link.Attrs().Index}))
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("bind packet socket to device %q: %w", d.Name(), err), socket.Close())
@@ -105,28 +112,45 @@ func (d *Device) OpenSocket() (*Socket, error) {
 	return socket, nil
 }
 
-// ReadFrames passes batches of frames to handle until the socket is closed. A frame is valid only during the call.
-func (s *Socket) ReadFrames(handle func(frames [][]byte)) {
-	readBatch := func(descriptor uintptr) (isDone bool) {
-		buffer := readBufferPool.Get().(*readBuffer)
-		defer readBufferPool.Put(buffer)
-		count, errno := transferMessages(unix.SYS_RECVMMSG, descriptor, buffer.messages)
-		if errno == unix.EINVAL {
-			s.unsupportedCount.Add(1) // A virtio_net_hdr cannot describe the frame's offload.
-		}
-		if errno != 0 {
-			// Any error but EAGAIN is reported once, so the next call can succeed.
-			return errno != unix.EAGAIN
-		}
-		for index := range count {
-			buffer.frames[index] = buffer.memory[index][:buffer.messages[index].length]
-		}
-		handle(buffer.frames[:count])
-		return true
+// openSender binds a socket to protocol 0, for which it receives nothing.
+func (s *Socket) openSender() error {
+	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
 	}
-	for err := error(nil); err == nil; {
-		err = s.connection.Read(readBatch)
+	s.sender = os.NewFile(uintptr(descriptor), s.file.Name())
+	s.senderConnection, err = s.sender.SyscallConn()
+	return errors.Join(err,
+		unix.SetNonblock(descriptor, true),
+		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, queueBytes),
+		unix.Bind(descriptor, &unix.SockaddrLinklayer{Ifindex: s.linkIndex}))
+}
+
+// SyscallConn implements syscall.Conn, for waiting until a frame can be read.
+func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.connection, nil }
+
+// ReadFrames replaces the frames of buffer without blocking. isDrained is true if no further frame was queued.
+func (s *Socket) ReadFrames(buffer *ReadBuffer) (byteCount int, isDrained bool) {
+	buffer.Frames = buffer.Frames[:0]
+	messages := buffer.transfer.messages[:gb]
+	count := 0
+	errno := unix.EAGAIN
+	_ = s.connection.Control(func(descriptor uintptr) { // A closed socket has no frame.
+		count, errno = transferMessages(unix.SYS_RECVMMSG, descriptor, messages)
+	})
+	if errno == unix.EINVAL {
+		s.unsupportedCount.Add(1) // A virtio_net_hdr cannot describe the frame's offload.
 	}
+	if errno != 0 {
+		// Any error but EAGAIN is reported once, so the next call can succeed.
+		return 0, errno == unix.EAGAIN
+	}
+	for index := range count {
+		buffer.Frames = append(buffer.Frames, buffer.memory[index][:messages[index].length])
+		byteCount += int(messages[index].length)
+	}
+	return byteCount, count < len(messages)
 }
 
 // WriteFrames sends frames without blocking, and returns the number of packets in those that the device refused.
@@ -137,7 +161,7 @@ func (s *Socket) WriteFrames(frames []guest.Frame) (droppedCount int) {
 	for _, frame := range frames {
 		t.addMessage(frame...)
 	}
-	err := s.connection.Control(func(descriptor uintptr) {
+	err := s.senderConnection.Control(func(descriptor uintptr) {
 		for index := 0; index < len(frames); {
 			count, errno := transferMessages(unix.SYS_SENDMMSG, descriptor, t.messages[index:])
 			if errno != 0 {
@@ -154,5 +178,11 @@ func (s *Socket) WriteFrames(frames []guest.Frame) (droppedCount int) {
 	return droppedCount
 }
 
-// Close waits for a running call of the handler of ReadFrames.
-func (s *Socket) Close() error { return s.file.Close() }
+// Close waits for a running read through SyscallConn.
+func (s *Socket) Close() error {
+	err := s.file.Close()
+	if s.sender != nil {
+		err = errors.Join(err, s.sender.Close())
+	}
+	return err
+}

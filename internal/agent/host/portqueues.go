@@ -1,0 +1,214 @@
+package host
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/bpf"
+
+	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/agent/worker"
+	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/network/underlay"
+)
+
+const (
+	// maxQueuedPorts keeps the socket selector within the kernel's default limit of memory for socket options. Further
+	// ports use the host's main socket.
+	maxQueuedPorts = 256
+	// maxPortDrainTime bounds how long the backlogs of ports can delay an update.
+	maxPortDrainTime = 2 * time.Millisecond
+)
+
+// portBatchSize is the number of messages of a port's batch. That many of 64 KiB stay in a core's cache.
+var portBatchSize = worker.Knob("RB", 8)
+
+// receivedBatch is the buffer of a portQueue.
+type receivedBatch struct {
+	reader    *underlay.Reader
+	datagrams []packet.Datagram
+}
+
+var receivedBatchPool = sync.Pool{New: func() any { return &receivedBatch{reader: underlay.NewReader(portBatchSize)} }}
+
+// portQueue is a socket that receives the data packets of one port.
+type portQueue struct {
+	instance *instance
+	socket   *underlay.Socket
+	// readiness is a second descriptor of socket.
+	readiness *os.File
+	workers   *worker.Queue[receivedBatch]
+	isClosed  atomic.Bool
+
+	// portID is 0 while the queue is unused.
+	portID        atomic.Uint64
+	overflowCount uint32
+}
+
+// ReadBatch implements worker.Source.
+func (q *portQueue) ReadBatch(batch *receivedBatch) worker.Fill {
+	if q.isClosed.Load() {
+		return worker.FillEmpty
+	}
+	var isDrained bool
+	batch.datagrams, isDrained = q.instance.readDatagrams(batch.reader, q.socket)
+	if !isDrained {
+		q.countOverflow()
+	}
+	byteCount := 0
+	for index := range batch.datagrams {
+		byteCount += len(batch.datagrams[index].Data)
+	}
+	return worker.ComputeFill(byteCount, isDrained)
+}
+
+// ProcessBatch implements worker.Source.
+func (q *portQueue) ProcessBatch(batch *receivedBatch, turn worker.Turn) {
+	q.instance.processDatagrams(batch.datagrams, turn)
+}
+
+func (q *portQueue) countOverflow() {
+	statistics, err := q.socket.ReadStatistics()
+	if count := statistics.OverflowCount - q.overflowCount; err == nil && count != 0 {
+		q.overflowCount = statistics.OverflowCount
+		q.instance.host.CountDrops(q.portID.Load(), packet.DropSocketOverflow, uint64(count))
+	}
+}
+
+// portQueues gives each port of a real host its own receive queue in the kernel and its own goroutines. A port that
+// receives more than it can take therefore loses only its own packets. The queues share the address of the host's main
+// socket, which keeps the control messages and the packets of unknown ports. A nil *portQueues has no queue.
+type portQueues struct {
+	instance  *instance
+	scheduler *worker.Scheduler
+	running   sync.WaitGroup
+	// queues only grows, because closing a socket would change the indexes of others.
+	queues atomic.Pointer[[]*portQueue]
+}
+
+// listenOnUnderlay returns the main socket of a host.
+func listenOnUnderlay(config *HostConfig) (*underlay.Socket, error) {
+	// This bind fails if the address is in use, whereas one with ReusePort would join another agent's sockets.
+	exclusive, err := underlay.Listen(config.UnderlayAddress, underlay.Options{})
+	if err != nil || config.Scheduler == nil {
+		return exclusive, err
+	}
+	if err := exclusive.Close(); err != nil {
+		return nil, err
+	}
+	return underlay.Listen(exclusive.Address(), underlay.Options{ReusePort: true})
+}
+
+func (s *portQueues) listQueues() []*portQueue {
+	if s == nil || s.queues.Load() == nil {
+		return nil
+	}
+	return *s.queues.Load()
+}
+
+// assignPorts gives each of ports a queue. Its calls and close must be serialized.
+func (s *portQueues) assignPorts(ports []*core.Port) error {
+	if s == nil {
+		return nil
+	}
+	for _, queue := range s.listQueues() {
+		if !slices.ContainsFunc(ports, func(port *core.Port) bool { return port.ID == queue.portID.Load() }) {
+			queue.portID.Store(0)
+		}
+	}
+	var err error
+	for _, port := range ports {
+		queue := cmp.Or(s.findQueue(port.ID), s.findQueue(0))
+		if queue == nil && err == nil && len(s.listQueues()) < maxQueuedPorts {
+			queue, err = s.addQueue()
+		}
+		if queue != nil {
+			queue.portID.Store(port.ID)
+			queue.workers.TenantID.Store(port.TenantID)
+		}
+	}
+	return errors.Join(err, s.instance.socket.AttachSocketSelector(s.buildSelector()))
+}
+
+func (s *portQueues) findQueue(portID uint64) *portQueue {
+	for _, queue := range s.listQueues() {
+		if queue.portID.Load() == portID {
+			return queue
+		}
+	}
+	return nil
+}
+
+func (s *portQueues) addQueue() (*portQueue, error) {
+	socket, err := underlay.Listen(s.instance.socket.Address(), underlay.Options{ReusePort: true})
+	if err != nil {
+		return nil, err
+	}
+	readiness, err := socket.OpenFile()
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	queue := &portQueue{instance: s.instance, socket: socket, readiness: readiness}
+	queue.workers = worker.NewQueue(s.scheduler, queue, &receivedBatchPool)
+	s.running.Go(func() { queue.workers.Run(readiness) })
+	s.queues.Store(new(append(slices.Clone(s.listQueues()), queue)))
+	return queue, nil
+}
+
+// buildSelector returns the program that gives the index of a datagram's socket, where 0 is the main one.
+func (s *portQueues) buildSelector() []bpf.Instruction {
+	program := []bpf.Instruction{
+		bpf.LoadAbsolute{Off: geneve.OffsetControl, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(geneve.ControlNone), SkipTrue: 1},
+		bpf.RetConstant{Val: 0},
+		bpf.LoadAbsolute{Off: geneve.OffsetDestinationPortID, Size: 4},
+		bpf.StoreScratch{Src: bpf.RegA, N: 0},
+		bpf.LoadAbsolute{Off: geneve.OffsetDestinationPortID + 4, Size: 4},
+		bpf.TAX{},
+	}
+	for index, queue := range s.listQueues() {
+		portID := queue.portID.Load()
+		if portID == 0 {
+			continue
+		}
+		program = append(program,
+			bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(portID), SkipFalse: 4},
+			bpf.LoadScratch{Dst: bpf.RegA, N: 0},
+			bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(portID >> 32), SkipFalse: 1},
+			bpf.RetConstant{Val: uint32(index + 1)},
+			bpf.TXA{})
+	}
+	return append(program, bpf.RetConstant{Val: 0})
+}
+
+// drain processes the datagrams that are queued now, for a bounded time.
+func (s *portQueues) drain() {
+	queues := s.listQueues()
+	if len(queues) == 0 {
+		return
+	}
+	deadline := time.Now().Add(maxPortDrainTime)
+	for _, queue := range queues {
+		queue.workers.Drain(deadline)
+	}
+}
+
+func (s *portQueues) close() (err error) {
+	for _, queue := range s.listQueues() {
+		queue.isClosed.Store(true)
+		err = errors.Join(err, queue.readiness.Close())
+	}
+	if s != nil {
+		s.running.Wait()
+	}
+	for _, queue := range s.listQueues() {
+		err = errors.Join(err, queue.socket.Close())
+	}
+	return err
+}

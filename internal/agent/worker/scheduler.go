@@ -1,0 +1,103 @@
+// Package worker runs the packet queues of a real host on all its cores, and shares the cores between tenants.
+package worker
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// maxUsageLead is how far a tenant's CPU time may be behind that of the others. It bounds what idle time earns.
+const maxUsageLead = 2 * time.Millisecond
+
+// maxPollingCount bounds the cores that polling occupies. It suffices for the two directions of one port.
+const maxPollingCount = 2
+
+// Scheduler shares a number of cores between the queues that have a backlog, giving the next free one to the tenant
+// that has used the least CPU time. A queue without a backlog does not wait for it. It is safe for concurrent use.
+type Scheduler struct {
+	coreCount int
+	// busyCount is written with mutex held.
+	busyCount    atomic.Int32
+	pollingCount atomic.Int32
+
+	mutex   sync.Mutex
+	waiters []waiter
+	// usages holds the CPU time of each tenant that is above minUsage.
+	usages   map[uint64]time.Duration
+	minUsage time.Duration
+}
+
+type waiter struct {
+	tenantID uint64
+	granted  chan<- struct{}
+}
+
+// NewScheduler returns the scheduler of a process with processorCount processors. If there are several, backlogs leave
+// one free, because the Go runtime notices a readable socket at once only on an idle processor.
+func NewScheduler(processorCount int) *Scheduler {
+	return &Scheduler{coreCount: max(1, processorCount-1), usages: map[uint64]time.Duration{}}
+}
+
+// acquireCore returns when tenantID may process one batch. granted must have capacity 1.
+func (s *Scheduler) acquireCore(tenantID uint64, granted chan struct{}) {
+	s.mutex.Lock()
+	s.waiters = append(s.waiters, waiter{tenantID, granted})
+	s.grantCore()
+	s.mutex.Unlock()
+	<-granted
+}
+
+// releaseCore charges tenantID for a batch. If granted is not nil, it then acts as acquireCore without a gap, so that
+// the tenant competes for the core that it has released.
+func (s *Scheduler) releaseCore(tenantID uint64, cpuTime time.Duration, granted chan struct{}) {
+	s.mutex.Lock()
+	s.usages[tenantID] = s.getUsage(tenantID) + cpuTime
+	s.busyCount.Add(-1)
+	if granted != nil {
+		s.waiters = append(s.waiters, waiter{tenantID, granted})
+	}
+	s.grantCore()
+	s.mutex.Unlock()
+	if granted != nil {
+		<-granted
+	}
+}
+
+func (s *Scheduler) getUsage(tenantID uint64) time.Duration {
+	return max(s.usages[tenantID], s.minUsage)
+}
+
+func (s *Scheduler) grantCore() {
+	if len(s.waiters) == 0 || int(s.busyCount.Load()) == s.coreCount {
+		return
+	}
+	nextIndex := 0
+	for index, candidate := range s.waiters {
+		if s.getUsage(candidate.tenantID) < s.getUsage(s.waiters[nextIndex].tenantID) {
+			nextIndex = index
+		}
+	}
+	next := s.waiters[nextIndex]
+	s.waiters = slices.Delete(s.waiters, nextIndex, nextIndex+1)
+	if usage := s.getUsage(next.tenantID); usage-s.minUsage > 2*maxUsageLead {
+		s.minUsage = usage - maxUsageLead
+		maps.DeleteFunc(s.usages, func(_ uint64, usage time.Duration) bool { return usage <= s.minUsage })
+	}
+	s.busyCount.Add(1)
+	next.granted <- struct{}{}
+}
+
+// hasSpareCore reports whether backlogs use less than half of the cores. The others are left to the guests.
+func (s *Scheduler) hasSpareCore() bool { return int(s.busyCount.Load()) < (s.coreCount+1)/2 }
+
+// startPolling returns true if the caller may occupy a core until stopPolling.
+func (s *Scheduler) startPolling() bool {
+	count := s.pollingCount.Load()
+	return s.coreCount > maxPollingCount && count < maxPollingCount && s.hasSpareCore() &&
+		s.pollingCount.CompareAndSwap(count, count+1)
+}
+
+func (s *Scheduler) stopPolling() { s.pollingCount.Add(-1) }
