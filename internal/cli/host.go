@@ -19,7 +19,7 @@ func newHostCommand() *cobra.Command {
 	requireFlags(update, "underlay-address")
 	return newGroupCommand("host", "Manage hosts (operators only)",
 		newHostEnrollCommand(), newHostGetCommand(), update, newHostDeleteCommand(),
-		lister.newListCommand("List hosts", output.Table{List: "hosts", Columns: hostColumns}, lister.fetchHosts),
+		lister.newListCommand("List hosts", output.Table{List: "hosts", Columns: hostColumns + " state"}, lister.fetchHosts),
 		newHostUpdateCommand("cordon", "Refuse new ports on a host", &fathomv1.UpdateHostRequest{Cordoned: new(true)}),
 		newHostUpdateCommand("uncordon", "Accept new ports on a host again", &fathomv1.UpdateHostRequest{Cordoned: new(false)}),
 		newHostUpdateCommand("fence", "Permanently revoke a host's certificate and exclude it from key rotation", &fathomv1.UpdateHostRequest{Fence: true}))
@@ -41,7 +41,7 @@ func newHostGetCommand() *cobra.Command {
 			return err
 		}
 		return s.printObject(flattenField(output.FromMessage(response), "host"),
-			output.Table{Columns: hostColumns + " port_count"},
+			output.Table{Columns: hostColumns + " port_count state disk_error"},
 			output.Table{Columns: "connected frontend last_contact_age_ms packet_key_set_version staleness_ms"},
 			output.Table{Title: "Tenants", List: "tenants", Columns: "tenant applied_version slice_version current_version"},
 			output.Table{Title: "Direct rules", List: "direct_rules", Columns: flowColumns},

@@ -37,9 +37,9 @@ func TestDiagnosticsShowWhyAHostDoesNotDeliver(t *testing.T) {
 	c.runFathom("route create default --tenant acme --prefix 0.0.0.0/0 --next-hop b")
 
 	waitForTrace("b", "drop:source_detached")
-	c.hosts[0].runFathom("port attach %.0f --netns %s", source["id"], createNamespace(t).name)
+	c.hosts[0].runFathom("port attach %s --netns %s", source["id"], createNamespace(t).name)
 	waitForTrace("b", "drop:destination_detached")
-	failing.runFathom("port attach %.0f --netns %s", destination["id"], createNamespace(t).name)
+	failing.runFathom("port attach %s --netns %s", destination["id"], createNamespace(t).name)
 	waitForTrace("b", "deliver:")
 	waitForTrace("192.0.2.1", "one_way:next_hop_without_ip_forwarding")
 
