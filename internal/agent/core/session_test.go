@@ -66,6 +66,10 @@ func TestRestartedHostUsesGatewaysAndReportsNothingUntilSynchronized(t *testing.
 	slice.Versions[2] = 30
 	host.startSession(slice)
 	host.save()
+	require.Empty(t, host.takeReport().Versions, "the host may have reported up to version 50 before")
+	require.EqualValues(t, 20, host.Status().Tenants[0].AppliedVersion)
+	host.startSession(agenttest.BuildSlice(50, gateways, client))
+	host.save()
 	require.Equal(t, []uint64{tenantID, 50}, host.takeReport().Versions)
 	require.False(t, host.StartSession().Restarted)
 }
