@@ -130,7 +130,7 @@ func (c *hostConnection) exchangeGreeting(ctx context.Context) (*sessionv1.Hello
 
 // answerProbe runs in the loop, so that the answer shows that both the loop and the feed make progress.
 func (c *hostConnection) answerProbe(time.Duration) {
-	if c.loop.server.isReceivingFeed() {
+	if c.loop.server.isReceivingFeed() && !c.loop.server.hostCaller.caller.IsImpaired() {
 		c.queueFrame(&sessionv1.FrontendMessage{IsProbeAnswer: true})
 		c.loop.unflushed = append(c.loop.unflushed, c)
 	}

@@ -236,6 +236,7 @@ func (s *server) getMemberInfo() *feedv1.MemberInfo {
 	info.IsDraining = s.core.IsDraining()
 	info.SessionCount = uint32(s.core.GetSessionCount())
 	info.Zone = s.zone
+	info.LateUpdateShare = s.core.GetLateUpdateShare()
 	info.Load = s.core.GetLoad()
 	return info
 }

@@ -19,6 +19,7 @@ var memberStateNames = map[feedv1.MemberState]string{
 	feedv1.MemberState_MEMBER_STATE_STARTING:     "starting",
 	feedv1.MemberState_MEMBER_STATE_SERVING:      "ready",
 	feedv1.MemberState_MEMBER_STATE_LAGGING:      "lagging",
+	feedv1.MemberState_MEMBER_STATE_IMPAIRED:     "lagging",
 	feedv1.MemberState_MEMBER_STATE_DRAINING:     "draining",
 	feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE: "unresponsive",
 }

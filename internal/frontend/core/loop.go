@@ -22,6 +22,7 @@ type Loop struct {
 	builder   updateBuilder
 	waits     waitTable
 	counters  Counters
+	lateness  latenessMeter
 	// gatewayReports holds those since the last tick.
 	gatewayReports []gatewayReport
 }
@@ -96,6 +97,7 @@ func (l *Loop) tick(now time.Duration) {
 	l.versions.setSessionCounts(len(l.sessions.open), l.frontend.GetSessionCount())
 	l.sessions.activateWaiting()
 	l.sessions.forgetOldSessions()
+	l.lateness.tick(now, l.counters.LateMessageCount)
 	l.scheduler.deleteIdleQueues()
 	l.scheduler.overdueBefore = 0
 	if l.frontend.membership.hasGatewayCapacity() {

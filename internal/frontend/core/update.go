@@ -175,6 +175,7 @@ func (b *updateBuilder) finishAsDatagram(session *Session) bool {
 	b.loop.counters.DatagramCount++
 	session.datagram.recordDatagram(now, &b.update)
 	session.recordSentUpdate(now, b.update.Sequence)
+	b.loop.lateness.recordUpdate(now, session)
 	if len(session.waits) > 0 {
 		b.loop.versions.expectReport(session)
 	}
@@ -190,6 +191,7 @@ func (b *updateBuilder) finishOnConnection(session *Session) {
 	}
 	session.datagram.recordStreamUpdate(now, mixHash(session.hostID, b.update.Sequence))
 	session.recordSentUpdate(now, b.update.Sequence)
+	b.loop.lateness.recordUpdate(now, session)
 }
 
 // takeRetransmission returns the session's outstanding datagram as a message for the connection, or nil.

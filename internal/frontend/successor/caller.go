@@ -59,7 +59,7 @@ type Caller struct {
 	call       sessionv1.Call
 	// peerKeys holds the keys of the other serving frontends.
 	peerKeys    []uint64
-	isServing   bool
+	ownState    feedv1.MemberState
 	activeUntil time.Duration
 
 	urgentHosts []urgentHost
@@ -84,15 +84,16 @@ func (c *Caller) SetMembership(now time.Duration, membership *feedv1.Membership)
 	previousKeys := c.call.UnresponsiveKeys
 	c.call.UnresponsiveKeys = nil
 	c.peerKeys = c.peerKeys[:0]
-	c.isServing = false
+	c.ownState = feedv1.MemberState_MEMBER_STATE_UNSPECIFIED
 	for _, member := range membership.GetFrontends() {
 		key := sessioncall.HashAddress(member.Info.GetAddress())
 		switch {
 		case member.Info.GetAddress() == c.config.Address:
-			c.isServing = member.State == feedv1.MemberState_MEMBER_STATE_SERVING
+			c.ownState = member.State
 		case member.State == feedv1.MemberState_MEMBER_STATE_SERVING:
 			c.peerKeys = append(c.peerKeys, key)
-		case member.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE:
+		case member.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE,
+			member.State == feedv1.MemberState_MEMBER_STATE_IMPAIRED:
 			c.call.UnresponsiveKeys = append(c.call.UnresponsiveKeys, key)
 			if !slices.Contains(previousKeys, key) {
 				c.activeUntil = now + campaignDuration
@@ -111,9 +112,13 @@ func (c *Caller) MarkUrgent(now time.Duration, hostID uint64) {
 	c.urgentHosts = append(c.urgentHosts, urgentHost{hostID, now})
 }
 
+// IsImpaired reports whether the controllers have found that this frontend's hosts should leave it.
+func (c *Caller) IsImpaired() bool { return c.ownState == feedv1.MemberState_MEMBER_STATE_IMPAIRED }
+
 // IsActive reports whether Poll may return calls.
 func (c *Caller) IsActive(now time.Duration) bool {
-	return c.isServing && len(c.call.UnresponsiveKeys) > 0 && now < c.activeUntil
+	isServing := c.ownState == feedv1.MemberState_MEMBER_STATE_SERVING
+	return isServing && len(c.call.UnresponsiveKeys) > 0 && now < c.activeUntil
 }
 
 // Poll returns the calls that are due. Only a frontend that receives the feed may call it.

@@ -64,7 +64,7 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 		}
 	}
 	h.tracker.recordHead(now, head)
-	var gateways []*memberRecord
+	var gateways, frontends []*memberRecord
 	for identity, record := range h.members {
 		hasLeft := record.link == nil && record.Info.GetIsDraining()
 		if hasLeft || now.Sub(record.LastContact) > forgetAfter {
@@ -76,10 +76,12 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 		record.State = record.computeLinkState(now)
 		if identity.Role == auth.RoleFrontend {
 			record.markLagging(now, record.Lag > frontendLagThreshold)
+			frontends = append(frontends, record)
 		} else if record.IsResponsive() {
 			gateways = append(gateways, record)
 		}
 	}
+	markImpairedFrontends(now, frontends)
 	h.tracker.gateways = selectGateways(now, gateways)
 	for _, record := range h.members {
 		hasStateChanged = hasStateChanged || record.State != record.previousState

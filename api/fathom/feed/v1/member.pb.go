@@ -36,6 +36,8 @@ const (
 	MemberState_MEMBER_STATE_DRAINING MemberState = 4
 	// Its link is closed or silent. It may still forward packets.
 	MemberState_MEMBER_STATE_UNRESPONSIVE MemberState = 5
+	// A frontend whose hosts answer much later than those of its peers; they should leave it.
+	MemberState_MEMBER_STATE_IMPAIRED MemberState = 6
 )
 
 // Enum value maps for MemberState.
@@ -47,6 +49,7 @@ var (
 		3: "MEMBER_STATE_LAGGING",
 		4: "MEMBER_STATE_DRAINING",
 		5: "MEMBER_STATE_UNRESPONSIVE",
+		6: "MEMBER_STATE_IMPAIRED",
 	}
 	MemberState_value = map[string]int32{
 		"MEMBER_STATE_UNSPECIFIED":  0,
@@ -55,6 +58,7 @@ var (
 		"MEMBER_STATE_LAGGING":      3,
 		"MEMBER_STATE_DRAINING":     4,
 		"MEMBER_STATE_UNRESPONSIVE": 5,
+		"MEMBER_STATE_IMPAIRED":     6,
 	}
 )
 
@@ -153,6 +157,8 @@ type MemberInfo struct {
 	SessionCount uint32 `protobuf:"varint,6,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	// The failure domain of the process; empty if the operator named none.
 	Zone string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The share of a frontend's recent updates that its hosts acknowledged late.
+	LateUpdateShare float32 `protobuf:"fixed32,14,opt,name=late_update_share,json=lateUpdateShare,proto3" json:"late_update_share,omitempty"`
 	// The highest cluster feature version that the build supports; 0 stands for 1.
 	FeatureVersion uint32 `protobuf:"varint,15,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -236,6 +242,13 @@ func (x *MemberInfo) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *MemberInfo) GetLateUpdateShare() float32 {
+	if x != nil {
+		return x.LateUpdateShare
+	}
+	return 0
 }
 
 func (x *MemberInfo) GetFeatureVersion() uint32 {
@@ -495,7 +508,7 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x1bfathom/feed/v1/member.proto\x12\x0efathom.feed.v1\";\n" +
 	"\tPositions\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xfb\x01\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xa7\x02\n" +
 	"\n" +
 	"MemberInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
@@ -505,7 +518,8 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"isDraining\x12\x12\n" +
 	"\x04load\x18\x05 \x01(\x02R\x04load\x12#\n" +
 	"\rsession_count\x18\x06 \x01(\rR\fsessionCount\x12\x12\n" +
-	"\x04zone\x18\a \x01(\tR\x04zone\x12'\n" +
+	"\x04zone\x18\a \x01(\tR\x04zone\x12*\n" +
+	"\x11late_update_share\x18\x0e \x01(\x02R\x0flateUpdateShare\x12'\n" +
 	"\x0ffeature_version\x18\x0f \x01(\rR\x0efeatureVersion\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
@@ -523,14 +537,15 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x06Answer\x12\x19\n" +
 	"\bquery_id\x18\x01 \x01(\x04R\aqueryId\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error*\xb4\x01\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error*\xcf\x01\n" +
 	"\vMemberState\x12\x1c\n" +
 	"\x18MEMBER_STATE_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14MEMBER_STATE_SERVING\x10\x01\x12\x19\n" +
 	"\x15MEMBER_STATE_STARTING\x10\x02\x12\x18\n" +
 	"\x14MEMBER_STATE_LAGGING\x10\x03\x12\x19\n" +
 	"\x15MEMBER_STATE_DRAINING\x10\x04\x12\x1d\n" +
-	"\x19MEMBER_STATE_UNRESPONSIVE\x10\x05B\xac\x01\n" +
+	"\x19MEMBER_STATE_UNRESPONSIVE\x10\x05\x12\x19\n" +
+	"\x15MEMBER_STATE_IMPAIRED\x10\x06B\xac\x01\n" +
 	"\x12com.fathom.feed.v1B\vMemberProtoP\x01Z/fathom.example/fathom/api/fathom/feed/v1;feedv1\xa2\x02\x03FFX\xaa\x02\x0eFathom.Feed.V1\xca\x02\x0eFathom\\Feed\\V1\xe2\x02\x1aFathom\\Feed\\V1\\GPBMetadata\xea\x02\x10Fathom::Feed::V1b\x06proto3"
 
 var (

@@ -55,6 +55,7 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.Load = m.Load
 	r.SessionCount = m.SessionCount
 	r.Zone = m.Zone
+	r.LateUpdateShare = m.LateUpdateShare
 	r.FeatureVersion = m.FeatureVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -220,6 +221,9 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.Zone != that.Zone {
+		return false
+	}
+	if this.LateUpdateShare != that.LateUpdateShare {
 		return false
 	}
 	if this.FeatureVersion != that.FeatureVersion {
@@ -461,6 +465,12 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FeatureVersion))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.LateUpdateShare != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LateUpdateShare))))
+		i--
+		dAtA[i] = 0x75
 	}
 	if len(m.Zone) > 0 {
 		i -= len(m.Zone)
@@ -794,6 +804,9 @@ func (m *MemberInfo) SizeVT() (n int) {
 	l = len(m.Zone)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LateUpdateShare != 0 {
+		n += 5
 	}
 	if m.FeatureVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FeatureVersion))
@@ -1249,6 +1262,17 @@ func (m *MemberInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Zone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateUpdateShare", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LateUpdateShare = float32(math.Float32frombits(v))
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FeatureVersion", wireType)

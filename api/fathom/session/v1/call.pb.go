@@ -28,7 +28,7 @@ type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The session address of the caller.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
-	// The keys (sessioncall.HashAddress) of the frontends that the controllers do not hear.
+	// The keys (sessioncall.HashAddress) of the frontends that are unresponsive or impaired.
 	UnresponsiveKeys []uint64 `protobuf:"fixed64,2,rep,packed,name=unresponsive_keys,json=unresponsiveKeys,proto3" json:"unresponsive_keys,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

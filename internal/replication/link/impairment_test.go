@@ -1,0 +1,42 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+)
+
+func TestOnlyALastingOutlierIsImpaired(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		shares   []float32
+		duration time.Duration
+		expected []int
+	}{
+		{"cut from its hosts", []float32{0, 1, 0}, severeOutlierTimeout, []int{1}},
+		{"brief loss", []float32{0, 0.1, 0}, severeOutlierTimeout, nil},
+		{"lasting loss", []float32{0, 0.1}, outlierTimeout, []int{1}},
+		{"slow hosts everywhere", []float32{0.3, 0.9, 0.4}, time.Minute, nil},
+		{"the only frontend", []float32{1}, time.Minute, nil},
+		{"more than a third", []float32{1, 1, 0, 0, 0}, time.Second, []int{0}},
+	} {
+		frontends := make([]*memberRecord, len(test.shares))
+		for index, share := range test.shares {
+			info := &feedv1.MemberInfo{LateUpdateShare: share}
+			frontends[index] = &memberRecord{Member: Member{Info: info, State: feedv1.MemberState_MEMBER_STATE_SERVING}}
+		}
+		start := time.Unix(0, 0)
+		markImpairedFrontends(start, frontends)
+		markImpairedFrontends(start.Add(test.duration), frontends)
+		var impaired []int
+		for index, frontend := range frontends {
+			if frontend.State == feedv1.MemberState_MEMBER_STATE_IMPAIRED {
+				impaired = append(impaired, index)
+			}
+		}
+		require.Equal(t, test.expected, impaired, test.name)
+	}
+}
