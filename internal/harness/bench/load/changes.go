@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,56 +23,50 @@ var (
 )
 
 type changeState struct {
-	// returned is held from the dispatch of the change until it has returned.
-	returned sync.WaitGroup
-	lateness time.Duration
-	isSaved  bool
+	// lateness is the time from the due time until the change ran, or was found to be blocked.
+	lateness   time.Duration
+	wasBlocked bool
+	isSaved    bool
 }
 
 // RunChanges makes each change of the plan at origin plus its due time, however many earlier
-// ones are in progress. It returns when all have returned.
+// ones are in progress. It returns when all have returned, and may be called once.
 func (d *Driver) RunChanges(ctx context.Context, origin int64) {
-	// An idle worker takes the next change, because its stack has already grown. Otherwise a new one starts.
-	queue := make(chan int)
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	defer close(queue)
-	for index := range d.plan.Changes {
-		if d.plan.Tenants[d.plan.Changes[index].Tenant].IsInOtherShare {
+	measureLateness := func(index int32) {
+		d.changes[index].lateness = time.Duration(history.Now()-origin) - d.plan.Changes[index].Due
+	}
+	d.dispatcher = newDispatcher(d.plan, func(index int32) {
+		if !d.changes[index].wasBlocked {
+			measureLateness(index)
+		}
+		d.runChange(ctx, index, origin)
+	})
+	defer d.dispatcher.close()
+	for index := range int32(len(d.plan.Changes)) {
+		change := &d.plan.Changes[index]
+		if d.plan.Tenants[change.Tenant].IsInOtherShare {
 			continue
 		}
-		if !sleepUntil(ctx, origin+int64(d.plan.Changes[index].Due)) {
+		if !sleepUntil(ctx, origin+int64(change.Due)) {
 			return
 		}
-		d.changes[index].returned.Add(1)
-		select {
-		case queue <- index:
-		default:
-			workers.Go(func() {
-				d.runChange(ctx, index, origin)
-				for next := range queue {
-					d.runChange(ctx, next, origin)
-				}
-			})
-		}
+		d.dispatcher.submit(index, func() {
+			d.changes[index].wasBlocked = true
+			measureLateness(index)
+		})
 	}
 }
 
-func (d *Driver) runChange(ctx context.Context, index int, origin int64) {
+func (d *Driver) runChange(ctx context.Context, index int32, origin int64) {
 	change := &d.plan.Changes[index]
-	state := &d.changes[index]
-	state.lateness = time.Duration(history.Now()-origin) - change.Due
-	for _, prerequisite := range d.plan.GetPrerequisites(change) {
-		d.changes[prerequisite].returned.Wait()
-	}
 	if change.Kind == plan.CreateTenant || change.Kind == plan.DeleteTenant {
 		d.changeTransientTenant(ctx, change)
-		state.returned.Done()
+		d.dispatcher.markReturned(index)
 		return
 	}
-	response, err := d.sendChange(ctx, *change, strconv.Itoa(index), origin)
-	state.isSaved = err == nil
-	state.returned.Done()
+	response, err := d.sendChange(ctx, *change, strconv.Itoa(int(index)), origin)
+	d.changes[index].isSaved = err == nil
+	d.dispatcher.markReturned(index)
 	switch {
 	case err == nil:
 		d.SavedChangeCount.Add(1)
@@ -130,8 +123,8 @@ func (d *Driver) sendChange(
 	return response, err
 }
 
-// measureLateness returns the p99 and the maximum, in milliseconds, over the changes of the measured period.
-func (d *Driver) measureLateness() (p99, maximum float64) {
+// summarizeLateness returns the p99 and the maximum, in milliseconds, over the changes of the measured period.
+func (d *Driver) summarizeLateness() (p99, maximum float64) {
 	var lateness []time.Duration
 	for index := range d.changes {
 		change := &d.plan.Changes[index]

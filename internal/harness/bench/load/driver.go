@@ -28,6 +28,7 @@ type Driver struct {
 	tenantIDs, portIDs   []atomic.Uint64
 	ports, rules, routes slotTable
 	changes              []changeState
+	dispatcher           *dispatcher
 	// lastChangedTenant directs reads at tenants that are being written.
 	lastChangedTenant atomic.Int32
 	lastSavedWrite    atomic.Pointer[simv1.Write]
@@ -106,7 +107,7 @@ func (d *Driver) FillRecord(run *record.Run) {
 		LateFlowCount:      d.lateFlowCount.Load(),
 		Refusals:           d.refusals,
 	}
-	run.Generator.LatenessP99Milliseconds, run.Generator.LatenessMaxMilliseconds = d.measureLateness()
+	run.Generator.LatenessP99Milliseconds, run.Generator.LatenessMaxMilliseconds = d.summarizeLateness()
 }
 
 // sleepUntil returns false if ctx ends before deadline, a value of history.Now.
