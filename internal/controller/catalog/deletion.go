@@ -47,13 +47,7 @@ func (w *write) checkTenantDeletion(operation *fathomv1.DeleteTenant) error {
 // deleteTenant returns the hosts that had ports of the tenant. Its names are
 // unreachable from now on, because IDs are not reused; RunDeferredWork frees them.
 func (w *write) deleteTenant() []uint64 {
-	portCountByHost := w.usage.countPortsByHost(w.tenant)
-	hostIDs := make([]uint64, 0, len(portCountByHost))
-	for hostID := range portCountByHost {
-		if hostID != 0 {
-			hostIDs = append(hostIDs, hostID)
-		}
-	}
+	hostIDs := w.ListHostIDs(w.tenant)
 	tenantID := w.tenant.ID()
 	w.names.remove(w.tenantEntry)
 	delete(w.settings, tenantID)

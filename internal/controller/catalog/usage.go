@@ -85,3 +85,15 @@ func (w *write) changeHostUse(hostID uint64, delta int32) {
 		w.onRollback(func() { w.usage.portCountByHost.add(hostID, -delta) })
 	}
 }
+
+// ListHostIDs returns each host that has a port of tenant, in no particular order.
+func (s *Shard) ListHostIDs(tenant *model.Tenant) []uint64 {
+	portCountByHost := s.usages[tenant.ID()].countPortsByHost(tenant)
+	hostIDs := make([]uint64, 0, len(portCountByHost))
+	for hostID := range portCountByHost {
+		if hostID != 0 {
+			hostIDs = append(hostIDs, hostID)
+		}
+	}
+	return hostIDs
+}

@@ -24,7 +24,9 @@ const (
 	listedItemCost = 4 * time.Microsecond
 	// memberQueryCost covers both ends of a query to one frontend or gateway.
 	memberQueryCost = 20 * time.Microsecond
-	// hostVisitCost is that of examining one port or one host's session.
+	// awaitedPortCost is that of matching one port's host with the frontends' confirmations.
+	awaitedPortCost = 25 * time.Nanosecond
+	// hostVisitCost is that of examining one host's session.
 	hostVisitCost = 100 * time.Nanosecond
 )
 
@@ -95,21 +97,22 @@ func (r *readAdmitter) findTenantID(request any) uint64 {
 
 // estimateQueryCost returns the work that request causes by asking frontends and gateways.
 func (r *readAdmitter) estimateQueryCost(tenantID uint64, request any) time.Duration {
-	var visitCount int
+	var scanCost time.Duration
 	switch request := request.(type) {
 	case *fathomv1.WaitForVersionRequest:
-		visitCount = len(request.GetPorts())
+		portCount := len(request.GetPorts())
 		r.shards.readShardOfID(tenantID, func(state machine.TenantState) {
-			if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil && visitCount == 0 {
-				visitCount = tenant.PortCount()
+			if tenant := state.Catalog.Replica().Tenant(tenantID); tenant != nil && portCount == 0 {
+				portCount = tenant.PortCount()
 			}
 		})
+		scanCost = time.Duration(portCount) * awaitedPortCost
 	case *fathomv1.ListFlowsRequest, *fathomv1.ListDropCountersRequest:
-		visitCount = r.shards.countHosts()
+		scanCost = time.Duration(r.shards.countHosts()) * hostVisitCost
 	case *fathomv1.TraceRequest:
 	default:
 		return 0
 	}
 	frontendCount := len(r.members.hub.ListMembers(auth.RoleFrontend))
-	return time.Duration(frontendCount)*memberQueryCost + time.Duration(visitCount)*hostVisitCost
+	return time.Duration(frontendCount)*memberQueryCost + scanCost
 }

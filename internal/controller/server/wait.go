@@ -156,10 +156,7 @@ func (w *versionWait) addCurrentHosts(state machine.TenantState, portNames []str
 		w.pending.add(port.GetHostId())
 	}
 	if w.isWholeTenant {
-		w.portHostIDs = make([]uint64, 0, tenant.PortCount())
-		for port := range tenant.Ports() {
-			w.portHostIDs = append(w.portHostIDs, port.HostID())
-		}
+		w.portHostIDs = state.Catalog.ListHostIDs(tenant)
 	}
 	return nil
 }
