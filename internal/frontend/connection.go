@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	helloTimeout = 24 * time.Hour
+	helloTimeout = 10 * time.Second
 	// maxRetainedFrameBytes is the largest write buffer that a connection keeps.
 	maxRetainedFrameBytes = 512
 )

@@ -26,9 +26,6 @@ var (
 
 // connect opens a connection and reads its Greeting.
 func (s *session) connect(ctx context.Context, plan *attempt) (*connection, error) {
-	if standby := s.takeStandby(plan.address); standby != nil {
-		return standby, nil
-	}
 	host := s.instance.host
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 	defer cancelDial()

@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -48,7 +47,6 @@ type session struct {
 	goroutines sync.WaitGroup
 	// replacements passes the connection that a search found to the session's goroutine.
 	replacements chan *connection
-	standby      atomic.Pointer[connection]
 
 	// updateMutex is held from applying an update until the observer knows its ports, and while a report is taken
 	// and observed. The observer thus sees a port before its version, and versions in order.
@@ -98,9 +96,6 @@ func (s *session) stop() {
 		}
 	})
 	s.goroutines.Wait()
-	if standby := s.standby.Load(); standby != nil {
-		standby.Close()
-	}
 	select {
 	case unused := <-s.replacements:
 		unused.Close()
@@ -169,7 +164,6 @@ func (s *session) serve(conn *connection) error {
 		}
 		if !conn.hasSlice && update.Sequence != 0 {
 			conn.hasSlice = true
-			s.goroutines.Go(s.openStandby)
 			s.withLock(s.search.resetBackoff)
 			if observe := s.instance.host.config.Observer.SessionChanged; observe != nil {
 				observe(conn.address)
