@@ -91,5 +91,5 @@ func (a *hostAgent) checkReadiness() error {
 	if *a.frontend.Load() == "" {
 		return errors.New("no session with a frontend")
 	}
-	return a.runtime.CheckStore()
+	return errors.Join(a.runtime.CheckPollers(), a.runtime.CheckStore())
 }

@@ -1,8 +1,6 @@
 package agent
 
 import (
-	"strings"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"fathom.example/fathom/internal/agent/core"
@@ -40,20 +38,13 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.MustNewConstMetric(metric, prometheus.GaugeValue, float64(value), labels...)
 	}
 	status := c.agent.buildStatus()
-	dropCounts := map[string]uint64{}
-	for _, counter := range status.Counters {
-		if reason, isMatch := strings.CutPrefix(counter.Name, core.DropCounterPrefix); isMatch {
-			dropCounts[reason] = counter.Value
-		} else if event, isMatch := strings.CutSuffix(counter.Name, "_packets"); isMatch {
-			addCounter(packetsMetric, counter.Value, event)
-		} else if event, isMatch := strings.CutSuffix(counter.Name, "_bytes"); isMatch {
-			addCounter(bytesMetric, counter.Value, event)
-		} else {
-			addCounter(eventsMetric, counter.Value, counter.Name)
-		}
+	counters := c.agent.table.host.SumCounters()
+	metricsByUnit := map[string]*prometheus.Desc{core.UnitPackets: packetsMetric, core.UnitBytes: bytesMetric, "": eventsMetric}
+	for event, count := range counters.IterateEvents {
+		addCounter(metricsByUnit[event.Unit], count, event.Name)
 	}
 	for reason := packet.DropNone + 1; reason < packet.DropReasonCount; reason++ {
-		addCounter(dropsMetric, dropCounts[reason.String()], reason.String())
+		addCounter(dropsMetric, counters.GetDropCount(reason), reason.String())
 	}
 
 	portCounts, connectionCount, gatewayCount := map[string]int{stateAttached: 0, stateDetached: 0, stateInactive: 0}, 0, 0

@@ -56,7 +56,12 @@ func (a *hostAgent) buildStatus() *agentv1.Status {
 	return status
 }
 
-func convertCounters(byName map[string]uint64) (counters []*agentv1.Counter) {
+// convertCounters accepts nil.
+func convertCounters(counted *core.Counters) (counters []*agentv1.Counter) {
+	if counted == nil {
+		return nil
+	}
+	byName := counted.IndexByName()
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		counters = append(counters, &agentv1.Counter{Name: name, Value: byName[name]})
 	}

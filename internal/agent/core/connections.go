@@ -18,32 +18,36 @@ type classification struct {
 
 // controlLink sends control messages during one call of the Machine.
 type controlLink struct {
-	machine *Machine
-	output  Output
+	tables *hostTables
+	output Output
 }
 
 func (l controlLink) send(destination netip.AddrPort, header geneve.Header, body []byte) {
-	if l.machine.keyRing != nil {
-		l.machine.sendDatagram(destination, &header, body, l.output)
-	}
+	l.tables.sendDatagram(destination, &header, body, l.output)
 }
 
-func (m *Machine) newConnectionTable(owner conntrack.Owner) *conntrack.Table {
-	return conntrack.NewTable(owner, m.config.ConnectionLimit, m.config.ConnectionStorage)
+// connectionTracker keeps the connection tables of the host's ports, and of the ports that have left it.
+type connectionTracker struct {
+	*hostTables
+	handoffs handoffs
 }
 
-func (m *Machine) getConnections(now Time, p *port) *conntrack.Table {
+func (c *connectionTracker) newConnectionTable(owner conntrack.Owner) *conntrack.Table {
+	return conntrack.NewTable(owner, c.config.ConnectionLimit, c.config.ConnectionStorage)
+}
+
+func (c *connectionTracker) getConnections(now Time, p *port) *conntrack.Table {
 	if p.connections == nil {
-		p.connections = m.newConnectionTable(conntrack.Owner{TenantID: p.TenantID, PortID: p.ID})
+		p.connections = c.newConnectionTable(conntrack.Owner{TenantID: p.TenantID, PortID: p.ID})
 	}
-	m.scheduleSweep(now)
+	c.scheduleSweep(now)
 	return p.connections
 }
 
 // trackOutbound records and classifies a packet of p that has its transport header.
-func (m *Machine) trackOutbound(now Time, p *port, data []byte, info *packet.Info) classification {
-	marks := m.getConnections(now, p).TrackOutbound(now, info, data)
-	m.countEvictions(now, p)
+func (c *connectionTracker) trackOutbound(now Time, p *port, data []byte, info *packet.Info) classification {
+	marks := c.getConnections(now, p).TrackOutbound(now, info, data)
+	c.countEvictions(now, p)
 	if !slices.Contains(p.Addresses, info.Source) {
 		marks.MarkForwarded(info)
 	}
@@ -52,55 +56,55 @@ func (m *Machine) trackOutbound(now Time, p *port, data []byte, info *packet.Inf
 
 // trackInbound records a packet that is about to be delivered to p. It returns false if the packet is conditional and
 // belongs to no connection that meets its conditions.
-func (m *Machine) trackInbound(now Time, p *port, data []byte, info *packet.Info, header *geneve.Header) bool {
-	connections := m.getConnections(now, p)
+func (c *connectionTracker) trackInbound(now Time, p *port, data []byte, info *packet.Info, header *geneve.Header) bool {
+	connections := c.getConnections(now, p)
 	if header.Flags&geneve.ConditionalFlags != 0 && !connections.MeetsConditions(now, info, data, header) {
 		return false
 	}
 	if info.HasTransportHeader() {
 		connections.TrackInbound(now, info, header)
-		m.countEvictions(now, p)
+		c.countEvictions(now, p)
 	}
 	return true
 }
 
-func (m *Machine) countEvictions(now Time, p *port) {
+func (c *connectionTracker) countEvictions(now Time, p *port) {
 	if count := p.connections.TakeEvictionCount(); count != 0 {
 		p.counters.events[counterConnectionEvictions] += count
-		m.report.addDrops(now, p.TenantID, packet.DropConnectionLimit, count)
+		c.report.addDrops(now, p.TenantID, packet.DropConnectionLimit, count)
 	}
 }
 
 // receiveConnections imports and acknowledges one chunk of a handoff. It returns false if the host has not learned
 // the new binding yet.
-func (m *Machine) receiveConnections(now Time, source netip.AddrPort, header *geneve.Header, records []byte, output Output) bool {
-	p := m.findDestination(header)
+func (c *connectionTracker) receiveConnections(now Time, source netip.AddrPort, header *geneve.Header, records []byte, output Output) bool {
+	p := c.findDestination(header)
 	if p == nil {
 		return false
 	}
-	if m.getConnections(now, p).ImportRecords(now, records) != nil {
-		m.dropOnPort(now, p, packet.DropMalformed)
+	if c.getConnections(now, p).ImportRecords(now, records) != nil {
+		c.dropOnPort(now, p, packet.DropMalformed)
 		return true
 	}
 	header.Control = controlConnectionsReceived
-	m.sendDatagram(source, header, nil, output)
+	c.sendDatagram(source, header, nil, output)
 	return true
 }
 
 // restoreConnections loads the storage's connections. Those of a port that is not in the saved slice await a handoff.
-func (m *Machine) restoreConnections(now Time) {
+func (c *connectionTracker) restoreConnections(now Time) {
 	var departed densemap.Map[conntrack.Owner, *conntrack.Table]
-	for _, saved := range m.config.ConnectionStorage.List() {
-		if p := m.ports.Get(saved.Owner.PortID); p != nil {
-			m.getConnections(now, p).Restore(now, saved)
+	for _, saved := range c.config.ConnectionStorage.List() {
+		if p := c.ports.Get(saved.Owner.PortID); p != nil {
+			c.getConnections(now, p).Restore(now, saved)
 			continue
 		}
 		if departed.Get(saved.Owner) == nil {
-			departed.Set(saved.Owner, m.newConnectionTable(saved.Owner))
+			departed.Set(saved.Owner, c.newConnectionTable(saved.Owner))
 		}
 		departed.Get(saved.Owner).Restore(now, saved)
 	}
 	for _, entry := range departed.Entries() {
-		m.handoffs.retain(now, entry.Value, 0)
+		c.handoffs.retain(now, entry.Value, 0)
 	}
 }

@@ -1,6 +1,11 @@
 package core
 
-import "fathom.example/fathom/internal/network/packet"
+import (
+	"maps"
+	"strings"
+
+	"fathom.example/fathom/internal/network/packet"
+)
 
 // counter names an event other than a drop.
 type counter uint8
@@ -20,37 +25,47 @@ const (
 	counterCount
 )
 
-var counterNames = [counterCount]string{
-	counterSentGateway:         "sent_gateway_packets",
-	counterSentDirect:          "sent_direct_packets",
-	counterSentBytes:           "sent_bytes",
-	counterDeliveredGateway:    "delivered_gateway_packets",
-	counterDeliveredDirect:     "delivered_direct_packets",
-	counterDeliveredBytes:      "delivered_bytes",
-	counterReturned:            "returned_packets",
-	counterHeld:                "held_packets",
-	counterConnectionEvictions: "connection_evictions",
-	counterDirectFallbacks:     "direct_fallbacks",
-	counterGatewayFailures:     "gateway_failures",
+// Event describes a counter other than that of a drop reason.
+type Event struct {
+	Name string
+	// Unit is UnitPackets, UnitBytes or empty.
+	Unit string
 }
 
-// DropCounterPrefix precedes the name of a packet.DropReason in the keys of Status.Counters and PortStatus.Counters.
-const DropCounterPrefix = "dropped_"
+// Units of an Event.
+const (
+	UnitPackets = "packets"
+	UnitBytes   = "bytes"
+)
 
-// counters belong to a port, or to the host for events without a port and for removed ports.
-type counters struct {
+var events = [counterCount]Event{
+	counterSentGateway:         {"sent_gateway", UnitPackets},
+	counterSentDirect:          {"sent_direct", UnitPackets},
+	counterSentBytes:           {"sent", UnitBytes},
+	counterDeliveredGateway:    {"delivered_gateway", UnitPackets},
+	counterDeliveredDirect:     {"delivered_direct", UnitPackets},
+	counterDeliveredBytes:      {"delivered", UnitBytes},
+	counterReturned:            {"returned", UnitPackets},
+	counterHeld:                {"held", UnitPackets},
+	counterConnectionEvictions: {Name: "connection_evictions"},
+	counterDirectFallbacks:     {Name: "direct_fallbacks"},
+	counterGatewayFailures:     {Name: "gateway_failures"},
+}
+
+// Counters belong to a port, or to the host for events without a port and for removed ports.
+type Counters struct {
 	events [counterCount]uint64
 	drops  *[packet.DropReasonCount]uint64 // nil until the first drop
 }
 
-func (c *counters) addDrops(reason packet.DropReason, count uint64) {
+func (c *Counters) addDrops(reason packet.DropReason, count uint64) {
 	if c.drops == nil {
 		c.drops = new([packet.DropReasonCount]uint64)
 	}
 	c.drops[reason] += count
 }
 
-func (c *counters) addDeliveries(path Path, packetCount, byteCount int) {
+func (c *Counters) addDeliveries(path Path, packetCount, byteCount int) {
 	if path == PathDirect {
 		c.events[counterDeliveredDirect] += uint64(packetCount)
 	} else {
@@ -59,7 +74,8 @@ func (c *counters) addDeliveries(path Path, packetCount, byteCount int) {
 	c.events[counterDeliveredBytes] += uint64(byteCount)
 }
 
-func (c *counters) add(other *counters) {
+// Add adds the counts of other.
+func (c *Counters) Add(other *Counters) {
 	for index, count := range other.events {
 		c.events[index] += count
 	}
@@ -70,47 +86,60 @@ func (c *counters) add(other *counters) {
 	}
 }
 
-func (c *counters) toMap() map[string]uint64 {
-	byName := map[string]uint64{}
+// IterateEvents iterates over all events with their counts.
+func (c *Counters) IterateEvents(yield func(Event, uint64) bool) {
 	for index, count := range c.events {
-		if count != 0 {
-			byName[counterNames[index]] = count
+		if !yield(events[index], count) {
+			return
 		}
 	}
-	if c.drops != nil {
-		for reason, count := range c.drops {
-			if count != 0 {
-				byName[DropCounterPrefix+packet.DropReason(reason).String()] = count
-			}
-		}
+}
+
+// GetDropCount returns the number of packets that were dropped for reason.
+func (c *Counters) GetDropCount(reason packet.DropReason) uint64 {
+	if c.drops == nil {
+		return 0
 	}
+	return c.drops[reason]
+}
+
+// IndexByName returns the nonzero counters under the names that the agent's API uses.
+func (c *Counters) IndexByName() map[string]uint64 {
+	byName := map[string]uint64{}
+	for event, count := range c.IterateEvents {
+		byName[strings.TrimSuffix(event.Name+"_"+event.Unit, "_")] = count
+	}
+	for reason := range packet.DropReason(packet.DropReasonCount) {
+		byName["dropped_"+reason.String()] = c.GetDropCount(reason)
+	}
+	maps.DeleteFunc(byName, func(_ string, count uint64) bool { return count == 0 })
 	return byName
 }
 
 // dropOnPort counts a discarded packet of p.
-func (m *Machine) dropOnPort(now Time, p *port, reason packet.DropReason) {
-	m.countPortDrops(now, p, reason, 1)
+func (h *hostTables) dropOnPort(now Time, p *port, reason packet.DropReason) {
+	h.countPortDrops(now, p, reason, 1)
 }
 
-func (m *Machine) countPortDrops(now Time, p *port, reason packet.DropReason, count int) {
+func (h *hostTables) countPortDrops(now Time, p *port, reason packet.DropReason, count int) {
 	if reason != packet.DropNone && count > 0 {
 		p.counters.addDrops(reason, uint64(count))
-		m.report.addDrops(now, p.TenantID, reason, uint64(count))
+		h.report.addDrops(now, p.TenantID, reason, uint64(count))
 	}
 }
 
 // dropOnHost counts a discarded packet without a local port. tenantID is 0 if the packet was not authenticated.
-func (m *Machine) dropOnHost(now Time, tenantID uint64, reason packet.DropReason) {
-	m.counters.addDrops(reason, 1)
-	m.report.addDrops(now, tenantID, reason, 1)
+func (h *hostTables) dropOnHost(now Time, tenantID uint64, reason packet.DropReason) {
+	h.counters.addDrops(reason, 1)
+	h.report.addDrops(now, tenantID, reason, 1)
 }
 
 // CountDrops counts packets that the driver discarded: on portID if that is bound to the host, otherwise on the host.
-func (m *Machine) CountDrops(now Time, portID uint64, reason packet.DropReason, count uint64) {
-	if p := m.ports.Get(portID); p != nil {
-		m.countPortDrops(now, p, reason, int(count))
+func (h *hostTables) CountDrops(now Time, portID uint64, reason packet.DropReason, count uint64) {
+	if p := h.ports.Get(portID); p != nil {
+		h.countPortDrops(now, p, reason, int(count))
 		return
 	}
-	m.counters.addDrops(reason, count)
-	m.report.addDrops(now, 0, reason, count)
+	h.counters.addDrops(reason, count)
+	h.report.addDrops(now, 0, reason, count)
 }

@@ -25,14 +25,14 @@ func makeServicePair(traffic policy.Traffic) servicePair {
 
 // checkCoverage returns true if the permissions of rule are exact for traffic. Otherwise it asks the frontend to widen
 // the rule.
-func (m *Machine) checkCoverage(now Time, rule *directRule, traffic policy.Traffic) bool {
+func (h *hostTables) checkCoverage(now Time, rule *directRule, traffic policy.Traffic) bool {
 	rule.services = makeServicePair(traffic)
 	if len(rule.coverage) == 0 || rule.coverage.Contains(traffic.Service) && rule.coverage.Contains(traffic.Opening) {
 		return true
 	}
 	if now >= rule.uncoveredReportAt {
 		rule.uncoveredReportAt = now + uncoveredReportInterval
-		m.report.addFlow(sessionv1.FlowReport_KIND_UNCOVERED, rule.local.PortID, rule.key,
+		h.report.addFlow(sessionv1.FlowReport_KIND_UNCOVERED, rule.local.PortID, rule.key,
 			flowMeasurement{services: rule.services})
 	}
 	return false

@@ -39,28 +39,28 @@ func decodeAll[Message, Value any](field string, messages []Message, decode func
 	return values, nil
 }
 
-func (m *Machine) decodeUpdate(update *sessionv1.Update) (decoded decodedUpdate, err error) {
+func (s *synchronizer) decodeUpdate(update *sessionv1.Update) (decoded decodedUpdate, err error) {
 	var errs [8]error
-	errs[0] = m.validateVersions(update)
+	errs[0] = s.validateVersions(update)
 	decoded.ports, errs[1] = decodeAll("ports", update.Ports, DecodePort)
 	decoded.newHosts, errs[2] = decodeAll("departures", update.Departures, decodeNewHost)
 	decoded.permissionSets, errs[7] = decodePermissionSets(update.PermissionSets)
 	decoded.rules, errs[3] = decodeAll("rules", update.Rules, func(message *sessionv1.DirectRule) (ruleSpec, error) {
-		return decodeRule(message, decoded.permissionSets, m.permissionSets)
+		return decodeRule(message, decoded.permissionSets, s.permissionSets)
 	})
 	decoded.removedRules, errs[4] = decodeAll("removed_rules", update.RemovedRules, decodeFlowKey)
 	decoded.gateways, errs[5] = decodeAll("gateways.addresses", update.Gateways.GetAddresses(), netipcodec.DecodeAddrPort)
-	decoded.keyRing, errs[6] = decodeKeyRing(update.PacketKeys)
+	decoded.keyRing, errs[6] = decodeKeyRing(update.PacketKeys, s.config.KeyRings)
 	return decoded, errors.Join(errs[:]...)
 }
 
 // validateVersions checks that no slice version decreases, and that the tenant of each port is listed.
-func (m *Machine) validateVersions(update *sessionv1.Update) error {
+func (s *synchronizer) validateVersions(update *sessionv1.Update) error {
 	if err := sessioncodec.ValidateVersions(update.Versions); err != nil {
 		return err
 	}
 	for versions := range sessioncodec.IterateVersions(update.Versions) {
-		if t := m.tenants.Find(versions.TenantID); t != nil && versions.Slice < t.sliceVersion {
+		if t := s.tenants.Find(versions.TenantID); t != nil && versions.Slice < t.sliceVersion {
 			return fmt.Errorf("tenant %d has slice version %d: expected at least %d",
 				versions.TenantID, versions.Slice, t.sliceVersion)
 		}
@@ -136,7 +136,7 @@ func decodeFlowKey(message *sessionv1.FlowKey) (portFlow, error) {
 	return portFlow{key.PortID, flowKey{key.Local, key.Remote}}, err
 }
 
-func decodeKeyRing(message *sessionv1.PacketKeys) (*geneve.KeyRing, error) {
+func decodeKeyRing(message *sessionv1.PacketKeys, cache *geneve.KeyRingCache) (*geneve.KeyRing, error) {
 	if message == nil {
 		return nil, nil
 	}
@@ -144,5 +144,5 @@ func decodeKeyRing(message *sessionv1.PacketKeys) (*geneve.KeyRing, error) {
 	for index, key := range message.Keys {
 		keys[index] = geneve.Key{ID: key.GetId(), Secret: key.GetSecret()}
 	}
-	return geneve.NewKeyRing(keys, message.SendKeyId)
+	return cache.GetKeyRing(keys, message.SendKeyId)
 }

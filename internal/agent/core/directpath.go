@@ -39,30 +39,37 @@ type directPath struct {
 	failedAt, suppressedUntil Time
 }
 
-// startPath begins to probe the path of a rule that is new or has a new peer.
-func (m *Machine) startPath(now Time, p *port, rule *directRule, output Output) {
-	rule.directPath = directPath{isWatched: rule.isWatched, liveness: m.newLiveness()}
-	rule.liveness.usesOnlyConfirmed = true
-	rule.liveness.reset(now)
-	m.probeUnconfirmedPath(now, p, rule, output)
+// pathSelector knows which gateways and direct paths work, and selects a packet's next hop.
+type pathSelector struct {
+	*hostTables
+	gateways gatewaySelector
+	paths    pathWatcher
 }
 
-func (m *Machine) newLiveness() liveness {
-	if m.config.ReplyPort == 0 {
+// startPath begins to probe the path of a rule that is new or has a new peer.
+func (ps *pathSelector) startPath(now Time, p *port, rule *directRule, output Output) {
+	rule.directPath = directPath{isWatched: rule.isWatched, liveness: ps.newLiveness()}
+	rule.liveness.usesOnlyConfirmed = true
+	rule.liveness.reset(now)
+	ps.probeUnconfirmedPath(now, p, rule, output)
+}
+
+func (ps *pathSelector) newLiveness() liveness {
+	if ps.config.ReplyPort == 0 {
 		return liveness{subpathCount: 1}
 	}
 	return liveness{subpathCount: geneve.SubpathCount}
 }
 
 // probeUnconfirmedPath also tells a peer that is waiting for this rule to ask again.
-func (m *Machine) probeUnconfirmedPath(now Time, p *port, rule *directRule, output Output) {
+func (ps *pathSelector) probeUnconfirmedPath(now Time, p *port, rule *directRule, output Output) {
 	rule.probeInterval = pathProbeBackoff.GetNextDelay(rule.probeInterval)
 	rule.probeAt = now + rule.probeInterval
-	m.probePath(now, p, rule, rule.liveness.takeProbe(now), output)
+	ps.probePath(now, p, rule, rule.liveness.takeProbe(now), output)
 }
 
 // probePath asks the peer to confirm the path.
-func (m *Machine) probePath(now Time, p *port, rule *directRule, request probe, output Output) {
+func (ps *pathSelector) probePath(now Time, p *port, rule *directRule, request probe, output Output) {
 	message := pathMessage{
 		flags: pathRequest, bytesPerSecond: rule.bytesPerSecond, key: rule.key,
 		requestToken: makeRequestToken(now, rule.peerAddress),
@@ -70,21 +77,21 @@ func (m *Machine) probePath(now Time, p *port, rule *directRule, request probe, 
 	if rule.isInitiator {
 		message.flags |= pathSolicit
 	}
-	m.sendPathMessage(p, rule, request.subpathIndex, message.encode(request.length), output)
+	ps.sendPathMessage(p, rule, request.subpathIndex, message.encode(request.length), output)
 }
 
-func (m *Machine) sendPathMessage(p *port, rule *directRule, subpathIndex uint8, body []byte, output Output) {
+func (ps *pathSelector) sendPathMessage(p *port, rule *directRule, subpathIndex uint8, body []byte, output Output) {
 	header := geneve.Header{
 		Control: controlDirectPath, TenantID: p.TenantID, Source: rule.local, Destination: rule.peer,
 		SubpathIndex: subpathIndex,
 	}
-	if m.keyRing != nil {
-		m.sendDatagram(rule.peerAddress, &header, body, output)
+	if ps.keyRing != nil {
+		ps.sendDatagram(rule.peerAddress, &header, body, output)
 	}
 }
 
 // answerDirectPacket confirms or rejects the path of a received direct packet.
-func (m *Machine) answerDirectPacket(
+func (ps *pathSelector) answerDirectPacket(
 	source netip.AddrPort, header *geneve.Header, info *packet.Info, flags pathFlags, output Output,
 ) {
 	message := pathMessage{flags: flags, key: makeExactKey(info.Destination, info.Source), confirmedToken: header.Token}
@@ -92,12 +99,12 @@ func (m *Machine) answerDirectPacket(
 		Control: controlDirectPath, TenantID: header.TenantID, Source: header.Destination, Destination: header.Source,
 		SubpathIndex: header.SubpathIndex,
 	}
-	m.sendDatagram(source, &answer, message.encode(0), output)
+	ps.sendDatagram(source, &answer, message.encode(0), output)
 }
 
 // checkDirectPath returns true if the packets of run may use rule's path now. It then sets the
 // packet's subpath in header, and adds a request for confirmation when one is due.
-func (m *Machine) checkDirectPath(
+func (ps *pathSelector) checkDirectPath(
 	now Time, p *port, rule *directRule, header *geneve.Header, run [][]byte, flowHash uint32, output Output,
 ) bool {
 	l := &rule.liveness
@@ -106,34 +113,34 @@ func (m *Machine) checkDirectPath(
 	}
 	if !rule.isConfirmed {
 		if now >= rule.probeAt {
-			m.probeUnconfirmedPath(now, p, rule, output)
+			ps.probeUnconfirmedPath(now, p, rule, output)
 		}
 		return false
 	}
-	header.SubpathIndex = l.selectSubpath(now, flowHash, func(request probe) { m.probePath(now, p, rule, request, output) })
+	header.SubpathIndex = l.selectSubpath(now, flowHash, func(request probe) { ps.probePath(now, p, rule, request, output) })
 	const sparseInterval = 0 // No other host would report the failure of this path.
 	if l.recordPackets(now, header.SubpathIndex, run, sparseInterval) {
 		header.Flags |= geneve.FlagConfirm
 		header.Token = makeRequestToken(now, rule.peerAddress)
 	}
-	m.paths.watchPath(p, rule)
+	ps.paths.watchPath(p, rule)
 	return true
 }
 
-func (m *Machine) receivePathMessage(now Time, source netip.AddrPort, header *geneve.Header, body []byte, output Output) {
+func (ps *pathSelector) receivePathMessage(now Time, source netip.AddrPort, header *geneve.Header, body []byte, output Output) {
 	message, isValid := decodePathMessage(body)
 	if !isValid {
-		m.dropOnHost(now, header.TenantID, packet.DropMalformed)
+		ps.dropOnHost(now, header.TenantID, packet.DropMalformed)
 		return
 	}
-	p := m.findDestination(header)
+	p := ps.findDestination(header)
 	if p == nil {
 		return
 	}
 	rule := p.rules.findClosest(message.key)
 	if rule == nil {
 		if message.flags&pathSolicit != 0 {
-			m.report.addPeerRequest(now, portFlow{p.ID, message.key}, header.Source.PortID, message.bytesPerSecond)
+			ps.report.addPeerRequest(now, portFlow{p.ID, message.key}, header.Source.PortID, message.bytesPerSecond)
 		}
 		return
 	}
@@ -147,18 +154,18 @@ func (m *Machine) receivePathMessage(now Time, source netip.AddrPort, header *ge
 		requestedAt, isRecent := findRequestTime(now, rule.peerAddress, message.confirmedToken)
 		if isRecent && rule.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) && now >= rule.suppressedUntil {
 			setPath(now, p, rule, PathDirect, output)
-			m.reviewSilence(now, p, rule, output)
-			m.paths.watchPath(p, rule)
+			ps.reviewSilence(now, p, rule, output)
+			ps.paths.watchPath(p, rule)
 		}
 	}
 	if message.flags&pathRequest != 0 {
-		m.answerProbe(now, p, rule, header.SubpathIndex, &message, output)
+		ps.answerProbe(now, p, rule, header.SubpathIndex, &message, output)
 	}
 }
 
 // answerProbe confirms the peer's direction. If the probe opened the exchange, the answer also requests confirmation
 // of this host's direction, so that one exchange of three messages confirms both.
-func (m *Machine) answerProbe(now Time, p *port, rule *directRule, subpathIndex uint8, request *pathMessage, output Output) {
+func (ps *pathSelector) answerProbe(now Time, p *port, rule *directRule, subpathIndex uint8, request *pathMessage, output Output) {
 	rule.isSolicited = rule.isSolicited || request.flags&pathSolicit != 0
 	answer := pathMessage{key: request.key, confirmedToken: request.requestToken}
 	if rule.inbound != nil {
@@ -171,7 +178,7 @@ func (m *Machine) answerProbe(now Time, p *port, rule *directRule, subpathIndex 
 		length = rule.liveness.nextProbe.length
 	}
 	if answer.flags != 0 {
-		m.sendPathMessage(p, rule, subpathIndex, answer.encode(length), output)
+		ps.sendPathMessage(p, rule, subpathIndex, answer.encode(length), output)
 	}
 }
 

@@ -50,11 +50,11 @@ func makeDatagramKey(info *packet.Info) datagramKey {
 }
 
 // trackFragment adds a fragment's length to its datagram. A full table forgets its oldest datagram.
-func (m *Machine) trackFragment(now Time, p *port, info *packet.Info) *fragmentedDatagram {
+func (s *sender) trackFragment(now Time, p *port, info *packet.Info) *fragmentedDatagram {
 	datagrams, key := &p.fragments.datagrams, makeDatagramKey(info)
 	datagram := datagrams.Find(key)
 	if datagram == nil || datagram.expiresAt <= now {
-		m.expireFragments(now, p)
+		s.expireFragments(now, p)
 		if entries := datagrams.Entries(); len(entries) == maxFragmentedDatagrams {
 			oldestIndex := 0
 			for index := range entries {
@@ -62,11 +62,11 @@ func (m *Machine) trackFragment(now Time, p *port, info *packet.Info) *fragmente
 					oldestIndex = index
 				}
 			}
-			m.dropHeldFragments(now, p, &entries[oldestIndex].Value, packet.DropFragmentLimit)
+			s.dropHeldFragments(now, p, &entries[oldestIndex].Value, packet.DropFragmentLimit)
 			datagrams.DeleteAt(oldestIndex)
 		}
 		datagram = datagrams.Set(key, fragmentedDatagram{expiresAt: now + fragmentTimeout})
-		m.scheduleSweep(now)
+		s.scheduleSweep(now)
 	}
 	length := info.Length - info.TransportOffset
 	datagram.seenLength += length
@@ -84,15 +84,15 @@ func (t *fragmentTracker) forgetIfComplete(datagram *fragmentedDatagram, info *p
 }
 
 // recordFirstFragment stores the datagram's classification and transmits the fragments that waited for it.
-func (m *Machine) recordFirstFragment(now Time, p *port, info *packet.Info, traffic classification, output Output) {
-	datagram := m.trackFragment(now, p, info)
+func (s *sender) recordFirstFragment(now Time, p *port, info *packet.Info, traffic classification, output Output) {
+	datagram := s.trackFragment(now, p, info)
 	datagram.traffic, datagram.hasFirstFragment = traffic, true
 	for _, data := range datagram.heldFragments {
 		p.fragments.heldBytes -= len(data)
 		var heldInfo packet.Info
 		_ = heldInfo.Parse(data) // It was parsed before it was held.
-		if reason := m.fragmentAndTransmit(now, p, [][]byte{data}, &heldInfo, traffic, output); reason != packet.DropNone {
-			m.dropOnPort(now, p, reason)
+		if reason := s.fragmentAndTransmit(now, p, [][]byte{data}, &heldInfo, traffic, output); reason != packet.DropNone {
+			s.dropOnPort(now, p, reason)
 		}
 	}
 	datagram.heldFragments = nil
@@ -100,12 +100,12 @@ func (m *Machine) recordFirstFragment(now Time, p *port, info *packet.Info, traf
 }
 
 // sendLaterFragment transmits a run of one non-first fragment, or holds it until the first fragment is sent.
-func (m *Machine) sendLaterFragment(now Time, p *port, run [][]byte, info *packet.Info, output Output) packet.DropReason {
-	datagram := m.trackFragment(now, p, info)
+func (s *sender) sendLaterFragment(now Time, p *port, run [][]byte, info *packet.Info, output Output) packet.DropReason {
+	datagram := s.trackFragment(now, p, info)
 	if datagram.hasFirstFragment {
 		traffic := datagram.traffic
 		p.fragments.forgetIfComplete(datagram, info)
-		return m.fragmentAndTransmit(now, p, run, info, traffic, output)
+		return s.fragmentAndTransmit(now, p, run, info, traffic, output)
 	}
 	data := run[0]
 	if p.fragments.heldBytes+len(data) > maxHeldFragmentBytes {
@@ -116,19 +116,19 @@ func (m *Machine) sendLaterFragment(now Time, p *port, run [][]byte, info *packe
 	return packet.DropNone
 }
 
-func (m *Machine) expireFragments(now Time, p *port) {
+func (s *sender) expireFragments(now Time, p *port) {
 	p.fragments.datagrams.DeleteFunc(func(_ datagramKey, datagram *fragmentedDatagram) bool {
 		if datagram.expiresAt > now {
 			return false
 		}
-		m.dropHeldFragments(now, p, datagram, packet.DropFragmentTimeout)
+		s.dropHeldFragments(now, p, datagram, packet.DropFragmentTimeout)
 		return true
 	})
 }
 
-func (m *Machine) dropHeldFragments(now Time, p *port, datagram *fragmentedDatagram, reason packet.DropReason) {
+func (s *sender) dropHeldFragments(now Time, p *port, datagram *fragmentedDatagram, reason packet.DropReason) {
 	for _, data := range datagram.heldFragments {
 		p.fragments.heldBytes -= len(data)
-		m.dropOnPort(now, p, reason)
+		s.dropOnPort(now, p, reason)
 	}
 }

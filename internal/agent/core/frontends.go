@@ -3,7 +3,7 @@ package core
 import sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 
 // GetFrontendList returns the frontends that the host has learned, or nil. The caller must not modify them.
-func (m *Machine) GetFrontendList() *sessionv1.FrontendList { return m.frontends }
+func (s *synchronizer) GetFrontendList() *sessionv1.FrontendList { return s.frontends }
 
 // GetPacketKeys returns the keys that also authenticate a frontend's call, or nil. The caller must not modify them.
-func (m *Machine) GetPacketKeys() *sessionv1.PacketKeys { return m.packetKeys }
+func (s *synchronizer) GetPacketKeys() *sessionv1.PacketKeys { return s.packetKeys }

@@ -17,39 +17,39 @@ var gatewayProbeBackoff = backoff.Exponential{Min: 20 * time.Millisecond, Max: t
 
 // sendToGateway sends a data packet or a ControlRelay message to the active gateway that flowHash selects. It returns
 // false if the host knows none.
-func (m *Machine) sendToGateway(now Time, header *geneve.Header, run [][]byte, flowHash uint32, output Output) bool {
-	s := &m.gateways
+func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]byte, flowHash uint32, output Output) bool {
+	s := &ps.gateways
 	if len(s.active) == 0 {
 		return false
 	}
 	// The high bits of the hash select the gateway, and the low bits the subpath.
 	selected := &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
 	l := &selected.liveness
-	header.SubpathIndex = l.selectSubpath(now, flowHash, func(request probe) { m.probeGateway(now, selected, request, output) })
+	header.SubpathIndex = l.selectSubpath(now, flowHash, func(request probe) { ps.probeGateway(now, selected, request, output) })
 	if selected.state != gatewayFailed && l.recordPackets(now, header.SubpathIndex, run, s.getSparseInterval(now)) {
 		if header.Flags&geneve.FlagReturned == 0 {
 			header.Flags |= geneve.FlagConfirm
 			header.Token = makeRequestToken(now, selected.address)
 		} else { // A returned packet has a token of its own.
-			m.probeGateway(now, selected, probe{header.SubpathIndex, len(run[0])}, output)
+			ps.probeGateway(now, selected, probe{header.SubpathIndex, len(run[0])}, output)
 		}
 	}
-	m.sendDatagrams(selected.address, header, run, output)
+	ps.sendDatagrams(selected.address, header, run, output)
 	if s.isDegraded && now >= s.probeAt {
-		m.probeCandidates(now, output)
+		ps.probeCandidates(now, output)
 	}
 	return true
 }
 
 // handleGatewayDeadlines sends the probes that are due, and replaces the gateways that have timed out.
-func (m *Machine) handleGatewayDeadlines(now Time, output Output) {
-	s := &m.gateways
+func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
+	s := &ps.gateways
 	hasFailure := false
 	for _, index := range s.active {
 		active := &s.pool[index]
-		active.liveness.handleDeadline(now, func(request probe) { m.probeGateway(now, active, request, output) })
+		active.liveness.handleDeadline(now, func(request probe) { ps.probeGateway(now, active, request, output) })
 		if active.liveness.findSilence().isTimedOut {
-			m.counters.events[counterGatewayFailures]++
+			ps.counters.events[counterGatewayFailures]++
 			active.setState(now, gatewayFailed)
 			active.needsReport = true
 			hasFailure = true
@@ -63,27 +63,27 @@ func (m *Machine) handleGatewayDeadlines(now Time, output Output) {
 	if isCheckDue {
 		s.checkAt = now + s.checkInterval
 	}
-	if hasFailure || isCheckDue && m.keyRing != nil {
-		m.checkGateways(now, output)
+	if hasFailure || isCheckDue && ps.keyRing != nil {
+		ps.checkGateways(now, output)
 	}
 }
 
 // checkGateways probes the active gateways, and those that the host would rather use.
-func (m *Machine) checkGateways(now Time, output Output) {
-	s := &m.gateways
+func (ps *pathSelector) checkGateways(now Time, output Output) {
+	s := &ps.gateways
 	for _, index := range s.active {
 		if active := &s.pool[index]; active.state != gatewayFailed {
-			m.probeGateway(now, active, active.liveness.startCheck(now), output)
+			ps.probeGateway(now, active, active.liveness.startCheck(now), output)
 		}
 	}
 	if s.isDegraded {
-		m.probeCandidates(now, output)
+		ps.probeCandidates(now, output)
 	}
 }
 
 // probeCandidates probes the gateways that the host would use if they answered, those asked least recently first.
-func (m *Machine) probeCandidates(now Time, output Output) {
-	s := &m.gateways
+func (ps *pathSelector) probeCandidates(now Time, output Output) {
+	s := &ps.gateways
 	s.probeInterval = gatewayProbeBackoff.GetNextDelay(s.probeInterval)
 	s.probeAt = now + s.probeInterval
 	candidates := s.pool
@@ -103,20 +103,20 @@ func (m *Machine) probeCandidates(now Time, output Output) {
 		if next == nil {
 			return
 		}
-		m.probeGateway(now, next, next.liveness.takeProbe(now), output)
+		ps.probeGateway(now, next, next.liveness.takeProbe(now), output)
 	}
 }
 
-func (m *Machine) probeGateway(now Time, target *gateway, request probe, output Output) {
+func (ps *pathSelector) probeGateway(now Time, target *gateway, request probe, output Output) {
 	header := geneve.Header{
 		Control: geneve.ControlGatewayProbe, Token: makeRequestToken(now, target.address), SubpathIndex: request.subpathIndex,
 	}
-	m.sendDatagram(target.address, &header, probePadding[:request.length], output)
+	ps.sendDatagram(target.address, &header, probePadding[:request.length], output)
 }
 
 // receiveGatewayReply ignores an answer unless its token is that of a recent request to source.
-func (m *Machine) receiveGatewayReply(now Time, source netip.AddrPort, header *geneve.Header) {
-	s := &m.gateways
+func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, header *geneve.Header) {
+	s := &ps.gateways
 	replying := s.findGateway(source)
 	requestedAt, isRecent := findRequestTime(now, source, header.Token)
 	if replying == nil || !isRecent {
@@ -141,16 +141,16 @@ func (m *Machine) receiveGatewayReply(now Time, source netip.AddrPort, header *g
 		if failed.needsReport && requestedAt >= failed.liveness.resetAt {
 			failed.needsReport = false
 			if now-failed.liveness.resetAt <= 2*replying.liveness.roundTrip.getAnswerTimeout() {
-				m.report.addFailedGateway(failed.address)
+				ps.report.addFailedGateway(failed.address)
 			}
 		}
 	}
 }
 
 // answerGateway confirms the subpath of a packet or a relayed message from a gateway that has FlagConfirm.
-func (m *Machine) answerGateway(source netip.AddrPort, header *geneve.Header, output Output) {
+func (ps *pathSelector) answerGateway(source netip.AddrPort, header *geneve.Header, output Output) {
 	if header.Control == geneve.ControlRelay || header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect == 0 {
 		answer := geneve.Header{Control: geneve.ControlHostReply, Token: header.Token, SubpathIndex: header.SubpathIndex}
-		m.sendDatagram(source, &answer, nil, output)
+		ps.sendDatagram(source, &answer, nil, output)
 	}
 }

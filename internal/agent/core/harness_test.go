@@ -191,7 +191,7 @@ func (h *testHost) takeDeliveries() []portDelivery {
 	return deliveries
 }
 
-func (h *testHost) getCounter(name string) uint64 { return h.Status().Counters[name] }
+func (h *testHost) getCounter(name string) uint64 { return h.SumCounters().IndexByName()[name] }
 
 // exchange passes datagrams between hosts until none is left, and returns the data packets sent to other addresses.
 func exchange(hosts ...*testHost) (toGateways []sentDatagram) {

@@ -35,58 +35,58 @@ type holdQueue struct {
 	expiresAt  Time
 }
 
-func (m *Machine) holdPayload(now Time, source netip.AddrPort, header *geneve.Header, payload []byte) {
-	queue := m.holds.byTenant.Get(header.TenantID)
-	if len(queue) >= maxHeldPayloads-m.holds.totalCount {
-		m.dropOnHost(now, header.TenantID, packet.DropHoldOverflow)
+func (r *receiver) holdPayload(now Time, source netip.AddrPort, header *geneve.Header, payload []byte) {
+	queue := r.holds.byTenant.Get(header.TenantID)
+	if len(queue) >= maxHeldPayloads-r.holds.totalCount {
+		r.dropOnHost(now, header.TenantID, packet.DropHoldOverflow)
 		return
 	}
 	held := heldPayload{source, *header, bytes.Clone(payload), now + holdTimeout}
-	m.holds.byTenant.Set(header.TenantID, append(queue, held))
-	m.holds.totalCount++
-	m.holds.expiresAt = getEarlier(m.holds.expiresAt, now+holdTimeout)
-	m.counters.events[counterHeld]++
+	r.holds.byTenant.Set(header.TenantID, append(queue, held))
+	r.holds.totalCount++
+	r.holds.expiresAt = getEarlier(r.holds.expiresAt, now+holdTimeout)
+	r.counters.events[counterHeld]++
 }
 
 // releaseHolds dispatches the held payloads of tenantID again.
-func (m *Machine) releaseHolds(now Time, tenantID uint64, output Output) {
-	if queue := m.holds.byTenant.Find(tenantID); queue != nil && m.dispatchHolds(now, queue, output) {
-		m.holds.byTenant.Delete(tenantID)
+func (r *receiver) releaseHolds(now Time, tenantID uint64, output Output) {
+	if queue := r.holds.byTenant.Find(tenantID); queue != nil && r.dispatchHolds(now, queue, output) {
+		r.holds.byTenant.Delete(tenantID)
 	}
 }
 
 // expireHolds dispatches the held payloads of every tenant again, and schedules the next expiry.
-func (m *Machine) expireHolds(now Time, output Output) {
-	m.holds.expiresAt = 0
-	m.holds.byTenant.DeleteFunc(func(_ uint64, queue *[]heldPayload) bool {
-		if m.dispatchHolds(now, queue, output) {
+func (r *receiver) expireHolds(now Time, output Output) {
+	r.holds.expiresAt = 0
+	r.holds.byTenant.DeleteFunc(func(_ uint64, queue *[]heldPayload) bool {
+		if r.dispatchHolds(now, queue, output) {
 			return true
 		}
-		m.holds.expiresAt = getEarlier(m.holds.expiresAt, max((*queue)[0].expiresAt, now+holdExpiryGranularity))
+		r.holds.expiresAt = getEarlier(r.holds.expiresAt, max((*queue)[0].expiresAt, now+holdExpiryGranularity))
 		return false
 	})
 }
 
 // dispatchHolds removes the payloads that can be handled now or have expired, and returns true if none is left.
-func (m *Machine) dispatchHolds(now Time, queue *[]heldPayload, output Output) bool {
+func (r *receiver) dispatchHolds(now Time, queue *[]heldPayload, output Output) bool {
 	remaining := (*queue)[:0]
 	for index := range *queue {
 		held := &(*queue)[index]
 		switch {
-		case m.dispatchPayload(now, held.source, &held.header, held.payload, output):
+		case r.dispatchPayload(now, held.source, &held.header, held.payload, output):
 		case held.expiresAt > now:
 			remaining = append(remaining, *held)
 		case held.header.Control != geneve.ControlNone:
 			// A handoff is repeated until it is acknowledged.
 		case held.header.Flags&geneve.FlagHeld == 0:
 			held.header.Flags |= geneve.FlagHeld
-			m.returnPacket(now, &held.header, held.payload, output)
+			r.returnPacket(now, &held.header, held.payload, output)
 		default:
-			m.dropOnHost(now, held.header.TenantID, packet.DropHoldTimeout)
+			r.dropOnHost(now, held.header.TenantID, packet.DropHoldTimeout)
 		}
 	}
 	clear((*queue)[len(remaining):])
-	m.holds.totalCount -= len(*queue) - len(remaining)
+	r.holds.totalCount -= len(*queue) - len(remaining)
 	*queue = remaining
 	return len(remaining) == 0
 }

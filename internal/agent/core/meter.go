@@ -102,47 +102,47 @@ func (t *meterTable) removeEmpty(now Time, settings *sessionv1.Settings) {
 func (t *meterTable) getReportedRate(key addressPair) uint64 { return t.buckets.Get(key).reportedRate }
 
 // meterPacket meters an outbound packet that matches no direct rule, and reports its flow if that is heavy.
-func (m *Machine) meterPacket(now Time, p *port, info *packet.Info, services servicePair, length int) {
-	if m.settings.GetReportBytesPerSecond() == 0 {
+func (o *offloader) meterPacket(now Time, p *port, info *packet.Info, services servicePair, length int) {
+	if o.settings.GetReportBytesPerSecond() == 0 {
 		return
 	}
-	m.scheduleSweep(now)
+	o.scheduleSweep(now)
 	key := makeAddressPair(info.Source, info.Destination)
-	if rate := p.meters.addPacket(now, key, length, m.settings); rate != 0 {
-		m.report.addFlow(sessionv1.FlowReport_KIND_UNSPECIFIED, p.ID, makeExactKey(info.Source, info.Destination),
+	if rate := p.meters.addPacket(now, key, length, o.settings); rate != 0 {
+		o.report.addFlow(sessionv1.FlowReport_KIND_UNSPECIFIED, p.ID, makeExactKey(info.Source, info.Destination),
 			flowMeasurement{rate, services})
 	}
 	if slices.ContainsFunc(p.Subnets, func(subnet netip.Prefix) bool { return subnet.Contains(info.Destination) }) {
 		return
 	}
-	if rate := p.meters.addPacket(now, addressPair{local: key.local}, length, m.settings); rate != 0 {
-		m.report.addFlow(sessionv1.FlowReport_KIND_ROUTED_TOTAL, p.ID, makeExactKey(info.Source, info.Destination),
+	if rate := p.meters.addPacket(now, addressPair{local: key.local}, length, o.settings); rate != 0 {
+		o.report.addFlow(sessionv1.FlowReport_KIND_ROUTED_TOTAL, p.ID, makeExactKey(info.Source, info.Destination),
 			flowMeasurement{rate, services})
 	}
 }
 
-func (m *Machine) scheduleRuleReport(now Time) {
-	if m.ruleReportAt == 0 && m.ruleCount > 0 {
-		m.ruleReportAt = now + getFlowReportInterval(m.settings)
+func (o *offloader) scheduleRuleReport(now Time) {
+	if o.ruleReportAt == 0 && o.ruleCount > 0 {
+		o.ruleReportAt = now + getFlowReportInterval(o.settings)
 	}
 }
 
 // reportRules reports the rate of each direct rule that was used. A rule that is younger than half an interval waits
 // for the next report, because its rate would be imprecise.
-func (m *Machine) reportRules(now Time) {
-	for _, entry := range m.ports.Entries() {
+func (o *offloader) reportRules(now Time) {
+	for _, entry := range o.ports.Entries() {
 		for rule := range entry.Value.rules.all() {
 			duration := now - rule.meteredSince
-			if duration < getFlowReportInterval(m.settings)/2 {
+			if duration < getFlowReportInterval(o.settings)/2 {
 				continue
 			}
 			byteCount := max(rule.sentBytes, rule.receivedBytes)
 			rule.bytesPerSecond = computeRate(byteCount, duration)
 			if byteCount > 0 || rule.isSolicited {
-				m.report.addFlow(sessionv1.FlowReport_KIND_RULE, entry.Key, rule.key, flowMeasurement{rule.bytesPerSecond, rule.services})
+				o.report.addFlow(sessionv1.FlowReport_KIND_RULE, entry.Key, rule.key, flowMeasurement{rule.bytesPerSecond, rule.services})
 			}
 			rule.sentBytes, rule.receivedBytes, rule.isSolicited, rule.meteredSince = 0, 0, false, now
 		}
 	}
-	m.scheduleRuleReport(now)
+	o.scheduleRuleReport(now)
 }

@@ -50,9 +50,9 @@ func TestSourceHostDropsInvalidPackets(t *testing.T) {
 		host := newHost(t, clientHostAddress, client)
 		host.send(client, data)
 		require.Empty(t, host.takeDatagrams(), counter)
-		require.EqualValues(t, 1, host.Status().Ports[0].Counters[counter], counter)
+		require.EqualValues(t, 1, host.Status().Ports[0].Counters.IndexByName()[counter], counter)
 		host.advance(3 * time.Second)
-		require.Equal(t, counter, core.DropCounterPrefix+host.takeReport().DropCounters[0].Reason)
+		require.Equal(t, counter, "dropped_"+host.takeReport().DropCounters[0].Reason)
 	}
 }
 
@@ -184,7 +184,7 @@ func TestFullConnectionTableAffectsOnlyItsPort(t *testing.T) {
 	}
 	ports := host.Status().Ports
 	require.Equal(t, []int{1, 1000}, []int{ports[0].ConnectionCount, ports[1].ConnectionCount})
-	require.EqualValues(t, 4000, ports[1].Counters["connection_evictions"])
+	require.EqualValues(t, 4000, ports[1].Counters.IndexByName()["connection_evictions"])
 }
 
 func TestMovedPortKeepsItsConnections(t *testing.T) {

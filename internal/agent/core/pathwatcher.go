@@ -42,13 +42,13 @@ func (w *pathWatcher) watchPath(p *port, rule *directRule) {
 	}
 }
 
-func (m *Machine) handlePathDeadlines(now Time, output Output) {
-	w := &m.paths
+func (ps *pathSelector) handlePathDeadlines(now Time, output Output) {
+	w := &ps.paths
 	w.paths = slices.DeleteFunc(w.paths, func(path watchedPath) bool {
 		rule := path.rule
 		if deadline := rule.getDeadline(); deadline != 0 && deadline <= now {
-			rule.liveness.handleDeadline(now, func(request probe) { m.probePath(now, path.port, rule, request, output) })
-			m.reviewSilence(now, path.port, rule, output)
+			rule.liveness.handleDeadline(now, func(request probe) { ps.probePath(now, path.port, rule, request, output) })
+			ps.reviewSilence(now, path.port, rule, output)
 		}
 		deadline := rule.getDeadline()
 		rule.isWatched = deadline != 0

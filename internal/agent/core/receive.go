@@ -26,27 +26,40 @@ type deliveredPacket struct {
 	rule *directRule
 }
 
+// receiver is the path of a datagram from the underlay to a VM, or back to a gateway.
+type receiver struct {
+	*hostTables
+	tracker  *connectionTracker
+	selector *pathSelector
+
+	codec         geneve.Codec
+	holds         holdQueue
+	returns       returnTracker
+	lastRejectAt  Time
+	lastDelivered deliveredPacket
+}
+
 // ReceiveDatagram authenticates and processes one UDP payload. A delivered packet refers to the memory of datagram.
-func (m *Machine) ReceiveDatagram(now Time, datagram packet.Datagram, output Output) {
-	if reason := m.codec.Authenticate(m.keyRing, datagram.Data); reason != packet.DropNone {
-		m.dropOnHost(now, 0, reason)
+func (r *receiver) ReceiveDatagram(now Time, datagram packet.Datagram, output Output) {
+	if reason := r.codec.Authenticate(r.keyRing, datagram.Data); reason != packet.DropNone {
+		r.dropOnHost(now, 0, reason)
 		return
 	}
-	m.ReceiveAuthenticated(now, []packet.Datagram{datagram}, output)
+	r.ReceiveAuthenticated(now, []packet.Datagram{datagram}, output)
 }
 
 // ReceiveAuthenticated is ReceiveDatagram for datagrams that the driver has authenticated with GetKeyRing. It decides
 // once for each run of packets.
-func (m *Machine) ReceiveAuthenticated(now Time, datagrams []packet.Datagram, output Output) {
+func (r *receiver) ReceiveAuthenticated(now Time, datagrams []packet.Datagram, output Output) {
 	var header geneve.Header
 	for len(datagrams) > 0 {
 		_ = header.Decode(datagrams[0].Data) // Authentication includes its checks.
-		m.lastDelivered = deliveredPacket{}
-		m.processDatagram(now, header, datagrams[0], output)
+		r.lastDelivered = deliveredPacket{}
+		r.processDatagram(now, header, datagrams[0], output)
 		count := 1
 		// Each returned packet has a token of its own to redeem.
-		if len(datagrams) > 1 && m.lastDelivered.port != nil && header.Flags&geneve.FlagReturned == 0 {
-			count = m.deliverRestOfRun(now, &header, datagrams, output)
+		if len(datagrams) > 1 && r.lastDelivered.port != nil && header.Flags&geneve.FlagReturned == 0 {
+			count = r.deliverRestOfRun(now, &header, datagrams, output)
 		}
 		datagrams = datagrams[count:]
 	}
@@ -54,14 +67,14 @@ func (m *Machine) ReceiveAuthenticated(now Time, datagrams []packet.Datagram, ou
 
 // deliverRestOfRun delivers the packets that continue the run of the first datagram, which has just been delivered.
 // It returns the length of the run.
-func (m *Machine) deliverRestOfRun(now Time, header *geneve.Header, datagrams []packet.Datagram, output Output) int {
-	p := m.lastDelivered.port
+func (r *receiver) deliverRestOfRun(now Time, header *geneve.Header, datagrams []packet.Datagram, output Output) int {
+	p := r.lastDelivered.port
 	first := &datagrams[0]
 	var info packet.Info
 	if info.Parse(first.Data[geneve.HeaderLength:]) != nil || !info.StartsRun() {
 		return 1
 	}
-	delivery := Delivery{Path: m.lastDelivered.path, HasValidChecksum: header.Flags&geneve.FlagChecksummed != 0}
+	delivery := Delivery{Path: r.lastDelivered.path, HasValidChecksum: header.Flags&geneve.FlagChecksummed != 0}
 	count := 1
 	byteCount := 0
 	for ; count < len(datagrams); count++ {
@@ -81,99 +94,99 @@ func (m *Machine) deliverRestOfRun(now Time, header *geneve.Header, datagrams []
 		return 1
 	}
 	lastInfo := describeLastPacket(&info, delivery.Packet)
-	m.trackInbound(now, p, delivery.Packet, &lastInfo, header)
+	r.tracker.trackInbound(now, p, delivery.Packet, &lastInfo, header)
 	p.counters.addDeliveries(delivery.Path, count-1, byteCount)
-	if rule := m.lastDelivered.rule; rule != nil {
+	if rule := r.lastDelivered.rule; rule != nil {
 		rule.receivedBytes += uint64(byteCount)
 	}
 	return count
 }
 
-func (m *Machine) processDatagram(now Time, header geneve.Header, datagram packet.Datagram, output Output) {
+func (r *receiver) processDatagram(now Time, header geneve.Header, datagram packet.Datagram, output Output) {
 	payload := datagram.Data[geneve.HeaderLength:]
 	source := header.GetReplyAddress(datagram.Source)
 	if header.Flags&geneve.FlagConfirm != 0 {
-		m.answerGateway(source, &header, output)
+		r.selector.answerGateway(source, &header, output)
 	}
 	if header.Control == geneve.ControlNone && !packet.DecapsulateECN(payload, datagram.ECN) {
-		m.dropOnHost(now, header.TenantID, packet.DropCongestionMark)
+		r.dropOnHost(now, header.TenantID, packet.DropCongestionMark)
 		return
 	}
 	switch header.Control {
 	case geneve.ControlGatewayReply:
-		m.receiveGatewayReply(now, source, &header)
+		r.selector.receiveGatewayReply(now, source, &header)
 	case geneve.ControlRelay:
-		m.receiveRelayedMessage(now, &header, payload, output)
+		r.selector.receiveRelayedMessage(now, &header, payload, output)
 	case controlDirectPath:
-		m.receivePathMessage(now, source, &header, payload, output)
+		r.selector.receivePathMessage(now, source, &header, payload, output)
 	case geneve.ControlPortAnswer:
-		m.handoffs.receivePortAnswer(now, &header, payload, controlLink{m, output})
+		r.tracker.handoffs.receivePortAnswer(now, &header, payload, controlLink{r.hostTables, output})
 	case controlConnectionsReceived:
-		m.handoffs.receiveAcknowledgement(now, &header, controlLink{m, output})
+		r.tracker.handoffs.receiveAcknowledgement(now, &header, controlLink{r.hostTables, output})
 	default:
-		if !m.dispatchPayload(now, source, &header, payload, output) {
-			m.holdPayload(now, source, &header, payload)
+		if !r.dispatchPayload(now, source, &header, payload, output) {
+			r.holdPayload(now, source, &header, payload)
 		}
 	}
 }
 
 // dispatchPayload handles a data packet or a connection handoff. It returns false, with no effect, if the payload is
 // for a binding that the host has not learned yet or whose VM is about to attach.
-func (m *Machine) dispatchPayload(now Time, source netip.AddrPort, header *geneve.Header, payload []byte, output Output) bool {
+func (r *receiver) dispatchPayload(now Time, source netip.AddrPort, header *geneve.Header, payload []byte, output Output) bool {
 	switch {
 	case header.Control == controlConnections:
-		return m.receiveConnections(now, source, header, payload, output)
+		return r.tracker.receiveConnections(now, source, header, payload, output)
 	case header.Control == geneve.ControlNone && header.Flags&(geneve.FlagDecided|geneve.ConditionalFlags) != 0:
-		return m.receiveFromGateway(now, header, payload, output)
+		return r.receiveFromGateway(now, header, payload, output)
 	case header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect != 0:
-		m.receiveDirect(now, source, header, payload, output)
+		r.receiveDirect(now, source, header, payload, output)
 	default:
-		m.dropOnHost(now, header.TenantID, packet.DropMisdirected)
+		r.dropOnHost(now, header.TenantID, packet.DropMisdirected)
 	}
 	return true
 }
 
 // receiveFromGateway delivers a packet that a gateway decided at or above the host's applied version, or after the
 // host returned it. It returns any other packet to a gateway, unless the binding may still arrive.
-func (m *Machine) receiveFromGateway(now Time, header *geneve.Header, payload []byte, output Output) bool {
-	p := m.findDestination(header)
+func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload []byte, output Output) bool {
+	p := r.findDestination(header)
 	if p == nil {
-		departureVersion, hasDeparted := m.findDepartureVersion(header)
+		departureVersion, hasDeparted := r.findDepartureVersion(header)
 		if hasDeparted {
-			m.returnAfterDeparture(now, header, payload, departureVersion, output)
+			r.returnAfterDeparture(now, header, payload, departureVersion, output)
 		}
 		return hasDeparted
 	}
 	if !p.isAttached && now < p.learnedAt+holdTimeout {
 		return false
 	}
-	wasReturned := m.returns.redeem(now, header)
-	if header.Version < m.tenants.Find(p.TenantID).version.applied && !wasReturned {
-		m.returnPacket(now, header, payload, output)
+	wasReturned := r.returns.redeem(now, header)
+	if header.Version < r.tenants.Find(p.TenantID).version.applied && !wasReturned {
+		r.returnPacket(now, header, payload, output)
 		return true
 	}
 	var info packet.Info
 	if info.Parse(payload) != nil {
-		m.dropOnPort(now, p, packet.DropMalformed)
+		r.dropOnPort(now, p, packet.DropMalformed)
 		return true
 	}
 	if rule := p.rules.findByAddress(info.Destination, info.Source); rule != nil {
 		rule.receivedBytes += uint64(len(payload))
-		m.lastDelivered.rule = rule
+		r.lastDelivered.rule = rule
 	}
-	m.deliverPacket(now, p, header, &info, Delivery{Packet: payload, Path: PathGateway}, output)
+	r.deliverPacket(now, p, header, &info, Delivery{Packet: payload, Path: PathGateway}, output)
 	return true
 }
 
 // receiveDirect delivers a packet that the host's own direct rule for both bindings permits, and returns any other.
-func (m *Machine) receiveDirect(now Time, source netip.AddrPort, header *geneve.Header, payload []byte, output Output) {
+func (r *receiver) receiveDirect(now Time, source netip.AddrPort, header *geneve.Header, payload []byte, output Output) {
 	var info packet.Info
 	if info.Parse(payload) != nil {
-		m.dropOnHost(now, header.TenantID, packet.DropMalformed)
+		r.dropOnHost(now, header.TenantID, packet.DropMalformed)
 		return
 	}
 	var rule *directRule
-	p := m.findDestination(header)
+	p := r.findDestination(header)
 	if p != nil {
 		rule = p.rules.findByAddress(info.Destination, info.Source)
 	}
@@ -182,89 +195,89 @@ func (m *Machine) receiveDirect(now Time, source netip.AddrPort, header *geneve.
 	// The permissions of the two hosts differ while a change is on its way to one, which is no reason to end the path.
 	isPathAccepted := rule.acceptsFrom(header.Source)
 	if isPathAccepted && isConfirmRequested {
-		m.answerDirectPacket(source, header, &info, pathConfirm, output)
+		r.selector.answerDirectPacket(source, header, &info, pathConfirm, output)
 	}
-	if isPathAccepted && m.checkCoverage(now, rule, traffic) && rule.inbound.Permits(traffic, p.ID) {
+	if isPathAccepted && r.checkCoverage(now, rule, traffic) && rule.inbound.Permits(traffic, p.ID) {
 		if rule.inbound.DeniesOpening(traffic) {
 			header.Flags |= geneve.FlagOpeningDenied
 		}
 		rule.receivedBytes += uint64(len(payload))
-		m.lastDelivered.rule = rule
-		m.deliverPacket(now, p, header, &info, Delivery{Packet: payload, Path: PathDirect}, output)
+		r.lastDelivered.rule = rule
+		r.deliverPacket(now, p, header, &info, Delivery{Packet: payload, Path: PathDirect}, output)
 		return
 	}
-	if !isPathAccepted && (isConfirmRequested || now-m.lastRejectAt >= minRejectInterval) {
-		m.lastRejectAt = now
-		m.answerDirectPacket(source, header, &info, pathReject, output)
+	if !isPathAccepted && (isConfirmRequested || now-r.lastRejectAt >= minRejectInterval) {
+		r.lastRejectAt = now
+		r.selector.answerDirectPacket(source, header, &info, pathReject, output)
 	}
 	if p == nil {
-		if departureVersion, hasDeparted := m.findDepartureVersion(header); hasDeparted {
-			m.returnAfterDeparture(now, header, payload, departureVersion, output)
+		if departureVersion, hasDeparted := r.findDepartureVersion(header); hasDeparted {
+			r.returnAfterDeparture(now, header, payload, departureVersion, output)
 			return
 		}
 	}
-	m.returnPacket(now, header, payload, output)
+	r.returnPacket(now, header, payload, output)
 }
 
-func (m *Machine) deliverPacket(now Time, p *port, header *geneve.Header, info *packet.Info, delivery Delivery, output Output) {
+func (r *receiver) deliverPacket(now Time, p *port, header *geneve.Header, info *packet.Info, delivery Delivery, output Output) {
 	if !p.isAttached {
-		m.dropOnPort(now, p, packet.DropPortInactive)
+		r.dropOnPort(now, p, packet.DropPortInactive)
 		return
 	}
-	if !m.trackInbound(now, p, delivery.Packet, info, header) {
-		m.dropOnPort(now, p, packet.DropFirewall)
+	if !r.tracker.trackInbound(now, p, delivery.Packet, info, header) {
+		r.dropOnPort(now, p, packet.DropFirewall)
 		return
 	}
 	p.counters.addDeliveries(delivery.Path, 1, len(delivery.Packet))
-	m.lastDelivered.port = p
-	m.lastDelivered.path = delivery.Path
+	r.lastDelivered.port = p
+	r.lastDelivered.path = delivery.Path
 	delivery.HasValidChecksum = header.Flags&geneve.FlagChecksummed != 0
 	output.DeliverPacket(p.ID, delivery)
 }
 
 // findDepartureVersion is for a destination binding that is not on the host. If the host knows that the binding ended
 // after header.Version, it returns a version without that binding, or 0 for a deleted tenant.
-func (m *Machine) findDepartureVersion(header *geneve.Header) (version uint64, hasDeparted bool) {
-	if record := m.tombstones.Find(header.Destination); record != nil && (record.version == 0 || record.version > header.Version) {
+func (r *receiver) findDepartureVersion(header *geneve.Header) (version uint64, hasDeparted bool) {
+	if record := r.tombstones.Find(header.Destination); record != nil && (record.version == 0 || record.version > header.Version) {
 		return record.version, true
 	}
-	if t := m.tenants.Find(header.TenantID); t != nil && t.sliceVersion > header.Version {
+	if t := r.tenants.Find(header.TenantID); t != nil && t.sliceVersion > header.Version {
 		return t.sliceVersion, true
 	}
 	return 0, false
 }
 
-func (m *Machine) returnAfterDeparture(now Time, header *geneve.Header, payload []byte, departureVersion uint64, output Output) {
+func (r *receiver) returnAfterDeparture(now Time, header *geneve.Header, payload []byte, departureVersion uint64, output Output) {
 	if departureVersion == 0 {
-		m.dropOnHost(now, header.TenantID, packet.DropTenantDeleted)
+		r.dropOnHost(now, header.TenantID, packet.DropTenantDeleted)
 		return
 	}
 	header.Version = departureVersion
-	m.returnPacket(now, header, payload, output)
+	r.returnPacket(now, header, payload, output)
 }
 
 // returnPacket sends a packet that the host must not deliver to a gateway, to be decided again at the host's applied
 // version or later.
-func (m *Machine) returnPacket(now Time, header *geneve.Header, payload []byte, output Output) {
-	if t := m.tenants.Find(header.TenantID); t != nil {
+func (r *receiver) returnPacket(now Time, header *geneve.Header, payload []byte, output Output) {
+	if t := r.tenants.Find(header.TenantID); t != nil {
 		header.Version = max(header.Version, t.version.applied)
 	}
 	header.Flags = header.Flags&^(geneve.VerdictFlags|geneve.FlagDirect|geneve.FlagConfirm) | geneve.FlagReturned
-	if m.findDestination(header) == nil {
+	if r.findDestination(header) == nil {
 		// The binding may be on another host, whose version check FlagReturned must not bypass.
 		header.Destination = geneve.Binding{}
 	}
 	var info packet.Info
 	switch {
 	case info.Parse(payload) != nil:
-		m.dropOnHost(now, header.TenantID, packet.DropMalformed)
+		r.dropOnHost(now, header.TenantID, packet.DropMalformed)
 	case !header.AddHop():
-		m.dropOnHost(now, header.TenantID, packet.DropHopLimit)
-	case !m.returns.admit(now, header):
-		m.dropOnHost(now, header.TenantID, packet.DropReturnLimit)
-	case !m.sendToGateway(now, header, [][]byte{payload}, hashFlow(&info), output):
-		m.dropOnHost(now, header.TenantID, packet.DropNoGateway)
+		r.dropOnHost(now, header.TenantID, packet.DropHopLimit)
+	case !r.returns.admit(now, header):
+		r.dropOnHost(now, header.TenantID, packet.DropReturnLimit)
+	case !r.selector.sendToGateway(now, header, [][]byte{payload}, hashFlow(&info), output):
+		r.dropOnHost(now, header.TenantID, packet.DropNoGateway)
 	default:
-		m.counters.events[counterReturned]++
+		r.counters.events[counterReturned]++
 	}
 }

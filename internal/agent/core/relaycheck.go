@@ -36,7 +36,7 @@ type relayCheck struct {
 }
 
 // reviewSilence continues the check of a silent path, and ends the path if it has failed.
-func (m *Machine) reviewSilence(now Time, p *port, rule *directRule, output Output) {
+func (ps *pathSelector) reviewSilence(now Time, p *port, rule *directRule, output Output) {
 	current := rule.liveness.findSilence()
 	relay := &rule.relay
 	if relay.silentSince != current.since {
@@ -45,7 +45,7 @@ func (m *Machine) reviewSilence(now Time, p *port, rule *directRule, output Outp
 	switch {
 	case current.since == 0:
 	case current.isTimedOut &&
-		(relay.answerCount >= requiredRelayAnswerCount || now-current.since >= m.getSilenceLimit(now, rule)):
+		(relay.answerCount >= requiredRelayAnswerCount || now-current.since >= ps.getSilenceLimit(now, rule)):
 		if rule.failedAt != 0 && now < rule.failedAt+pathFailureWindow {
 			rule.suppressedUntil = rule.failedAt + pathFailureWindow
 		}
@@ -53,15 +53,15 @@ func (m *Machine) reviewSilence(now Time, p *port, rule *directRule, output Outp
 		fallBack(now, p, rule, output)
 	case now >= relay.nextProbeAt:
 		if rule.liveness.requestedAt != now {
-			m.probePath(now, p, rule, current.probe, output)
+			ps.probePath(now, p, rule, current.probe, output)
 		}
-		m.sendRelayProbe(now, p, rule, current.length, output)
+		ps.sendRelayProbe(now, p, rule, current.length, output)
 	}
 }
 
-func (m *Machine) getSilenceLimit(now Time, rule *directRule) time.Duration {
+func (ps *pathSelector) getSilenceLimit(now Time, rule *directRule) time.Duration {
 	limit := maxSilence
-	if now >= m.gateways.currentUntil {
+	if now >= ps.gateways.currentUntil {
 		limit = maxSilenceWhileStale
 	}
 	jitter := time.Duration(makeRequestToken(rule.relay.silentSince, rule.peerAddress)) * time.Millisecond
@@ -69,7 +69,7 @@ func (m *Machine) getSilenceLimit(now Time, rule *directRule) time.Duration {
 }
 
 // sendRelayProbe pads the probe to length, because the gateways are no help if they too lose long datagrams.
-func (m *Machine) sendRelayProbe(now Time, p *port, rule *directRule, length int, output Output) {
+func (ps *pathSelector) sendRelayProbe(now Time, p *port, rule *directRule, length int, output Output) {
 	relay := &rule.relay
 	if relay.probedAt != 0 {
 		relay.answerCount = 0
@@ -83,18 +83,18 @@ func (m *Machine) sendRelayProbe(now Time, p *port, rule *directRule, length int
 	message := pathMessage{flags: pathRequest, key: rule.key, requestToken: makeRequestToken(now, rule.peerAddress)}
 	body := geneve.AppendRelayAddress(nil, rule.peerAddress)
 	body = append(body, message.encode(length-geneve.RelayAddressLength)...)
-	m.sendToGateway(now, &header, [][]byte{body}, mixToken(message.requestToken), output)
+	ps.sendToGateway(now, &header, [][]byte{body}, mixToken(message.requestToken), output)
 }
 
 // mixToken returns a flow hash that differs between probes, so that they try each gateway and subpath.
 func mixToken(token uint32) uint32 { return uint32(uint64(token) * 0x9e3779b97f4a7c15 >> 32) }
 
 // receiveRelayedMessage handles a probe or its answer that a gateway has passed on. A probe needs no rule.
-func (m *Machine) receiveRelayedMessage(now Time, header *geneve.Header, body []byte, output Output) {
+func (ps *pathSelector) receiveRelayedMessage(now Time, header *geneve.Header, body []byte, output Output) {
 	peerAddress, content := geneve.CutRelayAddress(body)
 	message, isValid := decodePathMessage(content)
 	if !isValid {
-		m.dropOnHost(now, header.TenantID, packet.DropMalformed)
+		ps.dropOnHost(now, header.TenantID, packet.DropMalformed)
 		return
 	}
 	if message.flags&pathRequest != 0 {
@@ -103,10 +103,10 @@ func (m *Machine) receiveRelayedMessage(now Time, header *geneve.Header, body []
 		}
 		confirmation := pathMessage{flags: pathConfirm, key: message.key, confirmedToken: message.requestToken}
 		body := append(geneve.AppendRelayAddress(nil, peerAddress), confirmation.encode(0)...)
-		m.sendToGateway(now, &answer, [][]byte{body}, mixToken(message.requestToken), output)
+		ps.sendToGateway(now, &answer, [][]byte{body}, mixToken(message.requestToken), output)
 		return
 	}
-	p := m.findDestination(header)
+	p := ps.findDestination(header)
 	if p == nil {
 		return
 	}
@@ -118,6 +118,6 @@ func (m *Machine) receiveRelayedMessage(now Time, header *geneve.Header, body []
 	rule.relay.answerCount++
 	rule.relay.probedAt = 0
 	rule.relay.nextProbeAt = requestedAt + minRelayProbeInterval
-	m.reviewSilence(now, p, rule, output)
-	m.paths.watchPath(p, rule)
+	ps.reviewSilence(now, p, rule, output)
+	ps.paths.watchPath(p, rule)
 }

@@ -18,10 +18,8 @@ const (
 	maxPendingFlows = 4 * sessioncodec.MaxFlowsPerReport
 	// peerRequestWindow is the time in which a peer's flow is requested at most once.
 	peerRequestWindow = 100 * time.Millisecond
-	// dropReportInterval is the period of reports of changed drop counters. A host keeps maxDropCounters of them by
-	// tenant; further drops are counted under tenant 0.
+	// dropReportInterval is the period of reports of the drop counters while they change.
 	dropReportInterval = 2 * time.Second
-	maxDropCounters    = 256 - packet.DropReasonCount
 )
 
 type portFlow struct {
@@ -42,15 +40,6 @@ type flowMeasurement struct {
 	services       servicePair
 }
 
-type dropKey struct {
-	tenantID uint64
-	reason   packet.DropReason
-}
-
-type dropCount struct {
-	count, reportedCount uint64
-}
-
 // pendingReport accumulates what the frontend has not been told.
 type pendingReport struct {
 	// hasDurableProgress is true if a save has finished since the last report.
@@ -60,7 +49,7 @@ type pendingReport struct {
 	flows          densemap.Map[pendingFlowKey, flowMeasurement]
 	attachments    densemap.Map[uint64, bool]
 
-	drops       densemap.Map[dropKey, dropCount]
+	drops       packet.DropCounters
 	dropsDueAt  Time
 	areDropsDue bool
 
@@ -97,15 +86,7 @@ func (r *pendingReport) addFailedGateway(address netip.AddrPort) {
 }
 
 func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropReason, count uint64) {
-	key := dropKey{tenantID, reason}
-	total := r.drops.Find(key)
-	if total == nil {
-		if r.drops.Len() >= maxDropCounters {
-			key.tenantID = 0
-		}
-		total = r.drops.Set(key, r.drops.Get(key))
-	}
-	total.count += count
+	r.drops.Add(packet.DropKey{TenantID: tenantID, Reason: reason}, count)
 	if r.dropsDueAt == 0 {
 		r.dropsDueAt = now + dropReportInterval
 	}
@@ -113,21 +94,21 @@ func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropRe
 
 // HasReport returns true if TakeReport may have something to send. Attachments wait for an acknowledgement that is
 // about to be sent, so that a boot causes one report.
-func (m *Machine) HasReport() bool {
-	r := &m.report
+func (s *synchronizer) HasReport() bool {
+	r := &s.report
 	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 || len(r.failedGateways) > 0 ||
-		r.attachments.Len() > 0 && m.sequence.durable == m.sequence.applied
+		r.attachments.Len() > 0 && s.sequence.durable == s.sequence.applied
 }
 
 // TakeReport overwrites report with what changed since the last one, reusing its Versions array. It returns false if
 // report is empty. The caller must send it on the session that StartSession started last.
-func (m *Machine) TakeReport(report *sessionv1.Report) bool {
+func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 	*report = sessionv1.Report{Versions: report.Versions[:0]}
-	r := &m.report
-	if m.sequence.durable > m.sequence.reported {
-		report.AcknowledgedSequence, m.sequence.reported = m.sequence.durable, m.sequence.durable
+	r := &s.report
+	if s.sequence.durable > s.sequence.reported {
+		report.AcknowledgedSequence, s.sequence.reported = s.sequence.durable, s.sequence.durable
 	}
-	for tenantID, t := range m.tenants.All() {
+	for tenantID, t := range s.tenants.All() {
 		if version := &t.version; version.durable > version.reported {
 			report.Versions, version.reported = append(report.Versions, tenantID, version.durable), version.durable
 		}
@@ -151,7 +132,7 @@ func (m *Machine) TakeReport(report *sessionv1.Report) bool {
 	report.FailedGateways = r.failedGateways
 	r.failedGateways = nil
 	if r.areDropsDue {
-		report.DropCounters = r.takeChangedDrops()
+		report.DropCounters = r.encodeDrops()
 	}
 	r.hasDurableProgress, r.areDropsDue = false, false
 	return report.AcknowledgedSequence != 0 || len(report.Versions)+countEvents(report) > 0
@@ -162,48 +143,42 @@ func countEvents(report *sessionv1.Report) int {
 	return len(report.Flows) + len(report.Attachments) + len(report.DropCounters) + len(report.FailedGateways)
 }
 
-func (r *pendingReport) takeChangedDrops() (changed []*sessionv1.DropCounter) {
-	for key, total := range r.drops.All() {
-		if total.count != total.reportedCount {
-			total.reportedCount = total.count
-			changed = append(changed, &sessionv1.DropCounter{TenantId: key.tenantID, Reason: key.reason.String(), PacketCount: total.count})
-		}
+func (r *pendingReport) encodeDrops() (encoded []*sessionv1.DropCounter) {
+	for key, count := range r.drops.All() {
+		encoded = append(encoded, &sessionv1.DropCounter{TenantId: key.TenantID, Reason: key.Reason.String(), PacketCount: count})
 	}
-	return changed
+	return encoded
 }
 
 // CanSendAsDatagram returns true if report, the result of the last TakeReport, may be lost: it only acknowledges the
 // last update, which was a datagram, so the frontend repeats that update if the report does not arrive.
-func (m *Machine) CanSendAsDatagram(report *sessionv1.Report) bool {
-	return m.datagramSequence != 0 && m.datagramSequence == m.sequence.applied && report.AcknowledgedSequence == m.datagramSequence &&
+func (s *synchronizer) CanSendAsDatagram(report *sessionv1.Report) bool {
+	return s.datagramSequence != 0 && s.datagramSequence == s.sequence.applied && report.AcknowledgedSequence == s.datagramSequence &&
 		countEvents(report) == 0
 }
 
 // repeatReport makes the next report hold the acknowledgement and all versions, and go on the connection.
-func (m *Machine) repeatReport() {
-	m.datagramSequence, m.sequence.reported, m.report.hasDurableProgress = 0, 0, true
-	for _, t := range m.tenants.All() {
+func (s *synchronizer) repeatReport() {
+	s.datagramSequence, s.sequence.reported, s.report.hasDurableProgress = 0, 0, true
+	for _, t := range s.tenants.All() {
 		t.version.reported = 0
 	}
 }
 
 // StartSession abandons the previous session and returns the first message of a new one.
-func (m *Machine) StartSession() *sessionv1.Hello {
+func (s *synchronizer) StartSession() *sessionv1.Hello {
 	hello := &sessionv1.Hello{
-		Epoch: m.epoch, Indexes: slices.Clone(m.indexes),
-		Restarted: m.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
+		Epoch: s.epoch, Indexes: slices.Clone(s.indexes),
+		Restarted: s.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
 	}
-	m.permissionSets = nil
-	m.sequence, m.connectionSequence = progress{}, 0
-	m.repeatReport()
-	r := &m.report
+	s.permissionSets = nil
+	s.sequence, s.connectionSequence = progress{}, 0
+	s.repeatReport()
+	r := &s.report
 	r.flows, r.attachments = densemap.Map[pendingFlowKey, flowMeasurement]{}, densemap.Map[uint64, bool]{}
-	for _, total := range r.drops.All() {
-		total.reportedCount = 0
-	}
 	r.areDropsDue = true
 	r.failedGateways = nil
-	for _, entry := range m.ports.Entries() {
+	for _, entry := range s.ports.Entries() {
 		p := entry.Value
 		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation})
 		if p.isAttached {
@@ -213,7 +188,7 @@ func (m *Machine) StartSession() *sessionv1.Hello {
 			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator, PeerPortId: rule.peer.PortID})
 		}
 	}
-	m.TakeReport(hello.Report)
+	s.TakeReport(hello.Report)
 	return hello
 }
 

@@ -132,16 +132,25 @@ func (t *ruleTable) all() iter.Seq[*directRule] {
 	}
 }
 
+// offloader measures flows for the frontend, and installs the direct rules with which that answers.
+type offloader struct {
+	*hostTables
+	selector *pathSelector
+
+	ruleCount    int
+	ruleReportAt Time
+}
+
 // installRule adds or replaces a rule of p. The path stays confirmed unless the peer changed.
-func (m *Machine) installRule(now Time, p *port, spec *ruleSpec, output Output) {
+func (o *offloader) installRule(now Time, p *port, spec *ruleSpec, output Output) {
 	rule := p.rules.findByKey(spec.key)
 	if rule == nil {
 		rule = &directRule{ruleSpec: *spec, meteredSince: now}
 		rule.bytesPerSecond = p.meters.getReportedRate(spec.key.getAddressPair())
 		p.rules.insert(rule)
-		m.ruleCount++
-		m.scheduleRuleReport(now)
-		m.startPath(now, p, rule, output)
+		o.ruleCount++
+		o.scheduleRuleReport(now)
+		o.selector.startPath(now, p, rule, output)
 		return
 	}
 	hasPeerChanged := rule.peer != spec.peer || rule.peerAddress != spec.peerAddress
@@ -150,12 +159,12 @@ func (m *Machine) installRule(now Time, p *port, spec *ruleSpec, output Output) 
 	}
 	rule.ruleSpec = *spec
 	if hasPeerChanged {
-		m.startPath(now, p, rule, output)
+		o.selector.startPath(now, p, rule, output)
 	}
 }
 
-func (m *Machine) removeRule(now Time, p *port, rule *directRule, output Output) {
+func (o *offloader) removeRule(now Time, p *port, rule *directRule, output Output) {
 	setPath(now, p, rule, PathGateway, output)
 	p.rules.remove(rule)
-	m.ruleCount--
+	o.ruleCount--
 }

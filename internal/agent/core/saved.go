@@ -34,48 +34,48 @@ type Saver struct {
 }
 
 // NeedsSave returns true if the state has changed since the last BeginSave.
-func (m *Machine) NeedsSave() bool { return m.hasUnsavedVersions || m.hasUnsavedSlice }
+func (s *synchronizer) NeedsSave() bool { return s.hasUnsavedVersions || s.hasUnsavedSlice }
 
 // BeginSave returns the records that have changed, valid until saver is used again. A nil record is unchanged.
 // The caller must call FinishSave when they are durable, before the next BeginSave.
-func (m *Machine) BeginSave(saver *Saver) SavedState {
-	m.sequence.saving = m.sequence.applied
+func (s *synchronizer) BeginSave(saver *Saver) SavedState {
+	s.sequence.saving = s.sequence.applied
 	versions := saver.update.Versions[:0]
-	for tenantID, t := range m.tenants.All() {
+	for tenantID, t := range s.tenants.All() {
 		versions = sessioncodec.AppendVersions(versions, sessioncodec.TenantVersions{
 			TenantID: tenantID, Slice: t.sliceVersion, Applied: t.version.applied,
 		})
-		if m.isSynchronized && t.version.applied >= t.minReportedVersion {
+		if s.isSynchronized && t.version.applied >= t.minReportedVersion {
 			t.version.saving = t.version.applied
 		}
 	}
-	saver.update = sessionv1.Update{Versions: versions, Epoch: m.epoch, Indexes: m.indexes}
+	saver.update = sessionv1.Update{Versions: versions, Epoch: s.epoch, Indexes: s.indexes}
 	saver.state.Versions = appendUpdate(append(saver.state.Versions[:0], savedFormatVersion), &saver.update)
 	changed := SavedState{Versions: saver.state.Versions}
-	if m.hasUnsavedSlice {
-		saver.state.Slice = m.appendSlice(saver.state.Slice[:0])
+	if s.hasUnsavedSlice {
+		saver.state.Slice = s.appendSlice(saver.state.Slice[:0])
 		changed.Slice = saver.state.Slice
 	}
-	m.hasUnsavedVersions, m.hasUnsavedSlice = false, false
+	s.hasUnsavedVersions, s.hasUnsavedSlice = false, false
 	return changed
 }
 
 // FinishSave makes the versions and the sequence number of the last BeginSave reportable.
-func (m *Machine) FinishSave() {
-	m.sequence.durable = m.sequence.saving
-	for _, t := range m.tenants.All() {
+func (s *synchronizer) FinishSave() {
+	s.sequence.durable = s.sequence.saving
+	for _, t := range s.tenants.All() {
 		t.version.durable = t.version.saving
 	}
-	m.report.hasDurableProgress = true
+	s.report.hasDurableProgress = true
 }
 
 // appendSlice appends the Slice record. It is encoded in parts, because concatenated messages decode as one.
-func (m *Machine) appendSlice(record []byte) []byte {
-	record = appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{PacketKeys: m.packetKeys, Frontends: m.frontends, Gateways: m.gatewayPool})
-	for _, entry := range m.ports.Entries() {
+func (s *synchronizer) appendSlice(record []byte) []byte {
+	record = appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{PacketKeys: s.packetKeys, Frontends: s.frontends, Gateways: s.gatewayPool})
+	for _, entry := range s.ports.Entries() {
 		record = appendUpdate(record, &sessionv1.Update{Ports: []*sessionv1.Port{entry.Value.Message}})
 	}
-	for binding, ended := range m.tombstones.All() {
+	for binding, ended := range s.tombstones.All() {
 		departure := sessionv1.Departure{PortId: binding.PortID, Generation: uint32(binding.Generation), Version: ended.version}
 		record = appendUpdate(record, &sessionv1.Update{Departures: []*sessionv1.Departure{&departure}})
 	}
@@ -91,7 +91,7 @@ func appendUpdate(record []byte, update *sessionv1.Update) []byte {
 
 // Restore loads saved state into a new Machine, which then forwards through gateways and reports no version until it
 // is synchronized. After an error the Machine must be discarded.
-func (m *Machine) Restore(now Time, state SavedState) error {
+func (s *synchronizer) Restore(now Time, state SavedState) error {
 	var update sessionv1.Update
 	for _, record := range [][]byte{state.Versions, state.Slice} {
 		content, err := getRecordContent(record)
@@ -99,24 +99,24 @@ func (m *Machine) Restore(now Time, state SavedState) error {
 			return fmt.Errorf("decode saved state: %w", err)
 		}
 	}
-	decoded, err := m.decodeUpdate(&update)
+	decoded, err := s.decodeUpdate(&update)
 	if err != nil {
 		return fmt.Errorf("validate saved state: %w", err)
 	}
-	m.applyHostSettings(now, &update, &decoded)
-	m.hasUnsavedSlice = false
-	m.epoch, m.indexes = update.Epoch, update.Indexes
+	s.applyHostSettings(now, &update, &decoded)
+	s.hasUnsavedSlice = false
+	s.epoch, s.indexes = update.Epoch, update.Indexes
 	for versions := range sessioncodec.IterateVersions(update.Versions) {
-		m.tenants.Set(versions.TenantID, tenant{sliceVersion: versions.Slice, version: progress{applied: versions.Applied}})
+		s.tenants.Set(versions.TenantID, tenant{sliceVersion: versions.Slice, version: progress{applied: versions.Applied}})
 	}
 	for _, departure := range update.Departures {
-		m.applyDeparture(now, departure, netip.AddrPort{}, nil) // Without ports it has no output.
+		s.applyDeparture(now, departure, netip.AddrPort{}, nil) // Without ports it has no output.
 	}
 	for _, description := range decoded.ports {
-		m.applyPort(now, description, nil) // Only the removal of a rule has output.
+		s.applyPort(now, description, nil) // Only the removal of a rule has output.
 	}
-	m.restoreConnections(now)
-	return m.importConnections(now, state.Connections)
+	s.tracker.restoreConnections(now)
+	return s.importConnections(now, state.Connections)
 }
 
 func getRecordContent(record []byte) ([]byte, error) {
@@ -129,7 +129,7 @@ func getRecordContent(record []byte) ([]byte, error) {
 	return record[1:], nil
 }
 
-func (m *Machine) importConnections(now Time, record []byte) error {
+func (s *synchronizer) importConnections(now Time, record []byte) error {
 	const headerLength = 12
 	content, err := getRecordContent(record)
 	for err == nil && len(content) > 0 {
@@ -137,8 +137,8 @@ func (m *Machine) importConnections(now Time, record []byte) error {
 			return fmt.Errorf("saved connections end in a truncated entry of %d bytes", len(content))
 		}
 		end := headerLength + int(binary.BigEndian.Uint32(content[8:]))
-		if p := m.ports.Get(binary.BigEndian.Uint64(content)); p != nil {
-			err = m.getConnections(now, p).ImportRecords(now, content[headerLength:end])
+		if p := s.ports.Get(binary.BigEndian.Uint64(content)); p != nil {
+			err = s.tracker.getConnections(now, p).ImportRecords(now, content[headerLength:end])
 		}
 		content = content[end:]
 	}

@@ -12,54 +12,62 @@ import (
 
 var limitedBroadcast = netip.AddrFrom4([4]byte{255, 255, 255, 255})
 
+// sender is the path of a packet from a VM to the underlay.
+type sender struct {
+	*hostTables
+	tracker   *connectionTracker
+	selector  *pathSelector
+	offloader *offloader
+}
+
 // SendPackets forwards IP packets from the VM of portID, and does not modify them. It discards them and returns false
 // if the port is not bound to the host.
-func (m *Machine) SendPackets(now Time, portID uint64, packets [][]byte, output Output) bool {
-	p := m.ports.Get(portID)
+func (s *sender) SendPackets(now Time, portID uint64, packets [][]byte, output Output) bool {
+	p := s.ports.Get(portID)
 	if p == nil {
-		m.CountDrops(now, portID, packet.DropPortInactive, uint64(len(packets)))
+		s.CountDrops(now, portID, packet.DropPortInactive, uint64(len(packets)))
 		return false
 	}
 	var info packet.Info
 	for len(packets) > 0 {
 		if info.Parse(packets[0]) != nil {
-			m.dropOnPort(now, p, packet.DropMalformed)
+			s.dropOnPort(now, p, packet.DropMalformed)
 			packets = packets[1:]
 			continue
 		}
 		run := measureRun(packets, &info, p.MTU)
 		packets = packets[len(run):]
 		admitted := p.limiter.admit(now, p.Message, run)
-		m.countPortDrops(now, p, packet.DropRateLimit, len(run)-len(admitted))
+		s.countPortDrops(now, p, packet.DropRateLimit, len(run)-len(admitted))
 		if len(admitted) > 0 {
-			m.countPortDrops(now, p, m.sendRun(now, p, admitted, &info, output), len(admitted))
+			s.countPortDrops(now, p, s.sendRun(now, p, admitted, &info, output), len(admitted))
 		}
 	}
 	return true
 }
 
 // sendRun decides once for a run of packets, of which the first has the headers info.
-func (m *Machine) sendRun(now Time, p *port, run [][]byte, info *packet.Info, output Output) packet.DropReason {
+func (s *sender) sendRun(now Time, p *port, run [][]byte, info *packet.Info, output Output) packet.DropReason {
 	switch {
 	case info.Destination.IsMulticast() || info.Destination == limitedBroadcast:
 		return packet.DropUnsupported
 	case !slices.Contains(p.Addresses, info.Source) && !p.Message.IpForwarding:
 		return packet.DropSpoofedSource
-	case m.keyRing == nil:
+	case s.keyRing == nil:
 		return packet.DropNotReady
 	case info.Length > p.MTU && info.DontFragment:
 		sendPacketTooBig(p, run[0], info, output)
 		return packet.DropTooBig
 	}
 	if !info.HasTransportHeader() {
-		return m.sendLaterFragment(now, p, run, info, output)
+		return s.sendLaterFragment(now, p, run, info, output)
 	}
 	last := run[len(run)-1]
 	lastInfo := describeLastPacket(info, last)
-	traffic := m.trackOutbound(now, p, last, &lastInfo)
-	reason := m.fragmentAndTransmit(now, p, run, info, traffic, output)
+	traffic := s.tracker.trackOutbound(now, p, last, &lastInfo)
+	reason := s.fragmentAndTransmit(now, p, run, info, traffic, output)
 	if info.MoreFragments {
-		m.recordFirstFragment(now, p, info, traffic, output)
+		s.recordFirstFragment(now, p, info, traffic, output)
 	}
 	return reason
 }
@@ -76,11 +84,11 @@ func sendPacketTooBig(p *port, data []byte, info *packet.Info, output Output) {
 }
 
 // fragmentAndTransmit transmits run. A packet that exceeds the MTU is alone in its run, and becomes IPv4 fragments.
-func (m *Machine) fragmentAndTransmit(
+func (s *sender) fragmentAndTransmit(
 	now Time, p *port, run [][]byte, info *packet.Info, traffic classification, output Output,
 ) packet.DropReason {
 	if info.Length <= p.MTU {
-		return m.transmit(now, p, run, info, traffic, output)
+		return s.transmit(now, p, run, info, traffic, output)
 	}
 	var fragments [][]byte
 	for offset := 0; offset != 0 || len(fragments) == 0; {
@@ -88,17 +96,17 @@ func (m *Machine) fragmentAndTransmit(
 		fragment, offset = packet.AppendIPv4Fragment(make([]byte, 0, p.MTU), run[0], info, offset, p.MTU)
 		fragments = append(fragments, fragment)
 	}
-	return m.transmit(now, p, fragments, info, traffic, output)
+	return s.transmit(now, p, fragments, info, traffic, output)
 }
 
 // transmit sends run by a confirmed direct rule if that permits it, and otherwise to a gateway.
-func (m *Machine) transmit(
+func (s *sender) transmit(
 	now Time, p *port, run [][]byte, info *packet.Info, traffic classification, output Output,
 ) packet.DropReason {
 	byteCount := countBytes(run)
 	header := geneve.Header{
 		TenantID:      p.TenantID,
-		Version:       max(m.tenants.Find(p.TenantID).version.applied, p.BoundVersion),
+		Version:       max(s.tenants.Find(p.TenantID).version.applied, p.BoundVersion),
 		Source:        p.getBinding(),
 		Service:       traffic.service,
 		OpenerPortID:  traffic.OpenerPortID,
@@ -108,31 +116,31 @@ func (m *Machine) transmit(
 	p.counters.events[counterSentBytes] += uint64(byteCount)
 	judged := policy.ReadTraffic(&header)
 	if rule := p.rules.findByAddress(info.Source, info.Destination); rule == nil {
-		m.meterPacket(now, p, info, makeServicePair(judged), byteCount)
+		s.offloader.meterPacket(now, p, info, makeServicePair(judged), byteCount)
 	} else {
 		rule.sentBytes += uint64(byteCount)
 		// A routed packet whose TTL runs out is left to a gateway, which counts it.
-		if m.checkCoverage(now, rule, judged) &&
+		if s.checkCoverage(now, rule, judged) &&
 			rule.outbound != nil && rule.outbound.Permits(judged, rule.peer.PortID) && (!rule.isRouted || info.TTL > 1) &&
-			m.checkDirectPath(now, p, rule, &header, run, hashFlow(info), output) {
-			m.transmitDirect(p, rule, &header, run, output)
+			s.selector.checkDirectPath(now, p, rule, &header, run, hashFlow(info), output) {
+			s.transmitDirect(p, rule, &header, run, output)
 			return packet.DropNone
 		}
 	}
-	if !m.sendToGateway(now, &header, run, hashFlow(info), output) {
+	if !s.selector.sendToGateway(now, &header, run, hashFlow(info), output) {
 		return packet.DropNoGateway
 	}
 	p.counters.events[counterSentGateway] += uint64(len(run))
 	return packet.DropNone
 }
 
-func (m *Machine) transmitDirect(p *port, rule *directRule, header *geneve.Header, run [][]byte, output Output) {
+func (s *sender) transmitDirect(p *port, rule *directRule, header *geneve.Header, run [][]byte, output Output) {
 	header.Destination = rule.peer
 	header.Flags |= geneve.FlagDirect
 	if rule.isRouted {
 		header.Flags |= geneve.FlagRouted
 	}
-	m.sendDatagrams(rule.peerAddress, header, run, output)
+	s.sendDatagrams(rule.peerAddress, header, run, output)
 	p.counters.events[counterSentDirect] += uint64(len(run))
 }
 

@@ -2,11 +2,73 @@ package core
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 )
 
+// Status is a copy of a host's tables and counters.
+type Status struct {
+	// Synchronized is false from a start until a frontend has sent a linearizable slice.
+	Synchronized bool
+	Tenants      []TenantStatus
+	Ports        []PortStatus
+	DirectRules  []DirectRuleStatus
+	Gateways     []GatewayStatus
+	// Counters holds the host-wide counters, including those of removed ports.
+	Counters *Counters
+}
+
+// TenantStatus holds the two versions of a tenant that has a port on the host.
+type TenantStatus struct {
+	TenantID       uint64
+	SliceVersion   uint64
+	AppliedVersion uint64
+}
+
+// PortStatus is a port with its attachment state and its counters.
+type PortStatus struct {
+	Port
+	Attached        bool
+	ConnectionCount int
+	Counters        *Counters
+}
+
+// DirectRuleStatus describes one direct rule between a local port and a peer port.
+type DirectRuleStatus struct {
+	TenantID   uint64
+	PortID     uint64
+	PeerPortID uint64
+	Local      netip.Prefix
+	Remote     netip.Prefix
+	Peer       netip.AddrPort
+	// Outbound and Inbound say whether packets of that direction resolve to the other port.
+	Outbound bool
+	Inbound  bool
+	// Confirmed is true while outbound packets use the direct path.
+	Confirmed bool
+	// BytesPerSecond is the last measured rate of the busier direction.
+	BytesPerSecond uint64
+}
+
+// GatewayStatus describes one gateway, in the host's preference order.
+type GatewayStatus struct {
+	Address netip.AddrPort
+	Failed  bool
+	InUse   bool
+}
+
+// SumCounters returns the host-wide counters, including those of removed ports.
+func (m *Machine) SumCounters() *Counters {
+	totals := new(Counters)
+	totals.Add(&m.counters)
+	for _, entry := range m.ports.Entries() {
+		totals.Add(&entry.Value.counters)
+	}
+	return totals
+}
+
 // DirectRuleCount returns the number of direct rules.
-func (m *Machine) DirectRuleCount() int { return m.ruleCount }
+func (m *Machine) DirectRuleCount() int { return m.offloader.ruleCount }
 
 // Status returns a copy of the host's tables and counters, with tenants and ports in the order of their IDs.
 func (m *Machine) Status() Status {
@@ -14,12 +76,10 @@ func (m *Machine) Status() Status {
 	for _, entry := range m.tenants.Entries() {
 		status.Tenants = append(status.Tenants, TenantStatus{entry.Key, entry.Value.sliceVersion, entry.Value.version.applied})
 	}
-	var totals counters
-	totals.add(&m.counters)
 	for _, entry := range m.ports.Entries() {
 		p := entry.Value
-		totals.add(&p.counters)
-		portStatus := PortStatus{Port: *p.Port, Attached: p.isAttached, Counters: p.counters.toMap()}
+		portStatus := PortStatus{Port: *p.Port, Attached: p.isAttached, Counters: new(Counters)}
+		portStatus.Counters.Add(&p.counters)
 		if p.connections != nil {
 			portStatus.ConnectionCount = p.connections.Len()
 		}
@@ -33,9 +93,12 @@ func (m *Machine) Status() Status {
 			})
 		}
 	}
-	status.Counters = totals.toMap()
-	for index, candidate := range m.gateways.pool {
-		status.Gateways = append(status.Gateways, GatewayStatus{candidate.address, candidate.state == gatewayFailed, slices.Contains(m.gateways.active, index)})
+	status.Counters = m.SumCounters()
+	for index, candidate := range m.selector.gateways.pool {
+		status.Gateways = append(status.Gateways, GatewayStatus{
+			Address: candidate.address, Failed: candidate.state == gatewayFailed,
+			InUse: slices.Contains(m.selector.gateways.active, index),
+		})
 	}
 	slices.SortFunc(status.Tenants, func(a, b TenantStatus) int { return cmp.Compare(a.TenantID, b.TenantID) })
 	slices.SortFunc(status.Ports, func(a, b PortStatus) int { return cmp.Compare(a.ID, b.ID) })

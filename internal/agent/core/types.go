@@ -44,58 +44,7 @@ type PathChange struct {
 	Path              Path // the new path
 }
 
-// Status is a copy of a host's tables and counters.
-type Status struct {
-	// Synchronized is false from a start until a frontend has sent a linearizable slice.
-	Synchronized bool
-	Tenants      []TenantStatus
-	Ports        []PortStatus
-	DirectRules  []DirectRuleStatus
-	Gateways     []GatewayStatus
-	// Counters holds the nonzero host-wide counters by name, including those of removed ports.
-	Counters map[string]uint64
-}
-
-// TenantStatus holds the two versions of a tenant that has a port on the host.
-type TenantStatus struct {
-	TenantID       uint64
-	SliceVersion   uint64
-	AppliedVersion uint64
-}
-
-// PortStatus is a port with its attachment state and its nonzero counters by name.
-type PortStatus struct {
-	Port
-	Attached        bool
-	ConnectionCount int
-	Counters        map[string]uint64
-}
-
-// DirectRuleStatus describes one direct rule between a local port and a peer port.
-type DirectRuleStatus struct {
-	TenantID   uint64
-	PortID     uint64
-	PeerPortID uint64
-	Local      netip.Prefix
-	Remote     netip.Prefix
-	Peer       netip.AddrPort
-	// Outbound and Inbound say whether packets of that direction resolve to the other port.
-	Outbound bool
-	Inbound  bool
-	// Confirmed is true while outbound packets use the direct path.
-	Confirmed bool
-	// BytesPerSecond is the last measured rate of the busier direction.
-	BytesPerSecond uint64
-}
-
-// GatewayStatus describes one gateway, in the host's preference order.
-type GatewayStatus struct {
-	Address netip.AddrPort
-	Failed  bool
-	InUse   bool
-}
-
-// Time is a monotonic timestamp with an arbitrary origin. It must be positive.
+// Time is a positive, monotonic timestamp. Its origin must stay the same when a Machine is restored.
 type Time = time.Duration
 
 // Output receives the effects of a call into a Machine. Its methods must not call the Machine.

@@ -138,6 +138,17 @@ func (h *Host) Status() core.Status {
 	return step.machine.Status()
 }
 
+// SumCounters returns the counters since the host's start. They are zero for a stopped host.
+func (h *Host) SumCounters() *core.Counters {
+	step := h.beginStep()
+	if step == nil {
+		return new(core.Counters)
+	}
+	defer step.end()
+	step.instance.countSocketDrops(step.now)
+	return step.machine.SumCounters()
+}
+
 // DirectRuleCount returns the number of direct rules. It is much cheaper than Status.
 func (h *Host) DirectRuleCount() int {
 	h.mutex.Lock()

@@ -82,7 +82,7 @@ func TestQueuedPacketsAreDeliveredBeforeVersionRises(t *testing.T) {
 	session.sendUpdate(&sessionv1.Update{Sequence: session.sequence, Versions: []uint64{tenantID, 11, 0}})
 	close(unblock)
 	session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 12, 0}})
-	require.EqualValues(t, packetCount, host.Status().Counters["delivered_gateway_packets"])
+	require.EqualValues(t, packetCount, host.Status().Counters.IndexByName()["delivered_gateway_packets"])
 }
 
 func TestRestartsWithoutFrontend(t *testing.T) {

@@ -1,16 +1,25 @@
 package host
 
 import (
+	"fmt"
+	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"fathom.example/fathom/internal/network/underlay"
 )
 
+const waitRetryDelay = 10 * time.Millisecond
+
 // poller is a goroutine that reads the underlay sockets of many hosts, one batch from each readable socket in turn.
 type poller struct {
-	sockets *underlay.CoalescingPoller
-	stopped chan struct{}
+	sockets  *underlay.CoalescingPoller
+	stopped  chan struct{}
+	logger   *slog.Logger
+	isClosed atomic.Bool
+	// failure is the error of the last wait, or nil.
+	failure atomic.Pointer[error]
 	// drainer serves the sessions that find packets queued on one of the sockets. A Reader takes 2 MiB, so they share one.
 	drainer struct {
 		mutex  sync.Mutex
@@ -23,12 +32,12 @@ type poller struct {
 	freeTokens []int
 }
 
-func startPoller(interval time.Duration) (*poller, error) {
+func startPoller(interval time.Duration, logger *slog.Logger) (*poller, error) {
 	sockets, err := underlay.NewCoalescingPoller(interval)
 	if err != nil {
 		return nil, err
 	}
-	p := &poller{sockets: sockets, stopped: make(chan struct{})}
+	p := &poller{sockets: sockets, logger: logger, stopped: make(chan struct{})}
 	go p.run()
 	return p, nil
 }
@@ -60,9 +69,10 @@ func (p *poller) run() {
 	reader := underlay.NewReader(readBatchSize)
 	for hasBacklog := false; ; {
 		tokens, err := p.sockets.Wait(hasBacklog)
-		if err != nil {
-			return // The poller was closed.
+		if p.isClosed.Load() {
+			return
 		}
+		p.recordWait(err)
 		hasBacklog = false
 		for _, token := range tokens {
 			p.mutex.Lock()
@@ -75,7 +85,20 @@ func (p *poller) run() {
 	}
 }
 
+// recordWait publishes the result of a wait, and delays the next one after an error.
+func (p *poller) recordWait(err error) {
+	if err == nil {
+		p.failure.Store(nil)
+		return
+	}
+	if p.failure.Swap(new(fmt.Errorf("wait for underlay datagrams: %w", err))) == nil {
+		p.logger.Error("the underlay is not being read; retrying", "error", err)
+	}
+	time.Sleep(waitRetryDelay)
+}
+
 func (p *poller) close() error {
+	p.isClosed.Store(true)
 	err := p.sockets.Close()
 	<-p.stopped
 	return err

@@ -14,6 +14,7 @@ import (
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/store"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessionfailure"
 )
@@ -28,6 +29,7 @@ type Runtime struct {
 	sessionFailures *sessionfailure.Recorder
 	store           *store.Store
 	connections     *store.ConnectionFile
+	keyRings        geneve.KeyRingCache
 	pollers         []*poller
 	startedAt       time.Time
 
@@ -58,7 +60,7 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		startedAt:       time.Now(), hosts: map[uint64]*Host{},
 	}
 	for range config.PollerCount {
-		started, err := startPoller(config.PollInterval)
+		started, err := startPoller(config.PollInterval, config.Logger)
 		if err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
@@ -91,6 +93,7 @@ func (r *Runtime) NewHost(config HostConfig) (*Host, error) {
 	if config.Dial == nil {
 		config.Dial = newDefaultDial(config.UnderlayAddress.Addr())
 	}
+	config.Limits.KeyRings = &r.keyRings
 	config.Limits.ConnectionStorage = r.connections.GetHost(hostID)
 	host := &Host{
 		runtime: r, id: hostID, config: config, poller: r.pollers[len(r.hosts)%len(r.pollers)],
@@ -98,6 +101,16 @@ func (r *Runtime) NewHost(config HostConfig) (*Host, error) {
 	}
 	r.hosts[hostID] = host
 	return host, nil
+}
+
+// CheckPollers returns an error while the hosts' sockets cannot be waited for.
+func (r *Runtime) CheckPollers() error {
+	for _, running := range r.pollers {
+		if err := running.failure.Load(); err != nil {
+			return *err
+		}
+	}
+	return nil
 }
 
 // CheckStore returns the error of a failed write of saved state, or nil. After such a failure the hosts keep

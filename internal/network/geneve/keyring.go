@@ -1,15 +1,15 @@
 package geneve
 
 import (
+	"bytes"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"runtime"
+	"slices"
 	"sync"
-	"weak"
 )
 
 const minSecretLength = 16
@@ -34,30 +34,47 @@ type ringKey struct {
 	headMAC, tailMAC cipher.AEAD
 }
 
-// sharedRings maps the arguments of NewKeyRing to a weak.Pointer[KeyRing].
-var sharedRings sync.Map
+// cachedRingCount covers the stages of a key rotation, through which hosts pass at different times.
+const cachedRingCount = 4
 
-// NewKeyRing returns the ring that accepts keys and sends with the key whose ID is sendKeyID.
-// Calls with equal arguments share one ring, so thousands of simulated hosts in a process use one
-// copy of the expanded keys, which stays in the CPU cache.
-func NewKeyRing(keys []Key, sendKeyID uint32) (*KeyRing, error) {
-	identity := fmt.Sprint(sendKeyID, keys)
-	if entry, ok := sharedRings.Load(identity); ok {
-		if ring := entry.(weak.Pointer[KeyRing]).Value(); ring != nil {
-			return ring, nil
+// KeyRingCache lets the hosts of one process share one copy of the expanded keys, which stays in the CPU cache. The
+// zero value is empty. It is safe for concurrent use.
+type KeyRingCache struct {
+	mutex   sync.Mutex
+	entries []cachedRing
+}
+
+type cachedRing struct {
+	keys []Key
+	ring *KeyRing
+}
+
+// GetKeyRing is NewKeyRing with a shared result. It retains keys. A nil cache shares nothing.
+func (c *KeyRingCache) GetKeyRing(keys []Key, sendKeyID uint32) (*KeyRing, error) {
+	if c == nil {
+		return NewKeyRing(keys, sendKeyID)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	areEqual := func(a, b Key) bool { return a.ID == b.ID && bytes.Equal(a.Secret, b.Secret) }
+	for _, entry := range c.entries {
+		if entry.ring.sendKey.id == sendKeyID && slices.EqualFunc(entry.keys, keys, areEqual) {
+			return entry.ring, nil
 		}
 	}
-	ring, err := buildKeyRing(keys, sendKeyID)
+	ring, err := NewKeyRing(keys, sendKeyID)
 	if err != nil {
 		return nil, err
 	}
-	pointer := weak.Make(ring)
-	sharedRings.Store(identity, pointer)
-	runtime.AddCleanup(ring, func(identity string) { sharedRings.CompareAndDelete(identity, pointer) }, identity)
+	if len(c.entries) == cachedRingCount {
+		c.entries = slices.Delete(c.entries, 0, 1)
+	}
+	c.entries = append(c.entries, cachedRing{keys, ring})
 	return ring, nil
 }
 
-func buildKeyRing(keys []Key, sendKeyID uint32) (*KeyRing, error) {
+// NewKeyRing returns the ring that accepts keys and sends with the key whose ID is sendKeyID.
+func NewKeyRing(keys []Key, sendKeyID uint32) (*KeyRing, error) {
 	ring := &KeyRing{}
 	for _, key := range keys {
 		if ring.findKey(key.ID) != nil {
