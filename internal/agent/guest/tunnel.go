@@ -2,6 +2,7 @@ package guest
 
 import (
 	"encoding/binary"
+	"math"
 
 	"golang.org/x/sys/unix"
 
@@ -30,12 +31,24 @@ func findSegmentedPacket(offload offloadHeader, data []byte, outer *packet.Info)
 		return packet.Info{}, 0
 	}
 	for offset = transportOffset - packet.IPv4HeaderLength; offset >= outer.PayloadOffset; offset -= 4 {
-		err := inner.Parse(data[offset:])
-		if err == nil && offset+inner.TransportOffset == transportOffset && offset+inner.Length == len(data) {
+		if parseInnerPacket(data[offset:], &inner) && offset+inner.TransportOffset == transportOffset {
 			return inner, offset
 		}
 	}
 	return packet.Info{}, 0
+}
+
+// parseInnerPacket reports whether data is exactly one IP packet, without modifying it. A packet that is too long for
+// its length field is recognized by its other fields.
+func parseInnerPacket(data []byte, info *packet.Info) bool {
+	if len(data) <= math.MaxUint16 {
+		return info.Parse(data) == nil && info.Length == len(data)
+	}
+	headers := [maxSegmentHeaderLength]byte(data)
+	setIPLength(headers[:], len(headers))
+	err := info.Parse(headers[:])
+	info.Length = len(data)
+	return err == nil
 }
 
 func isTunnelProtocol(protocol uint8) bool {

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -8,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
 )
 
@@ -18,12 +21,28 @@ func (g *guest) requireNoInvalidFrames() {
 	require.Less(g.t, g.getCounter("dropped_unsupported"), uint64(20))
 }
 
+// enableBigTCP raises the segmentation limits of an interface, for both address families, as far as it permits.
+func (g *guest) enableBigTCP(name string) {
+	target, err := netns.GetFromName(g.name)
+	require.NoError(g.t, err)
+	defer target.Close()
+	handle, err := netlink.NewHandleAt(target, unix.NETLINK_ROUTE)
+	require.NoError(g.t, err)
+	defer handle.Close()
+	link, err := handle.LinkByName(name)
+	require.NoError(g.t, err)
+	limit := int(link.Attrs().TSOMaxSize)
+	require.NoError(g.t, errors.Join(handle.LinkSetGSOMaxSize(link, limit), handle.LinkSetGSOIPv4MaxSize(link, limit)))
+}
+
 func TestSegmentationOffloadAbove64Kilobytes(t *testing.T) {
 	c := startCluster(t, "")
 	client := c.hosts[0].startGuest(10)
 	server := c.hosts[1].startGuest(11)
-	client.run("ip link set eth0 gso_max_size 196608")
-	require.Greater(t, runIperf(client, server, server.ipv6, "--bytes 128M --length 1M").Received.Bytes, 64e6)
+	client.enableBigTCP("eth0")
+	for _, address := range server.listAddresses() {
+		require.Greater(t, runIperf(client, server, address, "--bytes 128M --length 1M").Received.Bytes, 64e6)
+	}
 	client.requireNoInvalidFrames()
 	require.Zero(t, server.readKernelCounters()["TcpInCsumErrors"])
 }
@@ -67,9 +86,12 @@ func TestTunnelSegmentationOffload(t *testing.T) {
 			g.run("ip link add tunnel%[1]d up type vxlan id 1 dstport 478%[1]d remote %s %s dev eth0",
 				family, guests[1-index].listAddresses()[family], checksum)
 			g.run("ip address add 192.168.%[1]d.%[2]d/24 dev tunnel%[1]d", family, index+1)
+			g.enableBigTCP("eth0")
+			g.enableBigTCP(fmt.Sprint("tunnel", family))
 		}
 		address := netip.MustParseAddr(fmt.Sprintf("192.168.%d.2", family))
 		startTransfer(guests[0], guests[1], address).requireProgress("the start")
+		runIperf(guests[0], guests[1], address, "--bytes 64M --length 1M --reverse")
 	}
 	guests[1].requireNoInvalidFrames()
 	counters := guests[0].readKernelCounters()
