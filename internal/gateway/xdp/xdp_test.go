@@ -3,6 +3,7 @@ package xdp
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -13,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
 )
@@ -32,8 +34,10 @@ type fixture struct {
 	writer                *underlay.Writer
 }
 
-// newFixture leaves the test's thread in the gateway's namespace.
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithMTU(t, geneve.DefaultUnderlayMTU) }
+
+// newFixtureWithMTU leaves the test's thread in the gateway's namespace.
+func newFixtureWithMTU(t *testing.T, mtu int) *fixture {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces and AF_XDP need root")
 	}
@@ -44,9 +48,10 @@ func newFixture(t *testing.T) *fixture {
 	require.NoError(t, err)
 	defer gatewayNamespace.Close()
 	require.NoError(t, unix.Unshare(unix.CLONE_NEWNET))
+	options := fmt.Sprint("numtxqueues 2 numrxqueues 2 mtu ", mtu)
 	f.runScript(
-		`ip link add host up numtxqueues 2 numrxqueues 2 type veth peer name gateway numtxqueues 2 numrxqueues 2 netns /proc/self/fd/3
-		ip address add 192.0.2.1/24 dev host; ip address add 198.51.100.1/32 dev host`,
+		fmt.Sprintf(`ip link add host up %[1]s type veth peer name gateway %[1]s netns /proc/self/fd/3
+		ip address add 192.0.2.1/24 dev host; ip address add 198.51.100.1/32 dev host`, options),
 		gatewayNamespace,
 	)
 	f.host = f.listen("192.0.2.1:1000")
@@ -141,6 +146,31 @@ func TestOtherPortsAndFragmentsReachTheKernel(t *testing.T) {
 	require.NotEmpty(t, f.receive(f.otherService))
 	f.send(f.host, f.gateway, make([]byte, 2000))
 	require.Len(t, f.receive(f.gateway)[0].Data, 2000)
+}
+
+func TestDatagramsLongerThanAFrameReachTheKernel(t *testing.T) {
+	f := newFixtureWithMTU(t, 3000)
+	const longestLength = maxReceivedFrameLength - headersLength
+	f.send(f.host, f.gateway, make([]byte, longestLength))
+	require.Len(t, f.receive(nil)[0].Data, longestLength)
+	f.send(f.host, f.gateway, make([]byte, longestLength+1))
+	require.Len(t, f.receive(f.gateway)[0].Data, longestLength+1)
+}
+
+func TestOuterHeadersFollowTheDatagram(t *testing.T) {
+	f := newFixture(t)
+	f.resolveRouter()
+	ring, err := geneve.NewKeyRing([]geneve.Key{{ID: 1, Secret: make([]byte, 16)}}, 1)
+	require.NoError(t, err)
+	data := packet.AppendUDP(make([]byte, geneve.HeaderLength), gatewayAddress, gatewayAddress, nil)
+	packet.SetECN(data[geneve.HeaderLength:], packet.ECNCapable0)
+	new(geneve.Codec).Seal(ring, &geneve.Header{SubpathIndex: 5}, data)
+	f.send(f.host, f.gateway, data)
+	require.Equal(t, packet.ECNCapable0, f.receive(nil)[0].ECN)
+	require.True(t, f.device.Sockets[0].Send(f.host.Address(), data))
+	f.device.Sockets[0].Flush()
+	source := netip.AddrPortFrom(gatewayAddress.Addr(), firstSourcePort+5)
+	require.Equal(t, []packet.Datagram{{Data: data, Source: source, ECN: packet.ECNCapable0}}, f.receive(f.host))
 }
 
 func TestSendLeavesUnknownNextHopsToTheKernel(t *testing.T) {
