@@ -3,7 +3,6 @@ package core
 import (
 	"math"
 	"slices"
-	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/model/policy"
@@ -21,9 +20,8 @@ const (
 	// A flow that has used more than maxCoveredServiceCount services is not narrowed.
 	maxCoveredServiceCount = 32
 	// Rules are narrowed while resolving them again takes more than 1/refreshShareDivisor of a loop's time, beyond a
-	// burst of refreshBurst/refreshShareDivisor.
+	// burst of Config.RefreshBurst.
 	refreshShareDivisor = 100
-	refreshBurst        = 3 * time.Second
 )
 
 var protocolsWithPorts = [...]uint8{packet.ProtocolTCP, packet.ProtocolUDP}

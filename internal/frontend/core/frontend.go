@@ -39,6 +39,9 @@ type Config struct {
 	// MaxSessionCount is the number of connected hosts beyond which others are refused.
 	MaxSessionCount int
 	Offload         offload.Config
+	// RefreshBurst is the CPU time that a tenant may spend at once on changes to services that its direct rules do not
+	// carry, before those are narrowed.
+	RefreshBurst time.Duration
 	// LoopCount is from 1 to MaxLoopCount.
 	LoopCount int
 	// ReadStopwatch returns the time by which steps are measured.
@@ -53,6 +56,7 @@ func DefaultConfig() Config {
 		VersionInterval: 700 * time.Millisecond,
 		MaxSessionCount: 19_000,
 		Offload:         offload.DefaultConfig(),
+		RefreshBurst:    30 * time.Millisecond,
 		LoopCount:       1,
 		ReadStopwatch:   func() time.Duration { return 0 },
 		ChargeTenant:    func(uint64, time.Duration, int) {},

@@ -97,6 +97,7 @@ type directRules struct {
 	invalidator ruleInvalidator
 	// maxTenantSetBytes is this loop's part of maxSetBytesPerTenant.
 	maxTenantSetBytes int
+	refreshBurst      time.Duration
 	count             int
 }
 
@@ -107,6 +108,7 @@ func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters) direc
 		counters:          counters,
 		resolver:          ruleResolver{state: f.state},
 		invalidator:       ruleInvalidator{scheduler: scheduler, byPort: map[uint64]indexedList[*portLink]{}},
+		refreshBurst:      f.config.RefreshBurst * refreshShareDivisor,
 		maxTenantSetBytes: maxSetBytesPerTenant / f.config.LoopCount,
 	}
 }
@@ -352,7 +354,7 @@ func (d *directRules) withdrawForBudget(rule *directRule) {
 }
 
 func (d *directRules) shouldNarrow(rule *directRule) bool {
-	isOverBudget := rule.entry.tenant.rules.refreshBudget.getReadyTime(refreshBurst) > d.scheduler.now
+	isOverBudget := rule.entry.tenant.rules.refreshBudget.getReadyTime(d.refreshBurst) > d.scheduler.now
 	return isOverBudget && rule.use.isKnown() && rule.use.canNarrow()
 }
 

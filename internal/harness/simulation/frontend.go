@@ -26,6 +26,7 @@ func (s *simulation) drawFrontendConfig() core.Config {
 	config := core.DefaultConfig()
 	config.VersionInterval = drawElement(s, 0, 20*time.Millisecond, config.VersionInterval)
 	config.LoopCount = drawElement(s, 1, 2)
+	config.RefreshBurst = drawElement(s, -time.Hour, 0, config.RefreshBurst) // A negative burst narrows every rule.
 	// With slow steps, tenants exceed their budgets, and direct rules stay stale across other events.
 	var stopwatch time.Duration
 	stepDuration := drawElement(s, 0, 3*time.Millisecond)
