@@ -77,10 +77,12 @@ func (s *session) takeReportAndUnlock(buffer *reportBuffer) bool {
 	defer s.updateMutex.Unlock()
 	s.withLock(func() {
 		machine := s.instance.machine
-		if s.isWriting = s.reportable != nil && machine.HasReport() && machine.TakeReport(&buffer.report); !s.isWriting {
+		s.isWriting = s.reportable != nil && machine.HasReport() && machine.TakeReport(&buffer.report)
+		if !s.isWriting {
 			return
 		}
-		buffer.conn, buffer.datagramDestination = s.reportable, netip.AddrPort{}
+		buffer.conn = s.reportable
+		buffer.datagramDestination = netip.AddrPort{}
 		if machine.CanSendAsDatagram(&buffer.report) && buffer.report.SizeVT() <= sessiondatagram.MaxMessageSize {
 			buffer.datagramDestination = s.datagramSource
 		}
@@ -96,7 +98,8 @@ func (s *session) takeReportAndUnlock(buffer *reportBuffer) bool {
 
 func (s *session) writeReport(buffer *reportBuffer) {
 	conn := buffer.conn
-	buffer.conn, buffer.message.Report = nil, &buffer.report
+	buffer.conn = nil
+	buffer.message.Report = &buffer.report
 	switch {
 	case !buffer.datagramDestination.IsValid():
 		if conn.WriteMessage(&buffer.message) != nil {

@@ -46,7 +46,9 @@ func getPortAddresses(index int) []string {
 
 // drawTenantCreation returns the operations that create a tenant with every port and two routes.
 func (s *simulation) drawTenantCreation() []*fathomv1.Operation {
-	operations := []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: subnetTexts}}}}
+	operations := []*fathomv1.Operation{
+		{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: subnetTexts}}},
+	}
 	for index, name := range portNames {
 		operations = append(operations, s.drawPortCreation(name, getPortAddresses(index)))
 	}
@@ -82,7 +84,8 @@ func (s *simulation) drawPortChange(version *tenantVersion, name string, change 
 		update.UpdateFields = []string{field}
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}}
 	}
-	port, other := findPort(name), findPort(drawElement(s, portNames...))
+	port := findPort(name)
+	other := findPort(drawElement(s, portNames...))
 	if port == nil {
 		return []*fathomv1.Operation{s.drawPortCreation(name, nil)}
 	}
@@ -100,22 +103,37 @@ func (s *simulation) drawPortChange(version *tenantVersion, name string, change 
 			newUpdate("addresses", &fathomv1.UpdatePort{Name: name, Addresses: other.Addresses}),
 		}
 	case change == changeAddresses:
-		return []*fathomv1.Operation{newUpdate("addresses", &fathomv1.UpdatePort{Name: name, Addresses: getPortAddresses(s.random.IntN(addressCount))})}
+		return []*fathomv1.Operation{
+			newUpdate(
+				"addresses",
+				&fathomv1.UpdatePort{Name: name, Addresses: getPortAddresses(s.random.IntN(addressCount))},
+			),
+		}
 	case change == changeTags:
-		return []*fathomv1.Operation{newUpdate("tags", &fathomv1.UpdatePort{Name: name, Tags: drawSubset(s, 0.5, tagNames...)})}
+		return []*fathomv1.Operation{
+			newUpdate("tags", &fathomv1.UpdatePort{Name: name, Tags: drawSubset(s, 0.5, tagNames...)}),
+		}
 	case change == changeForwarding:
-		return []*fathomv1.Operation{newUpdate("ip_forwarding", &fathomv1.UpdatePort{Name: name, IpForwarding: !port.IpForwarding})}
+		return []*fathomv1.Operation{
+			newUpdate("ip_forwarding", &fathomv1.UpdatePort{Name: name, IpForwarding: !port.IpForwarding}),
+		}
 	case change == changeUnbind:
-		move.Host, move.Unbind = "", true
+		move.Host = ""
+		move.Unbind = true
 	}
 	return []*fathomv1.Operation{{Kind: &fathomv1.Operation_MovePort{MovePort: move}}}
 }
 
 func (s *simulation) drawRuleChange(version *tenantVersion) []*fathomv1.Operation {
 	rule := &fathomv1.FirewallRule{
-		Name: drawElement(s, ruleNames...), Direction: drawElement(s, "ingress", "egress"), Action: drawElement(s, "allow", "deny", "deny"),
+		Name: drawElement(
+			s,
+			ruleNames...), Direction: drawElement(s, "ingress", "egress"), Action: drawElement(s, "allow", "deny", "deny"),
 		Priority: new(uint32(s.random.IntN(3))), Protocol: drawElement(s, "any", "any", "tcp", "udp", "icmp"),
-		RemotePrefixes: drawSubset(s, 0.15, rulePrefixes...), RemoteTags: drawSubset(s, 0.3, tagNames...), TargetTags: drawSubset(s, 0.4, tagNames...),
+		RemotePrefixes: drawSubset(
+			s,
+			0.15,
+			rulePrefixes...), RemoteTags: drawSubset(s, 0.3, tagNames...), TargetTags: drawSubset(s, 0.4, tagNames...),
 	}
 	if rule.Protocol == "tcp" || rule.Protocol == "udp" {
 		rule.Ports = drawSubset(s, 0.4, fmt.Sprint(serverPorts[0]), fmt.Sprint(serverPorts[1]), fmt.Sprint(clientPort))
@@ -123,16 +141,25 @@ func (s *simulation) drawRuleChange(version *tenantVersion) []*fathomv1.Operatio
 	_, exists := version.rules[rule.Name]
 	if _, hasDefault := version.rules[defaultRuleName]; !hasDefault {
 		// Without this rule few packets are permitted, so it is soon restored.
-		rule, exists = &fathomv1.FirewallRule{Name: defaultRuleName, Direction: "ingress", Action: "allow"}, false
+		rule = &fathomv1.FirewallRule{Name: defaultRuleName, Direction: "ingress", Action: "allow"}
+		exists = false
 	}
 	switch {
 	case !exists:
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}}
 	case rule.Name != defaultRuleName && s.drawChance(0.3):
 		fields := []string{"action", "priority", "protocol", "ports", "remote_prefixes", "remote_tags", "target_tags"}
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: &fathomv1.UpdateRule{Rule: rule, UpdateFields: fields, AllowMatchAll: true}}}}
+		return []*fathomv1.Operation{
+			{
+				Kind: &fathomv1.Operation_UpdateRule{
+					UpdateRule: &fathomv1.UpdateRule{Rule: rule, UpdateFields: fields, AllowMatchAll: true},
+				},
+			},
+		}
 	}
-	return []*fathomv1.Operation{{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}}}}
+	return []*fathomv1.Operation{
+		{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}}},
+	}
 }
 
 func getRouteName(index int) string { return fmt.Sprintf("route-%d", index) }
@@ -157,7 +184,13 @@ func (s *simulation) drawRouteChange(version *tenantVersion) []*fathomv1.Operati
 	case !exists:
 		return []*fathomv1.Operation{s.drawRouteCreation(index)}
 	case s.drawChance(0.7):
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRoute{UpdateRoute: &fathomv1.UpdateRoute{Name: name, NextHop: s.drawNextHop()}}}}
+		return []*fathomv1.Operation{
+			{
+				Kind: &fathomv1.Operation_UpdateRoute{
+					UpdateRoute: &fathomv1.UpdateRoute{Name: name, NextHop: s.drawNextHop()},
+				},
+			},
+		}
 	}
 	return []*fathomv1.Operation{{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: name}}}}
 }

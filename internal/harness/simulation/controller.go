@@ -85,7 +85,8 @@ func (c *controller) getHead() model.Positions {
 
 // publishStatus sends the stable position and the gateway pool to the frontends.
 func (c *controller) publishStatus() {
-	acknowledged, membership := c.getHead(), &feedv1.Membership{}
+	acknowledged := c.getHead()
+	membership := &feedv1.Membership{}
 	for _, g := range c.gateways {
 		state := feedv1.MemberState_MEMBER_STATE_SERVING
 		switch {
@@ -99,7 +100,10 @@ func (c *controller) publishStatus() {
 				acknowledged.Indexes[shard] = min(acknowledged.Indexes[shard], index)
 			}
 		}
-		membership.Gateways = append(membership.Gateways, &feedv1.Member{Name: g.name, State: state, Info: &feedv1.MemberInfo{Address: g.address.String()}})
+		membership.Gateways = append(
+			membership.Gateways,
+			&feedv1.Member{Name: g.name, State: state, Info: &feedv1.MemberInfo{Address: g.address.String()}},
+		)
 	}
 	c.status = model.FeedStatus{Stable: c.status.Stable.Advance(acknowledged), Membership: membership}
 	for _, f := range c.frontends {

@@ -48,7 +48,8 @@ func (s *simulation) scheduleRepeatedly(meanInterval time.Duration, action func(
 // armTimer runs action at dueAt, unless the timer is armed for that time or an earlier one.
 // *armedAt is 0 while the timer is not armed.
 func (s *simulation) armTimer(armedAt *time.Duration, dueAt time.Duration, action func()) {
-	if dueAt = max(dueAt, s.now); *armedAt != 0 && *armedAt <= dueAt {
+	dueAt = max(dueAt, s.now)
+	if *armedAt != 0 && *armedAt <= dueAt {
 		return
 	}
 	*armedAt = dueAt

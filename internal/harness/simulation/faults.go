@@ -18,11 +18,11 @@ type faultKind struct {
 var faultKinds = []faultKind{
 	{"host_cut_off", (*simulation).cutOffHost},
 	{"host_reconnect", func(s *simulation, _ time.Duration) { drawElement(s, s.hosts...).reconnect() }},
-	{"host_restart", func(s *simulation, end time.Duration) { s.restartHost(end, func(h *host) { h.stop(true) }) }},
-	{"host_crash", func(s *simulation, end time.Duration) { s.restartHost(end, func(h *host) { h.stop(false) }) }},
+	{"host_restart", func(s *simulation, end time.Duration) { s.restartHost(end, (*host).stopGracefully) }},
+	{"host_crash", func(s *simulation, end time.Duration) { s.restartHost(end, (*host).crash) }},
 	{"host_rollback", func(s *simulation, end time.Duration) {
 		s.restartHost(end, func(h *host) {
-			h.stop(false)
+			h.crash()
 			h.rollBackDisk()
 		})
 	}},
@@ -58,7 +58,8 @@ func (s *simulation) scheduleFaults() {
 	}
 	s.scheduleRepeatedly(drawElement(s, 100*time.Millisecond, 400*time.Millisecond), func() {
 		limit := drawElement(s, 20*time.Millisecond, 200*time.Millisecond, time.Second, maxFaultDuration)
-		kind, end := drawElement(s, kinds...), s.now+limit-s.drawDuration(limit/2)
+		kind := drawElement(s, kinds...)
+		end := s.now + limit - s.drawDuration(limit/2)
 		s.tracef("fault %s until %v", kind.name, end)
 		s.statistics["faults_"+kind.name]++
 		kind.inject(s, end)
@@ -97,7 +98,8 @@ func (s *simulation) cutOffPartOfCluster(end time.Duration) {
 // raceDirectPath changes the destination of an offloaded flow twice in quick succession. The
 // gateways stall between the two, and the source hears neither its frontend nor its peer.
 func (s *simulation) raceDirectPath(end time.Duration) {
-	sender, receiver := s.workload.directSender, s.workload.directReceiver
+	sender := s.workload.directSender
+	receiver := s.workload.directReceiver
 	if sender == nil {
 		return
 	}
@@ -108,7 +110,10 @@ func (s *simulation) raceDirectPath(end time.Duration) {
 		g.stall(end)
 	}
 	s.scheduleAfter(s.drawDuration(20*time.Millisecond), func() {
-		s.workload.changePort(receiver, drawElement(s, changeHost, changeRecreate, changeSwapAddresses, changeSwapAddresses))
+		s.workload.changePort(
+			receiver,
+			drawElement(s, changeHost, changeRecreate, changeSwapAddresses, changeSwapAddresses),
+		)
 	})
 }
 

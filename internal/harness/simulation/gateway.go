@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/gateway/core"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -37,7 +38,8 @@ func newGateway(s *simulation, index int) *gateway {
 }
 
 func (g *gateway) start() {
-	g.state, g.observer = g.buildSnapshot(maxSnapshotLag), nopObserver{}
+	g.state = g.buildSnapshot(maxSnapshotLag)
+	g.observer = model.NopObserver{}
 	g.core = core.NewGateway(core.Config{State: g.state})
 	g.forwarder = g.core.NewForwarder(g)
 	var peers []netip.AddrPort
@@ -54,7 +56,8 @@ func (g *gateway) crash() {
 	for _, held := range g.heldPackets {
 		held.isExempt = true
 	}
-	g.state, g.heldPackets = nil, nil
+	g.state = nil
+	g.heldPackets = nil
 }
 
 func (g *gateway) receiveDatagram(source netip.AddrPort, datagram []byte, carried *sentPacket) {

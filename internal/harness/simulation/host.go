@@ -93,16 +93,19 @@ func (h *host) start() {
 	h.finishStep()
 }
 
-func (h *host) stop(isGraceful bool) {
-	if isGraceful {
-		if h.pendingImage != nil {
-			h.finishSave()
-		}
-		h.beginSave()
+func (h *host) stopGracefully() {
+	if h.pendingImage != nil {
 		h.finishSave()
 	}
+	h.beginSave()
+	h.finishSave()
+	h.crash()
+}
+
+func (h *host) crash() {
 	h.disconnect()
-	h.machine, h.pendingImage = nil, nil
+	h.machine = nil
+	h.pendingImage = nil
 	h.oracle.recordStop(h)
 }
 
@@ -115,7 +118,8 @@ func (h *host) rollBackDisk() {
 	for _, guest := range h.vms {
 		clear(guest.trackedConnections)
 	}
-	reader, versions := core.NewMachine(core.Config{}), map[uint64]uint64{}
+	reader := core.NewMachine(core.Config{})
+	versions := map[uint64]uint64{}
 	mustSucceed(reader.Restore(h.now, image.SavedState))
 	for _, tenant := range reader.Status().Tenants {
 		versions[tenant.TenantID] = tenant.AppliedVersion
@@ -198,7 +202,13 @@ func (h *host) verifyUnreturnedPacket(datagram []byte, carried *sentPacket) {
 	case !hasTombstone:
 		carried.isExempt = carried.isExempt || header.Flags&geneve.FlagHeld != 0
 	default:
-		h.recordViolation("protocol", "%s did not return %v for the binding %v, which has left it", h.name, carried, header.Destination)
+		h.recordViolation(
+			"protocol",
+			"%s did not return %v for the binding %v, which has left it",
+			h.name,
+			carried,
+			header.Destination,
+		)
 	}
 }
 
@@ -249,7 +259,8 @@ func (h *host) beginSave() {
 }
 
 func (h *host) finishSave() {
-	h.diskImages, h.pendingImage = append(h.diskImages, *h.pendingImage), nil
+	h.diskImages = append(h.diskImages, *h.pendingImage)
+	h.pendingImage = nil
 	h.machine.FinishSave()
 }
 
@@ -266,9 +277,11 @@ func (h *host) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 // DeliverPacket implements core.Output.
 func (h *host) DeliverPacket(portID uint64, delivery core.Delivery) {
 	h.statistics["deliveries_"+delivery.Path.String()]++
-	receiver, delivered := h.findVM(portID), h.oracle.findPacket(delivery.Packet)
+	receiver := h.findVM(portID)
+	delivered := h.oracle.findPacket(delivery.Packet)
 	if delivery.Path == core.PathDirect {
-		h.workload.directSender, h.workload.directReceiver = delivered.sender, receiver
+		h.workload.directSender = delivered.sender
+		h.workload.directReceiver = receiver
 	}
 	receiver.receivePacket(delivered)
 }

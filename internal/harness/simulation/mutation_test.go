@@ -76,6 +76,7 @@ var mutations = []mutation{
 
 	{"stale_frontend_updates_host", "frontend/core/sessions.go", "state.Positions.Covers(session.helloPositions)", makeTrue, "protocol|reports"},
 	{"restart_without_linearizable_read", "frontend/core/sessions.go", "hello.Restarted", makeFalse, "reports"},
+	{"unread_shard_reported", "agent/core/update.go", "s.unreadShards = update.UnreadShards", skip, "reports"},
 	{"restart_below_slice_version", "agent/core/update.go", "t.minReportedVersion = versions.Slice", skip, "reports"},
 	{"report_before_save", "agent/core/saved.go", "t.version.saving = t.version.applied", "ORIGINAL; if MUTATED { t.version.durable = t.version.applied }", "enforcement|delivery|reports"},
 }
@@ -102,14 +103,16 @@ func buildMutantBinary(t *testing.T) string {
 		sources[path] = strings.Replace(sources[path], current.original, replacer.Replace(current.template), 1)
 	}
 
-	directory, replacements := t.TempDir(), map[string]string{}
+	directory := t.TempDir()
+	replacements := map[string]string{}
 	for path, source := range sources {
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
 		require.NoError(t, os.WriteFile(replacements[path], []byte(source), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)
-	overlayPath, binaryPath := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "mutant.test")
+	overlayPath := filepath.Join(directory, "overlay.json")
+	binaryPath := filepath.Join(directory, "mutant.test")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath).CombinedOutput()
 	require.NoError(t, err, "%s", output)

@@ -114,7 +114,8 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 		}
 		cut := n.partitions[link{source, destination}]
 		isCut := cut != nil && n.now < cut.end && cut.workingSubpaths>>header.SubpathIndex&1 == 0
-		isLost := isCut || n.now < n.lossUntil && n.drawChance(0.2) || !n.deliverDatagram(source, destination, datagram, carried)
+		isLost := isCut || n.now < n.lossUntil && n.drawChance(0.2) ||
+			!n.deliverDatagram(source, destination, datagram, carried)
 		if header.Control == geneve.ControlRelay && isLost {
 			n.postponeFailovers()
 		}
@@ -169,7 +170,12 @@ func (n *network) verifyDirectLoss(cut *partition, lost *sentPacket, subpathInde
 func (n *network) injectCopies(destination netip.AddrPort, header geneve.Header, datagram []byte, carried *sentPacket) {
 	if n.now < n.replayUntil && n.drawChance(0.3) {
 		replayed := slices.Clone(datagram)
-		target := drawElement(n.simulation, destination, drawElement(n.simulation, n.hosts...).address, drawElement(n.simulation, n.gateways...).address)
+		target := drawElement(
+			n.simulation,
+			destination,
+			drawElement(n.simulation, n.hosts...).address,
+			drawElement(n.simulation, n.gateways...).address,
+		)
 		n.scheduleAfter(n.drawDuration(drawElement(n.simulation, 0, time.Second)), func() {
 			n.tracef("a replay to %v: %+v with %v", target.Addr(), header, carried)
 			n.deliverDatagram(intruderAddress, target, replayed, carried)
@@ -191,7 +197,8 @@ func (n *network) forgeDatagram(header geneve.Header, datagram []byte, carried *
 	header.Flags = header.Flags&(geneve.FlagReply|geneve.FlagForwarded|geneve.FlagGuess) | geneve.FlagDecided | geneve.FlagReturned
 	keys := n.clusterKeys
 	if n.drawChance(0.5) {
-		header.TenantID, keys = target.tenantID, n.forgedKeys
+		header.TenantID = target.tenantID
+		keys = n.forgedKeys
 	}
 	n.codec.Seal(keys, &header, datagram)
 	n.scheduleAfter(0, func() {

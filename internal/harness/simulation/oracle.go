@@ -91,7 +91,10 @@ func (o *oracle) recordPoolFault(end time.Duration) {
 func (o *oracle) recordRollback(hostID uint64, diskVersions map[uint64]uint64) {
 	for key := range o.reports {
 		if key.hostID == hostID {
-			o.reports[key] = append(o.reports[key], reportedVersion{o.now, min(diskVersions[key.tenantID], o.highestReports[key])})
+			o.reports[key] = append(
+				o.reports[key],
+				reportedVersion{o.now, min(diskVersions[key.tenantID], o.highestReports[key])},
+			)
 		}
 	}
 }
@@ -121,14 +124,24 @@ func (o *oracle) getLowestVersion(hostID, tenantID uint64, period interval) uint
 // verifyReport takes the (tenant ID, version) pairs of a report as it leaves the host.
 func (o *oracle) verifyReport(h *host, pairs []uint64) {
 	for pair := range slices.Chunk(pairs, 2) {
-		key, version := hostTenant{h.id, pair[0]}, pair[1]
+		key := hostTenant{h.id, pair[0]}
+		version := pair[1]
 		if latest := len(o.tenants[key.tenantID]) - 1; version < o.highestReports[key] || int(version) > latest {
-			o.recordViolation("reports", "%s reported version %d of tenant %d: expected %d to %d", h.name, version, key.tenantID, o.highestReports[key], latest)
+			o.recordViolation(
+				"reports",
+				"%s reported version %d of tenant %d: expected %d to %d",
+				h.name,
+				version,
+				key.tenantID,
+				o.highestReports[key],
+				latest,
+			)
 			return
 		}
 		o.verifyPorts(h, key.tenantID, version)
 		o.statistics["reports"]++
-		o.highestReports[key], o.reports[key] = version, append(o.reports[key], reportedVersion{o.now, version})
+		o.highestReports[key] = version
+		o.reports[key] = append(o.reports[key], reportedVersion{o.now, version})
 	}
 }
 
@@ -137,16 +150,27 @@ func (o *oracle) verifyFinalReports() {
 	for _, tenantID := range slices.Sorted(maps.Keys(o.tenants)) {
 		expected := uint64(len(o.tenants[tenantID]) - 1)
 		for _, h := range o.hosts {
-			hasPort := o.getLatestVersion(tenantID).findPort(func(port *referencePort) bool { return port.HostId == h.id }) != nil
+			hasPort := o.getLatestVersion(tenantID).
+				findPort(func(port *referencePort) bool { return port.HostId == h.id }) !=
+				nil
 			if actual := o.getReportedVersion(h.id, tenantID, o.now); hasPort && actual != expected {
-				o.recordViolation("reports", "%s ended at version %d of tenant %d: expected %d", h.name, actual, tenantID, expected)
+				o.recordViolation(
+					"reports",
+					"%s ended at version %d of tenant %d: expected %d",
+					h.name,
+					actual,
+					tenantID,
+					expected,
+				)
 			}
 		}
 	}
 }
 
 func (o *oracle) recordSend(p *sentPacket) {
-	p.id, p.sentAt, p.inPlayUntil = len(o.packets), o.now, o.now
+	p.id = len(o.packets)
+	p.sentAt = o.now
+	p.inPlayUntil = o.now
 	o.packets = append(o.packets, p)
 	o.statistics["packets"]++
 	o.tracef("%v", p)
@@ -166,7 +190,10 @@ func (o *oracle) verifyTransmission(p *sentPacket) {
 		o.lastSends[key][p.sender.host] = o.now
 	}
 	floor := o.getReportedVersion(p.sender.host.id, p.sender.tenantID, p.sentAt)
-	if !slices.ContainsFunc(o.tenants[p.sender.tenantID][floor:], func(version *tenantVersion) bool { return version.findSource(p) != nil }) {
+	if !slices.ContainsFunc(
+		o.tenants[p.sender.tenantID][floor:],
+		func(version *tenantVersion) bool { return version.findSource(p) != nil },
+	) {
 		o.recordViolation("enforcement", "%v left its host, but no version from %d on permits its source", p, floor)
 	}
 }
@@ -175,7 +202,13 @@ func (o *oracle) verifyTransmission(p *sentPacket) {
 func (o *oracle) verifyDecision(p *sentPacket, header *geneve.Header) {
 	port := o.tenants[header.TenantID][header.Version].ports[header.Destination.PortID]
 	if port == nil || uint64(port.Generation) != header.Destination.Generation {
-		o.recordViolation("protocol", "%v was decided for the binding %v, which version %d does not have", p, header.Destination, header.Version)
+		o.recordViolation(
+			"protocol",
+			"%v was decided for the binding %v, which version %d does not have",
+			p,
+			header.Destination,
+			header.Version,
+		)
 	}
 }
 
@@ -196,10 +229,14 @@ func (o *oracle) verifyDelivery(p *sentPacket, receiver *vm) {
 	lastSentAt, hasSent := receiverSends[receiver.host]
 	isSilent := !hasSent || o.now-lastSentAt >= openerSilence || lastSentAt <= receiver.host.connectionsLostAt
 	mayOpen := p.kind != kindICMPError && (!p.isTracked() || p.tracked.openerPortID != receiver.portID || isSilent)
-	if key := (serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}); mayOpen && !slices.Contains(o.openerPortIDs[key], p.sender.portID) {
+	if key := (serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}); mayOpen &&
+		!slices.Contains(o.openerPortIDs[key], p.sender.portID) {
 		o.openerPortIDs[key] = append(o.openerPortIDs[key], p.sender.portID)
 	}
-	floor := max(o.getReportedVersion(p.sender.host.id, tenantID, p.sentAt), o.getLowestVersion(receiver.host.id, tenantID, interval{p.sentAt, o.now}))
+	floor := max(
+		o.getReportedVersion(p.sender.host.id, tenantID, p.sentAt),
+		o.getLowestVersion(receiver.host.id, tenantID, interval{p.sentAt, o.now}),
+	)
 	for _, version := range o.tenants[tenantID][floor:] {
 		port := version.findReceiver(p, openerPortIDs)
 		if port == nil && len(receiverSends) > 0 {
@@ -224,7 +261,12 @@ func (o *oracle) verifyLosses() {
 		if !p.isExempt && o.isDeliveryRequired(p) {
 			o.statistics["deliveries_required"]++
 			if !p.isDelivered {
-				o.recordViolation("delivery", "%v was lost by %v, although every version in play permits it", p, p.inPlayUntil)
+				o.recordViolation(
+					"delivery",
+					"%v was lost by %v, although every version in play permits it",
+					p,
+					p.inPlayUntil,
+				)
 			}
 		}
 	}
@@ -234,11 +276,17 @@ func (o *oracle) verifyLosses() {
 // In play are the versions from the source host's report or binding to the packet's last decision.
 func (o *oracle) isDeliveryRequired(p *sentPacket) bool {
 	if p.inPlayUntil-p.sentAt >= gatewaycore.HoldTimeout &&
-		slices.ContainsFunc(o.poolFaults, func(fault interval) bool { return fault.start <= p.inPlayUntil && p.sentAt <= fault.end }) {
+		slices.ContainsFunc(
+			o.poolFaults,
+			func(fault interval) bool { return fault.start <= p.inPlayUntil && p.sentAt <= fault.end },
+		) {
 		return false
 	}
 	var openerPortIDs []uint64
-	mayBeReversed := slices.Contains(o.openerPortIDs[serverConnection{p.tracked.openerPortID, p.connection.reverse()}], p.sender.portID)
+	mayBeReversed := slices.Contains(
+		o.openerPortIDs[serverConnection{p.tracked.openerPortID, p.connection.reverse()}],
+		p.sender.portID,
+	)
 	if p.isTracked() && !mayBeReversed {
 		openerPortIDs = []uint64{p.tracked.openerPortID}
 	}
@@ -249,7 +297,8 @@ func (o *oracle) isDeliveryRequired(p *sentPacket) bool {
 			break
 		}
 		receiver := version.findReceiver(p, openerPortIDs)
-		if receiver == nil || !o.hasStarted(receiver, p) || version.findSource(p).Generation != versions[0].findSource(p).Generation {
+		if receiver == nil || !o.hasStarted(receiver, p) ||
+			version.findSource(p).Generation != versions[0].findSource(p).Generation {
 			return false
 		}
 	}

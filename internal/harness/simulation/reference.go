@@ -43,7 +43,11 @@ type service struct {
 }
 
 func newTenantVersion() *tenantVersion {
-	return &tenantVersion{ports: map[uint64]*referencePort{}, rules: map[string]referenceRule{}, routes: map[string]referenceRoute{}}
+	return &tenantVersion{
+		ports:  map[uint64]*referencePort{},
+		rules:  map[string]referenceRule{},
+		routes: map[string]referenceRoute{},
+	}
 }
 
 // applyWrite returns the next version.
@@ -51,7 +55,9 @@ func (v *tenantVersion) applyWrite(operations []*fathomv1.Operation, results []*
 	next := &tenantVersion{ports: maps.Clone(v.ports), rules: maps.Clone(v.rules), routes: maps.Clone(v.routes)}
 	next.subnetGrowthBits = v.subnetGrowthBits
 	for index, operation := range operations {
-		port, rule, route := results[index].GetPort(), results[index].GetRule(), results[index].GetRoute()
+		port := results[index].GetPort()
+		rule := results[index].GetRule()
+		route := results[index].GetRoute()
 		switch {
 		case operation.GetDeleteTenant() != nil:
 			return &tenantVersion{isDeleted: true}
@@ -155,7 +161,8 @@ func (v *tenantVersion) findDestination(address netip.Addr) *referencePort {
 
 // findReceiver returns the port to which this version delivers p, or nil. p is a reply if that port is among openerPortIDs.
 func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *referencePort {
-	source, destination := v.findSource(p), v.findDestination(p.destination)
+	source := v.findSource(p)
+	destination := v.findDestination(p.destination)
 	if source == nil || destination == nil || destination.HostId == 0 {
 		return nil
 	}
@@ -172,7 +179,8 @@ func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *ref
 	for _, openerPortID := range openerPortIDs {
 		opener := v.ports[openerPortID]
 		isOtherNextHop := opener != nil && opener.IpForwarding && !isInSubnet(p.destination) && ingress.Allowed
-		if (opener == destination || isOtherNextHop) && v.allowsFlow(opener, p.destination, source, p.source, answered.getService()) {
+		if (opener == destination || isOtherNextHop) &&
+			v.allowsFlow(opener, p.destination, source, p.source, answered.getService()) {
 			return destination
 		}
 	}
@@ -198,7 +206,13 @@ func (v *tenantVersion) findConditionalReceiver(p *sentPacket) *referencePort {
 	return nil
 }
 
-func (v *tenantVersion) allowsFlow(source *referencePort, sourceAddress netip.Addr, destination *referencePort, destinationAddress netip.Addr, used service) bool {
+func (v *tenantVersion) allowsFlow(
+	source *referencePort,
+	sourceAddress netip.Addr,
+	destination *referencePort,
+	destinationAddress netip.Addr,
+	used service,
+) bool {
 	return v.decide("egress", source, destination, destinationAddress, used).Allowed &&
 		v.decide("ingress", destination, source, sourceAddress, used).Allowed
 }

@@ -60,7 +60,8 @@ func Run(seed uint64, trace io.Writer) (statistics Statistics, violation error) 
 			violation = fmt.Errorf("panic: at %v: %v\n%s", s.now, recovered, debug.Stack())
 		}
 	}()
-	s.oracle, s.network = newOracle(s), newNetwork(s)
+	s.oracle = newOracle(s)
+	s.network = newNetwork(s)
 	s.controller = newController(s)
 	for index := range gatewayCount {
 		s.gateways = append(s.gateways, newGateway(s, index))

@@ -21,8 +21,12 @@ var (
 	firstSeed   = flag.Uint64("seed", 1, "first seed of TestRandomHistories")
 	seedCount   = flag.Uint64("seeds", 200, "number of seeds of TestRandomHistories")
 	maxFailures = flag.Int("max-failures", 1, "number of failed seeds after which TestRandomHistories stops")
-	promises    = flag.String("promises", ".*", "regular expression for the promises whose violation fails TestRandomHistories")
-	isTraced    = flag.Bool("steps", false, "print every step of TestRandomHistories; use with -seeds 1")
+	promises    = flag.String(
+		"promises",
+		".*",
+		"regular expression for the promises whose violation fails TestRandomHistories",
+	)
+	isTraced = flag.Bool("steps", false, "print every step of TestRandomHistories; use with -seeds 1")
 )
 
 func TestMain(m *testing.M) {
@@ -38,7 +42,8 @@ func TestRandomHistories(t *testing.T) {
 	}
 	selectedPromises := regexp.MustCompile("^(" + *promises + "):")
 	var mutex sync.Mutex
-	totals, failureCount := Statistics{}, 0
+	totals := Statistics{}
+	failureCount := 0
 	group, ctx := errgroup.WithContext(t.Context())
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount && ctx.Err() == nil; seed++ {
@@ -52,8 +57,13 @@ func TestRandomHistories(t *testing.T) {
 			if violation == nil || !selectedPromises.MatchString(violation.Error()) {
 				return nil
 			}
-			t.Errorf("seed %d violates %v\nreplay: go test ./internal/harness/simulation -run RandomHistories -seed %[1]d -seeds 1 -steps", seed, violation)
-			if failureCount++; failureCount < *maxFailures {
+			t.Errorf(
+				"seed %d violates %v\nreplay: go test ./internal/harness/simulation -run RandomHistories -seed %[1]d -seeds 1 -steps",
+				seed,
+				violation,
+			)
+			failureCount++
+			if failureCount < *maxFailures {
 				return nil
 			}
 			return violation

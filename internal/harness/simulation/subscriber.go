@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -62,7 +61,7 @@ func (s *subscriber) applyRecords(state *model.State, shard int, index uint64, o
 func (s *subscriber) buildSnapshot(maxLag int) *model.State {
 	state := model.NewState(shardCount, model.Options{IndexHosts: true, IndexRules: true})
 	for shard, log := range s.controller.logs {
-		s.applyRecords(state, shard, uint64(max(0, len(log)-s.random.IntN(maxLag+1))), nopObserver{})
+		s.applyRecords(state, shard, uint64(max(0, len(log)-s.random.IntN(maxLag+1))), model.NopObserver{})
 		s.scheduleRecord(shard, uint64(len(log)))
 	}
 	return state
@@ -77,11 +76,3 @@ func (s *subscriber) reloadSnapshot() {
 		s.handleAdvance()
 	}
 }
-
-type nopObserver struct{}
-
-func (nopObserver) HandleSnapshot()                              {}
-func (nopObserver) HandleChange(int, uint64, *model.Delta)       {}
-func (nopObserver) HandleRegistryChange(*statev1.RegistryChange) {}
-func (nopObserver) HandleBatchEnd(int)                           {}
-func (nopObserver) HandleStatus(model.FeedStatus)                {}

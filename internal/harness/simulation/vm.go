@@ -80,8 +80,16 @@ type sentPacket struct {
 }
 
 func (p *sentPacket) String() string {
-	return fmt.Sprintf("packet %d (%s of %s %v > %v, sent at %v by %v)", p.id, [...]string{"request", "reply", "ICMP error"}[p.kind],
-		p.connection.protocol, p.connection.client, p.connection.server, p.sentAt, p.sender)
+	return fmt.Sprintf(
+		"packet %d (%s of %s %v > %v, sent at %v by %v)",
+		p.id,
+		[...]string{"request", "reply", "ICMP error"}[p.kind],
+		p.connection.protocol,
+		p.connection.client,
+		p.connection.server,
+		p.sentAt,
+		p.sender,
+	)
 }
 
 // getAnsweredConnection returns the connection to which the packet would be a reply.
@@ -107,14 +115,23 @@ func (p *sentPacket) getService() service {
 }
 
 func encodePacket(kind packetKind, key connectionKey, payload []byte) []byte {
-	source, destination := key.client, key.server
+	source := key.client
+	destination := key.server
 	if kind != kindRequest {
 		source, destination = destination, source
 	}
 	switch {
 	case kind == kindICMPError:
 		unreachableType := map[string]uint8{"icmp": 3, "icmpv6": 1}[getICMPName(source.Addr())]
-		return packet.AppendICMP(nil, source.Addr(), destination.Addr(), unreachableType, 3, 0, encodePacket(kindRequest, key, payload))
+		return packet.AppendICMP(
+			nil,
+			source.Addr(),
+			destination.Addr(),
+			unreachableType,
+			3,
+			0,
+			encodePacket(kindRequest, key, payload),
+		)
 	case key.protocol == "udp":
 		return packet.AppendUDP(nil, source, destination, payload)
 	case key.protocol == "tcp":
@@ -163,9 +180,15 @@ func (v *vm) sendPacket(kind packetKind, key connectionKey) {
 	if !h.isRunning() {
 		return
 	}
-	sent := &sentPacket{flowEnds: flowEnds{v, key.client.Addr(), key.server.Addr()}, kind: kind, connection: key, boundVersion: v.getBoundVersion()}
+	sent := &sentPacket{
+		flowEnds:     flowEnds{v, key.client.Addr(), key.server.Addr()},
+		kind:         kind,
+		connection:   key,
+		boundVersion: v.getBoundVersion(),
+	}
 	if kind != kindRequest {
-		sent.source, sent.destination, sent.tracked = sent.destination, sent.source, v.trackedConnections[key]
+		sent.source, sent.destination = sent.destination, sent.source
+		sent.tracked = v.trackedConnections[key]
 	}
 	h.oracle.recordSend(sent)
 	payload := binary.BigEndian.AppendUint64(make([]byte, 56, 64), uint64(sent.id))
@@ -184,6 +207,9 @@ func (v *vm) receivePacket(received *sentPacket) {
 	v.trackedConnections[received.connection] = trackedConnection{received.sender.portID, v.getBoundVersion()}
 	if s.now < activeDuration {
 		kind := drawElement(s, kindReply, kindReply, kindReply, kindICMPError)
-		s.scheduleAfter(s.drawDuration(drawElement(s, 0, 0, 0, time.Second)), func() { v.sendPacket(kind, received.connection) })
+		s.scheduleAfter(
+			s.drawDuration(drawElement(s, 0, 0, 0, time.Second)),
+			func() { v.sendPacket(kind, received.connection) },
+		)
 	}
 }

@@ -14,7 +14,10 @@ var (
 	tenantNames = []string{"acme", "globex"}
 	serverPorts = []uint16{53, 80}
 	// externalAddresses are outside the subnets. The index is that of the family in getPortAddresses.
-	externalAddresses = [2][]string{{"198.51.100.1", "198.51.100.70", "198.51.100.130", "198.51.100.131", "203.0.113.1"}, {"2001:db8::1", "2001:db8:1::1", "2001:db9::1"}}
+	externalAddresses = [2][]string{
+		{"198.51.100.1", "198.51.100.70", "198.51.100.130", "198.51.100.131", "203.0.113.1"},
+		{"2001:db8::1", "2001:db8:1::1", "2001:db9::1"},
+	}
 )
 
 // workload makes the tenants' changes, and starts their VMs and flows.
@@ -32,7 +35,10 @@ func newWorkload(s *simulation) *workload {
 	for _, name := range tenantNames {
 		w.changeTenant(name)
 	}
-	s.scheduleRepeatedly(drawElement(s, 10*time.Millisecond, 30*time.Millisecond, 80*time.Millisecond, 250*time.Millisecond), func() { w.changeTenant(drawElement(s, tenantNames...)) })
+	s.scheduleRepeatedly(
+		drawElement(s, 10*time.Millisecond, 30*time.Millisecond, 80*time.Millisecond, 250*time.Millisecond),
+		func() { w.changeTenant(drawElement(s, tenantNames...)) },
+	)
 	s.scheduleRepeatedly(2*activeDuration, w.startWriteBurst)
 	s.scheduleRepeatedly(100*time.Millisecond, w.startFlow)
 	return w
@@ -44,7 +50,10 @@ func (w *workload) changeTenant(name string) {
 	case !exists:
 		operations = w.drawTenantCreation()
 	case w.drawChance(0.005):
-		w.controller.write(name, &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}})
+		w.controller.write(
+			name,
+			&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}},
+		)
 		delete(w.tenantIDs, name)
 		return
 	default:
@@ -82,7 +91,12 @@ func (w *workload) startWriteBurst() {
 	for index := range 300 {
 		w.scheduleAfter(time.Duration(index)*2*time.Millisecond, func() {
 			quota := &fathomv1.Quota{MaxPorts: uint32(100 + index)}
-			w.controller.write(name, &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: &fathomv1.UpdateTenant{Quota: quota}}})
+			w.controller.write(
+				name,
+				&fathomv1.Operation{
+					Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: &fathomv1.UpdateTenant{Quota: quota}},
+				},
+			)
 		})
 	}
 }
@@ -91,8 +105,14 @@ func (w *workload) startWriteBurst() {
 func (w *workload) updateVM(h *host, port *fathomv1.Port) {
 	guest := h.findVM(port.Id)
 	if guest == nil {
-		guest = &vm{host: h, tenantID: port.TenantId, portID: port.Id, trackedConnections: map[connectionKey]trackedConnection{}}
-		h.vms, w.vms = append(h.vms, guest), append(w.vms, guest)
+		guest = &vm{
+			host:               h,
+			tenantID:           port.TenantId,
+			portID:             port.Id,
+			trackedConnections: map[connectionKey]trackedConnection{},
+		}
+		h.vms = append(h.vms, guest)
+		w.vms = append(w.vms, guest)
 		if h.isRunning() {
 			h.machine.SetAttached(w.now, port.Id, true, h)
 			h.finishStep()
@@ -108,7 +128,9 @@ func (w *workload) updateVM(h *host, port *fathomv1.Port) {
 func (w *workload) drawVM() *vm {
 	for {
 		guest := drawElement(w.simulation, w.vms...)
-		if port := w.oracle.getLatestVersion(guest.tenantID).ports[guest.portID]; port != nil && port.HostId == guest.host.id || w.drawChance(0.02) {
+		if port := w.oracle.getLatestVersion(guest.tenantID).ports[guest.portID]; port != nil &&
+			port.HostId == guest.host.id ||
+			w.drawChance(0.02) {
 			return guest
 		}
 	}
@@ -116,20 +138,28 @@ func (w *workload) drawVM() *vm {
 
 // startFlow sends requests on one connection, at a rate below or above the offload threshold.
 func (w *workload) startFlow() {
-	s, sender, family := w.simulation, w.drawVM(), w.random.IntN(2)
+	s := w.simulation
+	sender := w.drawVM()
+	family := w.random.IntN(2)
 	drawAddress := func() netip.Addr {
 		if s.drawChance(0.3) {
 			return netip.MustParseAddr(drawElement(s, externalAddresses[family]...))
 		}
 		return netip.MustParseAddr(getPortAddresses(s.random.IntN(addressCount))[family])
 	}
-	source, destination := sender.addresses[family], drawAddress()
+	source := sender.addresses[family]
+	destination := drawAddress()
 	if s.drawChance(0.1) {
 		source = drawAddress()
 	}
-	key := connectionKey{drawElement(s, "udp", "tcp"), netip.AddrPortFrom(source, clientPort), netip.AddrPortFrom(destination, drawElement(s, serverPorts...))}
+	key := connectionKey{
+		drawElement(s, "udp", "tcp"),
+		netip.AddrPortFrom(source, clientPort),
+		netip.AddrPortFrom(destination, drawElement(s, serverPorts...)),
+	}
 	if s.drawChance(0.2) {
-		key.protocol, key.server = getICMPName(source), netip.AddrPortFrom(destination, 0)
+		key.protocol = getICMPName(source)
+		key.server = netip.AddrPortFrom(destination, 0)
 	}
 	period := drawElement(s, 10*time.Millisecond, 30*time.Millisecond, 120*time.Millisecond)
 	end := min(activeDuration, s.now+s.drawDuration(3*time.Second))

@@ -42,7 +42,11 @@ type addedProtocol struct {
 
 // NewEndpoint returns an endpoint that connects only with peers that have one of peerRoles.
 func NewEndpoint(credentials *auth.Credentials, protocol Protocol, peerRoles ...auth.Role) *Endpoint {
-	e := &Endpoint{protocol: protocol, config: credentials.NewMutualConfig(protocol.Name, peerRoles...), credentials: credentials}
+	e := &Endpoint{
+		protocol:    protocol,
+		config:      credentials.NewMutualConfig(protocol.Name, peerRoles...),
+		credentials: credentials,
+	}
 	e.config.GetConfigForClient = e.selectConfig
 	return e
 }

@@ -39,7 +39,8 @@ func (l pipeListener) openConnection() net.Conn {
 }
 
 func startPipeServer(t *testing.T) (listener pipeListener, client *Endpoint) {
-	protocol, authority := Protocol{Name: "fathom-test/1", MaxFrameSize: 100}, authtest.NewAuthority(t)
+	protocol := Protocol{Name: "fathom-test/1", MaxFrameSize: 100}
+	authority := authtest.NewAuthority(t)
 	listener = pipeListener{backlog: make(chan net.Conn, 2*maxPendingHandshakes)}
 	server := NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleFrontend, "frontend-1"), protocol, auth.RoleHost)
 	go func() { _ = server.Serve(t.Context(), listener, func(context.Context, *Conn) {}) }()

@@ -250,7 +250,8 @@ func getPositions(epoch uint64, records history) model.Positions {
 
 func (c *testCluster) appendRecords(shard int, records []*Record) {
 	for _, record := range records {
-		if record.Index != uint64(len(c.applied[shard])+1) || record.RegistryIndex > uint64(len(c.applied[model.SystemShard])) {
+		if record.Index != uint64(len(c.applied[shard])+1) ||
+			record.RegistryIndex > uint64(len(c.applied[model.SystemShard])) {
 			c.t.Fatalf("record %v of shard %d applied at %v", record, shard, getPositions(c.appliedEpoch, c.applied))
 		}
 		c.applied[shard] = append(c.applied[shard], record)

@@ -38,7 +38,11 @@ func (s sink) AddChunk(shard int, chunk []byte) { s.loaders[shard].addChunk(chun
 
 func (s sink) InstallSnapshots(shards []int, positions model.Positions, registryRecords []*feed.Record) error {
 	// Only the sink replaces the registry and the shards, so it reads their addresses without the lock.
-	state := model.State{Registry: s.State.Registry, Shards: make([]*model.Shard, len(positions.Indexes)), Positions: positions}
+	state := model.State{
+		Registry:  s.State.Registry,
+		Shards:    make([]*model.Shard, len(positions.Indexes)),
+		Positions: positions,
+	}
 	copy(state.Shards, s.State.Shards)
 	var group errgroup.Group
 	for _, shard := range shards {

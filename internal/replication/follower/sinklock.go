@@ -8,10 +8,9 @@ import (
 // maxSinkLockDuration is how long the readers of a sink wait, plus one batch.
 const maxSinkLockDuration = 500 * time.Microsecond
 
-// sinkLock lets frames that arrived together share one acquisition of a lock. Each acquisition puts
+// sinkLock lets batches that arrived together share one acquisition of a lock. Each acquisition puts
 // busy readers to sleep, which costs more than applying a change (journal/gateway-packet-path.md).
 type sinkLock struct {
-	// locker may be nil.
 	locker sync.Locker
 	// acquiredAt is zero while locker is not held.
 	acquiredAt time.Time
@@ -19,7 +18,7 @@ type sinkLock struct {
 
 // acquire returns with the lock held. If it has been held for long, waiting readers go first.
 func (l *sinkLock) acquire() {
-	if l.locker != nil && time.Since(l.acquiredAt) > maxSinkLockDuration {
+	if time.Since(l.acquiredAt) > maxSinkLockDuration {
 		l.release()
 		l.locker.Lock()
 		l.acquiredAt = time.Now()

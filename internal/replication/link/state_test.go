@@ -15,7 +15,8 @@ type testPool [4]memberRecord
 func (p *testPool) listLagging(second int64, lagsInMilliseconds ...int) (indexes []int) {
 	var gateways []*memberRecord
 	for index, lag := range lagsInMilliseconds {
-		p[index].Lag, p[index].State = time.Duration(lag)*time.Millisecond, feedv1.MemberState_MEMBER_STATE_SERVING
+		p[index].Lag = time.Duration(lag) * time.Millisecond
+		p[index].State = feedv1.MemberState_MEMBER_STATE_SERVING
 		gateways = append(gateways, &p[index])
 	}
 	selectGateways(time.Unix(second, 0), gateways)
