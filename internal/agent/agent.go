@@ -47,10 +47,16 @@ func Run(ctx context.Context, config Config) (err error) {
 	identity := config.Credentials.Identity()
 	a := &hostAgent{table: portTable{
 		scheduler: worker.NewScheduler(runtime.GOMAXPROCS(0)),
-		owner:     xxhash.Sum64String(identity.ClusterID + "/" + identity.Name), ports: map[uint64]*core.Port{}, attachments: map[uint64]*attachment{},
+		owner: xxhash.Sum64String(
+			identity.ClusterID + "/" + identity.Name,
+		),
+		ports:       map[uint64]*core.Port{},
+		attachments: map[uint64]*attachment{},
 	}}
 	a.frontend.Store(new(""))
-	if a.runtime, err = host.NewRuntime(host.RuntimeConfig{DataDirectory: config.DataDirectory, PollerCount: 1}); err != nil {
+	if a.runtime, err = host.NewRuntime(
+		host.RuntimeConfig{DataDirectory: config.DataDirectory, PollerCount: 1},
+	); err != nil {
 		return err
 	}
 	// The host stops first, so that it does not report the ports as detached.
@@ -77,7 +83,15 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	config.Monitor.Registry.MustRegister(a.runtime.GetSessionFailures(), collector{a})
 	config.Monitor.SetReadinessCheck(a.checkReadiness)
-	slog.Info("forwarding", "host_id", identity.Name, "underlay_address", config.UnderlayAddress, "socket", listener.Addr().String())
+	slog.Info(
+		"forwarding",
+		"host_id",
+		identity.Name,
+		"underlay_address",
+		config.UnderlayAddress,
+		"socket",
+		listener.Addr().String(),
+	)
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

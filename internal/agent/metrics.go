@@ -12,9 +12,17 @@ func describeMetric(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	packetsMetric     = describeMetric("packets_total", "Packets by event: sent_gateway, sent_direct, delivered_gateway, delivered_direct, returned, held.", "event")
-	bytesMetric       = describeMetric("bytes_total", "Bytes of the guests' IP packets by event: sent, delivered.", "event")
-	eventsMetric      = describeMetric("events_total", "Other events: connection_evictions, direct_fallbacks, gateway_failures.", "event")
+	packetsMetric = describeMetric(
+		"packets_total",
+		"Packets by event: sent_gateway, sent_direct, delivered_gateway, delivered_direct, returned, held.",
+		"event",
+	)
+	bytesMetric  = describeMetric("bytes_total", "Bytes of the guests' IP packets by event: sent, delivered.", "event")
+	eventsMetric = describeMetric(
+		"events_total",
+		"Other events: connection_evictions, direct_fallbacks, gateway_failures.",
+		"event",
+	)
 	dropsMetric       = describeMetric("dropped_packets_total", "Dropped packets by reason.", "reason")
 	portsMetric       = describeMetric("ports", "Ports by state: attached, detached, inactive.", "state")
 	connectionsMetric = describeMetric("connections", "Tracked connections of all ports.")
@@ -39,7 +47,11 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	status := c.agent.buildStatus()
 	counters := c.agent.table.host.SumCounters()
-	metricsByUnit := map[string]*prometheus.Desc{core.UnitPackets: packetsMetric, core.UnitBytes: bytesMetric, "": eventsMetric}
+	metricsByUnit := map[string]*prometheus.Desc{
+		core.UnitPackets: packetsMetric,
+		core.UnitBytes:   bytesMetric,
+		"":               eventsMetric,
+	}
 	for event, count := range counters.IterateEvents {
 		addCounter(metricsByUnit[event.Unit], count, event.Name)
 	}

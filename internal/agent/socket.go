@@ -55,8 +55,15 @@ func listenOnUnixSocket(path string) (net.Listener, error) {
 
 // serveAPI serves Connect and gRPC until ctx ends and the calls in progress have finished.
 func serveAPI(ctx context.Context, listener net.Listener, service agentv1connect.AgentServiceHandler) error {
-	_, handler := agentv1connect.NewAgentServiceHandler(service, connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithCodec(apicodec.Binary{}), connect.WithCodec(apicodec.JSON("json")), connect.WithCodec(apicodec.JSON("json; charset=utf-8")))
+	_, handler := agentv1connect.NewAgentServiceHandler(
+		service,
+		connect.WithReadMaxBytes(maxRequestBytes),
+		connect.WithCodec(
+			apicodec.Binary{},
+		),
+		connect.WithCodec(apicodec.JSON("json")),
+		connect.WithCodec(apicodec.JSON("json; charset=utf-8")),
+	)
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: readHeaderTimeout, Protocols: new(http.Protocols)}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetUnencryptedHTTP2(true)

@@ -33,7 +33,14 @@ func (a *hostAgent) buildStatus() *agentv1.Status {
 		Synchronized: tables.Synchronized, Counters: convertCounters(tables.Counters),
 	}
 	for _, tenant := range tables.Tenants {
-		status.Tenants = append(status.Tenants, &agentv1.Tenant{TenantId: tenant.TenantID, SliceVersion: tenant.SliceVersion, AppliedVersion: tenant.AppliedVersion})
+		status.Tenants = append(
+			status.Tenants,
+			&agentv1.Tenant{
+				TenantId:       tenant.TenantID,
+				SliceVersion:   tenant.SliceVersion,
+				AppliedVersion: tenant.AppliedVersion,
+			},
+		)
 	}
 	boundPorts := map[uint64]core.PortStatus{}
 	for _, port := range tables.Ports {
@@ -41,17 +48,28 @@ func (a *hostAgent) buildStatus() *agentv1.Status {
 	}
 	for _, portID := range a.table.listPortIDs() {
 		port := a.table.describePort(portID)
-		port.ConnectionCount, port.Counters = uint32(boundPorts[portID].ConnectionCount), convertCounters(boundPorts[portID].Counters)
+		port.ConnectionCount = uint32(boundPorts[portID].ConnectionCount)
+		port.Counters = convertCounters(boundPorts[portID].Counters)
 		status.Ports = append(status.Ports, port)
 	}
 	for _, rule := range tables.DirectRules {
 		status.DirectRules = append(status.DirectRules, &agentv1.DirectRule{
-			PortId: rule.PortID, LocalPrefix: rule.Local.String(), RemotePrefix: rule.Remote.String(), PeerPortId: rule.PeerPortID, PeerAddress: rule.Peer.String(),
-			Outbound: rule.Outbound, Inbound: rule.Inbound, Confirmed: rule.Confirmed, BytesPerSecond: rule.BytesPerSecond,
+			PortId:         rule.PortID,
+			LocalPrefix:    rule.Local.String(),
+			RemotePrefix:   rule.Remote.String(),
+			PeerPortId:     rule.PeerPortID,
+			PeerAddress:    rule.Peer.String(),
+			Outbound:       rule.Outbound,
+			Inbound:        rule.Inbound,
+			Confirmed:      rule.Confirmed,
+			BytesPerSecond: rule.BytesPerSecond,
 		})
 	}
 	for _, gateway := range tables.Gateways {
-		status.Gateways = append(status.Gateways, &agentv1.Gateway{Address: gateway.Address.String(), InUse: gateway.InUse, Failed: gateway.Failed})
+		status.Gateways = append(
+			status.Gateways,
+			&agentv1.Gateway{Address: gateway.Address.String(), InUse: gateway.InUse, Failed: gateway.Failed},
+		)
 	}
 	return status
 }

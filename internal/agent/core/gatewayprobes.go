@@ -25,7 +25,11 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 	// The high bits of the hash select the gateway, and the low bits the subpath.
 	selected := &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
 	l := &selected.liveness
-	header.SubpathIndex = l.selectSubpath(now, flowHash, func(request probe) { ps.probeGateway(now, selected, request, output) })
+	header.SubpathIndex = l.selectSubpath(
+		now,
+		flowHash,
+		func(request probe) { ps.probeGateway(now, selected, request, output) },
+	)
 	if selected.state != gatewayFailed && l.recordPackets(now, header.SubpathIndex, run, s.getSparseInterval(now)) {
 		if header.Flags&geneve.FlagReturned == 0 {
 			header.Flags |= geneve.FlagConfirm
@@ -109,7 +113,9 @@ func (ps *pathSelector) probeCandidates(now Time, output Output) {
 
 func (ps *pathSelector) probeGateway(now Time, target *gateway, request probe, output Output) {
 	header := geneve.Header{
-		Control: geneve.ControlGatewayProbe, Token: makeRequestToken(now, target.address), SubpathIndex: request.subpathIndex,
+		Control:      geneve.ControlGatewayProbe,
+		Token:        makeRequestToken(now, target.address),
+		SubpathIndex: request.subpathIndex,
 	}
 	ps.sendDatagram(target.address, &header, probePadding[:request.length], output)
 }
@@ -149,7 +155,8 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 
 // answerGateway confirms the subpath of a packet or a relayed message from a gateway that has FlagConfirm.
 func (ps *pathSelector) answerGateway(source netip.AddrPort, header *geneve.Header, output Output) {
-	if header.Control == geneve.ControlRelay || header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect == 0 {
+	if header.Control == geneve.ControlRelay ||
+		header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect == 0 {
 		answer := geneve.Header{Control: geneve.ControlHostReply, Token: header.Token, SubpathIndex: header.SubpathIndex}
 		ps.sendDatagram(source, &answer, nil, output)
 	}

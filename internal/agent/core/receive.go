@@ -118,7 +118,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	case geneve.ControlRelay:
 		r.selector.receiveRelayedMessage(now, &header, payload, output)
 	case controlDirectPath:
-		r.selector.receivePathMessage(now, source, &header, payload, output)
+		r.selector.receivePathMessage(now, &header, payload, output)
 	case geneve.ControlPortAnswer:
 		r.tracker.handoffs.receivePortAnswer(now, &header, payload, controlLink{r.hostTables, output})
 	case controlConnectionsReceived:

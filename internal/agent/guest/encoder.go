@@ -56,9 +56,14 @@ func (e *Encoder) Encode(destination MAC, packets [][]byte) []Frame {
 // appendCoalescedHeaders appends all headers of the IP packet of length bytes that joins the segments first to last.
 func (e *Encoder) appendCoalescedHeaders(header frameHeader, first, last []byte, info *packet.Info, length int) {
 	header.offloadHeader = offloadHeader{
-		flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, segmentationType: getSegmentationType(info),
-		headerLength: uint16(ethernetHeaderLength + info.PayloadOffset), segmentLength: uint16(info.Length - info.PayloadOffset),
-		checksumStart: uint16(ethernetHeaderLength + info.TransportOffset), checksumOffset: tcpChecksumOffset,
+		flags:            unix.VIRTIO_NET_HDR_F_NEEDS_CSUM,
+		segmentationType: getSegmentationType(info),
+		headerLength: uint16(
+			ethernetHeaderLength + info.PayloadOffset,
+		),
+		segmentLength:  uint16(info.Length - info.PayloadOffset),
+		checksumStart:  uint16(ethernetHeaderLength + info.TransportOffset),
+		checksumOffset: tcpChecksumOffset,
 	}
 	e.headers = append(header.appendTo(e.headers), first[:info.PayloadOffset]...)
 	ipHeader := e.headers[len(e.headers)-info.PayloadOffset:]
@@ -82,7 +87,11 @@ func (e *Encoder) measureTCPRun(packets [][]byte, info *packet.Info) (count, len
 		payloadLength := len(next) - info.PayloadOffset
 		if payloadLength <= 0 || len(next) > len(first) || length+payloadLength > maxCoalescedLength ||
 			!continuesIPHeader(first, next, info, count) ||
-			!continuesTCPHeader(first[info.TransportOffset:info.PayloadOffset], next[info.TransportOffset:info.PayloadOffset], length-info.PayloadOffset) ||
+			!continuesTCPHeader(
+				first[info.TransportOffset:info.PayloadOffset],
+				next[info.TransportOffset:info.PayloadOffset],
+				length-info.PayloadOffset,
+			) ||
 			!e.hasValidChecksums(next, info) {
 			break
 		}
@@ -101,7 +110,8 @@ func continuesIPHeader(first, next []byte, info *packet.Info, index int) bool {
 			int(binary.BigEndian.Uint16(next[4:])) == len(next)-packet.IPv6HeaderLength
 	}
 	return bytes.Equal(first[:2], next[:2]) && bytes.Equal(first[6:10], next[6:10]) && bytes.Equal(first[12:20], next[12:20]) &&
-		int(binary.BigEndian.Uint16(next[2:])) == len(next) && binary.BigEndian.Uint16(next[4:]) == uint16(info.FragmentID)+uint16(index)
+		int(binary.BigEndian.Uint16(next[2:])) == len(next) &&
+		binary.BigEndian.Uint16(next[4:]) == uint16(info.FragmentID)+uint16(index)
 }
 
 // continuesTCPHeader reports whether the header next is that of the segment payloadOffset bytes after first.
@@ -109,7 +119,8 @@ func continuesTCPHeader(first, next []byte, payloadOffset int) bool {
 	return binary.BigEndian.Uint32(next[tcpSequenceOffset:]) == binary.BigEndian.Uint32(first[tcpSequenceOffset:])+uint32(payloadOffset) &&
 		next[tcpFlagsOffset]&^tcpFlagPSH == first[tcpFlagsOffset] &&
 		bytes.Equal(first[:4], next[:4]) && bytes.Equal(first[8:13], next[8:13]) &&
-		bytes.Equal(first[14:16], next[14:16]) && bytes.Equal(first[18:], next[18:])
+		bytes.Equal(first[14:16], next[14:16]) &&
+		bytes.Equal(first[18:], next[18:])
 }
 
 // hasValidChecksums guards coalescing, because the guest does not verify the checksum of a joined packet.

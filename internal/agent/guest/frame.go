@@ -44,8 +44,12 @@ type frameHeader struct {
 func parseFrameHeader(frame []byte) frameHeader {
 	native := binary.NativeEndian
 	return frameHeader{
-		offloadHeader{frame[0], frame[1], native.Uint16(frame[2:]), native.Uint16(frame[4:]), native.Uint16(frame[6:]), native.Uint16(frame[8:])},
-		MAC(frame[10:]), MAC(frame[16:]), binary.BigEndian.Uint16(frame[22:]),
+		offloadHeader: offloadHeader{
+			flags: frame[0], segmentationType: frame[1],
+			headerLength: native.Uint16(frame[2:]), segmentLength: native.Uint16(frame[4:]),
+			checksumStart: native.Uint16(frame[6:]), checksumOffset: native.Uint16(frame[8:]),
+		},
+		destination: MAC(frame[10:]), source: MAC(frame[16:]), etherType: binary.BigEndian.Uint16(frame[22:]),
 	}
 }
 

@@ -62,7 +62,8 @@ func (b *Batch) addPacket(offload offloadHeader, data []byte, info *packet.Info)
 	if offload.flags&unix.VIRTIO_NET_HDR_F_NEEDS_CSUM != 0 {
 		start := int(offload.checksumStart) - ethernetHeaderLength
 		fieldOffset := start + int(offload.checksumOffset)
-		if start < info.TransportOffset || fieldOffset+2 > len(data) || info.IsICMP() && fieldOffset < info.TransportOffset+2 {
+		if start < info.TransportOffset || fieldOffset+2 > len(data) ||
+			info.IsICMP() && fieldOffset < info.TransportOffset+2 {
 			return packet.DropMalformed // The checksum would overwrite a field by which the packet was classified.
 		}
 		// The field holds the sum of the pseudo-header.

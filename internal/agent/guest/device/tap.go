@@ -22,7 +22,11 @@ func (d *Device) createTAP() error {
 	}
 	attributes := netlink.NewLinkAttrs()
 	attributes.Name = d.TAP
-	d.link = &netlink.Tuntap{LinkAttrs: attributes, Mode: netlink.TUNTAP_MODE_TAP, Flags: netlink.TUNTAP_TUN_EXCL | netlink.TUNTAP_NO_PI}
+	d.link = &netlink.Tuntap{
+		LinkAttrs: attributes,
+		Mode:      netlink.TUNTAP_MODE_TAP,
+		Flags:     netlink.TUNTAP_TUN_EXCL | netlink.TUNTAP_NO_PI,
+	}
 	if err := netlink.LinkAdd(d.link); err != nil {
 		return fmt.Errorf("create tap %q: %w", d.TAP, err)
 	}
