@@ -39,6 +39,7 @@ func NewRootCommand() *cobra.Command {
 		newTokenCommand(),
 		newTraceCommand(),
 		newUsageCommand(),
+		newLatencyCommand(),
 		newWaitCommand(),
 	)
 	return root

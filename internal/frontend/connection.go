@@ -34,6 +34,7 @@ type hostConnection struct {
 	session   *core.Session
 	queued    []byte
 	isRefused bool
+	traced    tracedUpdate
 }
 
 // queueFrame adds message to the next write. A message that the host would not accept becomes a Refusal.
@@ -149,6 +150,9 @@ func (c *hostConnection) readReports() error {
 		if message.Report == nil {
 			return fmt.Errorf("%w: a message after the hello is not a report", sessionfailure.ErrProtocol)
 		}
-		c.loop.enqueueCall(func(now time.Duration) { c.loop.core.HandleReport(now, c.session, message.Report) })
+		c.loop.enqueueCall(func(now time.Duration) {
+			c.traced.recordAcknowledgement(c.loop.server.hops, message.Report.AcknowledgedSequence)
+			c.loop.core.HandleReport(now, c.session, message.Report)
+		})
 	}
 }

@@ -167,6 +167,7 @@ func (l *eventLoop) runSteps(startedAt time.Duration) time.Duration {
 	var datagramCount int
 	for now-startedAt < core.MaxStepDuration && len(l.unflushed) < maxFrameCount && datagramCount < maxDatagramCount {
 		output, hasRun := l.core.Poll(now)
+		l.server.recordHops(output)
 		switch {
 		case !hasRun:
 			return now

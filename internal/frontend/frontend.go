@@ -22,6 +22,7 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/network/auth"
@@ -77,6 +78,7 @@ type server struct {
 	listener   *admissionListener
 	metrics    *metrics
 	hostCaller *hostCaller
+	hops       *hoptrace.Recorder
 	startedAt  time.Time
 
 	sessionAddress string
@@ -152,6 +154,7 @@ func openListener(flagName, address string) (net.Listener, error) {
 
 func newServer(config Config, datagramPorts []*datagramPort, sessionListener, feedListener net.Listener) *server {
 	s := &server{
+		hops:            config.Monitor.Hops,
 		startedAt:       time.Now(),
 		sessionAddress:  sessionListener.Addr().String(),
 		zone:            config.Zone,

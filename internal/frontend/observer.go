@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
 )
@@ -14,6 +15,7 @@ func (o observer) HandleSnapshot() {
 }
 
 func (o observer) HandleChange(shard int, index uint64, delta *model.Delta) {
+	o.hops.RecordChange(delta.TenantID, delta.Version, queryv1.HopEvent_STAGE_FRONTEND_APPLIED)
 	o.core.HandleChange(shard, index, delta)
 	o.hostCaller.handleChange(delta)
 }

@@ -15,8 +15,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/gateway/core"
 	"fathom.example/fathom/internal/model"
@@ -37,6 +39,7 @@ const (
 
 // server is one gateway process. It implements model.Observer.
 type server struct {
+	hops        *hoptrace.Recorder
 	config      Config
 	follower    *follower.Follower
 	datapath    *Datapath
@@ -57,6 +60,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	s := &server{config: config, load: loadMeter{workerCount: config.WorkerCount, capacity: config.Capacity}}
+	s.hops = config.Monitor.Hops
 	feedListener, err := wire.Listen(config.UnderlayAddress.String())
 	if err != nil {
 		return fmt.Errorf("underlay-address: %w", err)
@@ -179,7 +183,9 @@ func (s *server) HandleSnapshot() { s.handleStateChange() }
 func (s *server) HandleBatchEnd(int) { s.handleStateChange() }
 
 // HandleChange implements model.Observer. A gateway derives nothing from single changes.
-func (s *server) HandleChange(int, uint64, *model.Delta) {}
+func (s *server) HandleChange(_ int, _ uint64, delta *model.Delta) {
+	s.hops.RecordChange(delta.TenantID, delta.Version, queryv1.HopEvent_STAGE_GATEWAY_APPLIED)
+}
 
 // HandleRegistryChange implements model.Observer.
 func (s *server) HandleRegistryChange(*statev1.RegistryChange) {}

@@ -7,11 +7,12 @@
 package fathomv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1699,6 +1700,225 @@ func (x *TenantUsage) GetBusiestProcess() string {
 	return ""
 }
 
+type ListHopLatenciesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, only this tenant's samples count.
+	TenantId uint64 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// If set, only the change that made this version counts.
+	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHopLatenciesRequest) Reset() {
+	*x = ListHopLatenciesRequest{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHopLatenciesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHopLatenciesRequest) ProtoMessage() {}
+
+func (x *ListHopLatenciesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHopLatenciesRequest.ProtoReflect.Descriptor instead.
+func (*ListHopLatenciesRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListHopLatenciesRequest) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *ListHopLatenciesRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+type ListHopLatenciesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hops that have samples, in the order in which they happen.
+	Hops []*HopLatency `protobuf:"bytes,1,rep,name=hops,proto3" json:"hops,omitempty"`
+	// Processes that did not answer; their samples are missing.
+	Unresponsive  []string `protobuf:"bytes,2,rep,name=unresponsive,proto3" json:"unresponsive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHopLatenciesResponse) Reset() {
+	*x = ListHopLatenciesResponse{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHopLatenciesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHopLatenciesResponse) ProtoMessage() {}
+
+func (x *ListHopLatenciesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHopLatenciesResponse.ProtoReflect.Descriptor instead.
+func (*ListHopLatenciesResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListHopLatenciesResponse) GetHops() []*HopLatency {
+	if x != nil {
+		return x.Hops
+	}
+	return nil
+}
+
+func (x *ListHopLatenciesResponse) GetUnresponsive() []string {
+	if x != nil {
+		return x.Unresponsive
+	}
+	return nil
+}
+
+// The recent samples of one hop. One between two processes includes the difference of their clocks.
+type HopLatency struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "change" (the hops that boots and revocations start with), "boot", "revocation" or "offload".
+	Operation string  `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
+	Hop       string  `protobuf:"bytes,2,opt,name=hop,proto3" json:"hop,omitempty"`
+	Count     uint32  `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	P50Ms     float64 `protobuf:"fixed64,4,opt,name=p50_ms,json=p50Ms,proto3" json:"p50_ms,omitempty"`
+	P99Ms     float64 `protobuf:"fixed64,5,opt,name=p99_ms,json=p99Ms,proto3" json:"p99_ms,omitempty"`
+	MaxMs     float64 `protobuf:"fixed64,6,opt,name=max_ms,json=maxMs,proto3" json:"max_ms,omitempty"`
+	// Where the slowest sample ended, its tenant, and its version unless it is an offload.
+	SlowestProcess  string `protobuf:"bytes,7,opt,name=slowest_process,json=slowestProcess,proto3" json:"slowest_process,omitempty"`
+	SlowestTenantId uint64 `protobuf:"varint,8,opt,name=slowest_tenant_id,json=slowestTenantId,proto3" json:"slowest_tenant_id,omitempty"`
+	SlowestVersion  uint64 `protobuf:"varint,9,opt,name=slowest_version,json=slowestVersion,proto3" json:"slowest_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *HopLatency) Reset() {
+	*x = HopLatency{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HopLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HopLatency) ProtoMessage() {}
+
+func (x *HopLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HopLatency.ProtoReflect.Descriptor instead.
+func (*HopLatency) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *HopLatency) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *HopLatency) GetHop() string {
+	if x != nil {
+		return x.Hop
+	}
+	return ""
+}
+
+func (x *HopLatency) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *HopLatency) GetP50Ms() float64 {
+	if x != nil {
+		return x.P50Ms
+	}
+	return 0
+}
+
+func (x *HopLatency) GetP99Ms() float64 {
+	if x != nil {
+		return x.P99Ms
+	}
+	return 0
+}
+
+func (x *HopLatency) GetMaxMs() float64 {
+	if x != nil {
+		return x.MaxMs
+	}
+	return 0
+}
+
+func (x *HopLatency) GetSlowestProcess() string {
+	if x != nil {
+		return x.SlowestProcess
+	}
+	return ""
+}
+
+func (x *HopLatency) GetSlowestTenantId() uint64 {
+	if x != nil {
+		return x.SlowestTenantId
+	}
+	return 0
+}
+
+func (x *HopLatency) GetSlowestVersion() uint64 {
+	if x != nil {
+		return x.SlowestVersion
+	}
+	return 0
+}
+
 var File_fathom_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_fathom_v1_cluster_service_proto_rawDesc = "" +
@@ -1816,7 +2036,25 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x1b\n" +
 	"\tcpu_cores\x18\x04 \x01(\x01R\bcpuCores\x12(\n" +
 	"\x10bytes_per_second\x18\x05 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
-	"\x0fbusiest_process\x18\x06 \x01(\tR\x0ebusiestProcess2\xda\t\n" +
+	"\x0fbusiest_process\x18\x06 \x01(\tR\x0ebusiestProcess\"P\n" +
+	"\x17ListHopLatenciesRequest\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"i\n" +
+	"\x18ListHopLatenciesResponse\x12)\n" +
+	"\x04hops\x18\x01 \x03(\v2\x15.fathom.v1.HopLatencyR\x04hops\x12\"\n" +
+	"\funresponsive\x18\x02 \x03(\tR\funresponsive\"\x95\x02\n" +
+	"\n" +
+	"HopLatency\x12\x1c\n" +
+	"\toperation\x18\x01 \x01(\tR\toperation\x12\x10\n" +
+	"\x03hop\x18\x02 \x01(\tR\x03hop\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\x12\x15\n" +
+	"\x06p50_ms\x18\x04 \x01(\x01R\x05p50Ms\x12\x15\n" +
+	"\x06p99_ms\x18\x05 \x01(\x01R\x05p99Ms\x12\x15\n" +
+	"\x06max_ms\x18\x06 \x01(\x01R\x05maxMs\x12'\n" +
+	"\x0fslowest_process\x18\a \x01(\tR\x0eslowestProcess\x12*\n" +
+	"\x11slowest_tenant_id\x18\b \x01(\x04R\x0fslowestTenantId\x12'\n" +
+	"\x0fslowest_version\x18\t \x01(\x04R\x0eslowestVersion2\xbc\n" +
+	"\n" +
 	"\x0eClusterService\x12P\n" +
 	"\vCreateToken\x12\x1d.fathom.v1.CreateTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vRevokeToken\x12\x1d.fathom.v1.RevokeTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12N\n" +
@@ -1831,7 +2069,8 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x10RemoveController\x12\".fathom.v1.RemoveControllerRequest\x1a#.fathom.v1.RemoveControllerResponse\"\x03\x90\x02\x02\x12f\n" +
 	"\x13ListAllAuditRecords\x12%.fathom.v1.ListAllAuditRecordsRequest\x1a#.fathom.v1.ListAuditRecordsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x06Backup\x12\x18.fathom.v1.BackupRequest\x1a\x19.fathom.v1.BackupResponse0\x01\x12]\n" +
-	"\x0fListTenantUsage\x12!.fathom.v1.ListTenantUsageRequest\x1a\".fathom.v1.ListTenantUsageResponse\"\x03\x90\x02\x01B\x97\x01\n" +
+	"\x0fListTenantUsage\x12!.fathom.v1.ListTenantUsageRequest\x1a\".fathom.v1.ListTenantUsageResponse\"\x03\x90\x02\x01\x12`\n" +
+	"\x10ListHopLatencies\x12\".fathom.v1.ListHopLatenciesRequest\x1a#.fathom.v1.ListHopLatenciesResponse\"\x03\x90\x02\x01B\x97\x01\n" +
 	"\rcom.fathom.v1B\x13ClusterServiceProtoP\x01Z,fathom.example/fathom/api/fathom/v1;fathomv1\xa2\x02\x03FXX\xaa\x02\tFathom.V1\xca\x02\tFathom\\V1\xe2\x02\x15Fathom\\V1\\GPBMetadata\xea\x02\n" +
 	"Fathom::V1b\x06proto3"
 
@@ -1847,7 +2086,7 @@ func file_fathom_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_cluster_service_proto_rawDescData
 }
 
-var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*Token)(nil),                            // 0: fathom.v1.Token
 	(*CreateTokenRequest)(nil),               // 1: fathom.v1.CreateTokenRequest
@@ -1877,7 +2116,10 @@ var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*ListTenantUsageRequest)(nil),           // 25: fathom.v1.ListTenantUsageRequest
 	(*ListTenantUsageResponse)(nil),          // 26: fathom.v1.ListTenantUsageResponse
 	(*TenantUsage)(nil),                      // 27: fathom.v1.TenantUsage
-	(*ListAuditRecordsResponse)(nil),         // 28: fathom.v1.ListAuditRecordsResponse
+	(*ListHopLatenciesRequest)(nil),          // 28: fathom.v1.ListHopLatenciesRequest
+	(*ListHopLatenciesResponse)(nil),         // 29: fathom.v1.ListHopLatenciesResponse
+	(*HopLatency)(nil),                       // 30: fathom.v1.HopLatency
+	(*ListAuditRecordsResponse)(nil),         // 31: fathom.v1.ListAuditRecordsResponse
 }
 var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	0,  // 0: fathom.v1.TokenWriteResponse.token:type_name -> fathom.v1.Token
@@ -1885,37 +2127,40 @@ var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	11, // 2: fathom.v1.UpdateCertificatePolicyRequest.revoke:type_name -> fathom.v1.CertificateOwner
 	12, // 3: fathom.v1.UpdateCertificatePolicyRequest.api_names:type_name -> fathom.v1.DNSNames
 	27, // 4: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
-	1,  // 5: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
-	2,  // 6: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
-	4,  // 7: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
-	6,  // 8: fathom.v1.ClusterService.IssueCertificate:input_type -> fathom.v1.IssueCertificateRequest
-	8,  // 9: fathom.v1.ClusterService.GetCertificateStatus:input_type -> fathom.v1.GetCertificateStatusRequest
-	10, // 10: fathom.v1.ClusterService.UpdateCertificatePolicy:input_type -> fathom.v1.UpdateCertificatePolicyRequest
-	14, // 11: fathom.v1.ClusterService.GetPacketKeyStatus:input_type -> fathom.v1.GetPacketKeyStatusRequest
-	16, // 12: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
-	18, // 13: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
-	20, // 14: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
-	22, // 15: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
-	23, // 16: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
-	25, // 17: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
-	3,  // 18: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
-	3,  // 19: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
-	5,  // 20: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
-	7,  // 21: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
-	9,  // 22: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
-	13, // 23: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
-	15, // 24: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
-	17, // 25: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
-	19, // 26: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
-	21, // 27: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
-	28, // 28: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
-	24, // 29: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
-	26, // 30: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
-	18, // [18:31] is the sub-list for method output_type
-	5,  // [5:18] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	30, // 5: fathom.v1.ListHopLatenciesResponse.hops:type_name -> fathom.v1.HopLatency
+	1,  // 6: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
+	2,  // 7: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
+	4,  // 8: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
+	6,  // 9: fathom.v1.ClusterService.IssueCertificate:input_type -> fathom.v1.IssueCertificateRequest
+	8,  // 10: fathom.v1.ClusterService.GetCertificateStatus:input_type -> fathom.v1.GetCertificateStatusRequest
+	10, // 11: fathom.v1.ClusterService.UpdateCertificatePolicy:input_type -> fathom.v1.UpdateCertificatePolicyRequest
+	14, // 12: fathom.v1.ClusterService.GetPacketKeyStatus:input_type -> fathom.v1.GetPacketKeyStatusRequest
+	16, // 13: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
+	18, // 14: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
+	20, // 15: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
+	22, // 16: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
+	23, // 17: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
+	25, // 18: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
+	28, // 19: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
+	3,  // 20: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
+	3,  // 21: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
+	5,  // 22: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
+	7,  // 23: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
+	9,  // 24: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
+	13, // 25: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
+	15, // 26: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
+	17, // 27: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
+	19, // 28: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
+	21, // 29: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
+	31, // 30: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
+	24, // 31: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
+	26, // 32: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
+	29, // 33: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
+	20, // [20:34] is the sub-list for method output_type
+	6,  // [6:20] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_cluster_service_proto_init() }
@@ -1935,7 +2180,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_cluster_service_proto_rawDesc), len(file_fathom_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -30,6 +31,8 @@ type Monitor struct {
 	Registry *prometheus.Registry
 	// Usage receives the role's cost per tenant.
 	Usage *usage.Meter
+	// Hops receives the stages that changes and offloads pass in a frontend or gateway.
+	Hops *hoptrace.Recorder
 
 	checkReadiness atomic.Pointer[func() error]
 	// credentials is nil in a process without a certificate of its own.
@@ -38,7 +41,7 @@ type Monitor struct {
 
 // NewMonitor returns a monitor that is not ready until SetReadinessCheck is called.
 func NewMonitor() *Monitor {
-	monitor := &Monitor{Registry: prometheus.NewRegistry(), Usage: &usage.Meter{}}
+	monitor := &Monitor{Registry: prometheus.NewRegistry(), Usage: &usage.Meter{}, Hops: &hoptrace.Recorder{}}
 	monitor.Registry.MustRegister(
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),

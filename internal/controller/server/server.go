@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/network/auth"
@@ -48,6 +49,7 @@ type hostService struct {
 
 // clusterService implements fathomv1connect.ClusterServiceHandler.
 type clusterService struct {
+	hops      *hoptrace.Recorder
 	shards    *Shards
 	members   *memberQuerier
 	writes    *writePipeline
@@ -96,6 +98,7 @@ func New(config Config) *Server {
 	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Issuer.Authority}
 	shards.usage = config.Usage
 	s.cluster = &clusterService{
+		hops:   &writes.hops,
 		shards: shards, members: members, writes: writes, issuer: config.Issuer, inspector: inspector,
 		tokenKey: config.TokenKey,
 	}

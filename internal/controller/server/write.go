@@ -11,6 +11,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/base/usage"
 	"fathom.example/fathom/internal/controller/admission"
@@ -36,6 +37,7 @@ type writePipeline struct {
 	members   *memberQuerier
 	metrics   *metrics
 	usage     *usage.Meter
+	hops      hoptrace.Recorder
 	admission admission.Controller
 	// proposers is indexed by shard index; element 0 is nil.
 	proposers       []*proposer
@@ -174,6 +176,9 @@ func (w *pendingWrite) answer(result *commandv1.Result) {
 // finish answers an admitted write, and charges cost to its tenant.
 func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
 	w.ticket.Finish(cost, time.Now())
+	if result.GetWrite() != nil && w.runDry == nil {
+		w.pipeline.recordHops(result.GetWrite(), w.receiptTime)
+	}
 	w.answer(result)
 }
 

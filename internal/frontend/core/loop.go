@@ -3,7 +3,9 @@ package core
 import (
 	"time"
 
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -115,6 +117,14 @@ type Output struct {
 	// IsDatagram is true if Message.Update is to be sent as a datagram, which may be lost, repeated or late. It is
 	// only set if the host's Hello accepts datagrams.
 	IsDatagram bool
+	// Hops lists the stages that the step has completed, also if it made no message.
+	Hops []Hop
+}
+
+// Hop is an event of a trace, with the time at which it happened.
+type Hop struct {
+	hoptrace.Event
+	At time.Duration
 }
 
 // Poll runs one step, and returns false if none is due. The output's Session is nil if the step made no message. The
@@ -135,7 +145,21 @@ func (l *Loop) Poll(now time.Duration) (output Output, hasRun bool) {
 		output = l.serveTask(next)
 	}
 	l.chargeStep(queue, output)
+	output.Hops = l.takeHops(output.Message.GetUpdate())
 	return output, true
+}
+
+// takeHops returns the hops of the current step, whose message has update or nil.
+func (l *Loop) takeHops(update *sessionv1.Update) []Hop {
+	hops := l.rules.hops
+	for _, port := range update.GetPorts() {
+		if !update.Replace {
+			event := hoptrace.Event{TenantID: port.TenantId, Subject: port.BoundVersion, Stage: queryv1.HopEvent_STAGE_PORT_SENT}
+			hops = append(hops, Hop{event, l.scheduler.now})
+		}
+	}
+	l.rules.hops = hops[:0]
+	return hops
 }
 
 func (l *Loop) chargeStep(queue *workQueue, output Output) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model/policy"
@@ -95,6 +96,8 @@ type directRules struct {
 	counters    *Counters
 	resolver    ruleResolver
 	invalidator ruleInvalidator
+	// hops collects those of the current step.
+	hops []Hop
 	// maxTenantSetBytes is this loop's part of maxSetBytesPerTenant.
 	maxTenantSetBytes int
 	refreshBurst      time.Duration
@@ -125,7 +128,8 @@ func (d *directRules) handleFlowReport(session *Session, report *sessionv1.FlowR
 	case d.scheduler.countTasks(port.tenantID, classFlows) >= maxQueuedFlowCount:
 		d.counters.RejectedFlowCount++
 	default:
-		d.scheduler.enqueueJob(port.tenantID, classFlows, func() { d.offloadFlow(session, key, report) })
+		receivedAt := d.scheduler.now
+		d.scheduler.enqueueJob(port.tenantID, classFlows, func() { d.offloadFlow(session, key, report, receivedAt) })
 	}
 }
 
@@ -151,14 +155,18 @@ func (d *directRules) observeFlow(flow *offload.Flow[*directRule], report *sessi
 }
 
 // offloadFlow adds a direct rule for a reported flow that has none, if it resolves and the policy admits it.
-func (d *directRules) offloadFlow(session *Session, key offload.Key, report *sessionv1.FlowReport) {
+func (d *directRules) offloadFlow(
+	session *Session, key offload.Key, report *sessionv1.FlowReport, receivedAt time.Duration,
+) {
 	port := session.ports[key.PortID]
 	if session.phase == phaseClosed || !port.isHeld {
 		return
 	}
 	candidate := offload.Candidate{Key: key, Rate: report.BytesPerSecond}
 	peerPortID := report.PeerPortId
+	stage := queryv1.HopEvent_STAGE_PEER_REQUESTED
 	if report.Kind != sessionv1.FlowReport_KIND_PEER_REQUEST {
+		stage = queryv1.HopEvent_STAGE_FLOW_REPORTED
 		candidate.IsInitiator = true
 		candidate.Key.Remote, peerPortID = d.resolver.findPeer(port.tenantID, key, report.Kind)
 		d.observeFlow(session.findFlow(candidate.Key), report)
@@ -176,6 +184,7 @@ func (d *directRules) offloadFlow(session *Session, key offload.Key, report *ses
 	if _, _, isResolved := d.resolver.resolve(session, candidate.Key, peerPortID); isResolved {
 		rule := d.addRule(entry, candidate, peerPortID)
 		rule.use.addReport(report)
+		d.hops = append(d.hops, Hop{rule.makeOffloadEvent(stage), receivedAt})
 		d.invalidator.markStale(rule, classRules, noVersionLimit)
 	}
 }
@@ -405,6 +414,7 @@ func (d *directRules) sendRule(rule *directRule, result ruleResult, update *sess
 		message.Coverage = sessioncodec.EncodeServiceSet(rule.use.computeCoverage())
 		d.counters.NarrowedRuleCount++
 	}
+	d.traceSentRule(rule)
 	entry.releaseSets(rule.sent)
 	update.Rules = append(update.Rules, message)
 	if rule.isHeld {

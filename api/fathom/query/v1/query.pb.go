@@ -13,11 +13,12 @@
 package queryv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -27,7 +28,89 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Request is one query. A gateway answers only drop_counters and tenant_usage.
+type HopEvent_Stage int32
+
+const (
+	HopEvent_STAGE_UNSPECIFIED               HopEvent_Stage = 0
+	HopEvent_STAGE_WRITE_RECEIVED            HopEvent_Stage = 1
+	HopEvent_STAGE_WRITE_SAVED               HopEvent_Stage = 2
+	HopEvent_STAGE_GATEWAY_APPLIED           HopEvent_Stage = 3
+	HopEvent_STAGE_FRONTEND_APPLIED          HopEvent_Stage = 4
+	HopEvent_STAGE_PORT_SENT                 HopEvent_Stage = 5
+	HopEvent_STAGE_PORT_ACKNOWLEDGED         HopEvent_Stage = 6
+	HopEvent_STAGE_CHANGED_RULE_SENT         HopEvent_Stage = 7
+	HopEvent_STAGE_CHANGED_RULE_ACKNOWLEDGED HopEvent_Stage = 8
+	HopEvent_STAGE_FLOW_REPORTED             HopEvent_Stage = 9
+	HopEvent_STAGE_SOURCE_RULE_SENT          HopEvent_Stage = 10
+	HopEvent_STAGE_PEER_REQUESTED            HopEvent_Stage = 11
+	HopEvent_STAGE_PEER_RULE_SENT            HopEvent_Stage = 12
+	HopEvent_STAGE_PEER_RULE_ACKNOWLEDGED    HopEvent_Stage = 13
+)
+
+// Enum value maps for HopEvent_Stage.
+var (
+	HopEvent_Stage_name = map[int32]string{
+		0:  "STAGE_UNSPECIFIED",
+		1:  "STAGE_WRITE_RECEIVED",
+		2:  "STAGE_WRITE_SAVED",
+		3:  "STAGE_GATEWAY_APPLIED",
+		4:  "STAGE_FRONTEND_APPLIED",
+		5:  "STAGE_PORT_SENT",
+		6:  "STAGE_PORT_ACKNOWLEDGED",
+		7:  "STAGE_CHANGED_RULE_SENT",
+		8:  "STAGE_CHANGED_RULE_ACKNOWLEDGED",
+		9:  "STAGE_FLOW_REPORTED",
+		10: "STAGE_SOURCE_RULE_SENT",
+		11: "STAGE_PEER_REQUESTED",
+		12: "STAGE_PEER_RULE_SENT",
+		13: "STAGE_PEER_RULE_ACKNOWLEDGED",
+	}
+	HopEvent_Stage_value = map[string]int32{
+		"STAGE_UNSPECIFIED":               0,
+		"STAGE_WRITE_RECEIVED":            1,
+		"STAGE_WRITE_SAVED":               2,
+		"STAGE_GATEWAY_APPLIED":           3,
+		"STAGE_FRONTEND_APPLIED":          4,
+		"STAGE_PORT_SENT":                 5,
+		"STAGE_PORT_ACKNOWLEDGED":         6,
+		"STAGE_CHANGED_RULE_SENT":         7,
+		"STAGE_CHANGED_RULE_ACKNOWLEDGED": 8,
+		"STAGE_FLOW_REPORTED":             9,
+		"STAGE_SOURCE_RULE_SENT":          10,
+		"STAGE_PEER_REQUESTED":            11,
+		"STAGE_PEER_RULE_SENT":            12,
+		"STAGE_PEER_RULE_ACKNOWLEDGED":    13,
+	}
+)
+
+func (x HopEvent_Stage) Enum() *HopEvent_Stage {
+	p := new(HopEvent_Stage)
+	*p = x
+	return p
+}
+
+func (x HopEvent_Stage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HopEvent_Stage) Descriptor() protoreflect.EnumDescriptor {
+	return file_fathom_query_v1_query_proto_enumTypes[0].Descriptor()
+}
+
+func (HopEvent_Stage) Type() protoreflect.EnumType {
+	return &file_fathom_query_v1_query_proto_enumTypes[0]
+}
+
+func (x HopEvent_Stage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HopEvent_Stage.Descriptor instead.
+func (HopEvent_Stage) EnumDescriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24, 0}
+}
+
+// Request is one query. A gateway answers only drop_counters, tenant_usage and hop_events.
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Query:
@@ -39,6 +122,7 @@ type Request struct {
 	//	*Request_DropCounters
 	//	*Request_SettledHosts
 	//	*Request_TenantUsage
+	//	*Request_HopEvents
 	//	*Request_HostHealth
 	Query         isRequest_Query `protobuf_oneof:"query"`
 	unknownFields protoimpl.UnknownFields
@@ -145,6 +229,15 @@ func (x *Request) GetTenantUsage() *TenantUsageRequest {
 	return nil
 }
 
+func (x *Request) GetHopEvents() *HopEventsRequest {
+	if x != nil {
+		if x, ok := x.Query.(*Request_HopEvents); ok {
+			return x.HopEvents
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetHostHealth() *HostHealthRequest {
 	if x != nil {
 		if x, ok := x.Query.(*Request_HostHealth); ok {
@@ -186,6 +279,10 @@ type Request_TenantUsage struct {
 	TenantUsage *TenantUsageRequest `protobuf:"bytes,15,opt,name=tenant_usage,json=tenantUsage,proto3,oneof"`
 }
 
+type Request_HopEvents struct {
+	HopEvents *HopEventsRequest `protobuf:"bytes,16,opt,name=hop_events,json=hopEvents,proto3,oneof"`
+}
+
 type Request_HostHealth struct {
 	HostHealth *HostHealthRequest `protobuf:"bytes,20,opt,name=host_health,json=hostHealth,proto3,oneof"`
 }
@@ -204,6 +301,8 @@ func (*Request_SettledHosts) isRequest_Query() {}
 
 func (*Request_TenantUsage) isRequest_Query() {}
 
+func (*Request_HopEvents) isRequest_Query() {}
+
 func (*Request_HostHealth) isRequest_Query() {}
 
 // Response has the result that corresponds to the query.
@@ -218,6 +317,7 @@ type Response struct {
 	//	*Response_DropCounters
 	//	*Response_SettledHosts
 	//	*Response_TenantUsage
+	//	*Response_HopEvents
 	//	*Response_HostHealth
 	Result isResponse_Result `protobuf_oneof:"result"`
 	// The time since the responder last heard from a source in touch with a quorum.
@@ -326,6 +426,15 @@ func (x *Response) GetTenantUsage() *TenantUsageResponse {
 	return nil
 }
 
+func (x *Response) GetHopEvents() *HopEventsResponse {
+	if x != nil {
+		if x, ok := x.Result.(*Response_HopEvents); ok {
+			return x.HopEvents
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetHostHealth() *HostHealthResponse {
 	if x != nil {
 		if x, ok := x.Result.(*Response_HostHealth); ok {
@@ -374,6 +483,10 @@ type Response_TenantUsage struct {
 	TenantUsage *TenantUsageResponse `protobuf:"bytes,15,opt,name=tenant_usage,json=tenantUsage,proto3,oneof"`
 }
 
+type Response_HopEvents struct {
+	HopEvents *HopEventsResponse `protobuf:"bytes,16,opt,name=hop_events,json=hopEvents,proto3,oneof"`
+}
+
 type Response_HostHealth struct {
 	HostHealth *HostHealthResponse `protobuf:"bytes,20,opt,name=host_health,json=hostHealth,proto3,oneof"`
 }
@@ -392,6 +505,8 @@ func (*Response_SettledHosts) isResponse_Result() {}
 
 func (*Response_TenantUsage) isResponse_Result() {}
 
+func (*Response_HopEvents) isResponse_Result() {}
+
 func (*Response_HostHealth) isResponse_Result() {}
 
 // WaitRequest asks which hosts enforce a tenant version. The frontend responds
@@ -403,7 +518,7 @@ func (*Response_HostHealth) isResponse_Result() {}
 // tenant. One frontend's confirmation is final, whatever the others say.
 //
 // To wait for a whole tenant, the controller:
-//  1. asks with no host_ids;
+//  1. asks with no host_ids and a short timeout;
 //  2. takes as pending: the hosts that have a port of the tenant in its own
 //     state, the hosts that it saw lose their last one recently, and every
 //     pending_host_ids, less every confirmed_host_ids;
@@ -1623,11 +1738,163 @@ func (x *HostHealthResponse) GetDiskErrors() map[uint64]string {
 	return nil
 }
 
+// HopEventsRequest asks for a process's recent events of sampled changes and offloads.
+type HopEventsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HopEventsRequest) Reset() {
+	*x = HopEventsRequest{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HopEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HopEventsRequest) ProtoMessage() {}
+
+func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HopEventsRequest.ProtoReflect.Descriptor instead.
+func (*HopEventsRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
+}
+
+// HopEventsResponse has them in no particular order.
+type HopEventsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Events        []*HopEvent            `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HopEventsResponse) Reset() {
+	*x = HopEventsResponse{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HopEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HopEventsResponse) ProtoMessage() {}
+
+func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HopEventsResponse.ProtoReflect.Descriptor instead.
+func (*HopEventsResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *HopEventsResponse) GetEvents() []*HopEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+// HopEvent says that a change or an offload has reached a stage.
+type HopEvent struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
+	// The version of a change, or a hash of the two ports of a flow.
+	Subject       uint64         `protobuf:"varint,2,opt,name=subject,proto3" json:"subject,omitempty"`
+	Stage         HopEvent_Stage `protobuf:"varint,3,opt,name=stage,proto3,enum=fathom.query.v1.HopEvent_Stage" json:"stage,omitempty"`
+	UnixTimeUs    int64          `protobuf:"varint,4,opt,name=unix_time_us,json=unixTimeUs,proto3" json:"unix_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HopEvent) Reset() {
+	*x = HopEvent{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HopEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HopEvent) ProtoMessage() {}
+
+func (x *HopEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HopEvent.ProtoReflect.Descriptor instead.
+func (*HopEvent) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *HopEvent) GetTenantId() uint64 {
+	if x != nil {
+		return x.TenantId
+	}
+	return 0
+}
+
+func (x *HopEvent) GetSubject() uint64 {
+	if x != nil {
+		return x.Subject
+	}
+	return 0
+}
+
+func (x *HopEvent) GetStage() HopEvent_Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return HopEvent_STAGE_UNSPECIFIED
+}
+
+func (x *HopEvent) GetUnixTimeUs() int64 {
+	if x != nil {
+		return x.UnixTimeUs
+	}
+	return 0
+}
+
 var File_fathom_query_v1_query_proto protoreflect.FileDescriptor
 
 const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\n" +
-	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\"\xa0\x04\n" +
+	"\x1bfathom/query/v1/query.proto\x12\x0ffathom.query.v1\"\xe4\x04\n" +
 	"\aRequest\x122\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1c.fathom.query.v1.WaitRequestH\x00R\x04wait\x122\n" +
 	"\x04host\x18\x02 \x01(\v2\x1c.fathom.query.v1.HostRequestH\x00R\x04host\x125\n" +
@@ -1636,10 +1903,12 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"packet_key\x18\x04 \x01(\v2!.fathom.query.v1.PacketKeyRequestH\x00R\tpacketKey\x12K\n" +
 	"\rdrop_counters\x18\x05 \x01(\v2$.fathom.query.v1.DropCountersRequestH\x00R\fdropCounters\x12K\n" +
 	"\rsettled_hosts\x18\a \x01(\v2$.fathom.query.v1.SettledHostsRequestH\x00R\fsettledHosts\x12H\n" +
-	"\ftenant_usage\x18\x0f \x01(\v2#.fathom.query.v1.TenantUsageRequestH\x00R\vtenantUsage\x12E\n" +
+	"\ftenant_usage\x18\x0f \x01(\v2#.fathom.query.v1.TenantUsageRequestH\x00R\vtenantUsage\x12B\n" +
+	"\n" +
+	"hop_events\x18\x10 \x01(\v2!.fathom.query.v1.HopEventsRequestH\x00R\thopEvents\x12E\n" +
 	"\vhost_health\x18\x14 \x01(\v2\".fathom.query.v1.HostHealthRequestH\x00R\n" +
 	"hostHealthB\a\n" +
-	"\x05query\"\xcd\x04\n" +
+	"\x05query\"\x92\x05\n" +
 	"\bResponse\x123\n" +
 	"\x04wait\x18\x01 \x01(\v2\x1d.fathom.query.v1.WaitResponseH\x00R\x04wait\x123\n" +
 	"\x04host\x18\x02 \x01(\v2\x1d.fathom.query.v1.HostResponseH\x00R\x04host\x126\n" +
@@ -1648,7 +1917,9 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"packet_key\x18\x04 \x01(\v2\".fathom.query.v1.PacketKeyResponseH\x00R\tpacketKey\x12L\n" +
 	"\rdrop_counters\x18\x05 \x01(\v2%.fathom.query.v1.DropCountersResponseH\x00R\fdropCounters\x12L\n" +
 	"\rsettled_hosts\x18\a \x01(\v2%.fathom.query.v1.SettledHostsResponseH\x00R\fsettledHosts\x12I\n" +
-	"\ftenant_usage\x18\x0f \x01(\v2$.fathom.query.v1.TenantUsageResponseH\x00R\vtenantUsage\x12F\n" +
+	"\ftenant_usage\x18\x0f \x01(\v2$.fathom.query.v1.TenantUsageResponseH\x00R\vtenantUsage\x12C\n" +
+	"\n" +
+	"hop_events\x18\x10 \x01(\v2\".fathom.query.v1.HopEventsResponseH\x00R\thopEvents\x12F\n" +
 	"\vhost_health\x18\x14 \x01(\v2#.fathom.query.v1.HostHealthResponseH\x00R\n" +
 	"hostHealth\x12!\n" +
 	"\fstaleness_ms\x18\x06 \x01(\rR\vstalenessMsB\b\n" +
@@ -1740,7 +2011,32 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"diskErrors\x1a=\n" +
 	"\x0fDiskErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\xb2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
+	"\x10HopEventsRequest\"F\n" +
+	"\x11HopEventsResponse\x121\n" +
+	"\x06events\x18\x01 \x03(\v2\x19.fathom.query.v1.HopEventR\x06events\"\xa2\x04\n" +
+	"\bHopEvent\x12\x1b\n" +
+	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +
+	"\asubject\x18\x02 \x01(\x04R\asubject\x125\n" +
+	"\x05stage\x18\x03 \x01(\x0e2\x1f.fathom.query.v1.HopEvent.StageR\x05stage\x12 \n" +
+	"\funix_time_us\x18\x04 \x01(\x03R\n" +
+	"unixTimeUs\"\x85\x03\n" +
+	"\x05Stage\x12\x15\n" +
+	"\x11STAGE_UNSPECIFIED\x10\x00\x12\x18\n" +
+	"\x14STAGE_WRITE_RECEIVED\x10\x01\x12\x15\n" +
+	"\x11STAGE_WRITE_SAVED\x10\x02\x12\x19\n" +
+	"\x15STAGE_GATEWAY_APPLIED\x10\x03\x12\x1a\n" +
+	"\x16STAGE_FRONTEND_APPLIED\x10\x04\x12\x13\n" +
+	"\x0fSTAGE_PORT_SENT\x10\x05\x12\x1b\n" +
+	"\x17STAGE_PORT_ACKNOWLEDGED\x10\x06\x12\x1b\n" +
+	"\x17STAGE_CHANGED_RULE_SENT\x10\a\x12#\n" +
+	"\x1fSTAGE_CHANGED_RULE_ACKNOWLEDGED\x10\b\x12\x17\n" +
+	"\x13STAGE_FLOW_REPORTED\x10\t\x12\x1a\n" +
+	"\x16STAGE_SOURCE_RULE_SENT\x10\n" +
+	"\x12\x18\n" +
+	"\x14STAGE_PEER_REQUESTED\x10\v\x12\x18\n" +
+	"\x14STAGE_PEER_RULE_SENT\x10\f\x12 \n" +
+	"\x1cSTAGE_PEER_RULE_ACKNOWLEDGED\x10\rB\xb2\x01\n" +
 	"\x13com.fathom.query.v1B\n" +
 	"QueryProtoP\x01Z1fathom.example/fathom/api/fathom/query/v1;queryv1\xa2\x02\x03FQX\xaa\x02\x0fFathom.Query.V1\xca\x02\x0fFathom\\Query\\V1\xe2\x02\x1bFathom\\Query\\V1\\GPBMetadata\xea\x02\x11Fathom::Query::V1b\x06proto3"
 
@@ -1756,61 +2052,70 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 	return file_fathom_query_v1_query_proto_rawDescData
 }
 
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_fathom_query_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_fathom_query_v1_query_proto_goTypes = []any{
-	(*Request)(nil),              // 0: fathom.query.v1.Request
-	(*Response)(nil),             // 1: fathom.query.v1.Response
-	(*WaitRequest)(nil),          // 2: fathom.query.v1.WaitRequest
-	(*WaitResponse)(nil),         // 3: fathom.query.v1.WaitResponse
-	(*SettledHostsRequest)(nil),  // 4: fathom.query.v1.SettledHostsRequest
-	(*SettledHostsResponse)(nil), // 5: fathom.query.v1.SettledHostsResponse
-	(*HostRequest)(nil),          // 6: fathom.query.v1.HostRequest
-	(*HostResponse)(nil),         // 7: fathom.query.v1.HostResponse
-	(*TenantVersions)(nil),       // 8: fathom.query.v1.TenantVersions
-	(*Flow)(nil),                 // 9: fathom.query.v1.Flow
-	(*FlowsRequest)(nil),         // 10: fathom.query.v1.FlowsRequest
-	(*FlowsResponse)(nil),        // 11: fathom.query.v1.FlowsResponse
-	(*PacketKeyRequest)(nil),     // 12: fathom.query.v1.PacketKeyRequest
-	(*PacketKeyResponse)(nil),    // 13: fathom.query.v1.PacketKeyResponse
-	(*DropCountersRequest)(nil),  // 14: fathom.query.v1.DropCountersRequest
-	(*DropCountersResponse)(nil), // 15: fathom.query.v1.DropCountersResponse
-	(*DropCounter)(nil),          // 16: fathom.query.v1.DropCounter
-	(*TenantUsageRequest)(nil),   // 17: fathom.query.v1.TenantUsageRequest
-	(*TenantUsageResponse)(nil),  // 18: fathom.query.v1.TenantUsageResponse
-	(*TenantUsage)(nil),          // 19: fathom.query.v1.TenantUsage
-	(*HostHealthRequest)(nil),    // 20: fathom.query.v1.HostHealthRequest
-	(*HostHealthResponse)(nil),   // 21: fathom.query.v1.HostHealthResponse
-	nil,                          // 22: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	(HopEvent_Stage)(0),          // 0: fathom.query.v1.HopEvent.Stage
+	(*Request)(nil),              // 1: fathom.query.v1.Request
+	(*Response)(nil),             // 2: fathom.query.v1.Response
+	(*WaitRequest)(nil),          // 3: fathom.query.v1.WaitRequest
+	(*WaitResponse)(nil),         // 4: fathom.query.v1.WaitResponse
+	(*SettledHostsRequest)(nil),  // 5: fathom.query.v1.SettledHostsRequest
+	(*SettledHostsResponse)(nil), // 6: fathom.query.v1.SettledHostsResponse
+	(*HostRequest)(nil),          // 7: fathom.query.v1.HostRequest
+	(*HostResponse)(nil),         // 8: fathom.query.v1.HostResponse
+	(*TenantVersions)(nil),       // 9: fathom.query.v1.TenantVersions
+	(*Flow)(nil),                 // 10: fathom.query.v1.Flow
+	(*FlowsRequest)(nil),         // 11: fathom.query.v1.FlowsRequest
+	(*FlowsResponse)(nil),        // 12: fathom.query.v1.FlowsResponse
+	(*PacketKeyRequest)(nil),     // 13: fathom.query.v1.PacketKeyRequest
+	(*PacketKeyResponse)(nil),    // 14: fathom.query.v1.PacketKeyResponse
+	(*DropCountersRequest)(nil),  // 15: fathom.query.v1.DropCountersRequest
+	(*DropCountersResponse)(nil), // 16: fathom.query.v1.DropCountersResponse
+	(*DropCounter)(nil),          // 17: fathom.query.v1.DropCounter
+	(*TenantUsageRequest)(nil),   // 18: fathom.query.v1.TenantUsageRequest
+	(*TenantUsageResponse)(nil),  // 19: fathom.query.v1.TenantUsageResponse
+	(*TenantUsage)(nil),          // 20: fathom.query.v1.TenantUsage
+	(*HostHealthRequest)(nil),    // 21: fathom.query.v1.HostHealthRequest
+	(*HostHealthResponse)(nil),   // 22: fathom.query.v1.HostHealthResponse
+	(*HopEventsRequest)(nil),     // 23: fathom.query.v1.HopEventsRequest
+	(*HopEventsResponse)(nil),    // 24: fathom.query.v1.HopEventsResponse
+	(*HopEvent)(nil),             // 25: fathom.query.v1.HopEvent
+	nil,                          // 26: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
-	2,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
-	6,  // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
-	10, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
-	12, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
-	14, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
-	4,  // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
-	17, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
-	20, // 7: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
-	3,  // 8: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	7,  // 9: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	11, // 10: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	13, // 11: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	15, // 12: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	5,  // 13: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
-	18, // 14: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
-	21, // 15: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
-	8,  // 16: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	9,  // 17: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	16, // 18: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	9,  // 19: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	16, // 20: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	19, // 21: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	22, // 22: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
+	7,  // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
+	11, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
+	13, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
+	15, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
+	5,  // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
+	18, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
+	23, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
+	21, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
+	4,  // 9: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
+	8,  // 10: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	12, // 11: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	14, // 12: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	16, // 13: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	6,  // 14: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	19, // 15: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
+	24, // 16: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
+	22, // 17: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
+	9,  // 18: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	10, // 19: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	17, // 20: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	10, // 21: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	17, // 22: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	20, // 23: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	26, // 24: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	25, // 25: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 26: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -1826,6 +2131,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Request_DropCounters)(nil),
 		(*Request_SettledHosts)(nil),
 		(*Request_TenantUsage)(nil),
+		(*Request_HopEvents)(nil),
 		(*Request_HostHealth)(nil),
 	}
 	file_fathom_query_v1_query_proto_msgTypes[1].OneofWrappers = []any{
@@ -1836,6 +2142,7 @@ func file_fathom_query_v1_query_proto_init() {
 		(*Response_DropCounters)(nil),
 		(*Response_SettledHosts)(nil),
 		(*Response_TenantUsage)(nil),
+		(*Response_HopEvents)(nil),
 		(*Response_HostHealth)(nil),
 	}
 	type x struct{}
@@ -1843,13 +2150,14 @@ func file_fathom_query_v1_query_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   23,
+			NumEnums:      1,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_fathom_query_v1_query_proto_goTypes,
 		DependencyIndexes: file_fathom_query_v1_query_proto_depIdxs,
+		EnumInfos:         file_fathom_query_v1_query_proto_enumTypes,
 		MessageInfos:      file_fathom_query_v1_query_proto_msgTypes,
 	}.Build()
 	File_fathom_query_v1_query_proto = out.File

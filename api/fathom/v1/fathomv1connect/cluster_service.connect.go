@@ -5,12 +5,13 @@
 package fathomv1connect
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
-	v1 "fathom.example/fathom/api/fathom/v1"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
+	v1 "fathom.example/fathom/api/fathom/v1"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -71,6 +72,9 @@ const (
 	// ClusterServiceListTenantUsageProcedure is the fully-qualified name of the ClusterService's
 	// ListTenantUsage RPC.
 	ClusterServiceListTenantUsageProcedure = "/fathom.v1.ClusterService/ListTenantUsage"
+	// ClusterServiceListHopLatenciesProcedure is the fully-qualified name of the ClusterService's
+	// ListHopLatencies RPC.
+	ClusterServiceListHopLatenciesProcedure = "/fathom.v1.ClusterService/ListHopLatencies"
 )
 
 // ClusterServiceClient is a client for the fathom.v1.ClusterService service.
@@ -97,6 +101,8 @@ type ClusterServiceClient interface {
 	Backup(context.Context, *v1.BackupRequest) (*connect.ServerStreamForClient[v1.BackupResponse], error)
 	// Lists the tenants that cost each role the most CPU time. It works without a quorum.
 	ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error)
+	// Lists how long each hop of recent boots, revocations and offloads took. It works without a quorum.
+	ListHopLatencies(context.Context, *v1.ListHopLatenciesRequest) (*v1.ListHopLatenciesResponse, error)
 }
 
 // NewClusterServiceClient constructs a client for the fathom.v1.ClusterService service. By default,
@@ -200,6 +206,13 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
+		listHopLatencies: connect.NewClient[v1.ListHopLatenciesRequest, v1.ListHopLatenciesResponse](
+			httpClient,
+			baseURL+ClusterServiceListHopLatenciesProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ListHopLatencies")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -218,6 +231,7 @@ type clusterServiceClient struct {
 	listAllAuditRecords      *connect.Client[v1.ListAllAuditRecordsRequest, v1.ListAuditRecordsResponse]
 	backup                   *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	listTenantUsage          *connect.Client[v1.ListTenantUsageRequest, v1.ListTenantUsageResponse]
+	listHopLatencies         *connect.Client[v1.ListHopLatenciesRequest, v1.ListHopLatenciesResponse]
 }
 
 // CreateToken calls fathom.v1.ClusterService.CreateToken.
@@ -333,6 +347,15 @@ func (c *clusterServiceClient) ListTenantUsage(ctx context.Context, req *v1.List
 	return nil, err
 }
 
+// ListHopLatencies calls fathom.v1.ClusterService.ListHopLatencies.
+func (c *clusterServiceClient) ListHopLatencies(ctx context.Context, req *v1.ListHopLatenciesRequest) (*v1.ListHopLatenciesResponse, error) {
+	response, err := c.listHopLatencies.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ClusterServiceHandler is an implementation of the fathom.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.TokenWriteResponse, error)
@@ -357,6 +380,8 @@ type ClusterServiceHandler interface {
 	Backup(context.Context, *v1.BackupRequest, *connect.ServerStream[v1.BackupResponse]) error
 	// Lists the tenants that cost each role the most CPU time. It works without a quorum.
 	ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error)
+	// Lists how long each hop of recent boots, revocations and offloads took. It works without a quorum.
+	ListHopLatencies(context.Context, *v1.ListHopLatenciesRequest) (*v1.ListHopLatenciesResponse, error)
 }
 
 // NewClusterServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -456,6 +481,13 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceListHopLatenciesHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceListHopLatenciesProcedure,
+		svc.ListHopLatencies,
+		connect.WithSchema(clusterServiceMethods.ByName("ListHopLatencies")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/fathom.v1.ClusterService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ClusterServiceCreateTokenProcedure:
@@ -484,6 +516,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceBackupHandler.ServeHTTP(w, r)
 		case ClusterServiceListTenantUsageProcedure:
 			clusterServiceListTenantUsageHandler.ServeHTTP(w, r)
+		case ClusterServiceListHopLatenciesProcedure:
+			clusterServiceListHopLatenciesHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -543,4 +577,8 @@ func (UnimplementedClusterServiceHandler) Backup(context.Context, *v1.BackupRequ
 
 func (UnimplementedClusterServiceHandler) ListTenantUsage(context.Context, *v1.ListTenantUsageRequest) (*v1.ListTenantUsageResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.ListTenantUsage is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ListHopLatencies(context.Context, *v1.ListHopLatenciesRequest) (*v1.ListHopLatenciesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.ListHopLatencies is not implemented"))
 }
