@@ -59,7 +59,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		addCounter(dropsMetric, counters.GetDropCount(reason), reason.String())
 	}
 
-	portCounts, connectionCount, gatewayCount := map[string]int{stateAttached: 0, stateDetached: 0, stateInactive: 0}, 0, 0
+	portCounts := map[string]int{stateAttached: 0, stateDetached: 0, stateInactive: 0}
+	var connectionCount, gatewayCount int
 	for _, port := range status.Ports {
 		portCounts[port.State]++
 		connectionCount += int(port.ConnectionCount)

@@ -31,9 +31,13 @@ type Encoder struct {
 // Encode returns the frames for packets, which must be valid IP packets. The frames refer to the packets, and
 // are valid until the next call.
 func (e *Encoder) Encode(destination MAC, packets [][]byte) []Frame {
-	e.frames, e.parts, e.headers = e.frames[:0], e.parts[:0], e.headers[:0]
+	e.frames = e.frames[:0]
+	e.parts = e.parts[:0]
+	e.headers = e.headers[:0]
 	for len(packets) > 0 {
-		first, headerStart, partStart := packets[0], len(e.headers), len(e.parts)
+		first := packets[0]
+		headerStart := len(e.headers)
+		partStart := len(e.parts)
 		header := frameHeader{destination: destination, source: routerMAC, etherType: getEtherType(first)}
 		var info packet.Info
 		count, length := e.measureTCPRun(packets, &info)
@@ -48,7 +52,8 @@ func (e *Encoder) Encode(destination MAC, packets [][]byte) []Frame {
 		for _, data := range packets[:count] {
 			e.parts = append(e.parts, data[sharedLength:])
 		}
-		e.frames, packets = append(e.frames, e.parts[partStart:]), packets[count:]
+		e.frames = append(e.frames, e.parts[partStart:])
+		packets = packets[count:]
 	}
 	return e.frames
 }
@@ -95,7 +100,8 @@ func (e *Encoder) measureTCPRun(packets [][]byte, info *packet.Info) (count, len
 			!e.hasValidChecksums(next, info) {
 			break
 		}
-		count, length = count+1, length+payloadLength
+		count++
+		length += payloadLength
 		if len(next) < len(first) || next[info.TransportOffset+tcpFlagsOffset]&tcpFlagPSH != 0 {
 			break
 		}

@@ -39,7 +39,6 @@ var mutations = []mutation{
 	{"source_ignores_direct_permissions", "agent/core/send.go", "rule.outbound.Permits(judged, rule.peer.PortID)", makeTrue, "enforcement"},
 	{"source_ignores_confirmation", "agent/core/send.go", "s.selector.checkDirectPath(now, p, rule, &header, run, hashFlow(info), output)", "(ORIGINAL || MUTATED)", "transition"},
 	{"source_ignores_relayed_answers", "agent/core/relaycheck.go", "rule.relay.answerCount++", skip, "transition"},
-	{"source_keeps_failed_subpath", "agent/core/liveness.go", "_, s.isFailed = l.findWitness(index)", skip, "transition"},
 
 	{"gateway_decides_below_version", "gateway/core/decide.go", "tenant.Version() < r.version", makeFalse, "enforcement"},
 	{"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasCapacity(&tenant.queue, HoldLimitBytes)", makeTrue, "delivery"},

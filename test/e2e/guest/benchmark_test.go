@@ -16,13 +16,13 @@ import (
 // BenchmarkIperf reports the throughput of iperf3 between guests on two agents. Each iteration takes 3 seconds.
 func BenchmarkIperf(b *testing.B) {
 	for _, path := range [][2]string{{"gateway", offloadNever}, {"direct", offloadForever}} {
-		for _, streamCount := range []int{1, 4} {
-			b.Run(fmt.Sprintf("%s/streams=%d", path[0], streamCount), func(b *testing.B) {
-				c := startCluster(b, path[1])
+		for _, variant := range []struct{ streamCount, underlayMTU int }{{1, 1500}, {4, 1500}, {1, 9000}} {
+			b.Run(fmt.Sprintf("%s/streams=%d/mtu=%d", path[0], variant.streamCount, variant.underlayMTU), func(b *testing.B) {
+				c := startClusterWithMTU(b, path[1], variant.underlayMTU)
 				client, server := c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)
 				var byteCount, bitRateSum, retransmissionCount float64
 				for b.Loop() {
-					result := runIperf(client, server, server.ipv4, fmt.Sprint("--time 3 --parallel ", streamCount))
+					result := runIperf(client, server, server.ipv4, fmt.Sprint("--time 3 --parallel ", variant.streamCount))
 					bitRateSum += result.Received.BitsPerSecond
 					byteCount += result.Received.Bytes
 					retransmissionCount += result.Sent.Retransmits
