@@ -28,6 +28,8 @@ const (
 	awaitedPortCost = 25 * time.Nanosecond
 	// hostVisitCost is that of examining one host's session.
 	hostVisitCost = 100 * time.Nanosecond
+	// auditChangeCost is that of describing one operation in JSON.
+	auditChangeCost = 10 * time.Microsecond
 )
 
 // readAdmitter charges a tenant for its reads, waits and diagnostics, and refuses them beyond its share.
@@ -75,6 +77,11 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 		if err != nil {
 			finish(0)
 			return nil, err
+		}
+		if audit, isAudit := response.Any().(*fathomv1.ListAuditRecordsResponse); isAudit {
+			for _, record := range audit.GetRecords() {
+				cost += time.Duration(len(record.GetChanges())) * auditChangeCost
+			}
 		}
 		finish(proto.Size(response.Any().(proto.Message)))
 		return response, nil
