@@ -17,7 +17,9 @@ import (
 
 const (
 	// pendingCallsPerLoop keeps a processor's handshakes busy while hosts wait for their probes.
-	pendingCallsPerLoop = 64
+	pendingCallsPerLoop = 48
+	// maxPendingCallCount bounds the handshakes that are ahead of an urgent host.
+	maxPendingCallCount = 128
 	// maxUrgentWaitSize is the number of hosts up to which a wait's hosts are called before others.
 	maxUrgentWaitSize = 256
 )
@@ -40,7 +42,7 @@ func newHostCaller(s *server, registerer prometheus.Registerer) *hostCaller {
 			Address:         s.sessionAddress,
 			State:           s.follower.State,
 			HasSession:      func(hostID uint64) bool { return s.core.FindOpenSession(hostID) != nil },
-			MaxPendingCount: pendingCallsPerLoop * len(s.loops),
+			MaxPendingCount: min(pendingCallsPerLoop*len(s.loops), maxPendingCallCount),
 		}),
 		callCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fathom_frontend_calls_total",

@@ -28,6 +28,9 @@ var (
 
 const (
 	stableSessionDuration = 5 * time.Second
+	// callWaitTime follows the end of a session. If the frontend has died, its successor
+	// uses that time to call the urgent hosts first, before the others fill its queue.
+	callWaitTime = 600 * time.Millisecond
 	// minSilentRetryDelay lets a host that was itself stalled read the frames that arrived meanwhile.
 	minSilentRetryDelay = 100 * time.Millisecond
 	// Each session tolerates a random multiple of Settings.max_staleness_ms, from 1 to maxStalenessFactor, so that a
@@ -207,6 +210,8 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 		plan.address = s.health.redirectAddress
 	case plan.reason == reasonStale:
 		delay = max(delay, staleDelays.GetDelay(2*staleCount))
+	case plan.reason == reasonDisconnected && state.lastAddress != "" && state.failureCount == 0:
+		delay = max(delay, callWaitTime)
 	case plan.reason == reasonSilent:
 		delay = max(delay, minSilentRetryDelay)
 	}
