@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"errors"
 	"sync"
 	"sync/atomic"
 
@@ -47,7 +48,10 @@ func openAttachment(host *host.Host, scheduler *worker.Scheduler, guestDevice *d
 	}
 	a := &attachment{device: guestDevice, socket: socket, host: host}
 	a.writer = guestWriter{neighbors: &a.link.Neighbors, socket: socket, countDrops: a.countDrops}
-	a.outbound = worker.NewQueue(scheduler, a, &frameBatchPool)
+	a.outbound, err = worker.NewQueue(scheduler, socket.Descriptor(), a, &frameBatchPool)
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
 	return a, nil
 }
 
@@ -84,11 +88,11 @@ func (a *attachment) refreshNeighbors() { a.socket.WriteFrames(a.link.Neighbors.
 func (a *attachment) sendAnnouncements() { a.socket.WriteFrames(a.link.BuildAnnouncements()) }
 
 // forwardFrames handles the guest's frames until close.
-func (a *attachment) forwardFrames() { a.outbound.Run(a.socket) }
+func (a *attachment) forwardFrames() { a.outbound.Run() }
 
 // ReadBatch implements worker.Source.
-func (a *attachment) ReadBatch(batch *frameBatch) worker.Fill {
-	return worker.ComputeFill(a.socket.ReadFrames(batch.buffer))
+func (a *attachment) ReadBatch(batch *frameBatch) (byteCount int, isDrained bool) {
+	return a.socket.ReadFrames(batch.buffer)
 }
 
 // ProcessBatch implements worker.Source.
@@ -130,6 +134,7 @@ func (a *attachment) pollDevice() (isDeleted bool) {
 // close stops forwarding and leaves the device as it is.
 func (a *attachment) close() {
 	a.pollDevice()
+	a.outbound.Close()
 	a.socket.Close()
 	if a.endpoint != nil {
 		a.endpoint.Detach()

@@ -3,7 +3,6 @@ package host
 import (
 	"cmp"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,10 +40,7 @@ var receivedBatchPool = sync.Pool{New: func() any { return &receivedBatch{reader
 type portQueue struct {
 	instance *instance
 	socket   *underlay.Socket
-	// readiness is a second descriptor of socket.
-	readiness *os.File
-	workers   *worker.Queue[receivedBatch]
-	isClosed  atomic.Bool
+	workers  *worker.Queue[receivedBatch]
 
 	// portID is 0 while the queue is unused.
 	portID        atomic.Uint64
@@ -52,20 +48,15 @@ type portQueue struct {
 }
 
 // ReadBatch implements worker.Source.
-func (q *portQueue) ReadBatch(batch *receivedBatch) worker.Fill {
-	if q.isClosed.Load() {
-		return worker.FillEmpty
-	}
-	var isDrained bool
+func (q *portQueue) ReadBatch(batch *receivedBatch) (byteCount int, isDrained bool) {
 	batch.datagrams, isDrained = q.instance.readDatagrams(batch.reader, q.socket)
 	if !isDrained {
 		q.countOverflow()
 	}
-	byteCount := 0
 	for index := range batch.datagrams {
 		byteCount += len(batch.datagrams[index].Data)
 	}
-	return worker.ComputeFill(byteCount, isDrained)
+	return byteCount, isDrained
 }
 
 // ProcessBatch implements worker.Source.
@@ -87,7 +78,6 @@ func (q *portQueue) countOverflow() {
 type portQueues struct {
 	instance  *instance
 	scheduler *worker.Scheduler
-	running   sync.WaitGroup
 	// queues only grows, because closing a socket would change the indexes of others.
 	queues atomic.Pointer[[]*portQueue]
 }
@@ -150,13 +140,12 @@ func (s *portQueues) addQueue() (*portQueue, error) {
 	if err != nil {
 		return nil, err
 	}
-	readiness, err := socket.OpenFile()
+	queue := &portQueue{instance: s.instance, socket: socket}
+	queue.workers, err = worker.NewQueue(s.scheduler, socket.Descriptor(), queue, &receivedBatchPool)
 	if err != nil {
 		return nil, errors.Join(err, socket.Close())
 	}
-	queue := &portQueue{instance: s.instance, socket: socket, readiness: readiness}
-	queue.workers = worker.NewQueue(s.scheduler, queue, &receivedBatchPool)
-	s.running.Go(func() { queue.workers.Run(readiness) })
+	go queue.workers.Run()
 	s.queues.Store(new(append(slices.Clone(s.listQueues()), queue)))
 	return queue, nil
 }
@@ -201,14 +190,7 @@ func (s *portQueues) drain() {
 
 func (s *portQueues) close() (err error) {
 	for _, queue := range s.listQueues() {
-		queue.isClosed.Store(true)
-		err = errors.Join(err, queue.readiness.Close())
-	}
-	if s != nil {
-		s.running.Wait()
-	}
-	for _, queue := range s.listQueues() {
-		err = errors.Join(err, queue.socket.Close())
+		err = errors.Join(err, queue.workers.Close(), queue.socket.Close())
 	}
 	return err
 }

@@ -5,105 +5,61 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-func knob(name string, value int) int {
+// Knob reads an experiment's parameter from the environment.
+func Knob(name string, value int) int {
 	if parsed, err := strconv.Atoi(os.Getenv(name)); err == nil {
 		return parsed
 	}
 	return value
 }
 
-var yields = knob("YIELD", 0) == 1
+var suspends = Knob("SUSPEND", 1) == 1
 
-// Knob reads an experiment's parameter from the environment.
-var Knob = knob
-
+// See journal/guest-throughput.md for what each of these gains.
 var (
-	// maxHelperCount is the number of goroutines that join a queue's own during a backlog. Reading and writing are
-	// sequential, so no more than three goroutines find work.
-	maxHelperCount = knob("HELPERS", 1)
+	// maxHelperCount is the number of goroutines that join a queue's own during a backlog.
+	maxHelperCount = Knob("HELPERS", 1)
+	// A batch of at most maxShortBytes is short. More than maxUnscheduledBatches of those in a row are a backlog.
+	maxShortBytes         = 4096
+	maxUnscheduledBatches = 4
+
 	// A queue whose short batches come within maxPollGap of each other is polled for pollDuration after each. A request
 	// and response exchange then wakes no thread, and sparse traffic is never polled.
-	pollDuration = time.Duration(knob("POLL", 150)) * time.Microsecond
+	pollDuration = time.Duration(Knob("POLL", 150)) * time.Microsecond
 	maxPollGap   = 500 * time.Microsecond
 	// pollBackoffCount is the number of wake-ups without polling after a poll that found nothing.
 	pollBackoffCount = 16
-	wakes            = knob("WAKE", 1) == 1
+
+	// A batch of minBulkBytes shows a bulk transfer. The queues of its tenant then sleep for coalescingDelay when they
+	// are empty, at most maxCoalescingCount times in a row. That costs less than a wake-up for each 64 kB.
+	minBulkBytes       = 128 << 10
+	coalescingDelay    = time.Duration(Knob("NAP", 50)) * time.Microsecond
+	maxCoalescingCount = Knob("NAPS", 4)
 )
-
-// Fill says how much a read has returned.
-type Fill uint8
-
-// Fill values.
-const (
-	FillEmpty Fill = iota
-	// FillShort is a few small packets.
-	FillShort
-	FillPartial
-	// FillComplete means that more is probably queued.
-	FillComplete
-)
-
-// maxShortBytes is the size of the largest batch with FillShort.
-const maxShortBytes = 4096
-
-// ComputeFill returns the Fill of a read of byteCount bytes.
-func ComputeFill(byteCount int, isDrained bool) Fill {
-	switch {
-	case !isDrained:
-		return FillComplete
-	case byteCount == 0:
-		return FillEmpty
-	case byteCount <= maxShortBytes:
-		return FillShort
-	}
-	return FillPartial
-}
 
 // Source is a socket with the processing of its packets. A Buffer holds one batch.
 type Source[Buffer any] interface {
-	// ReadBatch fills buffer without blocking. Its calls are serialized.
-	ReadBatch(buffer *Buffer) Fill
+	// ReadBatch fills buffer without blocking. isDrained is true if nothing more was queued. Its calls are serialized.
+	ReadBatch(buffer *Buffer) (byteCount int, isDrained bool)
 	// ProcessBatch handles the batch. It runs in parallel with other batches until it calls turn.Wait.
 	ProcessBatch(buffer *Buffer, turn Turn)
 }
 
-// Turn is the position of a batch in its queue. The zero value is always first.
-type Turn struct {
-	order  *batchOrder
-	number uint64
+// batchSize is the result of ReadBatch.
+type batchSize struct {
+	byteCount int
+	isDrained bool
 }
 
-// Wait returns when all earlier batches of the queue have been processed.
-func (t Turn) Wait() {
-	if t.order == nil || t.order.finishedCount.Load() == t.number {
-		return
-	}
-	t.order.mutex.Lock()
-	defer t.order.mutex.Unlock()
-	for t.order.finishedCount.Load() != t.number {
-		t.order.finished.Wait()
-	}
-}
+func (b batchSize) isEmpty() bool { return b.isDrained && b.byteCount == 0 }
 
-func (t Turn) finish() {
-	t.Wait()
-	t.order.mutex.Lock()
-	t.order.finishedCount.Add(1)
-	t.order.mutex.Unlock()
-	t.order.finished.Broadcast()
-}
-
-type batchOrder struct {
-	mutex         sync.Mutex
-	finished      sync.Cond
-	finishedCount atomic.Uint64
-}
+func (b batchSize) isShort() bool { return b.isDrained && b.byteCount <= maxShortBytes }
 
 // Queue serves one Source. Each batch stays on one core from its read to its write, and during a backlog several
 // batches are in progress at once.
@@ -114,7 +70,8 @@ type Queue[Buffer any] struct {
 	scheduler *Scheduler
 	source    Source[Buffer]
 	// buffers holds values of type *Buffer. Queues share it, so an idle one has no buffer.
-	buffers *sync.Pool
+	buffers  *sync.Pool
+	isClosed atomic.Bool
 
 	readMutex sync.Mutex
 	readCount uint64
@@ -122,139 +79,162 @@ type Queue[Buffer any] struct {
 
 	helpers     sync.WaitGroup
 	helperCount atomic.Int32
-	// idleSince is when the queue's own goroutine last found it empty after a batch.
-	idleSince time.Time
-	// skippedPollCount counts down from pollBackoffCount.
+
+	// Only the queue's own goroutine uses the remaining fields.
+	watcher          *watcher
+	idleSince        time.Time
 	skippedPollCount int
 	granted          chan struct{}
 }
 
-// NewQueue returns a queue that does nothing until Run.
-func NewQueue[Buffer any](scheduler *Scheduler, source Source[Buffer], buffers *sync.Pool) *Queue[Buffer] {
-	q := &Queue[Buffer]{scheduler: scheduler, source: source, buffers: buffers, granted: make(chan struct{}, 1)}
+// NewQueue returns the queue of the socket with descriptor, which must stay open until Close.
+func NewQueue[Buffer any](
+	scheduler *Scheduler, descriptor int, source Source[Buffer], buffers *sync.Pool,
+) (*Queue[Buffer], error) {
+	socketWatcher, err := newWatcher(descriptor)
+	if err != nil {
+		return nil, err
+	}
+	q := &Queue[Buffer]{
+		scheduler: scheduler, source: source, buffers: buffers, watcher: socketWatcher, granted: make(chan struct{}, 1),
+	}
 	q.order.finished.L = &q.order.mutex
-	return q
+	return q, nil
 }
 
-// Run serves the queue until socket is closed, which waits until no batch is in progress. The source must read nothing
-// once that close has begun.
-func (q *Queue[Buffer]) Run(socket syscall.Conn) {
-	connection, err := socket.SyscallConn()
-	if err != nil {
-		return
-	}
-	_ = connection.Read(func(uintptr) (isDone bool) { // Its only error is the close.
-		q.serveUntilIdle()
-		q.helpers.Wait()
-		return false
-	})
+// Run serves the queue until Close.
+func (q *Queue[Buffer]) Run() { q.watcher.run(q.serveUntilIdle) }
+
+// Close returns when Run has no batch in progress and will start none.
+func (q *Queue[Buffer]) Close() error {
+	q.isClosed.Store(true)
+	err := q.watcher.close()
+	q.helpers.Wait()
+	return err
 }
 
 func (q *Queue[Buffer]) serveUntilIdle() {
 	q.skippedPollCount = max(0, q.skippedPollCount-1)
-	mayPoll := pollDuration > 0 && q.skippedPollCount == 0 && time.Since(q.idleSince) < maxPollGap
-	for batchCount := 0; ; batchCount++ {
-		fill := q.serveBatch()
-		if fill == FillShort && mayPoll && q.scheduler.startPolling() {
-			fill = q.pollForBatches()
-			q.scheduler.stopPolling()
-		}
-		mayPoll = false
-		if fill == FillEmpty {
+	isFrequent := time.Since(q.idleSince) < maxPollGap
+	for batchCount := 1; ; batchCount++ {
+		size := q.serveBatch()
+		if size.isEmpty() {
 			break
 		}
-		if batchCount == maxUnscheduledBatches || batchCount == 0 && fill != FillShort {
-			wakeNetworkPoller()
+		mayCoalesce := isFrequent && q.mayCoalesce()
+		if size.isShort() && isFrequent && !mayCoalesce && q.skippedPollCount == 0 {
+			size = q.pollForBatches(size)
 		}
-		if batchCount >= maxUnscheduledBatches || fill != FillShort {
-			q.serveBacklog(q.granted, fill)
+		if !size.isShort() || mayCoalesce || batchCount > maxUnscheduledBatches {
+			q.watcher.suspend()
+			q.serveBacklog(size, q.granted, maxCoalescingCount)
 		}
 	}
 	q.idleSince = time.Now()
 }
 
-// maxUnscheduledBatches is the number of consecutive short batches after which a queue has a backlog.
-const maxUnscheduledBatches = 4
-
-// wakeNetworkPoller makes an idle thread watch the sockets. The thread that found this queue readable has stopped
-// doing so, and until the Go runtime has a reason to start another, a readable socket can go unnoticed for 10 ms.
-func wakeNetworkPoller() {
-	if wakes {
-		go func() {}()
-	}
+func (q *Queue[Buffer]) mayCoalesce() bool {
+	return maxCoalescingCount > 0 && q.scheduler.hasSpareCore() && q.scheduler.hasBulkTransfer(q.TenantID.Load())
 }
 
-// pollForBatches serves short batches until there is none for pollDuration, and returns the Fill of its last read.
-func (q *Queue[Buffer]) pollForBatches() Fill {
-	wakeNetworkPoller()
+// pollForBatches serves short batches until there is none for pollDuration. It returns the size of the last batch.
+func (q *Queue[Buffer]) pollForBatches(size batchSize) batchSize {
+	if pollDuration == 0 || !q.scheduler.startPolling() {
+		return size
+	}
+	defer q.scheduler.stopPolling()
+	q.watcher.suspend()
 	q.skippedPollCount = pollBackoffCount
-	for lastBatchAt := time.Now(); ; {
-		switch fill := q.serveBatch(); {
-		case fill == FillShort:
+	lastBatchAt := time.Now()
+	for size.isShort() && time.Since(lastBatchAt) < pollDuration && q.scheduler.hasSpareCore() && !q.mayCoalesce() {
+		size = q.serveBatch()
+		if !size.isEmpty() {
 			lastBatchAt = time.Now()
 			q.skippedPollCount = 0
-		case fill != FillEmpty || time.Since(lastBatchAt) >= pollDuration || !q.scheduler.hasSpareCore():
-			return fill
-		case yields:
-			_, _, _ = unix.RawSyscall(unix.SYS_SCHED_YIELD, 0, 0, 0)
 		}
+	}
+	return size
+}
+
+// serveBacklog serves batches, each in the tenant's turn, until the queue is empty after at most maxSleepCount
+// coalescing delays. size is that of the previous batch.
+func (q *Queue[Buffer]) serveBacklog(size batchSize, granted chan struct{}, maxSleepCount int) {
+	tenantID := q.TenantID.Load()
+	q.scheduler.acquireCore(tenantID, granted)
+	for emptyCount := 0; ; {
+		mayCoalesce := size.isDrained && emptyCount < maxSleepCount && q.mayCoalesce()
+		switch {
+		case !size.isDrained:
+			q.startHelper()
+		case mayCoalesce:
+			sleepOnThread(coalescingDelay)
+		case size.isEmpty():
+			q.scheduler.releaseCore(tenantID, 0, nil)
+			return
+		}
+		startedAt := time.Now()
+		size = q.serveBatch()
+		if size.isEmpty() {
+			emptyCount++
+			continue
+		}
+		emptyCount = 0
+		q.scheduler.releaseCore(tenantID, time.Since(startedAt), granted)
 	}
 }
 
-// serveBacklog serves batches, each in the tenant's turn, until one is short. fill is that of the previous batch.
-func (q *Queue[Buffer]) serveBacklog(granted chan struct{}, fill Fill) {
-	tenantID := q.TenantID.Load()
-	q.scheduler.acquireCore(tenantID, granted)
-	for {
-		if fill == FillComplete {
-			q.startHelper()
-		}
-		startedAt := time.Now()
-		fill = q.serveBatch()
-		if fill <= FillShort {
-			q.scheduler.releaseCore(tenantID, time.Since(startedAt), nil)
-			return
-		}
-		q.scheduler.releaseCore(tenantID, time.Since(startedAt), granted)
-	}
+// sleepOnThread bypasses the Go runtime, whose timers have a resolution of 1 ms and wake further threads.
+func sleepOnThread(duration time.Duration) {
+	request := unix.NsecToTimespec(int64(duration))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&request)), 0, 0) // It may end early.
 }
 
 func (q *Queue[Buffer]) startHelper() {
 	count := q.helperCount.Load()
 	if int(count) < maxHelperCount && q.scheduler.hasSpareCore() && q.helperCount.CompareAndSwap(count, count+1) {
 		q.helpers.Go(func() {
-			q.serveBacklog(make(chan struct{}, 1), FillPartial)
+			q.serveBacklog(batchSize{}, make(chan struct{}, 1), 0)
 			q.helperCount.Add(-1)
 		})
 	}
 }
 
-func (q *Queue[Buffer]) serveBatch() Fill {
+func (q *Queue[Buffer]) serveBatch() (size batchSize) {
+	if q.isClosed.Load() {
+		return batchSize{isDrained: true}
+	}
 	buffer := q.buffers.Get().(*Buffer)
 	defer q.buffers.Put(buffer)
 	q.readMutex.Lock()
-	fill := q.source.ReadBatch(buffer)
-	if fill == FillEmpty {
+	size.byteCount, size.isDrained = q.source.ReadBatch(buffer)
+	if size.isEmpty() {
 		q.readMutex.Unlock()
-		return fill
+		return size
 	}
-	turn := Turn{&q.order, q.readCount}
-	q.readCount++
+	turn := q.takeTurn()
 	q.readMutex.Unlock()
+	if size.byteCount >= minBulkBytes {
+		q.scheduler.recordBulkTransfer(q.TenantID.Load())
+	}
 	q.source.ProcessBatch(buffer, turn)
 	turn.finish()
-	return fill
+	return size
+}
+
+// takeTurn requires readMutex.
+func (q *Queue[Buffer]) takeTurn() Turn {
+	q.readCount++
+	return Turn{&q.order, q.readCount - 1}
 }
 
 // Drain serves the queue on the calling goroutine until it is empty or until deadline, and waits for the batches that
 // are in progress.
 func (q *Queue[Buffer]) Drain(deadline time.Time) {
-	for fill := FillComplete; fill == FillComplete && time.Now().Before(deadline); {
-		fill = q.serveBatch()
+	for isDrained := false; !isDrained && time.Now().Before(deadline); {
+		isDrained = q.serveBatch().isDrained
 	}
 	q.readMutex.Lock()
-	turn := Turn{&q.order, q.readCount}
-	q.readCount++
+	turn := q.takeTurn()
 	q.readMutex.Unlock()
 	turn.finish()
 }

@@ -15,6 +15,12 @@ const maxUsageLead = 2 * time.Millisecond
 // maxPollingCount bounds the cores that polling occupies. It suffices for the two directions of one port.
 const maxPollingCount = 2
 
+const (
+	// bulkDuration is how long a tenant counts as having a bulk transfer after a large batch.
+	bulkDuration   = 2 * time.Millisecond
+	bulkBucketBits = 8
+)
+
 // Scheduler shares a number of cores between the queues that have a backlog, giving the next free one to the tenant
 // that has used the least CPU time. A queue without a backlog does not wait for it. It is safe for concurrent use.
 type Scheduler struct {
@@ -22,6 +28,9 @@ type Scheduler struct {
 	// busyCount is written with mutex held.
 	busyCount    atomic.Int32
 	pollingCount atomic.Int32
+	// bulkDeadlines holds, by a hash of the tenant ID, the time after startedAt until which a bulk transfer is assumed.
+	bulkDeadlines [1 << bulkBucketBits]atomic.Int64
+	startedAt     time.Time
 
 	mutex   sync.Mutex
 	waiters []waiter
@@ -38,7 +47,7 @@ type waiter struct {
 // NewScheduler returns the scheduler of a process with processorCount processors. If there are several, backlogs leave
 // one free, because the Go runtime notices a readable socket at once only on an idle processor.
 func NewScheduler(processorCount int) *Scheduler {
-	return &Scheduler{coreCount: max(1, processorCount-1), usages: map[uint64]time.Duration{}}
+	return &Scheduler{coreCount: max(1, processorCount-1), usages: map[uint64]time.Duration{}, startedAt: time.Now()}
 }
 
 // acquireCore returns when tenantID may process one batch. granted must have capacity 1.
@@ -101,3 +110,15 @@ func (s *Scheduler) startPolling() bool {
 }
 
 func (s *Scheduler) stopPolling() { s.pollingCount.Add(-1) }
+
+func (s *Scheduler) getBulkDeadline(tenantID uint64) *atomic.Int64 {
+	return &s.bulkDeadlines[tenantID*0x9e3779b97f4a7c15>>(64-bulkBucketBits)]
+}
+
+func (s *Scheduler) recordBulkTransfer(tenantID uint64) {
+	s.getBulkDeadline(tenantID).Store(int64(time.Since(s.startedAt) + bulkDuration))
+}
+
+func (s *Scheduler) hasBulkTransfer(tenantID uint64) bool {
+	return int64(time.Since(s.startedAt)) < s.getBulkDeadline(tenantID).Load()
+}

@@ -78,11 +78,9 @@ var gb = worker.Knob("GB", 8)
 // Socket exchanges frames, each with a virtio_net_hdr, with the guest behind a device. It is safe for concurrent use.
 type Socket struct {
 	file       *os.File
+	descriptor int
 	connection syscall.RawConn
-	// sender is a second socket, which the Go runtime does not watch, because each sent frame would wake a thread.
-	sender           *os.File
-	senderConnection syscall.RawConn
-	linkIndex        int
+	linkIndex  int
 
 	// unsupportedCount counts the frames that the kernel could not pass to the socket since the last Poll.
 	unsupportedCount atomic.Uint64
@@ -94,13 +92,15 @@ type Socket struct {
 
 // OpenSocket returns a socket on which the guest's frames queue from now on.
 func (d *Device) OpenSocket() (*Socket, error) {
-	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("create packet socket for device %q: %w", d.Name(), err)
 	}
-	socket := &Socket{file: os.NewFile(uintptr(descriptor), d.Name()), linkIndex: d.link.Attrs().Index}
+	// The descriptor is still blocking here, which keeps the Go runtime from watching it.
+	socket := &Socket{file: os.NewFile(uintptr(descriptor), d.Name()), descriptor: descriptor, linkIndex: d.link.Attrs().Index}
 	socket.connection, err = socket.file.SyscallConn()
-	err = errors.Join(err, socket.openSender(),
+	err = errors.Join(err, unix.SetNonblock(descriptor, true),
+		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, queueBytes),
 		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_IGNORE_OUTGOING, 1),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUFFORCE, queueBytes),
@@ -112,23 +112,8 @@ func (d *Device) OpenSocket() (*Socket, error) {
 	return socket, nil
 }
 
-// openSender binds a socket to protocol 0, for which it receives nothing.
-func (s *Socket) openSender() error {
-	descriptor, err := unix.Socket(unix.AF_PACKET, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	s.sender = os.NewFile(uintptr(descriptor), s.file.Name())
-	s.senderConnection, err = s.sender.SyscallConn()
-	return errors.Join(err,
-		unix.SetNonblock(descriptor, true),
-		unix.SetsockoptInt(descriptor, unix.SOL_PACKET, unix.PACKET_VNET_HDR, 1),
-		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, queueBytes),
-		unix.Bind(descriptor, &unix.SockaddrLinklayer{Ifindex: s.linkIndex}))
-}
-
-// SyscallConn implements syscall.Conn, for waiting until a frame can be read.
-func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.connection, nil }
+// Descriptor returns the file descriptor that is readable while a frame is queued.
+func (s *Socket) Descriptor() int { return s.descriptor }
 
 // ReadFrames replaces the frames of buffer without blocking. isDrained is true if no further frame was queued.
 func (s *Socket) ReadFrames(buffer *ReadBuffer) (byteCount int, isDrained bool) {
@@ -161,7 +146,7 @@ func (s *Socket) WriteFrames(frames []guest.Frame) (droppedCount int) {
 	for _, frame := range frames {
 		t.addMessage(frame...)
 	}
-	err := s.senderConnection.Control(func(descriptor uintptr) {
+	err := s.connection.Control(func(descriptor uintptr) {
 		for index := 0; index < len(frames); {
 			count, errno := transferMessages(unix.SYS_SENDMMSG, descriptor, t.messages[index:])
 			if errno != 0 {
@@ -178,11 +163,5 @@ func (s *Socket) WriteFrames(frames []guest.Frame) (droppedCount int) {
 	return droppedCount
 }
 
-// Close waits for a running read through SyscallConn.
-func (s *Socket) Close() error {
-	err := s.file.Close()
-	if s.sender != nil {
-		err = errors.Join(err, s.sender.Close())
-	}
-	return err
-}
+// Close discards the queued frames.
+func (s *Socket) Close() error { return s.file.Close() }

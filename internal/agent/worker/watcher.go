@@ -1,0 +1,68 @@
+package worker
+
+import (
+	"errors"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// watcher waits until one socket is readable. The socket is in an epoll instance of its own, from which it can be
+// removed while it is busy. In that of the Go runtime, each arriving packet would wake an idle thread.
+type watcher struct {
+	epoll                             *os.File
+	connection                        syscall.RawConn
+	epollDescriptor, socketDescriptor int
+	isSuspended                       bool
+}
+
+func newWatcher(socketDescriptor int) (*watcher, error) {
+	descriptor, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("epoll_create1", err)
+	}
+	nonblockErr := unix.SetNonblock(descriptor, true)
+	w := &watcher{
+		epoll: os.NewFile(uintptr(descriptor), "epoll"), epollDescriptor: descriptor, socketDescriptor: socketDescriptor,
+	}
+	w.connection, err = w.epoll.SyscallConn()
+	if err := errors.Join(nonblockErr, err, w.setEvents(unix.EPOLL_CTL_ADD, unix.EPOLLIN)); err != nil {
+		return nil, errors.Join(err, w.epoll.Close())
+	}
+	return w, nil
+}
+
+func (w *watcher) setEvents(operation int, events uint32) error {
+	err := unix.EpollCtl(w.epollDescriptor, operation, w.socketDescriptor, &unix.EpollEvent{Events: events})
+	return os.NewSyscallError("epoll_ctl", err)
+}
+
+// run calls serve, which must empty the socket, each time that the socket may be readable. It returns after close.
+func (w *watcher) run(serve func()) {
+	_ = w.connection.Read(func(uintptr) (isDone bool) { // Its only error is the close.
+		serve()
+		if w.isSuspended {
+			w.isSuspended = false
+			_ = w.setEvents(unix.EPOLL_CTL_MOD, unix.EPOLLIN) // A change of a registered socket cannot fail.
+		}
+		return false
+	})
+}
+
+// suspend is called by serve when it expects to run for long.
+func (w *watcher) suspend() {
+	if w.isSuspended {
+		return
+	}
+	w.isSuspended = true
+	if suspends {
+		_ = w.setEvents(unix.EPOLL_CTL_MOD, 0) // A change of a registered socket cannot fail.
+	}
+	// The thread that found this socket readable has stopped watching the others, and the Go runtime can take 10 ms to
+	// replace it. A new goroutine wakes an idle thread, which then does.
+	go func() {}()
+}
+
+// close waits for a running call of serve.
+func (w *watcher) close() error { return w.epoll.Close() }
