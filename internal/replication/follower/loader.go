@@ -1,6 +1,14 @@
 package follower
 
-import "fathom.example/fathom/internal/model"
+import (
+	"runtime"
+
+	"fathom.example/fathom/internal/model"
+)
+
+// decoderSlots bounds the chunks that are decoded at once. With a runnable decoder per shard, the links would wait for
+// a CPU for so long that their sources seemed silent, and the snapshots would start again.
+var decoderSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
 
 // shardLoader decodes the snapshot of one shard in the background, so that shards load in parallel.
 type shardLoader struct {
@@ -28,7 +36,10 @@ func (l *shardLoader) addChunk(chunk []byte) {
 	result := make(chan error, 1)
 	l.lastResult = result
 	go func() {
-		switch err := <-previous; {
+		err := <-previous
+		decoderSlots <- struct{}{}
+		defer func() { <-decoderSlots }()
+		switch {
 		case err != nil:
 			result <- err
 		case l.registry != nil:
