@@ -72,7 +72,7 @@ var mutations = []mutation{
 	{"route_rule_ignores_scope", "frontend/core/resolve.go", "path.Scope().Bits() > destination.Bits()", makeFalse, "enforcement"},
 	{"route_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRoute(prefix)", makeFalse, "enforcement"},
 	{"firewall_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRule(&selector)", makeFalse, "enforcement"},
-	{"narrowed_rule_covers_everything", "agent/core/coverage.go", "len(rule.coverage) == 0", makeTrue, "enforcement"},
+	{"narrowed_rule_ignores_used_service", "frontend/core/invalidation.go", "rule.use.isSelectedBy(&selector)", makeFalse, "enforcement"},
 	{"stale_rule_does_not_limit_version", "frontend/core/invalidation.go", "limit = min(limit, rule.exactVersion)", skip, "enforcement"},
 
 	{"stale_frontend_updates_host", "frontend/core/sessions.go", "state.Positions.Covers(session.helloPositions)", makeTrue, "protocol|reports"},
