@@ -275,7 +275,7 @@ func testTrace(t *testing.T, c *testCluster) {
 	}{
 		{to: "db", expected: "deliver//subnet-1/db/allow-internal"},
 		{to: "10.0.0.3", protocol: "TCP", port: 22, expected: "drop/ingress_denied/subnet-1/db/no-ssh"},
-		{to: "192.0.2.9", expected: "deliver//nat/db/allow-internal"},
+		{to: "192.0.2.9", expected: "one_way/next_hop_without_ip_forwarding/nat/db/allow-internal"},
 		{to: "10.0.0.99", expected: "drop/no_port/subnet-1//"},
 		{to: "198.51.100.1", expected: "drop/no_route///"},
 		{to: "db", sourceAddress: "10.0.0.77", expected: "drop/spoofed_source///"},

@@ -3,20 +3,15 @@ package guest
 import (
 	"fmt"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func TestDiagnosticsShowWhyAHostDoesNotDeliver(t *testing.T) {
 	c := startCluster(t, "")
 	failing := c.hosts[1]
-	shell := namespace{t: t}
-	require.NoError(t, c.Stop(failing.Name))
-	shell.run("mount -t tmpfs -o size=256m tmpfs %s", failing.DataDirectory)
-	t.Cleanup(func() { require.NoError(t, syscall.Unmount(failing.DataDirectory, syscall.MNT_DETACH)) })
-	c.startProcesses(failing.Name)
 	waitForTrace := func(destination, expected string) {
 		t.Helper()
 		waitUntil(t, "trace says "+expected, func() bool {
@@ -43,8 +38,8 @@ func TestDiagnosticsShowWhyAHostDoesNotDeliver(t *testing.T) {
 	waitForTrace("b", "deliver:")
 	waitForTrace("192.0.2.1", "one_way:next_hop_without_ip_forwarding")
 
-	_, err := shell.try("cat /dev/zero > %s/filler", failing.DataDirectory)
-	require.Error(t, err)
+	_, pid := c.GetState(failing.Name)
+	require.NoError(t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil))
 	waitForProblem("1 hosts cannot write their disk", "disk_failed")
 	require.NoError(t, c.Pause(failing.Name))
 	waitForTrace("b", "unknown:destination_host_unreachable")
