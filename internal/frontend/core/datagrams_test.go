@@ -58,7 +58,7 @@ func TestHostWithBlockedDatagramsStaysCurrentOnConnection(t *testing.T) {
 		for range changeCount {
 			result := c.writeUnrelatedChange()
 			c.advanceTime(changeInterval)
-			reportedVersion := host.session.tenants[result.TenantID].reportedVersion
+			reportedVersion := host.session.tenants.Get(result.TenantID).reportedVersion
 			require.LessOrEqual(t, result.Version-reportedVersion, uint64(retransmissionTimeout/changeInterval)+1)
 		}
 		require.LessOrEqual(t, c.loop.counters.DatagramTimeoutCount, uint64(5))

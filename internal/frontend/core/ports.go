@@ -24,7 +24,7 @@ type slicePort struct {
 // markPort makes the session's next update cover a port of this tenant.
 func (h *hostTenant) markPort(portID, departureVersion uint64) {
 	session := h.session
-	port := session.ports[portID]
+	port := session.ports.Get(portID)
 	if !port.isDirty {
 		session.dirtyPortIDs = append(session.dirtyPortIDs, portID)
 	}
@@ -33,7 +33,7 @@ func (h *hostTenant) markPort(portID, departureVersion uint64) {
 	}
 	port.tenantID = h.tenant.id
 	port.isDirty = true
-	session.ports[portID] = port
+	session.ports.Set(portID, port)
 	session.hasPortChange = true
 	h.markSliceChange()
 }
@@ -50,8 +50,8 @@ func (s *Session) expandMarkedPorts() {
 	if !slices.ContainsFunc(s.dirtyTenants, func(entry *hostTenant) bool { return entry.areAllPortsDirty }) {
 		return
 	}
-	for _, portID := range sortKeys(s.ports) {
-		if entry := s.tenants[s.ports[portID].tenantID]; entry.areAllPortsDirty {
+	for _, portID := range sortIDs(&s.ports) {
+		if entry := s.tenants.Get(s.ports.Get(portID).tenantID); entry.areAllPortsDirty {
 			entry.markPort(portID, 0)
 		}
 	}
@@ -84,8 +84,8 @@ func findPort(state *model.State, portID uint64) (model.Port, bool) {
 func appendPorts(state *model.State, session *Session, update *sessionv1.Update) {
 	session.expandMarkedPorts()
 	for _, portID := range session.dirtyPortIDs {
-		held := session.ports[portID]
-		entry := session.tenants[held.tenantID]
+		held := session.ports.Get(portID)
+		entry := session.tenants.Get(held.tenantID)
 		port, exists := findPort(state, portID)
 		isBound := exists && port.HostID() == session.hostID
 		if held.isHeld && (!isBound || port.Generation() != held.generation) {
@@ -94,15 +94,15 @@ func appendPorts(state *model.State, session *Session, update *sessionv1.Update)
 			held.isHeld = false
 		}
 		if !isBound {
-			delete(session.ports, portID)
+			session.ports.Delete(portID)
 			continue
 		}
 		if !held.isHeld {
 			entry.portCount++
 		}
-		session.ports[portID] = slicePort{
+		session.ports.Set(portID, slicePort{
 			tenantID: held.tenantID, generation: port.Generation(), isHeld: true, isAttached: held.isAttached,
-		}
+		})
 		update.Ports = append(update.Ports, encodePort(state, port))
 	}
 	session.dirtyPortIDs = nil

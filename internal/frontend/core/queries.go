@@ -97,15 +97,15 @@ func (l *Loop) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostRespo
 		Flows:               flows.Encode().Flows,
 		DropCounters:        DropSums(session.dropCounters).Encode(),
 	}
-	for _, tenantID := range sortKeys(session.tenants) {
-		entry := session.tenants[tenantID]
+	for _, tenantID := range sortIDs(&session.tenants) {
+		entry := session.tenants.Get(tenantID)
 		response.PortCount += uint32(entry.portCount)
 		response.Tenants = append(response.Tenants, &queryv1.TenantVersions{
 			TenantId: tenantID, SliceVersion: entry.sentSliceVersion, AppliedVersion: entry.reportedVersion,
 		})
 	}
-	for _, portID := range sortKeys(session.ports) {
-		if session.ports[portID].isAttached {
+	for _, portID := range sortIDs(&session.ports) {
+		if session.ports.Get(portID).isAttached {
 			response.AttachedPortIds = append(response.AttachedPortIds, portID)
 		}
 	}

@@ -37,14 +37,13 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 	l.counters.ReportCount++
 	session.times.lastContactAt = l.scheduler.now
 	for pair := range slices.Chunk(report.Versions, 2) {
-		if entry := session.tenants[pair[0]]; entry != nil {
+		if entry := session.tenants.Get(pair[0]); entry != nil {
 			entry.reportedVersion = max(entry.reportedVersion, pair[1])
 		}
 	}
 	for _, attachment := range report.Attachments {
-		if port, found := session.ports[attachment.PortId]; found {
+		if port := session.ports.Find(attachment.PortId); port != nil {
 			port.isAttached = attachment.Attached
-			session.ports[attachment.PortId] = port
 		}
 	}
 	if report.DiskError != nil {

@@ -70,7 +70,7 @@ func (r *ruleResolver) findPeer(tenantID uint64, key offload.Key, kind sessionv1
 func (r *ruleResolver) resolve(
 	session *Session, key offload.Key, peerPortID uint64,
 ) (result ruleResult, dependency policy.Dependency, isResolved bool) {
-	held := session.ports[key.PortID]
+	held := session.ports.Get(key.PortID)
 	tenant := r.state.GetTenant(held.tenantID)
 	if tenant == nil || peerPortID == key.PortID {
 		return result, dependency, false

@@ -120,7 +120,7 @@ func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters) direc
 func (d *directRules) handleFlowReport(session *Session, report *sessionv1.FlowReport) {
 	d.counters.FlowReportCount++
 	key, _ := sessioncodec.DecodeFlowKey(report.Key)
-	port := session.ports[key.PortID]
+	port := session.ports.Get(key.PortID)
 	switch {
 	case report.Kind == sessionv1.FlowReport_KIND_RULE || report.Kind == sessionv1.FlowReport_KIND_UNCOVERED:
 		d.observeFlow(session.findFlow(key), report)
@@ -158,7 +158,7 @@ func (d *directRules) observeFlow(flow *offload.Flow[*directRule], report *sessi
 func (d *directRules) offloadFlow(
 	session *Session, key offload.Key, report *sessionv1.FlowReport, receivedAt time.Duration,
 ) {
-	port := session.ports[key.PortID]
+	port := session.ports.Get(key.PortID)
 	if session.phase == phaseClosed || !port.isHeld {
 		return
 	}
@@ -174,7 +174,7 @@ func (d *directRules) offloadFlow(
 	if peerPortID == 0 || session.findFlow(candidate.Key) != nil {
 		return
 	}
-	entry := session.tenants[port.tenantID]
+	entry := session.tenants.Get(port.tenantID)
 	d.ensureTables(entry)
 	now := d.scheduler.now
 	if now < entry.tenant.rules.suspendedUntil || !session.rules.table.CanAdmit(now, candidate) {
@@ -193,11 +193,11 @@ func (d *directRules) offloadFlow(
 func (d *directRules) adoptHeldFlows(session *Session, flows []*sessionv1.HeldFlow) {
 	for _, flow := range flows {
 		key, err := sessioncodec.DecodeFlowKey(flow.Key)
-		port := session.ports[key.PortID]
+		port := session.ports.Get(key.PortID)
 		if err != nil || !session.acceptsRules || !port.isHeld || session.findFlow(key) != nil {
 			continue
 		}
-		entry := session.tenants[port.tenantID]
+		entry := session.tenants.Get(port.tenantID)
 		d.ensureTables(entry)
 		candidate := offload.Candidate{Key: key, Rate: d.thresholds.OffloadRate(), IsInitiator: flow.Initiator}
 		if !session.rules.table.CanAdmit(d.scheduler.now, candidate) {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -60,8 +61,8 @@ type Session struct {
 	acknowledgedKeySetVersion uint64
 
 	// What the host holds once it has applied every update that was sent.
-	ports   map[uint64]slicePort
-	tenants map[uint64]*hostTenant
+	ports   densemap.Map[uint64, slicePort]
+	tenants densemap.Map[uint64, *hostTenant]
 	// rules is nil until the host has a direct rule.
 	rules *sessionRules
 	// leadingGatewaysHash is that of the host's gateway pool; see orderGateways.

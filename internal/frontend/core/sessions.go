@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
 )
@@ -92,8 +93,6 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, transp
 		datagram:       datagramState{isAccepted: hello.AcceptsDatagrams},
 		acceptsRules:   hello.AcceptsPermissionSets,
 		dirtyParts:     allParts,
-		ports:          map[uint64]slicePort{},
-		tenants:        map[uint64]*hostTenant{},
 		helloPositions: model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes},
 	}
 	if hello.Restarted {
@@ -274,11 +273,11 @@ func (t *sessionTable) forgetSession(session *Session) {
 	if t.byHost[session.hostID] != session {
 		return
 	}
-	for _, tenantID := range sortKeys(session.tenants) {
-		t.loop.tenants.deleteEntry(session.tenants[tenantID])
+	for _, tenantID := range sortIDs(&session.tenants) {
+		t.loop.tenants.deleteEntry(session.tenants.Get(tenantID))
 	}
-	session.ports = nil
-	session.tenants = nil
+	session.ports = densemap.Map[uint64, slicePort]{}
+	session.tenants = densemap.Map[uint64, *hostTenant]{}
 	session.removedTenants = nil
 	session.dropCounters = nil
 	delete(t.byHost, session.hostID)

@@ -56,7 +56,7 @@ func (s *Session) CountEntries() (portCount, ruleCount int) {
 	if s.phase == phaseClosed {
 		return 0, 0
 	}
-	return len(s.ports), len(s.listFlows())
+	return s.ports.Len(), len(s.listFlows())
 }
 
 // GetChangeCount returns the number of tenant changes that the replica has applied.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model"
 )
 
@@ -82,7 +83,7 @@ type tenantTable map[uint64]*tenantIndex
 
 // ensureEntry returns the session's entry for a tenant, which it creates if necessary.
 func (t tenantTable) ensureEntry(session *Session, tenantID uint64) *hostTenant {
-	if entry := session.tenants[tenantID]; entry != nil {
+	if entry := session.tenants.Get(tenantID); entry != nil {
 		return entry
 	}
 	tenant := t[tenantID]
@@ -93,7 +94,7 @@ func (t tenantTable) ensureEntry(session *Session, tenantID uint64) *hostTenant 
 	entry := &hostTenant{session: session, tenant: tenant}
 	tenant.hosts.add(entry)
 	entry.addToCurrentHosts()
-	session.tenants[tenantID] = entry
+	session.tenants.Set(tenantID, entry)
 	return entry
 }
 
@@ -101,7 +102,7 @@ func (t tenantTable) deleteEntry(entry *hostTenant) {
 	tenant := entry.tenant
 	entry.removeFromCurrentHosts()
 	tenant.hosts.remove(entry)
-	delete(entry.session.tenants, tenant.id)
+	entry.session.tenants.Delete(tenant.id)
 	if len(tenant.hosts) == 0 {
 		delete(t, tenant.id)
 	}
@@ -109,8 +110,8 @@ func (t tenantTable) deleteEntry(entry *hostTenant) {
 
 func (t tenantTable) loadHeldPorts(session *Session, ports []*sessionv1.HeldPort) {
 	for _, port := range ports {
-		if _, isDuplicate := session.ports[port.PortId]; !isDuplicate {
-			session.ports[port.PortId] = slicePort{tenantID: port.TenantId, generation: port.Generation, isHeld: true}
+		if session.ports.Find(port.PortId) == nil {
+			session.ports.Set(port.PortId, slicePort{tenantID: port.TenantId, generation: port.Generation, isHeld: true})
 			t.ensureEntry(session, port.TenantId).portCount++
 		}
 	}
@@ -138,4 +139,13 @@ func getTenantVersion(state *model.State, tenantID uint64) uint64 {
 		return tenant.Version()
 	}
 	return 0
+}
+
+func sortIDs[V any](values *densemap.Map[uint64, V]) []uint64 {
+	ids := make([]uint64, 0, values.Len())
+	for id := range values.All() {
+		ids = append(ids, id)
+	}
+	slices.Sort(ids)
+	return ids
 }

@@ -126,8 +126,8 @@ func (b *updateBuilder) startReplace(session *Session) {
 	b.update.UnreadShards = b.loop.sessions.takeUnreadShards(session)
 	session.needsReplace = false
 	session.replaceSequence = session.sentSequence + 1
-	for _, tenantID := range sortKeys(session.tenants) {
-		session.tenants[tenantID].markAllPorts()
+	for _, tenantID := range sortIDs(&session.tenants) {
+		session.tenants.Get(tenantID).markAllPorts()
 	}
 	for port := range iteratePortsOnHost(b.frontend.state, session.hostID) {
 		b.loop.tenants.ensureEntry(session, port.TenantID()).markPort(port.ID(), 0)

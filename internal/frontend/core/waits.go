@@ -51,7 +51,7 @@ func (t *waitTable) hasVersion(request *queryv1.WaitRequest) bool {
 }
 
 func (t *waitTable) isConfirmed(session *Session, request *queryv1.WaitRequest) bool {
-	if entry := session.tenants[request.TenantId]; entry != nil {
+	if entry := session.tenants.Get(request.TenantId); entry != nil {
 		return entry.reportedVersion >= request.Version
 	}
 	return t.hasVersion(request) && session.isSynchronized()
@@ -107,7 +107,7 @@ func (t *waitTable) checkWait(w *wait) {
 		t.loop.versions.awaitOnAllHosts(t.loop.tenants[request.TenantId], request.Version)
 	} else {
 		for _, session := range pending {
-			if entry := session.tenants[request.TenantId]; entry != nil {
+			if entry := session.tenants.Get(request.TenantId); entry != nil {
 				t.loop.versions.awaitOnHost(entry, request.Version)
 			}
 		}
