@@ -65,6 +65,9 @@ func (h *hashIndex) reserve(count int) {
 
 func (h *hashIndex) insert(hash, slot uint32) {
 	h.count++
+	if h.previous == nil && h.count*4 > len(h.entries)*3 {
+		h.startResize(max(2*len(h.entries), minHashTableSize))
+	}
 	h.advanceResize()
 	h.entries.insert(hashEntry{hash, slot})
 }
@@ -76,17 +79,13 @@ func (h *hashIndex) remove(hash, slot uint32) {
 		h.previous.remove(hashEntry{hash, slot})
 	}
 	h.count--
+	if h.previous == nil && h.count*8 < len(h.entries) && len(h.entries) >= minShrinkSize {
+		h.startResize(len(h.entries) / 2)
+	}
 	h.advanceResize()
 }
 
 func (h *hashIndex) advanceResize() {
-	switch size := len(h.entries); {
-	case h.previous != nil:
-	case h.count*4 > size*3:
-		h.startResize(max(2*size, minHashTableSize))
-	case h.count*8 < size && size >= minShrinkSize:
-		h.startResize(size / 2)
-	}
 	for step := 0; step < resizeStepCount && h.resizeOffset < len(h.previous); step++ {
 		if entry := h.previous[h.resizeOffset]; entry.slot != 0 {
 			h.previous.remove(entry)

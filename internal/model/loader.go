@@ -33,12 +33,15 @@ const (
 type Loader struct {
 	shard       *Shard
 	header      *statev1.SnapshotHeader
-	port        statev1.Port
 	rule        statev1.Rule
 	route       statev1.Route
 	decodedRule Rule
 	// tenant collects the tables that are then copied at their exact size.
 	tenant Tenant
+	// The first portCount of ports wait to be inserted together, so that their cache misses overlap.
+	ports      [32]statev1.Port
+	portCount  int
+	prefetcher Prefetcher
 }
 
 // NewLoader returns a Loader for the tenant shard with this index.
@@ -87,7 +90,7 @@ func (l *Loader) Load(encoded []byte) error {
 		}
 		return nil
 	})
-	if err != nil {
+	if err := cmp.Or(err, l.insertPorts()); err != nil {
 		return fmt.Errorf("load chunk of shard %d: %w", l.shard.index, err)
 	}
 	return nil
@@ -157,7 +160,7 @@ func (l *Loader) loadRule(encoded []byte) error {
 }
 
 func (l *Loader) loadPort(encoded []byte) error {
-	port := &l.port
+	port := &l.ports[l.portCount]
 	*port = statev1.Port{
 		Ipv4Addresses: port.Ipv4Addresses[:0],
 		Ipv6Addresses: port.Ipv6Addresses[:0],
@@ -167,11 +170,29 @@ func (l *Loader) loadPort(encoded []byte) error {
 	if err := port.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	tenant := l.shard.Tenant(port.TenantId)
-	if tenant == nil {
-		return fmt.Errorf("port %d names unknown tenant %d", port.Id, port.TenantId)
+	l.prefetcher.addPortInsertion(&l.shard.ports, port)
+	l.portCount++
+	if l.portCount < len(l.ports) {
+		return nil
 	}
-	return tenant.putPort(port, nil)
+	return l.insertPorts()
+}
+
+func (l *Loader) insertPorts() error {
+	ports := l.ports[:l.portCount]
+	l.portCount = 0
+	l.prefetcher.loadLines()
+	for index := range ports {
+		port := &ports[index]
+		tenant := l.shard.Tenant(port.TenantId)
+		if tenant == nil {
+			return fmt.Errorf("port %d names unknown tenant %d", port.Id, port.TenantId)
+		}
+		if err := tenant.putPort(port, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Finish returns the shard, or an error if chunks are missing.

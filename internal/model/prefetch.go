@@ -3,6 +3,8 @@ package model
 import (
 	"net/netip"
 	"unsafe"
+
+	statev1 "fathom.example/fathom/api/fathom/state/v1"
 )
 
 const (
@@ -69,6 +71,10 @@ func (p *Prefetcher) runStep(registry *Registry, addLines func(*Prefetcher, *Reg
 	for index := range p.lookups {
 		addLines(p, registry, &p.lookups[index])
 	}
+	p.loadLines()
+}
+
+func (p *Prefetcher) loadLines() {
 	checksum := p.checksum
 	for _, line := range p.lines {
 		checksum += *line
@@ -76,6 +82,14 @@ func (p *Prefetcher) runStep(registry *Registry, addLines func(*Prefetcher, *Reg
 	clear(p.lines)
 	p.checksum = checksum
 	p.lines = p.lines[:0]
+}
+
+// addPortInsertion adds the index entries of a new port's ID and first IPv4 address.
+func (p *Prefetcher) addPortInsertion(ports *portTable, port *statev1.Port) {
+	p.addHashEntry(&ports.byID, hashID(port.Id))
+	if len(port.Ipv4Addresses) >= 4 {
+		p.addHashEntry(&ports.byAddress, hashAddress(port.TenantId, netip.AddrFrom4([4]byte(port.Ipv4Addresses))))
+	}
 }
 
 func (p *Prefetcher) addIndexEntries(_ *Registry, lookup *prefetchLookup) {

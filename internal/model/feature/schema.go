@@ -1,6 +1,7 @@
 package feature
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync"
@@ -107,7 +108,11 @@ func compileSchema(descriptor protoreflect.MessageDescriptor) *Schema {
 // CheckFields returns an error if encoded is malformed or has a field that this
 // build does not know, and a *DisabledFieldError if it has one that version lacks.
 func (s *Schema) CheckFields(encoded []byte, version Version) error {
-	for len(encoded) > 0 {
+	for {
+		encoded = s.skipShortFields(encoded, version)
+		if len(encoded) == 0 {
+			return nil
+		}
 		number, wireType, tagSize := protowire.ConsumeTag(encoded)
 		if tagSize < 0 {
 			return fmt.Errorf("%s: %w", s.name, protowire.ParseError(tagSize))
@@ -132,5 +137,30 @@ func (s *Schema) CheckFields(encoded []byte, version Version) error {
 		}
 		encoded = value[valueSize:]
 	}
-	return nil
+}
+
+// skipShortFields skips the leading enabled fields that are numbers or short strings. They are nearly
+// all of a snapshot, and this loop takes a third of the time of package protowire.
+func (s *Schema) skipShortFields(encoded []byte, version Version) []byte {
+	const continuationBit = 0x80
+	for len(encoded) >= 2 && encoded[0] < continuationBit {
+		number, wireType := protowire.DecodeTag(uint64(encoded[0]))
+		if int(number) >= len(s.fields) {
+			break
+		}
+		size := 2
+		for encoded[size-1] >= continuationBit && size < min(len(encoded), binary.MaxVarintLen64) {
+			size++
+		}
+		isShort := encoded[size-1] < continuationBit && wireType == protowire.VarintType
+		if encoded[1] < continuationBit && wireType == protowire.BytesType {
+			size += int(encoded[1])
+			isShort = size <= len(encoded)
+		}
+		if field := &s.fields[number]; !isShort || field.nested != nil || field.version == 0 || field.version > version {
+			break
+		}
+		encoded = encoded[size:]
+	}
+	return encoded
 }

@@ -54,12 +54,12 @@ func (p *Path) setQuery(query *ruleset.Query, direction direction, side side) {
 	if isTargetSource := query.Egress == (direction == ownDirection); isTargetSource {
 		query.TargetTags = p.Source.Tags()
 		query.RemoteTags = p.Destination.Tags()
-		query.RemoteAddress = ruleset.MakeAddress(p.destinationAddress)
+		query.RemoteAddress.Set(p.destinationAddress)
 		query.IsRemoteInternal = p.Route.ID == 0
 	} else {
 		query.TargetTags = p.Destination.Tags()
 		query.RemoteTags = p.Source.Tags()
-		query.RemoteAddress = ruleset.MakeAddress(p.sourceAddress)
+		query.RemoteAddress.Set(p.sourceAddress)
 		query.IsRemoteInternal = p.isSourceInternal
 	}
 }

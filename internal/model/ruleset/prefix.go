@@ -21,17 +21,24 @@ type Address struct {
 }
 
 // MakeAddress converts a valid address.
-func MakeAddress(address netip.Addr) Address {
+func MakeAddress(address netip.Addr) (converted Address) {
+	converted.Set(address)
+	return converted
+}
+
+// Set is MakeAddress without a copy, which would wait for the separate stores of the words.
+func (a *Address) Set(address netip.Addr) {
 	if address.Is4() {
 		octets := address.As4()
-		return Address{words: [ipv6WordCount]uint32{binary.BigEndian.Uint32(octets[:])}, wordCount: ipv4WordCount}
+		a.words[0] = binary.BigEndian.Uint32(octets[:])
+		a.wordCount = ipv4WordCount
+		return
 	}
 	octets := address.As16()
-	converted := Address{wordCount: ipv6WordCount}
-	for index := range converted.words {
-		converted.words[index] = binary.BigEndian.Uint32(octets[4*index:])
+	for index := range a.words {
+		a.words[index] = binary.BigEndian.Uint32(octets[4*index:])
 	}
-	return converted
+	a.wordCount = ipv6WordCount
 }
 
 // prefixList is a view of a rule's prefixes of one family, ordered by address and length.
