@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -41,6 +42,7 @@ func newWorkload(s *simulation) *workload {
 	)
 	s.scheduleRepeatedly(2*activeDuration, w.startWriteBurst)
 	s.scheduleRepeatedly(100*time.Millisecond, w.startFlow)
+	s.scheduleRepeatedly(200*time.Millisecond, w.toggleServerPort)
 	return w
 }
 
@@ -171,4 +173,24 @@ func (w *workload) startFlow() {
 		}
 	}
 	sendNext()
+}
+
+// toggleServerPort denies one server port in a tenant with an offloaded flow, or allows it again. Such changes narrow
+// direct rules.
+func (w *workload) toggleServerPort() {
+	for _, name := range tenantNames {
+		if w.directSender == nil || w.tenantIDs[name] != w.directSender.tenantID {
+			continue
+		}
+		rule := &fathomv1.FirewallRule{
+			Name: "server-port", Direction: "ingress", Action: "deny",
+			Protocol: drawElement(w.simulation, "tcp", "udp"),
+			Ports:    []string{fmt.Sprint(drawElement(w.simulation, serverPorts...))},
+		}
+		operation := &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}
+		if _, exists := w.oracle.getLatestVersion(w.tenantIDs[name]).rules[rule.Name]; exists {
+			operation.Kind = &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}}
+		}
+		w.controller.write(name, operation)
+	}
 }
