@@ -331,7 +331,9 @@ func (d *directRules) refreshRules(entry *hostTenant, priority class, update *se
 	previousCount := len(entry.rules.stale)
 	entry.rules.stale = slices.DeleteFunc(entry.rules.stale, func(rule *directRule) bool {
 		waitingSince := max(rule.staleAt, entry.session.times.unblockedAt)
-		isOverdue := rule.class == classIdleRules && waitingSince < d.scheduler.overdueBefore
+		// Rules that hosts bring to a new session wait for the other sessions' starts, which is not their tenant's cost.
+		isDelayingChange := rule.sent != ruleResult{} && rule.exactVersion != noVersionLimit
+		isOverdue := isDelayingChange && waitingSince < d.scheduler.overdueBefore
 		switch {
 		case rule.isRemoved:
 		case rule.class > priority:
