@@ -1,6 +1,6 @@
 # The shape of the reference traffic on a small fleet without changes: 1% of flows carry 80% of the
 # bytes. The other offload-*.yaml files replace the traffic. Compare policies with, for example,
-# --argument frontend=--offload-policy=fixed.
+# --argument frontend=--offload-policy=hysteresis.
 format_version: 1
 name: offload-reference
 duration: 60s
