@@ -63,7 +63,8 @@ func startController(t *testing.T) *testController {
 	t.Cleanup(func() { socket.Close() })
 	enrollment, err := c.registry.EnrollHosts([]*fathomv1.Host{{Name: "host", UnderlayAddress: socket.LocalAddr().String()}})
 	require.NoError(t, err)
-	c.hostID, c.hostSocket = enrollment.PutHosts[0].Id, socket.(*net.UDPConn)
+	c.hostID = enrollment.PutHosts[0].Id
+	c.hostSocket = socket.(*net.UDPConn)
 
 	controller := linktest.StartController(t, c.authority, len(c.indexes), feed.SourceConfig{CaptureShard: c.captureShard})
 	c.source = controller.Source
@@ -257,7 +258,8 @@ func TestNewerSessionEndsOlderOne(t *testing.T) {
 
 func TestStoppingFrontendRedirectsHosts(t *testing.T) {
 	c := startController(t)
-	stopping, remaining := c.startFrontend("frontend-1"), c.startFrontend("frontend-2")
+	stopping := c.startFrontend("frontend-1")
+	remaining := c.startFrontend("frontend-2")
 	session := c.connectHost(stopping, &sessionv1.Hello{})
 	session.readUntil(func(message *sessionv1.FrontendMessage) bool {
 		return len(message.Update.GetFrontends().GetAddresses()) == 2

@@ -41,7 +41,8 @@ func (s *bufferingSocket) Write(data []byte) (int, error) {
 			return true
 		})
 		if errors.Is(writeErr, syscall.EAGAIN) || errors.Is(writeErr, syscall.EINTR) {
-			writtenCount, writeErr = 0, nil
+			writtenCount = 0
+			writeErr = nil
 		}
 		if err := errors.Join(err, writeErr); err != nil {
 			return 0, err

@@ -31,7 +31,8 @@ func TestVersionsUseDatagramsAndCheckConnectionPeriodically(t *testing.T) {
 func TestLostDatagramIsRepeatedOnConnection(t *testing.T) {
 	for _, losesUpdates := range []bool{true, false} {
 		c, host := newDatagramCluster(t)
-		host.losesUpdates, host.losesReports = losesUpdates, !losesUpdates
+		host.losesUpdates = losesUpdates
+		host.losesReports = !losesUpdates
 		result := c.writeUnrelatedChange()
 		c.advanceTime(retransmissionTimeout)
 		c.requireWaitResult(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version}, []uint64{host.id}, nil)
@@ -54,7 +55,8 @@ func TestHostWithBlockedDatagramsStaysCurrentOnConnection(t *testing.T) {
 	const changeInterval, changeCount = 100 * time.Millisecond, 1200
 	for _, losesUpdates := range []bool{true, false} {
 		c, host := newDatagramCluster(t)
-		host.losesUpdates, host.losesReports = losesUpdates, !losesUpdates
+		host.losesUpdates = losesUpdates
+		host.losesReports = !losesUpdates
 		for range changeCount {
 			result := c.writeUnrelatedChange()
 			c.advanceTime(changeInterval)

@@ -356,7 +356,8 @@ func (h *testHost) applyUpdate(update *sessionv1.Update) {
 		h.ports[port.PortId] = port
 	}
 	for triple := range slices.Chunk(update.Versions, 3) {
-		tenantID, version := triple[0], triple[1]
+		tenantID := triple[0]
+		version := triple[1]
 		if update.Sequence != h.lostSequence {
 			require.Equal(t, h.cluster.state.GetTenant(tenantID).Version(), version)
 		}

@@ -16,7 +16,8 @@ func (l *indexedList[E]) add(element E) {
 }
 
 func (l *indexedList[E]) remove(element E) {
-	index, lastIndex := *element.getListIndex(), len(*l)-1
+	index := *element.getListIndex()
+	lastIndex := len(*l) - 1
 	last := (*l)[lastIndex]
 	(*l)[index], *last.getListIndex() = last, index
 	*l = slices.Delete(*l, lastIndex, lastIndex+1)

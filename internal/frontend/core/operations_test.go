@@ -43,7 +43,8 @@ func newDeletePort(name string) *fathomv1.Operation {
 
 // newDenyRule returns the creation of rule as an ingress deny rule.
 func newDenyRule(rule *fathomv1.FirewallRule) *fathomv1.Operation {
-	rule.Direction, rule.Action = "ingress", "deny"
+	rule.Direction = "ingress"
+	rule.Action = "deny"
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}
 }
 

@@ -19,7 +19,8 @@ func TestSlowFrontendShedsHostsOnlyToHealthyPeers(t *testing.T) {
 		}
 		var overloadedAddresses []string
 		for _, frontend := range frontends[1 : 1+overloadedPeerCount] {
-			frontend.Info.Load, overloadedAddresses = 1, append(overloadedAddresses, frontend.Info.Address)
+			frontend.Info.Load = 1
+			overloadedAddresses = append(overloadedAddresses, frontend.Info.Address)
 		}
 		c.setMembership(&feedv1.Membership{Frontends: frontends})
 		c.advanceTime(minPeerServingTime)

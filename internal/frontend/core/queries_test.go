@@ -55,7 +55,8 @@ func (c *testCluster) listFlows(request *queryv1.FlowsRequest) *queryv1.FlowsRes
 
 func TestWaitCountsHostUntilItAcknowledgesLossOfLastPort(t *testing.T) {
 	c := newSpreadCluster(t, 2)
-	stays, leaves := c.hosts[0], c.hosts[1]
+	stays := c.hosts[0]
+	leaves := c.hosts[1]
 	leaves.isSilent = true
 	result := c.write(testTenant, newDeletePort("port-1"))
 	request := &queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version}

@@ -32,7 +32,9 @@ func (r randomHistory) pickAddress() string {
 }
 
 func (r randomHistory) pickOperation() *fathomv1.Operation {
-	port, tags, hostIndex := r.pickName("port-", 6), []string{r.pickName("tag-", 2)}, r.random.IntN(randomHostCount)
+	port := r.pickName("port-", 6)
+	tags := []string{r.pickName("tag-", 2)}
+	hostIndex := r.random.IntN(randomHostCount)
 	isForwarding := r.random.IntN(2) == 0
 	switch choice := r.random.IntN(43); {
 	case choice == 40:
@@ -70,7 +72,8 @@ func (r randomHistory) pickOperation() *fathomv1.Operation {
 }
 
 func (r randomHistory) reportRandomFlow(host *testHost) {
-	peerPortIDs, portIDs := sortKeys(r.hosts[r.random.IntN(randomHostCount)].ports), sortKeys(host.ports)
+	peerPortIDs := sortKeys(r.hosts[r.random.IntN(randomHostCount)].ports)
+	portIDs := sortKeys(host.ports)
 	if len(portIDs) == 0 || len(peerPortIDs) == 0 {
 		return
 	}
@@ -107,7 +110,8 @@ func (r randomHistory) performStep() {
 	case choice < 71:
 		r.advanceTime(time.Duration(r.random.IntN(300)) * time.Millisecond)
 	case choice < 73:
-		host.losesUpdates, host.losesReports = r.random.IntN(3) == 0, r.random.IntN(3) == 0
+		host.losesUpdates = r.random.IntN(3) == 0
+		host.losesReports = r.random.IntN(3) == 0
 	case choice < 80:
 		r.advanceStablePosition()
 	case choice < 83:
@@ -190,7 +194,8 @@ func TestRandomHistoriesConverge(t *testing.T) {
 }
 
 func TestOutputIsDeterministic(t *testing.T) {
-	first, second := runRandomHistory(t, 1), runRandomHistory(t, 1)
+	first := runRandomHistory(t, 1)
+	second := runRandomHistory(t, 1)
 	for index, host := range first.hosts {
 		require.Len(t, second.hosts[index].updates, len(host.updates))
 		for updateIndex, update := range host.updates {

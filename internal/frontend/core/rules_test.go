@@ -34,7 +34,8 @@ func newOffloadedFlow(t testing.TB) *offloadedFlow {
 	c := newTestCluster(t, 3)
 	f := &offloadedFlow{testCluster: c, web: c.createPort("web", 0, "10.0.0.10"), db: c.createPort("db", 1, "10.0.0.11")}
 	c.createPort("other", 2, "10.0.0.12")
-	f.key, f.mirrorKey = newKey(f.web.Id, "10.0.0.10", "10.0.0.11"), newKey(f.db.Id, "10.0.0.11", "10.0.0.10")
+	f.key = newKey(f.web.Id, "10.0.0.10", "10.0.0.11")
+	f.mirrorKey = newKey(f.db.Id, "10.0.0.11", "10.0.0.10")
 	c.hosts[0].reportFlow(kindFlow, f.key, 0, heavyRate)
 	c.hosts[1].reportFlow(kindPeer, f.mirrorKey, f.web.Id, heavyRate)
 	return f
@@ -42,7 +43,8 @@ func newOffloadedFlow(t testing.TB) *offloadedFlow {
 
 func TestHeavyFlowGetsMirroredRules(t *testing.T) {
 	f := newOffloadedFlow(t)
-	rule, mirror := f.hosts[0].rules[f.key], f.hosts[1].rules[f.mirrorKey]
+	rule := f.hosts[0].rules[f.key]
+	mirror := f.hosts[1].rules[f.mirrorKey]
 	require.Equal(t, f.db.Id, rule.PeerPortId)
 	require.Equal(t, f.hosts[1].id, rule.PeerHostId)
 	require.True(t, rule.Initiator)
@@ -125,7 +127,8 @@ func TestReusedAddressEndsRule(t *testing.T) {
 func TestRoutedFlowIsOffloadedByPrefixUntilRouteSplitsIt(t *testing.T) {
 	f := newOffloadedFlow(t)
 	f.write(testTenant, newCreateRoute("egress", "172.16.0.0/12", "db"))
-	key, mirrorKey := newKey(f.web.Id, "10.0.0.10", "172.16.0.0/12"), newKey(f.db.Id, "172.16.0.0/12", "10.0.0.10")
+	key := newKey(f.web.Id, "10.0.0.10", "172.16.0.0/12")
+	mirrorKey := newKey(f.db.Id, "172.16.0.0/12", "10.0.0.10")
 	f.hosts[0].reportFlow(kindRouted, newKey(f.web.Id, "10.0.0.10", "172.20.1.1"), 0, heavyRate)
 	f.hosts[1].reportFlow(kindPeer, mirrorKey, f.web.Id, heavyRate)
 	require.True(t, f.hosts[0].rules[key].OutboundRouted)

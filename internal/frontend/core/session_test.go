@@ -46,7 +46,8 @@ func TestMoveLeavesTombstoneWithVersionAndNewHost(t *testing.T) {
 
 func TestReconnectReplacesWhatChangedDuringAbsence(t *testing.T) {
 	c := newTestCluster(t, 1)
-	host, deleted := c.hosts[0], c.createPort("deleted", 0, "10.0.0.10")
+	host := c.hosts[0]
+	deleted := c.createPort("deleted", 0, "10.0.0.10")
 	host.disconnect()
 	c.write(testTenant, newDeletePort("deleted"))
 	created := c.createPort("created", 0, "10.0.0.10")
@@ -114,7 +115,8 @@ func TestRestartedHostWaitsForBarrierStartedAfterItsHello(t *testing.T) {
 func TestNewEpochReplacesEverySlice(t *testing.T) {
 	const epoch = 1 << 50
 	c := newTestCluster(t, 1)
-	host, port := c.hosts[0], c.createPort("web", 0, "10.0.0.10")
+	host := c.hosts[0]
+	port := c.createPort("web", 0, "10.0.0.10")
 	for _, shard := range c.state.Shards[1:] {
 		shard.JumpEpoch(epoch)
 	}

@@ -144,7 +144,8 @@ func (t *Table[V]) takeHold(key Key) time.Duration {
 
 // ObserveRate records a measured rate of flow, and reports whether the flow became an initiator.
 func (t *Table[V]) ObserveRate(now time.Duration, flow *Flow[V], rate uint64) bool {
-	flow.rate, flow.reportedAt = rate, now
+	flow.rate = rate
+	flow.reportedAt = now
 	if rate >= t.thresholds.computeWithdrawRate() {
 		flow.heavyAt = now
 	}
