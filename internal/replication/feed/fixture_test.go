@@ -154,7 +154,7 @@ func (s *testSource) exchangeMessages() {
 	batches := s.stream.FillFrame(&frame, nil)
 	require.NoError(s.cluster.t, frame.UnmarshalVT(batches))
 	if frame.SizeVT() > 0 {
-		s.transmit(func() { s.cluster.subscriber.HandleFrame(s.upstream, &frame) })
+		s.transmit(func() { s.cluster.subscriber.HandleFrames(s.upstream, &frame) })
 	}
 	for !s.isCut && len(s.inFlight) > 0 && s.inFlight[0].at <= s.cluster.elapsed {
 		next := s.inFlight[0]

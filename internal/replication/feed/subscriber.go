@@ -98,29 +98,41 @@ func (s *Subscriber) RemoveUpstream(upstream *Upstream) {
 	}
 }
 
-// HandleFrame applies a frame that upstream has received, and retains its parts.
-func (s *Subscriber) HandleFrame(upstream *Upstream, frame *feedv1.Frame) {
+// HandleFrames applies consecutive frames that upstream has received, with one call of the sink for all
+// their batches. It retains their parts.
+func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 	defer s.changed.Broadcast()
 	receivedAt := time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	startedAt := time.Now()
-	upstream.recordFrame(s.clock, frame)
-	s.selector.receiveFrame(s.clock, upstream, frame)
+	hasHeartbeat := false
+	for _, frame := range frames {
+		upstream.recordFrame(s.clock, frame)
+		s.selector.receiveFrame(s.clock, upstream, frame)
+		hasHeartbeat = hasHeartbeat || frame.Heartbeat != nil
+	}
 	s.applier.applyReceived()
 	if upstream.IsController {
-		s.statusTracker.receiveFrame(s.clock, upstream, frame)
-		for _, result := range frame.BarrierResults {
-			if result.Id >= s.barrierResults[result.Shard].GetId() {
-				s.barrierResults[result.Shard] = result
-			}
+		for _, frame := range frames {
+			s.receiveStatus(upstream, frame)
 		}
 	}
 	s.publishStatus()
-	if frame.Heartbeat != nil {
+	if hasHeartbeat {
 		s.recordFreshness(upstream, receivedAt)
 	}
 	s.sinkTime += time.Since(startedAt)
+}
+
+// receiveStatus takes the status and the barrier results from a controller's frame.
+func (s *Subscriber) receiveStatus(upstream *Upstream, frame *feedv1.Frame) {
+	s.statusTracker.receiveFrame(s.clock, upstream, frame)
+	for _, result := range frame.BarrierResults {
+		if result.Id >= s.barrierResults[result.Shard].GetId() {
+			s.barrierResults[result.Shard] = result
+		}
+	}
 }
 
 func (s *Subscriber) publishStatus() {

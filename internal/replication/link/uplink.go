@@ -94,28 +94,50 @@ func (u *uplink) sendUrgentAcknowledgement() {
 	}
 }
 
+// maxQueuedFrameCount bounds the frames that have been read and not applied.
+const maxQueuedFrameCount = 32
+
+// readFrames applies together the frames that arrived while the previous ones were applied. Each call of the
+// sink waits for the readers of its lock, so one call per frame would fall behind without a limit.
 func (u *uplink) readFrames(ctx context.Context) error {
 	subscriber := u.client.config.Subscriber
 	subscriber.AddUpstream(&u.Upstream)
 	defer subscriber.RemoveUpstream(&u.Upstream)
-	queries := &queryReceiver{conn: u.conn, handle: u.client.config.HandleQuery}
+	queue := make(chan *feedv1.Frame, maxQueuedFrameCount)
+	var handler sync.WaitGroup
+	handler.Go(func() { u.handleFrames(ctx, queue) })
+	defer handler.Wait()
+	defer close(queue)
 	for {
-		var frame feedv1.Frame
+		frame := &feedv1.Frame{}
 		u.readStartedAt.Store(new(time.Now()))
-		if err := u.conn.ReadMessageWithTimeout(&frame, linkTimeout); err != nil {
+		if err := u.conn.ReadMessageWithTimeout(frame, linkTimeout); err != nil {
 			return err
 		}
 		u.readStartedAt.Store(nil)
-		subscriber.HandleFrame(&u.Upstream, &frame)
+		queue <- frame
+	}
+}
+
+func (u *uplink) handleFrames(ctx context.Context, queue <-chan *feedv1.Frame) {
+	queries := &queryReceiver{conn: u.conn, handle: u.client.config.HandleQuery}
+	for first := range queue {
+		frames := []*feedv1.Frame{first}
+		for range len(queue) {
+			frames = append(frames, <-queue)
+		}
+		u.client.config.Subscriber.HandleFrames(&u.Upstream, frames...)
 		if !u.IsController {
 			continue
 		}
-		for _, query := range frame.Queries {
-			queries.receiveQuery(ctx, query)
-		}
-		if frame.NeedsPromptAcknowledgements != nil || frame.Awaited != nil {
-			u.recordUrgency(&frame)
-			u.sendUrgentAcknowledgement()
+		for _, frame := range frames {
+			for _, query := range frame.Queries {
+				queries.receiveQuery(ctx, query)
+			}
+			if frame.NeedsPromptAcknowledgements != nil || frame.Awaited != nil {
+				u.recordUrgency(frame)
+				u.sendUrgentAcknowledgement()
+			}
 		}
 	}
 }

@@ -1,0 +1,41 @@
+package follower
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/replication/link/linktest"
+)
+
+type batchCounter struct {
+	model.NopObserver
+	count atomic.Int64
+}
+
+func (c *batchCounter) HandleBatchEnd(int) { c.count.Add(1) }
+
+func TestChangesThatArriveDuringALongReadAreAppliedTogether(t *testing.T) {
+	c := startController(t)
+	f := c.newFollower("gateway-1", Config{})
+	batches := &batchCounter{}
+	f.config.Observer = batches
+	linktest.StartTask(t, func(ctx context.Context) { assert.NoError(t, f.Run(ctx)) })
+	require.Eventually(t, func() bool { return f.CheckReadiness() == nil }, testTimeout, time.Millisecond)
+
+	const changeCount = 20
+	f.RLock()
+	for index := range changeCount {
+		c.publishRecord(1, c.commitTenant(1, fmt.Sprint("tenant-", index)))
+		time.Sleep(5 * time.Millisecond) // Each change travels in a frame of its own.
+	}
+	f.RUnlock()
+	waitForState(t, f, hasTenantCounts(changeCount, 0))
+	require.Less(t, batches.count.Load(), int64(changeCount/2))
+}
