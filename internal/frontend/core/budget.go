@@ -27,6 +27,15 @@ const (
 	tenantBurst     = 150 * time.Millisecond
 	tenantIdleBurst = 30 * time.Millisecond
 
+	// A resolution cannot be divided, and the feed waits for it, and all loops for the feed. Beyond maxBriefSweepRangeCount
+	// port ranges, its time therefore counts longSweepShareDivisor times for each loop. The ranges stand for the time,
+	// so that no tenant pays this for a preemption.
+	maxBriefSweepRangeCount = 32_000
+	sweptRangeCost          = 20 * time.Nanosecond
+	longSweepShareDivisor   = 20
+	// maxLongSweepCost keeps the tenant's own boots within their promise.
+	maxLongSweepCost = 600 * time.Millisecond
+
 	// Messages are written after their step has been timed, so their costs are estimates. They include the report.
 	frameCost    = 25 * time.Microsecond
 	datagramCost = 10 * time.Microsecond
@@ -39,6 +48,12 @@ const (
 	promptVersionPeriod = 200 * time.Microsecond
 	promptVersionBurst  = 200 * time.Millisecond
 )
+
+// computeLongSweepCost returns what a step that swept rangeCount port ranges costs beyond its duration.
+func computeLongSweepCost(rangeCount, loopCount int) time.Duration {
+	duration := time.Duration(max(0, rangeCount-maxBriefSweepRangeCount)) * sweptRangeCost
+	return min(duration*longSweepShareDivisor*time.Duration(loopCount), maxLongSweepCost)
+}
 
 // The limits of all loops together. A burst fits in a network device's queue.
 const (

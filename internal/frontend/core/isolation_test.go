@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -45,19 +46,38 @@ func newTCPDenial(name string, ports ...string) *fathomv1.Operation {
 	return newDenyRule(&fathomv1.FirewallRule{Name: name, Protocol: "tcp", Ports: ports})
 }
 
-func TestPermissionSetIsSentOncePerHost(t *testing.T) {
-	h := newHeavyTenant(t, 120)
-	var operations []*fathomv1.Operation
-	for rule := range 100 {
+// newWideDenials returns rules of 64 ports each, no two of them adjacent.
+func newWideDenials(ruleCount int) (operations []*fathomv1.Operation) {
+	for rule := range ruleCount {
 		var ports []string
 		for index := range 64 {
-			ports = append(ports, strconv.Itoa(1000+2*(rule*64+index)))
+			ports = append(ports, strconv.Itoa(1000+2*(rule*64+index)%30_000))
 		}
 		operations = append(operations, newTCPDenial(fmt.Sprint("rule-", rule), ports...))
 	}
+	return operations
+}
+
+func TestLongSweepThrottlesItsTenant(t *testing.T) {
+	for ruleCount, expectedThrottledCount := range map[int]int{100: 0, 1900: 1} {
+		h := newHeavyTenant(t, 1)
+		h.loop.frontend.config.LoopCount = 8
+		for operations := range slices.Chunk(newWideDenials(ruleCount), 950) {
+			h.advanceTime(time.Second)
+			h.write(testTenant, operations...)
+		}
+		result := h.write(testTenant, newTCPDenial("telnet", "23"))
+		require.Equal(t, expectedThrottledCount, h.loop.GetStatistics().ThrottledTenantCount)
+		h.advanceTime(2 * time.Second)
+		require.Equal(t, 2, h.countCurrentHosts(result))
+	}
+}
+
+func TestPermissionSetIsSentOncePerHost(t *testing.T) {
+	h := newHeavyTenant(t, 120)
 	host := h.hosts[0]
 	host.updates = nil
-	result := h.write(testTenant, operations...)
+	result := h.write(testTenant, newWideDenials(100)...)
 	require.Equal(t, result.Version, host.appliedVersions[result.TenantID])
 	require.Len(t, host.rules, 120)
 	require.Len(t, host.sets, 1)

@@ -170,6 +170,10 @@ func (l *Loop) chargeStep(queue *workQueue, output Output) {
 	} else if output.Session != nil {
 		sendCost += frameCost
 	}
+	rangeCount := l.rules.resolver.compiler.TakeSweptRangeCount()
+	if rangeCount > 0 && queue.id > operatorQueueID {
+		queue.budget.charge(l.scheduler.now, computeLongSweepCost(rangeCount, l.frontend.config.LoopCount))
+	}
 	cost := l.scheduler.finishStep(queue, sendCost)
 	if queue.id > operatorQueueID {
 		l.frontend.config.ChargeTenant(queue.id, cost, byteCount)

@@ -27,7 +27,8 @@ type Compiler struct {
 	pairs      map[[2]*directionSets]*Permissions
 	cacheBytes int
 	// byContent finds the results that callers may still hold, by the hash of their sets.
-	byContent map[uint64]weak.Pointer[Permissions]
+	byContent       map[uint64]weak.Pointer[Permissions]
+	sweptRangeCount int
 
 	// The remaining fields are buffers.
 	matches [2]ruleset.Matches
@@ -60,6 +61,14 @@ func (c *Compiler) Compile(path *Path) *Permissions {
 		c.cacheBytes += cacheEntryBytes + permissions.Size()
 	}
 	return permissions
+}
+
+// TakeSweptRangeCount returns the number of port ranges that Compile has visited since the previous call. It measures
+// the work of Compile, whatever the load of the machine.
+func (c *Compiler) TakeSweptRangeCount() int {
+	count := c.sweptRangeCount
+	c.sweptRangeCount = 0
+	return count
 }
 
 func (c *Compiler) resetCache() {
@@ -116,9 +125,11 @@ func (c *Compiler) sweepMatches() *directionSets {
 	// Egress is allowed and ingress is denied by default, so the other three outcomes describe both sides.
 	var egressDenied, ingressDenied, ingressAllowed serviceBitmap
 	for rule := range c.matches[egressSide].InOverrideOrder() {
+		c.sweptRangeCount += len(rule.PortRanges())
 		egressDenied.assignRule(&rule, getDenyBits(&rule))
 	}
 	for rule := range c.matches[ingressSide].InOverrideOrder() {
+		c.sweptRangeCount += len(rule.PortRanges())
 		ingressDenied.assignRule(&rule, getDenyBits(&rule))
 		if !rule.Deny() {
 			ingressAllowed.assignRule(&rule, math.MaxUint64)
