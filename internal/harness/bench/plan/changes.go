@@ -30,7 +30,7 @@ type arrival struct {
 	due    time.Duration
 	tenant int32
 	kind   mixKind
-	// isExtra marks a change of a surge or of an extra_change_rate.
+	// isExtra marks a change of a surge, of an extra_change_rate or of a heavy tenant's burst.
 	// These are not probed, because they would take nearly all samples.
 	isExtra bool
 	// batch is set for a batch of a burst.
@@ -136,16 +136,16 @@ func (g *generator) scheduleBurst(burst workload.Burst) {
 		}
 		for range callCount {
 			batch := &burstBatch{Range{Count: int32(portCount / callCount)}}
+			next := arrival{tenant: tenant, batch: batch, isExtra: g.tenants[tenant].specification.Heavy}
 			if bootTime < g.workload.Duration {
-				g.arrivals = append(g.arrivals, arrival{due: bootTime, tenant: tenant, kind: mixBoot, batch: batch})
+				next.due = bootTime
+				next.kind = mixBoot
+				g.arrivals = append(g.arrivals, next)
 			}
 			if deletionTime < g.workload.Duration && burst.DeleteDuration > 0 {
-				g.arrivals = append(g.arrivals, arrival{
-					due:    deletionTime,
-					tenant: tenant,
-					kind:   mixDelete,
-					batch:  batch,
-				})
+				next.due = deletionTime
+				next.kind = mixDelete
+				g.arrivals = append(g.arrivals, next)
 			}
 		}
 	}
