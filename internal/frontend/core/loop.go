@@ -81,8 +81,8 @@ func (l *Loop) handleChange(delta *model.Delta) {
 	if !delta.SubnetsChanged && !delta.TenantDeleted {
 		return
 	}
-	for _, entry := range tenant.hosts {
-		if entry.session.phase == phaseActive {
+	for _, entry := range tenant.takeHostsWithSentPorts() {
+		if entry.session.phase == phaseActive && entry.session.tenants.Get(tenant.id) == entry {
 			entry.markAllPorts()
 			l.scheduler.enqueueEntry(entry, classPorts)
 		}

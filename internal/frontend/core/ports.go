@@ -56,7 +56,10 @@ func (s *Session) expandMarkedPorts() {
 		}
 	}
 	for _, entry := range s.dirtyTenants {
-		entry.areAllPortsDirty = false
+		if entry.areAllPortsDirty {
+			entry.areAllPortsDirty = false
+			entry.tenant.recordSentPorts(entry)
+		}
 	}
 }
 

@@ -17,8 +17,33 @@ type tenantIndex struct {
 	// only these, so each visit is paid for by one earlier message, and a change costs the same in a tenant of any size.
 	currentHosts indexedList[*currentHost]
 	round        versionRound
+	// While isListingSentPorts is true, hostsWithSentPorts has every host whose ports are not all marked, so that a
+	// tenant that changes a subnet continually costs no more than the messages that its budget allows.
+	isListingSentPorts bool
+	hostsWithSentPorts []*hostTenant
 	// rules is nil until the tenant has a direct rule.
 	rules *tenantRules
+}
+
+// takeHostsWithSentPorts returns at least the hosts whose ports are not all marked. Some may be deleted entries.
+func (t *tenantIndex) takeHostsWithSentPorts() []*hostTenant {
+	entries := t.hostsWithSentPorts
+	if !t.isListingSentPorts {
+		entries = t.hosts
+	}
+	t.isListingSentPorts = true
+	t.hostsWithSentPorts = nil
+	return entries
+}
+
+func (t *tenantIndex) recordSentPorts(entry *hostTenant) {
+	if len(t.hostsWithSentPorts) >= len(t.hosts) {
+		t.isListingSentPorts = false
+		t.hostsWithSentPorts = nil
+	}
+	if t.isListingSentPorts {
+		t.hostsWithSentPorts = append(t.hostsWithSentPorts, entry)
+	}
 }
 
 // hostTenant is the state of one tenant on one host. It exists from the moment a port of the tenant is bound to the
@@ -93,6 +118,7 @@ func (t tenantTable) ensureEntry(session *Session, tenantID uint64) *hostTenant 
 	}
 	entry := &hostTenant{session: session, tenant: tenant}
 	tenant.hosts.add(entry)
+	tenant.recordSentPorts(entry)
 	entry.addToCurrentHosts()
 	session.tenants.Set(tenantID, entry)
 	return entry
