@@ -21,7 +21,10 @@ func newBenchmarkCluster(b *testing.B, hostCount, ruleCount, flowCount int) (c *
 	c = newSpreadCluster(b, hostCount)
 	for index := range ruleCount {
 		name := fmt.Sprint("rule-", index)
-		_, err := c.tryWrite(testTenant, newDenyRule(&fathomv1.FirewallRule{Name: name, Protocol: "tcp", TargetTags: []string{name}}))
+		_, err := c.tryWrite(
+			testTenant,
+			newDenyRule(&fathomv1.FirewallRule{Name: name, Protocol: "tcp", TargetTags: []string{name}}),
+		)
 		require.NoError(b, err)
 	}
 	getPort := func(hostIndex int) (uint64, netip.Prefix) {
@@ -62,7 +65,11 @@ func (c *testCluster) acknowledgeDueMessages() (messageCount int) {
 // applyMutation applies one resolved mutation, which is stable at once.
 func (c *testCluster) applyMutation(tenantID uint64, mutation *statev1.Mutation, delta *model.Delta) {
 	shard := model.ShardOfID(tenantID)
-	change := statev1.Change{TenantId: tenantID, Version: getTenantVersion(c.state, tenantID) + 1, Mutations: []*statev1.Mutation{mutation}}
+	change := statev1.Change{
+		TenantId:  tenantID,
+		Version:   getTenantVersion(c.state, tenantID) + 1,
+		Mutations: []*statev1.Mutation{mutation},
+	}
 	if err := c.state.Shards[shard].Apply(&change, delta); err != nil {
 		c.t.Fatal(err)
 	}
@@ -85,12 +92,22 @@ func BenchmarkChange(b *testing.B) {
 		name := fmt.Sprintf("hosts=%d/rules=%d/flows=%d", size.hostCount, size.ruleCount, size.flowCount)
 		var delta model.Delta
 		portID := model.MakeID(1<<30, model.ShardOfID(tenantID))
-		boot := &statev1.Port{Id: portID, HostId: c.hosts[0].id, Generation: 1, Mac: make([]byte, 6), Ipv4Addresses: []byte{10, 0, 200, 1}}
+		boot := &statev1.Port{
+			Id:            portID,
+			HostId:        c.hosts[0].id,
+			Generation:    1,
+			Mac:           make([]byte, 6),
+			Ipv4Addresses: []byte{10, 0, 200, 1},
+		}
 		b.Run("boot and deletion/"+name, func(b *testing.B) {
 			for b.Loop() {
 				c.applyMutation(tenantID, &statev1.Mutation{Kind: &statev1.Mutation_PutPort{PutPort: boot}}, &delta)
 				c.acknowledgeDueMessages()
-				c.applyMutation(tenantID, &statev1.Mutation{Kind: &statev1.Mutation_DeletePortId{DeletePortId: portID}}, &delta)
+				c.applyMutation(
+					tenantID,
+					&statev1.Mutation{Kind: &statev1.Mutation_DeletePortId{DeletePortId: portID}},
+					&delta,
+				)
 				c.acknowledgeDueMessages()
 			}
 		})

@@ -63,7 +63,9 @@ func newTestCluster(t testing.TB, hostCount int) *testCluster {
 	c.applyRegistryChange(c.registry.AddPacketKey(make([]byte, catalog.PacketKeyLength)))
 	for index := range hostCount {
 		name := formatHostName(index)
-		change, err := c.registry.EnrollHosts([]*fathomv1.Host{{Name: name, UnderlayAddress: fmt.Sprintf("192.0.2.1:%d", 1000+index)}})
+		change, err := c.registry.EnrollHosts(
+			[]*fathomv1.Host{{Name: name, UnderlayAddress: fmt.Sprintf("192.0.2.1:%d", 1000+index)}},
+		)
 		c.applyRegistryChange(change, err)
 		c.hosts = append(c.hosts, newTestHost(c, change.PutHosts[0].Id))
 	}
@@ -234,10 +236,16 @@ func (h *testHost) connect() {
 		AcceptsDatagrams: h.acceptsDatagrams, AcceptsPermissionSets: true, Report: h.buildReport(),
 	}
 	for _, portID := range sortKeys(h.ports) {
-		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: h.ports[portID].TenantId, PortId: portID, Generation: h.ports[portID].Generation})
+		hello.Ports = append(
+			hello.Ports,
+			&sessionv1.HeldPort{TenantId: h.ports[portID].TenantId, PortId: portID, Generation: h.ports[portID].Generation},
+		)
 	}
 	for _, rule := range h.rules {
-		hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{Key: rule.Key, Initiator: rule.Initiator, PeerPortId: rule.PeerPortId})
+		hello.Flows = append(
+			hello.Flows,
+			&sessionv1.HeldFlow{Key: rule.Key, Initiator: rule.Initiator, PeerPortId: rule.PeerPortId},
+		)
 	}
 	slices.SortFunc(hello.Flows, func(a, b *sessionv1.HeldFlow) int {
 		return slices.Compare(encodeKeyBytes(a.Key), encodeKeyBytes(b.Key))
@@ -268,13 +276,20 @@ func (h *testHost) sendReport(report *sessionv1.Report) {
 
 // reportFlow reports a flow of a local port, and delivers the frontend's reaction.
 func (h *testHost) reportFlow(kind sessionv1.FlowReport_Kind, key offload.Key, peerPortID, rate uint64) {
-	h.sendReport(&sessionv1.Report{Flows: []*sessionv1.FlowReport{{Kind: kind, Key: key.Encode(), PeerPortId: peerPortID, BytesPerSecond: rate}}})
+	h.sendReport(
+		&sessionv1.Report{
+			Flows: []*sessionv1.FlowReport{{Kind: kind, Key: key.Encode(), PeerPortId: peerPortID, BytesPerSecond: rate}},
+		},
+	)
 	h.cluster.deliverMessages()
 }
 
 func (h *testHost) receiveDatagram(message *sessionv1.FrontendMessage) {
 	update := message.Update
-	require.True(h.cluster.t, update.EqualVT(&sessionv1.Update{Sequence: h.sequence + 1, Versions: update.Versions, Indexes: update.Indexes}))
+	require.True(
+		h.cluster.t,
+		update.EqualVT(&sessionv1.Update{Sequence: h.sequence + 1, Versions: update.Versions, Indexes: update.Indexes}),
+	)
 	if h.losesUpdates {
 		h.lostSequence = update.Sequence
 		return

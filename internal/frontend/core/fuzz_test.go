@@ -13,8 +13,11 @@ import (
 func FuzzHostMessage(f *testing.F) {
 	sample := newOffloadedFlow(f)
 	report := &sessionv1.Report{
-		AcknowledgedSequence: 1, Versions: []uint64{sample.web.TenantId, 3},
-		Flows:       []*sessionv1.FlowReport{{Key: newKey(sample.web.Id, "10.0.0.10", "10.0.0.12").Encode(), BytesPerSecond: heavyRate}},
+		AcknowledgedSequence: 1,
+		Versions:             []uint64{sample.web.TenantId, 3},
+		Flows: []*sessionv1.FlowReport{
+			{Key: newKey(sample.web.Id, "10.0.0.10", "10.0.0.12").Encode(), BytesPerSecond: heavyRate},
+		},
 		Attachments: []*sessionv1.Attachment{{PortId: sample.web.Id, Attached: true}},
 	}
 	for _, message := range []*sessionv1.HostMessage{

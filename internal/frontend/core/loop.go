@@ -154,7 +154,11 @@ func (l *Loop) takeHops(update *sessionv1.Update) []Hop {
 	hops := l.rules.hops
 	for _, port := range update.GetPorts() {
 		if !update.Replace {
-			event := hoptrace.Event{TenantID: port.TenantId, Subject: port.BoundVersion, Stage: queryv1.HopEvent_STAGE_PORT_SENT}
+			event := hoptrace.Event{
+				TenantID: port.TenantId,
+				Subject:  port.BoundVersion,
+				Stage:    queryv1.HopEvent_STAGE_PORT_SENT,
+			}
 			hops = append(hops, Hop{event, l.scheduler.now})
 		}
 	}

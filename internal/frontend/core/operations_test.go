@@ -18,7 +18,9 @@ func parseOperation(format string, arguments ...any) *fathomv1.Operation {
 }
 
 func newCreateTenant() *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/16"}}}}
+	return &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/16"}}},
+	}
 }
 
 func newDeleteTenant() *fathomv1.Operation {
@@ -34,7 +36,9 @@ func newUpdatePort(port *fathomv1.UpdatePort) *fathomv1.Operation {
 }
 
 func newMovePort(name string, hostIndex int) *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: name, Host: formatHostName(hostIndex)}}}
+	return &fathomv1.Operation{
+		Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: name, Host: formatHostName(hostIndex)}},
+	}
 }
 
 func newDeletePort(name string) *fathomv1.Operation {
@@ -53,7 +57,9 @@ func newDeleteRule(name string) *fathomv1.Operation {
 }
 
 func newCreateRoute(name, prefix, nextHop string) *fathomv1.Operation {
-	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: &fathomv1.Route{Name: name, Prefix: prefix, NextHop: nextHop}}}
+	return &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateRoute{CreateRoute: &fathomv1.Route{Name: name, Prefix: prefix, NextHop: nextHop}},
+	}
 }
 
 func newDeleteRoute(name string) *fathomv1.Operation {

@@ -144,8 +144,11 @@ func TestHostAndFlowQueries(t *testing.T) {
 	f.hosts[1].reportFlow(kindRule, f.mirrorKey, 0, 100)
 	for _, host := range f.hosts {
 		host.sendReport(&sessionv1.Report{
-			Attachments:  []*sessionv1.Attachment{{PortId: f.web.Id, Attached: true}},
-			DropCounters: []*sessionv1.DropCounter{{TenantId: f.web.TenantId, Reason: "spoofed", PacketCount: 5}, {Reason: "malformed", PacketCount: 1}},
+			Attachments: []*sessionv1.Attachment{{PortId: f.web.Id, Attached: true}},
+			DropCounters: []*sessionv1.DropCounter{
+				{TenantId: f.web.TenantId, Reason: "spoofed", PacketCount: 5},
+				{Reason: "malformed", PacketCount: 1},
+			},
 		})
 	}
 	host := f.loop.DescribeHost(f.now, f.hosts[0].id)

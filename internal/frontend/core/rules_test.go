@@ -74,7 +74,10 @@ func TestFirewallChangeReprogramsOnlyAffectedHosts(t *testing.T) {
 	f := newOffloadedFlow(t)
 	var result catalog.Result
 	counters := f.measureCounters(func() {
-		result = f.write(testTenant, newDenyRule(&fathomv1.FirewallRule{Name: "no-ssh", Protocol: "tcp", Ports: []string{"22"}}))
+		result = f.write(
+			testTenant,
+			newDenyRule(&fathomv1.FirewallRule{Name: "no-ssh", Protocol: "tcp", Ports: []string{"22"}}),
+		)
 	})
 	require.EqualValues(t, 2, counters.SliceUpdateCount)
 	update := f.hosts[0].getLastUpdate()
@@ -119,7 +122,11 @@ func TestRuleFollowsItsPeer(t *testing.T) {
 
 func TestReusedAddressEndsRule(t *testing.T) {
 	f := newOffloadedFlow(t)
-	f.write(testTenant, newDeletePort("db"), newCreatePort(&fathomv1.CreatePort{Name: "new", Host: formatHostName(1), Addresses: f.db.Addresses}))
+	f.write(
+		testTenant,
+		newDeletePort("db"),
+		newCreatePort(&fathomv1.CreatePort{Name: "new", Host: formatHostName(1), Addresses: f.db.Addresses}),
+	)
 	require.Empty(t, f.hosts[0].rules)
 	require.Empty(t, f.hosts[1].rules)
 }

@@ -36,8 +36,13 @@ func TestMoveLeavesTombstoneWithVersionAndNewHost(t *testing.T) {
 	c.writeUnrelatedChange()
 
 	expected := &sessionv1.Departure{
-		TenantId: port.TenantId, PortId: port.Id, Generation: 1, Version: moved.Version,
-		NewHostId: c.hosts[1].id, NewHostAddress: netipcodec.Encode(netip.MustParseAddrPort("192.0.2.1:1001")), NewGeneration: 2,
+		TenantId:       port.TenantId,
+		PortId:         port.Id,
+		Generation:     1,
+		Version:        moved.Version,
+		NewHostId:      c.hosts[1].id,
+		NewHostAddress: netipcodec.Encode(netip.MustParseAddrPort("192.0.2.1:1001")),
+		NewGeneration:  2,
 	}
 	require.Len(t, c.hosts[0].departures, 1)
 	require.True(t, expected.EqualVT(c.hosts[0].departures[0]), "%v", c.hosts[0].departures[0])

@@ -87,9 +87,13 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, transp
 	}
 	now := t.loop.scheduler.now
 	session := &Session{
-		Transport:      transport,
-		hostID:         hostID,
-		times:          sessionTimes{phaseChangedAt: now, lastContactAt: now, heartbeatAt: now + catchUpTimeout + 2*TickInterval},
+		Transport: transport,
+		hostID:    hostID,
+		times: sessionTimes{
+			phaseChangedAt: now,
+			lastContactAt:  now,
+			heartbeatAt:    now + catchUpTimeout + 2*TickInterval,
+		},
 		datagram:       datagramState{isAccepted: hello.AcceptsDatagrams},
 		acceptsRules:   hello.AcceptsPermissionSets,
 		dirtyParts:     allParts,

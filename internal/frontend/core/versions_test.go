@@ -18,7 +18,10 @@ func newSpreadCluster(t testing.TB, hostCount int) *testCluster {
 	c := newTestCluster(t, hostCount)
 	c.isStableFrozen = true
 	for index := range hostCount {
-		c.write(testTenant, newCreatePort(&fathomv1.CreatePort{Name: fmt.Sprintf("port-%d", index), Host: formatHostName(index)}))
+		c.write(
+			testTenant,
+			newCreatePort(&fathomv1.CreatePort{Name: fmt.Sprintf("port-%d", index), Host: formatHostName(index)}),
+		)
 	}
 	c.isStableFrozen = false
 	c.advanceStablePosition()
