@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -38,4 +39,22 @@ func TestChangesThatArriveDuringALongReadAreAppliedTogether(t *testing.T) {
 	f.RUnlock()
 	waitForState(t, f, hasTenantCounts(changeCount, 0))
 	require.Less(t, batches.count.Load(), int64(changeCount/2))
+}
+
+// contendedLock takes 5 ms to acquire.
+type contendedLock struct{}
+
+func (contendedLock) Lock()   { time.Sleep(5 * time.Millisecond) }
+func (contendedLock) Unlock() {}
+
+func TestSinkGetsMostOfTheTimeBesideLongReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lock := sinkLock{locker: contendedLock{}}
+		start := time.Now()
+		for range 100 {
+			lock.acquire()
+			time.Sleep(time.Millisecond)
+		}
+		require.Less(t, time.Since(start), 200*time.Millisecond)
+	})
 }

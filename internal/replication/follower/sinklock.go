@@ -5,29 +5,34 @@ import (
 	"time"
 )
 
-// maxSinkLockDuration is how long the readers of a sink wait, plus one batch.
-const maxSinkLockDuration = 500 * time.Microsecond
+// A sink keeps the lock for minSinkLockDuration, or for sinkWaitFactor times its wait for the readers if that is
+// longer, plus one batch. So the feed can have most of the time, however long the readers' steps are.
+const (
+	minSinkLockDuration = 500 * time.Microsecond
+	sinkWaitFactor      = 2
+)
 
 // sinkLock lets batches that arrived together share one acquisition of a lock. Each acquisition puts
 // busy readers to sleep, which costs more than applying a change (journal/gateway-packet-path.md).
 type sinkLock struct {
 	locker sync.Locker
-	// acquiredAt is zero while locker is not held.
-	acquiredAt time.Time
+	// releaseAt is zero while locker is not held.
+	releaseAt time.Time
 }
 
 // acquire returns with the lock held. If it has been held for long, waiting readers go first.
 func (l *sinkLock) acquire() {
-	if time.Since(l.acquiredAt) > maxSinkLockDuration {
+	requestedAt := time.Now()
+	if requestedAt.After(l.releaseAt) {
 		l.release()
 		l.locker.Lock()
-		l.acquiredAt = time.Now()
+		l.releaseAt = time.Now().Add(max(minSinkLockDuration, sinkWaitFactor*time.Since(requestedAt)))
 	}
 }
 
 func (l *sinkLock) release() {
-	if !l.acquiredAt.IsZero() {
-		l.acquiredAt = time.Time{}
+	if !l.releaseAt.IsZero() {
+		l.releaseAt = time.Time{}
 		l.locker.Unlock()
 	}
 }

@@ -26,7 +26,7 @@ func TestSinkLockIsSharedForABoundedTime(t *testing.T) {
 		lock := sinkLock{locker: &counted}
 		for range 6 {
 			lock.acquire()
-			time.Sleep(maxSinkLockDuration / 2)
+			time.Sleep(minSinkLockDuration / 2)
 		}
 		require.Equal(t, 2, counted.acquisitionCount)
 		lock.release()
