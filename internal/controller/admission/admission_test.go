@@ -43,6 +43,14 @@ func TestShareFollowsCost(t *testing.T) {
 	require.InDelta(t, 330, countAdmitted(&controller, read, time.Millisecond), 50)
 }
 
+func TestWideRulesAreChargedForTheirIndexing(t *testing.T) {
+	for changeSize, expectedRate := range map[int]int{80: 10_000, 450: 600} {
+		var controller Controller
+		cost := WriteWork{OperationCount: 1, ByteCount: 3 * changeSize, RuleChangeByteCount: changeSize}.ComputeCost()
+		require.InEpsilon(t, 10*expectedRate, countAdmitted(&controller, newWrite("acme", cost), 100*time.Microsecond), 0.15)
+	}
+}
+
 func TestCallsInProgressCount(t *testing.T) {
 	var controller Controller
 	ticket, err := controller.Admit(newWrite("acme", 2*maxShare), startTime)

@@ -12,6 +12,13 @@ const (
 	// maxMeasuredOperationCost keeps a preempted thread from being charged to the tenant that it was serving.
 	maxMeasuredOperationCost = 200 * time.Microsecond
 
+	// A subscriber indexes each list element of a rule, and later removes it, with its lock held. ruleByteCost is five
+	// times that work, so that one tenant's wide rules take at most a fifth of the feed's time. It does not apply to the
+	// first narrowOperationBytes of each operation, and a bulk write rebuilds the index once.
+	ruleByteCost         = 5 * time.Microsecond
+	narrowOperationBytes = 128
+	maxRuleIndexCost     = 100 * time.Millisecond
+
 	// A write is applied in one step. The number of writes that wait for it and their wait both grow with its
 	// size, so it is also charged the square of its size: 1 ms at blockingUnitBytes, and at most maxBlockingCost.
 	blockingUnitBytes = 64 << 10
@@ -24,6 +31,8 @@ type WriteWork struct {
 	OperationCount int
 	// ByteCount is the size of the request, its results and its change in the feed.
 	ByteCount int
+	// RuleChangeByteCount is the size of that change if it creates or updates a firewall rule, and otherwise 0.
+	RuleChangeByteCount int
 	// ApplyDuration is the measured time in the state machine, or 0 for an estimate.
 	ApplyDuration time.Duration
 }
@@ -33,7 +42,10 @@ func (w WriteWork) ComputeCost() time.Duration {
 	modeled := callCost + time.Duration(w.OperationCount)*operationCost + time.Duration(w.ByteCount)*byteCost
 	measured := min(w.ApplyDuration, time.Duration(w.OperationCount)*maxMeasuredOperationCost)
 	units := float64(w.ByteCount) / blockingUnitBytes
-	return max(modeled, measured) + min(time.Duration(units*units*float64(time.Millisecond)), maxBlockingCost)
+	blocking := min(time.Duration(units*units*float64(time.Millisecond)), maxBlockingCost)
+	indexedByteCount := max(0, w.RuleChangeByteCount-w.OperationCount*narrowOperationBytes)
+	indexing := min(time.Duration(indexedByteCount)*ruleByteCost, maxRuleIndexCost)
+	return max(modeled, measured) + blocking + indexing
 }
 
 // ComputeMessageCost returns the cost of producing or consuming a message of byteCount bytes.

@@ -186,6 +186,9 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 			ByteCount:      len(write.GetRequest()) + written.SizeVT() + len(change),
 			ApplyDuration:  time.Since(startTime),
 		}
+		if slices.ContainsFunc(request.GetOperations(), isRuleDefinition) {
+			work.RuleChangeByteCount = len(change)
+		}
 		result.Writes[index] = written
 		result.Costs[index] = work.ComputeCost()
 		if t.OnWrite != nil {
@@ -357,4 +360,8 @@ func (t *Tenants) CaptureReplica() feed.ShardSnapshot {
 		Epoch: t.position.Epoch, Index: t.position.Index, RegistryIndex: t.requiredRegistryIndex,
 		Encode: feed.NewChunkEncoder(t.catalog.Replica().Capture().Chunks()),
 	}
+}
+
+func isRuleDefinition(operation *fathomv1.Operation) bool {
+	return operation.GetCreateRule() != nil || operation.GetUpdateRule() != nil
 }
