@@ -264,27 +264,3 @@ func TestLeaderOutsideTheConfigurationIsUsed(t *testing.T) {
 	require.Eventually(t, func() bool { return c.router.findLeader("acme") != nil }, MaxTimeout, time.Millisecond)
 	require.Equal(t, leaderAddress, c.router.findLeader("acme").address)
 }
-
-func TestRefusedTenantSendsLittleMoreThanIsAdmitted(t *testing.T) {
-	const attemptCount, admittedCount = 100_000, 20_000
-	throttles := sendThrottles{}
-	refusal := &WriteError{Outcome: overloadedAnswer.outcome, Cause: connect.NewError(overloadedAnswer.code, nil)}
-	now := time.Now()
-	var sentCount, savedCount int
-	for index := range attemptCount {
-		now = now.Add(50 * time.Microsecond)
-		require.Nil(t, throttles.checkAttempt("light", now))
-		if throttles.checkAttempt("heavy", now) != nil {
-			continue
-		}
-		sentCount++
-		if savedCount*attemptCount < index*admittedCount {
-			savedCount++
-			throttles.recordResult("heavy", nil, now)
-		} else {
-			throttles.recordResult("heavy", refusal, now)
-		}
-	}
-	require.InEpsilon(t, admittedCount, savedCount, 0.01)
-	require.Less(t, sentCount, 2*admittedCount)
-}

@@ -52,7 +52,6 @@ type writeStream struct {
 
 	mutex        sync.Mutex
 	lastSequence uint64
-	throttles    sendThrottles
 	queue        fairqueue.Queue[*pendingWrite]
 	// pending has the queued and sent writes that a caller still waits for, by sequence.
 	pending map[uint64]*pendingWrite
@@ -63,7 +62,6 @@ type writeStream struct {
 func newWriteStream() *writeStream {
 	return &writeStream{
 		hasQueuedWrites: make(chan struct{}, 1),
-		throttles:       sendThrottles{},
 		replaced:        make(chan struct{}),
 		pending:         map[uint64]*pendingWrite{},
 	}
@@ -90,10 +88,6 @@ func (s *writeStream) write(
 			Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED,
 			Cause:   connect.NewError(connect.CodeResourceExhausted, errSendBacklog),
 		}
-	}
-	if refusal := s.throttles.checkAttempt(request.GetTenant(), write.queueTime); refusal != nil {
-		s.mutex.Unlock()
-		return nil, &WriteError{Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED, Cause: refusal}
 	}
 	s.lastSequence++
 	write.message.Sequence = s.lastSequence
@@ -200,7 +194,6 @@ func (s *writeStream) stopAccepting() {
 func (s *writeStream) completeWrites(results []*fathomv1.StreamedResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
 	for _, result := range results {
 		write := s.pending[result.GetSequence()]
 		if write == nil {
@@ -215,7 +208,6 @@ func (s *writeStream) completeWrites(results []*fathomv1.StreamedResult) {
 		default:
 			write.failure = write.newFailure(errors.New("result has neither response nor error"))
 		}
-		s.throttles.recordResult(write.message.GetRequest().GetTenant(), write.failure, now)
 		close(write.done)
 	}
 }
