@@ -75,3 +75,41 @@ The ballast was not ruled out as a cause, so only workloads with surges have it.
 
 The default quota stays at 20,000 writes/s. That is twice the goal for one tenant, and a flood held to it left small tenants a boot p99 of 19, 24 and 60 ms.
 The limit of 40,000 operations/s admits the largest tenant's bulk load in about a second.
+
+## Charging cost instead of operations
+
+The limits above counted operations. A write of 1,000 priority updates is applied in 27 ms and has 2.7 MB of results and changes, against 6 ms and
+0.25 MB for 1,000 boots, and dry runs, lists and waits were free. One step, `admission.Controller.Admit`, now replaces the operation limit, the lag formula,
+the load shedder and the three bounds of the queue. They were removed together, so their separate effects were not measured. Call count, request bytes, decoded size, stream
+capacity, queue age and the log window remain as bounds on memory, and were not measured by removal either.
+
+The cost is a model, fitted by hand to those two writes and to a single boot (15 µs). The measured time counts only above the model and up to a cap, because it includes preemption.
+
+Each row is one 10 s run on a quiet 32-core machine, with 3 controllers. Latencies are the ordinary tenants' p99 in ms; none of their writes was refused.
+
+| Workload | Admission | Boot | Revocation | Version | Controller MB | Saved per second |
+|---|---|---:|---:|---:|---:|---:|
+| `ordinary-tenants` | By cost | 13.5 | 10.3 | 16.6 | 58 | |
+| `large-results` | By operations | 38.8 | 33.1 | 56.6 | 214 | |
+| `large-results` | By cost | 14.9 | 19.8 | 22.4 | 92 | |
+| `overload-heavy-tenants` | By operations (invalid: generator 46 ms late) | 190 | 182 | 315 | 295 | 32,300 |
+| `overload-heavy-tenants` | By cost | 120 | 117 | 172 | 238 | 18,200 |
+
+A first version allowed one largest write and 1 s of reads every second. Boot p99 was 44 ms on a busy machine, so both now get about a third of that after a burst.
+A write is still applied in one step. Splitting it would need transactions that stay open across log entries, and was not built.
+
+The overload misses the goal of 1.5 times the usual latency, and the lower latency costs the heavy tenants almost half of their throughput. I guessed that refusing
+60,000 writes/s kept the controllers busy, and built a throttle in the client (commit e2352f8). Boot p99 was 101, 149 and 117 ms with it, and 142, 140 and 107 ms
+without, so it was removed. These controllers have one core, which stayed about 75% busy with three collections a second. The likely limit is that a write waits
+for 10 ms slices of compactions, snapshots and collections at each of its steps; that was not confirmed.
+
+## CPU time per write
+
+Applying a small write takes 15 to 24 µs on each replica, so five controllers need about 100 µs for it. The rest is paid per
+round: packets, fsyncs and wake-ups. These are two runs each of `BenchmarkController/Load/5000PerSecond` on 8 cores of a busy machine.
+
+| Proposal interval | All five controllers, µs per write | With rounds aligned by the wall clock |
+|---|---:|---:|
+| 2 ms | 845, 869 | |
+| 5 ms | 564, 500 | 462, 577 |
+| 10 ms | 465, 482 | 447, 458 |

@@ -3,6 +3,7 @@
 package admission
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -38,6 +39,8 @@ const (
 	minLongWriteCost      = 100 * time.Millisecond
 	longWriteDecaySeconds = 15
 	maxLongWriteUsage     = 5 * time.Second
+	// maxConcurrentLists keeps one tenant's burst of lists from occupying every core.
+	maxConcurrentLists = 2
 	// burstSeconds is the size of a tenant's token bucket of writes, in seconds of its quota.
 	burstSeconds = 2
 	// evictionSampleSize is the number of accounts that are checked for idleness when one is added.
@@ -82,6 +85,8 @@ type account struct {
 	// admissionCredit accumulates the fraction of the tenant's writes that an overload admits.
 	admissionCredit float64
 	writes          *rate.Limiter
+	// listSlots has an element for each list that is being produced. Only the class Read has it.
+	listSlots chan struct{}
 }
 
 func (a *account) decay(now time.Time) {
@@ -152,6 +157,26 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 	return Ticket{c, account, request, now}, nil
 }
 
+// AcquireListSlot waits for the tenant's earlier lists. It fails if their real
+// cost has used the tenant's share. Otherwise ReleaseListSlot must follow.
+func (t Ticket) AcquireListSlot(ctx context.Context) error {
+	select {
+	case t.account.listSlots <- struct{}{}:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	t.controller.mutex.Lock()
+	defer t.controller.mutex.Unlock()
+	if t.account.usage > maxShare.Seconds() {
+		t.ReleaseListSlot()
+		return ErrShareExceeded
+	}
+	return nil
+}
+
+// ReleaseListSlot lets the tenant's next list start.
+func (t Ticket) ReleaseListSlot() { <-t.account.listSlots }
+
 // Finish replaces the estimate by the real cost.
 func (t Ticket) Finish(cost time.Duration, now time.Time) {
 	t.controller.mutex.Lock()
@@ -206,6 +231,9 @@ func (c *Controller) getAccount(request Request, now time.Time) *account {
 		}
 		c.evictIdleAccounts(now)
 		found = &account{updateTime: now, class: request.Class}
+		if request.Class == Read {
+			found.listSlots = make(chan struct{}, maxConcurrentLists)
+		}
 		c.accounts[key] = found
 	}
 	quota := rate.Limit(request.WritesPerSecond)

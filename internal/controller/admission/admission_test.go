@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -162,4 +164,28 @@ func TestCounterBoundsEachTenant(t *testing.T) {
 	counter.Release(1, 3)
 	counter.Release(2, 2)
 	require.Empty(t, counter.counts)
+}
+
+func TestListsOfOneTenantTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var controller Controller
+		startList := func(tenant string) (Ticket, error) {
+			ticket, err := controller.Admit(Request{Tenant: tenant, Class: Read, Cost: time.Millisecond}, startTime)
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			return ticket, ticket.AcquireListSlot(ctx)
+		}
+		first, err := startList("heavy")
+		require.NoError(t, err)
+		for range maxConcurrentLists {
+			_, err = startList("heavy")
+		}
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		_, err = startList("light")
+		require.NoError(t, err)
+		first.ReleaseListSlot()
+		_, err = startList("heavy")
+		require.NoError(t, err)
+	})
 }

@@ -106,6 +106,9 @@ func (s *Store) reopenDatabase(cause error) (err error) {
 		FS:           failStop,
 		Logger:       pebblefs.NewLogger(slog.Default()),
 		MemTableSize: memTableSize,
+		// The store is seldom read, so it rewrites its tables less often than the default.
+		L0CompactionThreshold: 16,
+		L0StopWritesThreshold: 1000,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { failStop.RecordFailure(info.Details) },
 		},

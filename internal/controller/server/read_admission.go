@@ -51,7 +51,8 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 		}
 		cost := readCost + r.estimateQueryCost(tenantID, request.Any())
 		admitted := admission.Request{Tenant: formatName("", tenantID), Class: admission.Read, Cost: cost}
-		if page, isList := request.Any().(pageRequest); isList {
+		page, isList := request.Any().(pageRequest)
+		if isList {
 			itemCount := min(cmp.Or(page.GetPageSize(), input.DefaultPageSize), input.MaxPageSize)
 			admitted.Cost += time.Duration(itemCount) * listedItemCost
 		}
@@ -72,6 +73,13 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 			// A wait is idle for most of its time, so it does not count as work in progress.
 			finish(0)
 			return next(ctx, request)
+		}
+		if isList {
+			if err := ticket.AcquireListSlot(ctx); err != nil {
+				finish(0)
+				return nil, connect.NewError(connect.CodeResourceExhausted, err)
+			}
+			defer ticket.ReleaseListSlot()
 		}
 		response, err := next(ctx, request)
 		if err != nil {
