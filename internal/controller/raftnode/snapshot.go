@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// maxReplayDuration bounds the CPU time that a restart spends on the logs of all local shards.
+	// maxReplayDuration is the intended limit on the CPU time that a restart spends on the logs of all local shards.
 	maxReplayDuration = 4 * time.Second
-	// minApplyToSnapshotRatio overrides that bound under heavy load, so that snapshots stay a small part of the work.
-	minApplyToSnapshotRatio = 4
+	// maxEarlySnapshotFactor limits how much more often that limit makes a shard write snapshots, which delay the log's fsyncs.
+	maxEarlySnapshotFactor = 3
 )
 
 type snapshotState struct {
@@ -25,8 +25,6 @@ type snapshotState struct {
 	logSize uint64
 	// applyDuration is the time that the state machine has taken for those entries.
 	applyDuration time.Duration
-	// writeDuration is the time that the last snapshot took.
-	writeDuration time.Duration
 	// isRequested is set if a follower needs a more recent snapshot.
 	isRequested bool
 	isSendingTo map[uint64]bool
@@ -113,8 +111,11 @@ func (g *group) startSnapshotIfDue() {
 	threshold := max(e.node.config.SnapshotThreshold, state.current.GetFile().GetSize())
 	// Members differ by up to a quarter, so that a quorum's disks are not busy together.
 	threshold += threshold / 32 * (e.selfID % 8)
-	maxApplyDuration := max(maxReplayDuration/time.Duration(e.groupCount), minApplyToSnapshotRatio*state.writeDuration)
-	isDue := state.isRequested || state.logSize >= threshold || state.applyDuration >= maxApplyDuration
+	isSlowToReplay := state.applyDuration >= maxReplayDuration/time.Duration(e.groupCount)
+	if isSlowToReplay {
+		threshold /= maxEarlySnapshotFactor
+	}
+	isDue := state.isRequested || state.logSize >= threshold || state.applyDuration >= maxReplayDuration
 	// A replica that is starting needs the processor for its log.
 	if !isDue || e.isWritingSnapshot() || !g.isServing() && !state.isRequested {
 		return
@@ -147,7 +148,6 @@ func (g *group) writeSnapshot(captured capturedSnapshot) {
 		if e.snapshotWriter == g {
 			e.snapshotWriter = nil
 		}
-		g.snapshots.writeDuration = time.Since(startTime)
 		g.compactLog(captured.snapshot)
 	})
 }
