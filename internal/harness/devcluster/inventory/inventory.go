@@ -45,14 +45,14 @@ type Process struct {
 	// Address is a controller's API, a frontend's session, a gateway's underlay or a simhost's control address.
 	Address netip.AddrPort `yaml:"address"`
 	// FeedAddress is set for all but simhosts, and PeerAddress for controllers.
-	FeedAddress netip.AddrPort `yaml:"feed_address,omitempty"`
-	PeerAddress netip.AddrPort `yaml:"peer_address,omitempty"`
+	FeedAddress netip.AddrPort `yaml:"feed_address"`
+	PeerAddress netip.AddrPort `yaml:"peer_address"`
 	// DataDirectory is set for controllers and simhosts.
 	DataDirectory string `yaml:"data_directory,omitempty"`
 	// A simhost runs host-FirstHost and the following hosts, HostCount in all, on consecutive ports from FirstHostAddress.
 	FirstHost        int            `yaml:"first_host,omitempty"`
 	HostCount        int            `yaml:"host_count,omitempty"`
-	FirstHostAddress netip.AddrPort `yaml:"first_host_address,omitempty"`
+	FirstHostAddress netip.AddrPort `yaml:"first_host_address"`
 	// Arguments follow the path of the fathom binary.
 	Arguments []string `yaml:"arguments,flow"`
 }
