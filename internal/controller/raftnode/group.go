@@ -314,6 +314,7 @@ func isDeferrable(message *raftpb.Message) bool {
 
 // deliver routes a message that Raft has produced.
 func (g *group) deliver(message *raftpb.Message) {
+	g.yieldToCandidate(message)
 	switch {
 	case message.GetTo() == g.replicaID:
 		g.step(message)

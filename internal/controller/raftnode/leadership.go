@@ -73,7 +73,12 @@ func (g *group) rankVoters() []uint64 {
 // scheduleCampaign campaigns before the election timeout unless a leader appears.
 // Ranks stagger the candidates, and pre-vote protects a leader that is healthy.
 func (g *group) scheduleCampaign(excludedID uint64) {
-	ranked := removeID(g.rankVoters(), excludedID)
+	ranked := slices.DeleteFunc(g.rankVoters(), func(id uint64) bool {
+		p := g.engine.peers[getMemberID(id)]
+		isSilent := p != nil && p.health.report != nil &&
+			time.Since(p.health.receiptTime) > g.engine.node.config.ElectionTimeout/2
+		return isSilent || id == excludedID
+	})
 	rank := slices.Index(ranked, g.replicaID)
 	if rank < 0 {
 		return
@@ -82,6 +87,16 @@ func (g *group) scheduleCampaign(excludedID uint64) {
 		rank += len(ranked)
 	}
 	g.leadership.campaignTick = g.engine.tickCount + 1 + uint64(rank)*campaignStaggerTicks
+}
+
+// yieldToCandidate postpones this replica's campaign if message supports another. A vote needs two fsyncs, which can
+// outlast the stagger. A campaign in that time would depose the winner, and then lose for lack of its first entry.
+func (g *group) yieldToCandidate(message *raftpb.Message) {
+	isVote := message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp
+	if isVote && !message.GetReject() && g.leadership.campaignTick != 0 {
+		g.scheduleCampaign(message.GetTo())
+		g.leadership.campaignTick += electionTicks / 2
+	}
 }
 
 // handlePeerLoss reacts to silence or to a broken connection, which a killed process causes at once.
