@@ -25,7 +25,7 @@ const (
 	// ClientConfigFileName is the operator's client configuration in the cluster directory.
 	ClientConfigFileName = "client.yaml"
 	// DefaultTenantShardCount is the default Options.TenantShardCount.
-	DefaultTenantShardCount = 8
+	DefaultTenantShardCount = 30
 
 	formatVersion = 1
 )
