@@ -170,10 +170,12 @@ func (v *versionWaiter) waitForHosts(ctx context.Context, wait *versionWait, dea
 	lastProgress := time.Now()
 	for len(wait.pending) > 0 {
 		roundStart := time.Now()
+		wait.hasFrontendAnswered = false
 		if v.runWaitRound(ctx, wait, computeRoundTimeout(deadline)) {
 			lastProgress = time.Now()
 		}
-		if len(wait.pending) == 0 || !time.Now().Before(deadline) {
+		// A controller that is cut from the frontends gives up at once, so that the client asks another.
+		if len(wait.pending) == 0 || !wait.hasFrontendAnswered || !time.Now().Before(deadline) {
 			break
 		}
 		if !waitsForUnreachable && time.Since(lastProgress) > reconnectTime {

@@ -24,6 +24,9 @@ const (
 	dialTimeout = 900 * time.Millisecond
 	// rerouteTimeout is the silence after which a member looks for another path to a controller.
 	rerouteTimeout = 3 * feed.HeartbeatInterval
+	// replaceTimeout applies instead where a false alarm costs more than it could gain: to a new link along
+	// the same path, and while the first snapshots arrive. Replacing a link ends its queries and snapshots.
+	replaceTimeout = 1500 * time.Millisecond
 	// maxTunnelDelay bounds the time between two rounds of tunnel attempts.
 	maxTunnelDelay = 2 * time.Second
 )
@@ -50,7 +53,14 @@ func (c *Client) startRoute(ctx context.Context, address string) *route {
 // needsLink reports whether a link through relayAddress, or a direct one for "", would improve on the current one.
 func (r *route) needsLink(relayAddress string) bool {
 	current := r.current.Load()
-	return !current.isWorking(rerouteTimeout) || relayAddress == "" && current.relayAddress != ""
+	switch {
+	case current == nil, relayAddress == "" && current.relayAddress != "":
+		return true
+	case relayAddress == current.relayAddress, r.client.config.Subscriber.CheckReadiness() != nil:
+		return !current.isWorking(replaceTimeout)
+	default:
+		return !current.isWorking(rerouteTimeout)
+	}
 }
 
 func (r *route) maintainDirectLink(ctx context.Context) {
