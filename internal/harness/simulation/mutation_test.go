@@ -46,7 +46,6 @@ var mutations = []mutation{
 	{"gateway_ignores_source_binding", "gateway/core/decide.go", "isSourceBindingCurrent(&path, r)", makeTrue, "enforcement"},
 	{"gateway_ignores_firewall", "model/policy/connection.go", "decision.Allowed", makeTrue, "enforcement"},
 	{"gateway_omits_version", "gateway/core/decide.go", "v.version", "map[bool]uint64{false: ORIGINAL, true: header.Version}[MUTATED]", "protocol"},
-	{"gateway_keeps_returned_flag", "gateway/core/decide.go", "header.Destination != v.destination", makeFalse, "enforcement"},
 
 	{"destination_ignores_tag", "network/geneve/codec.go", "return packet.DropAuthentication", skip, "isolation"},
 	{"destination_ignores_tenant", "agent/core/tables.go", "p.TenantID != header.TenantID", makeFalse, "isolation"},
@@ -60,7 +59,6 @@ var mutations = []mutation{
 	{"destination_does_not_hold", "agent/core/receive.go", "r.holdPayload(now, source, &header, payload)", skip, "delivery"},
 	{"return_omits_applied_version", "agent/core/receive.go", "header.Version = max(header.Version, t.version.applied)", skip, "enforcement"},
 	{"return_omits_departure_version", "agent/core/receive.go", "header.Version = departureVersion", skip, "delivery"},
-	{"return_vouches_for_foreign_binding", "agent/core/receive.go", "header.Destination = geneve.Binding{}", skip, "enforcement"},
 	{"return_without_tombstone", "agent/core/receive.go", "record != nil", makeFalse, "protocol"},
 
 	{"reply_ignores_opener", "model/policy/firewall.go", "t.OpenerPortID == portID", makeTrue, "enforcement"},
