@@ -11,7 +11,7 @@ import (
 
 const (
 	flowColumns = "tenant port host local_prefix peer_port peer_host remote_prefix bytes_per_second age_ms"
-	dropColumns = "tenant reason rule location packet_count"
+	dropColumns = "tenant reason rule location host packet_count"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -1273,7 +1273,9 @@ type DropCounter struct {
 	Location    string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
 	PacketCount uint64 `protobuf:"varint,4,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
 	// The deny rule behind a gateway's firewall drops. Empty if no rule matched.
-	Rule          string `protobuf:"bytes,7,opt,name=rule,proto3" json:"rule,omitempty"`
+	Rule string `protobuf:"bytes,7,opt,name=rule,proto3" json:"rule,omitempty"`
+	// The host that dropped the packets. Only an operator sees it; other callers get the sum of all hosts.
+	Host          string `protobuf:"bytes,8,opt,name=host,proto3" json:"host,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1339,6 +1341,13 @@ func (x *DropCounter) GetPacketCount() uint64 {
 func (x *DropCounter) GetRule() string {
 	if x != nil {
 		return x.Rule
+	}
+	return ""
+}
+
+func (x *DropCounter) GetHost() string {
+	if x != nil {
+		return x.Host
 	}
 	return ""
 }
@@ -1471,13 +1480,14 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\funresponsive\x18\x03 \x03(\tR\funresponsive\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x04 \x01(\bR\n" +
-	"incomplete\"\x90\x01\n" +
+	"incomplete\"\xa4\x01\n" +
 	"\vDropCounter\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x1a\n" +
 	"\blocation\x18\x03 \x01(\tR\blocation\x12!\n" +
 	"\fpacket_count\x18\x04 \x01(\x04R\vpacketCount\x12\x12\n" +
-	"\x04rule\x18\a \x01(\tR\x04rule2\xd0\x02\n" +
+	"\x04rule\x18\a \x01(\tR\x04rule\x12\x12\n" +
+	"\x04host\x18\b \x01(\tR\x04host2\xd0\x02\n" +
 	"\x11DiagnosticService\x12K\n" +
 	"\tGetStatus\x12\x1b.fathom.v1.GetStatusRequest\x1a\x1c.fathom.v1.GetStatusResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x05Trace\x12\x17.fathom.v1.TraceRequest\x1a\x18.fathom.v1.TraceResponse\"\x03\x90\x02\x01\x12K\n" +

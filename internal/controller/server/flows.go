@@ -173,7 +173,7 @@ func (s *diagnosticService) ListDropCounters(
 	for role, location := range map[auth.Role]string{auth.RoleFrontend: locationHost, auth.RoleGateway: locationGateway} {
 		for answer := range s.members.queryMembers(ctx, role, query) {
 			answers = append(answers, answer)
-			sums.add(location, answer.response.GetDropCounters().GetCounters())
+			sums.add(getCaller(ctx), location, answer.response.GetDropCounters().GetCounters())
 		}
 	}
 	response := &fathomv1.ListDropCountersResponse{
@@ -185,16 +185,21 @@ func (s *diagnosticService) ListDropCounters(
 }
 
 type dropKey struct {
-	tenantID, ruleID uint64
-	reason, location string
+	tenantID, ruleID, hostID uint64
+	reason, location         string
 }
 
 // dropSums holds packet counts.
 type dropSums map[dropKey]uint64
 
-func (d dropSums) add(location string, counters []*queryv1.DropCounter) dropSums {
+// add keeps hosts apart only for an operator.
+func (d dropSums) add(caller caller, location string, counters []*queryv1.DropCounter) dropSums {
 	for _, counter := range counters {
-		d[dropKey{counter.GetTenantId(), counter.GetRuleId(), counter.GetReason(), location}] += counter.GetPacketCount()
+		key := dropKey{tenantID: counter.GetTenantId(), ruleID: counter.GetRuleId(), reason: counter.GetReason(), location: location}
+		if caller.isOperator() {
+			key.hostID = counter.GetHostId()
+		}
+		d[key] += counter.GetPacketCount()
 	}
 	return d
 }
@@ -204,7 +209,7 @@ func (s *Shards) describeDropCounters(ctx context.Context, sums dropSums) (count
 	keys := slices.SortedFunc(maps.Keys(sums), func(a, b dropKey) int {
 		return cmp.Or(
 			cmp.Compare(sums[b], sums[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason),
-			cmp.Compare(a.location, b.location),
+			cmp.Compare(a.location, b.location), cmp.Compare(a.hostID, b.hostID),
 		)
 	})
 	keys = keys[:min(len(keys), input.MaxPageSize)]
@@ -221,6 +226,9 @@ func (s *Shards) describeDropCounters(ctx context.Context, sums dropSums) (count
 			Tenant: names.getTenantName(key.tenantID), Reason: key.reason, Location: key.location, PacketCount: sums[key],
 			Rule: formatName(ruleNames[key.ruleID], key.ruleID),
 		})
+		if key.hostID != 0 {
+			counters[len(counters)-1].Host = s.getHostName(getCaller(ctx), key.hostID)
+		}
 	}
 	return counters
 }

@@ -172,7 +172,7 @@ func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequ
 		Host: catalog.DescribeHost(host), Connected: session.GetConnected(), Frontend: answer.member.Name,
 		PortCount: uint32(len(ports)), PacketKeySetVersion: session.GetPacketKeySetVersion(),
 		DirectRules:  s.shards.describeFlows(ctx, session.GetFlows()),
-		DropCounters: s.shards.describeDropCounters(ctx, dropSums{}.add(locationHost, session.GetDropCounters())),
+		DropCounters: s.shards.describeDropCounters(ctx, dropSums{}.add(getCaller(ctx), locationHost, session.GetDropCounters())),
 		StalenessMs:  s.shards.getStalenessMs(answer),
 	}
 	s.members.addHostStates(ctx, response.Host)

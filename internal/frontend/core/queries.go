@@ -9,12 +9,15 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 const (
 	defaultFlowLimit    = 1000
 	maxFlowLimit        = 10_000
 	maxDropCounterCount = 10_000
+	// maxHostDropCounterCount is the number of counters that name their host. It covers all those of one host.
+	maxHostDropCounterCount = sessioncodec.MaxDropCounters
 )
 
 // VisitSessions calls visit, from later calls of Poll, for the open and closed sessions that hold a tenant, or for all
@@ -217,14 +220,31 @@ func (s DropSums) Merge(other DropSums) {
 	}
 }
 
-// Encode returns the largest sums, in descending order.
-func (s DropSums) Encode() []*queryv1.DropCounter {
-	keys := slices.SortedFunc(maps.Keys(s), func(a, b dropKey) int {
-		return cmp.Or(cmp.Compare(s[b], s[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason))
+// sortKeys returns the keys in the descending order of their sums.
+func (s DropSums) sortKeys() []dropKey {
+	return slices.SortedFunc(maps.Keys(s), func(a, b dropKey) int {
+		return cmp.Or(
+			cmp.Compare(s[b], s[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason),
+			cmp.Compare(a.hostID, b.hostID),
+		)
 	})
-	var counters []*queryv1.DropCounter
+}
+
+// Encode returns the largest sums, in descending order. It first merges all but the very largest across hosts, so
+// that the totals of a large fleet stay complete.
+func (s DropSums) Encode() (counters []*queryv1.DropCounter) {
+	keys := s.sortKeys()
+	for _, key := range keys[min(len(keys), maxHostDropCounterCount):] {
+		packetCount := s[key]
+		delete(s, key)
+		key.hostID = 0
+		s[key] += packetCount
+	}
+	keys = s.sortKeys()
 	for _, key := range keys[:min(len(keys), maxDropCounterCount)] {
-		counters = append(counters, &queryv1.DropCounter{TenantId: key.tenantID, Reason: key.reason, PacketCount: s[key]})
+		counters = append(counters, &queryv1.DropCounter{
+			HostId: key.hostID, TenantId: key.tenantID, Reason: key.reason, PacketCount: s[key],
+		})
 	}
 	return counters
 }

@@ -13,12 +13,12 @@ import (
 
 // Limits of a host's reports.
 const (
-	maxDropCountersPerHost = 256
-	maxDiskErrorLength     = 200
-	maxDropReasonLength    = 64
+	maxDiskErrorLength  = 200
+	maxDropReasonLength = 64
 )
 
 type dropKey struct {
+	hostID   uint64
 	tenantID uint64
 	reason   string
 }
@@ -48,6 +48,9 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 	}
 	if report.DiskError != nil {
 		session.diskError = fmt.Sprintf("%.*s", maxDiskErrorLength, report.GetDiskError())
+	}
+	if len(report.DropCounters) == sessioncodec.MaxDropCounters {
+		clear(session.dropCounters)
 	}
 	for _, counter := range report.DropCounters {
 		session.recordDropCounter(counter)
@@ -95,8 +98,8 @@ func (s *Session) recordDropCounter(counter *sessionv1.DropCounter) {
 	if s.dropCounters == nil {
 		s.dropCounters = map[dropKey]uint64{}
 	}
-	key := dropKey{counter.TenantId, counter.Reason}
-	if _, found := s.dropCounters[key]; found || len(s.dropCounters) < maxDropCountersPerHost {
+	key := dropKey{s.hostID, counter.TenantId, counter.Reason}
+	if _, found := s.dropCounters[key]; found || len(s.dropCounters) < sessioncodec.MaxDropCounters {
 		s.dropCounters[key] = counter.PacketCount
 	}
 }

@@ -13,12 +13,11 @@
 package queryv1
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -1380,7 +1379,7 @@ func (x *DropCountersRequest) GetTenantId() uint64 {
 	return 0
 }
 
-// DropCountersResponse has a gateway's counters, or the sums over a frontend's
+// DropCountersResponse has a gateway's counters, or those of a frontend's
 // connected hosts, each since the start of the counting process. It holds the
 // largest 10,000.
 type DropCountersResponse struct {
@@ -1436,7 +1435,9 @@ type DropCounter struct {
 	Reason      string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	PacketCount uint64 `protobuf:"varint,3,opt,name=packet_count,json=packetCount,proto3" json:"packet_count,omitempty"`
 	// The deny rule of a gateway's firewall drops, or 0.
-	RuleId        uint64 `protobuf:"varint,6,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	RuleId uint64 `protobuf:"varint,6,opt,name=rule_id,json=ruleId,proto3" json:"rule_id,omitempty"`
+	// The host that dropped the packets, or 0 for a gateway.
+	HostId        uint64 `protobuf:"varint,7,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1495,6 +1496,13 @@ func (x *DropCounter) GetPacketCount() uint64 {
 func (x *DropCounter) GetRuleId() uint64 {
 	if x != nil {
 		return x.RuleId
+	}
+	return 0
+}
+
+func (x *DropCounter) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
 	}
 	return 0
 }
@@ -1990,12 +1998,13 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\x13DropCountersRequest\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\"P\n" +
 	"\x14DropCountersResponse\x128\n" +
-	"\bcounters\x18\x01 \x03(\v2\x1c.fathom.query.v1.DropCounterR\bcounters\"~\n" +
+	"\bcounters\x18\x01 \x03(\v2\x1c.fathom.query.v1.DropCounterR\bcounters\"\x97\x01\n" +
 	"\vDropCounter\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12!\n" +
 	"\fpacket_count\x18\x03 \x01(\x04R\vpacketCount\x12\x17\n" +
-	"\arule_id\x18\x06 \x01(\x04R\x06ruleId\"\x14\n" +
+	"\arule_id\x18\x06 \x01(\x04R\x06ruleId\x12\x17\n" +
+	"\ahost_id\x18\a \x01(\x04R\x06hostId\"\x14\n" +
 	"\x12TenantUsageRequest\"M\n" +
 	"\x13TenantUsageResponse\x126\n" +
 	"\atenants\x18\x01 \x03(\v2\x1c.fathom.query.v1.TenantUsageR\atenants\"q\n" +

@@ -7,12 +7,11 @@ package queryv1
 import (
 	binary "encoding/binary"
 	fmt "fmt"
-	io "io"
-	math "math"
-
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	io "io"
+	math "math"
 )
 
 const (
@@ -567,6 +566,7 @@ func (m *DropCounter) CloneVT() *DropCounter {
 	r.Reason = m.Reason
 	r.PacketCount = m.PacketCount
 	r.RuleId = m.RuleId
+	r.HostId = m.HostId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1736,6 +1736,9 @@ func (this *DropCounter) EqualVT(that *DropCounter) bool {
 		return false
 	}
 	if this.RuleId != that.RuleId {
+		return false
+	}
+	if this.HostId != that.HostId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3366,6 +3369,11 @@ func (m *DropCounter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HostId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HostId))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RuleId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RuleId))
 		i--
@@ -4392,6 +4400,9 @@ func (m *DropCounter) SizeVT() (n int) {
 	}
 	if m.RuleId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RuleId))
+	}
+	if m.HostId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HostId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7719,6 +7730,25 @@ func (m *DropCounter) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RuleId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostId", wireType)
+			}
+			m.HostId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HostId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
