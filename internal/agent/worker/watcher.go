@@ -42,9 +42,11 @@ func (w *watcher) setEvents(operation int, events uint32) error {
 func (w *watcher) run(serve func()) {
 	_ = w.connection.Read(func(uintptr) (isDone bool) { // Its only error is the close.
 		serve()
-		if w.isSuspended {
+		for w.isSuspended {
 			w.isSuspended = false
 			_ = w.setEvents(unix.EPOLL_CTL_MOD, unix.EPOLLIN) // A change of a registered socket cannot fail.
+			// A packet that arrived since the last read has caused no event.
+			serve()
 		}
 		return false
 	})
