@@ -137,6 +137,7 @@ func newClusterRecoverCommand() *cobra.Command {
 	command.Long = command.Short + ".\n\nUse it only when 'fathom status' says that the cluster cannot prove safety and the missing\n" +
 		"controllers will not return. Writes that only they hold are lost. Then start all survivors."
 	s.flags.StringVar(&config.DataDirectory, "data-dir", "", "the controller's data `directory`")
+	s.flags.StringVar(&backupPath, "backup", "", "backup `file` that supplies the shards of which no survivor has a replica")
 	s.flags.StringSliceVar(
 		&config.MemberNames,
 		"survivors",

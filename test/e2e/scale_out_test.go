@@ -91,6 +91,13 @@ func TestEveryControllerAnswersForEveryShard(t *testing.T) {
 	c.restoreBackup()
 	c.waitForPlacement()
 	n.bootVM(newPortCreation("after-restore", n.clientHost, n.getAddress(30)))
+
+	c.runCommand(0, "cluster", "backup", backupFileName)
+	c.kill(c.ListNames(inventory.Controller)...)
+	c.runCommand(0, "cluster", "recover", "--data-dir", c.getDataDirectory("controller-7"),
+		"--survivors", "controller-7", "--backup", backupFileName)
+	c.startProcesses("controller-7")
+	n.bootVM(newPortCreation("after-recovery", n.clientHost, n.getAddress(31)))
 }
 
 func TestShardsMoveUnderLoadWithoutAFailedWrite(t *testing.T) {

@@ -38,15 +38,15 @@ type Manifest struct {
 
 // Rule is an element of Manifest.Rules.
 type Rule struct {
-	Name           string     `yaml:"name"`
-	Direction      string     `yaml:"direction"`
-	Action         string     `yaml:"action"`
-	Priority       *decimal   `yaml:"priority,omitempty"`
-	Protocol       string     `yaml:"protocol,omitempty"`
-	Ports          stringList `yaml:"ports,flow,omitempty"`
-	RemotePrefixes stringList `yaml:"remote_prefixes,flow,omitempty"`
-	RemoteTags     stringList `yaml:"remote_tags,flow,omitempty"`
-	TargetTags     stringList `yaml:"target_tags,flow,omitempty"`
+	Name           string       `yaml:"name"`
+	Direction      string       `yaml:"direction"`
+	Action         string       `yaml:"action"`
+	Priority       *decimal     `yaml:"priority,omitempty"`
+	Protocol       protocolName `yaml:"protocol,omitempty"`
+	Ports          stringList   `yaml:"ports,flow,omitempty"`
+	RemotePrefixes stringList   `yaml:"remote_prefixes,flow,omitempty"`
+	RemoteTags     stringList   `yaml:"remote_tags,flow,omitempty"`
+	TargetTags     stringList   `yaml:"target_tags,flow,omitempty"`
 }
 
 // Route is an element of Manifest.Routes.
@@ -65,6 +65,17 @@ func (l *stringList) UnmarshalYAML(node *yaml.Node) error {
 		return nil
 	}
 	return node.Decode((*[]string)(l))
+}
+
+// protocolName refuses an empty string, which an unset template variable produces, and which would match everything.
+type protocolName string
+
+func (p *protocolName) UnmarshalYAML(node *yaml.Node) error {
+	if strings.TrimSpace(node.Value) == "" {
+		return errors.New("must be one protocol, or any")
+	}
+	*p = protocolName(node.Value)
+	return nil
 }
 
 // decimal refuses the octal, hexadecimal and fractional numbers that YAML accepts.

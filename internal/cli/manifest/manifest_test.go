@@ -185,6 +185,7 @@ func TestAmbiguousInputIsRefused(t *testing.T) {
 		`line 2: rules "": has no value`:       "tenant: acme\nrules:\n",
 		`remote_prefixes[0] "~": has no value`: replace("[10.0.0.0/8]", "[~]"),
 		"target_tag: unknown field":            replace("target_tags", "target_tag"),
+		`rules[1].protocol ""`:                 replace(": tcp", `: ""`),
 		`rules[1].protocol "!tcp"`:             replace(": tcp", ": !tcp"),
 		`rules[1].remote_prefixes "[]"`:        replace("[10.0.0.0/8]", "[]"),
 		`rules[1].ports "[]"`:                  replace("[22, 2200-2299]", "[]"),

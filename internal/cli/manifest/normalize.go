@@ -77,7 +77,7 @@ func (r Rule) checkEmptyMatches() error {
 
 func (r Rule) toMessage() *fathomv1.FirewallRule {
 	return &fathomv1.FirewallRule{
-		Name: r.Name, Direction: r.Direction, Action: r.Action, Priority: (*uint32)(r.Priority), Protocol: r.Protocol,
+		Name: r.Name, Direction: r.Direction, Action: r.Action, Priority: (*uint32)(r.Priority), Protocol: string(r.Protocol),
 		Ports: r.Ports, RemotePrefixes: r.RemotePrefixes, RemoteTags: r.RemoteTags, TargetTags: r.TargetTags,
 	}
 }
@@ -88,7 +88,7 @@ func convertRule(r *fathomv1.FirewallRule) Rule {
 		r.Direction,
 		r.Action,
 		(*decimal)(r.Priority),
-		r.Protocol,
+		protocolName(r.Protocol),
 		r.Ports,
 		r.RemotePrefixes,
 		r.RemoteTags,
