@@ -33,7 +33,7 @@ const (
 
 const (
 	// proposalInterval bounds the packets and fsyncs per second, whatever the write rate. See journal/raft-packets.md.
-	proposalInterval    = 2 * time.Millisecond
+	proposalInterval    = 5 * time.Millisecond
 	quorumCheckInterval = 100 * time.Millisecond
 	// maxQueueDelay is the wait after which a write is refused instead of proposed. It outlasts an election.
 	maxQueueDelay = maxStaleness + quorumCheckInterval
@@ -102,11 +102,16 @@ func (p *proposer) isIdle() bool {
 	return p.queue.Len()+len(p.proposals) == 0
 }
 
-// runProposers proposes the queued writes of all shards together, so that they share
-// packets and fsyncs, until ctx ends. A write that follows an idle interval does not wait.
+// runProposers proposes the queued writes of all shards together, so that they share packets and fsyncs, until ctx ends.
+// A client that sends one write at a time to an otherwise idle controller does not wait for a round.
 func (p *writePipeline) runProposers(ctx context.Context) {
+	quorumChecks := time.NewTicker(quorumCheckInterval)
+	defer quorumChecks.Stop()
 	var sends []func()
-	_ = p.hasQueuedWrites.RunCoalesced(ctx, proposalInterval, quorumCheckInterval, func() error {
+	for ctx.Err() == nil {
+		hasWork := p.hasQueuedWrites.Next()
+		wasConcurrent := p.pendingWriteCount.Load() > 1
+		roundTime := time.Now()
 		for _, proposer := range p.proposers[1:] {
 			sends = proposer.prepareProposals(sends)
 		}
@@ -114,8 +119,15 @@ func (p *writePipeline) runProposers(ctx context.Context) {
 			send()
 		}
 		sends = slices.Delete(sends, 0, len(sends))
-		return nil
-	})
+		select {
+		case <-hasWork:
+		case <-quorumChecks.C:
+		case <-ctx.Done():
+		}
+		if wasConcurrent || p.pendingWriteCount.Load() > 1 {
+			time.Sleep(proposalInterval - time.Since(roundTime))
+		}
+	}
 	for _, proposer := range p.proposers[1:] {
 		proposer.failAll(errStopping)
 	}

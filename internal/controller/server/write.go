@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -42,6 +43,8 @@ type writePipeline struct {
 	// proposers is indexed by shard index; element 0 is nil.
 	proposers       []*proposer
 	hasQueuedWrites notify.Signal
+	// pendingWriteCount counts the admitted writes without an answer.
+	pendingWriteCount atomic.Int64
 }
 
 func newWritePipeline(shards *Shards, members *memberQuerier, metrics *metrics, meter *usage.Meter) *writePipeline {
@@ -112,6 +115,7 @@ func (p *writePipeline) startWrite(
 		write.answer(&commandv1.Result{Error: newNotSavedError(err)})
 		return
 	}
+	p.pendingWriteCount.Add(1)
 	write.command = &commandv1.Write{
 		Header:        machine.NewHeader(request.GetTenant(), request.GetRequestId(), encoded, caller.GetId()),
 		Request:       encoded,
@@ -175,6 +179,7 @@ func (w *pendingWrite) answer(result *commandv1.Result) {
 
 // finish answers an admitted write, and charges cost to its tenant.
 func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
+	w.pipeline.pendingWriteCount.Add(-1)
 	w.ticket.Finish(cost, time.Now())
 	if result.GetWrite() != nil && w.runDry == nil {
 		w.pipeline.recordHops(result.GetWrite(), w.receiptTime)
