@@ -113,3 +113,11 @@ round: packets, fsyncs and wake-ups. These are two runs each of `BenchmarkContro
 | 2 ms | 845, 869 | |
 | 5 ms | 564, 500 | 462, 577 |
 | 10 ms | 465, 482 | 447, 458 |
+
+Five real 4-core machines with 24 subscribers gained much less, in one run each: 6.9 cores at 2 ms, 6.7 at 5 ms aligned and 6.3 at 10 ms aligned, with a
+write p99 of 48, 40 and 44 ms. We chose 5 ms, aligned. Applying a write takes about 60 µs there, which is 1.5 cores in all.
+
+## Shedding too early
+
+The overload runs above started shedding at 30 ms above the usual latency. On real machines that held five two-core controllers to 12,900 writes/s at about
+one core each. Unless a backlog is growing fast, shedding now starts at 100 ms, and aims at the usual latency only while it refuses at least 45% of the load.

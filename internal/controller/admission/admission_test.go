@@ -189,3 +189,12 @@ func TestListsOfOneTenantTakeTurns(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestSheddingEndsIfTheWholeLoadFitsAtAHigherLatency(t *testing.T) {
+	const load = 1.0
+	control := overloadControl{usualLatency: 0.003, budget: 0.6 * load, savedFraction: 0.6}
+	for range 20 {
+		control.adjustBudget(0.05)
+	}
+	require.Greater(t, control.budget, load)
+}

@@ -11,12 +11,14 @@ const (
 	// maxSmallWriteCost bounds the writes whose latency is measured. A larger one is slow by itself.
 	maxSmallWriteCost = time.Millisecond
 
-	// Shedding starts when the latency has been slowLatencyExcess above its usual value for sustainedDuration, which
-	// outlasts an election or a stall. If the load has just risen by surgeFactor, surgeDuration is enough.
-	slowLatencyExcess = 30 * time.Millisecond
-	sustainedDuration = 1500 * time.Millisecond
-	surgeFactor       = 1.5
-	surgeDuration     = 200 * time.Millisecond
+	// A slow period lasts while the latency is slowLatencyExcess above its usual value. Shedding starts when the
+	// excess has been above toleratedLatencyExcess for sustainedDuration of it, which outlasts an election or a stall.
+	// It starts after surgeDuration if the load has just risen by surgeFactor, and exceeds what is saved by as much.
+	slowLatencyExcess      = 30 * time.Millisecond
+	toleratedLatencyExcess = 100 * time.Millisecond
+	sustainedDuration      = 1500 * time.Millisecond
+	surgeFactor            = 1.5
+	surgeDuration          = 150 * time.Millisecond
 	// toleratedLag is the lag of frontends and gateways that does not count as latency.
 	toleratedLag = 100 * time.Millisecond
 	// recoveryDuration without a refusal ends the shedding.
@@ -25,11 +27,16 @@ const (
 	// Shedding keeps the latency within this factor or this excess of its usual value.
 	latencyFactor = 1.5
 	latencyExcess = 5 * time.Millisecond
+	// If more than this fraction of the load is saved, the cluster may be able to save
+	// all of it, so the budget grows until the latency is toleratedLatencyExcess above its usual value.
+	mildOverloadFraction = 0.55
 	// In each interval the budget changes by one of these factors.
 	budgetIncrease = 1.05
 	budgetDecrease = 0.9
 	// usualWeight is the weight of one interval in the usual latency and load.
 	usualWeight = 0.01
+	// recentWeight is its weight in the saved fraction.
+	recentWeight = 0.2
 
 	// These costs per second, about 2,500 and 10 small writes, are admitted in total
 	// and for each tenant at any latency, which may have another cause than load.
@@ -51,6 +58,8 @@ type intervalStatistics struct {
 
 // slowPeriod sums the latest consecutive intervals of high latency.
 type slowPeriod struct {
+	// intolerableDuration is the time above toleratedLatencyExcess, less the later time below it.
+	intolerableDuration       time.Duration
 	duration                  time.Duration
 	offeredCost, finishedCost float64
 }
@@ -68,6 +77,8 @@ type overloadControl struct {
 
 	isShedding      bool
 	lastRefusalTime time.Time
+	// savedFraction is the recent ratio of finished to offered cost.
+	savedFraction float64
 	// budget and share are costs per second, for all tenants and for each.
 	budget, share float64
 }
@@ -108,6 +119,9 @@ func (o *overloadControl) finishInterval(now time.Time) {
 	duration := min(now.Sub(o.interval.startTime), 2*measurementInterval)
 	load := o.interval.offeredCost / now.Sub(o.interval.startTime).Seconds()
 	o.isShedding = o.isShedding && now.Sub(o.lastRefusalTime) < recoveryDuration
+	if o.interval.offeredCost > 0 {
+		o.savedFraction += recentWeight * (min(1, o.interval.finishedCost/o.interval.offeredCost) - o.savedFraction)
+	}
 	if o.interval.latencyCount > 0 || o.replicaLag > toleratedLag {
 		latency := max(0, o.replicaLag-toleratedLag).Seconds()
 		if o.interval.latencyCount > 0 {
@@ -136,10 +150,16 @@ func (o *overloadControl) detectOverload(latency, load float64, duration time.Du
 		return false
 	}
 	o.slow.duration += duration
+	if latency > o.usualLatency+toleratedLatencyExcess.Seconds() {
+		o.slow.intolerableDuration += duration
+	} else {
+		o.slow.intolerableDuration = max(0, o.slow.intolerableDuration-duration)
+	}
 	o.slow.offeredCost += o.interval.offeredCost
 	o.slow.finishedCost += o.interval.finishedCost
 	hasLoad := o.slow.offeredCost/o.slow.duration.Seconds() > minBudget.Seconds()
-	return hasLoad && (o.slow.duration >= sustainedDuration || isSurge && o.slow.duration >= surgeDuration)
+	isBacklogGrowing := o.slow.offeredCost > surgeFactor*o.slow.finishedCost
+	return hasLoad && (o.slow.intolerableDuration >= sustainedDuration || isSurge && isBacklogGrowing && o.slow.duration >= surgeDuration)
 }
 
 func (o *overloadControl) updateUsualLatency(latency float64) {
@@ -160,8 +180,12 @@ func (o *overloadControl) startShedding(now time.Time) {
 }
 
 func (o *overloadControl) adjustBudget(latency float64) {
+	targetLatency := max(latencyFactor*o.usualLatency, o.usualLatency+latencyExcess.Seconds())
+	if o.savedFraction > mildOverloadFraction {
+		targetLatency = o.usualLatency + toleratedLatencyExcess.Seconds()
+	}
 	switch {
-	case latency <= max(latencyFactor*o.usualLatency, o.usualLatency+latencyExcess.Seconds()):
+	case latency <= targetLatency:
 		o.budget *= budgetIncrease
 	case latency < budgetDecrease*o.lastLatency:
 		// The backlog is draining already.

@@ -103,6 +103,7 @@ func (p *proposer) isIdle() bool {
 }
 
 // runProposers proposes the queued writes of all shards together, so that they share packets and fsyncs, until ctx ends.
+// Rounds start at multiples of proposalInterval on the wall clock, so that those of other leaders coincide with them.
 // A client that sends one write at a time to an otherwise idle controller does not wait for a round.
 func (p *writePipeline) runProposers(ctx context.Context) {
 	quorumChecks := time.NewTicker(quorumCheckInterval)
@@ -125,7 +126,7 @@ func (p *writePipeline) runProposers(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		if wasConcurrent || p.pendingWriteCount.Load() > 1 {
-			time.Sleep(proposalInterval - time.Since(roundTime))
+			time.Sleep(min(proposalInterval, time.Until(roundTime.Truncate(proposalInterval).Add(proposalInterval))))
 		}
 	}
 	for _, proposer := range p.proposers[1:] {
