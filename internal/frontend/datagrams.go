@@ -56,9 +56,9 @@ func openDatagramPorts(address netip.AddrPort, loopCount int) (ports []*datagram
 }
 
 // queueUpdate adds the update of output to the next flush of the writer, and returns its size.
-func (p *datagramPort) queueUpdate(now time.Duration, frontend *core.Frontend, output core.Output) int {
+func (p *datagramPort) queueUpdate(now time.Duration, output core.Output) int {
 	length := output.Message.Update.SizeVT() + sessiondatagram.Overhead
-	datagram := p.writer.Allocate(p.socket, frontend.FindHostAddress(output.Session.HostID()), length)
+	datagram := p.writer.Allocate(p.socket, output.Session.GetAddress(), length)
 	output.Session.Transport.(*hostConnection).codec.Seal(datagram, output.Message.Update)
 	p.lastSentAt = now
 	return length

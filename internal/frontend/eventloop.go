@@ -173,7 +173,7 @@ func (l *eventLoop) runSteps(startedAt time.Duration) time.Duration {
 			return now
 		case output.IsDatagram:
 			datagramCount++
-			l.sentByteCount.Add(uint64(l.datagrams.queueUpdate(now, l.server.core, output)))
+			l.sentByteCount.Add(uint64(l.datagrams.queueUpdate(now, output)))
 		case output.Session != nil:
 			connection := output.Session.Transport.(*hostConnection)
 			if output.Retransmission != nil {

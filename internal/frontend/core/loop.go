@@ -102,8 +102,10 @@ func (l *Loop) tick(now time.Duration) {
 	l.lateness.tick(now, l.counters.LateMessageCount)
 	l.scheduler.deleteIdleQueues()
 	l.scheduler.overdueBefore = 0
+	l.scheduler.promotedBefore = 0
 	if l.frontend.membership.hasGatewayCapacity() {
 		l.scheduler.overdueBefore = now - maxRuleStaleness
+		l.scheduler.promotedBefore = now - maxRuleStaleness/3
 	}
 }
 

@@ -66,7 +66,7 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 		session.recordAcknowledgement(l.scheduler.now, report.AcknowledgedSequence)
 		l.tenants.deleteRemovedEntries(session)
 		l.unblockTasks(session)
-		l.versions.advanceTimer(session)
+		l.scheduler.timers.setKey(session, l.versions.computeTimer(session))
 	}
 	l.waits.handleProgress(session)
 }

@@ -58,13 +58,13 @@ type workQueue struct {
 func (q *workQueue) getHeapPosition() *heapPosition { return &q.position }
 
 // selectClass returns the class of the next task, or classCount if there is none, and the time at which it may run.
-func (q *workQueue) selectClass(overdueBefore time.Duration) (selected class, readyAt time.Duration) {
+func (q *workQueue) selectClass(promotedBefore time.Duration) (selected class, readyAt time.Duration) {
 	for selected < classCount && len(q.tasks[selected]) == 0 {
 		selected++
 	}
 	idleTasks := q.tasks[classIdleRules]
 	switch {
-	case selected > classRules && len(idleTasks) > 0 && idleTasks[0].queuedAt < overdueBefore:
+	case selected > classRules && len(idleTasks) > 0 && idleTasks[0].queuedAt < promotedBefore:
 		return classIdleRules, q.budget.getReadyTime(tenantBurst)
 	case selected == classIdleRules:
 		return selected, q.budget.getReadyTime(tenantIdleBurst)
@@ -80,6 +80,8 @@ type scheduler struct {
 	now time.Duration
 	// overdueBefore is the time before which a direct rule must have become stale to be withdrawn unresolved.
 	overdueBefore time.Duration
+	// Tasks of classIdleRules from before promotedBefore precede new offloads, so that those make no rule overdue.
+	promotedBefore time.Duration
 
 	queues map[uint64]*workQueue
 	// runnable is keyed by virtual time, and throttled by the time at which the budget allows the next task.
@@ -152,7 +154,7 @@ func (s *scheduler) updateQueue(queue *workQueue) {
 	} else {
 		s.runnable.remove(queue)
 	}
-	next, readyAt := queue.selectClass(s.overdueBefore)
+	next, readyAt := queue.selectClass(s.promotedBefore)
 	queue.isThrottled = readyAt > s.now
 	switch {
 	case next == classCount:
@@ -188,7 +190,7 @@ func (s *scheduler) startStep() (*workQueue, task) {
 	if queue == &s.timerQueue {
 		return queue, task{session: s.timers.getMin(), queuedAt: s.timers.getMinKey()}
 	}
-	selected, _ := queue.selectClass(s.overdueBefore)
+	selected, _ := queue.selectClass(s.promotedBefore)
 	next := queue.tasks[selected][0]
 	queue.tasks[selected][0] = task{}
 	queue.tasks[selected] = queue.tasks[selected][1:]

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"net/netip"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -34,6 +35,7 @@ type Session struct {
 	Transport any
 
 	hostID        uint64
+	address       netip.AddrPort
 	listIndex     int
 	timerPosition heapPosition
 	times         sessionTimes
@@ -109,6 +111,9 @@ type roundTrip struct {
 
 // HostID returns the ID of the session's host.
 func (s *Session) HostID() uint64 { return s.hostID }
+
+// GetAddress returns the underlay address of the host of an active session.
+func (s *Session) GetAddress() netip.AddrPort { return s.address }
 
 func (s *Session) getListIndex() *int { return &s.listIndex }
 

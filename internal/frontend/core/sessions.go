@@ -193,6 +193,7 @@ func (t *sessionTable) checkPositions(session *Session) {
 
 // markWholeSlice makes the session's next update replace the host's ports and versions.
 func (t *sessionTable) markWholeSlice(session *Session) {
+	session.address = t.frontend.FindHostAddress(session.hostID)
 	session.needsReplace = true
 	session.hasPortChange = true
 	session.dirtyParts |= partPacketKeys
@@ -214,6 +215,7 @@ func (t *sessionTable) handleHostChange(hostID uint64) {
 	if session == nil {
 		return
 	}
+	session.address = t.frontend.FindHostAddress(hostID)
 	if refusal := t.checkFencing(hostID); refusal != nil {
 		t.refuseSession(session, refusal)
 	}
