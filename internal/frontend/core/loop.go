@@ -170,6 +170,11 @@ func (l *Loop) takeHops(update *sessionv1.Update) []Hop {
 
 func (l *Loop) chargeStep(queue *workQueue, output Output) {
 	byteCount := output.Message.SizeVT()
+	update := output.Message.GetUpdate()
+	if update != nil && !update.Replace &&
+		len(update.Ports)+len(update.Departures)+len(update.Rules)+len(update.RemovedRules) > 0 {
+		l.counters.SliceUpdateByteCount += uint64(byteCount)
+	}
 	sendCost := time.Duration(byteCount) * byteCost
 	if output.IsDatagram {
 		sendCost += datagramCost

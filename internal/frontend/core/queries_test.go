@@ -168,6 +168,6 @@ func TestHostAndFlowQueries(t *testing.T) {
 	sums := DropSums{}
 	f.visitSessions(f.web.TenantId, func(session *Session) { sums.AddSession(session, f.web.TenantId) })
 	counters := sums.Encode()
-	require.Len(t, counters, 1)
-	require.EqualValues(t, 15, counters[0].PacketCount)
+	require.Len(t, counters, len(f.hosts))
+	require.EqualValues(t, 5, counters[0].PacketCount)
 }

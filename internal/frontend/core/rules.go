@@ -36,6 +36,9 @@ type directRule struct {
 	isRemoved bool
 	sent      ruleResult
 
+	// A resolution before repeatedUntil counts as repeated.
+	repeatedUntil time.Duration
+
 	listIndex int
 	portLinks [2]portLink
 }
@@ -100,6 +103,7 @@ type directRules struct {
 	hops []Hop
 	// maxTenantSetBytes is this loop's part of maxSetBytesPerTenant.
 	maxTenantSetBytes int
+	loopCount         int
 	refreshBurst      time.Duration
 	count             int
 }
@@ -112,6 +116,7 @@ func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters) direc
 		resolver:          ruleResolver{state: f.state},
 		invalidator:       ruleInvalidator{scheduler: scheduler, byPort: map[uint64]indexedList[*portLink]{}},
 		refreshBurst:      f.config.RefreshBurst * refreshShareDivisor,
+		loopCount:         f.config.LoopCount,
 		maxTenantSetBytes: maxSetBytesPerTenant / f.config.LoopCount,
 	}
 }
@@ -385,10 +390,7 @@ func (d *directRules) refreshRule(rule *directRule, update *sessionv1.Update) (b
 	if d.shouldNarrow(rule) {
 		result = rule.narrow(result)
 	}
-	if rule.isCoverageExact {
-		cost := min(d.scheduler.readStopwatch()-startedAt, maxChargedStepDuration) + frameCost
-		entry.tenant.rules.refreshBudget.charge(d.scheduler.now, cost*refreshShareDivisor)
-	}
+	d.chargeResolution(rule, min(d.scheduler.readStopwatch()-startedAt, maxChargedStepDuration))
 	rule.dependency = dependency
 	rule.isStale = false
 	previousSetCount := len(update.PermissionSets)
@@ -402,9 +404,26 @@ func (d *directRules) refreshRule(rule *directRule, update *sessionv1.Update) (b
 		d.sendRule(rule, result, update)
 	}
 	for _, set := range update.PermissionSets[previousSetCount:] {
-		byteCount += set.SizeVT()
+		byteCount += len(set.Forward) + len(set.Reply) + len(set.Denied) // Most differences take one byte.
 	}
 	return byteCount
+}
+
+// chargeResolution charges what the resolution of a stale rule costs beyond its step's duration.
+func (d *directRules) chargeResolution(rule *directRule, duration time.Duration) {
+	now := d.scheduler.now
+	tenant := rule.entry.tenant
+	switch {
+	case rule.isCoverageExact:
+		tenant.rules.refreshBudget.charge(now, (duration+frameCost)*refreshShareDivisor)
+	case rule.sent == ruleResult{} || rule.exactVersion == noVersionLimit:
+	default:
+		if now < rule.repeatedUntil && duration > maxCheapResolution {
+			cost := (duration - maxCheapResolution) * repeatedShareDivisor * time.Duration(d.loopCount)
+			d.scheduler.queues[tenant.id].budget.charge(now, min(cost, tenantBurst))
+		}
+		rule.repeatedUntil = now + repetitionInterval
+	}
 }
 
 func (d *directRules) sendRule(rule *directRule, result ruleResult, update *sessionv1.Update) {

@@ -111,7 +111,6 @@ func (b *updateBuilder) appendSliceChange(next task) bool {
 		counters.ReplaceUpdateCount++
 	} else if hasChange {
 		counters.SliceUpdateCount++
-		counters.SliceUpdateByteCount += uint64(update.SizeVT())
 	}
 	return true
 }
