@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -28,10 +29,12 @@ type SubscriberConfig struct {
 // CheckReadiness and the methods that return a staleness never wait for the sink.
 type Subscriber struct {
 	freshness
-	name          string
-	changed       notify.Signal
-	status        atomic.Pointer[model.FeedStatus]
-	lastBarrierID atomic.Uint64
+	name    string
+	changed notify.Signal
+	status  atomic.Pointer[model.FeedStatus]
+	// relayedMembership is from another member, and has only the controllers.
+	relayedMembership atomic.Pointer[feedv1.Membership]
+	lastBarrierID     atomic.Uint64
 
 	// mutex is held during calls of the sink.
 	mutex sync.Mutex
@@ -110,6 +113,9 @@ func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 	for _, frame := range frames {
 		upstream.recordFrame(s.clock, frame)
 		s.selector.receiveFrame(s.clock, upstream, frame)
+		if addresses := frame.Membership.GetControllerFeedAddresses(); len(addresses) > 0 && !upstream.IsController {
+			s.relayedMembership.Store(frame.Membership)
+		}
 		hasHeartbeat = hasHeartbeat || frame.Heartbeat != nil
 	}
 	s.applier.applyReceived()
@@ -168,6 +174,11 @@ func (s *Subscriber) recordFreshness(upstream *Upstream, receivedAt time.Time) {
 
 // GetStatus returns the latest status.
 func (s *Subscriber) GetStatus() model.FeedStatus { return *s.status.Load() }
+
+// ListControllers returns the controllers' feed addresses, as a controller or, until then, another member named them.
+func (s *Subscriber) ListControllers() []string {
+	return cmp.Or(s.GetStatus().Membership, s.relayedMembership.Load()).GetControllerFeedAddresses()
+}
 
 // WaitUntilReady returns when CheckReadiness returns nil or ctx ends.
 func (s *Subscriber) WaitUntilReady(ctx context.Context) error {

@@ -115,7 +115,7 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 
 // updateRoutes starts a route to each known controller, and stops those to controllers that are gone.
 func (c *Client) updateRoutes(ctx context.Context) {
-	learned := c.config.Subscriber.GetStatus().Membership.GetControllerFeedAddresses()
+	learned := c.config.Subscriber.ListControllers()
 	addresses := slices.Concat(c.config.Controllers, learned)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

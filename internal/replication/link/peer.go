@@ -75,10 +75,23 @@ func (c *Client) ServePeers(ctx context.Context, listener net.Listener, source *
 		case hello.TunnelTarget != "":
 			err = c.serveTunnel(ctx, conn, &hello)
 		default:
-			err = newDownlink(conn).serve(ctx, source)
+			err = c.newPeerDownlink(conn).serve(ctx, source)
 		}
 		slog.Debug("connection ended", "member", conn.Peer.String(), "tunnel_target", hello.TunnelTarget, "error", err)
 	})
+}
+
+// newPeerDownlink returns a link whose first frame names the controllers, because all that the peer is configured
+// with may have been replaced.
+func (c *Client) newPeerDownlink(conn *wire.Conn) *downlink {
+	addresses := c.config.Subscriber.ListControllers()
+	unsent := &feedv1.Membership{ControllerFeedAddresses: addresses}
+	added := newDownlink(conn)
+	added.completeFrame = func(frame *feedv1.Frame) {
+		frame.Membership = unsent
+		unsent = nil
+	}
+	return added
 }
 
 // serveTunnel connects conn to a controller along this member's own path. It serves only a controller
