@@ -59,9 +59,11 @@ func (v *versionWaiter) waitForEpoch(
 		if epoch != wait.position.Epoch {
 			return nil, newError(connect.CodeUnavailable, "the cluster is starting a new epoch")
 		}
+		// No previous epoch knows a tenant that was created in this one.
+		mayBeOnAnyHost := wait.isWholeTenant && model.CounterOfID(wait.tenantID) < epoch
 		hostIDs = slices.DeleteFunc(hostIDs, func(hostID uint64) bool {
 			_, isAwaited := wait.pending[hostID]
-			return !isAwaited && !wait.isWholeTenant
+			return !isAwaited && !mayBeOnAnyHost
 		})
 		if len(hostIDs) < len(pendingIDs) {
 			lastProgressAt = time.Now()
