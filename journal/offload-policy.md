@@ -42,3 +42,5 @@ About 0.5% of its packets were reordered, because direct packets overtake the ga
 
 On a machine so starved that 80 to 90% of packets were sent late, `incast` had 92,000 to 231,000 violations of delivery and transition under the three policies, and `flat` 582 under
 `fixed`. Stalled hosts miss confirmations, so paths changed 20 times as often. Those runs are invalid, and where the packets were lost was not traced.
+
+`fixed` served only for this comparison and was deleted. Commit `4feb2a7` has it.

@@ -3,6 +3,8 @@
 A change that leaves a host's slice alone reaches it with the next coalesced message. The interval sets both the version latency and the control plane's
 largest cost.
 
+## One interval for all
+
 `workloads/one-frontend.yaml --scale 0.0335` (6,700 hosts) at commit `3a4b575`, one 15 s run each, side by side on a 32-core machine that had some CPU steal:
 
 | Interval and transport | Version p50 / p99, ms | Frontend cores | Simulator cores |
@@ -35,3 +37,28 @@ The interval doubles at 20,000 changes/s and triples at 40,000. Together with re
 
 Other roles changed between those commits too. The cost is that one tenant above 20,000 changes/s lengthens every tenant's interval. At 15,000/s
 (`flood.yaml --scale 0.05`) both commits had a p99 of 175 ms.
+
+## Three classes of versions
+
+One interval for all could not suit both sizes of frontend tier. In the full fleet, 45 frontends used 36 cores at 160 ms. Twelve were overloaded at 160 ms,
+and at 1 s used 10.5 cores, but then `rule create --wait` took 1.1 s. The rules above were therefore replaced: small tenants' versions and awaited
+versions are sent at once, and the rest shares an eighth of each core. That gives 140 ms for 4,400 hosts on 4 cores, and 700 ms for 11,100 on 2.
+
+`workloads/one-frontend.yaml --scale 0.055` (11,000 hosts, two loops), one 20 s run on 8 cores of a busy machine:
+
+| p50 / p99, ms | Small tenants | Mid-size | Largest (2,200 ports) |
+|---|---|---|---|
+| Version | 12 / 42 | 179 / 649 | 245 / 659 |
+| In force | 16 / 57 | 25 / 83 | 38 / 65, of 10 samples |
+
+A host's next message is again due one interval after its last, with jitter in place of the fixed slot, so that a prompt message replaces a coalesced one.
+A wait is registered with one pending host at a time, so a report costs nothing for the waits that other hosts delay. The controller's first query now waits
+at the frontends and names no host. Before, it polled once and then sent up to 30,000 host IDs to every frontend.
+
+## Roofline
+
+That run sent 22,700 version messages a second on 0.53 cores, or 23 µs each. System calls took a third of that, which is the floor for this number of
+messages: 0.16 cores, or 2.9 for 200,000 hosts. Most of the rest was cache misses on sessions that are visited twice a second: a report's tenant lookups (7%),
+the timer heap (6%) and the cipher's state. Dense maps, a cached address and one timer step fewer per message followed; their gains were not measured separately.
+
+Detection is 40 of an offload's 47 ms at the median. A smaller bucket would shorten it, but would offload every connection that sends a certificate chain, so it stays.
