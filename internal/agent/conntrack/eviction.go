@@ -91,6 +91,9 @@ func (t *Table) evictEntry(now time.Duration) {
 		}
 		index = t.evictor.drawIndex(len(entries))
 	}
-	t.evictionCount++
+	// The loss of the port's own unanswered attempt costs nothing, because the marks of the answer restore its entry.
+	if !entries[victimIndex].Value.isUnanswered() {
+		t.evictionCount++
+	}
 	t.removeAt(victimIndex)
 }
