@@ -64,3 +64,9 @@ counters each second. Bypassing the qdisc was rejected by reading: the kernel th
 With one MAC per port, a VM and its macvlan container took each other's packets. Learning per address leaves a silent second address unknown,
 so a packet now waits up to 50 ms for the answer to a query. The same wait covers packets that the host releases before the attachment has heard of
 its port. An address that receives and never sends is queried once a second, which finds one that moved without an announcement.
+
+## Jumbo frames
+
+The underlay MTU is stored with the cluster's packet keys, which every snapshot, backup and rotation already carries, and reaches a host in each of its ports.
+One direct TCP stream of `BenchmarkIperf` on 8 cores of a busy machine reached 7.8 to 7.9 Gbit/s with an MTU of 1,500, and 10.6 to 11.7 with 9,000, in three
+alternating runs. The agents' CPU time per GB fell from 3.7 s to 2.7 s.

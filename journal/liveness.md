@@ -61,6 +61,9 @@ a delay of 300 ms for 3 s, and then all had 100 ms for 8 s. Both runs were inval
 | Lost packets | 0 | 0 |
 | Boot p99, ms | 271 | 602 |
 
+The cause of the slower boots was not established. The second run was the first on a restarted cluster. Looking for a cause also found that a delayed host reported
+gateways whose answers were only late, which makes frontends resend pools. That is fixed and has a test, but the runs were not repeated.
+
 An earlier pair is left out of the table: a partition of one gateway was still in force during its run with the fixed timeout (21,891 changes,
 against 2,926). Without added delay, the whole workload was valid and lost none of 4,995,572 packets. `delayed-host.yaml` now has one change per flow.
 

@@ -108,6 +108,8 @@ func (sums metricSums) addServer(s *server) {
 		s.listener.rejectedCount.Load())
 	s.follower.RLock()
 	defer s.follower.RUnlock()
+	sums.addCounter("gateway_suspicions_total", "Announcements that hosts cannot reach a gateway.",
+		s.core.GetGatewaySuspicionCount())
 	sums.addCounter("changes_total", "Tenant changes applied to the replica.", s.core.GetChangeCount())
 	sums.addGauge("offload_threshold_bytes_per_second", "Rate at which a flow is offloaded.", int(s.core.GetOffloadRate()))
 }

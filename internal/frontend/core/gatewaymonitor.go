@@ -37,8 +37,12 @@ type gatewayMonitor struct {
 	now           time.Duration
 	checkInterval time.Duration
 	// suspicions is keyed by the hash of a gateway's address.
-	suspicions map[uint64]gatewaySuspicion
+	suspicions     map[uint64]gatewaySuspicion
+	suspicionCount uint64
 }
+
+// GetGatewaySuspicionCount returns how often the frontend has named a gateway to its hosts as suspected.
+func (f *Frontend) GetGatewaySuspicionCount() uint64 { return f.membership.monitor.suspicionCount }
 
 // monitorGateways takes the reports of all loops, and tells the hosts what follows from them.
 func (f *Frontend) monitorGateways() {
@@ -82,6 +86,7 @@ func (m *gatewayMonitor) addReport(report gatewayReport, sessionCount int) bool 
 	isNew := (isSecondReport || sessionCount < minSessionsForSecondReport) && !m.isAnnounced(suspicion.announcedAt)
 	if isNew {
 		suspicion.announcedAt = m.now
+		m.suspicionCount++
 	}
 	suspicion.reporterID = report.hostID
 	suspicion.reportedAt = m.now

@@ -46,6 +46,7 @@ func TestReportsOfTwoHostsSuspectAGatewayWithoutRemovingIt(t *testing.T) {
 	}
 	require.True(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 3}, sessionCount))
 	require.False(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 4}, sessionCount))
+	require.EqualValues(t, 1, m.monitor.suspicionCount)
 	pool, hash := m.orderGateways(1)
 	require.Equal(t, []uint32{1}, pool.SuspectedIndexes)
 	require.Equal(t, initial.Addresses, pool.Addresses)
