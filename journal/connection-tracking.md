@@ -8,27 +8,59 @@ connections. A deleted rule must end established connections, and a reused addre
 | Option | Consequence |
 |---|---|
 | An entry is a permission, revalidated when rules change | Hosts need the rules, so a rule change reaches 30,000 hosts. Not built. |
-| Both hosts record each connection | Twice the entries, and a scan fills the sender's own table. Not built. |
-| An entry only names the port that opened the connection; whoever decides a reply checks the opening direction against current rules | In use. No change touches the table, and the opener's next packet recreates a lost entry. |
+| Only delivered packets make entries, and an entry names the opener's port (4feb2a7) | Tests with kernel TCP and allow lists found seven kinds of wrong verdict. After a crash the server could become the opener, and a deny rule then ended nothing. Routers' ICMP errors and replies through a second router were dropped, because no host could recognize them. |
+| Both hosts record a connection, and the header carries what each knows | In use. The table costs the same for answered flows. A scan now also fills its sender's own table. |
 
-The last option has a trap. If the opener's host does not record the replies that it receives, a peer that lost its
-entry sends an unmarked packet and becomes the opener, and the original rule no longer governs the connection. So a
-live entry keeps its opener (`TestOpenerIsKeptWhenPeerLosesItsEntry`).
+## Keeping two entries in agreement
 
-## The table
+- A TCP entry made without a SYN is a guess, and its replies override no deny rule. By itself that would stop the
+  connections of a tenant with a final "deny all" rule for good, once the server's host had lost its disk. So every segment
+  carries the mark, and an unmarked one replaces the receiver's guess.
+- Recording outbound packets made a denied attempt an opener, which blocked two IKE daemons that both initiate. An
+  unanswered attempt therefore yields at once to an unmarked packet. A packet from a router proves nothing, because the
+  request may have left through another one.
+- Evaluating the reversed direction for every UDP packet would double a gateway's rule lookups. A sender asks for it only
+  while its peer's packets are not marked as replies.
+- The seeded simulation found one hole, at seed 1,866: when an address got a new owner, the opener's entry lost its time
+  of last send, and the new owner's first reply undid a revocation.
+- At first an ICMP error about a guessed connection was only conditional. It was lost when its receiver had just moved
+  (seed 863), so it is a guessed reply.
 
-Entries are in one array without pointers, searched linearly up to 1 KiB and through a hash index above. A Go map alone
-cannot be sampled or iterated deterministically, which the seeded simulation needs. A port has no table until its first delivery.
+## TCP states
 
-A full table samples 16 entries and evicts one of the peer with the most entries. Least recently used would let one
-peer's flood evict everybody's idle connections, and refusing new entries would let it block all new ones.
+Linux ends a half-closed connection after 2 minutes, and relies on picking it up again. With an allow list only the
+opener's packet can do that, so a half-closed connection keeps the 5 days. A RST or a FIN counts only with the sender's
+next sequence number, and a SYN on an established connection only once it is accepted. Windows are not tracked.
 
-`go test ./internal/agent/conntrack -run xxx -bench Track`, one run on a loaded machine:
+`TestVerdictsEqualThoseOfNftables` with 150 seeds compared 689,000 datagrams, with `nf_conntrack_tcp_be_liberal=1`. Fathom
+dropped 816 that Linux delivered: 492 of guessed connections under a deny rule, and 324 errors of a third party whose
+egress is denied. It delivered none that Linux dropped. The test does not compare timeouts, and its ends never swap roles.
 
-| Case | ns per packet | Bytes per entry |
+## Crashes and moves
+
+| Option | Consequence |
+|---|---|
+| Save the table with the group commit | An fsync for each new connection, or a window of loss. Not built. |
+| The table itself in a mapping | A failed disk would stop forwarding with SIGBUS. Not built. |
+| A goroutine copies changes to a mapping | The last milliseconds are lost. Not built. |
+| The table in memory, and each change copied to a mapped slot at once | In use. A packet that changes only the time of activity writes once a second. One file serves all hosts of a process. A stalled disk can delay the first write to a clean page. |
+
+A departure names the port's new host only once, so it cannot serve a port that moves again or is bound later. The old
+host asks a gateway instead, which needs no state in any frontend.
+
+## Eviction
+
+A full table samples 16 entries, one of them the newest. It evicts a closed one, or else the one whose peer has the most
+entries in that state, weighted 256 for unanswered flows, 16 for answered or half-closed ones and 1 for established TCP. A
+strict order by state would let a table of established connections evict each handshake. An order by peer alone let a SYN
+flood through a router evict that router's established connections.
+
+`go test ./internal/agent/conntrack -run xxx -bench Track`, one run each on a loaded machine:
+
+| Case | ns per packet | At 4feb2a7 |
 |---|---:|---:|
-| 4 connections | 50 | |
-| 65,536 connections, scattered | 189 | 161 |
-| Flood: each packet evicts | 936 | 161 |
+| 4 connections | 147 | 50 |
+| 65,536 connections, scattered | 304 | 189 |
+| Flood: each packet evicts | 2,967 | 936 |
 
-A port's table is thus at most 11 MB.
+An entry takes 207 bytes of memory (161 before) and 88 in the file, so a port's table is at most 14 MB and 6 MB.

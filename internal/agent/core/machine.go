@@ -67,7 +67,7 @@ func NewMachine(config Config) *Machine {
 func (m *Machine) NextDeadline() Time {
 	var earliest Time
 	for _, deadline := range [...]Time{
-		m.sweepAt, m.offloader.ruleReportAt, m.receiver.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
+		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
 		m.selector.gateways.getDeadline(), m.selector.paths.deadline,
 	} {
 		earliest = getEarlier(earliest, deadline)
@@ -94,8 +94,8 @@ func takeIfDue(deadline *Time, now Time) bool {
 
 // HandleTimers does the work that is due at now.
 func (m *Machine) HandleTimers(now Time, output Output) {
-	if takeIfDue(&m.receiver.holds.expiresAt, now) {
-		m.receiver.expireHolds(now, output)
+	if takeIfDue(&m.holds.expiresAt, now) {
+		m.expireHolds(now, output)
 	}
 	if takeIfDue(&m.tracker.handoffs.dueAt, now) {
 		m.tracker.handoffs.poll(now, m.selector.gateways.listAddresses(), controlLink{&m.hostTables, output})
@@ -120,7 +120,7 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 // sweep frees expired state, and schedules itself again while any state is left.
 func (m *Machine) sweep(now Time) {
 	m.tombstones.DeleteFunc(func(_ geneve.Binding, record *tombstone) bool { return record.expiresAt <= now })
-	m.receiver.returns.removeExpired(now)
+	m.returns.removeExpired(now)
 	remainingCount := m.tombstones.Len()
 	for _, entry := range m.ports.Entries() {
 		p := entry.Value
@@ -131,7 +131,7 @@ func (m *Machine) sweep(now Time) {
 				p.connections = nil
 			}
 		}
-		m.sender.expireFragments(now, p)
+		m.expireFragments(now, p)
 		p.meters.removeEmpty(now, m.settings)
 		remainingCount += p.fragments.datagrams.Len() + p.meters.buckets.Len()
 	}
