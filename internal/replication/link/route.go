@@ -27,9 +27,6 @@ const (
 	// replaceTimeout applies instead where a false alarm costs more than it could gain: to a new link along
 	// the same path, and while the first snapshots arrive. Replacing a link ends its queries and snapshots.
 	replaceTimeout = 1500 * time.Millisecond
-	// loadingRerouteTimeout replaces rerouteTimeout until the member has loaded its state. Loading
-	// occupies its CPUs, which looks like silence, and a new link starts every snapshot again.
-	loadingRerouteTimeout = time.Second
 	// maxTunnelDelay bounds the time between two rounds of tunnel attempts.
 	maxTunnelDelay = 2 * time.Second
 )
