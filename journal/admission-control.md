@@ -120,4 +120,5 @@ write p99 of 48, 40 and 44 ms. We chose 5 ms, aligned. Applying a write takes ab
 ## Shedding too early
 
 The overload runs above started shedding at 30 ms above the usual latency. On real machines that held five two-core controllers to 12,900 writes/s at about
-one core each. Unless a backlog is growing fast, shedding now starts at 100 ms, and aims at the usual latency only while it refuses at least 45% of the load.
+one core each. Unless a backlog is growing fast or the cores are saturated, shedding now starts at 100 ms, and aims at the usual latency only while it refuses at least 45% of the load.
+Without the test for saturation, a one-core controller saw 40 ms while its clients waited 750 ms, and shed nothing for 8 s.

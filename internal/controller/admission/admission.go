@@ -212,6 +212,13 @@ func (c *Controller) SetReplicaLag(lag time.Duration) {
 	c.overload.replicaLag = lag
 }
 
+// RecordCPUUtilization takes the fraction of the controller's cores that it used in about the last 50 ms.
+func (c *Controller) RecordCPUUtilization(utilization float64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.overload.cpuUtilization = (c.overload.cpuUtilization + utilization) / 2
+}
+
 // GetWriteShare returns the cost per second above which a tenant's writes were refused at the last write.
 func (c *Controller) GetWriteShare() time.Duration {
 	c.mutex.Lock()

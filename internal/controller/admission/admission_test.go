@@ -198,3 +198,11 @@ func TestSheddingEndsIfTheWholeLoadFitsAtAHigherLatency(t *testing.T) {
 	}
 	require.Greater(t, control.budget, load)
 }
+
+func TestModerateLatencyIsAnOverloadOnlyIfTheCoresAreBusy(t *testing.T) {
+	for utilization, expected := range map[float64]bool{0.5: false, 1: true} {
+		control := overloadControl{usualLatency: 0.003, cpuUtilization: utilization}
+		control.interval = intervalStatistics{offeredCost: 1, finishedCost: 1}
+		require.Equal(t, expected, control.detectOverload(0.05, 1, sustainedDuration))
+	}
+}

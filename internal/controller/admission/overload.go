@@ -19,6 +19,8 @@ const (
 	sustainedDuration      = 1500 * time.Millisecond
 	surgeFactor            = 1.5
 	surgeDuration          = 150 * time.Millisecond
+	// A controller above saturatedUtilization reads no faster than it saves, so its backlog grows unseen in its clients.
+	saturatedUtilization = 0.85
 	// toleratedLag is the lag of frontends and gateways that does not count as latency.
 	toleratedLag = 100 * time.Millisecond
 	// recoveryDuration without a refusal ends the shedding.
@@ -69,6 +71,8 @@ type slowPeriod struct {
 type overloadControl struct {
 	interval   intervalStatistics
 	replicaLag time.Duration
+	// cpuUtilization is the recently used fraction of the controller's cores.
+	cpuUtilization float64
 	// usualLatency, in seconds, and usualLoad, a cost per second, are averages outside overloads.
 	usualLatency, usualLoad float64
 	lastLatency             float64
@@ -150,7 +154,8 @@ func (o *overloadControl) detectOverload(latency, load float64, duration time.Du
 		return false
 	}
 	o.slow.duration += duration
-	if latency > o.usualLatency+toleratedLatencyExcess.Seconds() {
+	isSaturated := o.cpuUtilization > saturatedUtilization
+	if isSaturated || latency > o.usualLatency+toleratedLatencyExcess.Seconds() {
 		o.slow.intolerableDuration += duration
 	} else {
 		o.slow.intolerableDuration = max(0, o.slow.intolerableDuration-duration)
@@ -158,7 +163,7 @@ func (o *overloadControl) detectOverload(latency, load float64, duration time.Du
 	o.slow.offeredCost += o.interval.offeredCost
 	o.slow.finishedCost += o.interval.finishedCost
 	hasLoad := o.slow.offeredCost/o.slow.duration.Seconds() > minBudget.Seconds()
-	isBacklogGrowing := o.slow.offeredCost > surgeFactor*o.slow.finishedCost
+	isBacklogGrowing := isSaturated || o.slow.offeredCost > surgeFactor*o.slow.finishedCost
 	return hasLoad && (o.slow.intolerableDuration >= sustainedDuration || isSurge && isBacklogGrowing && o.slow.duration >= surgeDuration)
 }
 

@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/network/auth"
@@ -12,11 +15,25 @@ import (
 
 const lagCheckInterval = 50 * time.Millisecond
 
-// watchReplicaLag keeps admission's view of the frontends and gateways current until ctx ends.
-func (p *writePipeline) watchReplicaLag(ctx context.Context) {
-	for notify.Sleep(ctx, lagCheckInterval) == nil {
+// watchLoad tells admission the replicas' lag and this process's CPU utilization until ctx ends.
+func (p *writePipeline) watchLoad(ctx context.Context) {
+	for {
+		startTime := time.Now()
+		startCPUTime := getProcessCPUTime()
+		if notify.Sleep(ctx, lagCheckInterval) != nil {
+			return
+		}
+		usedCores := float64(getProcessCPUTime()-startCPUTime) / float64(time.Since(startTime))
+		p.admission.RecordCPUUtilization(usedCores / float64(runtime.GOMAXPROCS(0)))
 		p.admission.SetReplicaLag(p.getReplicaLag())
 	}
+}
+
+func getProcessCPUTime() time.Duration {
+	var cpuTime unix.Timespec
+	// The call cannot fail for this clock.
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &cpuTime)
+	return time.Duration(cpuTime.Nano())
 }
 
 // getReplicaLag returns the lag that most frontends, or most gateways, have reached.

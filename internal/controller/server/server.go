@@ -109,7 +109,7 @@ func New(config Config) *Server {
 		config.Issuer.maintainOwnCertificate,
 		inspector.inspectPeriodically,
 		writes.runProposers,
-		writes.watchReplicaLag,
+		writes.watchLoad,
 		waiter.pruneDepartures,
 		waiter.recordEpochProgress,
 		s.network.watchLeaders,
