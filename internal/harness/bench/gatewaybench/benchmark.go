@@ -62,6 +62,7 @@ type Config struct {
 var tableReporters = map[string]func(*session, context.Context) error{
 	"changes": (*session).reportChanges, "latency": (*session).reportLatency,
 	"overload": (*session).reportOverload, "throughput": (*session).reportThroughput,
+	"paced": (*session).reportPaced,
 }
 
 // ListTableNames returns the names of the measurements.

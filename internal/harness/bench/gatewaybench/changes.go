@@ -78,7 +78,7 @@ func (s *session) measureWithChanges(ctx context.Context, changes changeLoad, re
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	background.Go(func() { s.fleet.commitChanges(ctx, changes) })
-	if err := s.measureLatency(gateway, &result.latencySamples); err != nil {
+	if err := s.measureLatency(gateway, s.lightFlows, &result.latencySamples); err != nil {
 		return err
 	}
 	background.Go(func() {

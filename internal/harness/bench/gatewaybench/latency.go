@@ -23,7 +23,7 @@ func (s *session) reportLatency(ctx context.Context) error {
 	results := make([]latencySamples, len(s.forwarders))
 	for range s.RunCount {
 		for index, forwarder := range s.forwarders {
-			if err := errors.Join(s.measureLatency(forwarder, &results[index]), ctx.Err()); err != nil {
+			if err := errors.Join(s.measureLatency(forwarder, s.lightFlows, &results[index]), ctx.Err()); err != nil {
 				return fmt.Errorf("%s: %w", forwarder.name, err)
 			}
 		}
@@ -36,9 +36,9 @@ func (s *session) reportLatency(ctx context.Context) error {
 }
 
 // measureLatency adds one sample to result.
-func (s *session) measureLatency(forwarder *forwarderProcess, result *latencySamples) error {
+func (s *session) measureLatency(forwarder *forwarderProcess, flows []flow, result *latencySamples) error {
 	return runInNamespace(s.hosts.hostNamespace, func() error {
-		delays, err := s.hosts.measureAddedDelays(s.lightFlows, forwarder.address, s.Duration)
+		delays, err := s.hosts.measureAddedDelays(flows, forwarder.address, s.Duration)
 		if err == nil {
 			result.medians = append(result.medians, delays[len(delays)/2].Seconds()*1e6)
 			result.tails = append(result.tails, delays[len(delays)*99/100].Seconds()*1e6)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -67,15 +68,12 @@ func startProcess(command *exec.Cmd, namespace netns.NsHandle, cpus []int) (stop
 func startForwarder(
 	ctx context.Context, senders *hosts, name string, arguments []string, cpus []int,
 ) (*forwarderProcess, error) {
-	reserved, err := senders.listen()
+	port, err := senders.findFreePort()
 	if err != nil {
 		return nil, err
 	}
-	if err := reserved.Close(); err != nil {
-		return nil, err
-	}
 	p := &forwarderProcess{
-		hosts: senders, name: name, address: netip.AddrPortFrom(senders.forwarderIP, reserved.Address().Port()),
+		hosts: senders, name: name, address: netip.AddrPortFrom(senders.forwarderIP, port),
 		workerCount: len(cpus), startedAt: time.Now(),
 	}
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
@@ -147,4 +145,23 @@ func readUsage(processID int) (usage, error) {
 		userSeconds: float64(stat.UTime) / clockTicksPerSecond, kernelSeconds: float64(stat.STime) / clockTicksPerSecond,
 		residentBytes: status.VmRSS, peakResidentBytes: status.VmHWM,
 	}, errors.Join(statError, statusError)
+}
+
+// findFreePort returns a port that is free for UDP and also for TCP, on which a gateway serves the feed.
+func (h *hosts) findFreePort() (uint16, error) {
+	const maxAttemptCount = 100
+	for attemptCount := 1; ; attemptCount++ {
+		socket, err := h.listen()
+		if err != nil {
+			return 0, err
+		}
+		port := socket.Address().Port()
+		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
+		if err == nil {
+			return port, errors.Join(listener.Close(), socket.Close())
+		}
+		if err := errors.Join(err, socket.Close()); attemptCount == maxAttemptCount {
+			return 0, err
+		}
+	}
 }
