@@ -122,3 +122,4 @@ write p99 of 48, 40 and 44 ms. We chose 5 ms, aligned. Applying a write takes ab
 The overload runs above started shedding at 30 ms above the usual latency. On real machines that held five two-core controllers to 12,900 writes/s at about
 one core each. Unless a backlog is growing fast or the cores are saturated, shedding now starts at 100 ms, and aims at the usual latency only while it refuses at least 45% of the load.
 Without the test for saturation, a one-core controller saw 40 ms while its clients waited 750 ms, and shed nothing for 8 s.
+Aiming at a latency that it could not reach then cut it from about 24,000 to 6,000 writes/s, so the budget stays above half of the measured capacity while the excess is below 100 ms.

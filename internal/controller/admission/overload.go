@@ -85,6 +85,8 @@ type overloadControl struct {
 	savedFraction float64
 	// budget and share are costs per second, for all tenants and for each.
 	budget, share float64
+	// initialBudget is half of the capacity that was measured when the shedding started.
+	initialBudget float64
 }
 
 func getBucketDemand(bucket int) float64 { return minShare.Seconds() * math.Exp2(float64(bucket)/2) }
@@ -181,6 +183,7 @@ func (o *overloadControl) startShedding(now time.Time) {
 	o.isShedding = true
 	o.lastRefusalTime = now
 	o.budget = max(minBudget.Seconds(), o.slow.finishedCost/o.slow.duration.Seconds()/2)
+	o.initialBudget = o.budget
 	o.slow = slowPeriod{}
 }
 
@@ -189,13 +192,18 @@ func (o *overloadControl) adjustBudget(latency float64) {
 	if o.savedFraction > mildOverloadFraction {
 		targetLatency = o.usualLatency + toleratedLatencyExcess.Seconds()
 	}
+	// A tolerable latency is not worth more than half of the throughput.
+	lowestBudget := o.initialBudget
+	if latency > o.usualLatency+toleratedLatencyExcess.Seconds() {
+		lowestBudget = minBudget.Seconds()
+	}
 	switch {
 	case latency <= targetLatency:
 		o.budget *= budgetIncrease
 	case latency < budgetDecrease*o.lastLatency:
 		// The backlog is draining already.
-	case o.budget > minBudget.Seconds():
-		o.budget = max(minBudget.Seconds(), o.budget*budgetDecrease)
+	case o.budget > lowestBudget:
+		o.budget = max(lowestBudget, o.budget*budgetDecrease)
 	default:
 		// Load is not the cause, so this latency becomes the usual one.
 		o.updateUsualLatency(latency)
