@@ -77,7 +77,9 @@ func (c *connectionTracker) countEvictions(now Time, p *port) {
 
 // receiveConnections imports and acknowledges one chunk of a handoff. It returns false if the host has not learned
 // the new binding yet.
-func (c *connectionTracker) receiveConnections(now Time, source netip.AddrPort, header *geneve.Header, records []byte, output Output) bool {
+func (c *connectionTracker) receiveConnections(
+	now Time, source netip.AddrPort, header *geneve.Header, records []byte, output Output,
+) bool {
 	p := c.findDestination(header)
 	if p == nil {
 		return false

@@ -51,7 +51,8 @@ func makeDatagramKey(info *packet.Info) datagramKey {
 
 // trackFragment adds a fragment's length to its datagram. A full table forgets its oldest datagram.
 func (s *sender) trackFragment(now Time, p *port, info *packet.Info) *fragmentedDatagram {
-	datagrams, key := &p.fragments.datagrams, makeDatagramKey(info)
+	datagrams := &p.fragments.datagrams
+	key := makeDatagramKey(info)
 	datagram := datagrams.Find(key)
 	if datagram == nil || datagram.expiresAt <= now {
 		s.expireFragments(now, p)
@@ -86,7 +87,8 @@ func (t *fragmentTracker) forgetIfComplete(datagram *fragmentedDatagram, info *p
 // recordFirstFragment stores the datagram's classification and transmits the fragments that waited for it.
 func (s *sender) recordFirstFragment(now Time, p *port, info *packet.Info, traffic classification, output Output) {
 	datagram := s.trackFragment(now, p, info)
-	datagram.traffic, datagram.hasFirstFragment = traffic, true
+	datagram.traffic = traffic
+	datagram.hasFirstFragment = true
 	for _, data := range datagram.heldFragments {
 		p.fragments.heldBytes -= len(data)
 		var heldInfo packet.Info

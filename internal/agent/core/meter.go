@@ -56,7 +56,7 @@ func getFlowReportInterval(settings *sessionv1.Settings) time.Duration {
 func (t *meterTable) addPacket(now Time, key addressPair, length int, settings *sessionv1.Settings) uint64 {
 	b := t.buckets.Find(key)
 	if b == nil {
-		t.makeRoom(now, settings)
+		t.evictBuckets(now, settings)
 		b = t.buckets.Set(key, bucket{})
 	}
 	level := b.getLevel(now, settings)
@@ -67,25 +67,29 @@ func (t *meterTable) addPacket(now Time, key addressPair, length int, settings *
 	}
 	// The cap lets the reports end soon after the rate falls.
 	burst := float64(settings.ReportBurstBytes)
-	b.level, b.updatedAt = min(level, 2*burst)+float64(length), now
+	b.level = min(level, 2*burst) + float64(length)
+	b.updatedAt = now
 	b.byteCount += uint64(length)
 	if b.level <= burst || b.reportedRate != 0 && now-b.countedSince < getFlowReportInterval(settings) {
 		return 0
 	}
 	b.reportedRate = max(computeRate(b.byteCount, now-b.countedSince), 1)
-	b.byteCount, b.countedSince = 0, now
+	b.byteCount = 0
+	b.countedSince = now
 	return b.reportedRate
 }
 
-// makeRoom frees the empty buckets among the next few, or the lowest of them if the table is full.
-func (t *meterTable) makeRoom(now Time, settings *sessionv1.Settings) {
-	lowestIndex, lowestLevel := -1, 0.0
+// evictBuckets frees the empty buckets among the next few, or the lowest of them if the table is full.
+func (t *meterTable) evictBuckets(now Time, settings *sessionv1.Settings) {
+	lowestIndex := -1
+	lowestLevel := 0.0
 	for count := min(meterSampleSize, t.buckets.Len()); count > 0; count-- {
 		t.cursor = (t.cursor + 1) % t.buckets.Len()
 		if level := t.buckets.Entries()[t.cursor].Value.getLevel(now, settings); level <= 0 {
 			t.buckets.DeleteAt(t.cursor)
 		} else if lowestIndex < 0 || level < lowestLevel {
-			lowestIndex, lowestLevel = t.cursor, level
+			lowestIndex = t.cursor
+			lowestLevel = level
 		}
 	}
 	if t.buckets.Len() >= maxMeterCount {
@@ -139,9 +143,13 @@ func (o *offloader) reportRules(now Time) {
 			byteCount := max(rule.sentBytes, rule.receivedBytes)
 			rule.bytesPerSecond = computeRate(byteCount, duration)
 			if byteCount > 0 || rule.isSolicited {
-				o.report.addFlow(sessionv1.FlowReport_KIND_RULE, entry.Key, rule.key, flowMeasurement{rule.bytesPerSecond, rule.services})
+				o.report.addFlow(sessionv1.FlowReport_KIND_RULE, entry.Key, rule.key,
+					flowMeasurement{rule.bytesPerSecond, rule.services})
 			}
-			rule.sentBytes, rule.receivedBytes, rule.isSolicited, rule.meteredSince = 0, 0, false, now
+			rule.sentBytes = 0
+			rule.receivedBytes = 0
+			rule.isSolicited = false
+			rule.meteredSince = now
 		}
 	}
 	o.scheduleRuleReport(now)

@@ -70,7 +70,8 @@ func (r *pendingReport) setFlow(flow pendingFlowKey, latest flowMeasurement) {
 // addPeerRequest asks the frontend for this host's side of a flow that peerPortID wants to offload.
 func (r *pendingReport) addPeerRequest(now Time, flow portFlow, peerPortID, bytesPerSecond uint64) {
 	if now >= r.peerRequestWindowEnd {
-		r.peerRequestWindowEnd, r.peerRequests = now+peerRequestWindow, densemap.Map[portFlow, struct{}]{}
+		r.peerRequestWindowEnd = now + peerRequestWindow
+		r.peerRequests = densemap.Map[portFlow, struct{}]{}
 	}
 	if r.peerRequests.Len() < sessioncodec.MaxFlowsPerReport && r.peerRequests.Find(flow) == nil {
 		r.peerRequests.Set(flow, struct{}{})
@@ -106,11 +107,13 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 	*report = sessionv1.Report{Versions: report.Versions[:0]}
 	r := &s.report
 	if s.sequence.durable > s.sequence.reported {
-		report.AcknowledgedSequence, s.sequence.reported = s.sequence.durable, s.sequence.durable
+		report.AcknowledgedSequence = s.sequence.durable
+		s.sequence.reported = s.sequence.durable
 	}
 	for tenantID, t := range s.tenants.All() {
 		if version := &t.version; version.durable > version.reported {
-			report.Versions, version.reported = append(report.Versions, tenantID, version.durable), version.durable
+			report.Versions = append(report.Versions, tenantID, version.durable)
+			version.reported = version.durable
 		}
 	}
 	r.flows.DeleteFunc(func(flow pendingFlowKey, latest *flowMeasurement) bool {
@@ -134,7 +137,8 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 	if r.areDropsDue {
 		report.DropCounters = r.encodeDrops()
 	}
-	r.hasDurableProgress, r.areDropsDue = false, false
+	r.hasDurableProgress = false
+	r.areDropsDue = false
 	return report.AcknowledgedSequence != 0 || len(report.Versions)+countEvents(report) > 0
 }
 
@@ -153,13 +157,15 @@ func (r *pendingReport) encodeDrops() (encoded []*sessionv1.DropCounter) {
 // CanSendAsDatagram returns true if report, the result of the last TakeReport, may be lost: it only acknowledges the
 // last update, which was a datagram, so the frontend repeats that update if the report does not arrive.
 func (s *synchronizer) CanSendAsDatagram(report *sessionv1.Report) bool {
-	return s.datagramSequence != 0 && s.datagramSequence == s.sequence.applied && report.AcknowledgedSequence == s.datagramSequence &&
-		countEvents(report) == 0
+	return s.datagramSequence != 0 && s.datagramSequence == s.sequence.applied &&
+		report.AcknowledgedSequence == s.datagramSequence && countEvents(report) == 0
 }
 
 // repeatReport makes the next report hold the acknowledgement and all versions, and go on the connection.
 func (s *synchronizer) repeatReport() {
-	s.datagramSequence, s.sequence.reported, s.report.hasDurableProgress = 0, 0, true
+	s.datagramSequence = 0
+	s.sequence.reported = 0
+	s.report.hasDurableProgress = true
 	for _, t := range s.tenants.All() {
 		t.version.reported = 0
 	}
@@ -172,10 +178,12 @@ func (s *synchronizer) StartSession() *sessionv1.Hello {
 		Restarted: s.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
 	}
 	s.permissionSets = nil
-	s.sequence, s.connectionSequence = progress{}, 0
+	s.sequence = progress{}
+	s.connectionSequence = 0
 	s.repeatReport()
 	r := &s.report
-	r.flows, r.attachments = densemap.Map[pendingFlowKey, flowMeasurement]{}, densemap.Map[uint64, bool]{}
+	r.flows = densemap.Map[pendingFlowKey, flowMeasurement]{}
+	r.attachments = densemap.Map[uint64, bool]{}
 	r.areDropsDue = true
 	r.failedGateways = nil
 	for _, entry := range s.ports.Entries() {
@@ -185,7 +193,9 @@ func (s *synchronizer) StartSession() *sessionv1.Hello {
 			r.attachments.Set(p.ID, true)
 		}
 		for rule := range p.rules.all() {
-			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator, PeerPortId: rule.peer.PortID})
+			hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{
+				Key: encodeFlowKey(p.ID, rule.key), Initiator: rule.isInitiator, PeerPortId: rule.peer.PortID,
+			})
 		}
 	}
 	s.TakeReport(hello.Report)

@@ -56,7 +56,8 @@ func (s *synchronizer) BeginSave(saver *Saver) SavedState {
 		saver.state.Slice = s.appendSlice(saver.state.Slice[:0])
 		changed.Slice = saver.state.Slice
 	}
-	s.hasUnsavedVersions, s.hasUnsavedSlice = false, false
+	s.hasUnsavedVersions = false
+	s.hasUnsavedSlice = false
 	return changed
 }
 
@@ -71,7 +72,9 @@ func (s *synchronizer) FinishSave() {
 
 // appendSlice appends the Slice record. It is encoded in parts, because concatenated messages decode as one.
 func (s *synchronizer) appendSlice(record []byte) []byte {
-	record = appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{PacketKeys: s.packetKeys, Frontends: s.frontends, Gateways: s.gatewayPool})
+	record = appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{
+		PacketKeys: s.packetKeys, Frontends: s.frontends, Gateways: s.gatewayPool,
+	})
 	for _, entry := range s.ports.Entries() {
 		record = appendUpdate(record, &sessionv1.Update{Ports: []*sessionv1.Port{entry.Value.Message}})
 	}
@@ -83,7 +86,8 @@ func (s *synchronizer) appendSlice(record []byte) []byte {
 }
 
 func appendUpdate(record []byte, update *sessionv1.Update) []byte {
-	start, size := len(record), update.SizeVT()
+	start := len(record)
+	size := update.SizeVT()
 	record = slices.Grow(record, size)[:start+size]
 	_, _ = update.MarshalToSizedBufferVT(record[start:]) // It fails only for a buffer of the wrong size.
 	return record
@@ -105,7 +109,8 @@ func (s *synchronizer) Restore(now Time, state SavedState) error {
 	}
 	s.applyHostSettings(now, &update, &decoded)
 	s.hasUnsavedSlice = false
-	s.epoch, s.indexes = update.Epoch, update.Indexes
+	s.epoch = update.Epoch
+	s.indexes = update.Indexes
 	for versions := range sessioncodec.IterateVersions(update.Versions) {
 		s.tenants.Set(versions.TenantID, tenant{sliceVersion: versions.Slice, version: progress{applied: versions.Applied}})
 	}

@@ -147,7 +147,8 @@ func (s *sender) transmitDirect(p *port, rule *directRule, header *geneve.Header
 // hashFlow returns a hash that is equal for all unfragmented packets of one direction of a connection.
 func hashFlow(info *packet.Info) uint32 {
 	const multiplier = 0x9e3779b97f4a7c15
-	source, destination := info.Source.As16(), info.Destination.As16()
+	source := info.Source.As16()
+	destination := info.Destination.As16()
 	hash := binary.BigEndian.Uint64(source[8:]) * multiplier
 	hash = (hash ^ hash>>32 ^ binary.BigEndian.Uint64(destination[8:])) * multiplier
 	if !info.IsFragment() {

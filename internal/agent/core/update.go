@@ -95,7 +95,8 @@ func (s *synchronizer) applyNextUpdate(now Time, update *sessionv1.Update, outpu
 	s.applySlice(now, update, &decoded, output)
 	s.sequence.applied = update.Sequence
 	s.isSynchronized = s.isSynchronized || update.Replace
-	s.hasUnsavedVersions, s.hasUnsavedSlice = true, s.hasUnsavedSlice || havePortsChanged
+	s.hasUnsavedVersions = true
+	s.hasUnsavedSlice = s.hasUnsavedSlice || havePortsChanged
 	if havePortsChanged && s.receiver.holds.totalCount > 0 {
 		s.receiver.expireHolds(now, output)
 	}
@@ -108,7 +109,9 @@ func (s *synchronizer) ApplyDatagramUpdate(now Time, update *sessionv1.Update, o
 	if update.Sequence == 0 {
 		return false
 	}
-	versionsOnly := sessionv1.Update{Sequence: update.Sequence, Versions: update.Versions, Indexes: update.Indexes, StalenessMs: update.StalenessMs}
+	versionsOnly := sessionv1.Update{
+		Sequence: update.Sequence, Versions: update.Versions, Indexes: update.Indexes, StalenessMs: update.StalenessMs,
+	}
 	if _, err := s.applyNextUpdate(now, &versionsOnly, output); err != nil {
 		return false
 	}
@@ -139,13 +142,17 @@ func (s *synchronizer) applyHostSettings(now Time, update *sessionv1.Update, dec
 	if len(decoded.gateways) > 0 {
 		s.selector.gateways.replacePool(now, decoded.gateways, update.Gateways, s.selector.newLiveness())
 		update.Gateways.SuspectedIndexes = nil // A suspicion is not saved.
-		s.gatewayPool, s.hasUnsavedSlice = update.Gateways, true
+		s.gatewayPool = update.Gateways
+		s.hasUnsavedSlice = true
 	}
 	if update.Frontends != nil {
-		s.frontends, s.hasUnsavedSlice = update.Frontends, true
+		s.frontends = update.Frontends
+		s.hasUnsavedSlice = true
 	}
 	if update.PacketKeys != nil {
-		s.packetKeys, s.keyRing, s.hasUnsavedSlice = update.PacketKeys, decoded.keyRing, true
+		s.packetKeys = update.PacketKeys
+		s.keyRing = decoded.keyRing
+		s.hasUnsavedSlice = true
 	}
 }
 
@@ -169,7 +176,8 @@ func (s *synchronizer) applySlice(now Time, update *sessionv1.Update, decoded *d
 	}
 	for index := range decoded.rules {
 		spec := &decoded.rules[index]
-		if p := s.ports.Get(spec.local.PortID); p != nil && p.getBinding() == spec.local && p.TenantID == update.Rules[index].TenantId {
+		p := s.ports.Get(spec.local.PortID)
+		if p != nil && p.getBinding() == spec.local && p.TenantID == update.Rules[index].TenantId {
 			s.offloader.installRule(now, p, spec, output)
 		}
 	}
@@ -244,7 +252,8 @@ func (s *synchronizer) removeObsoleteState(now Time, update *sessionv1.Update, d
 	}
 	for _, entry := range slices.Clone(s.ports.Entries()) {
 		p := entry.Value
-		if s.tenants.Find(p.TenantID) == nil || update.Replace && !slices.ContainsFunc(decoded.ports, func(listed *Port) bool { return listed.ID == p.ID }) {
+		isSamePort := func(listed *Port) bool { return listed.ID == p.ID }
+		if s.tenants.Find(p.TenantID) == nil || update.Replace && !slices.ContainsFunc(decoded.ports, isSamePort) {
 			s.removePort(now, p, output)
 			continue
 		}

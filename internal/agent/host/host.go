@@ -60,16 +60,23 @@ func (h *Host) Start() error {
 }
 
 // Stop saves the state, and closes the socket and the session.
-func (h *Host) Stop() error { return h.stop(true) }
+func (h *Host) Stop() error { return h.stop(stopGracefully) }
 
 // Crash stops the host and discards everything that was not yet handed to the store.
-func (h *Host) Crash() { _ = h.stop(false) } // Only saving can fail.
+func (h *Host) Crash() { _ = h.stop(stopAbruptly) } // Only saving can fail.
 
-func (h *Host) stop(isGraceful bool) error {
+type stopMode uint8
+
+const (
+	stopGracefully stopMode = iota
+	stopAbruptly
+)
+
+func (h *Host) stop(mode stopMode) error {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
 	if running := h.running.Load(); running != nil {
-		return running.stop(isGraceful)
+		return running.stop(mode)
 	}
 	return nil
 }
@@ -178,7 +185,8 @@ func (h *Host) beginStep() *step {
 // announcePorts tells the observer how ports differs from the ports that it knows.
 func (h *Host) announcePorts(ports []*core.Port) {
 	observer := &h.config.Observer
-	previous, current := indexDifferingPorts(h.announcedPorts, ports), indexDifferingPorts(ports, h.announcedPorts)
+	previous := indexDifferingPorts(h.announcedPorts, ports)
+	current := indexDifferingPorts(ports, h.announcedPorts)
 	h.announcedPorts = ports
 	for _, entry := range previous.Entries() {
 		if current.Get(entry.Key) == nil && observer.PortRemoved != nil {

@@ -80,15 +80,15 @@ func (i *instance) publishPorts(ports []*core.Port) {
 	i.host.announcePorts(ports)
 }
 
-// stop ends the session and closes the socket. If isGraceful, it then waits until the state is saved.
-func (i *instance) stop(isGraceful bool) error {
+// stop ends the session and closes the socket. With stopGracefully, it then waits until the state is saved.
+func (i *instance) stop(mode stopMode) error {
 	i.session.stop()
-	if isGraceful {
+	if mode == stopGracefully {
 		i.drainSocket()
 	}
 	err := i.closeSocket()
 	i.host.poller.remove(i.token)
-	if isGraceful {
+	if mode == stopGracefully {
 		err = errors.Join(err, i.host.runtime.store.SaveAndWait(finalSave{i}))
 	}
 	return err
@@ -160,7 +160,8 @@ func (i *instance) BeginSave(saver *core.Saver) (hostID uint64, changed core.Sav
 	}
 	changed = i.machine.BeginSave(saver)
 	if i.hasStaleConnections {
-		changed.Connections, i.hasStaleConnections = []byte{}, false
+		changed.Connections = []byte{}
+		i.hasStaleConnections = false
 	}
 	return i.host.id, changed
 }

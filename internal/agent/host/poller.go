@@ -53,7 +53,8 @@ func (p *poller) add(running *instance) (token int, err error) {
 	if err := p.sockets.Add(running.socket, token); err != nil {
 		return 0, err
 	}
-	p.instances[token], p.freeTokens = running, p.freeTokens[:len(p.freeTokens)-1]
+	p.instances[token] = running
+	p.freeTokens = p.freeTokens[:len(p.freeTokens)-1]
 	return token, nil
 }
 
@@ -61,7 +62,8 @@ func (p *poller) add(running *instance) (token int, err error) {
 func (p *poller) remove(token int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.instances[token], p.freeTokens = nil, append(p.freeTokens, token)
+	p.instances[token] = nil
+	p.freeTokens = append(p.freeTokens, token)
 }
 
 func (p *poller) run() {

@@ -26,7 +26,7 @@ const (
 )
 
 // portBatchSize is the number of messages of a port's batch. That many of 64 KiB stay in a core's cache.
-var portBatchSize = worker.Knob("RB", 8)
+const portBatchSize = 8
 
 // receivedBatch is the buffer of a portQueue.
 type receivedBatch struct {

@@ -1,8 +1,6 @@
 package worker
 
 import (
-	"os"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,27 +9,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Knob reads an experiment's parameter from the environment.
-func Knob(name string, value int) int {
-	if parsed, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return parsed
-	}
-	return value
-}
-
-var suspends = Knob("SUSPEND", 1) == 1
-
 // See journal/guest-throughput.md for what each of these gains.
-var (
+const (
 	// maxHelperCount is the number of goroutines that join a queue's own during a backlog.
-	maxHelperCount = Knob("HELPERS", 1)
+	maxHelperCount = 2
 	// A batch of at most maxShortBytes is short. More than maxUnscheduledBatches of those in a row are a backlog.
 	maxShortBytes         = 4096
 	maxUnscheduledBatches = 4
 
 	// A queue whose short batches come within maxPollGap of each other is polled for pollDuration after each. A request
 	// and response exchange then wakes no thread, and sparse traffic is never polled.
-	pollDuration = time.Duration(Knob("POLL", 150)) * time.Microsecond
+	pollDuration = 150 * time.Microsecond
 	maxPollGap   = 500 * time.Microsecond
 	// pollBackoffCount is the number of wake-ups without polling after a poll that found nothing.
 	pollBackoffCount = 16
@@ -39,8 +27,8 @@ var (
 	// A batch of minBulkBytes shows a bulk transfer. The queues of its tenant then sleep for coalescingDelay when they
 	// are empty, at most maxCoalescingCount times in a row. That costs less than a wake-up for each 64 kB.
 	minBulkBytes       = 128 << 10
-	coalescingDelay    = time.Duration(Knob("NAP", 50)) * time.Microsecond
-	maxCoalescingCount = Knob("NAPS", 4)
+	coalescingDelay    = 50 * time.Microsecond
+	maxCoalescingCount = 4
 )
 
 // Source is a socket with the processing of its packets. A Buffer holds one batch.
@@ -134,12 +122,12 @@ func (q *Queue[Buffer]) serveUntilIdle() {
 }
 
 func (q *Queue[Buffer]) mayCoalesce() bool {
-	return maxCoalescingCount > 0 && q.scheduler.hasSpareCore() && q.scheduler.hasBulkTransfer(q.TenantID.Load())
+	return q.scheduler.hasSpareCore() && q.scheduler.hasBulkTransfer(q.TenantID.Load())
 }
 
 // pollForBatches serves short batches until there is none for pollDuration. It returns the size of the last batch.
 func (q *Queue[Buffer]) pollForBatches(size batchSize) batchSize {
-	if pollDuration == 0 || !q.scheduler.startPolling() {
+	if !q.scheduler.startPolling() {
 		return size
 	}
 	defer q.scheduler.stopPolling()

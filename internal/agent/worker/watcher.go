@@ -58,9 +58,7 @@ func (w *watcher) suspend() {
 		return
 	}
 	w.isSuspended = true
-	if suspends {
-		_ = w.setEvents(unix.EPOLL_CTL_MOD, 0) // A change of a registered socket cannot fail.
-	}
+	_ = w.setEvents(unix.EPOLL_CTL_MOD, 0) // A change of a registered socket cannot fail.
 	// The thread that found this socket readable has stopped watching the others, and the Go runtime can take 10 ms to
 	// replace it. A new goroutine wakes an idle thread, which then does.
 	go func() {}()

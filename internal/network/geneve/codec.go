@@ -114,7 +114,8 @@ func (codec *Codec) computeTag(key *ringKey, datagram []byte, digest *TailDigest
 	}
 	if digest.key != key {
 		key.tailMAC.Seal(codec.tag[:0], tailNonce[:], nil, datagram[HeadLength:])
-		digest.key, digest.value = key, codec.tag
+		digest.key = key
+		digest.value = codec.tag
 	}
 	key.headMAC.Seal(codec.tag[:0], nonce, nil, datagram[:HeadLength])
 	subtle.XORBytes(codec.tag[:], codec.tag[:], digest.value[:])
@@ -124,7 +125,8 @@ func (codec *Codec) writeNonce(nonce []byte) {
 	if !codec.isSeeded {
 		seed := codec.tag[:nonceLength]
 		_, _ = rand.Read(seed) // It never returns an error.
-		codec.nonceHigh, codec.nonceLow = binary.BigEndian.Uint32(seed), binary.BigEndian.Uint64(seed[4:])
+		codec.nonceHigh = binary.BigEndian.Uint32(seed)
+		codec.nonceLow = binary.BigEndian.Uint64(seed[4:])
 		codec.isSeeded = true
 	}
 	codec.nonceLow++

@@ -106,9 +106,19 @@ func TestKeyRotation(t *testing.T) {
 	require.Equal(t, packet.DropAuthentication, codec.Open(newTestRing(t, 1, Key{1, secondKey.Secret}), new(Header), datagram))
 }
 
+func TestCacheSharesOnlyEqualKeyRings(t *testing.T) {
+	var cache KeyRingCache
+	getRing := func(secretByte byte, sendKeyID uint32) *KeyRing {
+		ring, err := cache.GetKeyRing([]Key{{1, []byte{15: secretByte}}, {2, make([]byte, 16)}}, sendKeyID)
+		require.NoError(t, err)
+		return ring
+	}
+	require.Same(t, getRing(1, 1), getRing(1, 1))
+	require.NotSame(t, getRing(1, 1), getRing(2, 1))
+	require.NotSame(t, getRing(1, 1), getRing(1, 2))
+}
+
 func TestNewKeyRing(t *testing.T) {
-	require.Same(t, newTestRing(t, 1, firstKey, secondKey), newTestRing(t, 1, firstKey, secondKey))
-	require.NotSame(t, newTestRing(t, 1, firstKey, secondKey), newTestRing(t, 2, firstKey, secondKey))
 	for message, keys := range map[string][]Key{
 		"send key ID 1 is not among": {secondKey},
 		"key ID 1 occurs twice":      {firstKey, firstKey},

@@ -90,7 +90,8 @@ func NewKeyRing(keys []Key, sendKeyID uint32) (*KeyRing, error) {
 		}
 		ring.keys = append(ring.keys, &ringKey{key.ID, headMAC, tailMAC})
 	}
-	if ring.sendKey = ring.findKey(sendKeyID); ring.sendKey == nil {
+	ring.sendKey = ring.findKey(sendKeyID)
+	if ring.sendKey == nil {
 		return nil, fmt.Errorf("send key ID %d is not among the %d packet keys", sendKeyID, len(keys))
 	}
 	return ring, nil

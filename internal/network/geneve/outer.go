@@ -11,7 +11,7 @@ const (
 	// SubpathCount is the number of outer source ports over which a host or a gateway spreads flows.
 	SubpathCount = 16
 	// RelayAddressLength is the length of the address in the body of a ControlRelay message.
-	RelayAddressLength = 18
+	RelayAddressLength = LocationLength
 )
 
 // GetOuterFields returns what the outer headers of datagram take from its content. The ECN field is that of the inner
@@ -38,8 +38,8 @@ func (header *Header) GetReplyAddress(source netip.AddrPort) netip.AddrPort {
 
 // AppendRelayAddress appends the start of the body of a ControlRelay message.
 func AppendRelayAddress(body []byte, address netip.AddrPort) []byte {
-	ip := address.Addr().As16()
-	return binary.BigEndian.AppendUint16(append(body, ip[:]...), address.Port())
+	location := EncodeLocation(address)
+	return append(body, location[:]...)
 }
 
 // CutRelayAddress splits the body of a ControlRelay message. address is invalid if body is too short.
@@ -47,6 +47,5 @@ func CutRelayAddress(body []byte) (address netip.AddrPort, content []byte) {
 	if len(body) < RelayAddressLength {
 		return address, nil
 	}
-	ip := netip.AddrFrom16([16]byte(body)).Unmap()
-	return netip.AddrPortFrom(ip, binary.BigEndian.Uint16(body[16:])), body[RelayAddressLength:]
+	return DecodeLocation(body[:RelayAddressLength]), body[RelayAddressLength:]
 }

@@ -14,14 +14,13 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/agent/guest"
-	"fathom.example/fathom/internal/agent/worker"
 )
 
 const (
 	// queueBytes is half the limit of each kernel queue of a socket. A TCP sender's whole window must fit, because
 	// nothing else pushes back on it.
 	queueBytes    = 8 << 20
-	readBatchSize = 32
+	readBatchSize = 8
 	// frameStride holds a frame of the highest gso_max_size that a guest can set. It is not a power of two, so that
 	// the headers of a batch are in different cache sets.
 	frameStride = 1<<19 + 5*64
@@ -73,8 +72,6 @@ func NewReadBuffer() *ReadBuffer {
 
 var transferPool = sync.Pool{New: func() any { return new(transfer) }}
 
-var gb = worker.Knob("GB", 8)
-
 // Socket exchanges frames, each with a virtio_net_hdr, with the guest behind a device. It is safe for concurrent use.
 type Socket struct {
 	file       *os.File
@@ -118,7 +115,7 @@ func (s *Socket) Descriptor() int { return s.descriptor }
 // ReadFrames replaces the frames of buffer without blocking. isDrained is true if no further frame was queued.
 func (s *Socket) ReadFrames(buffer *ReadBuffer) (byteCount int, isDrained bool) {
 	buffer.Frames = buffer.Frames[:0]
-	messages := buffer.transfer.messages[:gb]
+	messages := buffer.transfer.messages
 	count := 0
 	errno := unix.EAGAIN
 	_ = s.connection.Control(func(descriptor uintptr) { // A closed socket has no frame.
