@@ -107,7 +107,10 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 	for notify.Sleep(ctx, feed.HeartbeatInterval) == nil {
 		c.mutex.Lock()
 		for _, current := range c.uplinks {
-			current.requests.wake()
+			// A member that receives nothing would otherwise look healthy until its TCP window is full.
+			if current.isWorking(2 * feed.HeartbeatInterval) {
+				current.requests.wake()
+			}
 		}
 		c.mutex.Unlock()
 	}
