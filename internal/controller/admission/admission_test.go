@@ -46,7 +46,7 @@ func TestShareFollowsCost(t *testing.T) {
 }
 
 func TestWideRulesAreChargedForTheirIndexing(t *testing.T) {
-	for changeSize, expectedRate := range map[int]int{80: 10_000, 450: 600} {
+	for changeSize, expectedRate := range map[int]int{80: 10_000, 450: 220} {
 		var controller Controller
 		cost := WriteWork{OperationCount: 1, ByteCount: 3 * changeSize, RuleChangeByteCount: changeSize}.ComputeCost()
 		require.InEpsilon(t, 10*expectedRate, countAdmitted(&controller, newWrite("acme", cost), 100*time.Microsecond), 0.15)

@@ -15,7 +15,7 @@ const (
 	// A subscriber indexes each list element of a rule, and later removes it, with its lock held. ruleByteCost is five
 	// times that work, so that one tenant's wide rules take at most a fifth of the feed's time. It does not apply to the
 	// first narrowOperationBytes of each operation, and a bulk write rebuilds the index once.
-	ruleByteCost         = 5 * time.Microsecond
+	ruleByteCost         = 15 * time.Microsecond
 	narrowOperationBytes = 128
 	maxRuleIndexCost     = 100 * time.Millisecond
 
