@@ -10,7 +10,10 @@ import (
 
 const (
 	// maxQueuedCallCount is the number of calls beyond which connections wait for their loop.
-	maxQueuedCallCount = 1024
+	maxQueuedCallCount = 256
+	// An iteration runs at most maxCallCount calls. Each lets a connection read another frame, which costs ten times as
+	// much as the call, so more would leave no processor time for answers.
+	maxCallCount = 48
 	// An iteration ends at maxFrameCount frames or maxDatagramCount datagrams, which take about 0.5 ms to write.
 	maxFrameCount    = 24
 	maxDatagramCount = 64
@@ -153,7 +156,7 @@ func (l *eventLoop) runIteration() error {
 // runCalls runs queued calls for the duration of a step, and returns the time.
 func (l *eventLoop) runCalls(startedAt time.Duration) time.Duration {
 	now := startedAt
-	for len(l.calls) > 0 && now-startedAt < core.MaxStepDuration {
+	for count := 0; count < maxCallCount && len(l.calls) > 0 && now-startedAt < core.MaxStepDuration; count++ {
 		call := <-l.calls
 		call(now)
 		now = l.server.readClock()

@@ -36,11 +36,12 @@ const (
 	// maxLongSweepCost keeps the tenant's own boots within their promise.
 	maxLongSweepCost = 600 * time.Millisecond
 
-	// A tenant that invalidates the same expensive rules again within repetitionInterval would keep the feed waiting for
+	// A tenant that invalidates the same expensive rules in every repetitionInterval would keep the feed waiting for
 	// one loop or another all the time. Such work gets 1/repeatedShareDivisor of one core in all loops together.
-	repetitionInterval   = 3 * time.Second
-	maxCheapResolution   = 100 * time.Microsecond
-	repeatedShareDivisor = 10
+	maxFreeRepetitionCount = 3
+	repetitionInterval     = 3 * time.Second
+	maxCheapResolution     = 100 * time.Microsecond
+	repeatedShareDivisor   = 10
 
 	// Messages are written after their step has been timed, so their costs are estimates. They include the report.
 	frameCost    = 25 * time.Microsecond

@@ -13,7 +13,7 @@ import (
 
 const (
 	// maxRuleStaleness is how long a direct rule may delay its tenant's version on its host. It is then withdrawn, if
-	// the gateways have capacity, and the tenant gets no new ones for offloadSuspension.
+	// the gateways have capacity, and the tenant gets no new ones there for offloadSuspension.
 	maxRuleStaleness  = 1200 * time.Millisecond
 	offloadSuspension = 15 * time.Second
 	// maxRuleBytesPerUpdate is the size of permission sets after which an update takes no further rule.
@@ -37,7 +37,8 @@ type directRule struct {
 	sent      ruleResult
 
 	// A resolution before repeatedUntil counts as repeated.
-	repeatedUntil time.Duration
+	repeatedUntil   time.Duration
+	repetitionCount int
 
 	listIndex int
 	portLinks [2]portLink
@@ -62,15 +63,15 @@ type tenantRules struct {
 	// pendingScans holds the changes that have not been compared with all rules yet, oldest first.
 	pendingScans []*ruleScan
 	// sets counts the hosts that hold each permission set.
-	sets           permissionTable
-	suspendedUntil time.Duration
+	sets permissionTable
 	// Rules are narrowed while refreshBudget is empty.
 	refreshBudget tokenBucket
 }
 
 // hostTenantRules holds the direct rules of one tenant on one host.
 type hostTenantRules struct {
-	count int
+	suspendedUntil time.Duration
+	count          int
 	// stale is in the order in which rules became stale.
 	stale []*directRule
 	// sets counts the uses of each permission set that the host holds.
@@ -182,7 +183,7 @@ func (d *directRules) offloadFlow(
 	entry := session.tenants.Get(port.tenantID)
 	d.ensureTables(entry)
 	now := d.scheduler.now
-	if now < entry.tenant.rules.suspendedUntil || !session.rules.table.CanAdmit(now, candidate) {
+	if now < entry.rules.suspendedUntil || !session.rules.table.CanAdmit(now, candidate) {
 		d.counters.RejectedFlowCount++
 		return
 	}
@@ -364,7 +365,7 @@ func (d *directRules) refreshRules(entry *hostTenant, priority class, update *se
 }
 
 func (d *directRules) withdrawForBudget(rule *directRule) {
-	rule.entry.tenant.rules.suspendedUntil = d.scheduler.now + offloadSuspension
+	rule.entry.rules.suspendedUntil = d.scheduler.now + offloadSuspension
 	d.counters.OverBudgetRuleCount++
 	d.withdrawRule(rule)
 }
@@ -418,7 +419,11 @@ func (d *directRules) chargeResolution(rule *directRule, duration time.Duration)
 		tenant.rules.refreshBudget.charge(now, (duration+frameCost)*refreshShareDivisor)
 	case rule.sent == ruleResult{} || rule.exactVersion == noVersionLimit:
 	default:
-		if now < rule.repeatedUntil && duration > maxCheapResolution {
+		rule.repetitionCount++
+		if now >= rule.repeatedUntil {
+			rule.repetitionCount = 0
+		}
+		if rule.repetitionCount > maxFreeRepetitionCount && duration > maxCheapResolution {
 			cost := (duration - maxCheapResolution) * repeatedShareDivisor * time.Duration(d.loopCount)
 			d.scheduler.queues[tenant.id].budget.charge(now, min(cost, tenantBurst))
 		}

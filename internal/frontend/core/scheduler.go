@@ -209,8 +209,12 @@ func (s *scheduler) finishStep(queue *workQueue, sendCost time.Duration) time.Du
 	}
 	if queue.id >= operatorQueueID {
 		queue.budget.charge(s.now, min(cost, sendCost+maxChargedStepDuration)*tenantShareDivisor)
+		queue.virtualTime += cost
+	} else {
+		// Heartbeats and session starts each weigh as much as all tenants together. Hosts that miss them reconnect,
+		// which adds to the overload.
+		queue.virtualTime += max(1, cost/time.Duration(max(1, len(s.runnable.entries)-1)))
 	}
-	queue.virtualTime += cost
 	s.updateQueue(queue)
 	return cost
 }
