@@ -56,10 +56,8 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 		if previous := s.findGateway(address); previous != nil {
 			pool[index] = *previous
 		}
-		// Other hosts' reports cannot evict a gateway that works for this one: its next answer restores it.
-		isConfirmed := pool[index].state == gatewayUp && now-pool[index].liveness.confirmedAt <= confirmInterval
-		if slices.Contains(message.SuspectedIndexes, uint32(index)) && !isConfirmed {
-			pool[index].setState(now, gatewayFailed)
+		if slices.Contains(message.SuspectedIndexes, uint32(index)) {
+			pool[index].suspect(now)
 		}
 	}
 	s.pool = pool
@@ -87,6 +85,13 @@ func (s *gatewaySelector) scheduleChecks(now Time, interval time.Duration) {
 func (s *gatewaySelector) restartProbes() {
 	s.probeAt = 0
 	s.probeInterval = 0
+}
+
+// suspect acts on the evidence of others. That cannot evict a gateway that works for this host: its next answer restores it.
+func (g *gateway) suspect(now Time) {
+	if g.state != gatewayUp || now-g.liveness.confirmedAt > confirmInterval {
+		g.setState(now, gatewayFailed)
+	}
 }
 
 func (g *gateway) setState(now Time, state gatewayState) {

@@ -25,8 +25,12 @@ func (s *session) receiveCall(datagram []byte) {
 	current := s.current
 	planned := s.search.attempt
 	isDialing := planned != nil && planned.isDialing
+	if current != nil && !isListed(current.address) {
+		return
+	}
+	s.instance.machine.SuspectGateways(s.instance.host.runtime.getTime(), call.SuspectedGateways)
 	switch {
-	case current != nil && !isListed(current.address):
+	case call.Address == "":
 		return
 	case isDialing && !isListed(planned.address):
 		return

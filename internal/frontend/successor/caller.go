@@ -25,6 +25,9 @@ const (
 	answerTimeout = 150 * time.Millisecond
 	// roundInterval is the minimum time between two passes over all hosts.
 	roundInterval = 500 * time.Millisecond
+	// maxExaminedCount keeps a call of Poll near a millisecond. Most examined hosts prefer another frontend.
+	maxExaminedCount  = 16_384
+	maxNoticesPerPoll = 256
 	// urgencyRetention keeps the hosts whose changes were made between a failure and its detection.
 	urgencyRetention = 600 * time.Millisecond
 )
@@ -63,6 +66,9 @@ type Caller struct {
 	activeUntil time.Duration
 
 	urgentHosts []urgentHost
+	// noticeHostIDs holds the hosts that have yet to be told of the suspected gateways.
+	noticeHostIDs []uint64
+	needsNotices  bool
 	// roundHostIDs holds the hosts that the current round has yet to call.
 	roundHostIDs []uint64
 	nextRoundAt  time.Duration
@@ -99,7 +105,17 @@ func (c *Caller) SetMembership(now time.Duration, membership *feedv1.Membership)
 				c.activeUntil = now + campaignDuration
 				c.roundHostIDs = nil
 				c.nextRoundAt = now
+				c.needsNotices = true
 			}
+		}
+	}
+	previousGateways := c.call.SuspectedGateways
+	c.call.SuspectedGateways = nil
+	for _, member := range membership.GetGateways() {
+		if member.State == feedv1.MemberState_MEMBER_STATE_LAGGING ||
+			member.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE {
+			c.call.SuspectedGateways = append(c.call.SuspectedGateways, member.Info.GetAddress())
+			c.needsNotices = c.needsNotices || !slices.Contains(previousGateways, member.Info.GetAddress())
 		}
 	}
 }
@@ -137,12 +153,8 @@ func (c *Caller) Poll(now time.Duration) (calls []Datagram) {
 	}
 	if len(c.roundHostIDs) == 0 && now >= c.nextRoundAt {
 		c.nextRoundAt = now + roundInterval
-		for host := range c.config.State.Registry.Hosts() {
-			c.roundHostIDs = append(c.roundHostIDs, host.ID)
-		}
+		c.roundHostIDs = c.listHostIDs()
 	}
-	// Most hosts prefer another frontend. The limit keeps one call of Poll near a millisecond.
-	const maxExaminedCount = 16_384
 	for range min(len(c.roundHostIDs), maxExaminedCount) {
 		if len(c.pendingSince) >= c.config.MaxPendingCount {
 			break
@@ -150,25 +162,61 @@ func (c *Caller) Poll(now time.Duration) (calls []Datagram) {
 		calls = c.appendCall(now, calls, c.roundHostIDs[0])
 		c.roundHostIDs = c.roundHostIDs[1:]
 	}
-	return calls
+	return append(calls, c.takeNotices()...)
+}
+
+// takeNotices tells the hosts of suspected gateways ahead of their calls. When a zone
+// fails, the last host is called after a second or more, and would lose packets until then.
+func (c *Caller) takeNotices() (notices []Datagram) {
+	if c.needsNotices && len(c.call.SuspectedGateways) > 0 {
+		c.needsNotices = false
+		c.noticeHostIDs = c.listHostIDs()
+	}
+	notice := &sessionv1.Call{UnresponsiveKeys: c.call.UnresponsiveKeys, SuspectedGateways: c.call.SuspectedGateways}
+	for range min(len(c.noticeHostIDs), maxExaminedCount) {
+		if len(notices) >= maxNoticesPerPoll {
+			break
+		}
+		if host, isCandidate := c.findCandidate(c.noticeHostIDs[0]); isCandidate {
+			notices = c.appendDatagram(notices, host, notice)
+		}
+		c.noticeHostIDs = c.noticeHostIDs[1:]
+	}
+	return notices
+}
+
+func (c *Caller) listHostIDs() []uint64 {
+	hostIDs := make([]uint64, 0, c.config.State.Registry.HostCount())
+	for host := range c.config.State.Registry.Hosts() {
+		hostIDs = append(hostIDs, host.ID)
+	}
+	return hostIDs
+}
+
+// findCandidate returns a host that prefers this frontend and has no session with it.
+func (c *Caller) findCandidate(hostID uint64) (host model.Host, isCandidate bool) {
+	if !sessioncall.IsPreferred(hostID, sessioncall.HashAddress(c.config.Address), c.peerKeys) {
+		return host, false
+	}
+	host, isRegistered := c.config.State.Registry.Host(hostID)
+	return host, isRegistered && !host.Fenced && !c.config.HasSession(hostID)
 }
 
 func (c *Caller) appendCall(now time.Duration, calls []Datagram, hostID uint64) []Datagram {
-	if !sessioncall.IsPreferred(hostID, sessioncall.HashAddress(c.config.Address), c.peerKeys) {
-		return calls
-	}
-	registry := c.config.State.Registry
-	host, isRegistered := registry.Host(hostID)
-	_, isPending := c.pendingSince[hostID]
-	if !isRegistered || host.Fenced || isPending || c.config.HasSession(hostID) {
+	host, isCandidate := c.findCandidate(hostID)
+	if _, isPending := c.pendingSince[hostID]; isPending || !isCandidate {
 		return calls
 	}
 	c.pendingSince[hostID] = now
-	keys := registry.PacketKeys()
+	return c.appendDatagram(calls, host, &c.call)
+}
+
+func (c *Caller) appendDatagram(datagrams []Datagram, host model.Host, call *sessionv1.Call) []Datagram {
+	keys := c.config.State.Registry.PacketKeys()
 	for _, key := range keys.GetKeys() {
 		if key.Id == keys.SendingKeyId {
-			calls = append(calls, Datagram{host.UnderlayAddress, sessioncall.Seal(key.Secret, hostID, &c.call)})
+			datagrams = append(datagrams, Datagram{host.UnderlayAddress, sessioncall.Seal(key.Secret, host.ID, call)})
 		}
 	}
-	return calls
+	return datagrams
 }

@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/session/sessioncall"
 )
 
 const (
@@ -101,5 +103,21 @@ func TestCallsEnd(t *testing.T) {
 	frontend.setStates(feedv1.MemberState_MEMBER_STATE_LAGGING, unresponsive)
 	require.Empty(t, frontend.Poll(0))
 	frontend.setStates(serving, serving)
+	require.Empty(t, frontend.Poll(0))
+}
+
+func TestEveryHostLearnsOfSuspectedGatewaysBeforeItIsCalled(t *testing.T) {
+	frontend := newTestFrontend(t, addresses[0])
+	frontend.setStates(serving, unresponsive)
+	require.Len(t, frontend.Poll(0), maxPendingCount)
+	membership := frontend.membership.CloneVT()
+	membership.Gateways = []*feedv1.Member{{State: unresponsive, Info: &feedv1.MemberInfo{Address: "192.0.2.9:6081"}}}
+	frontend.SetMembership(0, membership)
+	notices := append(frontend.Poll(0), frontend.Poll(0)...)
+	require.Len(t, notices, hostCount)
+	keys := &sessionv1.PacketKeys{Keys: []*sessionv1.PacketKey{{Secret: []byte("secret")}}}
+	notice := sessioncall.Open(keys, model.MakeID(uint64(notices[0].Destination.Port()), 0), notices[0].Data)
+	require.Equal(t, []string{"192.0.2.9:6081"}, notice.GetSuspectedGateways())
+	require.Empty(t, notice.Address)
 	require.Empty(t, frontend.Poll(0))
 }

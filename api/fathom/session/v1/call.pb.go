@@ -26,12 +26,14 @@ const (
 // moves to the caller unless the answer shows that its frontend receives the feed.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The session address of the caller.
+	// The session address of the caller. If it is empty, the datagram only announces suspected_gateways.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	// The keys (sessioncall.HashAddress) of the frontends that are unresponsive or impaired.
 	UnresponsiveKeys []uint64 `protobuf:"fixed64,2,rep,packed,name=unresponsive_keys,json=unresponsiveKeys,proto3" json:"unresponsive_keys,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The gateways, as IP:PORT, that lag or are unresponsive. A failed frontend cannot tell its hosts of them.
+	SuspectedGateways []string `protobuf:"bytes,3,rep,name=suspected_gateways,json=suspectedGateways,proto3" json:"suspected_gateways,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -78,14 +80,22 @@ func (x *Call) GetUnresponsiveKeys() []uint64 {
 	return nil
 }
 
+func (x *Call) GetSuspectedGateways() []string {
+	if x != nil {
+		return x.SuspectedGateways
+	}
+	return nil
+}
+
 var File_fathom_session_v1_call_proto protoreflect.FileDescriptor
 
 const file_fathom_session_v1_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1cfathom/session/v1/call.proto\x12\x11fathom.session.v1\"M\n" +
+	"\x1cfathom/session/v1/call.proto\x12\x11fathom.session.v1\"|\n" +
 	"\x04Call\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12+\n" +
-	"\x11unresponsive_keys\x18\x02 \x03(\x06R\x10unresponsiveKeysB\xbf\x01\n" +
+	"\x11unresponsive_keys\x18\x02 \x03(\x06R\x10unresponsiveKeys\x12-\n" +
+	"\x12suspected_gateways\x18\x03 \x03(\tR\x11suspectedGatewaysB\xbf\x01\n" +
 	"\x15com.fathom.session.v1B\tCallProtoP\x01Z5fathom.example/fathom/api/fathom/session/v1;sessionv1\xa2\x02\x03FSX\xaa\x02\x11Fathom.Session.V1\xca\x02\x11Fathom\\Session\\V1\xe2\x02\x1dFathom\\Session\\V1\\GPBMetadata\xea\x02\x13Fathom::Session::V1b\x06proto3"
 
 var (

@@ -31,6 +31,11 @@ func (m *Call) CloneVT() *Call {
 		copy(tmpContainer, rhs)
 		r.UnresponsiveKeys = tmpContainer
 	}
+	if rhs := m.SuspectedGateways; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SuspectedGateways = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -56,6 +61,15 @@ func (this *Call) EqualVT(that *Call) bool {
 	}
 	for i, vx := range this.UnresponsiveKeys {
 		vy := that.UnresponsiveKeys[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.SuspectedGateways) != len(that.SuspectedGateways) {
+		return false
+	}
+	for i, vx := range this.SuspectedGateways {
+		vy := that.SuspectedGateways[i]
 		if vx != vy {
 			return false
 		}
@@ -100,6 +114,15 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SuspectedGateways) > 0 {
+		for iNdEx := len(m.SuspectedGateways) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SuspectedGateways[iNdEx])
+			copy(dAtA[i:], m.SuspectedGateways[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SuspectedGateways[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if len(m.UnresponsiveKeys) > 0 {
 		for iNdEx := len(m.UnresponsiveKeys) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -131,6 +154,12 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if len(m.UnresponsiveKeys) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UnresponsiveKeys)*8)) + len(m.UnresponsiveKeys)*8
+	}
+	if len(m.SuspectedGateways) > 0 {
+		for _, s := range m.SuspectedGateways {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -257,6 +286,38 @@ func (m *Call) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnresponsiveKeys", wireType)
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectedGateways", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SuspectedGateways = append(m.SuspectedGateways, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
