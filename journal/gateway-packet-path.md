@@ -8,7 +8,7 @@ They are the median and range of three alternating runs, in thousands of packets
 
 ## Each gain by itself
 
-`journal/gateway-variants.sh` builds the gateway with one optimization removed. The `few` cases had 200,000 ports loaded.
+`journal/gateway-variants.sh`, as of commit 4feb2a7, builds the gateway with one optimization removed. The `few` cases had 200,000 ports loaded.
 
 | Optimization | Case | Without | With | Gain |
 |---|---|---:|---:|---:|

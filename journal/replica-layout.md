@@ -45,4 +45,12 @@ Slab pages of 256 records and each tenant's rule and route arrays are copy-on-wr
 7,500 tenants (`-bench 'SnapshotShard|Apply'`), a capture takes 0.36 ms under the read lock, and encoding its 13 MB
 takes 85 ms outside the lock. Moving a random port, with its delta and the construction of the change, takes 2.4 µs.
 
-Deleting a tenant is the one change that costs O(ports of the tenant).
+Deleting a tenant was the one change that cost O(ports of the tenant).
+
+## Bounded steps
+
+A deleted tenant's ports now stay in the table, where readers skip them, and are freed 512 at a time. The hash indexes also resize gradually, and empty pages are
+released. Deleting 1,000,000 ports holds the lock for a median of 0.22 ms per step and at most 2.5 ms (`BenchmarkDeleteTenant`, one run on a busy Intel Xeon guest).
+
+Two mistakes showed only in a start with 2,000,000 ports. The first gradual index shrank as soon as the loader had reserved it. And with a decoding goroutine per shard, a
+gateway on one core starved its link, took the source for silent, and started its snapshots again for 17 s to over a minute.

@@ -8,7 +8,7 @@ Two designs were rejected without building them:
 - A verdict cache per flow is per-flow state on the gateway. A scan defeats it, and each change to the tenant invalidates it.
 - An exact bit-vector classifier, sorted by priority, must be rebuilt at each rule change, at a cost that grows with the rule count.
 
-## Scan against index
+## Scan against the first index
 
 The index is a bit matrix with a column per rule and a row per bucket: direction, protocol, each hexadecimal
 digit of the port, target tag, remote tag, and a hash of each remote prefix. A lookup intersects its rows, and `policy` checks the
@@ -46,3 +46,51 @@ many of them have a prefix that covers the pair (one run). It is on the frontend
 The offload unit of a routed flow cannot simply be the matched route's prefix: a subnet, a longer route or a rule's remote prefix
 inside it would change the result for some addresses. `Path.Scope` narrows the prefix until none does, and the property test checks that
 other addresses in the scope get the same result from the naive evaluator.
+
+## An exact index
+
+The first index hashed prefixes into 256 buckets. A block list of 2,000 rules with 64 addresses each filled every bucket, so a packet made about
+28,000 comparisons. Many rules that all match were as slow, and `Path.Permissions` was quadratic in port ranges. Package `ruleset` and
+`policy.Compiler` replace both.
+
+| Option | Outcome |
+|---|---|
+| Sorted elementary intervals, each with a bitmap | Not built: one rule with a short prefix changes up to 256,000 bitmaps. |
+| Immutable blocks of 64 rules in priority order | Not built: a lookup searches every block, and a change sorts 4,096 prefixes. |
+| Exact keys in a hash table, one probe per length in use | Kept. Prefixes, port ranges and tags are all prefixes of 32-bit words. |
+| Columns in priority order | Not built: an insertion moves columns. The ranks are stored transposed instead, and 17 passes find the lowest. |
+
+A key's length is even, which halves the probes for at most twice the keys. A step of 4 would need about 200 MB for the worst tenant (an estimate).
+The worst tenant that we could construct, `rulesettest.Sparse`, takes 57 MB; the block list takes 5.
+
+Thousands of packets per CPU second on loopback, median of three runs on a busy 32-core Intel Xeon guest
+(`fathom-bench datapath --ports 100000 --tables throughput`). The share of the bare forwarder, which runs in alternation, is the steadier figure.
+
+| Rules | 10 | 2,000 | Cost of 2,000 against 10 |
+|---|---:|---:|---:|
+| `blocklist` | 188 (72% of bare) | 194 (70%) | 1.0; 1.1 in an earlier set |
+| `nested` | 107 (41%) | 69 (25%) | 1.55; 1.49 in an earlier set |
+
+`nested` is built to hit a large set with every probe: 32 tags, 9 range sizes and 17 prefix lengths on each side. It costs 2.7 times a packet of the
+10-rule block list, so the goal of 1.5 is missed for it. A third of its lookup is map probes and a fifth is adding bitmaps, which grows by a word
+per 64 rules. The lookup alone takes 10 µs, and 16 µs with 65 IPv6 lengths. Gateways therefore also [share CPU time](gateway-fair-queueing.md).
+
+Tables of up to 64 short rules are now scanned. At the old threshold of 32, the new index made a full gateway 46 MB larger than before.
+
+### Changes
+
+`go test ./internal/model/policy -run xxx -bench Shapes`, one run on the same machine. One rule change takes 0.04 to 0.56 ms at 2,000 rules, by
+shape, and up to 0.8 ms at 5,000. A write of 1,000 rules with full lists held the lock for:
+
+| Design | Pause, ms |
+|---|---:|
+| Indexing at once (the sum of today's steps) | 50 to 650 |
+| New rules are scanned and removed ones masked, until steps of 2,048 keys have updated the index | 22 to 67 |
+| Also decoding before the lock, and terms per rule instead of one array that is compacted | 1.2 to 1.8 |
+
+### Permission sets
+
+The bitmaps of a path's matching rules are the key of a cache, so flows that match the same rules share one computation, and results with equal content are
+one object. A miss paints the rules in order onto a bitmap of all ports, which needs no sort of ranges: 20 µs for a few rules, and 1.8 ms for 2,000 rules with
+64 overlapping ranges each. Classes of flows that follow each change incrementally were not built, because the frontend would have to keep every change until its
+last flow had seen it.
