@@ -50,3 +50,8 @@ over 1% of a loop.
   once per frame (`workloads/heavy-permissions.yaml`). Long resolutions are now charged for every loop, and frames that arrived together share one wait.
 - Reserving half of the pacer's burst for slice changes starved heartbeats while the pacer was saturated. A late timer now uses the whole burst.
 - Rules expired because their reports were stuck in a partition. A timer cannot tell that from an idle flow, so expiry now waits for a round trip on the connection.
+- Timers first had the weight of one tenant. When 50,000 flows of 1,500 tenants started together, heartbeats starved, and 5,000 hosts opened 15,800 sessions.
+  With the weight of all tenants together, none reconnected (one run each).
+- One overdue rule first suspended its tenant's offloads in the whole loop: 109 such rules caused 71,000 rejections. It now suspends only its own host.
+- In `heavy-permissions`, steps of 1 ms on all loops still delayed the feed. Charging repeated resolutions for every loop took small tenants' boot p50 / p99
+  from 66 / 184 to 13 / 45 ms (one run each, on a busy machine).

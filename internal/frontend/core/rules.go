@@ -131,11 +131,11 @@ func (d *directRules) handleFlowReport(session *Session, report *sessionv1.FlowR
 	case report.Kind == sessionv1.FlowReport_KIND_RULE || report.Kind == sessionv1.FlowReport_KIND_UNCOVERED:
 		d.observeFlow(session.findFlow(key), report)
 	case !port.isHeld || !session.acceptsRules || session.phase == phaseCatchingUp:
-	case d.scheduler.countTasks(port.tenantID, classFlows) >= maxQueuedFlowCount:
+	case d.scheduler.countTasks(port.tenantID, classOffloads) >= maxQueuedFlowCount:
 		d.counters.RejectedFlowCount++
 	default:
 		receivedAt := d.scheduler.now
-		d.scheduler.enqueueJob(port.tenantID, classFlows, func() { d.offloadFlow(session, key, report, receivedAt) })
+		d.scheduler.enqueueJob(port.tenantID, classOffloads, func() { d.offloadFlow(session, key, report, receivedAt) })
 	}
 }
 

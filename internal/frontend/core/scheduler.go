@@ -13,8 +13,10 @@ const (
 	classPorts class = iota
 	// classRules finds the direct rules that a change affects, and resolves them again if they are few.
 	classRules
-	// classFlows offloads flows, and resolves the direct rules whose traffic a change concerns.
+	// classFlows resolves the direct rules whose traffic a change concerns.
 	classFlows
+	// classOffloads decides on reported flows.
+	classOffloads
 	// classVersions sends versions that are awaited or belong to a small tenant.
 	classVersions
 	classQueries
