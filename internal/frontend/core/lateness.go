@@ -7,6 +7,8 @@ const (
 	lateUpdateAge = 150 * time.Millisecond
 	// maxSampledUpdateCount bounds the updates of one loop that await their judgment.
 	maxSampledUpdateCount = 512
+	// maxOpenedSessionsPerTick is the number of new sessions above which a loop counts as overloaded.
+	maxOpenedSessionsPerTick = 20
 	// latenessDecay is the weight that earlier samples keep at each tick.
 	latenessDecay = 0.75
 	// minLateUpdateWeight keeps a few failed hosts of a quiet frontend from counting as its own fault.
@@ -25,7 +27,7 @@ type latenessMeter struct {
 	samples                 []sampledUpdate
 	lateWeight, totalWeight float64
 	lastTickAt              time.Duration
-	lastLateMessageCount    uint64
+	lastCounters            Counters
 }
 
 func (m *latenessMeter) recordUpdate(now time.Duration, session *Session) {
@@ -34,13 +36,15 @@ func (m *latenessMeter) recordUpdate(now time.Duration, session *Session) {
 	}
 }
 
-func (m *latenessMeter) tick(now time.Duration, lateMessageCount uint64) {
+func (m *latenessMeter) tick(now time.Duration, counters Counters) {
 	// A loop that is stalled or overloaded reads its reports late, and moving all its hosts would spread the overload.
-	if now-m.lastTickAt > lateUpdateAge || lateMessageCount != m.lastLateMessageCount {
-		m.samples = nil
+	isOverloaded := counters.LateMessageCount != m.lastCounters.LateMessageCount ||
+		counters.OpenedSessionCount > m.lastCounters.OpenedSessionCount+maxOpenedSessionsPerTick
+	if isOverloaded || now-m.lastTickAt > lateUpdateAge {
+		*m = latenessMeter{}
 	}
 	m.lastTickAt = now
-	m.lastLateMessageCount = lateMessageCount
+	m.lastCounters = counters
 	m.lateWeight *= latenessDecay
 	m.totalWeight *= latenessDecay
 	for ; len(m.samples) > 0 && now-m.samples[0].sentAt >= lateUpdateAge; m.samples = m.samples[1:] {

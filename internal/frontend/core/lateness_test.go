@@ -18,7 +18,7 @@ func TestLateUpdateShareIgnoresTheLoopsOwnStall(t *testing.T) {
 			}
 		}
 		for now := tickInterval; now <= 200*time.Millisecond; now += tickInterval {
-			loop.lateness.tick(now, 0)
+			loop.lateness.tick(now, Counters{})
 		}
 		frontend := &Frontend{loops: []*Loop{loop}}
 		require.InDelta(t, expectedShare, frontend.GetLateUpdateShare(), 0.001)

@@ -99,7 +99,7 @@ func (l *Loop) tick(now time.Duration) {
 	l.versions.setSessionCounts(len(l.sessions.open), l.frontend.GetSessionCount())
 	l.sessions.activateWaiting()
 	l.sessions.forgetOldSessions()
-	l.lateness.tick(now, l.counters.LateMessageCount)
+	l.lateness.tick(now, l.counters)
 	l.scheduler.deleteIdleQueues()
 	l.scheduler.overdueBefore = 0
 	l.scheduler.promotedBefore = 0

@@ -12,8 +12,10 @@ import (
 const (
 	// A frontend is an outlier if its share of late updates is at least
 	// minLateShare, and lateShareFactor times the median of the serving frontends.
-	minLateShare    = 0.03
+	minLateShare    = 0.05
 	lateShareFactor = 4
+	// startupGrace follows the start of a frontend. While a fleet connects, some frontend is always an outlier.
+	startupGrace = 20 * time.Second
 	// An outlier is impaired after outlierTimeout, or after severeOutlierTimeout with severeLateShare.
 	outlierTimeout       = 600 * time.Millisecond
 	severeLateShare      = 0.4
@@ -25,6 +27,7 @@ var impairmentDurations = backoff.Exponential{Min: 8 * time.Second, Max: 2 * tim
 
 // impairment is the history of a frontend's late updates.
 type impairment struct {
+	graceUntil time.Time
 	// outlierSince is zero unless the frontend is an outlier.
 	outlierSince time.Time
 	until        time.Time
@@ -37,6 +40,9 @@ func markImpairedFrontends(now time.Time, frontends []*memberRecord) {
 	var serving []*memberRecord
 	var shares []float32
 	for _, frontend := range frontends {
+		if frontend.State == feedv1.MemberState_MEMBER_STATE_STARTING {
+			frontend.impairment.graceUntil = now.Add(startupGrace)
+		}
 		if frontend.State == feedv1.MemberState_MEMBER_STATE_SERVING && now.Before(frontend.impairment.until) {
 			frontend.State = feedv1.MemberState_MEMBER_STATE_IMPAIRED
 		}
@@ -62,7 +68,7 @@ func markImpairedFrontends(now time.Time, frontends []*memberRecord) {
 
 // recordShare reports whether the frontend has been an outlier for long enough.
 func (i *impairment) recordShare(now time.Time, share, medianShare float32) bool {
-	if share < max(minLateShare, lateShareFactor*medianShare) {
+	if now.Before(i.graceUntil) || share < max(minLateShare, lateShareFactor*medianShare) {
 		i.outlierSince = time.Time{}
 		return false
 	}

@@ -40,3 +40,17 @@ func TestOnlyALastingOutlierIsImpaired(t *testing.T) {
 		require.Equal(t, test.expected, impaired, test.name)
 	}
 }
+
+func TestFrontendIsNotImpairedJustAfterItsStart(t *testing.T) {
+	started := &memberRecord{Member: Member{State: feedv1.MemberState_MEMBER_STATE_STARTING}}
+	frontends := []*memberRecord{started, {Member: Member{State: feedv1.MemberState_MEMBER_STATE_SERVING}}}
+	start := time.Unix(0, 0)
+	markImpairedFrontends(start, frontends)
+	started.State = feedv1.MemberState_MEMBER_STATE_SERVING
+	started.Info = &feedv1.MemberInfo{LateUpdateShare: 1}
+	for _, elapsed := range []time.Duration{0, startupGrace / 2, startupGrace, startupGrace + outlierTimeout} {
+		require.Equal(t, feedv1.MemberState_MEMBER_STATE_SERVING, started.State)
+		markImpairedFrontends(start.Add(elapsed), frontends)
+	}
+	require.Equal(t, feedv1.MemberState_MEMBER_STATE_IMPAIRED, started.State)
+}
