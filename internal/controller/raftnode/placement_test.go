@@ -289,3 +289,27 @@ func TestLeadersLeaveAnImpairedMember(t *testing.T) {
 		})
 	}
 }
+
+func TestBusyShardsGetDifferentLeaders(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 6})
+	busyShards := []int{1, 4}
+	for _, shardIndex := range busyShards {
+		c.waitForLeader(shardIndex, c.nodes[1])
+	}
+	process := c.nodes[0].getProcess()
+	command := make([]byte, 8<<10)
+	c.waitUntil(func() error {
+		for _, shardIndex := range busyShards {
+			if _, err := process.Propose(t.Context(), shardIndex, command); err != nil {
+				return err
+			}
+		}
+		first := process.ShardStatus(busyShards[0]).LeaderName
+		second := process.ShardStatus(busyShards[1]).LeaderName
+		if first == "" || second == "" || first == second {
+			return fmt.Errorf("the busy shards have the leaders %q and %q", first, second)
+		}
+		return nil
+	})
+}
