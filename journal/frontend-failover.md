@@ -1,0 +1,58 @@
+# Frontend failover
+
+## Problem
+
+With one zone's servers silent, the worst 10 s of the full fleet had a boot p99 of 2.8 s. Hosts waited 1.75 s for their frontend, then all dialed at once, and a
+third of them chose another silent frontend.
+
+Some revocations in such runs were counted as infinite. Two were traced at `4feb2a7`. Their last deliveries were 3 and 4 packets that were sent within 84 ms of
+the revocation's due time, and arrived through a gateway 12 s later, when the paused gateways resumed. The checker found no violation. The harness had ended a
+revocation at the last delivery instead of at the first denied packet.
+
+## Options
+
+**Calls.** The controllers mark a frontend as unresponsive after 300 ms. Each other frontend calls the hosts that prefer it and have no session with it, those
+with a new port or an awaited version first, with at most 128 calls pending. Hosts whose frontend is not listed ignore the call, so frontends need not publish
+which hosts they hold. A listed frontend keeps a host by answering its probe.
+
+**Standby connections** (commit `bf53d7b`). Each host also keeps a greeted connection to its best frontend in another zone, so a failover needs no handshake.
+It still needs a signal, so it was built on top of the calls.
+
+Resumable sessions were not built.
+
+`fathom-bench run workloads/frontend-failover.yaml --scale 0.03`: 6,000 hosts and 6 frontends, with all processes on 8 cores. Two alternating runs each.
+None had a violation. All four are invalid, because 1.6 to 3.1% of the packets were sent late, and a window has only about 300 boots.
+
+| | Calls | Calls and standby |
+|---|---|---|
+| Zone silent: worst 10 s p99 of boot, ms | 571, 564 | 400, 362 |
+| The same of revocation | 359, 548 | 314, 296 |
+| The same of version | 884, 776 | 423, 541 |
+| Memory of all frontends, MB | 686, 693 | 788, 800 |
+| Cores of all frontends | 1.42, 1.35 | 1.57, 1.57 |
+| Open files of frontends per host | 1 | 2 |
+| Hosts seen disconnected after a 200 ms stall of one frontend | No | No |
+| The same after a 200 ms stall of the zone, or with one frontend at half speed | No | Yes |
+| Sessions opened; about 10,000 are needed to start, fail over and return | 9,825, 9,845 | 13,662, 15,564 |
+
+The cause of the extra sessions with standby connections was not found.
+
+## Decision
+
+Calls alone. Standby connections save about 200 ms of a boot during the loss of a zone, but always cost 17 kB per host, and halve the hosts that fit into a
+process's 20,000 files. Eighteen frontends could then not hold 200,000 hosts.
+
+## What calls alone did not cover
+
+| Case | Before | Change | After |
+|---|---|---|---|
+| The controllers hear a frontend, but its path to the hosts has a delay, has 5% loss, or is cut | Worst p99 of boot 539, 676, 559 ms | Each frontend reports its share of late acknowledgements, and an outlier is treated as failed | 426, 46, 89 ms |
+| A zone receives nothing, but can send | Detected after about 900 ms, once the TCP windows were full | No heartbeats on a link that delivers none | See below |
+| A zone's gateways fail with its frontends | Four packets of sparse flows were lost after more than 1.5 s, which the checker reports as violations. Their hosts were among the last to be called. | The failed gateways are announced to all those hosts at once, ahead of the calls | See below |
+
+The first row is one run each of `faulty-frontend.yaml --scale 0.02`. In the second run the frontend had not got all its hosts back before some faults, which flatters it.
+
+The outlier rule was first too eager: while 200,000 hosts connected, it emptied seven of 18 frontends. It now ignores a frontend for 20 s after its start and while it
+accepts many sessions.
+
+The simulator no longer paces its hosts' dials ([host-reconnection.md](host-reconnection.md)).
