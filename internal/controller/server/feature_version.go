@@ -23,15 +23,18 @@ const (
 
 // getFeatureVersion returns the version that new log entries get.
 func (s *Shards) getFeatureVersion() (feature.Version, error) {
-	version := s.system.GetFeatureVersion()
-	if version == feature.Latest {
-		return version, nil
+	if s.system.GetFeatureVersion() == feature.Latest {
+		return feature.Latest, nil
 	}
 	if !s.hasPacketKey() {
 		return 0, newError(connect.CodeUnavailable, "the system shard is not initialized yet")
 	}
 	// A replica that is still replaying its log may not have reached the entry that raised the version.
-	return version, s.checkServing(model.SystemShard)
+	if err := s.checkServing(model.SystemShard); err != nil {
+		return 0, err
+	}
+	// The version must be read after those checks, because entries are applied concurrently.
+	return s.system.GetFeatureVersion(), nil
 }
 
 // featureUpgrader raises the feature version of an upgraded cluster.
