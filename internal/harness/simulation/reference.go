@@ -178,7 +178,8 @@ func (v *tenantVersion) findReceiver(p *sentPacket, openerPortIDs []uint64) *ref
 	}
 	for _, openerPortID := range openerPortIDs {
 		opener := v.ports[openerPortID]
-		isOtherNextHop := opener != nil && opener.IpForwarding && !isInSubnet(p.destination) && ingress.Allowed
+		isOtherNextHop := opener != nil && opener.IpForwarding && !isInSubnet(p.destination) && ingress.Allowed &&
+			v.findDestination(p.source) == source
 		if (opener == destination || isOtherNextHop) &&
 			v.allowsFlow(opener, p.destination, source, p.source, answered.getService()) {
 			return destination
