@@ -54,3 +54,6 @@ released. Deleting 1,000,000 ports holds the lock for a median of 0.22 ms per st
 
 Two mistakes showed only in a start with 2,000,000 ports. The first gradual index shrank as soon as the loader had reserved it. And with a decoding goroutine per shard, a
 gateway on one core starved its link, took the source for silent, and started its snapshots again for 17 s to over a minute.
+
+A start is still slower than in the first release. In three alternating runs it took 2.0 to 2.5 s against 1.7 to 1.9 on one core, and 0.7 to 1.3 s against 0.6 to 0.8 on four.
+The check for unknown fields takes 0.3 s of that. The gateway then has 415 MB against 390; a process of the same build without any state grew by 12.
