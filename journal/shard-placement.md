@@ -24,7 +24,7 @@ moves. It is safe while no majority of one former configuration returns on old d
 ## Shard count
 
 Real machines: five controllers of 4 cores, 18 frontends, 6 gateways, `reference.yaml --scale 0.02 --change-rate 5000`, proposals every 5 ms. Each row
-is one run of 15 s. All were invalid because the simulators sent 8 to 10% of their packets late, which does not affect these columns.
+is one run, of 15 s unless stated. All were invalid: the simulators sent 3 to 10% of their packets late.
 
 | Tenant shards | Cores of all controllers | Write p50 | p99 |
 |---|---:|---:|---:|
@@ -39,7 +39,8 @@ five controllers used 0.33, 0.43 and 0.76 cores with 8, 29 and 119 tenant shards
 
 "Frequent snapshots" was the first attempt to bound a restart's replay: 4 s of apply time, divided by the shards. With 30 shards each controller wrote about
 six snapshots a second. A shard now also needs a third of the usual log size. With the first attempt, writes resumed 2.5 to 3.7 s (8 shards) and 2.9 to 3.8 s
-(29) after all five controllers were killed with 2,000,000 ports (`BenchmarkController`, 4 threads each, three runs).
+(29) after all five controllers were killed with 2,000,000 ports (`BenchmarkController`, 4 threads each, three runs). With the final rule a single controller
+took 2.2 and 2.6 s; five were not measured again.
 
 The aim of 3 cores is missed. With 30 shards, intervals of 2, 5 and 10 ms used 6.93, 6.68 and 6.29 cores, so batching is not the limit. Applying the writes
 on five replicas takes a quarter of the time, Raft and its connections a fifth, and the links to frontends and gateways a sixth.
@@ -56,7 +57,8 @@ Each row is one overloaded, invalid run of 15 s. It shows what is saved, not a r
 | 15 | 48,000 | 28,600 | 2.2 | 0.85 | 344 MB |
 
 The aim was 2.5. With 15 controllers their CPU times were within 10% of the mean, and all three frontends were lagging, with a median version time of 9 s.
-The frontends, each of which applies every change, were then the limit.
+The frontends, each of which applies every change, were probably the limit. Five controllers refused writes at about half of their cores; admission
+has since been changed to shed later, and the curve was not measured again.
 
 ## Growing under load
 
