@@ -64,6 +64,10 @@ a delay of 300 ms for 3 s, and then all had 100 ms for 8 s. Both runs were inval
 The cause of the slower boots was not established. The second run was the first on a restarted cluster. Looking for a cause also found that a delayed host reported
 gateways whose answers were only late, which makes frontends resend pools. That is fixed and has a test, but the runs were not repeated.
 
+With that fix, three alternating pairs ran on one machine of 32 cores, at scale 0.05 with a tenth of the hosts delayed by 300 ms for 8 s. The most changes of
+one flow fell from 31 to 1 in each pair. The first three runs were invalid, because the machine lacked CPU time. In the others the boot p99 was 14.7 ms with the
+fixed timeout, and 15.1 and 14.8 ms with relayed probes.
+
 An earlier pair is left out of the table: a partition of one gateway was still in force during its run with the fixed timeout (21,891 changes,
 against 2,926). Without added delay, the whole workload was valid and lost none of 4,995,572 packets. `delayed-host.yaml` now has one change per flow.
 
