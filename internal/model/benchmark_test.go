@@ -1,6 +1,7 @@
 package model
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 )
 
@@ -196,4 +198,65 @@ func BenchmarkDeleteTenant(b *testing.B) {
 	slices.Sort(pauses)
 	b.ReportMetric(float64(pauses[len(pauses)/2].Microseconds()), "median-pause-µs")
 	b.ReportMetric(float64(slices.Max(pauses).Microseconds()), "max-pause-µs")
+}
+
+// makeFeedRecords returns boots, deletions and rule changes of random tenants, in the reference workload's proportions.
+func makeFeedRecords(b *testing.B, count int) (records []*feedv1.Record) {
+	shard := buildFleetShard()
+	random := rand.New(rand.NewPCG(3, 4))
+	for len(records) < count {
+		port := shard.ports.get(1 + random.Uint32N(fleetPortsPerShard))
+		if !port.Exists() {
+			continue
+		}
+		tenant := shard.Tenant(port.TenantID())
+		transaction := shard.Begin(tenant)
+		switch len(records) % 5 {
+		case 0, 1:
+			transaction.DeletePort(port.ID())
+		case 2, 3:
+			hostID := MakeID(1+random.Uint64N(fleetHostCount), 0)
+			transaction.PutPort(makeTestPort(transaction.NextID(), hostID, makeTestAddress(1<<16+len(records))))
+		default:
+			transaction.PutRule(slices.Collect(tenant.Rules())[0].Encode())
+		}
+		encoded, err := transaction.Commit().MarshalVT()
+		require.NoError(b, err)
+		records = append(records, &feedv1.Record{Data: encoded})
+	}
+	return records
+}
+
+// BenchmarkApplyFeed measures for how long a change holds the write lock of a replica of the
+// reference fleet, in the batches of 25 that a shard receives at 150,000 changes/s.
+func BenchmarkApplyFeed(b *testing.B) {
+	records := makeFeedRecords(b, 100_000)
+	var decodeTime, lockTime time.Duration
+	for b.Loop() {
+		states := make([]*State, fleetShardCount)
+		for index := range states {
+			loader := NewLoader(1, Options{IndexHosts: true, IndexRules: true})
+			for _, chunk := range getFleetChunks() {
+				require.NoError(b, loader.Load(chunk))
+			}
+			shard, err := loader.Finish()
+			require.NoError(b, err)
+			states[index] = NewState(2, Options{})
+			states[index].Shards[1] = shard
+		}
+		for batch := range slices.Chunk(records, 25) {
+			for _, state := range states {
+				startedAt := time.Now()
+				decoded, err := DecodeBatch(1, batch)
+				decodedAt := time.Now()
+				applyErr := state.ApplyDecoded(1, 0, decoded, NopObserver{})
+				lockTime += time.Since(decodedAt)
+				decodeTime += decodedAt.Sub(startedAt)
+				require.NoError(b, errors.Join(err, applyErr))
+			}
+		}
+	}
+	changeCount := float64(b.N * fleetShardCount * len(records))
+	b.ReportMetric(float64(decodeTime)/changeCount, "decode-ns/change")
+	b.ReportMetric(float64(lockTime)/changeCount, "lock-ns/change")
 }

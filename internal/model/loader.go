@@ -170,7 +170,7 @@ func (l *Loader) loadPort(encoded []byte) error {
 	if err := port.UnmarshalVT(encoded); err != nil {
 		return err
 	}
-	l.prefetcher.addPortInsertion(&l.shard.ports, port)
+	l.prefetcher.addPortInsertion(&l.shard.ports, port.TenantId, port)
 	l.portCount++
 	if l.portCount < len(l.ports) {
 		return nil

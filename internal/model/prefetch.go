@@ -41,11 +41,9 @@ func (p *Prefetcher) Add(shard *Shard, tenantID, sourcePortID uint64, destinatio
 	p.lookups = append(p.lookups, prefetchLookup{
 		shard:              shard,
 		destinationAddress: destinationAddress,
-		tenantHash: hashID(
-			tenantID,
-		),
-		sourceHash:      hashID(sourcePortID),
-		destinationHash: hashAddress(tenantID, destinationAddress),
+		tenantHash:         hashID(tenantID),
+		sourceHash:         hashID(sourcePortID),
+		destinationHash:    hashAddress(tenantID, destinationAddress),
 	})
 }
 
@@ -85,10 +83,10 @@ func (p *Prefetcher) loadLines() {
 }
 
 // addPortInsertion adds the index entries of a new port's ID and first IPv4 address.
-func (p *Prefetcher) addPortInsertion(ports *portTable, port *statev1.Port) {
+func (p *Prefetcher) addPortInsertion(ports *portTable, tenantID uint64, port *statev1.Port) {
 	p.addHashEntry(&ports.byID, hashID(port.Id))
 	if len(port.Ipv4Addresses) >= 4 {
-		p.addHashEntry(&ports.byAddress, hashAddress(port.TenantId, netip.AddrFrom4([4]byte(port.Ipv4Addresses))))
+		p.addHashEntry(&ports.byAddress, hashAddress(tenantID, netip.AddrFrom4([4]byte(port.Ipv4Addresses))))
 	}
 }
 

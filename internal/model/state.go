@@ -16,6 +16,7 @@ type State struct {
 	Positions Positions
 
 	delta             Delta
+	prefetcher        changePrefetcher
 	lastDeferredShard int
 }
 
@@ -110,7 +111,10 @@ func (s *State) ApplyBatch(shard int, index uint64, records []*feedv1.Record, ob
 // ApplyDecoded applies records, which advance shard to index, and notifies observer.
 // After an error, each record is either applied completely or not at all.
 func (s *State) ApplyDecoded(shard int, index uint64, records []DecodedRecord, observer Observer) error {
-	for _, record := range records {
+	for offset, record := range records {
+		if offset%maxPrefetchedChangeCount == 0 {
+			s.prefetcher.loadChanges(s.Shards[shard], records[offset:min(len(records), offset+maxPrefetchedChangeCount)])
+		}
 		if err := s.applyRecord(shard, record, observer); err != nil {
 			return fmt.Errorf("record %d of shard %d: %w", record.index, shard, err)
 		}
