@@ -94,6 +94,9 @@ type Frontend struct {
 	membership membership
 	balancer   balancer
 
+	// advancedTenantIDs is the buffer of advanceStableVersions.
+	advancedTenantIDs []uint64
+
 	changeCount  uint64
 	sessionCount atomic.Int64
 }
@@ -218,20 +221,15 @@ func (f *Frontend) HandleStatus(status model.FeedStatus) {
 
 // advanceStableVersions marks the hosts of every tenant whose stable version has risen.
 func (f *Frontend) advanceStableVersions() {
-	markTenant := func(tenantID uint64) {
-		for _, loop := range f.loops {
-			if tenant := loop.tenants[tenantID]; tenant != nil {
-				loop.versions.markAdvance(tenant)
-			}
-		}
-	}
-	hasBecomeKnown := f.stable.advance(f.state.Positions, markTenant)
-	if !hasBecomeKnown {
-		return
-	}
+	f.advancedTenantIDs = f.advancedTenantIDs[:0]
+	hasBecomeKnown := f.stable.advance(f.state.Positions, func(tenantID uint64) {
+		f.advancedTenantIDs = append(f.advancedTenantIDs, tenantID)
+	})
 	for _, loop := range f.loops {
-		for _, tenantID := range sortKeys(loop.tenants) {
-			loop.versions.markAdvance(loop.tenants[tenantID])
+		if hasBecomeKnown {
+			loop.handleAdvance(sortKeys(loop.tenants))
+		} else {
+			loop.handleAdvance(f.advancedTenantIDs)
 		}
 	}
 }

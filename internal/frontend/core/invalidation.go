@@ -87,12 +87,23 @@ type ruleInvalidator struct {
 	scheduler *scheduler
 	// byPort lists each rule under its local port and its peer port.
 	byPort map[uint64]indexedList[*portLink]
+	// ruleCountByTenant has only the tenants with a direct rule, so it stays in the CPU cache.
+	ruleCountByTenant map[uint64]int
+}
+
+func newRuleInvalidator(scheduler *scheduler) ruleInvalidator {
+	return ruleInvalidator{
+		scheduler:         scheduler,
+		byPort:            map[uint64]indexedList[*portLink]{},
+		ruleCountByTenant: map[uint64]int{},
+	}
 }
 
 func (r *directRule) listPortIDs() [2]uint64 { return [2]uint64{r.flow.Key.PortID, r.peerPortID} }
 
 func (v *ruleInvalidator) addRule(rule *directRule) {
 	rule.entry.rules.count++
+	v.ruleCountByTenant[rule.entry.tenant.id]++
 	rule.entry.tenant.rules.all.add(rule)
 	for index, portID := range rule.listPortIDs() {
 		rule.portLinks[index].rule = rule
@@ -104,6 +115,11 @@ func (v *ruleInvalidator) addRule(rule *directRule) {
 
 func (v *ruleInvalidator) removeRule(rule *directRule) {
 	rule.entry.rules.count--
+	tenantID := rule.entry.tenant.id
+	v.ruleCountByTenant[tenantID]--
+	if v.ruleCountByTenant[tenantID] == 0 {
+		delete(v.ruleCountByTenant, tenantID)
+	}
 	rule.entry.tenant.rules.all.remove(rule)
 	for index, portID := range rule.listPortIDs() {
 		links := v.byPort[portID]

@@ -12,6 +12,9 @@ import (
 // lateMessageDelay is the delay beyond which a timed message is counted as late.
 const lateMessageDelay = 100 * time.Millisecond
 
+// maxImmediateAdvanceCount tenants take about as long to mark as a loop takes to wake up.
+const maxImmediateAdvanceCount = 64
+
 // Loop serves a fixed share of the hosts. After any call of its methods or the Frontend's, the caller calls Poll no
 // later than GetNextPollTime.
 type Loop struct {
@@ -27,6 +30,8 @@ type Loop struct {
 	lateness  latenessMeter
 	// gatewayReports holds those since the last tick.
 	gatewayReports []gatewayReport
+	// advancedTenantIDs lists the tenants whose stable version has risen, and whose hosts the next Poll marks.
+	advancedTenantIDs []uint64
 }
 
 func newLoop(f *Frontend) *Loop {
@@ -73,12 +78,16 @@ func (l *Loop) CloseSession(now time.Duration, session *Session) {
 
 func (l *Loop) handleChange(delta *model.Delta) {
 	l.waits.handleTenantChange(delta.TenantID)
+	affectsAllPorts := delta.SubnetsChanged || delta.TenantDeleted
+	if !affectsAllPorts && l.rules.invalidator.ruleCountByTenant[delta.TenantID] == 0 {
+		return
+	}
 	tenant := l.tenants[delta.TenantID]
 	if tenant == nil {
 		return
 	}
 	l.rules.invalidator.handleChange(tenant, delta)
-	if !delta.SubnetsChanged && !delta.TenantDeleted {
+	if !affectsAllPorts {
 		return
 	}
 	for _, entry := range tenant.takeHostsWithSentPorts() {
@@ -87,6 +96,24 @@ func (l *Loop) handleChange(delta *model.Delta) {
 			l.scheduler.enqueueEntry(entry, classPorts)
 		}
 	}
+}
+
+// handleAdvance takes the tenants whose stable version has risen. A few are marked at once, which usually saves
+// waking the loop. Many are left to Poll, where the loops share the work and do not delay the feed.
+func (l *Loop) handleAdvance(tenantIDs []uint64) {
+	l.advancedTenantIDs = append(l.advancedTenantIDs, tenantIDs...)
+	if len(l.advancedTenantIDs) <= maxImmediateAdvanceCount {
+		l.markAdvancedTenants()
+	}
+}
+
+func (l *Loop) markAdvancedTenants() {
+	for _, tenantID := range l.advancedTenantIDs {
+		if tenant := l.tenants[tenantID]; tenant != nil {
+			l.versions.markAdvance(tenant)
+		}
+	}
+	l.advancedTenantIDs = l.advancedTenantIDs[:0]
 }
 
 func (l *Loop) markParts(session *Session, parts partSet) {
@@ -133,6 +160,7 @@ type Hop struct {
 // caller writes a session's messages to its connection in order, and closes that after a Refusal.
 func (l *Loop) Poll(now time.Duration) (output Output, hasRun bool) {
 	l.advanceTime(now)
+	l.markAdvancedTenants()
 	l.versions.startDueRounds()
 	l.waits.expireWaits()
 	queue, next := l.scheduler.startStep()
@@ -242,6 +270,9 @@ func (l *Loop) unblockTasks(session *Session) {
 // GetNextPollTime returns the earliest time at which Poll may run a step, unless another call comes first. A time in
 // the past means at once.
 func (l *Loop) GetNextPollTime() time.Duration {
+	if len(l.advancedTenantIDs) > 0 {
+		return l.scheduler.now
+	}
 	// Timers are rounded up, so that one wake-up serves many sessions.
 	resolution := l.versions.getTimerResolution()
 	timerAt := min(l.scheduler.getTimerTime(), l.scheduler.now+heartbeatInterval)

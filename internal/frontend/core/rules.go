@@ -115,7 +115,7 @@ func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters) direc
 		thresholds:        f.thresholds,
 		counters:          counters,
 		resolver:          ruleResolver{state: f.state},
-		invalidator:       ruleInvalidator{scheduler: scheduler, byPort: map[uint64]indexedList[*portLink]{}},
+		invalidator:       newRuleInvalidator(scheduler),
 		refreshBurst:      f.config.RefreshBurst * refreshShareDivisor,
 		loopCount:         f.config.LoopCount,
 		maxTenantSetBytes: maxSetBytesPerTenant / f.config.LoopCount,

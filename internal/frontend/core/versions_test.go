@@ -187,3 +187,20 @@ func TestUnstableHistoryIsBounded(t *testing.T) {
 	c.deliverMessages()
 	require.Equal(t, result.Version, c.hosts[0].appliedVersions[result.TenantID])
 }
+
+func TestManyChangesThatBecomeStableTogetherReachTheHosts(t *testing.T) {
+	c := newSpreadCluster(t, 2)
+	c.isStableFrozen = true
+	var last catalog.Result
+	for range maxImmediateAdvanceCount + 1 {
+		last = c.writeUnrelatedChange()
+	}
+	c.advanceTime(time.Second)
+	c.frontend.stable.positions = c.state.Positions.Clone()
+	c.frontend.HandleBatchEnd(1)
+	require.LessOrEqual(t, c.loop.GetNextPollTime(), c.now)
+	c.deliverMessages()
+	for _, host := range c.hosts {
+		require.Equal(t, last.Version, host.appliedVersions[last.TenantID])
+	}
+}

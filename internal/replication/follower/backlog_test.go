@@ -3,6 +3,7 @@ package follower
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/replication/link/linktest"
 )
@@ -57,4 +59,21 @@ func TestSinkGetsMostOfTheTimeBesideLongReads(t *testing.T) {
 		}
 		require.Less(t, time.Since(start), 200*time.Millisecond)
 	})
+}
+
+func TestEveryBatchOfABacklogIsDecoded(t *testing.T) {
+	var batches []*feedv1.Batch
+	for offset := range 5 {
+		records := slices.Repeat([]*feedv1.Record{{}}, minParallelRecordCount/2+offset)
+		batches = append(batches, &feedv1.Batch{Shard: 1, Records: records})
+	}
+	decoded, err := decodeBatches(batches)
+	require.NoError(t, err)
+	for offset, batch := range batches {
+		require.Len(t, decoded[offset], len(batch.Records))
+		batch.Records[0] = &feedv1.Record{Data: []byte{0xff}}
+		_, err := decodeBatches(batches)
+		require.Error(t, err, "batch %d has a truncated record", offset)
+		batch.Records[0] = &feedv1.Record{}
+	}
 }

@@ -71,13 +71,37 @@ func (s sink) InstallSnapshots(shards []int, positions model.Positions, registry
 	return nil
 }
 
-func (s sink) ApplyBatches(batches []*feedv1.Batch) (appliedCount int, err error) {
+// minParallelRecordCount records take 0.2 ms to decode, which is worth waking another processor.
+const minParallelRecordCount = 256
+
+// decodeBatches divides a backlog among the processors.
+func decodeBatches(batches []*feedv1.Batch) ([][]model.DecodedRecord, error) {
 	decoded := make([][]model.DecodedRecord, len(batches))
-	for offset, batch := range batches {
-		decoded[offset], err = model.DecodeBatch(int(batch.Shard), batch.Records)
-		if err != nil {
-			return 0, s.stopIfUnknown(err)
+	decodeRange := func(start, end int) (err error) {
+		for offset := start; offset < end && err == nil; offset++ {
+			decoded[offset], err = model.DecodeBatch(int(batches[offset].Shard), batches[offset].Records)
 		}
+		return err
+	}
+	var group errgroup.Group
+	var assignedCount, recordCount int
+	for offset, batch := range batches {
+		if recordCount >= minParallelRecordCount {
+			start := assignedCount
+			group.Go(func() error { return decodeRange(start, offset) })
+			assignedCount = offset
+			recordCount = 0
+		}
+		recordCount += len(batch.Records)
+	}
+	err := decodeRange(assignedCount, len(batches))
+	return decoded, errors.Join(group.Wait(), err)
+}
+
+func (s sink) ApplyBatches(batches []*feedv1.Batch) (appliedCount int, err error) {
+	decoded, err := decodeBatches(batches)
+	if err != nil {
+		return 0, s.stopIfUnknown(err)
 	}
 	lock := sinkLock{locker: &s.RWMutex}
 	defer lock.release()
