@@ -43,3 +43,17 @@ All four together, on an otherwise idle 32-core AMD EPYC, in three alternating r
 | `heavy-reads` | 59, 74, 47 | 70, 92, 30 |
 
 `heavy-permissions` was still at 1.6 times the baseline, and 1.8 times for versions, with 2,100 changes/s admitted. The charge per byte was then tripled.
+
+## What remains
+
+One valid run each on 8 cores, after that change and after a tenant's lists began to take turns; small tenants' p99 in ms, with no refusal or loss:
+
+| Workload | Boot | Revocation | Version | Round trip | Within 1.5 times or 5 ms |
+|---|---:|---:|---:|---:|---|
+| `ordinary-tenants` | 11.2 | 11.1 | 15.2 | 3.2 | |
+| `heavy-permissions` | 15.9 | 13.0 | 21.1 | 6.3 | Yes |
+| `heavy-block-list` | 16.5 | 11.7 | 19.5 | 6.9 | Yes |
+| `heavy-reads` | 19.1 | 15.5 | 28.7 | 7.9 | No |
+| `heavy-deletion` | 41.3 | 21.1 | 123.1 | 19.4 | No |
+
+`heavy-deletion` starts and stops 100,000 VMs in two simulators. Their share of the delay was not separated from the product's.

@@ -50,6 +50,11 @@ func TestChangesStayValidAndWithinQuotasAfterRefusals(t *testing.T) {
 	require.NoError(t, err)
 	p, err := plan.Generate(loaded, loaded.CountTargets())
 	require.NoError(t, err)
+	for _, route := range p.Routes {
+		if route.Predecessor != plan.None && route.Prefix.Bits() == 24 && p.Routes[route.Predecessor].Prefix.Bits() == 24 {
+			require.Equal(t, p.Routes[route.Predecessor].Prefix, route.Prefix)
+		}
+	}
 	tenant := p.Tenants[0]
 	initial := []plan.Change{
 		{Kind: plan.CreatePort, Resources: tenant.Ports},

@@ -45,15 +45,22 @@ func (g *generator) getAppliancePrefix(tenant int32) netip.Prefix {
 	return g.getRoutedPrefix(tenant, 1<<14-1<<8, 8)
 }
 
+// createRandomRoute reuses the prefix of the slot's previous route. Any other used prefix
+// could still belong to a route whose deletion was refused.
 func (g *generator) createRandomRoute(tenant int32) {
 	state := &g.tenants[tenant]
-	route := Route{Prefix: g.getRoutedPrefix(tenant, state.routeCount%routePrefixCount, 0), NextHop: None}
-	state.routeCount++
+	created := g.createRoute(tenant, Route{NextHop: None})
+	state.routes.random = append(state.routes.random, created)
+	route := &g.Routes[created.index]
 	if g.random.IntN(4) != 0 {
 		route.NextHop = g.drawStablePort(tenant)
 	}
-	created := g.createRoute(tenant, route)
-	state.routes.random = append(state.routes.random, created)
+	if route.Predecessor != None && !g.Routes[route.Predecessor].Prefix.IsSingleIP() {
+		route.Prefix = g.Routes[route.Predecessor].Prefix
+		return
+	}
+	route.Prefix = g.getRoutedPrefix(tenant, state.routeCount%routePrefixCount, 0)
+	state.routeCount++
 }
 
 // rerouteFlow adds a host route that drops a routed flow, or sends it to another port.
