@@ -224,10 +224,16 @@ func (s *server) wakeLoops() {
 }
 
 func (s *server) runTicker(ctx context.Context) {
+	dueAt := s.readClock() + core.TickInterval
 	for notify.Sleep(ctx, core.TickInterval) == nil {
 		// No other frontend is fresher in a shard that lacks its quorum, so that is no reason for hosts to leave.
 		staleness := s.follower.GetMinStaleness()
-		s.callExclusively(func() { s.core.Tick(s.readClock(), staleness) })
+		s.callExclusively(func() {
+			now := s.readClock()
+			s.core.ObservePressure(now, core.Pressure{TickDelay: now - dueAt, FeedLag: staleness})
+			s.core.Tick(now, staleness)
+			dueAt = s.readClock() + core.TickInterval
+		})
 	}
 }
 

@@ -25,8 +25,8 @@ const (
 	// redirectRetryDelay is the time after which a host that has not left may be redirected again.
 	redirectRetryDelay = time.Second
 
-	// A second is slow if the controllers see this frontend lag, or if slowPercent of its timed messages, and at least
-	// minSlowMessageCount, were late or timed out.
+	// A second is slow if the controllers see this frontend lag, if it is starved, or if slowPercent of its timed
+	// messages, and at least minSlowMessageCount, were late or timed out.
 	slowPercent         = 10
 	minSlowMessageCount = 200
 	// A frontend is overloaded after overloadSecondCount consecutive slow seconds. It then redirects shedPercent of its
@@ -77,6 +77,7 @@ func (b *balancer) countSlowSecond() {
 	isLagging := slices.ContainsFunc(b.frontend.membership.latest.GetFrontends(), func(member *feedv1.Member) bool {
 		return member.Name == b.frontend.config.Name && member.State == feedv1.MemberState_MEMBER_STATE_LAGGING
 	})
+	isLagging = isLagging || b.frontend.governor.isStarved()
 	b.slowSecondCount++
 	if !isLagging && slowCount-b.slowCount < max(minSlowMessageCount, (timedCount-b.timedCount)*slowPercent/100) {
 		b.slowSecondCount = 0

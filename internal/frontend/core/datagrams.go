@@ -44,8 +44,8 @@ func (d *datagramState) canSend(now time.Duration, update *sessionv1.Update) boo
 }
 
 // recordDatagram keeps what a retransmission of update needs.
-func (d *datagramState) recordDatagram(now time.Duration, update *sessionv1.Update) {
-	d.retransmitAt = now + retransmissionTimeout
+func (d *datagramState) recordDatagram(retransmitAt time.Duration, update *sessionv1.Update) {
+	d.retransmitAt = retransmitAt
 	d.versions = append(d.versions[:0], update.Versions...)
 	d.indexes = append(d.indexes[:0], update.Indexes...)
 }

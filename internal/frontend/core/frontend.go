@@ -92,6 +92,7 @@ type Frontend struct {
 	stable     stableTracker
 	thresholds *offload.Thresholds
 	membership membership
+	governor   governor
 	balancer   balancer
 
 	// advancedTenantIDs is the buffer of advanceStableVersions.
@@ -105,6 +106,7 @@ type Frontend struct {
 func New(config Config, state *model.State) *Frontend {
 	f := &Frontend{config: config, state: state, thresholds: offload.NewThresholds(config.Offload)}
 	f.balancer.frontend = f
+	f.governor = governor{slowdown: 1, heartbeatInterval: heartbeatInterval}
 	f.stable.reset(state.Positions)
 	for range config.LoopCount {
 		f.loops = append(f.loops, newLoop(f))

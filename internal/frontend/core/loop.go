@@ -124,6 +124,10 @@ func (l *Loop) markParts(session *Session, parts partSet) {
 func (l *Loop) tick(now time.Duration) {
 	l.advanceTime(now)
 	l.versions.setSessionCounts(len(l.sessions.open), l.frontend.GetSessionCount())
+	governor := &l.frontend.governor
+	l.versions.interval = governor.scaleDuration(l.versions.interval)
+	l.versions.isStarved = governor.isStarved()
+	l.scheduler.pacer.messageCost = governor.newPacer(len(l.frontend.loops), len(l.sessions.open)).messageCost
 	l.sessions.activateWaiting()
 	l.sessions.forgetOldSessions()
 	l.lateness.tick(now, l.counters)

@@ -89,6 +89,8 @@ type Session struct {
 type sessionTimes struct {
 	// heartbeatAt is the latest time of the next message.
 	heartbeatAt time.Duration
+	// heartbeatInterval is the one that the host's silence timeout allows, or 0 before the first Settings.
+	heartbeatInterval time.Duration
 	// versionAt is the earliest time of the next message that only has versions which nobody awaits.
 	versionAt time.Duration
 	// phaseChangedAt is the time of opening or of closing.

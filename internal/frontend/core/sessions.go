@@ -253,10 +253,11 @@ func (t *sessionTable) refuseSession(session *Session, refusal *sessionv1.Refusa
 }
 
 func (t *sessionTable) checkAcknowledgementTimeout(session *Session) {
-	hasTimedOut := t.loop.scheduler.now-session.times.lastProgressAt >= acknowledgementTimeout
+	timeout := t.frontend.governor.scaleDuration(acknowledgementTimeout)
+	hasTimedOut := t.loop.scheduler.now-session.times.lastProgressAt >= timeout
 	if hasTimedOut && session.acknowledgedSequence < session.sentSequence {
 		t.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
-			"update %d was not acknowledged within %v", session.acknowledgedSequence+1, acknowledgementTimeout))
+			"update %d was not acknowledged within %v", session.acknowledgedSequence+1, timeout))
 	}
 }
 

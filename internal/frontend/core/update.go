@@ -77,7 +77,7 @@ func (b *updateBuilder) buildOutput(next task) (output Output) {
 		output = Output{Session: session, Message: &b.message}
 	}
 	if output.Session != nil {
-		session.times.heartbeatAt = now + heartbeatInterval
+		session.times.heartbeatAt = now + max(heartbeatInterval, session.times.heartbeatInterval)
 	}
 	b.loop.scheduler.timers.setKey(session, b.loop.versions.computeTimer(session))
 	return output
@@ -168,11 +168,11 @@ func (b *updateBuilder) assignSequence(session *Session) {
 // finishAsDatagram records the sequenced update as sent and returns true, if it can be a datagram.
 func (b *updateBuilder) finishAsDatagram(session *Session) bool {
 	now := b.loop.scheduler.now
-	if session.dirtyParts&urgentParts != 0 || !session.datagram.canSend(now, &b.update) {
+	if session.dirtyParts&urgentParts != 0 || b.needsSettings(session) || !session.datagram.canSend(now, &b.update) {
 		return false
 	}
 	b.loop.counters.DatagramCount++
-	session.datagram.recordDatagram(now, &b.update)
+	session.datagram.recordDatagram(now+b.frontend.governor.scaleDuration(retransmissionTimeout), &b.update)
 	session.recordSentUpdate(now, b.update.Sequence)
 	b.loop.lateness.recordUpdate(now, session)
 	if len(session.waits) > 0 {
@@ -221,6 +221,10 @@ func (b *updateBuilder) deferStandbyGateways(session *Session) {
 	}
 }
 
+func (b *updateBuilder) needsSettings(session *Session) bool {
+	return session.dirtyParts&partSettings != 0 || session.times.heartbeatInterval != b.frontend.governor.heartbeatInterval
+}
+
 // appendUnsequencedParts adds the marked parts that a heartbeat may carry.
 func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 	update := &b.update
@@ -233,9 +237,10 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 	if session.dirtyParts&partRedirect != 0 {
 		update.RedirectAddress = session.redirectAddress
 	}
-	if session.dirtyParts&partSettings != 0 {
+	if b.needsSettings(session) {
+		session.times.heartbeatInterval = b.frontend.governor.heartbeatInterval
 		update.Settings = &sessionv1.Settings{
-			SilenceTimeoutMs:     encodeMilliseconds(silenceTimeout),
+			SilenceTimeoutMs:     encodeMilliseconds(session.times.heartbeatInterval / heartbeatInterval * silenceTimeout),
 			MaxStalenessMs:       encodeMilliseconds(maxStaleness),
 			ReportBytesPerSecond: b.frontend.thresholds.OffloadRate(),
 			ReportBurstBytes:     b.frontend.thresholds.BurstBytes(),

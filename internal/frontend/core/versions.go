@@ -56,6 +56,7 @@ type versionScheduler struct {
 	maxInterval  time.Duration
 	interval     time.Duration
 	rounds       keyedHeap[*tenantIndex]
+	isStarved    bool
 	promptBudget tokenBucket
 	// expectedReports lists the sessions for whose datagram reports work waits, oldest first.
 	expectedReports []expectedReport
@@ -128,7 +129,7 @@ func (v *versionScheduler) scheduleRound(tenant *tenantIndex) {
 	switch {
 	case round.minAwaitedVersion != 0 && round.minAwaitedVersion <= stableVersion:
 		v.rounds.lowerKey(tenant, round.startedAt+min(time.Duration(portCount)*awaitedRoundPeriod, maxRoundInterval))
-	case portCount > maxSmallTenantPortCount || round.position != 0:
+	case portCount > maxSmallTenantPortCount || round.position != 0 || v.isStarved:
 	case v.promptBudget.getReadyTime(promptVersionBurst) <= v.scheduler.now:
 		v.promptBudget.charge(v.scheduler.now, time.Duration(len(tenant.hosts))*promptVersionPeriod)
 		v.rounds.setKey(tenant, round.startedAt+time.Duration(portCount)*smallRoundPeriod)
