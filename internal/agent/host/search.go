@@ -31,6 +31,9 @@ const (
 	// callWaitTime follows the end of a session. If the frontend has died, its successor
 	// uses that time to call the urgent hosts first, before the others fill its queue.
 	callWaitTime = 600 * time.Millisecond
+	// overloadedSilenceTimeout applies to a frontend that is stale or has been silent before. Its heartbeats
+	// are probably late from overload, which dials would make worse. If it has failed, a call comes sooner.
+	overloadedSilenceTimeout = 10 * time.Second
 	// minSilentRetryDelay lets a host that was itself stalled read the frames that arrived meanwhile.
 	minSilentRetryDelay = 100 * time.Millisecond
 	// Each session tolerates a random multiple of Settings.max_staleness_ms, from 1 to maxStalenessFactor, so that a
@@ -269,6 +272,9 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 			s.replacements <- conn
 		case err == nil:
 			conn.Close()
+			if plan.reason == reasonSilent {
+				s.search.recordFailedAttempt(nil)
+			}
 		case plan.reason != reasonStale && ctx.Err() == nil:
 			s.search.recordFailedAttempt(err)
 		}
@@ -290,6 +296,8 @@ func (s *session) isImprovement(conn *connection) bool {
 		return isFresh || conn.greetingStaleness <= s.health.staleness
 	case reasonStale:
 		return isFresh
+	case reasonSilent:
+		return isFresh || s.instance.host.runtime.getTime()-s.health.lastFrameAt >= overloadedSilenceTimeout
 	default:
 		return true
 	}

@@ -68,6 +68,8 @@ type connectionHealth struct {
 	lastFrameAt     core.Time
 	staleness       time.Duration
 	redirectAddress string
+	// Until overloadedUntil, the frontend may be silent for overloadedSilenceTimeout.
+	overloadedUntil core.Time
 	// stalenessFactor is fixed for the connection; see maxStalenessFactor.
 	stalenessFactor float64
 }
@@ -225,6 +227,9 @@ func (s *session) applyUpdate(update *sessionv1.Update) error {
 
 // recordFrame updates the connection's health, and starts a search if that calls for one. host.mutex must be held.
 func (s *session) recordFrame(now core.Time, update *sessionv1.Update) {
+	if now-s.health.lastFrameAt >= s.getRegularSilenceTimeout() || update.StalenessMs > 0 {
+		s.health.overloadedUntil = now + overloadedSilenceTimeout/2
+	}
 	s.health.lastFrameAt = now
 	s.health.staleness = time.Duration(update.StalenessMs) * time.Millisecond
 	if update.RedirectAddress != "" {
@@ -245,8 +250,15 @@ func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {
 	return time.Duration(milliseconds) * time.Millisecond
 }
 
-// getSilenceTimeout and getMaxStaleness require host.mutex.
+// getSilenceTimeout and the following two methods require host.mutex.
 func (s *session) getSilenceTimeout() time.Duration {
+	if s.health.lastFrameAt < s.health.overloadedUntil {
+		return max(overloadedSilenceTimeout, s.getRegularSilenceTimeout())
+	}
+	return s.getRegularSilenceTimeout()
+}
+
+func (s *session) getRegularSilenceTimeout() time.Duration {
 	return getSetting(s.instance.machine.Settings().GetSilenceTimeoutMs(), defaultSilenceTimeout)
 }
 
@@ -266,7 +278,7 @@ func (s *session) checkSilence() {
 			s.startSearch()
 			remaining = s.getSilenceTimeout()
 		}
-		s.watchdog.Reset(remaining)
+		s.watchdog.Reset(min(remaining, s.getRegularSilenceTimeout()))
 	})
 }
 

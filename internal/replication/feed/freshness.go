@@ -15,6 +15,8 @@ type freshness struct {
 	currentAt   []time.Time
 	hasCaughtUp []bool
 	isReady     bool
+	// freshOfferAt is the last time at which an upstream offered a current shard.
+	freshOfferAt time.Time
 }
 
 // record notes that the sink has everything that shard had committed at currentAt.
@@ -66,6 +68,22 @@ func (f *freshness) GetShardStaleness(shard int) time.Duration {
 		}
 		return times[shard]
 	})
+}
+
+func (f *freshness) recordFreshOffer() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.freshOfferAt = time.Now()
+}
+
+// IsBehindSources reports whether the process is stale although it is offered current shards. It is then
+// overloaded, and neither cut off nor without a quorum.
+func (f *freshness) IsBehindSources() bool {
+	staleness := f.GetMinStaleness()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	// Offers stay fresh for FreshnessLimit after the loss of a quorum.
+	return staleness-time.Since(f.freshOfferAt) > 2*FreshnessLimit && time.Since(f.freshOfferAt) < snapshotChunkTimeout
 }
 
 // CheckReadiness returns nil once every shard has caught up with a source.

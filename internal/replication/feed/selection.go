@@ -107,12 +107,20 @@ func (s *selector) receiveFrame(now time.Duration, upstream *Upstream, frame *fe
 			s.applier.receiveChunk(chunk)
 		}
 	}
+	var byteCount int
 	for _, batch := range frame.Batches {
+		byteCount += getRecordBytes(batch)
 		if frame.Epoch != s.applier.epoch || int(batch.Shard) >= len(s.assignments) {
 			continue
 		}
 		if assigned := &s.assignments[batch.Shard]; upstream == assigned.source || upstream == assigned.previous {
 			s.applier.receiveBatch(batch)
+		}
+	}
+	// A source that sends a backlog is limited by the subscriber. Another would only repeat what is in flight.
+	for shard := range s.assignments {
+		if byteCount >= maxShardBytesPerFrame && s.assignments[shard].source == upstream {
+			s.assignments[shard].expectedSince = now
 		}
 	}
 }

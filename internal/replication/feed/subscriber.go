@@ -74,7 +74,11 @@ func (s *Subscriber) tick(elapsed time.Duration) {
 	defer s.changed.Broadcast()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.clock += min(max(elapsed-s.sinkTime, tickInterval/10), 2*tickInterval)
+	if elapsed > 2*tickInterval {
+		// The readers of the links have been delayed like this tick.
+		elapsed = 0
+	}
+	s.clock += max(elapsed-s.sinkTime, tickInterval/10)
 	s.sinkTime = 0
 	s.selector.orderUpstreams(s.statusTracker.status.Membership, s.name)
 	s.selector.selectSources(s.clock)
@@ -157,6 +161,9 @@ func (s *Subscriber) publishStatus() {
 func (s *Subscriber) recordFreshness(upstream *Upstream, receivedAt time.Time) {
 	if !s.applier.isEpochInstalled() {
 		return
+	}
+	if slices.ContainsFunc(upstream.offers, isFresh) {
+		s.recordFreshOffer()
 	}
 	applied := s.applier.applied
 	for shard, index := range applied.Indexes {

@@ -43,6 +43,7 @@ type Client struct {
 	acknowledged atomic.Pointer[model.Positions]
 	info         atomic.Pointer[feedv1.MemberInfo]
 	tasks        sync.WaitGroup
+	tolerance    stallTolerance
 
 	mutex   sync.Mutex
 	uplinks []*uplink
@@ -104,11 +105,15 @@ func (c *Client) refreshInfo() {
 }
 
 func (c *Client) sendHeartbeats(ctx context.Context) {
-	for notify.Sleep(ctx, feed.HeartbeatInterval) == nil {
+	for sleptAt := time.Now(); notify.Sleep(ctx, feed.HeartbeatInterval) == nil; sleptAt = time.Now() {
+		if time.Since(sleptAt) > 2*feed.HeartbeatInterval {
+			c.tolerance.recordStall()
+		}
+		maxSilence := c.tolerance.scaleTimeout(2 * feed.HeartbeatInterval)
 		c.mutex.Lock()
 		for _, current := range c.uplinks {
 			// A member that receives nothing would otherwise look healthy until its TCP window is full.
-			if current.isWorking(2 * feed.HeartbeatInterval) {
+			if current.isWorking(maxSilence) {
 				current.requests.wake()
 			}
 		}

@@ -55,6 +55,10 @@ func markImpairedFrontends(now time.Time, frontends []*memberRecord) {
 	}
 	slices.Sort(shares)
 	spareCount := max(1, len(frontends)/3) - (len(frontends) - len(serving))
+	// While a frontend lags or is silent, the others are busy, and late for that reason.
+	if slices.ContainsFunc(frontends, isOutOfService) {
+		spareCount = 0
+	}
 	for _, frontend := range serving {
 		share := frontend.Info.GetLateUpdateShare()
 		if frontend.impairment.recordShare(now, share, shares[(len(shares)-1)/2]) && spareCount > 0 {
@@ -64,6 +68,11 @@ func markImpairedFrontends(now time.Time, frontends []*memberRecord) {
 			slog.Warn("frontend's hosts answer late; moving them", "frontend", frontend.Identity.Name, "late_share", share)
 		}
 	}
+}
+
+func isOutOfService(frontend *memberRecord) bool {
+	return frontend.State == feedv1.MemberState_MEMBER_STATE_LAGGING ||
+		frontend.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE && frontend.link != nil
 }
 
 // recordShare reports whether the frontend has been an outlier for long enough.

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// linkTimeout closes a silent link.
-	linkTimeout = 3 * time.Second
+	// linkTimeout closes a silent link. No failover waits for that.
+	linkTimeout    = 20 * time.Second
+	connectTimeout = 3 * time.Second
 	// writeTimeout closes the link of a peer that sends but does not read.
 	writeTimeout = 30 * time.Second
 )

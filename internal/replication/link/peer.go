@@ -29,7 +29,7 @@ const (
 // maintainPeerLink tries one member after another, for as long as the subscriber needs them.
 func (c *Client) maintainPeerLink(ctx context.Context) {
 	for notify.Sleep(ctx, redialDelay) == nil {
-		if !c.config.Subscriber.NeedsMemberSources() {
+		if c.config.Subscriber.IsBehindSources() || !c.config.Subscriber.NeedsMemberSources() {
 			continue
 		}
 		if addresses := c.drawPeers(); len(addresses) > 0 {

@@ -37,8 +37,10 @@ type route struct {
 	address string
 	stop    context.CancelFunc
 	// current is nil before the first link. adoptionMutex is held while it is replaced.
-	current           atomic.Pointer[uplink]
-	adoptionMutex     sync.Mutex
+	current       atomic.Pointer[uplink]
+	adoptionMutex sync.Mutex
+	// reroutedAt is the last time at which a tunnel replaced an open link.
+	reroutedAt        time.Time
 	handshakeWarnings rate.Sometimes
 }
 
@@ -57,9 +59,9 @@ func (r *route) needsLink(relayAddress string) bool {
 	case current == nil, relayAddress == "" && current.relayAddress != "":
 		return true
 	case relayAddress == current.relayAddress, r.client.config.Subscriber.CheckReadiness() != nil:
-		return !current.isWorking(replaceTimeout)
+		return !current.isWorking(r.client.tolerance.scaleTimeout(replaceTimeout))
 	default:
-		return !current.isWorking(rerouteTimeout)
+		return !current.isWorking(r.client.tolerance.scaleTimeout(rerouteTimeout))
 	}
 }
 
@@ -82,7 +84,7 @@ func (r *route) maintainTunnel(ctx context.Context) {
 		RandomizationFactor: 0.25,
 	}
 	for delay := rerouteTimeout; notify.Sleep(ctx, delay) == nil; {
-		if r.current.Load().isWorking(rerouteTimeout) {
+		if r.current.Load().isWorking(r.client.tolerance.scaleTimeout(rerouteTimeout)) {
 			delays.Reset()
 			delay = feed.HeartbeatInterval
 			continue
@@ -96,7 +98,7 @@ func (r *route) maintainTunnel(ctx context.Context) {
 
 // connect opens a link through relayAddress, or a direct one for "", and adopts it if it is still needed.
 func (r *route) connect(ctx context.Context, relayAddress string) {
-	dialContext, cancel := context.WithTimeout(ctx, linkTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, r.client.tolerance.scaleTimeout(connectTimeout))
 	defer cancel()
 	socket, err := r.client.dialController(dialContext, &feedv1.Hello{TunnelTarget: r.address}, relayAddress)
 	if err != nil {
@@ -116,6 +118,12 @@ func (r *route) connect(ctx context.Context, relayAddress string) {
 	if !r.needsLink(relayAddress) {
 		conn.Close()
 		return
+	}
+	if relayAddress == "" && time.Since(r.reroutedAt) < replaceTimeout {
+		// The direct path has worked all along.
+		r.client.tolerance.recordStall()
+	} else if relayAddress != "" && r.current.Load().isWorking(replaceTimeout) {
+		r.reroutedAt = time.Now()
 	}
 	// The controller closes the previous link, so it never sees this member without one.
 	adopted := r.client.newUplink(conn, r.address, relayAddress)
