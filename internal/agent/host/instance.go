@@ -20,8 +20,9 @@ type instance struct {
 	socket  *underlay.Socket
 	token   int
 	session *session
-	// portQueues is nil unless the host has a scheduler.
-	portQueues *portQueues
+	// portQueues and neighborGuard are nil unless the host has a scheduler.
+	portQueues    *portQueues
+	neighborGuard *sharedNeighborGuard
 	// keyRing is that of the state machine, for authentication outside a step.
 	keyRing atomic.Pointer[geneve.KeyRing]
 
@@ -50,6 +51,11 @@ func startInstance(h *Host, machine *core.Machine, hasSavedConnections bool) err
 	}
 	i := &instance{host: h, socket: socket, machine: machine, hasStaleConnections: hasSavedConnections}
 	if h.config.Scheduler != nil {
+		guard, err := underlay.NewNeighborGuard(socket)
+		if err != nil {
+			return errors.Join(err, socket.Close())
+		}
+		i.neighborGuard = &sharedNeighborGuard{guard: guard}
 		i.portQueues = &portQueues{instance: i, scheduler: h.config.Scheduler}
 	}
 	i.session = newSession(i)
@@ -105,7 +111,7 @@ func (i *instance) closeSocket() error {
 	i.isStopped = true
 	i.host.running.Store(nil)
 	i.timer.Stop()
-	return errors.Join(err, i.socket.Close())
+	return errors.Join(err, i.neighborGuard.close(), i.socket.Close())
 }
 
 // countSocketDrops adds the kernel's drops since the last call to the counters. It must be called within a step.
@@ -117,6 +123,7 @@ func (i *instance) countSocketDrops(now core.Time) {
 	if count := current.OverflowCount - i.socketStatistics.OverflowCount; count != 0 {
 		i.machine.CountDrops(now, 0, packet.DropSocketOverflow, uint64(count))
 	}
+	current.SendErrorCount += i.neighborGuard.countDrops()
 	if count := current.SendErrorCount - i.socketStatistics.SendErrorCount; count != 0 {
 		i.machine.CountDrops(now, 0, packet.DropSendError, count)
 	}

@@ -165,11 +165,15 @@ func (s *step) sendDatagrams() {
 	if s.instance.isStopped {
 		return
 	}
+	if s.filter != nil {
+		allowed := slices.DeleteFunc(s.datagrams[unfilteredCount:], func(datagram outgoingDatagram) bool {
+			return !s.filter.AllowOutbound(datagram.destination, datagram.data)
+		})
+		s.datagrams = s.datagrams[:unfilteredCount+len(allowed)]
+	}
 	writer := writerPool.Get().(*underlay.Writer)
-	for index, datagram := range s.datagrams {
-		if s.filter == nil || index < unfilteredCount || s.filter.AllowOutbound(datagram.destination, datagram.data) {
-			writer.WriteInPlace(s.instance.socket, datagram.destination, datagram.data)
-		}
+	for _, datagram := range s.instance.neighborGuard.divertDatagrams(s.datagrams) {
+		writer.WriteInPlace(s.instance.socket, datagram.destination, datagram.data)
 	}
 	writer.Flush()
 	writerPool.Put(writer)
