@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 )
 
@@ -101,6 +102,24 @@ func TestApplyConverges(t *testing.T) {
 		"delete port db",
 		"delete port nat",
 	}, applyText(t, shard, "{tenant: acme, subnets: [{name: other, prefix: 192.168.0.0/24}], ports: [{name: web, addresses: 192.168.0.2}]}"))
+}
+
+func TestNewTenantGetsTheListedRulesAtEveryFeatureVersion(t *testing.T) {
+	for _, clusterVersion := range []feature.Version{feature.Version1, feature.Latest} {
+		for _, exportVersion := range []feature.Version{feature.Version1, feature.Latest} {
+			rules := []Rule{convertRule(input.NewDefaultRule(exportVersion))}
+			plan, err := ComputePlan(nil, &Manifest{Tenant: "acme", Rules: &rules})
+			require.NoError(t, err)
+			shard := catalog.NewShard(1)
+			_, err = shard.Write(catalog.Request{Tenant: "acme", Operations: plan.Operations, FeatureVersion: clusterVersion})
+			if exportVersion > clusterVersion {
+				require.ErrorContains(t, err, `"internal"`)
+				continue
+			}
+			require.NoError(t, err)
+			require.Equal(t, rules, *exportTenant(t, shard).Rules)
+		}
+	}
 }
 
 func TestApplyDoesNotUndoOtherWriters(t *testing.T) {

@@ -38,7 +38,8 @@ type revision[T any] struct{ current, desired T }
 // does not exist, into desired. current needs the sections that desired has.
 func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	plan := &Plan{}
-	if current == nil {
+	isNewTenant := current == nil
+	if isNewTenant {
 		rules := []*fathomv1.FirewallRule{input.NewDefaultRule(feature.Latest)}
 		current = FromResources(desired.Tenant, nil, nil, rules, nil)
 		plan.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}})
@@ -50,6 +51,10 @@ func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	subnets := compareSections(plan, "subnet", current.Subnets, desired.Subnets, nil)
 	ports := compareSections(plan, "port", current.Ports, desired.Ports, keepAssignedFields)
 	rules := compareSections(plan, "rule", current.Rules, desired.Rules, nil)
+	if isNewTenant && desired.Rules != nil {
+		// The default rule depends on the cluster's feature version, so it is replaced even if it seems to match.
+		rules = sectionDiff[Rule]{deleted: *current.Rules, created: *desired.Rules}
+	}
 	routes := compareSections(plan, "route", current.Routes, desired.Routes, nil)
 
 	// The API validates each operation against the result of those before it, so
