@@ -128,7 +128,7 @@ func (s *Server) Run(ctx context.Context, listener net.Listener) error {
 		tasks.Go(func() { task(taskContext) })
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.config.Shards.compareStates(ctx) })
+	group.Go(func() error { return s.config.Shards.compareStates(ctx, stateReportInterval) })
 	group.Go(func() error { return s.serveAPI(ctx, listener) })
 	return group.Wait()
 }

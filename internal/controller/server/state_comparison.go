@@ -42,9 +42,9 @@ func (s *Shards) listDifferingControllers(shardIndex int) []string {
 
 // compareStates publishes the state hash of each replica until ctx ends. It returns an
 // error if a majority of a shard's replicas differ from this one, which must then not serve.
-func (s *Shards) compareStates(ctx context.Context) error {
+func (s *Shards) compareStates(ctx context.Context, reportInterval time.Duration) error {
 	for {
-		if err := notify.Sleep(ctx, stateReportInterval); err != nil {
+		if err := notify.Sleep(ctx, reportInterval); err != nil {
 			return err
 		}
 		for shardIndex := range s.tenantShards {
