@@ -176,7 +176,7 @@ func newServer(config Config, datagramPorts []*datagramPort, sessionListener, fe
 		s.loops = append(s.loops, newEventLoop(s, loop, datagramPorts[index]))
 	}
 	s.listener = &admissionListener{
-		Listener: sessionListener, checkReadiness: s.follower.CheckReadiness,
+		Listener: sessionListener, checkReadiness: s.checkAcceptsHosts,
 		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
 	}
 	s.hostCaller = newHostCaller(s, config.Monitor.Registry)
@@ -226,12 +226,11 @@ func (s *server) wakeLoops() {
 func (s *server) runTicker(ctx context.Context) {
 	dueAt := s.readClock() + core.TickInterval
 	for notify.Sleep(ctx, core.TickInterval) == nil {
-		// No other frontend is fresher in a shard that lacks its quorum, so that is no reason for hosts to leave.
 		staleness := s.follower.GetMinStaleness()
 		s.callExclusively(func() {
 			now := s.readClock()
 			s.core.ObservePressure(now, core.Pressure{TickDelay: now - dueAt, FeedLag: staleness})
-			s.core.Tick(now, staleness)
+			s.core.Tick(now, s.getStalenessForHosts())
 			dueAt = s.readClock() + core.TickInterval
 		})
 	}
