@@ -173,7 +173,7 @@ func (l *Log) uncountRecord(discarded record) {
 }
 
 // AdvanceClock takes the time and feature version of the next log entry, and discards
-// expired results. It discards at most two segments, so that no entry is delayed for long.
+// expired results. It discards at most two segments of each list, so that no entry is delayed for long.
 func (l *Log) AdvanceClock(now time.Time, version feature.Version) {
 	l.elapsedMs += min(max(now.UnixMilli()-l.lastUnixMs, 0), maxClockStep.Milliseconds())
 	l.lastUnixMs = now.UnixMilli()
@@ -189,7 +189,9 @@ func (l *Log) AdvanceClock(now time.Time, version feature.Version) {
 	for range 2 {
 		if hasExpiredSegment(&l.overflow) {
 			l.overflow.discardOldestSegment(func(record) {})
-		} else if hasExpiredSegment(&l.records) && l.records.byteCount-len(l.records.segments[0].data) >= retainedBytes {
+		}
+		// The overflow differs between replicas, so it must not delay the discarding of records.
+		if hasExpiredSegment(&l.records) && l.records.byteCount-len(l.records.segments[0].data) >= retainedBytes {
 			l.records.discardOldestSegment(l.uncountRecord)
 		}
 	}

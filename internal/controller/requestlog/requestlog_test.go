@@ -145,3 +145,26 @@ func TestLargeResultsOfOneTenantBecomeSummaries(t *testing.T) {
 		require.Equal(t, isOmitted, len(found.GetWrite().GetResults()) == 0, "write %d", number)
 	}
 }
+
+// A snapshot lacks the overflow, so the overflow must not affect when a record is discarded.
+func TestRestoredLogDiscardsTheSameRecords(t *testing.T) {
+	const requestCount = (MaxTenantBytes + maxOverflowBytes) / resultSize
+	original := New(nil, 2)
+	original.AdvanceClock(startTime, feature.Latest)
+	for number := range requestCount {
+		original.AddWithinBudget(makeKey(number), uint64(number), largeResult)
+	}
+	clock, segments := original.Capture()
+	restored := New(clock, 2)
+	for _, captured := range segments {
+		require.NoError(t, restored.LoadSegment(captured))
+	}
+
+	for elapsed := time.Duration(0); elapsed < 2*(RetryWindow+MaxAttemptDelay); elapsed += time.Second {
+		original.AdvanceClock(startTime.Add(elapsed), feature.Latest)
+		restored.AdvanceClock(startTime.Add(elapsed), feature.Latest)
+		require.Equal(t, hasResult(original, 0), hasResult(restored, 0), "after %s", elapsed)
+		require.Equal(t, original.records.byteCount, restored.records.byteCount, "after %s", elapsed)
+	}
+	require.False(t, hasResult(original, 0))
+}
