@@ -158,6 +158,31 @@ func testAudit(t *testing.T, c *testCluster) {
 		request.PageToken = page.NextPageToken
 	}
 	require.Empty(t, request.PageToken)
+
+	t.Run("TenantTokenSeesNoHosts", func(t *testing.T) { testAuditHidesHosts(t, c) })
+	t.Run("InvalidRequestID", func(t *testing.T) {
+		update := &fathomv1.UpdateHostRequest{RequestId: "\xff", Name: "host-1", Cordoned: new(false)}
+		require.NoError(t, getError(c.client.UpdateHost(t.Context(), update)))
+		export := &fathomv1.ListAllAuditRecordsRequest{PageSize: 5000}
+		require.NoError(t, getError(c.client.ListAllAuditRecords(t.Context(), export)))
+	})
+}
+
+func testAuditHidesHosts(t *testing.T, c *testCluster) {
+	c.mustWrite(t, "audited-hosts", newTenantCreation("10.0.0.0/24"), newPortCreation("web", "host-1"))
+	move := &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: "web", Host: "host-2"}}
+	c.mustWrite(t, "audited-hosts", &fathomv1.Operation{Kind: move}, newPortDeletion("web"))
+	request := &fathomv1.ListRequest{Tenant: "audited-hosts"}
+	operatorPage, err := c.client.ListAuditRecords(t.Context(), request)
+	require.NoError(t, err)
+	tenantPage, err := c.newTenantClient(t, "audited-hosts").ListAuditRecords(t.Context(), request)
+	require.NoError(t, err)
+
+	require.Len(t, tenantPage.Records, 2)
+	for _, host := range []string{"host-1", "host-2"} {
+		require.Contains(t, operatorPage.String(), host)
+		require.NotContains(t, tenantPage.String(), host)
+	}
 }
 
 // A tenant above its rate gets retryable refusals that change nothing, and its shard keeps serving others.

@@ -37,6 +37,11 @@ func DescribeEntry(entry *commandv1.AuditEntry) (*fathomv1.AuditRecord, error) {
 		if err := command.UnmarshalVT(entry.GetContent()); err != nil {
 			return nil, err
 		}
+		if update := command.GetUpdateHost(); update != nil {
+			// A request ID may be invalid UTF-8, which JSON cannot hold.
+			record.RequestId = update.RequestId
+			update.RequestId = ""
+		}
 		return record, addChanges(record, command)
 	}
 	request := &fathomv1.WriteRequest{}
@@ -46,6 +51,24 @@ func DescribeEntry(entry *commandv1.AuditEntry) (*fathomv1.AuditRecord, error) {
 	record.Tenant = request.GetTenant()
 	record.RequestId = request.GetRequestId()
 	return record, addChanges(record, request.GetOperations()...)
+}
+
+// RemoveHostNames removes the hosts from the operations in entry, which belongs to a tenant.
+func RemoveHostNames(entry *commandv1.AuditEntry) (err error) {
+	request := &fathomv1.WriteRequest{}
+	if err := request.UnmarshalVT(entry.GetContent()); err != nil {
+		return err
+	}
+	for _, operation := range request.GetOperations() {
+		switch kind := operation.GetKind().(type) {
+		case *fathomv1.Operation_CreatePort:
+			kind.CreatePort.Host = ""
+		case *fathomv1.Operation_MovePort:
+			kind.MovePort.Host = ""
+		}
+	}
+	entry.Content, err = request.MarshalVT()
+	return err
 }
 
 // addChanges describes at least one message that has exactly one field set.

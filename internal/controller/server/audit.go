@@ -126,6 +126,11 @@ func (s *Shards) describeAuditPages(
 		if entry.GetUnixMs() < startTime.UnixMilli() {
 			continue
 		}
+		if !getCaller(ctx).isOperator() {
+			if err := audit.RemoveHostNames(entry); err != nil {
+				return nil, err
+			}
+		}
 		record, err := audit.DescribeEntry(entry)
 		if err != nil {
 			return nil, err
