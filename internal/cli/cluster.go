@@ -8,8 +8,10 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -164,7 +166,7 @@ func (a *controllerAddition) addController(ctx context.Context, specification, r
 		return err
 	}
 	controller := controllers[0]
-	if err := a.writeCredentials(controller); err != nil {
+	if err := a.writeCredentials(ctx, controller); err != nil {
 		return err
 	}
 	if replacedName != "" {
@@ -188,7 +190,25 @@ func (a *controllerAddition) addController(ctx context.Context, specification, r
 	return a.printObject(describeController(controller, a.credentialsDirectory), output.Table{Columns: controllerColumns})
 }
 
-func (a *controllerAddition) writeCredentials(controller bootstrap.Controller) error {
+// checkAuthority returns an error if the cluster could refuse the certificate that authority issues to a controller.
+func (a *controllerAddition) checkAuthority(ctx context.Context, authority *auth.Authority, name string) error {
+	status, err := a.client.GetCertificateStatus(ctx, &fathomv1.GetCertificateStatusRequest{})
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		// A cluster with a controller of the first release has no certificate policy.
+		return nil
+	}
+	if err != nil || status.Version <= authority.GetPolicy().Version {
+		return err
+	}
+	isRevoked := slices.Contains(status.Revoked, auth.Identity{Role: auth.RoleController, Name: name}.String())
+	if isRevoked || status.CaCertificate != string(authority.EncodePEM()) {
+		return fmt.Errorf("--from %q: the directory predates a change of the CA or a revocation of %s; "+
+			"copy the credentials directory of a running controller", a.sourceDirectory, name)
+	}
+	return nil
+}
+
+func (a *controllerAddition) writeCredentials(ctx context.Context, controller bootstrap.Controller) error {
 	authority, err := auth.LoadAuthority(a.sourceDirectory)
 	if err != nil {
 		return err
@@ -207,6 +227,9 @@ func (a *controllerAddition) writeCredentials(controller bootstrap.Controller) e
 				a.credentialsDirectory,
 			)
 		}
+	}
+	if err := a.checkAuthority(ctx, authority, controller.Name); err != nil {
+		return newNotSavedError(err)
 	}
 	return file.WriteControllerDirectory(a.credentialsDirectory, authority, controller)
 }

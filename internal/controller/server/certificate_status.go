@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,12 +37,14 @@ type certificateInspector struct {
 	latest atomic.Pointer[inspection]
 }
 
-// inspection describes the certificates of the whole cluster. Its lists hold ROLE/NAME, and are sorted.
+// inspection describes the certificates of the whole cluster. Its lists of ROLE/NAME are sorted.
 type inspection struct {
 	expireTime time.Time
 	overdue    []string
 	// outdated holds the processes that lack the policy or a certificate of the signing authority, or did not answer.
 	outdated []string
+	// connectedHostIDs holds the hosts whose certificates were inspected.
+	connectedHostIDs []uint64
 }
 
 // listServers returns the feed address of each controller, frontend and gateway that is not revoked, by ROLE/NAME.
@@ -79,6 +82,7 @@ func (i *certificateInspector) inspectCluster(ctx context.Context) *inspection {
 			}
 			result.outdated = append(result.outdated, answer.GetOutdated()...)
 			result.overdue = append(result.overdue, answer.GetOverdue()...)
+			result.connectedHostIDs = append(result.connectedHostIDs, answer.GetConnectedHostIds()...)
 		})
 	}
 	calls.Wait()
@@ -162,8 +166,12 @@ func (s *clusterService) GetCertificateStatus(
 	if status.NextStep == machine.KeyStepAdd {
 		return status, nil
 	}
+	// A disconnected host may have acknowledged the policy without having renewed its certificate.
+	blockingHosts := s.shards.listUnfencedHosts()
+	blockingHosts.remove(found.connectedHostIDs...)
+	maps.Copy(blockingHosts, s.findHostsWithoutKeySet(ctx))
 	blocking := found.outdated
-	for hostID := range s.findHostsWithoutKeySet(ctx) {
+	for hostID := range blockingHosts {
 		blocking = append(blocking, fmt.Sprint("host/", hostID))
 	}
 	blocking = s.inspector.nameHosts(blocking)

@@ -67,20 +67,27 @@ func (s *clusterService) GetPacketKeyStatus(
 
 // findHostsWithoutKeySet returns the hosts, other than fenced ones, that have not acknowledged the current key set.
 func (s *clusterService) findHostsWithoutKeySet(ctx context.Context) hostSet {
-	hosts := hostSet{}
+	hosts := s.shards.listUnfencedHosts()
 	query := &queryv1.PacketKeyRequest{}
 	s.shards.system.Read(func(state machine.SystemState) {
 		query.KeySetVersion = state.Registry.Replica().PacketKeys().GetVersion()
+	})
+	request := &queryv1.Request{Query: &queryv1.Request_PacketKey{PacketKey: query}}
+	for answer := range s.members.queryMembers(ctx, auth.RoleFrontend, request) {
+		hosts.remove(answer.response.GetPacketKey().GetAcknowledgedHostIds()...)
+	}
+	return hosts
+}
+
+func (s *Shards) listUnfencedHosts() hostSet {
+	hosts := hostSet{}
+	s.system.Read(func(state machine.SystemState) {
 		for host := range state.Registry.Replica().Hosts() {
 			if !host.Fenced {
 				hosts.add(host.ID)
 			}
 		}
 	})
-	request := &queryv1.Request{Query: &queryv1.Request_PacketKey{PacketKey: query}}
-	for answer := range s.members.queryMembers(ctx, auth.RoleFrontend, request) {
-		hosts.remove(answer.response.GetPacketKey().GetAcknowledgedHostIds()...)
-	}
 	return hosts
 }
 

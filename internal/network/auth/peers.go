@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/x509"
 	"io"
+	"strconv"
 	"time"
 
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
@@ -94,6 +95,8 @@ func (c *Credentials) Inspect() *certificatev1.Inspection {
 	for peer := range c.trust.peers {
 		if peer.identity.Role == RoleHost {
 			addCertificate(&peer.summary)
+			hostID, _ := strconv.ParseUint(peer.identity.Name, 10, 64) // No host has ID 0.
+			inspection.ConnectedHostIds = append(inspection.ConnectedHostIds, hostID)
 		}
 	}
 	return inspection

@@ -294,9 +294,11 @@ type Inspection struct {
 	// The identities whose certificate should have been renewed by now.
 	Overdue []string `protobuf:"bytes,3,rep,name=overdue,proto3" json:"overdue,omitempty"`
 	// The earliest expiry, in Unix seconds.
-	ExpireTime    int64 `protobuf:"varint,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ExpireTime int64 `protobuf:"varint,4,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	// The hosts whose certificates were inspected, possibly more than once.
+	ConnectedHostIds []uint64 `protobuf:"varint,5,rep,packed,name=connected_host_ids,json=connectedHostIds,proto3" json:"connected_host_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Inspection) Reset() {
@@ -357,6 +359,13 @@ func (x *Inspection) GetExpireTime() int64 {
 	return 0
 }
 
+func (x *Inspection) GetConnectedHostIds() []uint64 {
+	if x != nil {
+		return x.ConnectedHostIds
+	}
+	return nil
+}
+
 var File_fathom_certificate_v1_certificate_proto protoreflect.FileDescriptor
 
 const file_fathom_certificate_v1_certificate_proto_rawDesc = "" +
@@ -381,14 +390,15 @@ const file_fathom_certificate_v1_certificate_proto_rawDesc = "" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12A\n" +
 	"\n" +
 	"inspection\x18\x03 \x01(\v2!.fathom.certificate.v1.InspectionR\n" +
-	"inspection\"\x8a\x01\n" +
+	"inspection\"\xb8\x01\n" +
 	"\n" +
 	"Inspection\x12%\n" +
 	"\x0epolicy_version\x18\x01 \x01(\x04R\rpolicyVersion\x12\x1a\n" +
 	"\boutdated\x18\x02 \x03(\tR\boutdated\x12\x18\n" +
 	"\aoverdue\x18\x03 \x03(\tR\aoverdue\x12\x1f\n" +
 	"\vexpire_time\x18\x04 \x01(\x03R\n" +
-	"expireTimeB\xe2\x01\n" +
+	"expireTime\x12,\n" +
+	"\x12connected_host_ids\x18\x05 \x03(\x04R\x10connectedHostIdsB\xe2\x01\n" +
 	"\x19com.fathom.certificate.v1B\x10CertificateProtoP\x01Z=fathom.example/fathom/api/fathom/certificate/v1;certificatev1\xa2\x02\x03FCX\xaa\x02\x15Fathom.Certificate.V1\xca\x02\x15Fathom\\Certificate\\V1\xe2\x02!Fathom\\Certificate\\V1\\GPBMetadata\xea\x02\x17Fathom::Certificate::V1b\x06proto3"
 
 var (

@@ -1,0 +1,64 @@
+package controller_test
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli"
+)
+
+// A host that disconnects between the activation of an authority and its renewal would be locked out by the retirement.
+func TestDisconnectedHostBlocksTheRetirementOfAnAuthority(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.mustRunCommand(t, "certificate", "ca", "add")
+	activation := c.mustRunCommand(t, "certificate", "ca", "activate", "--timeout", testTimeout.String())
+	waitUntil(t, func(collect *assert.CollectT) {
+		host, err := c.client.GetHost(t.Context(), &fathomv1.GetHostRequest{Name: "host-1"})
+		require.NoError(collect, err)
+		require.EqualValues(collect, activation["version"], host.PacketKeySetVersion)
+	})
+	require.NoError(t, c.Kill("simhost-1"))
+
+	waitUntil(t, func(collect *assert.CollectT) {
+		host, err := c.client.GetHost(t.Context(), &fathomv1.GetHostRequest{Name: "host-1"})
+		require.NoError(collect, err)
+		require.False(collect, host.Connected)
+		status, err := c.client.GetCertificateStatus(t.Context(), &fathomv1.GetCertificateStatusRequest{})
+		require.NoError(collect, err)
+		require.Subset(collect, []string{"host/host-1"}, status.Blocking)
+	})
+	retirement := &fathomv1.UpdateCertificatePolicyRequest_AuthorityStep{AuthorityStep: "retire"}
+	_, err := c.client.UpdateCertificatePolicy(t.Context(), &fathomv1.UpdateCertificatePolicyRequest{Change: retirement})
+	requireError(t, err, connect.CodeFailedPrecondition, "[host/host-1]")
+}
+
+// The other controllers would refuse a certificate that was issued under an earlier policy.
+func TestControllerAdditionRefusesOutdatedCredentials(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	outdatedDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(outdatedDirectory, os.DirFS(filepath.Join(c.Directory, "controller-1"))))
+	peerListener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer peerListener.Close()
+	apiPort := peerListener.Addr().(*net.TCPAddr).Port - 1
+	addController := func(name string) (exitCode int) {
+		specification := fmt.Sprintf("%s=127.0.0.1:%d", name, apiPort)
+		exitCode, _ = c.runCommand(t, "cluster", "add", specification,
+			"--from", outdatedDirectory, "--credentials", t.TempDir())
+		return exitCode
+	}
+
+	c.mustRunCommand(t, "certificate", "revoke", "controller", "revoked")
+	require.Equal(t, cli.ExitNotSaved, addController("revoked"))
+	require.Zero(t, addController("unaffected"))
+	c.mustRunCommand(t, "certificate", "ca", "add")
+	require.Equal(t, cli.ExitNotSaved, addController("other"))
+}
