@@ -144,12 +144,15 @@ func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.stream.SetW
 func (c *Conn) NetConn() net.Conn { return c.stream.NetConn() }
 
 // Stream returns the encrypted connection as a byte stream, for use in place of frames.
-func (c *Conn) Stream() net.Conn { return byteStream{c.stream} }
+func (c *Conn) Stream() net.Conn { return byteStream{Conn: c.stream, owner: c} }
 
 // byteStream closes as Conn does.
-type byteStream struct{ *tls.Conn }
+type byteStream struct {
+	*tls.Conn
+	owner *Conn
+}
 
-func (s byteStream) Close() error { return s.NetConn().Close() }
+func (s byteStream) Close() error { return s.owner.Close() }
 
 // Close closes the socket without a TLS alert, so it never blocks on a silent peer.
 func (c *Conn) Close() error {

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"context"
+	"net"
 	"sync"
 	"testing"
 
@@ -58,4 +59,20 @@ func TestEndpointAdmitsOnlyMatchingPeers(t *testing.T) {
 		_, err := exchange(client, 1)
 		require.Error(t, err, name)
 	}
+}
+
+func TestClosingTheStreamUnregistersThePeer(t *testing.T) {
+	protocol := Protocol{Name: "fathom-test/1", MaxFrameSize: 100}
+	authority := authtest.NewAuthority(t)
+	host := authtest.IssueCredentials(t, authority, auth.RoleHost, "256")
+	frontend := authtest.IssueCredentials(t, authority, auth.RoleFrontend, "frontend-1")
+	clientSocket, serverSocket := net.Pipe()
+	defer clientSocket.Close()
+	go func() { _, _ = NewEndpoint(host, protocol, auth.RoleFrontend).StartClient(t.Context(), clientSocket) }()
+	conn, err := NewEndpoint(frontend, protocol, auth.RoleHost).StartServer(t.Context(), serverSocket)
+	require.NoError(t, err)
+
+	require.Equal(t, []uint64{256}, frontend.Inspect().ConnectedHostIds)
+	require.NoError(t, conn.Stream().Close())
+	require.Empty(t, frontend.Inspect().ConnectedHostIds)
 }
