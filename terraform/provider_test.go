@@ -100,6 +100,14 @@ func TestResourceLifeCycle(t *testing.T) {
 	require.Contains(t, w.applyConfiguration(configuration), "1 added, 2 changed, 0 destroyed")
 	require.NotContains(t, w.runCommand("bin/fathom rule get postgres --tenant acme"), "0.0.0.0/0")
 
+	t.Log("drift between a plan and its application")
+	w.writeFile("main.tf", strings.Replace(configuration, `["5432"]`, `["5433"]`, 1))
+	w.runCommand("tofu plan -out saved.tfplan")
+	w.runCommand("bin/fathom rule update postgres --tenant acme --remote-prefix 0.0.0.0/0")
+	w.runCommand("tofu apply saved.tfplan")
+	w.applyConfiguration(configuration)
+	require.NotContains(t, w.runCommand("bin/fathom rule get postgres --tenant acme"), "0.0.0.0/0")
+
 	t.Log("update")
 	configuration = strings.NewReplacer(`"allow"`, `"Deny"`, "10.0.0.0/24", "10.0.0.0/23", "= 500", "= 600").Replace(configuration)
 	require.Contains(t, w.applyConfiguration(configuration), "0 added, 3 changed, 0 destroyed")

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -13,7 +15,6 @@ import (
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/tfsdk"
 	"github.com/hashicorp/terraform-plugin-framework/types"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
@@ -49,6 +50,7 @@ type managedResource struct {
 
 // privateState is the part of a resource's state that only the provider sees.
 type privateState interface {
+	GetKey(ctx context.Context, key string) ([]byte, diag.Diagnostics)
 	SetKey(ctx context.Context, key string, value []byte) diag.Diagnostics
 }
 
@@ -65,14 +67,31 @@ func (o outcome) saveState(ctx context.Context, values attributes) {
 	o.diagnostics.Append(o.state.Set(ctx, object)...)
 }
 
-// saveCanonicalForm stores message in the private state, and sets the id in values.
-func (o outcome) saveCanonicalForm(ctx context.Context, values attributes, message protoreflect.Message) {
-	id := fmt.Sprintf("%s/%s/%d", values.getString("tenant"), values.getString("name"),
-		message.Get(message.Descriptor().Fields().ByName(idAttribute)).Uint())
-	values[idAttribute] = types.StringValue(strings.TrimPrefix(id, "/"))
-	canonical, err := protojson.Marshal(message.Interface())
+// canonicalForm holds the text of the cluster's value of each attribute.
+type canonicalForm map[string]string
+
+// loadCanonicalForm returns an empty form for a new or imported resource.
+func (o outcome) loadCanonicalForm(ctx context.Context) canonicalForm {
+	encoded, diagnostics := o.private.GetKey(ctx, canonicalKey)
+	o.diagnostics.Append(diagnostics...)
+	form := canonicalForm{}
+	if len(encoded) > 0 {
+		addError(o.diagnostics, "Cannot decode the state", json.Unmarshal(encoded, &form))
+	}
+	return form
+}
+
+func (o outcome) saveCanonicalForm(ctx context.Context, form canonicalForm) {
+	encoded, err := json.Marshal(form)
 	addError(o.diagnostics, "Cannot encode the state", err)
-	o.diagnostics.Append(o.private.SetKey(ctx, canonicalKey, canonical)...)
+	o.diagnostics.Append(o.private.SetKey(ctx, canonicalKey, encoded)...)
+}
+
+// setID sets the id attribute of the resource that message describes.
+func (a attributes) setID(message protoreflect.Message) {
+	numericID := message.Get(message.Descriptor().Fields().ByName(idAttribute)).Uint()
+	id := fmt.Sprintf("%s/%s/%d", a.getString("tenant"), a.getString("name"), numericID)
+	a[idAttribute] = types.StringValue(strings.TrimPrefix(id, "/"))
 }
 
 // addError adds err to diagnostics, and reports whether it is not nil.
@@ -116,51 +135,81 @@ func (r *managedResource) Create(ctx context.Context, request resource.CreateReq
 		awaitedPorts = []string{planned.getString("name")}
 	}
 	result := outcome{&response.State, response.Private, &response.Diagnostics}
-	r.applyPlan(ctx, planned, r.kind.buildCreation(planned), awaitedPorts, result)
+	r.applyChange(ctx, change{planned: planned, operations: r.kind.buildCreation(planned), awaitedPorts: awaitedPorts}, result)
 }
 
 func (r *managedResource) Update(ctx context.Context, request resource.UpdateRequest, response *resource.UpdateResponse) {
 	planned := getAttributes(ctx, request.Plan.Get, &response.Diagnostics)
-	operations := r.kind.buildUpdate(planned, getAttributes(ctx, request.State.Get, &response.Diagnostics))
+	prior := getAttributes(ctx, request.State.Get, &response.Diagnostics)
+	operations := r.kind.buildUpdate(planned, prior)
 	if len(operations) == 0 {
 		response.State.Raw = request.Plan.Raw
 		return
 	}
-	r.applyPlan(ctx, planned, operations, nil, outcome{&response.State, response.Private, &response.Diagnostics})
+	result := outcome{&response.State, response.Private, &response.Diagnostics}
+	r.applyChange(ctx, change{prior: prior, planned: planned, operations: operations}, result)
 }
 
-// applyPlan writes operations, and saves the state before it waits, because the write stays saved if the wait fails.
-func (r *managedResource) applyPlan(
-	ctx context.Context, planned attributes, operations []*fathomv1.Operation, awaitedPorts []string, result outcome,
-) {
-	write, err := r.provider.client.Write(ctx, &fathomv1.WriteRequest{Tenant: r.getTenantName(planned), Operations: operations})
+// change is the creation or update of one resource.
+type change struct {
+	// prior is nil for a creation.
+	prior        attributes
+	planned      attributes
+	operations   []*fathomv1.Operation
+	awaitedPorts []string
+}
+
+// applyChange saves the state before it waits, because the write stays saved if the wait fails.
+func (r *managedResource) applyChange(ctx context.Context, applied change, result outcome) {
+	values := applied.planned
+	request := &fathomv1.WriteRequest{Tenant: r.getTenantName(values), Operations: applied.operations}
+	write, err := r.provider.client.Write(ctx, request)
 	if addError(result.diagnostics, "The write failed", err) {
 		return
 	}
-	// The last result of this kind is the resource. A write that changes only a tenant's default rule has none.
-	var message protoreflect.Message
-	for _, operationResult := range write.Results {
-		reflected := operationResult.ProtoReflect()
+	written, err := r.findWrittenResource(ctx, write, values)
+	if addError(result.diagnostics, "The read failed", err) {
+		return
+	}
+	canonical := result.loadCanonicalForm(ctx)
+	for name, value := range readMessage(written.ProtoReflect(), r.kind.definitions) {
+		// An unchanged attribute keeps its canonical form, so that Read finds any drift since the plan was made.
+		if !values[name].Equal(applied.prior[name]) {
+			canonical[name] = value.String()
+		}
+		if values[name].IsUnknown() {
+			values[name] = value
+		}
+	}
+	values.setID(written.ProtoReflect())
+	result.saveCanonicalForm(ctx, canonical)
+	result.saveState(ctx, values)
+	err = r.provider.waitUntilInForce(ctx, write, applied.awaitedPorts)
+	addError(result.diagnostics, "The change is not in force", err)
+}
+
+// findWrittenResource returns the last result of this kind, or else reads the resource. A write has no such
+// result if it changes only a tenant's default rule, or if it was retried and its results are omitted.
+func (r *managedResource) findWrittenResource(
+	ctx context.Context, write *fathomv1.WriteResponse, values attributes,
+) (proto.Message, error) {
+	for _, result := range slices.Backward(write.Results) {
+		reflected := result.ProtoReflect()
 		if field := reflected.Descriptor().Fields().ByName(protoreflect.Name(r.kind.name)); reflected.Has(field) {
-			message = reflected.Get(field).Message()
+			return reflected.Get(field).Message().Interface(), nil
 		}
 	}
-	if message != nil {
-		for name, value := range readMessage(message, r.kind.definitions) {
-			if planned[name].IsUnknown() {
-				planned[name] = value
-			}
-		}
-		result.saveCanonicalForm(ctx, planned, message)
-	}
-	result.saveState(ctx, planned)
-	addError(result.diagnostics, "The change is not in force", r.provider.waitUntilInForce(ctx, write, awaitedPorts))
+	return r.readResource(ctx, values)
+}
+
+func (r *managedResource) readResource(ctx context.Context, values attributes) (proto.Message, error) {
+	selector := &fathomv1.GetRequest{Tenant: r.getTenantName(values), Name: values.getString("name")}
+	return r.kind.get(ctx, r.provider.client, selector)
 }
 
 func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest, response *resource.ReadResponse) {
 	values := getAttributes(ctx, request.State.Get, &response.Diagnostics)
-	selector := &fathomv1.GetRequest{Tenant: r.getTenantName(values), Name: values.getString("name")}
-	current, err := r.kind.get(ctx, r.provider.client, selector)
+	current, err := r.readResource(ctx, values)
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		response.State.RemoveResource(ctx)
 		return
@@ -171,21 +220,16 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 	if addError(&response.Diagnostics, "The read failed", err) {
 		return
 	}
-	encoded, diagnostics := request.Private.GetKey(ctx, canonicalKey)
-	response.Diagnostics.Append(diagnostics...)
-	// An imported resource has no canonical form yet, so it takes every value from the cluster.
-	var canonical attributes
-	previous := current.ProtoReflect().New()
-	if protojson.Unmarshal(encoded, previous.Interface()) == nil {
-		canonical = readMessage(previous, r.kind.definitions)
-	}
+	result := outcome{&response.State, response.Private, &response.Diagnostics}
+	canonical := result.loadCanonicalForm(ctx)
 	for name, value := range readMessage(current.ProtoReflect(), r.kind.definitions) {
-		if !value.Equal(canonical[name]) {
+		if value.String() != canonical[name] {
 			values[name] = value
+			canonical[name] = value.String()
 		}
 	}
-	result := outcome{&response.State, response.Private, &response.Diagnostics}
-	result.saveCanonicalForm(ctx, values, current.ProtoReflect())
+	values.setID(current.ProtoReflect())
+	result.saveCanonicalForm(ctx, canonical)
 	result.saveState(ctx, values)
 }
 

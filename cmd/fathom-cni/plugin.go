@@ -111,8 +111,13 @@ func (p *plugin) attachPort(ctx context.Context, write *fathomv1.WriteResponse) 
 		err := fmt.Errorf("host %q or a gateway lacks version %d", p.config.Host, write.Version)
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
+	// The response to a retried write can omit its results.
+	port, err := p.cluster.GetPort(ctx, &fathomv1.GetRequest{Tenant: p.config.Tenant, Name: p.portName})
+	if err != nil {
+		return nil, err
+	}
 	return p.agent.AttachPort(ctx, &agentv1.AttachPortRequest{
-		PortId:    write.Results[0].GetPort().GetId(),
+		PortId:    port.Id,
 		Netns:     p.arguments.Netns,
 		Interface: p.arguments.IfName,
 	})
