@@ -28,7 +28,8 @@ change is now an entry in its prerequisite's list. One generator on three cores 
 late at p99. That cluster kept up, so the two runs are not a comparison.
 
 Three generators of two cores each then offered 160,000 changes/s to a cluster on two cores, which saved about 21,000. They were still 84 to 152 ms late at p99,
-with 6,000 goroutines and 0.6 cores in use in the first. The cause was not found; garbage collection on two cores is the suspect.
+with 6,000 goroutines and 0.6 cores in use in the first. Garbage collection was the wrong guess: a second run with `GOGC` off, 100 and 400 gave 21, 17
+and 21 ms. Other programs shared those cores in both runs.
 
 With few ports, the changes of one address form a chain, and the write latency limits the busiest tenants' rates. Reduce the hosts rather than the ports for a smaller
 measurement of throughput.
