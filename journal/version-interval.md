@@ -62,3 +62,16 @@ messages: 0.16 cores, or 2.9 for 200,000 hosts. Most of the rest was cache misse
 the timer heap (6%) and the cipher's state. Dense maps, a cached address and one timer step fewer per message followed; their gains were not measured separately.
 
 Detection is 40 of an offload's 47 ms at the median. A smaller bucket would shorten it, but would offload every connection that sends a certificate chain, so it stays.
+
+## Cores overstate capacity
+
+In the full fleet, 18 frontends of 2 cores did not recover from the initial load. Their network tunnel took 0.9 cores, about 40 µs per packet, and CPU steal a quarter.
+Heartbeats alone are 22,000 packets a second for 11,100 hosts. A governor now stretches the version interval, the heartbeats, the timeouts and at last the
+message rate while ticks start late, the feed lags or datagrams time out.
+
+With 11,000 hosts, and the frontend on one core beside three busy loops (one 20 s run each, on a busy machine):
+
+| | Frontend cores | p99 of boot, version and in force, ms | Lost links |
+|---|---:|---|---:|
+| Without | 0.41 | 1,424, 1,865, 13,237 | 2 |
+| With | 0.27 | 118, 1,555, 904 | 0 |
