@@ -124,9 +124,9 @@ func (p *changePrefetcher) addTenantTables(change *prefetchedChange) {
 	}
 }
 
-func (p *changePrefetcher) addLink(lists *slotLists, slot uint32) {
+func (p *Prefetcher) addLink(lists *slotLists, slot uint32) {
 	if found := lists.findLink(slot); found != nil {
-		addRecords(&p.Prefetcher, found, 1)
+		addRecords(p, found, 1)
 	}
 }
 

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,10 +33,15 @@ func TestUnknownFieldIsRefusedAtEveryDepth(t *testing.T) {
 			return NewState(2, Options{}).ApplyBatch(shard, 1, []*feedv1.Record{{Index: 1, Data: encoded}}, nil)
 		}
 	}
+	loadAfterHeader := func(encoded []byte) error {
+		loader := NewLoader(1, Options{})
+		loader.header = &statev1.SnapshotHeader{}
+		return loader.Load(encoded)
+	}
 	for message, load := range map[proto.Message]func([]byte) error{
 		&statev1.Change{}:         applyRecord(1),
 		&statev1.RegistryChange{}: applyRecord(SystemShard),
-		&statev1.ShardChunk{}:     NewLoader(1, Options{}).Load,
+		&statev1.ShardChunk{}:     loadAfterHeader,
 		&statev1.RegistryChunk{}:  NewRegistryLoader().Load,
 	} {
 		for _, encoded := range encodeUnknownFields(message.ProtoReflect().Descriptor()) {
@@ -43,5 +49,31 @@ func TestUnknownFieldIsRefusedAtEveryDepth(t *testing.T) {
 			require.ErrorIs(t, err, ErrUnknownContent)
 			require.ErrorContains(t, err, "unknown field number 99")
 		}
+	}
+}
+
+func TestUnknownFieldInAnOtherwiseValidChunkIsRefused(t *testing.T) {
+	tenantID := MakeID(1, 1)
+	route := &statev1.Route{Prefix: EncodePrefix(netip.MustParsePrefix("10.0.0.0/8")), Subnet: true}
+	route.Dns = &statev1.DnsSettings{}
+	port := makeTestPort(MakeID(2, 1), 0, makeTestAddress(1))
+	port.TenantId = tenantID
+	chunk := &statev1.ShardChunk{
+		Header:  &statev1.SnapshotHeader{FormatVersion: SnapshotFormatVersion, ShardIndex: 1},
+		Tenants: []*statev1.Tenant{{Id: tenantID, Rules: []*statev1.Rule{{Id: 1}}, Routes: []*statev1.Route{route}}},
+		Ports:   []*statev1.Port{port},
+	}
+	loadChunk := func() error {
+		encoded, err := chunk.MarshalVT()
+		require.NoError(t, err)
+		return NewLoader(1, Options{}).Load(encoded)
+	}
+	require.NoError(t, loadChunk())
+	messages := []proto.Message{chunk, chunk.Header, chunk.Tenants[0], chunk.Tenants[0].Rules[0], route, route.Dns, port}
+	require.Len(t, messages, len(encodeUnknownFields(chunk.ProtoReflect().Descriptor())), "a nested message is missing")
+	for _, message := range messages {
+		message.ProtoReflect().SetUnknown(encodeUnknownFields(message.ProtoReflect().Descriptor())[0])
+		require.ErrorIs(t, loadChunk(), ErrUnknownContent, "%T", message)
+		message.ProtoReflect().SetUnknown(nil)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 )
@@ -42,6 +43,8 @@ type Loader struct {
 	ports      [32]statev1.Port
 	portCount  int
 	prefetcher Prefetcher
+	// hasUnknownFields is set once a decoder has skipped a field.
+	hasUnknownFields bool
 }
 
 // NewLoader returns a Loader for the tenant shard with this index.
@@ -51,18 +54,23 @@ func NewLoader(index int, options Options) *Loader { return &Loader{shard: NewSh
 // value of a varint field, and content that of a length-delimited one.
 func visitFields(encoded []byte, visit func(field protowire.Number, number uint64, content []byte) error) error {
 	for len(encoded) > 0 {
-		field, wireType, length := protowire.ConsumeField(encoded)
+		field, wireType, length := protowire.ConsumeTag(encoded)
 		if length < 0 {
 			return protowire.ParseError(length)
 		}
-		_, _, tagLength := protowire.ConsumeTag(encoded)
+		encoded = encoded[length:]
 		var number uint64
 		var content []byte
 		switch wireType {
 		case protowire.VarintType:
-			number, _ = protowire.ConsumeVarint(encoded[tagLength:])
+			number, length = protowire.ConsumeVarint(encoded)
 		case protowire.BytesType:
-			content, _ = protowire.ConsumeBytes(encoded[tagLength:])
+			content, length = protowire.ConsumeBytes(encoded)
+		default:
+			length = protowire.ConsumeFieldValue(field, wireType, encoded)
+		}
+		if length < 0 {
+			return protowire.ParseError(length)
 		}
 		if err := visit(field, number, content); err != nil {
 			return err
@@ -74,9 +82,6 @@ func visitFields(encoded []byte, visit func(field protowire.Number, number uint6
 
 // Load adds the next chunk, and does not retain it.
 func (l *Loader) Load(encoded []byte) error {
-	if err := checkContent(shardChunkSchema, encoded); err != nil {
-		return fmt.Errorf("snapshot of shard %d: %w", l.shard.index, err)
-	}
 	err := visitFields(encoded, func(field protowire.Number, _ uint64, content []byte) error {
 		switch {
 		case field == chunkHeaderField:
@@ -88,17 +93,39 @@ func (l *Loader) Load(encoded []byte) error {
 		case field == chunkPortsField:
 			return l.loadPort(content)
 		}
+		l.hasUnknownFields = true
 		return nil
 	})
-	if err := cmp.Or(err, l.insertPorts()); err != nil {
+	err = cmp.Or(err, l.insertPorts())
+	if err != nil || l.hasUnknownFields {
+		// The schema names an unknown field, but checking every chunk with it would take an eighth of the time.
+		err = cmp.Or(checkContent(shardChunkSchema, encoded), err)
+	}
+	if err != nil {
 		return fmt.Errorf("load chunk of shard %d: %w", l.shard.index, err)
 	}
 	return nil
 }
 
+type generatedMessage interface {
+	proto.Message
+	UnmarshalVT(encoded []byte) error
+}
+
+func (l *Loader) decodeMessage(message generatedMessage, encoded []byte) error {
+	err := message.UnmarshalVT(encoded)
+	l.recordUnknownFields(message)
+	return err
+}
+
+// recordUnknownFields does not visit nested messages.
+func (l *Loader) recordUnknownFields(message proto.Message) {
+	l.hasUnknownFields = l.hasUnknownFields || len(message.ProtoReflect().GetUnknown()) > 0
+}
+
 func (l *Loader) loadHeader(encoded []byte) error {
 	header := &statev1.SnapshotHeader{}
-	if err := cmp.Or(header.UnmarshalVT(encoded), checkHeader(header, l.shard.index)); err != nil {
+	if err := cmp.Or(l.decodeMessage(header, encoded), checkHeader(header, l.shard.index)); err != nil {
 		return err
 	}
 	l.header = header
@@ -122,10 +149,15 @@ func (l *Loader) loadTenant(encoded []byte) error {
 			return l.loadRule(content)
 		case tenantRoutesField:
 			l.route = statev1.Route{Prefix: l.route.Prefix[:0]}
-			if err := l.route.UnmarshalVT(content); err != nil {
+			if err := l.decodeMessage(&l.route, content); err != nil {
 				return err
 			}
+			if l.route.Dns != nil {
+				l.recordUnknownFields(l.route.Dns)
+			}
 			return buffer.putRoute(&l.route, nil)
+		default:
+			l.hasUnknownFields = true
 		}
 		return nil
 	})
@@ -150,7 +182,7 @@ func (l *Loader) loadRule(encoded []byte) error {
 		PortRanges: rule.PortRanges[:0], RemotePrefixes: rule.RemotePrefixes[:0],
 		RemoteTagIds: rule.RemoteTagIds[:0], TargetTagIds: rule.TargetTagIds[:0],
 	}
-	if err := rule.UnmarshalVT(encoded); err != nil {
+	if err := l.decodeMessage(rule, encoded); err != nil {
 		return err
 	}
 	if err := l.decodedRule.Decode(rule); err != nil {
@@ -167,7 +199,7 @@ func (l *Loader) loadPort(encoded []byte) error {
 		Mac:           port.Mac[:0],
 		TagIds:        port.TagIds[:0],
 	}
-	if err := port.UnmarshalVT(encoded); err != nil {
+	if err := l.decodeMessage(port, encoded); err != nil {
 		return err
 	}
 	l.prefetcher.addPortInsertion(&l.shard.ports, port.TenantId, port)
@@ -181,10 +213,20 @@ func (l *Loader) loadPort(encoded []byte) error {
 func (l *Loader) insertPorts() error {
 	ports := l.ports[:l.portCount]
 	l.portCount = 0
+	// In a loop of their own, the cache misses of these lookups overlap.
+	var tenants [len(l.ports)]*Tenant
+	for index := range ports {
+		tenants[index] = l.shard.Tenant(ports[index].TenantId)
+	}
+	for _, tenant := range tenants {
+		if tenant != nil {
+			l.prefetcher.addLink(&l.shard.ports.tenantLists, tenant.firstPortSlot)
+		}
+	}
 	l.prefetcher.loadLines()
 	for index := range ports {
 		port := &ports[index]
-		tenant := l.shard.Tenant(port.TenantId)
+		tenant := tenants[index]
 		if tenant == nil {
 			return fmt.Errorf("port %d names unknown tenant %d", port.Id, port.TenantId)
 		}
