@@ -13,6 +13,8 @@ const entryOverhead = 64
 // logEntry is one batch. It is immutable.
 type logEntry struct {
 	index uint64
+	// sequence orders the entries of all shards by age.
+	sequence uint64
 	// encoded is a Frame with only this batch. Concatenated frames decode as one that has all their batches.
 	encoded []byte
 }
@@ -31,17 +33,26 @@ type shardLog struct {
 	baseIndex uint64
 	headIndex uint64
 	entries   []logEntry
+	byteCount int
 	// snapshot is the latest one that subscribers may still share, or nil.
 	snapshot *encodedSnapshot
 }
 
-// discardOldest returns the number of bytes that it has freed.
-func (l *shardLog) discardOldest() int {
+func (l *shardLog) appendEntry(entry logEntry) {
+	l.entries = append(l.entries, entry)
+	l.headIndex = entry.index
+	l.byteCount += entry.getSize()
+	for l.byteCount > retainedBytesPerShard && len(l.entries) > 1 {
+		l.discardOldest()
+	}
+}
+
+func (l *shardLog) discardOldest() {
 	oldest := l.entries[0]
 	l.baseIndex = oldest.index
 	l.entries[0] = logEntry{}
 	l.entries = l.entries[1:]
-	return oldest.getSize()
+	l.byteCount -= oldest.getSize()
 }
 
 // getEntriesAfter returns the entries that reach above index.

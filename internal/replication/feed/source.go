@@ -14,7 +14,7 @@ import (
 
 const (
 	defaultRetainedBytes = 128 << 20
-	// retainedBytesPerShard lowers that limit in a cluster with few tenant shards.
+	// retainedBytesPerShard bounds what one tenant adds to the memory of a controller.
 	retainedBytesPerShard = 16 << 20
 	// flushInterval is the minimum time between two frames of changes to one subscriber; see journal/feed.md.
 	flushInterval = 2 * time.Millisecond
@@ -44,9 +44,8 @@ type Source struct {
 	mutex sync.RWMutex
 	// logs is indexed by shard. An element is nil until that shard's first Reset.
 	logs []*shardLog
-	// entryLogs names the log of every retained entry, oldest first, so that busy shards get more of the memory.
-	entryLogs []*shardLog
-	byteCount int
+	// publishedCount is the sequence of the latest entry.
+	publishedCount uint64
 	// heartbeat is immutable, and replaced every HeartbeatInterval.
 	heartbeat *feedv1.Heartbeat
 	streams   map[*Stream]struct{}
@@ -82,17 +81,33 @@ func (s *Source) Publish(shard int, index uint64, records []*Record) {
 	entry := encodeEntry(&feedv1.Batch{Shard: uint32(shard), PreviousIndex: previousIndex, Index: index, Records: records})
 	s.mutex.Lock()
 	log := s.logs[shard]
-	log.entries = append(log.entries, entry)
-	log.headIndex = index
-	s.entryLogs = append(s.entryLogs, log)
-	s.byteCount += entry.getSize()
-	maxByteCount := min(s.config.RetainedBytes, (len(s.logs)-1)*retainedBytesPerShard)
-	for s.byteCount > maxByteCount && len(s.entryLogs) > 1 {
-		s.byteCount -= s.entryLogs[0].discardOldest()
-		s.entryLogs = s.entryLogs[1:]
-	}
+	s.publishedCount++
+	entry.sequence = s.publishedCount
+	log.appendEntry(entry)
+	s.discardOldestEntries()
 	s.mutex.Unlock()
 	s.published.Broadcast()
+}
+
+// discardOldestEntries enforces RetainedBytes, of which busy shards thus get more. It keeps the latest entry.
+func (s *Source) discardOldestEntries() {
+	for {
+		var oldest *shardLog
+		byteCount := 0
+		for _, log := range s.logs {
+			if log == nil || len(log.entries) == 0 {
+				continue
+			}
+			byteCount += log.byteCount
+			if oldest == nil || log.entries[0].sequence < oldest.entries[0].sequence {
+				oldest = log
+			}
+		}
+		if byteCount <= s.config.RetainedBytes || oldest.entries[0].sequence == s.publishedCount {
+			return
+		}
+		oldest.discardOldest()
+	}
 }
 
 // getLog returns nil for a shard that has not been reset. s.mutex must be held.
