@@ -38,7 +38,7 @@ func (c *connectionTracker) newConnectionTable(owner conntrack.Owner) *conntrack
 
 func (c *connectionTracker) getConnections(now Time, p *port) *conntrack.Table {
 	if p.connections == nil {
-		p.connections = c.newConnectionTable(conntrack.Owner{TenantID: p.TenantID, PortID: p.ID})
+		p.connections = c.newConnectionTable(p.getOwner())
 	}
 	c.scheduleSweep(now)
 	return p.connections
@@ -98,7 +98,11 @@ func (c *connectionTracker) restoreConnections(now Time) {
 	var departed densemap.Map[conntrack.Owner, *conntrack.Table]
 	for _, saved := range c.config.ConnectionStorage.List() {
 		if p := c.ports.Get(saved.Owner.PortID); p != nil {
-			c.getConnections(now, p).Restore(now, saved)
+			if p.getOwner() == saved.Owner {
+				c.getConnections(now, p).Restore(now, saved)
+			} else {
+				c.config.ConnectionStorage.Delete(saved.Slot)
+			}
 			continue
 		}
 		if departed.Get(saved.Owner) == nil {

@@ -128,9 +128,9 @@ func (s *sender) expireFragments(now Time, p *port) {
 	})
 }
 
-func (s *sender) dropHeldFragments(now Time, p *port, datagram *fragmentedDatagram, reason packet.DropReason) {
+func (h *hostTables) dropHeldFragments(now Time, p *port, datagram *fragmentedDatagram, reason packet.DropReason) {
 	for _, data := range datagram.heldFragments {
 		p.fragments.heldBytes -= len(data)
-		s.dropOnPort(now, p, reason)
+		h.dropOnPort(now, p, reason)
 	}
 }

@@ -108,3 +108,10 @@ func TestFragmentsWithoutFirstFragmentAreBoundedAndExpire(t *testing.T) {
 	require.Positive(t, host.getCounter("dropped_fragment_limit"))
 	require.EqualValues(t, 1000, host.getCounter("dropped_fragment_limit")+host.getCounter("dropped_fragment_timeout"))
 }
+
+func TestHeldFragmentsOfRemovedPortAreCounted(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	host.send(client, splitDatagram(t, buildFragmentable(1, 80, 2400), 1300)[1])
+	host.startSession(agenttest.BuildSlice(startVersion+1, gateways))
+	require.EqualValues(t, 1, host.getCounter("dropped_port_inactive"))
+}

@@ -58,19 +58,21 @@ func (s *handoffs) retain(now Time, table *conntrack.Table, version uint64) {
 }
 
 // reclaim returns the retained table of a port that is bound to the host again, or nil.
-func (s *handoffs) reclaim(portID uint64) *conntrack.Table {
-	retained := s.byPortID.Get(portID)
-	if retained == nil {
+func (s *handoffs) reclaim(owner conntrack.Owner) *conntrack.Table {
+	retained := s.byPortID.Get(owner.PortID)
+	if retained == nil || retained.table.Owner() != owner {
+		s.discard(owner.PortID)
 		return nil
 	}
-	s.byPortID.Delete(portID)
+	s.byPortID.Delete(owner.PortID)
 	return retained.table
 }
 
 // discard frees the retained table of a deleted port.
 func (s *handoffs) discard(portID uint64) {
-	if table := s.reclaim(portID); table != nil {
-		table.Clear()
+	if retained := s.byPortID.Get(portID); retained != nil {
+		retained.table.Clear()
+		s.byPortID.Delete(portID)
 	}
 }
 

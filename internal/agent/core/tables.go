@@ -69,6 +69,8 @@ func makeAddressPair(local, remote netip.Addr) addressPair {
 
 func (p *port) getBinding() geneve.Binding { return makeBinding(p.ID, p.Generation) }
 
+func (p *port) getOwner() conntrack.Owner { return conntrack.Owner{TenantID: p.TenantID, PortID: p.ID} }
+
 func makeBinding(portID uint64, generation uint32) geneve.Binding {
 	return geneve.Binding{PortID: portID, Generation: uint64(generation)}
 }

@@ -11,6 +11,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
@@ -278,7 +279,7 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 		s.removePort(now, p, output)
 	}
 	p = &port{Port: description, learnedAt: now, isAttached: s.attachedPorts.Find(description.ID) != nil}
-	p.connections = s.tracker.handoffs.reclaim(p.ID)
+	p.connections = s.tracker.handoffs.reclaim(p.getOwner())
 	if p.connections != nil {
 		s.scheduleSweep(now)
 	}
@@ -292,6 +293,9 @@ func (s *synchronizer) applyPort(now Time, description *Port, output Output) {
 func (s *synchronizer) removePort(now Time, p *port, output Output) {
 	for _, rule := range slices.Collect(p.rules.all()) {
 		s.offloader.removeRule(now, p, rule, output)
+	}
+	for _, datagram := range p.fragments.datagrams.All() {
+		s.dropHeldFragments(now, p, datagram, packet.DropPortInactive)
 	}
 	s.tracker.handoffs.retain(now, p.connections, p.BoundVersion+1)
 	s.counters.Add(&p.counters)
