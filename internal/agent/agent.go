@@ -46,17 +46,14 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer listener.Close()
 	identity := config.Credentials.Identity()
 	a := &hostAgent{table: portTable{
-		scheduler: worker.NewScheduler(runtime.GOMAXPROCS(0)),
-		owner: xxhash.Sum64String(
-			identity.ClusterID + "/" + identity.Name,
-		),
+		scheduler:   worker.NewScheduler(runtime.GOMAXPROCS(0)),
+		owner:       xxhash.Sum64String(identity.ClusterID + "/" + identity.Name),
 		ports:       map[uint64]*core.Port{},
 		attachments: map[uint64]*attachment{},
 	}}
 	a.frontend.Store(new(""))
-	if a.runtime, err = host.NewRuntime(
-		host.RuntimeConfig{DataDirectory: config.DataDirectory, PollerCount: 1},
-	); err != nil {
+	a.runtime, err = host.NewRuntime(host.RuntimeConfig{DataDirectory: config.DataDirectory, PollerCount: 1})
+	if err != nil {
 		return err
 	}
 	// The host stops first, so that it does not report the ports as detached.
@@ -83,15 +80,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	config.Monitor.Registry.MustRegister(a.runtime.GetSessionFailures(), collector{a})
 	config.Monitor.SetReadinessCheck(a.checkReadiness)
-	slog.Info(
-		"forwarding",
-		"host_id",
-		identity.Name,
-		"underlay_address",
-		config.UnderlayAddress,
-		"socket",
-		listener.Addr().String(),
-	)
+	slog.Info("forwarding",
+		"host_id", identity.Name, "underlay_address", config.UnderlayAddress, "socket", listener.Addr().String())
 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -58,9 +58,7 @@ func serveAPI(ctx context.Context, listener net.Listener, service agentv1connect
 	_, handler := agentv1connect.NewAgentServiceHandler(
 		service,
 		connect.WithReadMaxBytes(maxRequestBytes),
-		connect.WithCodec(
-			apicodec.Binary{},
-		),
+		connect.WithCodec(apicodec.Binary{}),
 		connect.WithCodec(apicodec.JSON("json")),
 		connect.WithCodec(apicodec.JSON("json; charset=utf-8")),
 	)

@@ -33,14 +33,11 @@ func (a *hostAgent) buildStatus() *agentv1.Status {
 		Synchronized: tables.Synchronized, Counters: convertCounters(tables.Counters),
 	}
 	for _, tenant := range tables.Tenants {
-		status.Tenants = append(
-			status.Tenants,
-			&agentv1.Tenant{
-				TenantId:       tenant.TenantID,
-				SliceVersion:   tenant.SliceVersion,
-				AppliedVersion: tenant.AppliedVersion,
-			},
-		)
+		status.Tenants = append(status.Tenants, &agentv1.Tenant{
+			TenantId:       tenant.TenantID,
+			SliceVersion:   tenant.SliceVersion,
+			AppliedVersion: tenant.AppliedVersion,
+		})
 	}
 	boundPorts := map[uint64]core.PortStatus{}
 	for _, port := range tables.Ports {

@@ -146,8 +146,7 @@ func (s *server) checkReadiness() error {
 
 func (s *server) getInfo() *feedv1.MemberInfo {
 	return &feedv1.MemberInfo{
-		Address: s.datapath.Address().
-			String(),
+		Address:     s.datapath.Address().String(),
 		IsReady:     s.isReady.Load(),
 		IsDraining:  s.isDraining.Load(),
 		Load:        float32(s.load.get()),

@@ -117,11 +117,8 @@ func (ps *pathSelector) checkDirectPath(
 		}
 		return false
 	}
-	header.SubpathIndex = l.selectSubpath(
-		now,
-		flowHash,
-		func(request probe) { ps.probePath(now, p, rule, request, output) },
-	)
+	sendProbe := func(request probe) { ps.probePath(now, p, rule, request, output) }
+	header.SubpathIndex = l.selectSubpath(now, flowHash, sendProbe)
 	const sparseInterval = 0 // No other host would report the failure of this path.
 	if l.recordPackets(now, header.SubpathIndex, run, sparseInterval) {
 		header.Flags |= geneve.FlagConfirm
@@ -170,12 +167,7 @@ func (ps *pathSelector) receivePathMessage(now Time, header *geneve.Header, body
 // answerProbe confirms the peer's direction. If the probe opened the exchange, the answer also requests confirmation
 // of this host's direction, so that one exchange of three messages confirms both.
 func (ps *pathSelector) answerProbe(
-	now Time,
-	p *port,
-	rule *directRule,
-	subpathIndex uint8,
-	request *pathMessage,
-	output Output,
+	now Time, p *port, rule *directRule, subpathIndex uint8, request *pathMessage, output Output,
 ) {
 	rule.isSolicited = rule.isSolicited || request.flags&pathSolicit != 0
 	answer := pathMessage{key: request.key, confirmedToken: request.requestToken}

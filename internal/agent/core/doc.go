@@ -1,5 +1,5 @@
 // Package core is the host agent's state machine. It has no goroutines, reads no clock and does no I/O, so that the
-// production shell (package agent) and a seeded simulation can both drive it.
+// production shell (package host) and a seeded simulation can both drive it.
 //
 // A driver of a Machine has these duties:
 //

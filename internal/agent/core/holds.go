@@ -17,7 +17,7 @@ const (
 	// holdExpiryGranularity limits how often the held payloads are scanned for expiry.
 	holdExpiryGranularity = 20 * time.Millisecond
 	// maxHeldPayloads is the limit per host. A tenant may hold as many payloads as there are free slots, so one
-	// tenant takes at most half, and another always finds room.
+	// tenant takes at most half, and another always finds a free slot.
 	maxHeldPayloads = 16384
 )
 

@@ -63,12 +63,10 @@ func (e *Encoder) appendCoalescedHeaders(header frameHeader, first, last []byte,
 	header.offloadHeader = offloadHeader{
 		flags:            unix.VIRTIO_NET_HDR_F_NEEDS_CSUM,
 		segmentationType: getSegmentationType(info),
-		headerLength: uint16(
-			ethernetHeaderLength + info.PayloadOffset,
-		),
-		segmentLength:  uint16(info.Length - info.PayloadOffset),
-		checksumStart:  uint16(ethernetHeaderLength + info.TransportOffset),
-		checksumOffset: tcpChecksumOffset,
+		headerLength:     uint16(ethernetHeaderLength + info.PayloadOffset),
+		segmentLength:    uint16(info.Length - info.PayloadOffset),
+		checksumStart:    uint16(ethernetHeaderLength + info.TransportOffset),
+		checksumOffset:   tcpChecksumOffset,
 	}
 	e.headers = append(header.appendTo(e.headers), first[:info.PayloadOffset]...)
 	ipHeader := e.headers[len(e.headers)-info.PayloadOffset:]
@@ -87,16 +85,15 @@ func (e *Encoder) measureTCPRun(packets [][]byte, info *packet.Info) (count, len
 		info.TCPFlags&^tcpFlagECE != packet.TCPAck || !e.hasValidChecksums(first, info) {
 		return 1, 0
 	}
-	for count, length = 1, len(first); count < min(len(packets), maxCoalescedCount); {
+	firstHeader := first[info.TransportOffset:info.PayloadOffset]
+	count = 1
+	length = len(first)
+	for count < min(len(packets), maxCoalescedCount) {
 		next := packets[count]
 		payloadLength := len(next) - info.PayloadOffset
 		if payloadLength <= 0 || len(next) > len(first) || length+payloadLength > maxCoalescedLength ||
 			!continuesIPHeader(first, next, info, count) ||
-			!continuesTCPHeader(
-				first[info.TransportOffset:info.PayloadOffset],
-				next[info.TransportOffset:info.PayloadOffset],
-				length-info.PayloadOffset,
-			) ||
+			!continuesTCPHeader(firstHeader, next[info.TransportOffset:info.PayloadOffset], length-info.PayloadOffset) ||
 			!e.hasValidChecksums(next, info) {
 			break
 		}
@@ -122,7 +119,8 @@ func continuesIPHeader(first, next []byte, info *packet.Info, index int) bool {
 
 // continuesTCPHeader reports whether the header next is that of the segment payloadOffset bytes after first.
 func continuesTCPHeader(first, next []byte, payloadOffset int) bool {
-	return binary.BigEndian.Uint32(next[tcpSequenceOffset:]) == binary.BigEndian.Uint32(first[tcpSequenceOffset:])+uint32(payloadOffset) &&
+	expectedSequence := binary.BigEndian.Uint32(first[tcpSequenceOffset:]) + uint32(payloadOffset)
+	return binary.BigEndian.Uint32(next[tcpSequenceOffset:]) == expectedSequence &&
 		next[tcpFlagsOffset]&^tcpFlagPSH == first[tcpFlagsOffset] &&
 		bytes.Equal(first[:4], next[:4]) && bytes.Equal(first[8:13], next[8:13]) &&
 		bytes.Equal(first[14:16], next[14:16]) &&

@@ -19,9 +19,7 @@ import (
 	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
-const (
-	maxDefaultPollerCount = 4
-)
+const maxDefaultPollerCount = 4
 
 // Runtime owns the pollers, timers and store that its hosts share. It is safe for concurrent use.
 type Runtime struct {

@@ -55,23 +55,19 @@ func (d *Device) RefreshNextHops() error {
 		return fmt.Errorf("list routes and neighbors: %w", err)
 	}
 	for _, listed := range routes {
-		if prefix, err := netip.ParsePrefix(
-			listed.Dst.String(),
-		); err == nil &&
-			(listed.Table == unix.RT_TABLE_MAIN || listed.Table == unix.RT_TABLE_LOCAL) {
+		prefix, err := netip.ParsePrefix(listed.Dst.String())
+		if err == nil && (listed.Table == unix.RT_TABLE_MAIN || listed.Table == unix.RT_TABLE_LOCAL) {
 			router, _ := netip.AddrFromSlice(listed.Gw.To4())
 			isUsable := listed.Type == unix.RTN_UNICAST && listed.LinkIndex == d.link.Index && listed.Via == nil
 			table.routes = append(table.routes, route{prefix, listed.Priority, router, isUsable})
 		}
 	}
-	slices.SortStableFunc(
-		table.routes, func(a, b route) int { return cmp.Or(b.prefix.Bits()-a.prefix.Bits(), a.metric-b.metric) },
-	)
+	slices.SortStableFunc(table.routes, func(a, b route) int {
+		return cmp.Or(b.prefix.Bits()-a.prefix.Bits(), a.metric-b.metric)
+	})
 	for _, neighbor := range neighbors {
-		if address, isValid := netip.AddrFromSlice(
-			neighbor.IP.To4(),
-		); isValid && neighbor.State&usableNeighborStates != 0 &&
-			len(neighbor.HardwareAddr) == len(macAddress{}) {
+		address, isValid := netip.AddrFromSlice(neighbor.IP.To4())
+		if isValid && neighbor.State&usableNeighborStates != 0 && len(neighbor.HardwareAddr) == len(macAddress{}) {
 			table.neighbors[address] = macAddress(neighbor.HardwareAddr)
 		}
 	}

@@ -14,7 +14,9 @@ import (
 const (
 	actionPass = 2
 	// Offsets in struct xdp_md.
-	contextData, contextDataEnd, contextQueue = 0, 4, 16
+	contextData    = 0
+	contextDataEnd = 4
+	contextQueue   = 16
 )
 
 func (d *Device) attachProgram() error {
@@ -59,11 +61,8 @@ func (d *Device) buildProgram(sockets *ebpf.Map) asm.Instructions {
 	}
 	requireBytes := func(offset int, mask int32, values ...byte) {
 		for index, value := range values {
-			program = append(
-				program,
-				asm.LoadMem(
-					asm.R4, asm.R2, int16(offset+index), asm.Byte,
-				),
+			program = append(program,
+				asm.LoadMem(asm.R4, asm.R2, int16(offset+index), asm.Byte),
 				asm.And.Imm(asm.R4, mask),
 				asm.JNE.Imm(asm.R4, int32(value), "pass"),
 			)

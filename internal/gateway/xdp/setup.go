@@ -43,9 +43,9 @@ func (s *Socket) open(queue int) (err error) {
 	if s.fd, err = unix.Socket(unix.AF_XDP, unix.SOCK_RAW|unix.SOCK_CLOEXEC, 0); err != nil {
 		return os.NewSyscallError("socket", err)
 	}
-	if s.frames, err = s.mapMemory(
-		-1, 0, (receiveFrameCount+sendFrameCount)*frameSize, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS,
-	); err != nil {
+	const framesLength = (receiveFrameCount + sendFrameCount) * frameSize
+	s.frames, err = s.mapMemory(-1, 0, framesLength, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
 		return err
 	}
 	region := unix.XDPUmemReg{

@@ -71,10 +71,8 @@ func (s *Socket) Read() (datagrams []packet.Datagram, isDrained bool, err error)
 		*s.fill.getEntry(s.fillPosition) = descriptor.Addr &^ (frameSize - 1)
 		s.fillPosition++
 		frame := s.frames[descriptor.Addr:][:descriptor.Len]
-		if end := offsetUDPHeader + int(
-			binary.BigEndian.Uint16(frame[offsetUDPLength:]),
-		); end > headersLength &&
-			end <= len(frame) {
+		end := offsetUDPHeader + int(binary.BigEndian.Uint16(frame[offsetUDPLength:]))
+		if end > headersLength && end <= len(frame) {
 			source := netip.AddrPortFrom(
 				netip.AddrFrom4([4]byte(frame[offsetSourceIP:])), binary.BigEndian.Uint16(frame[offsetUDPHeader:]),
 			)

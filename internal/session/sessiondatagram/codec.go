@@ -97,7 +97,8 @@ func NewCodec(key []byte, hostID uint64, sender Sender) (*Codec, error) {
 
 // Seal fills datagram, whose length must be message.SizeVT() + Overhead.
 func (c *Codec) Seal(datagram []byte, message Message) {
-	header, body := datagram[:headerLength], datagram[headerLength:len(datagram)-c.aead.Overhead()]
+	header := datagram[:headerLength]
+	body := datagram[headerLength : len(datagram)-c.aead.Overhead()]
 	header[0] = byte(c.sender)
 	binary.BigEndian.PutUint64(header[1:], c.hostID)
 	binary.BigEndian.PutUint64(header[9:], c.counter.Add(1))
@@ -112,7 +113,8 @@ func (c *Codec) Open(datagram []byte, message Message) error {
 	if len(datagram) < Overhead || datagram[0] == byte(c.sender) {
 		return ErrUnauthenticated
 	}
-	header, sealed := datagram[:headerLength], datagram[headerLength:]
+	header := datagram[:headerLength]
+	sealed := datagram[headerLength:]
 	body, err := c.aead.Open(sealed[:0], header[nonceOffset:], sealed, header)
 	if err != nil {
 		return ErrUnauthenticated

@@ -24,11 +24,8 @@ func buildIngressQdisc(link netlink.Link) netlink.Qdisc {
 // sockets receive a frame before the ingress filter drops it. link must be down.
 func isolateFromHost(link netlink.Link) error {
 	// Without a link-local address the host sends nothing on the device.
-	if err := netlink.LinkSetIP6AddrGenMode(
-		link,
-		nl.IN6_ADDR_GEN_MODE_NONE,
-	); err != nil &&
-		!errors.Is(err, unix.EAFNOSUPPORT) {
+	err := netlink.LinkSetIP6AddrGenMode(link, nl.IN6_ADDR_GEN_MODE_NONE)
+	if err != nil && !errors.Is(err, unix.EAFNOSUPPORT) {
 		return fmt.Errorf("disable IPv6 address generation: %w", err)
 	}
 	if err := removeIsolation(link); err != nil {
@@ -46,10 +43,8 @@ func isolateFromHost(link netlink.Link) error {
 
 func removeIsolation(link netlink.Link) error {
 	// The kernel reports an absent qdisc with either error, depending on whether the device ever had one.
-	if err := netlink.QdiscDel(
-		buildIngressQdisc(link),
-	); err != nil && !errors.Is(err, unix.ENOENT) &&
-		!errors.Is(err, unix.EINVAL) {
+	err := netlink.QdiscDel(buildIngressQdisc(link))
+	if err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.EINVAL) {
 		return fmt.Errorf("delete ingress qdisc: %w", err)
 	}
 	return nil
@@ -68,13 +63,11 @@ func addDropFilter(qdisc *netlink.QdiscAttrs) error {
 	}
 	const priority = 1
 	request := nl.NewNetlinkRequest(unix.RTM_NEWTFILTER, unix.NLM_F_CREATE|unix.NLM_F_EXCL|unix.NLM_F_ACK)
-	request.AddData(
-		&nl.TcMsg{
-			Ifindex: int32(qdisc.LinkIndex),
-			Parent:  qdisc.Handle,
-			Info:    netlink.MakeHandle(priority, nl.Swap16(unix.ETH_P_ALL)),
-		},
-	)
+	request.AddData(&nl.TcMsg{
+		Ifindex: int32(qdisc.LinkIndex),
+		Parent:  qdisc.Handle,
+		Info:    netlink.MakeHandle(priority, nl.Swap16(unix.ETH_P_ALL)),
+	})
 	request.AddData(nl.NewRtAttr(nl.TCA_KIND, nl.ZeroTerminated("bpf")))
 	options := nl.NewRtAttr(nl.TCA_OPTIONS, nil)
 	options.AddRtAttr(nl.TCA_BPF_OPS_LEN, nl.Uint16Attr(1))
