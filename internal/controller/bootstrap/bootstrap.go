@@ -116,19 +116,13 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 		}
 	}
 	for _, controller := range options.Controllers {
-		if err := file.WriteControllerDirectory(
-			filepath.Join(directory, controller.Name),
-			authority,
-			controller,
-		); err != nil {
+		controllerDirectory := filepath.Join(directory, controller.Name)
+		if err := file.WriteControllerDirectory(controllerDirectory, authority, controller); err != nil {
 			return nil, err
 		}
 	}
-	if err := durable.WriteFile(
-		filepath.Join(directory, auth.AuthorityCertificateFile),
-		authority.EncodePEM(),
-		0o644,
-	); err != nil {
+	certificatePath := filepath.Join(directory, auth.AuthorityCertificateFile)
+	if err := durable.WriteFile(certificatePath, authority.EncodePEM(), 0o644); err != nil {
 		return nil, err
 	}
 	return authority, config.Save(filepath.Join(directory, ClientConfigFileName))

@@ -76,8 +76,7 @@ func NewSystem(shardCount int, publisher Publisher) *System {
 func (s *System) Read(read func(SystemState)) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	read(SystemState{AuthorityKey: s.authorityKey,
-		Registry: s.registry, Tokens: s.tokens, Position: s.position})
+	read(SystemState{Registry: s.registry, Tokens: s.tokens, Position: s.position, AuthorityKey: s.authorityKey})
 }
 
 // Apply implements raftnode.StateMachine.

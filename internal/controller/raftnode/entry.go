@@ -20,7 +20,7 @@ const (
 	kindMembership
 	// kindEpoch starts the epoch in the sequence field.
 	kindEpoch
-	// kindMarker admits the rejoining member whose ID is in the sequence field.
+	// kindMarker admits the rejoining replica whose ID is in the sequence field.
 	kindMarker
 )
 
@@ -85,7 +85,7 @@ func (id entryID) String() string { return fmt.Sprintf("index %d of term %d", id
 // such as a committed internal entry that does not decode.
 func mustSucceed(err error) {
 	if err != nil {
-		panic(fmt.Sprintf("shard: violated invariant: %v", err))
+		panic(fmt.Sprintf("raftnode: violated invariant: %v", err))
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/base/notify"
 )
 
 // membershipPollInterval separates checks of a membership change's progress.
@@ -33,10 +34,8 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 func (n *Node) RemoveMember(ctx context.Context, name string) error {
 	id, err := n.markLeaving(ctx, name)
 	for err == nil && findMemberByID(n.cluster.Load().Membership, id) != nil {
-		select {
-		case <-ctx.Done():
-			err = newOutcomeUnknownError(fmt.Errorf("the removal of member %q continues: %w", name, ctx.Err()))
-		case <-time.After(membershipPollInterval):
+		if err := notify.Sleep(ctx, membershipPollInterval); err != nil {
+			return newOutcomeUnknownError(fmt.Errorf("the removal of member %q continues: %w", name, err))
 		}
 	}
 	return err

@@ -130,10 +130,7 @@ func (n *Node) waitAfterStorageFailure(ctx context.Context, err error, delay tim
 	n.metrics.storageFailures.Inc()
 	n.logger.Error("storage failed", "error", err, "retry_delay", delay)
 	n.publishStopped("storage failed: " + err.Error())
-	select {
-	case <-ctx.Done():
-	case <-time.After(delay):
-	}
+	_ = notify.Sleep(ctx, delay) // The caller checks ctx.
 }
 
 func (n *Node) superviseEngines(ctx context.Context, directory *storage.Directory) error {

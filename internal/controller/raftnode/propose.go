@@ -153,7 +153,7 @@ func (g *group) submitProposals() {
 		for size := 0; len(entries) < len(state.queued) && size < maxAppendBytes; {
 			data := state.queued[len(entries)].data
 			entries = append(entries, data)
-			size = size + len(data)
+			size += len(data)
 		}
 		term := g.hardState.GetTerm()
 		if g.isLeader() {

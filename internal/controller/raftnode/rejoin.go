@@ -44,7 +44,7 @@ type rejoinState struct {
 	// therefore from incarnations that were running at the same time.
 	round   uint64
 	reports map[uint64]*shardv1.RejoinReport
-	// pendingMarkers holds the uncommitted marker that this node, as leader, appended for each member ID.
+	// pendingMarkers holds the uncommitted marker that this node, as leader, appended for each replica ID.
 	pendingMarkers map[uint64]pendingMarker
 }
 
@@ -121,14 +121,14 @@ func (g *group) handleRejoinRequest(senderID uint64, request *shardv1.RejoinRequ
 
 // appendMarker does nothing while an equal marker is uncommitted. The library counts
 // new progress as recently active, so repeated resets would defeat CheckQuorum.
-func (g *group) appendMarker(memberID, incarnation uint64) {
+func (g *group) appendMarker(replicaID, incarnation uint64) {
 	marker := pendingMarker{incarnation, g.hardState.GetTerm()}
-	if g.rejoin.pendingMarkers[memberID] == marker {
+	if g.rejoin.pendingMarkers[replicaID] == marker {
 		return
 	}
-	g.resetProgress(memberID)
-	if g.appendEntries(newEntryData(kindMarker, incarnation, memberID, nil)) {
-		g.rejoin.pendingMarkers[memberID] = marker
+	g.resetProgress(replicaID)
+	if g.appendEntries(newEntryData(kindMarker, incarnation, replicaID, nil)) {
+		g.rejoin.pendingMarkers[replicaID] = marker
 	}
 }
 
@@ -231,8 +231,8 @@ func (g *group) summarizeRound() reportSummary {
 
 func (g *group) evaluateReports() {
 	summary := g.summarizeRound()
-	// The empty only member of a bootstrap file has nobody to ask. It gives
-	// members that were added later one election timeout to connect.
+	// If the bootstrap file lists one member, and its disk is empty, it cannot know whether members
+	// were added later. It therefore waits one election timeout for such members to connect.
 	mayHaveUnknownPeers := summary.voterCount == 1 && summary.floor.index == 0 && g.engine.tickCount <= electionTicks
 	switch {
 	case len(summary.missingIDs) > 0 || summary.hasLostQuorum || summary.hasLostAllReplicas || mayHaveUnknownPeers:

@@ -181,10 +181,8 @@ func (g *group) publishStatus() {
 		status.Placement = g.placementState
 	}
 	if status.Placement != Placed && g.leaderID == 0 {
-		status.LeaderName = findMemberByID(
-			g.engine.getMembership(),
-			g.engine.node.view.Load().shards[g.index].leaderID,
-		).GetName()
+		reportedLeaderID := g.engine.node.view.Load().shards[g.index].leaderID
+		status.LeaderName = findMemberByID(g.engine.getMembership(), reportedLeaderID).GetName()
 	}
 	if !status.IsServing {
 		status.WaitReason = g.describeWait()

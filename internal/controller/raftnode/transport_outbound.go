@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/network/wire"
 )
 
@@ -91,10 +92,7 @@ func (e *engine) runDialer(ctx context.Context, p *peer) {
 	for ctx.Err() == nil {
 		err := e.runOutboundStream(ctx, p)
 		e.post(func() { e.setStream(p, nil, err) })
-		select {
-		case <-ctx.Done():
-		case <-time.After(redialDelay):
-		}
+		_ = notify.Sleep(ctx, redialDelay) // The loop checks ctx.
 	}
 }
 

@@ -3,8 +3,8 @@ package server
 import (
 	"context"
 	"encoding/hex"
+	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -81,18 +81,10 @@ func parseAuditQuery(request pageRequest) (*commandv1.AuditQuery, error) {
 
 // fetchAuditPages returns each controller's answer to query, or nil for one that gave none.
 func (s *Shards) fetchAuditPages(ctx context.Context, query *commandv1.AuditQuery) []*commandv1.AuditPage {
-	members := s.node.Members()
-	pages := make([]*commandv1.AuditPage, len(members))
-	var calls sync.WaitGroup
-	for index, member := range members {
-		calls.Go(func() {
-			if page, err := s.fetchAuditPage(ctx, member, query); err == nil {
-				pages[index] = page
-			}
-		})
-	}
-	calls.Wait()
-	return pages
+	pages := queryControllers(s.node, func(controller raftnode.Member) (*commandv1.AuditPage, error) {
+		return s.fetchAuditPage(ctx, controller, query)
+	})
+	return slices.Collect(maps.Values(pages))
 }
 
 func (s *Shards) fetchAuditPage(

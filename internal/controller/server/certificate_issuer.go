@@ -72,10 +72,8 @@ func (i *Issuer) renewIfValidAt(current *x509.Certificate, validTime time.Time) 
 		return nil, err
 	}
 	if identity.Role == auth.RoleHost {
-		var host model.Host
 		hostID, _ := strconv.ParseUint(identity.Name, 10, 64)
-		i.Shards.system.Read(func(state machine.SystemState) { host, _ = state.Registry.Replica().Host(hostID) })
-		if host.ID == 0 || host.Fenced {
+		if host := i.Shards.findHostByID(hostID); host.ID == 0 || host.Fenced {
 			return nil, fmt.Errorf("%s is fenced or deleted", identity)
 		}
 	}

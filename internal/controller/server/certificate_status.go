@@ -86,20 +86,18 @@ func (i *certificateInspector) inspectCluster(ctx context.Context) *inspection {
 		})
 	}
 	calls.Wait()
-	result.outdated = i.nameHosts(result.outdated)
-	result.overdue = i.nameHosts(result.overdue)
+	result.outdated = i.resolveHostNames(result.outdated)
+	result.overdue = i.resolveHostNames(result.overdue)
 	return result
 }
 
-// nameHosts replaces the IDs of hosts with their names, and returns the identities sorted and without duplicates.
-func (i *certificateInspector) nameHosts(identities []string) []string {
+// resolveHostNames replaces the IDs of hosts with their names, and returns the identities sorted and without duplicates.
+func (i *certificateInspector) resolveHostNames(identities []string) []string {
 	for index, identity := range identities {
 		if hostID, err := strconv.ParseUint(strings.TrimPrefix(identity, "host/"), 10, 64); err == nil {
-			i.issuer.Shards.system.Read(func(state machine.SystemState) {
-				if host, exists := state.Registry.Replica().Host(hostID); exists {
-					identities[index] = "host/" + host.Name
-				}
-			})
+			if host := i.issuer.Shards.findHostByID(hostID); host.ID != 0 {
+				identities[index] = "host/" + host.Name
+			}
 		}
 	}
 	slices.Sort(identities)
@@ -162,7 +160,7 @@ func (s *clusterService) GetCertificateStatus(
 	for _, revocation := range policy.Revocations {
 		status.Revoked = append(status.Revoked, revocation.Identity)
 	}
-	status.Revoked = s.inspector.nameHosts(status.Revoked)
+	status.Revoked = s.inspector.resolveHostNames(status.Revoked)
 	if status.NextStep == machine.KeyStepAdd {
 		return status, nil
 	}
@@ -174,7 +172,7 @@ func (s *clusterService) GetCertificateStatus(
 	for hostID := range blockingHosts {
 		blocking = append(blocking, fmt.Sprint("host/", hostID))
 	}
-	blocking = s.inspector.nameHosts(blocking)
+	blocking = s.inspector.resolveHostNames(blocking)
 	status.Blocking = blocking[:min(len(blocking), maxListedIdentityCount)]
 	status.BlockingCount = uint32(len(blocking))
 	return status, nil

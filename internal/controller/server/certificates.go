@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"crypto/x509"
-	"log/slog"
 	"net/netip"
 	"strconv"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"connectrpc.com/connect"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/auth"
@@ -35,10 +33,10 @@ func (s *clusterService) IssueCertificate(
 		return nil, err
 	}
 	identity, err := s.resolveIdentity(ctx, request)
-	role := identity.Role
 	if err != nil {
 		return nil, err
 	}
+	role := identity.Role
 	if count := len(request.GetAddresses()); count > maxCertificateAddresses || count > 0 && role != auth.RoleController {
 		return nil, newError(
 			connect.CodeInvalidArgument, "addresses: has %d elements; a controller may have %d, other roles none",
@@ -55,7 +53,7 @@ func (s *clusterService) IssueCertificate(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	slog.Info("audit", "action", "IssueCertificateRequest", "target", identity.String(), "token", getCaller(ctx).GetName())
+	logAuditEvent(ctx, request, "target", identity.String())
 	return &fathomv1.IssueCertificateResponse{Certificate: certificate}, nil
 }
 
@@ -76,10 +74,7 @@ func (s *clusterService) renewCertificate(
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	slog.Info(
-		"audit", "action", "IssueCertificateRequest", "target", current.Subject.CommonName, "token",
-		getCaller(ctx).GetName(),
-	)
+	logAuditEvent(ctx, request, "target", current.Subject.CommonName)
 	return &fathomv1.IssueCertificateResponse{Certificate: renewed}, nil
 }
 
@@ -126,7 +121,7 @@ func (s *clusterService) getHostIdentityName(ctx context.Context, request *fatho
 			request.GetHostId(),
 		)
 	default:
-		s.shards.system.Read(func(state machine.SystemState) { host, _ = state.Registry.Replica().Host(request.GetHostId()) })
+		host = s.shards.findHostByID(request.GetHostId())
 		if host.ID == 0 {
 			err = newError(connect.CodeNotFound, "host_id %d: no such host", request.GetHostId())
 		}

@@ -209,7 +209,7 @@ func (s *Shards) describeDropCounters(ctx context.Context, sums dropSums) (count
 	keys := slices.SortedFunc(maps.Keys(sums), func(a, b dropKey) int {
 		return cmp.Or(
 			cmp.Compare(sums[b], sums[a]), cmp.Compare(a.tenantID, b.tenantID), cmp.Compare(a.reason, b.reason),
-			cmp.Compare(a.location, b.location), cmp.Compare(a.hostID, b.hostID),
+			cmp.Compare(a.location, b.location), cmp.Compare(a.hostID, b.hostID), cmp.Compare(a.ruleID, b.ruleID),
 		)
 	})
 	keys = keys[:min(len(keys), input.MaxPageSize)]

@@ -189,8 +189,8 @@ func (f *forwarder) callReplica(
 	}()
 	request := connect.NewRequest(&encoded)
 	request.Header().Set("Authorization", "Bearer "+f.tokenKey.Sign(getCaller(ctx).GetId()))
-	request.Header().
-		Set(forwardedAgeHeader, strconv.FormatInt(time.Since(getConnection(ctx).acceptTime).Milliseconds()+1, 10))
+	ageMs := time.Since(getConnection(ctx).acceptTime).Milliseconds() + 1
+	request.Header().Set(forwardedAgeHeader, strconv.FormatInt(ageMs, 10))
 	url := "https://" + decodeMetadata(replica).APIAddress + procedure
 	client := connect.NewClient[encodedMessage, encodedMessage](f.httpClient, url, connect.WithCodec(apicodec.Binary{}))
 	response, err := client.CallUnary(ctx, request)

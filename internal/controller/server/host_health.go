@@ -57,6 +57,10 @@ func (h hostHealth) getState(hostID uint64) string {
 
 // addHostStates sets the state and the disk error of hosts.
 func (q *memberQuerier) addHostStates(ctx context.Context, hosts ...*fathomv1.Host) {
+	if len(hosts) == 0 {
+		// A query without IDs would list the whole fleet.
+		return
+	}
 	var hostIDs []uint64
 	for _, host := range hosts {
 		hostIDs = append(hostIDs, host.Id)

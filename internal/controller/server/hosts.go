@@ -22,7 +22,9 @@ import (
 func (s *hostService) EnrollHosts(ctx context.Context, request *fathomv1.EnrollHostsRequest) (*fathomv1.EnrollHostsResponse, error) {
 	hosts := request.GetHosts()
 	if len(hosts) == 0 || len(hosts) > catalog.MaxHostsPerEnroll {
-		return nil, convertWriteError(newRefusal(newError(connect.CodeInvalidArgument, "hosts: has %d elements, expected 1 to %d", len(hosts), catalog.MaxHostsPerEnroll)))
+		err := newError(connect.CodeInvalidArgument,
+			"hosts: has %d elements, expected 1 to %d", len(hosts), catalog.MaxHostsPerEnroll)
+		return nil, convertWriteError(newRefusal(err))
 	}
 	logged := &fathomv1.EnrollHostsRequest{}
 	for index, host := range hosts {
@@ -57,7 +59,8 @@ func (s *hostService) EnrollHosts(ctx context.Context, request *fathomv1.EnrollH
 
 // UpdateHost implements HostService.
 func (s *hostService) UpdateHost(ctx context.Context, request *fathomv1.UpdateHostRequest) (*fathomv1.HostWriteResponse, error) {
-	result, err := s.writes.writeSystem(ctx, request, request.GetName(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}, nil)
+	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}
+	result, err := s.writes.writeSystem(ctx, request, request.GetName(), command, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +91,8 @@ func (s *hostService) DeleteHost(ctx context.Context, request *fathomv1.DeleteHo
 		refusal = newError(connect.CodeFailedPrecondition, "name %q: the host must be cordoned first", host.Name)
 	}
 	if refusal == nil {
-		portCount, err := s.proposeHostBarrier(ctx, &commandv1.HostBarrier{HostId: host.ID, RegistryIndex: deletion.GetRegistryIndex()})
+		barrier := &commandv1.HostBarrier{HostId: host.ID, RegistryIndex: deletion.GetRegistryIndex()}
+		portCount, err := s.proposeHostBarrier(ctx, barrier)
 		if err != nil {
 			return nil, convertWriteError(newNotSavedError(err))
 		}
@@ -96,7 +100,8 @@ func (s *hostService) DeleteHost(ctx context.Context, request *fathomv1.DeleteHo
 			refusal = newError(connect.CodeFailedPrecondition, "name %q: the host still has %d ports", host.Name, portCount)
 		}
 	}
-	result, err := s.writes.writeSystem(ctx, request, request.GetName(), &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_DeleteHost{DeleteHost: deletion}}, refusal)
+	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_DeleteHost{DeleteHost: deletion}}
+	result, err := s.writes.writeSystem(ctx, request, request.GetName(), command, refusal)
 	return result.GetHost(), err
 }
 

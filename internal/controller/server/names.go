@@ -86,9 +86,7 @@ func (s *Shards) getHostName(caller caller, hostID uint64) string {
 	if !caller.isOperator() {
 		return ""
 	}
-	var host model.Host
-	s.system.Read(func(state machine.SystemState) { host, _ = state.Registry.Replica().Host(hostID) })
-	return formatName(host.Name, hostID)
+	return formatName(s.findHostByID(hostID).Name, hostID)
 }
 
 // listHostNames returns the first maxListedHosts names of hosts, or none unless caller is an operator.

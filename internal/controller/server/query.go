@@ -7,6 +7,7 @@ import (
 	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
 )
@@ -45,8 +46,8 @@ func (q *memberQuerier) queryMembers(ctx context.Context, role auth.Role, reques
 				answer := queryAnswer{member: member.Identity}
 				if member.IsResponsive() {
 					response := &queryv1.Response{}
-					if body, err := q.hub.Query(ctx, member.Identity, encoded); err == nil &&
-						response.UnmarshalVT(body) == nil {
+					body, err := q.hub.Query(ctx, member.Identity, encoded)
+					if err == nil && response.UnmarshalVT(body) == nil {
 						answer.response = response
 					}
 				}
@@ -59,6 +60,26 @@ func (q *memberQuerier) queryMembers(ctx context.Context, role auth.Role, reques
 			}
 		}
 	}
+}
+
+// queryControllers calls fetch for all controllers at once. It returns their answers by name, with nil for a failure.
+func queryControllers[T any](node *raftnode.Node, fetch func(raftnode.Member) (*T, error)) map[string]*T {
+	answers := map[string]*T{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, controller := range node.Members() {
+		calls.Go(func() {
+			answer, err := fetch(controller)
+			if err != nil {
+				answer = nil
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			answers[controller.Name] = answer
+		})
+	}
+	calls.Wait()
+	return answers
 }
 
 // getStalenessMs returns the age of the oldest state among this controller and answers.

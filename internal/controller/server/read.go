@@ -178,13 +178,8 @@ func (s *networkService) ListPorts(ctx context.Context, request *fathomv1.ListRe
 	if err != nil {
 		return nil, err
 	}
-	return &fathomv1.ListPortsResponse{
-			Ports:         page.items,
-			NextPageToken: page.nextToken,
-			Version:       page.version,
-		}, s.shards.describePortHosts(
-			ctx,
-			page.items...)
+	response := &fathomv1.ListPortsResponse{Ports: page.items, NextPageToken: page.nextToken, Version: page.version}
+	return response, s.shards.describePortHosts(ctx, page.items...)
 }
 
 // GetRule implements NetworkService.

@@ -147,6 +147,12 @@ func (s *Shards) findHost(name string) (host model.Host, err error) {
 	return host, err
 }
 
+// findHostByID returns the zero value if there is no such host.
+func (s *Shards) findHostByID(hostID uint64) (host model.Host) {
+	s.system.Read(func(state machine.SystemState) { host, _ = state.Registry.Replica().Host(hostID) })
+	return host
+}
+
 // listPorts returns the ports that query selects in all shards.
 func (s *Shards) listPorts(ctx context.Context, query *commandv1.ShardQuery) (ports []*fathomv1.Port, err error) {
 	answers, err := s.queryAllShards(ctx, query)

@@ -14,11 +14,7 @@ import (
 	"fathom.example/fathom/internal/model/feature"
 )
 
-const (
-	stateReportInterval = 10 * time.Second
-	// maxReplicaCount is the number of voters that a shard has in a large cluster.
-	maxReplicaCount = 5
-)
+const stateReportInterval = 10 * time.Second
 
 // comparedReplica is a state machine that compares its state hash with those of other controllers.
 type comparedReplica interface {
@@ -49,7 +45,7 @@ func (s *Shards) compareStates(ctx context.Context, reportInterval time.Duration
 		}
 		for shardIndex := range s.tenantShards {
 			differing := s.listDifferingControllers(shardIndex)
-			if 2*len(differing) > min(len(s.node.Members()), maxReplicaCount) {
+			if 2*len(differing) > min(len(s.node.Members()), raftnode.DefaultReplicaCount) {
 				return fmt.Errorf("the state of shard %d differs from that of %v; "+
 					"move the data directory aside and restart, so that the state is copied from them", shardIndex, differing)
 			}

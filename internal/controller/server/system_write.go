@@ -15,8 +15,7 @@ import (
 
 // systemRequest is an API request that changes the system shard.
 type systemRequest interface {
-	proto.Message
-	MarshalVT() ([]byte, error)
+	generatedMessage
 	GetRequestId() string
 }
 
@@ -43,8 +42,14 @@ func (p *writePipeline) writeSystem(
 	if result.GetError() != nil {
 		return nil, convertWriteError(result.GetError())
 	}
-	slog.Info("audit", "action", action, "target", target, "request_id", requestID, "token", caller.GetName())
+	logAuditEvent(ctx, request, "target", target, "request_id", requestID)
 	return result, nil
+}
+
+// logAuditEvent logs who made request. attributes are alternating keys and values.
+func logAuditEvent(ctx context.Context, request proto.Message, attributes ...any) {
+	action := string(request.ProtoReflect().Descriptor().Name())
+	slog.With("action", action).With(attributes...).Info("audit", "token", getCaller(ctx).GetName())
 }
 
 func (p *writePipeline) proposeToSystem(ctx context.Context, command *commandv1.SystemCommand) (raftnode.Result, error) {

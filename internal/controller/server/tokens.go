@@ -44,10 +44,8 @@ func (s *clusterService) CreateToken(
 		creation.TenantId = tenant.GetId()
 		refusal = err
 	}
-	result, err := s.writes.writeSystem(
-		ctx, request, name, &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}},
-		refusal,
-	)
+	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}}
+	result, err := s.writes.writeSystem(ctx, request, name, command, refusal)
 	if err != nil {
 		return nil, err
 	}
@@ -64,10 +62,8 @@ func (s *clusterService) RevokeToken(
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
 	}
-	result, err := s.writes.writeSystem(
-		ctx, request, name,
-		&commandv1.SystemCommand{Kind: &commandv1.SystemCommand_RevokeTokenName{RevokeTokenName: name}}, nil,
-	)
+	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_RevokeTokenName{RevokeTokenName: name}}
+	result, err := s.writes.writeSystem(ctx, request, name, command, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRe
 	}
 	var packet tracedPacket
 	var response *fathomv1.TraceResponse
-	err := s.shards.readTenant(ctx, s.shards.acceptStale, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
+	evaluatePacket := func(state machine.TenantState, tenant *model.Tenant) error {
 		if err := packet.resolveAddresses(state.Catalog, tenant, request); err != nil {
 			return err
 		}
@@ -44,8 +44,8 @@ func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRe
 		}
 		response = packet.evaluate(state.Catalog, tenant)
 		return nil
-	})
-	if err != nil {
+	}
+	if err := s.shards.readTenant(ctx, s.shards.acceptStale, request.GetTenant(), evaluatePacket); err != nil {
 		return nil, err
 	}
 	source := s.describeTraceHost(ctx, packet.tenantID, packet.sourceHostID, response.GetSource())
@@ -93,9 +93,11 @@ func (p *tracedPacket) resolveAddresses(state *catalog.Shard, tenant *model.Tena
 		}
 		destinations = destination.AppendAddresses(nil)
 	}
-	for _, p.destinationAddress = range destinations {
-		if index := slices.IndexFunc(sources, func(address netip.Addr) bool { return address.Is4() == p.destinationAddress.Is4() }); index >= 0 {
+	for _, destination := range destinations {
+		hasSameFamily := func(address netip.Addr) bool { return address.Is4() == destination.Is4() }
+		if index := slices.IndexFunc(sources, hasSameFamily); index >= 0 {
 			p.sourceAddress = sources[index]
+			p.destinationAddress = destination
 			return nil
 		}
 	}
@@ -146,12 +148,15 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 		p.destinationPortID = path.Destination.ID()
 		p.destinationHostID = path.Destination.HostID()
 		response.Destination.Port = state.PortName(path.Destination.ID())
-		for endpoint, decision := range map[*fathomv1.TraceEndpoint]policy.Decision{response.Source: explanation.Egress, response.Destination: explanation.Ingress} {
-			endpoint.Rule, endpoint.Action = state.RuleName(p.tenantID, decision.RuleID), "deny"
+		describeDecision := func(endpoint *fathomv1.TraceEndpoint, decision policy.Decision) {
+			endpoint.Rule = state.RuleName(p.tenantID, decision.RuleID)
+			endpoint.Action = "deny"
 			if decision.Allowed {
 				endpoint.Action = "allow"
 			}
 		}
+		describeDecision(response.Source, explanation.Egress)
+		describeDecision(response.Destination, explanation.Ingress)
 	}
 	switch {
 	case p.sourceHostID == 0:

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -62,7 +61,9 @@ type usageReports map[string]*queryv1.TenantUsageResponse
 
 func (s *clusterService) fetchUsageReports(ctx context.Context, role auth.Role) usageReports {
 	if role == auth.RoleController {
-		return s.shards.fetchControllerUsage(ctx)
+		return queryControllers(s.shards.node, func(controller raftnode.Member) (*queryv1.TenantUsageResponse, error) {
+			return s.shards.fetchControllerUsage(ctx, controller)
+		})
 	}
 	reports := usageReports{}
 	query := &queryv1.Request{Query: &queryv1.Request_TenantUsage{TenantUsage: &queryv1.TenantUsageRequest{}}}
@@ -72,33 +73,22 @@ func (s *clusterService) fetchUsageReports(ctx context.Context, role auth.Role) 
 	return reports
 }
 
-func (s *Shards) fetchControllerUsage(ctx context.Context) usageReports {
-	members := s.node.Members()
-	answers := make([]*queryv1.TenantUsageResponse, len(members))
-	var calls sync.WaitGroup
-	for index, member := range members {
-		calls.Go(func() { answers[index] = s.fetchMemberUsage(ctx, member) })
+func (s *Shards) fetchControllerUsage(
+	ctx context.Context, controller raftnode.Member,
+) (*queryv1.TenantUsageResponse, error) {
+	if controller.Name == s.controllerName {
+		return s.usage.EncodeReport(), nil
 	}
-	calls.Wait()
-	reports := usageReports{}
-	for index, member := range members {
-		reports[member.Name] = answers[index]
+	encoded, err := s.node.CallMember(ctx, controller, mustMarshal(&commandv1.ShardQuery{TenantUsage: true}))
+	if err != nil {
+		return nil, err
 	}
-	return reports
-}
-
-// fetchMemberUsage returns nil if the controller does not answer.
-func (s *Shards) fetchMemberUsage(ctx context.Context, member raftnode.Member) *queryv1.TenantUsageResponse {
-	if member.Name == s.controllerName {
-		return s.usage.EncodeReport()
-	}
-	encoded, err := s.node.CallMember(ctx, member, mustMarshal(&commandv1.ShardQuery{TenantUsage: true}))
 	answer := &commandv1.ShardAnswer{}
-	report := &queryv1.TenantUsageResponse{}
-	if err != nil || answer.UnmarshalVT(encoded) != nil || report.UnmarshalVT(answer.TenantUsage) != nil {
-		return nil
+	if err := answer.UnmarshalVT(encoded); err != nil {
+		return nil, err
 	}
-	return report
+	report := &queryv1.TenantUsageResponse{}
+	return report, report.UnmarshalVT(answer.TenantUsage)
 }
 
 type usageSum struct {

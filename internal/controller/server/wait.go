@@ -21,8 +21,8 @@ import (
 
 const (
 	maxWaitTimeout = 10 * time.Minute
-	// reconnectTime is how long a host may be without a session before it counts as unreachable.
-	reconnectTime = 2 * time.Second
+	// reconnectTimeout is how long a host may be without a session before it counts as unreachable.
+	reconnectTimeout = 2 * time.Second
 	// maxRoundTimeout bounds one query to the frontends, between which hosts may change frontends.
 	maxRoundTimeout  = 500 * time.Millisecond
 	minRoundInterval = 50 * time.Millisecond
@@ -67,7 +67,7 @@ func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.Wa
 	if err != nil {
 		return nil, err
 	}
-	maxIdleTime := reconnectTime
+	maxIdleTime := reconnectTimeout
 	if request.GetWaitForUnreachableHosts() {
 		maxIdleTime = timeout
 	}
@@ -80,8 +80,8 @@ func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.Wa
 		return nil, newError(connect.CodeUnavailable, "no frontend answers this controller, so it knows no host's version")
 	}
 	wait.pending.add(previousEpochHostIDs...)
-	if isUnreachable && time.Until(deadline) > reconnectTime {
-		deadline = time.Now().Add(reconnectTime)
+	if isUnreachable && time.Until(deadline) > reconnectTimeout {
+		deadline = time.Now().Add(reconnectTimeout)
 	}
 	gatewayContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
@@ -108,24 +108,39 @@ func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.Wa
 func (v *versionWaiter) prepareWait(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*versionWait, error) {
 	wait := &versionWait{tenantID: request.GetTenantId(), version: request.GetVersion(), isWholeTenant: len(request.GetPorts()) == 0, pending: hostSet{}}
 	var err error
-	if wait.tenantID == 0 {
-		err = v.shards.readTenant(ctx, v.shards.waitForShard, request.GetTenant(), func(state machine.TenantState, tenant *model.Tenant) error {
-			wait.tenantID = tenant.ID()
+	if wait.tenantID != 0 {
+		err = v.shards.readTenantByID(ctx, wait.tenantID, func(state machine.TenantState) error {
 			return wait.addCurrentHosts(state, request.GetPorts())
 		})
-	} else if caller := getCaller(ctx); !caller.isOperator() && caller.GetTenantId() != wait.tenantID {
-		err = machine.NewTenantDeniedError(formatName("", wait.tenantID))
-	} else if model.ShardOfID(wait.tenantID) >= len(v.shards.tenantShards) {
-		err = newTenantIDError(wait.tenantID)
-	} else if err = v.shards.waitForShard(ctx, model.ShardOfID(wait.tenantID)); err == nil {
-		err = newTenantIDError(wait.tenantID)
-		v.shards.readShardOfID(wait.tenantID, func(state machine.TenantState) { err = wait.addCurrentHosts(state, request.GetPorts()) })
+	} else {
+		addHosts := func(state machine.TenantState, tenant *model.Tenant) error {
+			wait.tenantID = tenant.ID()
+			return wait.addCurrentHosts(state, request.GetPorts())
+		}
+		err = v.shards.readTenant(ctx, v.shards.waitForShard, request.GetTenant(), addHosts)
 	}
 	if err == nil && wait.isWholeTenant {
 		wait.pending.add(v.shards.tenantShards[model.ShardOfID(wait.tenantID)].Departures.ListHosts(wait.tenantID)...)
 	}
 	wait.pending.remove(0)
 	return wait, err
+}
+
+// readTenantByID calls read with the current state of the tenant's shard, if the caller may see the tenant.
+// The tenant need not exist.
+func (s *Shards) readTenantByID(ctx context.Context, tenantID uint64, read func(machine.TenantState) error) error {
+	if caller := getCaller(ctx); !caller.isOperator() && caller.GetTenantId() != tenantID {
+		return machine.NewTenantDeniedError(formatName("", tenantID))
+	}
+	shardIndex := model.ShardOfID(tenantID)
+	if shardIndex == model.SystemShard || shardIndex >= len(s.tenantShards) {
+		return newTenantIDError(tenantID)
+	}
+	err := s.waitForShard(ctx, shardIndex)
+	if err == nil {
+		s.tenantShards[shardIndex].Read(func(state machine.TenantState) { err = read(state) })
+	}
+	return err
 }
 
 func newTenantIDError(tenantID uint64) error {
@@ -178,7 +193,7 @@ func (v *versionWaiter) waitForHosts(ctx context.Context, wait *versionWait, dea
 		if len(wait.pending) == 0 || !wait.hasFrontendAnswered || !time.Now().Before(deadline) {
 			break
 		}
-		if !waitsForUnreachable && time.Since(lastProgress) > reconnectTime {
+		if !waitsForUnreachable && time.Since(lastProgress) > reconnectTimeout {
 			return true
 		}
 		if notify.Sleep(ctx, min(minRoundInterval-time.Since(roundStart), time.Until(deadline))) != nil {
@@ -263,7 +278,8 @@ func newWaitQuery(wait *versionWait, hostIDs []uint64, timeout time.Duration) *q
 func (v *versionWaiter) pruneDepartures(ctx context.Context) {
 	request := &queryv1.Request{Query: &queryv1.Request_SettledHosts{SettledHosts: &queryv1.SettledHostsRequest{}}}
 	for notify.Sleep(ctx, departurePruneInterval) == nil {
-		if !slices.ContainsFunc(v.shards.tenantShards[1:], func(tenants *tenantShard) bool { return !tenants.Departures.IsEmpty() }) {
+		hasDepartures := func(tenants *tenantShard) bool { return !tenants.Departures.IsEmpty() }
+		if !slices.ContainsFunc(v.shards.tenantShards[1:], hasDepartures) {
 			continue
 		}
 		answerByHost := map[uint64]*queryv1.SettledHostsResponse{}

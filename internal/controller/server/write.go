@@ -262,10 +262,8 @@ func estimateWork(request *fathomv1.WriteRequest, encodedSize int) admission.Wri
 // resolveHosts records in write the IDs of the hosts that request names. If that
 // fails it records the refusal, which applies unless the write is a retry, and returns false.
 func (p *writePipeline) resolveHosts(write *commandv1.Write, request *fathomv1.WriteRequest) bool {
-	if !slices.ContainsFunc(
-		request.GetOperations(),
-		func(operation *fathomv1.Operation) bool { return catalog.GetBoundHostName(operation) != "" },
-	) {
+	bindsPort := func(operation *fathomv1.Operation) bool { return catalog.GetBoundHostName(operation) != "" }
+	if !slices.ContainsFunc(request.GetOperations(), bindsPort) {
 		return true
 	}
 	var err error

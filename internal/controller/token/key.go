@@ -1,5 +1,5 @@
 // Package token implements API tokens. A bearer token is a token ID with a MAC
-// under the cluster's key, so replicated state and backups hold no secret.
+// under the cluster's key, so replicated state and backups hold no bearer token.
 package token
 
 import (

@@ -34,18 +34,26 @@ func AddService(endpoint *wire.Endpoint, credentials *auth.Credentials, renew Re
 			return
 		}
 		response := &certificatev1.Response{}
-		certificate, err := x509.ParseCertificate(request.Certificate)
-		if err == nil {
-			response.Certificate, err = renew(ctx, certificate)
-		}
 		if len(request.Certificate) == 0 && conn.Peer.Role == auth.RoleController {
 			response.Inspection = credentials.Inspect()
-		} else if err != nil {
-			response.Error = err.Error()
+		} else {
+			response = answerRenewal(ctx, request.Certificate, renew)
 		}
 		// The caller retries if the response is lost.
 		_ = conn.WriteMessageWithTimeout(response, callTimeout)
 	})
+}
+
+func answerRenewal(ctx context.Context, certificateDER []byte, renew RenewFunc) *certificatev1.Response {
+	certificate, err := x509.ParseCertificate(certificateDER)
+	if err != nil {
+		return &certificatev1.Response{Error: err.Error()}
+	}
+	renewed, err := renew(ctx, certificate)
+	if err != nil {
+		return &certificatev1.Response{Error: err.Error()}
+	}
+	return &certificatev1.Response{Certificate: renewed}
 }
 
 // Client makes the calls of one process.

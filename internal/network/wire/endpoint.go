@@ -92,7 +92,7 @@ func Listen(address string) (net.Listener, error) {
 	return (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address)
 }
 
-// Dial connects to address and completes the handshake. Cancelling ctx afterwards has no effect.
+// Dial connects to address and completes the handshake. Canceling ctx afterwards has no effect.
 func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()

@@ -77,7 +77,7 @@ func (l *handshakeLimiter) startHandshake(ctx context.Context) (handshakeContext
 	}
 }
 
-// recordClientHello is a tls.Config.GetConfigForClient that exempts the handshake from eviction.
+// recordClientHello exempts the handshake from eviction.
 func recordClientHello(hello *tls.ClientHelloInfo) {
 	if preventEviction, ok := hello.Context().Value(preventEvictionKey{}).(context.CancelFunc); ok {
 		preventEviction()

@@ -56,10 +56,8 @@ func (d *Directory) OpenStore(logger *slog.Logger, onFailure func(error)) (*Stor
 		snapshotPath: d.joinPath(dataName, "snapshots"),
 	}
 	logPath := d.joinPath(dataName, "log")
-	if err := errors.Join(
-		pebblefs.CreateDirectory(d.fs, store.snapshotPath),
-		pebblefs.CreateDirectory(d.fs, logPath),
-	); err != nil {
+	err := errors.Join(pebblefs.CreateDirectory(d.fs, store.snapshotPath), pebblefs.CreateDirectory(d.fs, logPath))
+	if err != nil {
 		return nil, err
 	}
 	if err := pebblefs.CheckFormat(d.fs, logPath); err != nil {

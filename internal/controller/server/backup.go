@@ -1,0 +1,40 @@
+package server
+
+import (
+	"bufio"
+	"context"
+
+	"connectrpc.com/connect"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/machine"
+)
+
+const backupChunkSize = 1 << 20
+
+// backupWriter sends each write as messages of at most backupChunkSize.
+type backupWriter struct {
+	stream *connect.ServerStream[fathomv1.BackupResponse]
+}
+
+func (w backupWriter) Write(data []byte) (written int, err error) {
+	for written < len(data) && err == nil {
+		chunk := data[written:min(written+backupChunkSize, len(data))]
+		if err = w.stream.Send(&fathomv1.BackupResponse{Data: chunk}); err == nil {
+			written += len(chunk)
+		}
+	}
+	return written, err
+}
+
+// Backup implements ClusterService.
+func (s *clusterService) Backup(
+	ctx context.Context, request *fathomv1.BackupRequest, stream *connect.ServerStream[fathomv1.BackupResponse],
+) error {
+	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
+	if err := s.shards.node.Backup(ctx, output); err != nil {
+		return machine.ConvertError(err)
+	}
+	logAuditEvent(ctx, request)
+	return output.Flush()
+}
