@@ -64,6 +64,10 @@ A later run in the same setting, as ratios to VXLAN:
 | Connections per second, 1 and 16 concurrent | 0.44, 0.19 | 0.69, 0.26 | 0.5 |
 | Eight pairs, Gbit/s | 6.6 | 19.0 | |
 
+On 16 cores of an EPYC VM whose own host was overloaded, the same four ratios went from 0.27, 6.3, 2.0 and 0.13 to 0.34, 5.7, 2.1 and
+0.20, and eight pairs from 5.6 to 22.2 Gbit/s, beside 3.9 for one pair. Helpers gained nothing there. Nor did polling, probably because
+a round trip of 300 µs exceeds the 150 µs for which a queue is polled. A longer time was not tried.
+
 `BenchmarkPingBesideFlood` loses no ping beside two UDP floods, with a mean of 0.4 ms (one run).
 
 Wrong guesses and failures:
