@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -61,8 +62,7 @@ func (r *replayer) applyOperation(operation *fathomv1.Operation, result *fathomv
 	case *fathomv1.Operation_CreateSubnet:
 		return r.addSubnet(kind.CreateSubnet.Name, kind.CreateSubnet.Prefix)
 	case *fathomv1.Operation_UpdateSubnet:
-		_, err := removeResource(r.subnets, kind.UpdateSubnet.Name, r.version)
-		return errors.Join(err, r.addSubnet(kind.UpdateSubnet.Name, kind.UpdateSubnet.Prefix))
+		return r.updateSubnet(kind.UpdateSubnet)
 	case *fathomv1.Operation_DeleteSubnet:
 		_, err := removeResource(r.subnets, kind.DeleteSubnet.Name, r.version)
 		return err
@@ -146,6 +146,22 @@ func (r *replayer) addSubnet(name, prefixText string) error {
 	subnet := &subnetState{prefix: prefix}
 	r.tenant.subnets = append(r.tenant.subnets, subnet)
 	return addResource(r.subnets, strings.TrimSpace(name), subnet, r.version)
+}
+
+func (r *replayer) updateSubnet(request *fathomv1.UpdateSubnet) error {
+	previous, err := removeResource(r.subnets, request.Name, r.version)
+	if err != nil {
+		return err
+	}
+	selectValue := func(field, requested, current string) string {
+		isField := func(listed string) bool { return normalizeKeyword(listed) == field }
+		if len(request.UpdateFields) > 0 && !slices.ContainsFunc(request.UpdateFields, isField) {
+			return current
+		}
+		return cmp.Or(requested, current)
+	}
+	name := selectValue("new_name", request.NewName, request.Name)
+	return r.addSubnet(name, selectValue("prefix", request.Prefix, previous.prefix.String()))
 }
 
 func (r *replayer) addRule(definition *fathomv1.FirewallRule) error {
