@@ -22,7 +22,8 @@ func (c *checker) verifyAPIHistory() error {
 		for _, read := range t.reads {
 			t.verifyRead(read, findings)
 		}
-		t.savedWrites, t.reads = nil, nil
+		t.savedWrites = nil
+		t.reads = nil
 		return nil
 	})
 	portCount := 0
@@ -50,7 +51,8 @@ func (t *tenant) replayWrites(featureVersion uint32, findings *tally) error {
 	var earliestTime int64
 	for _, write := range t.savedWrites {
 		if len(write.Results) != len(write.Operations) {
-			return fmt.Errorf("write %q of tenant %d: %d results for %d operations", write.RequestId, t.id, len(write.Results), len(write.Operations))
+			return fmt.Errorf("write %q of tenant %d: %d results for %d operations", write.RequestId, t.id,
+				len(write.Results), len(write.Operations))
 		}
 		if write.Version != uint64(len(t.commits))+1 {
 			break
@@ -88,7 +90,9 @@ func (t *tenant) verifyRead(read *simv1.Read, findings *tally) {
 		findings.addExemptions(exemptUnknownState, 1)
 		return
 	}
-	ports, rules, routes := map[string]string{}, map[string]string{}, map[string]string{}
+	ports := map[string]string{}
+	rules := map[string]string{}
+	routes := map[string]string{}
 	addPort := func(portID uint64) {
 		if port := findPort(t.ports[portID], read.Version, new(uint64)); port != nil {
 			ports[port.name] = port.describe()
@@ -119,19 +123,25 @@ func (t *tenant) verifyRead(read *simv1.Read, findings *tally) {
 	difference := cmp.Or(
 		findDifference("port", ports, read.Ports, read.AllPorts, describeReadPort),
 		findDifference("rule", rules, read.Rules, read.AllRules, describeReadRule),
-		findDifference("route", routes, read.Routes, read.AllRoutes, func(route *fathomv1.Route) string { return route.Prefix + " " + route.NextHop }))
+		findDifference("route", routes, read.Routes, read.AllRoutes, func(route *fathomv1.Route) string {
+			return route.Prefix + " " + route.NextHop
+		}))
 	if difference != "" {
 		findings.addViolation(PromiseDurability, read.ReturnTime, func() string {
-			return fmt.Sprintf("tenant %d: the read of version %d at %s %s", t.id, read.Version, formatTime(read.InvokeTime), difference)
+			return fmt.Sprintf("tenant %d: the read of version %d at %s %s", t.id, read.Version,
+				formatTime(read.InvokeTime), difference)
 		})
 	}
 }
 
 // findDifference compares the descriptions of the resources in a read with the expected ones by name. It returns "" if they agree.
-func findDifference[Resource interface{ GetName() string }](kind string, expected map[string]string, actual []Resource, isComplete bool, describe func(Resource) string) string {
+func findDifference[Resource interface{ GetName() string }](
+	kind string, expected map[string]string, actual []Resource, isComplete bool, describe func(Resource) string,
+) string {
 	for _, resource := range actual {
 		if description := describe(resource); description != expected[resource.GetName()] {
-			return fmt.Sprintf("has %s %q as %q, expected %q", kind, resource.GetName(), description, expected[resource.GetName()])
+			return fmt.Sprintf("has %s %q as %q, expected %q", kind, resource.GetName(), description,
+				expected[resource.GetName()])
 		}
 		delete(expected, resource.GetName())
 	}
@@ -152,14 +162,22 @@ func describeReadPort(port *fathomv1.Port) string {
 	if err != nil {
 		return err.Error()
 	}
-	state := portState{id: port.Id, addresses: addresses, tags: normalizeTags(port.Tags), host: parseHostName(port.Host), forwarding: port.IpForwarding}
+	state := portState{
+		id:         port.Id,
+		addresses:  addresses,
+		tags:       normalizeTags(port.Tags),
+		host:       parseHostName(port.Host),
+		forwarding: port.IpForwarding,
+	}
 	return state.describe()
 }
 
 // describe returns a text that is equal for rules that differ only in the order of their lists or in how their port ranges are split.
 func (r *ruleState) describe() string {
 	var ports []portRange
-	for _, next := range slices.SortedFunc(slices.Values(r.ports), func(a, b portRange) int { return cmp.Compare(a.first, b.first) }) {
+	for _, next := range slices.SortedFunc(slices.Values(r.ports), func(a, b portRange) int {
+		return cmp.Compare(a.first, b.first)
+	}) {
 		if last := len(ports) - 1; last >= 0 && int(next.first) <= int(ports[last].last)+1 {
 			ports[last].last = max(ports[last].last, next.last)
 		} else {

@@ -152,7 +152,9 @@ func (c *checker) listTenants() []*tenant {
 
 // runParallel calls judge for each item on all cores, adds the tallies to c.total, and returns the first error.
 func runParallel[Item any](c *checker, items []Item, judge func(Item, *tally) error) error {
-	return runWorkers(c, make([]struct{}, runtime.GOMAXPROCS(0)), items, func(_ *struct{}, item Item, findings *tally) error { return judge(item, findings) })
+	return runWorkers(c, make([]struct{}, runtime.GOMAXPROCS(0)), items, func(_ *struct{}, item Item, findings *tally) error {
+		return judge(item, findings)
+	})
 }
 
 // runWorkers is runParallel with one goroutine for each element of workers.

@@ -168,7 +168,8 @@ func (s *faultSchedule) canHostDrop(host uint32, sendTime, arrivalTime int64) bo
 // canDirectPathDrop reports whether the direct paths of host were cut so recently that flows may still use them.
 func (s *faultSchedule) canDirectPathDrop(host uint32, sendTime, arrivalTime int64) bool {
 	return s.hasHostFault(host, func(f *fault) bool {
-		return f.plane == simv1.Plane_PLANE_DIRECT && f.startTime <= arrivalTime+faultLeadTime && sendTime <= f.startTime+recoveryTime
+		return f.plane == simv1.Plane_PLANE_DIRECT && f.startTime <= arrivalTime+faultLeadTime &&
+			sendTime <= f.startTime+recoveryTime
 	})
 }
 
@@ -212,7 +213,8 @@ func (s *faultSchedule) isReachable(host uint32, startTime, endTime int64) bool 
 // findLastSessionFaultEnd returns the latest end of the faults that make isReachable false, or 0.
 func (s *faultSchedule) findLastSessionFaultEnd(host uint32, startTime, endTime int64) (lastEndTime int64) {
 	s.hasHostFault(host, func(f *fault) bool {
-		if f.kind != simv1.FaultKind_FAULT_KIND_DUPLICATION && f.affects(simv1.Plane_PLANE_CONTROL) && f.overlaps(startTime, endTime) {
+		if f.kind != simv1.FaultKind_FAULT_KIND_DUPLICATION && f.affects(simv1.Plane_PLANE_CONTROL) &&
+			f.overlaps(startTime, endTime) {
 			lastEndTime = max(lastEndTime, f.endTime)
 		}
 		return false
@@ -222,5 +224,6 @@ func (s *faultSchedule) findLastSessionFaultEnd(host uint32, startTime, endTime 
 
 // hasControlPlane reports whether host is reachable, and no controller or frontend has a fault, between the two times.
 func (s *faultSchedule) hasControlPlane(host uint32, startTime, endTime int64) bool {
-	return s.isReachable(host, startTime, endTime) && !hasFault(s.controlPlane, func(f *fault) bool { return f.overlaps(startTime, endTime) })
+	return s.isReachable(host, startTime, endTime) &&
+		!hasFault(s.controlPlane, func(f *fault) bool { return f.overlaps(startTime, endTime) })
 }

@@ -53,19 +53,28 @@ type party struct {
 	isInternal bool
 }
 
+// The values of findRule's parameter ingress.
+const (
+	directionEgress  = false
+	directionIngress = true
+)
+
 // applyFirewall reports whether the rules at version allow from to open a
 // connection to to. If not, it returns the rule that denies it, or nil for the implied rule.
 func (t *tenant) applyFirewall(from, to party, opened service, version uint64, until *uint64) (bool, *ruleState) {
-	if egress := t.findRule(false, from.port, to, opened, version, until); egress != nil && !egress.allow {
+	egress := t.findRule(directionEgress, from.port, to, opened, version, until)
+	if egress != nil && !egress.allow {
 		return false, egress
 	}
-	ingress := t.findRule(true, to.port, from, opened, version, until)
+	ingress := t.findRule(directionIngress, to.port, from, opened, version, until)
 	return ingress != nil && ingress.allow, ingress
 }
 
 // findRule returns the rule that decides one direction of local at version, or
 // nil, and lowers *until to the version at which another rule could decide it.
-func (t *tenant) findRule(ingress bool, local *portState, remote party, opened service, version uint64, until *uint64) *ruleState {
+func (t *tenant) findRule(
+	ingress bool, local *portState, remote party, opened service, version uint64, until *uint64,
+) *ruleState {
 	var winner *ruleState
 	// Rules are ordered by lifetime.from, so the winner is final when the first future rule is reached.
 	for _, rule := range t.rules {
@@ -98,7 +107,8 @@ func (r *ruleState) matches(local *portState, remote party, opened service) bool
 	if r.protocol != anyProtocol && r.protocol != int(opened.protocol) {
 		return false
 	}
-	if len(r.ports) > 0 && !slices.ContainsFunc(r.ports, func(p portRange) bool { return p.first <= opened.port && opened.port <= p.last }) {
+	if len(r.ports) > 0 &&
+		!slices.ContainsFunc(r.ports, func(p portRange) bool { return p.first <= opened.port && opened.port <= p.last }) {
 		return false
 	}
 	if len(r.targetTags) > 0 && !haveCommonTag(r.targetTags, local.tags) {
@@ -125,12 +135,15 @@ func parseRule(rule *fathomv1.FirewallRule) (*ruleState, error) {
 	}
 	var known bool
 	var err error
-	if state.protocol, known = protocolNumbers[normalizeKeyword(rule.GetProtocol())]; !known {
-		if state.protocol, err = strconv.Atoi(normalizeKeyword(rule.GetProtocol())); err != nil {
+	state.protocol, known = protocolNumbers[normalizeKeyword(rule.GetProtocol())]
+	if !known {
+		state.protocol, err = strconv.Atoi(normalizeKeyword(rule.GetProtocol()))
+		if err != nil {
 			return nil, fmt.Errorf("protocol: %w", err)
 		}
 	}
-	if state.ports, err = parseEach(rule.GetPorts(), parsePortRange); err != nil {
+	state.ports, err = parseEach(rule.GetPorts(), parsePortRange)
+	if err != nil {
 		return nil, err
 	}
 	isInternal := func(text string) bool { return normalizeKeyword(text) == internalKeyword }
@@ -154,7 +167,8 @@ func parseEach[Value any](texts []string, parse func(string) (Value, error)) ([]
 	values := make([]Value, len(texts))
 	for index, text := range texts {
 		var err error
-		if values[index], err = parse(strings.TrimSpace(text)); err != nil {
+		values[index], err = parse(strings.TrimSpace(text))
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -51,7 +51,9 @@ func getDirection(send *history.Send) int {
 
 // verifyFlow judges the sorted packets in trace, and fills in its other fields.
 func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
-	verifier := &flowVerifier{checker: c, trace: trace, flow: c.flows[flowID], findings: findings, verdicts: map[question]*[]verdict{}}
+	verifier := &flowVerifier{
+		checker: c, trace: trace, flow: c.flows[flowID], findings: findings, verdicts: map[question]*[]verdict{},
+	}
 	findings.FlowCount++
 	findings.DeliveryCount += int64(len(trace.Deliveries))
 	verifier.countPathChanges()
@@ -81,15 +83,18 @@ func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 
 func (f *flowVerifier) addViolation(promise Promise, send *history.Send, describe func() string) {
 	violation := &f.violations[promise]
-	if violation.count++; violation.count == 1 {
-		violation.time, violation.describe = send.Time, func() string { return f.describePacket(send) + " " + describe() }
+	violation.count++
+	if violation.count == 1 {
+		violation.time = send.Time
+		violation.describe = func() string { return f.describePacket(send) + " " + describe() }
 	}
 }
 
 // verifyIsolation checks the tenants of both VMs, as the simulator knew them and
 // as the API history has them. It reports whether they are the same.
 func (f *flowVerifier) verifyIsolation(delivery *history.Delivery) bool {
-	sender, receiver := delivery.Send.Sender, delivery.Receiver
+	sender := delivery.Send.Sender
+	receiver := delivery.Receiver
 	senderTenantID := cmp.Or(f.portTenants[sender.PortID], sender.TenantID)
 	receiverTenantID := cmp.Or(f.portTenants[receiver.PortID], receiver.TenantID)
 	if senderTenantID == receiverTenantID && sender.TenantID == receiver.TenantID {
@@ -141,7 +146,8 @@ func (f *flowVerifier) countReordering() {
 
 // matchPackets joins sends and deliveries, and judges each delivery and each send that has none.
 func (f *flowVerifier) matchPackets() {
-	sends, deliveries := f.trace.Sends, f.trace.Deliveries
+	sends := f.trace.Sends
+	deliveries := f.trace.Deliveries
 	sendIndex := 0
 	for index := range deliveries {
 		delivery := &deliveries[index]
@@ -170,12 +176,16 @@ func (f *flowVerifier) buildQuestion(send *history.Send, deliveryIndex int) ques
 	if !send.Reply {
 		return q
 	}
-	q.source, q.destination, q.service, q.opening = q.destination, q.source, flow.reply, flow.request
+	q.source, q.destination = q.destination, q.source
+	q.service = flow.reply
+	q.opening = flow.request
 	// The opener is the port from which the sender received the request.
-	q.isReply, q.openerPortID = send.Hop == 0, flow.PortId
+	q.isReply = send.Hop == 0
+	q.openerPortID = flow.PortId
 	for index := deliveryIndex - 1; index >= 0 && f.trace.Deliveries[index].Send.Sequence == send.Sequence; index-- {
 		if request := &f.trace.Deliveries[index]; !request.Send.Reply && request.Receiver == send.Sender {
-			q.isReply, q.openerPortID = true, request.Send.Sender.PortID
+			q.isReply = true
+			q.openerPortID = request.Send.Sender.PortID
 		}
 	}
 	return q
@@ -215,11 +225,13 @@ func (f *flowVerifier) findVerdict(t *tenant, q *question, first, last uint64, m
 
 // verifyDelivery checks that some version at or above the reports of both hosts delivers the packet to that VM.
 func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
-	send, receiver := &delivery.Send, delivery.Receiver
+	send := &delivery.Send
+	receiver := delivery.Receiver
 	if !f.verifyIsolation(delivery) {
 		return
 	}
-	senderSource, receiverSource := f.sources.findSource(send.Sender.Host), f.sources.findSource(receiver.Host)
+	senderSource := f.sources.findSource(send.Sender.Host)
+	receiverSource := f.sources.findSource(receiver.Host)
 	latestTime := delivery.Time + receiverSource.getClockError(delivery.Time)
 	t := f.tenants[receiver.TenantID]
 	if t == nil {
@@ -240,7 +252,8 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	if _, permitted := f.findVerdict(t, &q, last, last, isDelivery); permitted {
 		return
 	}
-	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
+	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host,
+		senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
 	receiverReport, receiverIsCurrent := f.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host, t.id),
 		send.Time-senderSource.getRelativeError(receiverSource, send.Time), latestTime)
 	var inForce report
@@ -269,7 +282,8 @@ func (r report) String() string {
 }
 
 func (f *flowVerifier) describePacket(send *history.Send) string {
-	kind, definition := "request", "not recorded"
+	kind := "request"
+	definition := "not recorded"
 	if send.Reply {
 		kind = "reply"
 	}
@@ -282,7 +296,8 @@ func (f *flowVerifier) describePacket(send *history.Send) string {
 }
 
 func describeDelivery(delivery *history.Delivery) string {
-	return fmt.Sprintf("was delivered (%s) at %s to port %d on host-%d", delivery.Path, formatTime(delivery.Time), delivery.Receiver.PortID, delivery.Receiver.Host)
+	return fmt.Sprintf("was delivered (%s) at %s to port %d on host-%d", delivery.Path, formatTime(delivery.Time),
+		delivery.Receiver.PortID, delivery.Receiver.Host)
 }
 
 // describeVerdicts lists the distinct verdicts of q in the versions from first to last.
@@ -297,7 +312,8 @@ func (f *flowVerifier) describeVerdicts(t *tenant, q question, first, last uint6
 			outcome += fmt.Sprintf(" by rule %q", v.rule.name)
 		}
 		if version := max(v.from, first); outcome != previous {
-			lines = append(lines, fmt.Sprintf("from %d (acknowledged at %s): %s", version, formatTime(t.commits[version-1].returnTime), outcome))
+			lines = append(lines,
+				fmt.Sprintf("from %d (acknowledged at %s): %s", version, formatTime(t.commits[version-1].returnTime), outcome))
 		}
 		previous = outcome
 		return len(lines) == maxDescribedVerdicts

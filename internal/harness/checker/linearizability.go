@@ -41,7 +41,9 @@ var sequenceModel = porcupine.Model{
 func (t *tenant) verifyVersionOrder(findings *tally) {
 	calls, problem := t.listCalls()
 	if problem != "" {
-		findings.addViolation(PromiseDurability, calls[len(calls)-1].returnTime, func() string { return fmt.Sprintf("tenant %d: %s", t.id, problem) })
+		findings.addViolation(PromiseDurability, calls[len(calls)-1].returnTime, func() string {
+			return fmt.Sprintf("tenant %d: %s", t.id, problem)
+		})
 		return
 	}
 	// The latest invocation in the earlier segments enters each one as its first call.
@@ -49,7 +51,9 @@ func (t *tenant) verifyVersionOrder(findings *tally) {
 	for segment := range slices.Chunk(calls, segmentLength) {
 		operations := []porcupine.Operation{{Input: 0, Call: latestInvokeTime, Return: latestInvokeTime}}
 		for _, entry := range segment {
-			operations = append(operations, porcupine.Operation{Input: len(operations), Call: entry.invokeTime, Return: entry.returnTime})
+			operations = append(operations, porcupine.Operation{
+				Input: len(operations), Call: entry.invokeTime, Return: entry.returnTime,
+			})
 			latestInvokeTime = max(latestInvokeTime, entry.invokeTime)
 		}
 		if !porcupine.CheckOperations(sequenceModel, operations) {
@@ -67,7 +71,9 @@ func (t *tenant) verifyVersionOrder(findings *tally) {
 func (t *tenant) listCalls() (calls []call, problem string) {
 	var observed []call
 	for _, write := range t.savedWrites {
-		observed = append(observed, call{invokeTime: write.InvokeTime, returnTime: write.ReturnTime, version: write.Version, isWrite: true})
+		observed = append(observed, call{
+			invokeTime: write.InvokeTime, returnTime: write.ReturnTime, version: write.Version, isWrite: true,
+		})
 	}
 	slices.SortFunc(t.reads, func(a, b *simv1.Read) int { return cmp.Compare(a.InvokeTime, b.InvokeTime) })
 	for _, read := range t.reads {
@@ -80,17 +86,26 @@ func (t *tenant) listCalls() (calls []call, problem string) {
 		if entry.isWrite && entry.version == current {
 			return append(calls, entry), fmt.Sprintf("%v repeats a version that was acknowledged to another write", entry)
 		}
-		if entry.before = entry.version; entry.isWrite {
+		entry.before = entry.version
+		if entry.isWrite {
 			entry.before--
 		}
 		if entry.before > current {
-			if unexplainedCount += entry.before - current; unexplainedCount > uint64(len(unknownInvokeTimes)) {
+			unexplainedCount += entry.before - current
+			if unexplainedCount > uint64(len(unknownInvokeTimes)) {
 				return append(calls, entry), fmt.Sprintf("%v follows version %d: versions %d to %d belong to no write that was acknowledged or has an unknown outcome",
 					entry, current, current+1, entry.before)
 			}
-			calls = append(calls, call{invokeTime: unknownInvokeTimes[unexplainedCount-1], returnTime: endless, before: current, version: entry.before, isWrite: true})
+			calls = append(calls, call{
+				invokeTime: unknownInvokeTimes[unexplainedCount-1],
+				returnTime: endless,
+				before:     current,
+				version:    entry.before,
+				isWrite:    true,
+			})
 		}
-		calls, current = append(calls, entry), entry.version
+		calls = append(calls, entry)
+		current = entry.version
 	}
 	return calls, ""
 }

@@ -19,13 +19,15 @@ const (
 
 // verifyLoss judges a packet that no VM received. deliveryIndex is its position in the deliveries.
 func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
-	t, senderSource := f.tenants[send.Sender.TenantID], f.sources.findSource(send.Sender.Host)
+	t := f.tenants[send.Sender.TenantID]
+	senderSource := f.sources.findSource(send.Sender.Host)
 	if t == nil {
 		f.findings.addExemptions(exemptUnknownState, 1)
 		return
 	}
 	// The versions in play start at the source host's report: no component may decide by an older one.
-	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host, senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
+	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host,
+		senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
 	clockError := senderSource.getClockError(send.Time)
 	q := f.buildQuestion(send, deliveryIndex)
 	if openerPortID := f.findOpenerPort(t, send); openerPortID != 0 {
@@ -114,7 +116,8 @@ func describeNeighbor(delivery *history.Delivery) string {
 
 // involvesHost reports whether match is true for the source host or for a destination host.
 func (p *lostPacket) involvesHost(match func(host uint32) bool) bool {
-	return match(p.Sender.Host) || slices.ContainsFunc(p.receivers, func(receiver *portState) bool { return match(receiver.host) })
+	return match(p.Sender.Host) ||
+		slices.ContainsFunc(p.receivers, func(receiver *portState) bool { return match(receiver.host) })
 }
 
 // wasOnDirectPath reports whether the packets immediately before and after arrived directly at one VM, so that no gateway was involved.

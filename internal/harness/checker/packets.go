@@ -78,7 +78,8 @@ type chunkList[Record any] struct {
 
 func (l *chunkList[Record]) add(record Record) {
 	if len(l.lastChunk) == cap(l.lastChunk) {
-		l.fullChunks, l.lastChunk = append(l.fullChunks, l.lastChunk), make([]Record, 0, min(2*cap(l.lastChunk)+8, maxChunkLength))
+		l.fullChunks = append(l.fullChunks, l.lastChunk)
+		l.lastChunk = make([]Record, 0, min(2*cap(l.lastChunk)+8, maxChunkLength))
 	}
 	l.lastChunk = append(l.lastChunk, record)
 }
@@ -113,7 +114,8 @@ func (c *checker) verifyPackets() error {
 	for _, part := range parts {
 		byteCount += part.CountPacketBytes()
 	}
-	workers, passCount := make([]packetWorker, runtime.GOMAXPROCS(0)), int(byteCount/bytesPerPass)+1
+	workers := make([]packetWorker, runtime.GOMAXPROCS(0))
+	passCount := int(byteCount/bytesPerPass) + 1
 	for pass := range passCount {
 		var bucketIndexes []int
 		for index := pass; index < bucketCount; index += passCount {

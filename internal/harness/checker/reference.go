@@ -169,7 +169,8 @@ func (t *tenant) decide(q *question, version uint64) verdict {
 	if permitted {
 		result.receiver = receiver
 	} else {
-		result.reason, result.rule = "the firewall denies it", rule
+		result.reason = "the firewall denies it"
+		result.rule = rule
 	}
 	return result
 }

@@ -29,7 +29,8 @@ type replayer struct {
 }
 
 func newReplayer(t *tenant, featureVersion uint32) *replayer {
-	t.ports, t.owners = map[uint64][]*portState{}, map[netip.Addr][]*portState{}
+	t.ports = map[uint64][]*portState{}
+	t.owners = map[netip.Addr][]*portState{}
 	return &replayer{
 		featureVersion: featureVersion,
 		tenant:         t, ports: map[string]*portState{}, subnets: map[string]*subnetState{},
@@ -84,7 +85,8 @@ func (r *replayer) applyOperation(operation *fathomv1.Operation, result *fathomv
 		_, err := removeResource(r.rules, kind.DeleteRule.Name, r.version)
 		return err
 	case *fathomv1.Operation_CreateRoute:
-		return r.addRoute(routeState{name: strings.TrimSpace(kind.CreateRoute.Name)}, kind.CreateRoute.Prefix, kind.CreateRoute.NextHop)
+		return r.addRoute(routeState{name: strings.TrimSpace(kind.CreateRoute.Name)}, kind.CreateRoute.Prefix,
+			kind.CreateRoute.NextHop)
 	case *fathomv1.Operation_UpdateRoute:
 		previous, err := removeResource(r.routes, kind.UpdateRoute.Name, r.version)
 		if err != nil {
@@ -176,7 +178,8 @@ func (r *replayer) addRule(definition *fathomv1.FirewallRule) error {
 // addRoute adds route with those of prefix and nextHop that are not empty.
 func (r *replayer) addRoute(route routeState, prefix, nextHop string) (err error) {
 	if prefix != "" {
-		if route.prefix, err = parsePrefix(prefix); err != nil {
+		route.prefix, err = parsePrefix(prefix)
+		if err != nil {
 			return err
 		}
 	}
@@ -219,8 +222,10 @@ func (r *replayer) updatePort(name string, result *fathomv1.Port) error {
 		return err
 	}
 	port := *previous
-	port.tags, port.forwarding = normalizeTags(result.GetTags()), result.GetIpForwarding()
-	if port.addresses, err = parseEach(result.GetAddresses(), netip.ParseAddr); err != nil {
+	port.tags = normalizeTags(result.GetTags())
+	port.forwarding = result.GetIpForwarding()
+	port.addresses, err = parseEach(result.GetAddresses(), netip.ParseAddr)
+	if err != nil {
 		return err
 	}
 	return r.addPort(port)
@@ -233,7 +238,9 @@ func (r *replayer) movePort(request *fathomv1.MovePort) error {
 	}
 	port := *previous
 	if host := parseHostName(request.Host); host != port.host {
-		port.host, port.boundVersion, port.moved = host, r.version, previous.host != noHost
+		port.host = host
+		port.boundVersion = r.version
+		port.moved = previous.host != noHost
 	}
 	return r.addPort(port)
 }
@@ -252,7 +259,8 @@ func (r *replayer) addPort(port portState) error {
 
 // parseHostName returns K for "host-K".
 func parseHostName(name string) uint32 {
-	if name = strings.TrimSpace(name); name == "" {
+	name = strings.TrimSpace(name)
+	if name == "" {
 		return noHost
 	}
 	digits, hasPrefix := strings.CutPrefix(name, "host-")

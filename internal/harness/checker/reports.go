@@ -32,9 +32,12 @@ func (s *source) getReports(host uint32, tenantID uint64) *reportTimeline {
 // findBindingReport returns the report that binds host for a packet sent at
 // sendTime and handled by arrivalTime. If the host lost its disk and has not
 // resynchronized, that is the report that the disk had, and isCurrent is false.
-func (c *checker) findBindingReport(host uint32, reports *reportTimeline, sendTime, arrivalTime int64) (binding report, isCurrent bool) {
+func (c *checker) findBindingReport(
+	host uint32, reports *reportTimeline, sendTime, arrivalTime int64,
+) (binding report, isCurrent bool) {
 	last := reports.findLastBefore(sendTime)
-	binding, isCurrent = last, true
+	binding = last
+	isCurrent = true
 	c.faults.hasHostFault(host, func(f *fault) bool {
 		isWipe := f.kind == simv1.FaultKind_FAULT_KIND_DISK_WIPE
 		// The midpoint of the fault separates the reports before the kill from those after the restart.
@@ -84,7 +87,9 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 		fileEndTime = max(fileEndTime, record.Time)
 		next := report{origin.convertTime(record.Time), record.Version}
 		if timelines == nil || record.TenantID != tenantID {
-			tenantID, t, timelines = record.TenantID, c.tenants[record.TenantID], origin.reports[record.TenantID]
+			tenantID = record.TenantID
+			t = c.tenants[record.TenantID]
+			timelines = origin.reports[record.TenantID]
 			if timelines == nil {
 				timelines = map[uint32]*reportTimeline{}
 				origin.reports[tenantID] = timelines
@@ -96,7 +101,8 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 			timelines[record.Host] = timeline
 		}
 		describe := func() string {
-			return fmt.Sprintf("host-%d reported version %d of tenant %d at %s", record.Host, record.Version, record.TenantID, formatTime(next.time))
+			return fmt.Sprintf("host-%d reported version %d of tenant %d at %s", record.Host, record.Version,
+				record.TenantID, formatTime(next.time))
 		}
 		if previous := timeline.last; next.version < previous.version {
 			findings.addViolation(PromiseReports, next.time, func() string {
@@ -105,8 +111,11 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 			return
 		}
 		timeline.addReport(next)
-		if t != nil && !t.canVersionExist(next.version, next.time) && !t.canVersionExist(next.version, next.time+origin.getClockError(next.time)) {
-			findings.addViolation(PromiseReports, next.time, func() string { return describe() + ", before any write could have made it" })
+		if t != nil && !t.canVersionExist(next.version, next.time) &&
+			!t.canVersionExist(next.version, next.time+origin.getClockError(next.time)) {
+			findings.addViolation(PromiseReports, next.time, func() string {
+				return describe() + ", before any write could have made it"
+			})
 		}
 	}
 	for index, file := range origin.files {
@@ -114,7 +123,8 @@ func (c *checker) readReports(origin *source, findings *tally) error {
 		if _, err := file.Read(history.Visitor{Report: visit}); err != nil {
 			return err
 		}
-		origin.fileEndTimes[index], origin.endTime = fileEndTime, max(origin.endTime, origin.convertTime(fileEndTime))
+		origin.fileEndTimes[index] = fileEndTime
+		origin.endTime = max(origin.endTime, origin.convertTime(fileEndTime))
 	}
 	return nil
 }
@@ -142,7 +152,9 @@ func (t *tenant) listResidences() []residence {
 			}
 		}
 	}
-	slices.SortFunc(bindings, func(a, b residence) int { return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.from, b.from)) })
+	slices.SortFunc(bindings, func(a, b residence) int {
+		return cmp.Or(cmp.Compare(a.host, b.host), cmp.Compare(a.from, b.from))
+	})
 	merged := bindings[:0]
 	for _, binding := range bindings {
 		if last := len(merged) - 1; last >= 0 && merged[last].host == binding.host && binding.from <= merged[last].to {
@@ -187,20 +199,26 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 	random := rand.New(rand.NewPCG(t.id, 0))
 	// active holds the residences that have started. Those that have ended are removed when they are drawn.
 	var active []residence
-	sample, hostCount := VersionLatencies{TenantID: t.id}, min(1+maxTenantSampleCount/(len(t.commits)+1), maxSampledHostCount)
+	sample := VersionLatencies{TenantID: t.id}
+	hostCount := min(1+maxTenantSampleCount/(len(t.commits)+1), maxSampledHostCount)
 	for index, saved := range t.commits {
-		sample.Version, sample.DueTime, sample.Latencies = uint64(index+1), saved.dueTime, sample.Latencies[:0]
+		sample.Version = uint64(index + 1)
+		sample.DueTime = saved.dueTime
+		sample.Latencies = sample.Latencies[:0]
 		for ; len(residences) > 0 && residences[0].from <= sample.Version; residences = residences[1:] {
 			active = append(active, residences[0])
 		}
-		for drawnCount := 0; saved.dueTime != 0 && drawnCount < min(len(active), maxDrawnHostCount) && len(sample.Latencies) < hostCount; {
+		for drawnCount := 0; saved.dueTime != 0 && drawnCount < min(len(active), maxDrawnHostCount) &&
+			len(sample.Latencies) < hostCount; {
 			choice := drawnCount + random.IntN(len(active)-drawnCount)
 			interval := active[choice]
 			if interval.to <= sample.Version {
-				active[choice], active = active[len(active)-1], active[:len(active)-1]
+				active[choice] = active[len(active)-1]
+				active = active[:len(active)-1]
 				continue
 			}
-			active[choice], active[drawnCount] = active[drawnCount], interval
+			active[choice] = active[drawnCount]
+			active[drawnCount] = interval
 			drawnCount++
 			if latency, counts := c.measureReportLatency(t.id, interval, sample.Version, saved.dueTime); counts {
 				sample.Latencies = append(sample.Latencies, latency)
@@ -214,12 +232,15 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 
 // measureReportLatency returns the time from dueTime to the host's first report
 // of version. The pair does not count if the host is unreachable, left the tenant first, or was not recorded for long enough.
-func (c *checker) measureReportLatency(tenantID uint64, interval residence, version uint64, dueTime int64) (latency time.Duration, counts bool) {
+func (c *checker) measureReportLatency(
+	tenantID uint64, interval residence, version uint64, dueTime int64,
+) (latency time.Duration, counts bool) {
 	origin := c.sources.findSource(interval.host)
 	first := origin.getReports(interval.host, tenantID).findFirstOf(version)
 	if first.version == 0 || first.version >= interval.to {
 		deadline := dueTime + promisedReportLatency
-		return NeverReported, interval.to == noEnd && deadline <= origin.endTime && c.faults.isReachable(interval.host, dueTime, endless)
+		return NeverReported, interval.to == noEnd && deadline <= origin.endTime &&
+			c.faults.isReachable(interval.host, dueTime, endless)
 	}
 	faultEndTime := c.faults.findLastSessionFaultEnd(interval.host, dueTime, first.time)
 	if faultEndTime != 0 && faultEndTime < first.time && c.options.VisitCatchUp != nil {

@@ -53,7 +53,8 @@ func newSourceSet(files []history.File) sourceSet {
 				set.simulators = append(set.simulators, origin)
 			}
 		}
-		origin.files, origin.fileEndTimes = append(origin.files, file), append(origin.fileEndTimes, 0)
+		origin.files = append(origin.files, file)
+		origin.fileEndTimes = append(origin.fileEndTimes, 0)
 	}
 	slices.SortFunc(set.simulators, func(a, b *source) int { return cmp.Compare(a.firstHost, b.firstHost) })
 	return set
@@ -106,7 +107,8 @@ func (s *sourceSet) findSource(host uint32) *source {
 // hasAllRecords reports whether one file of the source covers the period between the two converted times.
 func (s *source) hasAllRecords(startTime, endTime int64) bool {
 	for index, file := range s.files {
-		if s.convertTime(file.Header.StartTime) <= startTime && endTime <= s.convertTime(s.fileEndTimes[index])-int64(history.FlushInterval) {
+		if s.convertTime(file.Header.StartTime) <= startTime &&
+			endTime <= s.convertTime(s.fileEndTimes[index])-int64(history.FlushInterval) {
 			return true
 		}
 	}
@@ -123,11 +125,14 @@ func (s *source) convertTime(local int64) int64 {
 	if len(s.samples) == 0 {
 		return local
 	}
-	before, after := s.findSamples(sort.Search(len(s.samples), func(i int) bool { return s.samples[i].Time+s.samples[i].Offset > local }))
+	before, after := s.findSamples(sort.Search(len(s.samples), func(i int) bool {
+		return s.samples[i].Time+s.samples[i].Offset > local
+	}))
 	if before == after {
 		return local - before.Offset
 	}
-	start, end := before.Time+before.Offset, after.Time+after.Offset
+	start := before.Time + before.Offset
+	end := after.Time + after.Offset
 	return local - before.Offset - int64(float64(after.Offset-before.Offset)*float64(local-start)/float64(end-start))
 }
 

@@ -35,7 +35,8 @@ func (t *reportTimeline) addReport(next report) {
 	if t.count%reportsPerBlock == 0 {
 		t.blocks = append(t.blocks, reportBlock{next, len(t.deltas)})
 	} else {
-		t.deltas = binary.AppendUvarint(binary.AppendUvarint(t.deltas, uint64(next.time-t.last.time)), next.version-t.last.version)
+		t.deltas = binary.AppendUvarint(binary.AppendUvarint(t.deltas, uint64(next.time-t.last.time)),
+			next.version-t.last.version)
 	}
 	t.last = next
 	t.count++
@@ -47,9 +48,11 @@ func (t *reportTimeline) findBoundary(isAfter func(report) bool) (before, after 
 	if t == nil {
 		return report{}, report{}
 	}
-	index, end := sort.Search(len(t.blocks), func(i int) bool { return isAfter(t.blocks[i].first) }), len(t.deltas)
+	index := sort.Search(len(t.blocks), func(i int) bool { return isAfter(t.blocks[i].first) })
+	end := len(t.deltas)
 	if index < len(t.blocks) {
-		after, end = t.blocks[index].first, t.blocks[index].offset
+		after = t.blocks[index].first
+		end = t.blocks[index].offset
 	}
 	if index == 0 {
 		return report{}, after
@@ -62,7 +65,8 @@ func (t *reportTimeline) findBoundary(isAfter func(report) bool) (before, after 
 		if isAfter(next) {
 			return before, next
 		}
-		before, deltas = next, deltas[timeLength+versionLength:]
+		before = next
+		deltas = deltas[timeLength+versionLength:]
 	}
 	return before, after
 }

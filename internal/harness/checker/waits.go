@@ -15,7 +15,9 @@ func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally
 	for _, wait := range t.waits {
 		if wait.InForce && !t.canVersionExist(wait.Version, wait.ReturnTime) {
 			findings.addViolation(PromiseReports, wait.ReturnTime, func() string {
-				return fmt.Sprintf("tenant %d: WaitForVersion(%d) returned in_force at %s, before any write could have made that version", t.id, wait.Version, formatTime(wait.ReturnTime))
+				return fmt.Sprintf(
+					"tenant %d: WaitForVersion(%d) returned in_force at %s, before any write could have made that version",
+					t.id, wait.Version, formatTime(wait.ReturnTime))
 			})
 			continue
 		}
@@ -48,7 +50,8 @@ func (c *checker) listOmittedHosts(t *tenant, residences []residence, wait *simv
 		origin := c.sources.findSource(interval.host)
 		returnTime := wait.ReturnTime + origin.getClockError(wait.ReturnTime)
 		if origin.getReports(interval.host, t.id).findLastBefore(returnTime).version < wait.Version &&
-			origin.hasAllRecords(t.commits[wait.Version-1].earliestTime, returnTime) && !slices.Contains(wait.PendingHosts, interval.host) {
+			origin.hasAllRecords(t.commits[wait.Version-1].earliestTime, returnTime) &&
+			!slices.Contains(wait.PendingHosts, interval.host) {
 			hosts = append(hosts, interval.host)
 		}
 	}

@@ -57,12 +57,7 @@ type Cluster struct {
 func Create(directory string, size Size) (*Cluster, error) {
 	hostsPerSimhost := cmp.Or(size.HostsPerSimhost, defaultHostsPerSimhost)
 	err := errors.Join(
-		checkCount(
-			"controllers",
-			size.Controllers,
-			1,
-			MaxControllers,
-		),
+		checkCount("controllers", size.Controllers, 1, MaxControllers),
 		checkCount("frontends", size.Frontends, 1, MaxReplicas),
 		checkCount("gateways", size.Gateways, 1, MaxReplicas),
 		checkCount("hosts", size.Hosts, 0, MaxHosts),
@@ -72,12 +67,8 @@ func Create(directory string, size Size) (*Cluster, error) {
 		return nil, err
 	}
 	simhostCount := (size.Hosts + hostsPerSimhost - 1) / hostsPerSimhost
-	if err := checkCount(
-		"processes",
-		size.Controllers+size.Frontends+size.Gateways+simhostCount,
-		1,
-		maxProcesses,
-	); err != nil {
+	processCount := size.Controllers + size.Frontends + size.Gateways + simhostCount
+	if err := checkCount("processes", processCount, 1, maxProcesses); err != nil {
 		return nil, err
 	}
 	address, err := findFreeNetwork()
@@ -148,7 +139,9 @@ func (c *Cluster) ListNames(roles ...inventory.Role) (names []string) {
 
 // Up starts every process that is not running, and returns when all are ready.
 func (c *Cluster) Up(ctx context.Context) error {
-	for _, roles := range [][]inventory.Role{{inventory.Controller}, {inventory.Frontend, inventory.Gateway}, {inventory.Simhost}} {
+	for _, roles := range [][]inventory.Role{
+		{inventory.Controller}, {inventory.Frontend, inventory.Gateway}, {inventory.Simhost},
+	} {
 		names := c.ListNames(roles...)
 		if err := errors.Join(c.Start(names...), c.Resume(names...)); err != nil {
 			return err

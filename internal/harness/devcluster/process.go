@@ -155,10 +155,7 @@ func (c *Cluster) signalProcess(name string, signal syscall.Signal, expected Sta
 }
 
 func (c *Cluster) signalEach(names []string, signal syscall.Signal, expected State) error {
-	return c.runForEach(
-		names,
-		func(process inventory.Process) error { return c.signalProcess(process.Name, signal, expected) },
-	)
+	return c.runForEach(names, func(process inventory.Process) error { return c.signalProcess(process.Name, signal, expected) })
 }
 
 // Kill ends the named processes with SIGKILL.

@@ -37,10 +37,12 @@ func ContinueClock(path string) error {
 	if err != nil {
 		return err
 	}
-	bootID, origin := strings.TrimSpace(string(content)), measureClockOrigin()
+	bootID := strings.TrimSpace(string(content))
+	origin := measureClockOrigin()
 	var savedBootID string
 	var savedOrigin int64
-	if content, err = os.ReadFile(path); err == nil {
+	content, err = os.ReadFile(path)
+	if err == nil {
 		_, err = fmt.Sscanf(string(content), clockFileFormat, &savedBootID, &savedOrigin)
 	}
 	if err != nil || savedBootID != bootID {

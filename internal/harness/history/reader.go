@@ -81,7 +81,8 @@ func (f *File) readIndex(reader *blockReader) error {
 		if next.length > maxBlockSize {
 			return fmt.Errorf("block length %d exceeds the limit %d", next.length, maxBlockSize)
 		}
-		if offset = next.offset + int64(next.length); offset <= info.Size() {
+		offset = next.offset + int64(next.length)
+		if offset <= info.Size() {
 			f.blocks = append(f.blocks, next)
 		}
 	}
@@ -96,7 +97,8 @@ func (f File) Split(partBytes int64) (parts []File) {
 	first := 0
 	for index, current := range f.blocks {
 		if current.offset-f.blocks[first].offset >= partBytes || index == len(f.blocks)-1 {
-			parts, first = append(parts, File{f.Path, f.Header, f.blocks[first : index+1]}), index+1
+			parts = append(parts, File{f.Path, f.Header, f.blocks[first : index+1]})
+			first = index + 1
 		}
 	}
 	return parts
@@ -181,11 +183,13 @@ func readBlocks(path string, read func(*blockReader) error) (err error) {
 	reader := blockReaders.Get().(*blockReader)
 	defer blockReaders.Put(reader)
 	if reader.decoder == nil {
-		if reader.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockSize)); err != nil {
+		reader.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockSize))
+		if err != nil {
 			return err
 		}
 	}
-	if reader.file, err = os.Open(path); err != nil {
+	reader.file, err = os.Open(path)
+	if err != nil {
 		return err
 	}
 	defer reader.file.Close()
@@ -201,7 +205,8 @@ func (r *blockReader) decode(current block, parse func([]byte) error) (err error
 	if _, err := r.file.ReadAt(r.compressed, current.offset); err != nil {
 		return err
 	}
-	if r.payload, err = r.decoder.DecodeAll(r.compressed, r.payload[:0]); err != nil {
+	r.payload, err = r.decoder.DecodeAll(r.compressed, r.payload[:0])
+	if err != nil {
 		return err
 	}
 	return parse(r.payload)

@@ -35,7 +35,13 @@ var reportCodec = tableCodec[Report]{
 		*out = row{int64(r.TenantID), int64(r.Version), r.Time / nanosecondsPerUnit, int64(r.Host), encodeBool(r.Initial)}
 	},
 	fromRow: func(r *row) Report {
-		return Report{TenantID: uint64(r[0]), Version: uint64(r[1]), Time: r[2] * nanosecondsPerUnit, Host: uint32(r[3]), Initial: r[4] != 0}
+		return Report{
+			TenantID: uint64(r[0]),
+			Version:  uint64(r[1]),
+			Time:     r[2] * nanosecondsPerUnit,
+			Host:     uint32(r[3]),
+			Initial:  r[4] != 0,
+		}
 	},
 }
 
@@ -53,7 +59,9 @@ var deliveryCodec = tableCodec[Delivery]{
 		encodeSend(&d.Send, out)
 		out[7] = d.Time/nanosecondsPerUnit - out[2]
 		out[8] = int64(d.Receiver.TenantID ^ d.Send.Sender.TenantID)
-		out[9], out[10], out[11] = int64(d.Receiver.PortID), int64(d.Receiver.Host), int64(d.Path)
+		out[9] = int64(d.Receiver.PortID)
+		out[10] = int64(d.Receiver.Host)
+		out[11] = int64(d.Path)
 	},
 	fromRow: func(r *row) Delivery {
 		return Delivery{
@@ -142,7 +150,8 @@ func (c *tableCodec[Record]) decode(payload []byte, cells *[]int64, visit func(R
 		if length <= 0 {
 			return errMalformedTable
 		}
-		differences[index], offset = int64(zigzag>>1)^-int64(zigzag&1), offset+length
+		differences[index] = int64(zigzag>>1) ^ -int64(zigzag&1)
+		offset += length
 	}
 	var current row
 	for index := range rowCount {

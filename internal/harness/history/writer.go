@@ -185,7 +185,10 @@ func (w *Writer) Flush() error {
 	defer w.fileMutex.Unlock()
 	// Sends are taken first and written last, so that a truncated file holds
 	// the flow of each of its sends.
-	sends, deliveries, reports, events := w.sends.take(), w.deliveries.take(), w.reports.take(), w.events.take()
+	sends := w.sends.take()
+	deliveries := w.deliveries.take()
+	reports := w.reports.take()
+	events := w.events.take()
 	w.writeEvents(events)
 	clear(events)
 	writeTables(w, &reportCodec, reports)

@@ -96,7 +96,8 @@ func (c *gatedConn) Read(buffer []byte) (int, error) {
 		if !c.closed.Load() && (!c.gate.cutIn.Load() || errors.Is(err, os.ErrDeadlineExceeded)) {
 			return length, err
 		}
-		c.heldInput, c.heldError = bytes.Clone(buffer[:length]), err
+		c.heldInput = bytes.Clone(buffer[:length])
+		c.heldError = err
 	}
 	if err := c.waitForInput(); err != nil {
 		return 0, err

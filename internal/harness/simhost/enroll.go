@@ -96,7 +96,8 @@ func loadBatches(directory string) ([]*enrollmentBatch, error) {
 		if filepath.Ext(entry.Name()) != ".json" {
 			continue
 		}
-		path, batch := filepath.Join(directory, entry.Name()), &enrollmentBatch{}
+		path := filepath.Join(directory, entry.Name())
+		batch := &enrollmentBatch{}
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
@@ -129,19 +130,23 @@ func prepareMissingHosts(config *Config, saved []*enrollmentBatch) ([]*enrollmen
 		}
 		if address, isSaved := addresses[entry.Number]; isSaved {
 			if address != entry.UnderlayAddress {
-				return nil, fmt.Errorf("underlay-address %s: host-%d is enrolled at %s, not %s", config.UnderlayAddress, entry.Number, address, entry.UnderlayAddress)
+				return nil, fmt.Errorf("underlay-address %s: host-%d is enrolled at %s, not %s",
+					config.UnderlayAddress, entry.Number, address, entry.UnderlayAddress)
 			}
 			continue
 		}
 		var err error
-		if entry.Key, entry.PublicKey, err = auth.GenerateKey(); err != nil {
+		entry.Key, entry.PublicKey, err = auth.GenerateKey()
+		if err != nil {
 			return nil, err
 		}
 		missing = append(missing, entry)
 	}
 	var batches []*enrollmentBatch
 	for hosts := range slices.Chunk(missing, enrollmentBatchSize) {
-		batches = append(batches, &enrollmentBatch{FormatVersion: enrollmentFormatVersion, RequestID: client.NewRequestID(), Hosts: hosts})
+		batches = append(batches, &enrollmentBatch{
+			FormatVersion: enrollmentFormatVersion, RequestID: client.NewRequestID(), Hosts: hosts,
+		})
 	}
 	return batches, nil
 }

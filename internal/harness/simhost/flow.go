@@ -99,10 +99,12 @@ func newFlow(definition *simv1.Flow, owner *simulatedHost, now int64) (*flow, er
 }
 
 func (f *flow) parseAddresses() (err error) {
-	if f.destination, err = parseAddress("destination_address", f.definition.DestinationAddress); err != nil || f.definition.SourceAddress == "" {
+	f.destination, err = parseAddress("destination_address", f.definition.DestinationAddress)
+	if err != nil || f.definition.SourceAddress == "" {
 		return err
 	}
-	if f.source, err = parseAddress("source_address", f.definition.SourceAddress); err == nil && f.source.Is4() != f.destination.Is4() {
+	f.source, err = parseAddress("source_address", f.definition.SourceAddress)
+	if err == nil && f.source.Is4() != f.destination.Is4() {
 		return fmt.Errorf("source_address %s: expected the family of destination_address %s", f.source, f.destination)
 	}
 	return err
@@ -164,7 +166,10 @@ func (f *flow) sendPackets(end uint32, batch *sendBatch, payload []byte) {
 		flags |= flagObserved
 	}
 	for sequence := first; sequence < end; sequence++ {
-		next := marker{flags: flags, send: history.Send{FlowID: f.definition.Id, Time: now, Sender: f.guest.identity, Sequence: sequence}}
+		next := marker{
+			flags: flags,
+			send:  history.Send{FlowID: f.definition.Id, Time: now, Sender: f.guest.identity, Sequence: sequence},
+		}
 		next.encode(payload)
 		batch.addPacket(f.appendPacket(batch.buffer, sequence, payload))
 		batch.sends = append(batch.sends, next.send)
@@ -186,7 +191,8 @@ func (f *flow) resolveSender() bool {
 		if !found {
 			return false
 		}
-		f.source, f.definition.SourceAddress = source, source.String()
+		f.source = source
+		f.definition.SourceAddress = source.String()
 	}
 	return true
 }
@@ -194,7 +200,8 @@ func (f *flow) resolveSender() bool {
 func (f *flow) appendPacket(buffer []byte, sequence uint32, payload []byte) []byte {
 	definition := f.definition
 	source := netip.AddrPortFrom(f.source, uint16(definition.SourcePort))
-	destination := netip.AddrPortFrom(history.GetDestination(f.destination, definition.DestinationCount, sequence), uint16(definition.DestinationPort))
+	destination := netip.AddrPortFrom(history.GetDestination(f.destination, definition.DestinationCount, sequence),
+		uint16(definition.DestinationPort))
 	switch definition.Protocol {
 	case simv1.Protocol_PROTOCOL_ICMP:
 		return packet.AppendEchoRequest(buffer, source.Addr(), destination.Addr(), source.Port(), uint16(sequence), payload)

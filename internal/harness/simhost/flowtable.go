@@ -42,7 +42,8 @@ func (t *flowTable) startFlows(flows []*flow) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if len(t.flows)+len(flows) > maxFlowCount {
-		return fmt.Errorf("flows: %d more than the %d scheduled would exceed the limit %d", len(flows), len(t.flows), maxFlowCount)
+		return fmt.Errorf("flows: %d more than the %d scheduled would exceed the limit %d", len(flows), len(t.flows),
+			maxFlowCount)
 	}
 	for index, f := range flows {
 		if t.flows[f.definition.Id] != nil {

@@ -97,14 +97,16 @@ func (h *simulatedHost) removePort(port core.Port) {
 	defer h.mutex.Unlock()
 	h.vms.Delete(port.ID)
 	tenant := h.tenants.Find(port.TenantID)
-	if tenant.vmCount--; tenant.vmCount == 0 {
+	tenant.vmCount--
+	if tenant.vmCount == 0 {
 		h.tenants.Delete(port.TenantID)
 	}
 }
 
 func (h *simulatedHost) recordVersions(versions []core.TenantVersion) {
 	var storage [16]history.Report
-	reports, now := storage[:0], history.Now()
+	reports := storage[:0]
+	now := history.Now()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, entry := range versions {
@@ -123,7 +125,9 @@ func (h *simulatedHost) recordInitialVersions(writer *history.Writer) {
 	now := history.Now()
 	for tenantID, tenant := range h.tenants.All() {
 		if tenant.reportedVersion != 0 {
-			writer.AddReports(history.Report{Time: now, TenantID: tenantID, Version: tenant.reportedVersion, Host: h.number, Initial: true})
+			writer.AddReports(history.Report{
+				Time: now, TenantID: tenantID, Version: tenant.reportedVersion, Host: h.number, Initial: true,
+			})
 		}
 	}
 }

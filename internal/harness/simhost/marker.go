@@ -43,7 +43,8 @@ func (m *marker) encode(payload []byte) {
 		flags |= flagReply
 	}
 	binary.BigEndian.PutUint32(payload, markerMagic)
-	payload[4], payload[5] = byte(flags), m.send.Hop
+	payload[4] = byte(flags)
+	payload[5] = m.send.Hop
 	binary.BigEndian.PutUint64(payload[6:], m.send.FlowID)
 	binary.BigEndian.PutUint32(payload[14:], m.send.Sequence)
 	binary.BigEndian.PutUint64(payload[18:], uint64(m.send.Time))

@@ -34,7 +34,9 @@ func (t *flowTable) runPing(ctx context.Context, f *flow, replyTimeout time.Dura
 		response:  &simv1.PingResponse{RepliesByPortId: map[uint64]uint32{}},
 	}
 	finished := make(chan struct{})
-	f.observeSends, f.observeReply, f.finish = p.observeSends, p.observeReply, func() { close(finished) }
+	f.observeSends = p.observeSends
+	f.observeReply = p.observeReply
+	f.finish = func() { close(finished) }
 	if err := t.startFlows([]*flow{f}); err != nil {
 		return nil, err
 	}
@@ -70,7 +72,8 @@ func (p *ping) observeSends(first, end uint32, now int64) {
 func (p *ping) observeReply(reply marker, now int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	response, sequence := p.response, int(reply.send.Sequence)
+	response := p.response
+	sequence := int(reply.send.Sequence)
 	if sequence >= len(p.sendTimes) || p.sendTimes[sequence] == 0 {
 		response.Duplicates++
 		return
@@ -78,7 +81,8 @@ func (p *ping) observeReply(reply marker, now int64) {
 	roundTrip := now - p.sendTimes[sequence]
 	p.sendTimes[sequence] = 0
 	p.totalRoundTrip += roundTrip
-	if response.Received++; response.Received == 1 || roundTrip < response.MinRoundTrip {
+	response.Received++
+	if response.Received == 1 || roundTrip < response.MinRoundTrip {
 		response.MinRoundTrip = roundTrip
 	}
 	response.MaxRoundTrip = max(response.MaxRoundTrip, roundTrip)

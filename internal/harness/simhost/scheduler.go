@@ -78,8 +78,10 @@ func (s *scheduler) enqueueAddedFlows() {
 
 // serveFirstFlow sends one batch of the flow that is due first, and reschedules or ends it.
 func (s *scheduler) serveFirstFlow() {
-	f, now := s.queue[0].flow, history.Now()
-	dueTime, continues := s.queue[0].dueTime, !f.stopped.Load()
+	f := s.queue[0].flow
+	now := history.Now()
+	dueTime := s.queue[0].dueTime
+	continues := !f.stopped.Load()
 	for continues && now-dueTime > skipThreshold {
 		s.table.skippedCount.Add(1)
 		f.sequence++

@@ -34,7 +34,8 @@ type service struct{ *simulator }
 func newControlHandler(s *simulator, operatorToken string) http.Handler {
 	_, handler := simv1connect.NewSimulatorServiceHandler(service{s},
 		connect.WithReadMaxBytes(maxRequestSize), connect.WithCompression("gzip", nil, nil))
-	errorWriter, expected := connect.NewErrorWriter(), []byte("Bearer "+operatorToken)
+	errorWriter := connect.NewErrorWriter()
+	expected := []byte("Bearer " + operatorToken)
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expected) != 1 {
 			err := connect.NewError(connect.CodeUnauthenticated, errors.New("authorization: expected the operator token"))
@@ -58,7 +59,8 @@ func (s service) findHosts(numbers []uint32) ([]*simulatedHost, error) {
 	hosts := make([]*simulatedHost, len(numbers))
 	for index, number := range numbers {
 		var err error
-		if hosts[index], err = s.findHost(number); err != nil {
+		hosts[index], err = s.findHost(number)
+		if err != nil {
 			return nil, newInvalidArgument(err)
 		}
 	}
@@ -79,11 +81,13 @@ func (s service) StartFlows(_ context.Context, request *simv1.StartFlowsRequest)
 	if err := checkRange("number of flows", len(request.Flows), 0, maxFlowsPerRequest); err != nil {
 		return nil, newInvalidArgument(err)
 	}
-	response, now := &simv1.StartFlowsResponse{}, history.Now()
+	response := &simv1.StartFlowsResponse{}
+	now := history.Now()
 	flows := make([]*flow, len(request.Flows))
 	for index, definition := range request.Flows {
 		var err error
-		if flows[index], err = s.buildFlow(definition, firstPingFlowID-1, now); err != nil {
+		flows[index], err = s.buildFlow(definition, firstPingFlowID-1, now)
+		if err != nil {
 			return nil, newInvalidArgument(fmt.Errorf("flows[%d]: %w", index, err))
 		}
 		if definition.StartTime < now {
@@ -114,10 +118,12 @@ func (s service) Ping(ctx context.Context, request *simv1.PingRequest) (*simv1.P
 	}
 	guest := f.host.findVM(definition.PortId)
 	if guest == nil {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("port_id %d: no VM on host %d", definition.PortId, definition.Host))
+		return nil, connect.NewError(connect.CodeFailedPrecondition,
+			fmt.Errorf("port_id %d: no VM on host %d", definition.PortId, definition.Host))
 	}
 	if _, found := guest.findAddress(f.destination); !found && !f.source.IsValid() {
-		return nil, newInvalidArgument(fmt.Errorf("destination_address %s: port %d has no address of that family", f.destination, definition.PortId))
+		return nil, newInvalidArgument(fmt.Errorf("destination_address %s: port %d has no address of that family",
+			f.destination, definition.PortId))
 	}
 	response, err := s.flows.runPing(ctx, f, cmp.Or(time.Duration(request.ReplyTimeout), defaultReplyTimeout))
 	if err != nil {
@@ -137,7 +143,9 @@ func (s service) StopRecording(context.Context, *simv1.StopRecordingRequest) (*s
 	return &simv1.StopRecordingResponse{}, s.recorder.stopRecording()
 }
 
-func (s service) ReadRecording(_ context.Context, _ *simv1.ReadRecordingRequest, stream *connect.ServerStream[simv1.ReadRecordingResponse]) error {
+func (s service) ReadRecording(
+	_ context.Context, _ *simv1.ReadRecordingRequest, stream *connect.ServerStream[simv1.ReadRecordingResponse],
+) error {
 	return s.recorder.readRecording(stream.Send)
 }
 

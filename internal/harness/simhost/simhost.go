@@ -109,18 +109,25 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	s := &simulator{firstHost: config.FirstHost, flows: newFlowTable(), snapshotDirectory: filepath.Join(config.DataDirectory, "snapshots")}
+	s := &simulator{
+		firstHost:         config.FirstHost,
+		flows:             newFlowTable(),
+		snapshotDirectory: filepath.Join(config.DataDirectory, "snapshots"),
+	}
 	defer func() { err = errors.Join(err, runtime.Close(), s.recorder.closeFile()) }()
 	renewed := renewedCertificates(filepath.Join(config.DataDirectory, "credentials"))
 	for _, entry := range enrolled {
-		if entry.Certificate, err = renewed.loadCertificate(entry); err != nil {
+		entry.Certificate, err = renewed.loadCertificate(entry)
+		if err != nil {
 			return err
 		}
 		if err := s.addHost(runtime, trust, entry, &config); err != nil {
 			return fmt.Errorf("host-%d: %w", entry.Number, err)
 		}
 	}
-	s.recorder.directory, s.recorder.firstHost, s.recorder.hosts = filepath.Join(config.DataDirectory, "recording"), s.firstHost, s.hosts
+	s.recorder.directory = filepath.Join(config.DataDirectory, "recording")
+	s.recorder.firstHost = s.firstHost
+	s.recorder.hosts = s.hosts
 	if err := s.recorder.resumeRecording(); err != nil {
 		return err
 	}
@@ -137,10 +144,12 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enrolledHost, config *Config) (err error) {
 	h := &simulatedHost{simulator: s, number: entry.Number}
-	if h.credentials, err = auth.NewCredentials(trust, entry.Certificate, entry.Key); err != nil {
+	h.credentials, err = auth.NewCredentials(trust, entry.Certificate, entry.Key)
+	if err != nil {
 		return err
 	}
-	if h.id, err = strconv.ParseUint(h.credentials.Identity().Name, 10, 64); err != nil {
+	h.id, err = strconv.ParseUint(h.credentials.Identity().Name, 10, 64)
+	if err != nil {
 		return err
 	}
 	var limits core.Config

@@ -107,7 +107,8 @@ func (v *vm) receiveMarked(batch *sendBatch, data []byte, info *packet.Info, rec
 	simulator.recorder.recordDelivery(delivery)
 
 	next := received
-	next.send.Time, next.send.Sender = now, v.identity
+	next.send.Time = now
+	next.send.Sender = v.identity
 	switch {
 	case received.flags&flagForward != 0 && !slices.Contains(*v.addresses.Load(), info.Destination):
 		if !packet.DecrementTTL(data) {
@@ -123,7 +124,8 @@ func (v *vm) receiveMarked(batch *sendBatch, data []byte, info *packet.Info, rec
 		}
 		return
 	case received.flags&flagEcho != 0:
-		next.send.Reply, next.send.Hop = true, 0
+		next.send.Reply = true
+		next.send.Hop = 0
 		if path == core.PathDirect {
 			next.flags |= flagRequestDirect
 		}
@@ -141,7 +143,8 @@ func appendEcho(buffer, data []byte, info *packet.Info) []byte {
 	if info.IsICMP() {
 		return packet.AppendEchoReply(buffer, info.Destination, info.Source, info.EchoID, info.EchoSequence, payload)
 	}
-	source, destination := netip.AddrPortFrom(info.Destination, info.DestinationPort), netip.AddrPortFrom(info.Source, info.SourcePort)
+	source := netip.AddrPortFrom(info.Destination, info.DestinationPort)
+	destination := netip.AddrPortFrom(info.Source, info.SourcePort)
 	if info.Protocol == packet.ProtocolTCP {
 		return packet.AppendTCP(buffer, source, destination, info.TCPFlags|packet.TCPAck, payload)
 	}

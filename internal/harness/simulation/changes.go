@@ -104,10 +104,7 @@ func (s *simulation) drawPortChange(version *tenantVersion, name string, change 
 		}
 	case change == changeAddresses:
 		return []*fathomv1.Operation{
-			newUpdate(
-				"addresses",
-				&fathomv1.UpdatePort{Name: name, Addresses: getPortAddresses(s.random.IntN(addressCount))},
-			),
+			newUpdate("addresses", &fathomv1.UpdatePort{Name: name, Addresses: getPortAddresses(s.random.IntN(addressCount))}),
 		}
 	case change == changeTags:
 		return []*fathomv1.Operation{
@@ -126,14 +123,14 @@ func (s *simulation) drawPortChange(version *tenantVersion, name string, change 
 
 func (s *simulation) drawRuleChange(version *tenantVersion) []*fathomv1.Operation {
 	rule := &fathomv1.FirewallRule{
-		Name: drawElement(
-			s,
-			ruleNames...), Direction: drawElement(s, "ingress", "egress"), Action: drawElement(s, "allow", "deny", "deny"),
-		Priority: new(uint32(s.random.IntN(3))), Protocol: drawElement(s, "any", "any", "tcp", "udp", "icmp"),
-		RemotePrefixes: drawSubset(
-			s,
-			0.15,
-			rulePrefixes...), RemoteTags: drawSubset(s, 0.3, tagNames...), TargetTags: drawSubset(s, 0.4, tagNames...),
+		Name:           drawElement(s, ruleNames...),
+		Direction:      drawElement(s, "ingress", "egress"),
+		Action:         drawElement(s, "allow", "deny", "deny"),
+		Priority:       new(uint32(s.random.IntN(3))),
+		Protocol:       drawElement(s, "any", "any", "tcp", "udp", "icmp"),
+		RemotePrefixes: drawSubset(s, 0.15, rulePrefixes...),
+		RemoteTags:     drawSubset(s, 0.3, tagNames...),
+		TargetTags:     drawSubset(s, 0.4, tagNames...),
 	}
 	if rule.Protocol == "tcp" || rule.Protocol == "udp" {
 		rule.Ports = drawSubset(s, 0.4, fmt.Sprint(serverPorts[0]), fmt.Sprint(serverPorts[1]), fmt.Sprint(clientPort))
@@ -149,13 +146,8 @@ func (s *simulation) drawRuleChange(version *tenantVersion) []*fathomv1.Operatio
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}}
 	case rule.Name != defaultRuleName && s.drawChance(0.3):
 		fields := []string{"action", "priority", "protocol", "ports", "remote_prefixes", "remote_tags", "target_tags"}
-		return []*fathomv1.Operation{
-			{
-				Kind: &fathomv1.Operation_UpdateRule{
-					UpdateRule: &fathomv1.UpdateRule{Rule: rule, UpdateFields: fields, AllowMatchAll: true},
-				},
-			},
-		}
+		update := &fathomv1.UpdateRule{Rule: rule, UpdateFields: fields, AllowMatchAll: true}
+		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}}
 	}
 	return []*fathomv1.Operation{
 		{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}}},
@@ -184,13 +176,8 @@ func (s *simulation) drawRouteChange(version *tenantVersion) []*fathomv1.Operati
 	case !exists:
 		return []*fathomv1.Operation{s.drawRouteCreation(index)}
 	case s.drawChance(0.7):
-		return []*fathomv1.Operation{
-			{
-				Kind: &fathomv1.Operation_UpdateRoute{
-					UpdateRoute: &fathomv1.UpdateRoute{Name: name, NextHop: s.drawNextHop()},
-				},
-			},
-		}
+		update := &fathomv1.UpdateRoute{Name: name, NextHop: s.drawNextHop()}
+		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRoute{UpdateRoute: update}}}
 	}
 	return []*fathomv1.Operation{{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: name}}}}
 }

@@ -100,10 +100,9 @@ func (c *controller) publishStatus() {
 				acknowledged.Indexes[shard] = min(acknowledged.Indexes[shard], index)
 			}
 		}
-		membership.Gateways = append(
-			membership.Gateways,
-			&feedv1.Member{Name: g.name, State: state, Info: &feedv1.MemberInfo{Address: g.address.String()}},
-		)
+		membership.Gateways = append(membership.Gateways, &feedv1.Member{
+			Name: g.name, State: state, Info: &feedv1.MemberInfo{Address: g.address.String()},
+		})
 	}
 	c.status = model.FeedStatus{Stable: c.status.Stable.Advance(acknowledged), Membership: membership}
 	for _, f := range c.frontends {

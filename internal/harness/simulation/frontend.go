@@ -34,7 +34,8 @@ func (s *simulation) drawFrontendConfig() core.Config {
 		stopwatch += stepDuration
 		return stopwatch
 	}
-	config.Offload.Policy = drawElement(s, config.Offload.Policy, config.Offload.Policy, offload.PolicyHysteresis, offload.PolicyOff)
+	config.Offload.Policy = drawElement(s, config.Offload.Policy, config.Offload.Policy, offload.PolicyHysteresis,
+		offload.PolicyOff)
 	config.Offload.ThresholdBytesPerSecond = 1000
 	config.Offload.MinHold = 3 * time.Second
 	config.Offload.MaxRulesPerHost = drawElement(s, 3, config.Offload.MaxRulesPerHost, config.Offload.MaxRulesPerHost)
@@ -54,12 +55,14 @@ func newFrontend(s *simulation, index int, config core.Config) *frontend {
 func (f *frontend) start() {
 	f.state = f.buildSnapshot(maxSnapshotLag)
 	f.core = core.New(f.config, f.state)
-	f.observer, f.barrierSequence = f.core, 0
+	f.observer = f.core
+	f.barrierSequence = 0
 	f.receiveStatus()
 }
 
 func (f *frontend) crash() {
-	f.state, f.core = nil, nil
+	f.state = nil
+	f.core = nil
 	for _, h := range f.hosts {
 		if h.connection != nil && h.connection.frontend == f {
 			h.connection.sendToHost(h.reconnect)

@@ -202,13 +202,8 @@ func (h *host) verifyUnreturnedPacket(datagram []byte, carried *sentPacket) {
 	case !hasTombstone:
 		carried.isExempt = carried.isExempt || header.Flags&geneve.FlagHeld != 0
 	default:
-		h.recordViolation(
-			"protocol",
-			"%s did not return %v for the binding %v, which has left it",
-			h.name,
-			carried,
-			header.Destination,
-		)
+		h.recordViolation("protocol", "%s did not return %v for the binding %v, which has left it", h.name, carried,
+			header.Destination)
 	}
 }
 

@@ -170,12 +170,8 @@ func (n *network) verifyDirectLoss(cut *partition, lost *sentPacket, subpathInde
 func (n *network) injectCopies(destination netip.AddrPort, header geneve.Header, datagram []byte, carried *sentPacket) {
 	if n.now < n.replayUntil && n.drawChance(0.3) {
 		replayed := slices.Clone(datagram)
-		target := drawElement(
-			n.simulation,
-			destination,
-			drawElement(n.simulation, n.hosts...).address,
-			drawElement(n.simulation, n.gateways...).address,
-		)
+		target := drawElement(n.simulation, destination, drawElement(n.simulation, n.hosts...).address,
+			drawElement(n.simulation, n.gateways...).address)
 		n.scheduleAfter(n.drawDuration(drawElement(n.simulation, 0, time.Second)), func() {
 			n.tracef("a replay to %v: %+v with %v", target.Addr(), header, carried)
 			n.deliverDatagram(intruderAddress, target, replayed, carried)

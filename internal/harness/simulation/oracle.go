@@ -91,10 +91,9 @@ func (o *oracle) recordPoolFault(end time.Duration) {
 func (o *oracle) recordRollback(hostID uint64, diskVersions map[uint64]uint64) {
 	for key := range o.reports {
 		if key.hostID == hostID {
-			o.reports[key] = append(
-				o.reports[key],
-				reportedVersion{o.now, min(diskVersions[key.tenantID], o.highestReports[key])},
-			)
+			o.reports[key] = append(o.reports[key], reportedVersion{
+				o.now, min(diskVersions[key.tenantID], o.highestReports[key]),
+			})
 		}
 	}
 }
@@ -127,15 +126,8 @@ func (o *oracle) verifyReport(h *host, pairs []uint64) {
 		key := hostTenant{h.id, pair[0]}
 		version := pair[1]
 		if latest := len(o.tenants[key.tenantID]) - 1; version < o.highestReports[key] || int(version) > latest {
-			o.recordViolation(
-				"reports",
-				"%s reported version %d of tenant %d: expected %d to %d",
-				h.name,
-				version,
-				key.tenantID,
-				o.highestReports[key],
-				latest,
-			)
+			o.recordViolation("reports", "%s reported version %d of tenant %d: expected %d to %d", h.name, version,
+				key.tenantID, o.highestReports[key], latest)
 			return
 		}
 		o.verifyPorts(h, key.tenantID, version)
@@ -150,18 +142,11 @@ func (o *oracle) verifyFinalReports() {
 	for _, tenantID := range slices.Sorted(maps.Keys(o.tenants)) {
 		expected := uint64(len(o.tenants[tenantID]) - 1)
 		for _, h := range o.hosts {
-			hasPort := o.getLatestVersion(tenantID).
-				findPort(func(port *referencePort) bool { return port.HostId == h.id }) !=
-				nil
+			isOnHost := func(port *referencePort) bool { return port.HostId == h.id }
+			hasPort := o.getLatestVersion(tenantID).findPort(isOnHost) != nil
 			if actual := o.getReportedVersion(h.id, tenantID, o.now); hasPort && actual != expected {
-				o.recordViolation(
-					"reports",
-					"%s ended at version %d of tenant %d: expected %d",
-					h.name,
-					actual,
-					tenantID,
-					expected,
-				)
+				o.recordViolation("reports", "%s ended at version %d of tenant %d: expected %d", h.name, actual,
+					tenantID, expected)
 			}
 		}
 	}
@@ -190,10 +175,9 @@ func (o *oracle) verifyTransmission(p *sentPacket) {
 		o.lastSends[key][p.sender.host] = o.now
 	}
 	floor := o.getReportedVersion(p.sender.host.id, p.sender.tenantID, p.sentAt)
-	if !slices.ContainsFunc(
-		o.tenants[p.sender.tenantID][floor:],
-		func(version *tenantVersion) bool { return version.findSource(p) != nil },
-	) {
+	if !slices.ContainsFunc(o.tenants[p.sender.tenantID][floor:], func(version *tenantVersion) bool {
+		return version.findSource(p) != nil
+	}) {
 		o.recordViolation("enforcement", "%v left its host, but no version from %d on permits its source", p, floor)
 	}
 }
@@ -202,13 +186,8 @@ func (o *oracle) verifyTransmission(p *sentPacket) {
 func (o *oracle) verifyDecision(p *sentPacket, header *geneve.Header) {
 	port := o.tenants[header.TenantID][header.Version].ports[header.Destination.PortID]
 	if port == nil || uint64(port.Generation) != header.Destination.Generation {
-		o.recordViolation(
-			"protocol",
-			"%v was decided for the binding %v, which version %d does not have",
-			p,
-			header.Destination,
-			header.Version,
-		)
+		o.recordViolation("protocol", "%v was decided for the binding %v, which version %d does not have", p,
+			header.Destination, header.Version)
 	}
 }
 
@@ -261,12 +240,8 @@ func (o *oracle) verifyLosses() {
 		if !p.isExempt && o.isDeliveryRequired(p) {
 			o.statistics["deliveries_required"]++
 			if !p.isDelivered {
-				o.recordViolation(
-					"delivery",
-					"%v was lost by %v, although every version in play permits it",
-					p,
-					p.inPlayUntil,
-				)
+				o.recordViolation("delivery", "%v was lost by %v, although every version in play permits it", p,
+					p.inPlayUntil)
 			}
 		}
 	}
@@ -276,10 +251,9 @@ func (o *oracle) verifyLosses() {
 // In play are the versions from the source host's report or binding to the packet's last decision.
 func (o *oracle) isDeliveryRequired(p *sentPacket) bool {
 	if p.inPlayUntil-p.sentAt >= gatewaycore.HoldTimeout &&
-		slices.ContainsFunc(
-			o.poolFaults,
-			func(fault interval) bool { return fault.start <= p.inPlayUntil && p.sentAt <= fault.end },
-		) {
+		slices.ContainsFunc(o.poolFaults, func(fault interval) bool {
+			return fault.start <= p.inPlayUntil && p.sentAt <= fault.end
+		}) {
 		return false
 	}
 	var openerPortIDs []uint64

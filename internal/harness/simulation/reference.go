@@ -208,10 +208,7 @@ func (v *tenantVersion) findConditionalReceiver(p *sentPacket) *referencePort {
 }
 
 func (v *tenantVersion) allowsFlow(
-	source *referencePort,
-	sourceAddress netip.Addr,
-	destination *referencePort,
-	destinationAddress netip.Addr,
+	source *referencePort, sourceAddress netip.Addr, destination *referencePort, destinationAddress netip.Addr,
 	used service,
 ) bool {
 	return v.decide("egress", source, destination, destinationAddress, used).Allowed &&

@@ -11,13 +11,8 @@ func (o *oracle) verifyPorts(h *host, tenantID, reportedVersion uint64) {
 	for _, port := range h.machine.ListPorts() {
 		describesPort := func(version *tenantVersion) bool { return version.describesPort(h.id, port) }
 		if port.TenantID == tenantID && !slices.ContainsFunc(o.tenants[tenantID][reportedVersion:], describesPort) {
-			o.recordViolation(
-				"enforcement",
-				"%s reported version %d with the outdated port %+v",
-				h.name,
-				reportedVersion,
-				port,
-			)
+			o.recordViolation("enforcement", "%s reported version %d with the outdated port %+v", h.name,
+				reportedVersion, port)
 		}
 	}
 }

@@ -80,16 +80,9 @@ type sentPacket struct {
 }
 
 func (p *sentPacket) String() string {
-	return fmt.Sprintf(
-		"packet %d (%s of %s %v > %v, sent at %v by %v)",
-		p.id,
-		[...]string{"request", "reply", "ICMP error"}[p.kind],
-		p.connection.protocol,
-		p.connection.client,
-		p.connection.server,
-		p.sentAt,
-		p.sender,
-	)
+	return fmt.Sprintf("packet %d (%s of %s %v > %v, sent at %v by %v)", p.id,
+		[...]string{"request", "reply", "ICMP error"}[p.kind], p.connection.protocol, p.connection.client,
+		p.connection.server, p.sentAt, p.sender)
 }
 
 // getAnsweredConnection returns the connection to which the packet would be a reply.
@@ -123,15 +116,8 @@ func encodePacket(kind packetKind, key connectionKey, payload []byte) []byte {
 	switch {
 	case kind == kindICMPError:
 		unreachableType := map[string]uint8{"icmp": 3, "icmpv6": 1}[getICMPName(source.Addr())]
-		return packet.AppendICMP(
-			nil,
-			source.Addr(),
-			destination.Addr(),
-			unreachableType,
-			3,
-			0,
-			encodePacket(kindRequest, key, payload),
-		)
+		return packet.AppendICMP(nil, source.Addr(), destination.Addr(), unreachableType, 3, 0,
+			encodePacket(kindRequest, key, payload))
 	case key.protocol == "udp":
 		return packet.AppendUDP(nil, source, destination, payload)
 	case key.protocol == "tcp":
@@ -207,9 +193,6 @@ func (v *vm) receivePacket(received *sentPacket) {
 	v.trackedConnections[received.connection] = trackedConnection{received.sender.portID, v.getBoundVersion()}
 	if s.now < activeDuration {
 		kind := drawElement(s, kindReply, kindReply, kindReply, kindICMPError)
-		s.scheduleAfter(
-			s.drawDuration(drawElement(s, 0, 0, 0, time.Second)),
-			func() { v.sendPacket(kind, received.connection) },
-		)
+		s.scheduleAfter(s.drawDuration(drawElement(s, 0, 0, 0, time.Second)), func() { v.sendPacket(kind, received.connection) })
 	}
 }

@@ -52,10 +52,9 @@ func (w *workload) changeTenant(name string) {
 	case !exists:
 		operations = w.drawTenantCreation()
 	case w.drawChance(0.005):
-		w.controller.write(
-			name,
-			&fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}}},
-		)
+		w.controller.write(name, &fathomv1.Operation{
+			Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{Force: true}},
+		})
 		delete(w.tenantIDs, name)
 		return
 	default:
@@ -93,12 +92,9 @@ func (w *workload) startWriteBurst() {
 	for index := range 300 {
 		w.scheduleAfter(time.Duration(index)*2*time.Millisecond, func() {
 			quota := &fathomv1.Quota{MaxPorts: uint32(100 + index)}
-			w.controller.write(
-				name,
-				&fathomv1.Operation{
-					Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: &fathomv1.UpdateTenant{Quota: quota}},
-				},
-			)
+			w.controller.write(name, &fathomv1.Operation{
+				Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: &fathomv1.UpdateTenant{Quota: quota}},
+			})
 		})
 	}
 }
@@ -130,9 +126,9 @@ func (w *workload) updateVM(h *host, port *fathomv1.Port) {
 func (w *workload) drawVM() *vm {
 	for {
 		guest := drawElement(w.simulation, w.vms...)
-		if port := w.oracle.getLatestVersion(guest.tenantID).ports[guest.portID]; port != nil &&
-			port.HostId == guest.host.id ||
-			w.drawChance(0.02) {
+		port := w.oracle.getLatestVersion(guest.tenantID).ports[guest.portID]
+		isAttached := port != nil && port.HostId == guest.host.id
+		if isAttached || w.drawChance(0.02) {
 			return guest
 		}
 	}

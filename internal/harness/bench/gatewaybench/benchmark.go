@@ -22,7 +22,8 @@ import (
 
 const (
 	// minPortCount and maxPortCount are the limits of Config.PortCount.
-	minPortCount, maxPortCount = 1000, 20_000_000
+	minPortCount = 1000
+	maxPortCount = 20_000_000
 
 	startTimeout       = time.Minute
 	startProbeInterval = 10 * time.Millisecond
@@ -105,7 +106,8 @@ func (c *Config) validate(cpuCount int) (cases []Case, err error) {
 	}
 	cases = make([]Case, len(c.CaseNames))
 	for index, name := range c.CaseNames {
-		if cases[index], err = findCase(name); err != nil {
+		cases[index], err = findCase(name)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -141,7 +143,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	s := &session{Config: config, cases: cases, forwarderCPUs: cpus[len(hostCPUs):]}
-	if s.hosts, err = newHosts(hostCPUs, config.UseVeth); err != nil {
+	s.hosts, err = newHosts(hostCPUs, config.UseVeth)
+	if err != nil {
 		return err
 	}
 	defer s.hosts.close()
@@ -212,14 +215,10 @@ func (s *session) startForwarders(ctx context.Context, directory string) error {
 			return err
 		}
 		arguments := []string{
-			program,
-			"gateway",
-			"--credentials",
-			filepath.Join(directory, name),
-			"--controllers",
-			s.controller.ListAddresses()[0],
-			"--log-level",
-			"warn",
+			program, "gateway",
+			"--credentials", filepath.Join(directory, name),
+			"--controllers", s.controller.ListAddresses()[0],
+			"--log-level", "warn",
 		}
 		if s.UseXDP {
 			arguments = append(arguments, "--xdp-interface", s.hosts.deviceName)

@@ -25,7 +25,9 @@ func (c changeLoad) String() string { return fmt.Sprintf("%d x %d", c.rate, c.op
 // commitChanges creates and deletes ports that no flow uses until ctx ends. Each change is a feed
 // batch of its own, which is the worst case for a subscriber.
 func (f *fleet) commitChanges(ctx context.Context, changes changeLoad) {
-	for start, count := time.Now(), 0; notify.Sleep(ctx, time.Millisecond) == nil; {
+	start := time.Now()
+	count := 0
+	for notify.Sleep(ctx, time.Millisecond) == nil {
 		for ; float64(count) < time.Since(start).Seconds()*float64(changes.rate) && ctx.Err() == nil; count += 2 {
 			tenant := &f.tenants[f.portTenants[f.random.IntN(len(f.portTenants))]]
 			var creations, deletions []*statev1.Mutation

@@ -82,7 +82,9 @@ func (h *hosts) measureAddedDelays(
 		return nil, err
 	}
 	var directDelays []time.Duration
-	for p, end := h.newProber(), time.Now().Add(duration); len(delays) == 0 || time.Now().Before(end); {
+	p := h.newProber()
+	end := time.Now().Add(duration)
+	for len(delays) == 0 || time.Now().Before(end) {
 		chosen := &flows[rand.N(len(flows))]
 		nextProbeAt := time.Now().Add(latencyProbeInterval)
 		directDelay, _, directError := p.measureDelay(chosen, h.sinksByPort[chosen.sinkPort].Address(), lossTimeout)

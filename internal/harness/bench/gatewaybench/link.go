@@ -61,7 +61,8 @@ func newLink(useVeth bool) (*link, error) {
 	l.forwarderIP = netip.MustParseAddr("192.0.2.2")
 	l.deviceName = fmt.Sprintf("f%07x", rand.N(1<<28))
 	err := runInNamespace(netns.None(), func() (err error) {
-		if l.hostNamespace, err = netns.New(); err == nil {
+		l.hostNamespace, err = netns.New()
+		if err == nil {
 			l.forwarderNamespace, err = netns.New()
 		}
 		return err

@@ -49,9 +49,11 @@ func (l *load) countInFlight() int64 {
 func (l *load) run(ctx context.Context, measure func() error) error {
 	var initial procfs.NetDevLine
 	if l.isVeth() {
-		if err := runInNamespace(
-			l.hostNamespace, func() (err error) { initial, err = l.readCounters(); return err },
-		); err != nil {
+		readInitialCounters := func() (err error) {
+			initial, err = l.readCounters()
+			return err
+		}
+		if err := runInNamespace(l.hostNamespace, readInitialCounters); err != nil {
 			return err
 		}
 	}
@@ -130,10 +132,8 @@ func (l *load) receive(ctx context.Context, cpu, thread, threadCount int) error 
 	}
 	var sinks []*underlay.Socket
 	for index := thread; index < len(l.sinks); index += threadCount {
-		if port := l.sinks[index].Address().
-			Port(); slices.ContainsFunc(
-			l.flows, func(f flow) bool { return f.sinkPort == port },
-		) {
+		port := l.sinks[index].Address().Port()
+		if slices.ContainsFunc(l.flows, func(f flow) bool { return f.sinkPort == port }) {
 			sinks = append(sinks, l.sinks[index])
 		}
 	}

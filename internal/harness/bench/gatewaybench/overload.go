@@ -19,10 +19,9 @@ func (s *session) reportOverload(ctx context.Context) error {
 	flows := s.lightFlows
 	floodTenantID := s.fleet.tenants[0].id
 	victim := flows[slices.IndexFunc(flows, func(f flow) bool { return f.tenantID != floodTenantID })]
-	flows = slices.DeleteFunc(
-		slices.Clone(flows),
-		func(f flow) bool { return f.tenantID != floodTenantID || f.sinkPort == victim.sinkPort },
-	)
+	flows = slices.DeleteFunc(slices.Clone(flows), func(f flow) bool {
+		return f.tenantID != floodTenantID || f.sinkPort == victim.sinkPort
+	})
 	printHeader(
 		s.Output, "Flooding threads", "Forwarder", "Offered kpackets/s", "Forwarded kpackets/s",
 		"Other tenant's loss per 10,000",

@@ -24,9 +24,8 @@ func (s *session) reportThroughput(ctx context.Context) error {
 		results := make([]throughputSamples, len(s.forwarders))
 		for range s.RunCount {
 			for index, forwarder := range s.forwarders {
-				if err := s.measureThroughput(
-					ctx, &load{forwarderProcess: forwarder, traffic: traffic, flows: flows}, &results[index],
-				); err != nil {
+				caseLoad := &load{forwarderProcess: forwarder, traffic: traffic, flows: flows}
+				if err := s.measureThroughput(ctx, caseLoad, &results[index]); err != nil {
 					return fmt.Errorf("%s in case %s: %w", forwarder.name, traffic.Name, err)
 				}
 			}
@@ -36,11 +35,9 @@ func (s *session) reportThroughput(ctx context.Context) error {
 			for run := range percentages {
 				percentages[run] *= 100 / results[0].cpuRates[run]
 			}
-			printRow(
-				s.Output, traffic.Name, s.forwarders[index].name, result.rates.String(), result.cpuRates.String(),
+			printRow(s.Output, traffic.Name, s.forwarders[index].name, result.rates.String(), result.cpuRates.String(),
 				percentages.String(), fmt.Sprintf("%.0f", result.userNanoseconds.getMedian()),
-				fmt.Sprintf("%.0f", result.kernelNanoseconds.getMedian()),
-			)
+				fmt.Sprintf("%.0f", result.kernelNanoseconds.getMedian()))
 		}
 	}
 	return nil

@@ -15,8 +15,9 @@ import (
 const (
 	smallPacketLength = 64
 	// Of every 10 flows, 3 are replies and 1 follows a route.
-	replyFlowsInTen, routedFlowsInTen = 3, 1
-	ephemeralPort                     = 40000
+	replyFlowsInTen  = 3
+	routedFlowsInTen = 1
+	ephemeralPort    = 40000
 )
 
 // Case is one kind of traffic.

@@ -100,24 +100,18 @@ func formatElapsed(startedAt time.Time) string {
 
 // writeAndWait applies operation and returns when it is in force on the hosts of portNames, or on all hosts.
 func (d *demo) writeAndWait(
-	ctx context.Context,
-	tenant string,
-	operation *fathomv1.Operation,
-	portNames ...string,
+	ctx context.Context, tenant string, operation *fathomv1.Operation, portNames ...string,
 ) (*fathomv1.OperationResult, error) {
 	written, err := d.api.Write(ctx, &fathomv1.WriteRequest{Tenant: tenant, Operations: []*fathomv1.Operation{operation}})
 	if err != nil {
 		return nil, err
 	}
-	waited, err := d.api.WaitForVersion(
-		ctx,
-		&fathomv1.WaitForVersionRequest{
-			Tenant:    tenant,
-			Version:   written.Version,
-			Ports:     portNames,
-			TimeoutMs: waitTimeoutMs,
-		},
-	)
+	waited, err := d.api.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{
+		Tenant:    tenant,
+		Version:   written.Version,
+		Ports:     portNames,
+		TimeoutMs: waitTimeoutMs,
+	})
 	if err == nil && !waited.InForce {
 		err = fmt.Errorf("version %d of tenant %s is pending on hosts %v", written.Version, tenant, waited.PendingHosts)
 	}
@@ -126,22 +120,15 @@ func (d *demo) writeAndWait(
 
 func (d *demo) bootVM(ctx context.Context, tenant, name string, hostNumber uint32, address string) error {
 	port := &fathomv1.CreatePort{Name: name, Host: fmt.Sprint("host-", hostNumber), Addresses: []string{address}}
-	result, err := d.writeAndWait(
-		ctx,
-		tenant,
-		&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: port}},
-		name,
-	)
+	result, err := d.writeAndWait(ctx, tenant,
+		&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: port}}, name)
 	d.virtualMachines[tenant+"/"+name] = virtualMachine{hostNumber, result.GetPort().GetId(), address}
 	return err
 }
 
 // ping sends UDP echo requests between two VMs, and fails unless the destination answers expectedCount of them and no other VM answers.
 func (d *demo) ping(
-	ctx context.Context,
-	source, destination string,
-	flow *simv1.Flow,
-	expectedCount uint32,
+	ctx context.Context, source, destination string, flow *simv1.Flow, expectedCount uint32,
 ) (*simv1.PingResponse, error) {
 	from := d.virtualMachines[source]
 	to := d.virtualMachines[destination]
@@ -155,12 +142,8 @@ func (d *demo) ping(
 	d.printLine("%s -> %s (%s): %d sent, %d answered; %d via a gateway, %d direct", source, to.address, destination,
 		result.Sent, result.Received, result.ViaGateway, result.ViaDirect)
 	if result.Received != expectedCount || result.RepliesByPortId[to.portID] != expectedCount {
-		return nil, fmt.Errorf(
-			"replies by port ID %v: expected %d, all from port %d",
-			result.RepliesByPortId,
-			expectedCount,
-			to.portID,
-		)
+		return nil, fmt.Errorf("replies by port ID %v: expected %d, all from port %d", result.RepliesByPortId,
+			expectedCount, to.portID)
 	}
 	return result, nil
 }

@@ -89,11 +89,9 @@ func (d *demo) showRevocation(ctx context.Context) error {
 		Protocol:  "udp",
 		Ports:     []string{"5001"},
 	}
-	if _, err := d.writeAndWait(
-		ctx,
-		"acme",
-		&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}},
-	); err != nil {
+	if _, err := d.writeAndWait(ctx, "acme", &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateRule{CreateRule: rule},
+	}); err != nil {
 		return err
 	}
 	d.printLine("%s from the API call until every host and gateway reported the rule in force", formatElapsed(startedAt))

@@ -46,10 +46,9 @@ func Create(directory string, layout Layout) (*Inventory, error) {
 	inventory.UnderlayMTU = layout.UnderlayMTU
 	options := bootstrap.Options{TenantShardCount: layout.TenantShardCount, UnderlayMTU: layout.UnderlayMTU}
 	for _, process := range inventory.ListByRole(Controller) {
-		options.Controllers = append(
-			options.Controllers,
-			bootstrap.Controller{Name: process.Name, APIAddress: process.Address, PeerAddress: process.PeerAddress},
-		)
+		options.Controllers = append(options.Controllers, bootstrap.Controller{
+			Name: process.Name, APIAddress: process.Address, PeerAddress: process.PeerAddress,
+		})
 	}
 	authority, err := bootstrap.CreateCluster(directory, options)
 	if err != nil {
@@ -108,12 +107,8 @@ func assignAddresses(layout Layout) (*Inventory, error) {
 				process.FirstHostAddress = allocatePorts(process.HostCount)
 			}
 			if nextPorts[ip]-1 > lastPort {
-				return nil, fmt.Errorf(
-					"address %s needs %d ports: at most %d are available",
-					ip,
-					nextPorts[ip]-FirstPort,
-					lastPort-FirstPort+1,
-				)
+				return nil, fmt.Errorf("address %s needs %d ports: at most %d are available", ip,
+					nextPorts[ip]-FirstPort, lastPort-FirstPort+1)
 			}
 			inventory.Processes = append(inventory.Processes, process)
 		}
@@ -124,10 +119,8 @@ func assignAddresses(layout Layout) (*Inventory, error) {
 func (i *Inventory) buildArguments(process Process) []string {
 	arguments := []string{
 		string(process.Role),
-		"--zone",
-		process.Zone,
-		"--metrics-address",
-		process.MetricsAddress.String(),
+		"--zone", process.Zone,
+		"--metrics-address", process.MetricsAddress.String(),
 	}
 	getFeedAddress := func(process Process) netip.AddrPort { return process.FeedAddress }
 	replicaArguments := []string{"--credentials", process.Name,
@@ -135,25 +128,13 @@ func (i *Inventory) buildArguments(process Process) []string {
 		"--peers", i.joinAddresses(Frontend, getFeedAddress) + "," + i.joinAddresses(Gateway, getFeedAddress)}
 	switch process.Role {
 	case Controller:
-		return append(
-			arguments,
-			"--credentials",
-			process.Name,
-			"--data-dir",
-			process.DataDirectory,
-			"--api-address",
-			process.Address.String(),
-			"--peer-address",
-			process.PeerAddress.String(),
-			"--feed-address",
-			process.FeedAddress.String(),
-		)
+		return append(arguments, "--credentials", process.Name, "--data-dir", process.DataDirectory,
+			"--api-address", process.Address.String(), "--peer-address", process.PeerAddress.String(),
+			"--feed-address", process.FeedAddress.String())
 	case Frontend:
-		return slices.Concat(
-			arguments,
-			replicaArguments,
-			[]string{"--session-address", process.Address.String(), "--feed-address", process.FeedAddress.String()},
-		)
+		return slices.Concat(arguments, replicaArguments, []string{
+			"--session-address", process.Address.String(), "--feed-address", process.FeedAddress.String(),
+		})
 	case Gateway:
 		return slices.Concat(arguments, replicaArguments, []string{"--underlay-address", process.Address.String()})
 	default:
