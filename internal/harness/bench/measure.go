@@ -17,7 +17,6 @@ import (
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/target"
 	"fathom.example/fathom/internal/harness/bench/workload"
-	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/history"
 )
@@ -247,9 +246,8 @@ func (r *runner) findExitedProcesses() (errs []error) {
 		return nil
 	}
 	for _, process := range r.cluster.Processes {
-		if state, _ := r.cluster.GetState(process.Name); state == devcluster.Stopped {
-			errs = append(errs, fmt.Errorf("%s exited by itself; see %s", process.Name,
-				r.cluster.GetLogPath(process.Name)), r.cluster.Start(process.Name))
+		if err := r.cluster.CheckAlive(process.Name); err != nil {
+			errs = append(errs, err, r.cluster.Start(process.Name))
 		}
 	}
 	return errs

@@ -64,6 +64,17 @@ func (c *Cluster) GetState(name string) (state State, pid int) {
 	}
 }
 
+// CheckAlive returns an error for each stopped process among names, none of which the caller has stopped.
+func (c *Cluster) CheckAlive(names ...string) error {
+	var errs []error
+	for _, name := range names {
+		if state, _ := c.GetState(name); state == Stopped {
+			errs = append(errs, fmt.Errorf("%s exited by itself; see %s", name, c.GetLogPath(name)))
+		}
+	}
+	return errors.Join(errs...)
+}
+
 func readProcessStat(pid int) (procfs.ProcStat, error) {
 	process, err := procfs.NewProc(pid)
 	if err != nil {

@@ -162,7 +162,9 @@ func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, e
 		err = i.applyToHosts(ctx, fault)
 		entry.UndoTime = history.Now()
 	} else {
-		err = i.applyToProcesses(ctx, fault, names, &entry)
+		// Undoing a fault starts its targets, after which an earlier crash would go unnoticed.
+		exitErr := i.Cluster.CheckAlive(names...)
+		err = errors.Join(exitErr, i.applyToProcesses(ctx, fault, names, &entry))
 	}
 	entry.EndTime = history.Now()
 	if err != nil {
