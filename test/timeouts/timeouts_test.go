@@ -45,7 +45,7 @@ var relations = []struct{ shorter, longer, reason string }{
 		"a host remembers a departed port for as long as its packets can be in transit"},
 	{"frontend/core.heartbeatInterval + frontend/core.TickInterval", "frontend/core.silenceTimeout",
 		"an idle session must not appear silent"},
-	{"frontend/core.silenceTimeout", "controller/server.reconnectTime",
+	{"frontend/core.silenceTimeout", "controller/server.reconnectTimeout",
 		"a wait must not give up on a host that is about to leave a silent frontend"},
 	{"frontend.hostConfirmationTimeout", "controller/server.queryTimeout",
 		"a frontend answers for a silent host before the controller stops waiting"},
