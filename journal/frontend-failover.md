@@ -47,12 +47,37 @@ process's 20,000 files. Eighteen frontends could then not hold 200,000 hosts.
 | Case | Before | Change | After |
 |---|---|---|---|
 | The controllers hear a frontend, but its path to the hosts has a delay, has 5% loss, or is cut | Worst p99 of boot 539, 676, 559 ms | Each frontend reports its share of late acknowledgements, and an outlier is treated as failed | 426, 46, 89 ms |
-| A zone receives nothing, but can send | Detected after about 900 ms, once the TCP windows were full | No heartbeats on a link that delivers none | See below |
-| A zone's gateways fail with its frontends | Four packets of sparse flows were lost after more than 1.5 s, which the checker reports as violations. Their hosts were among the last to be called. | The failed gateways are announced to all those hosts at once, ahead of the calls | See below |
+| A zone receives nothing, but can send | Detected after about 900 ms, once the TCP windows were full | No heartbeats on a link that delivers none | With the same seed, the worst boot p99 of that fault fell from 1,135 to 501 ms |
+| A zone's gateways fail with its frontends | Four packets of sparse flows were lost after more than 1.5 s, which the checker reports as violations. Their hosts were among the last to be called. | The failed gateways are announced to all those hosts at once, ahead of the calls | No violation with that seed, but also none with the previous change alone |
 
 The first row is one run each of `faulty-frontend.yaml --scale 0.02`. In the second run the frontend had not got all its hosts back before some faults, which flatters it.
 
 The outlier rule was first too eager: while 200,000 hosts connected, it emptied seven of 18 frontends. It now ignores a frontend for 20 s after its start and while it
 accepts many sessions.
 
-The simulator no longer paces its hosts' dials ([host-reconnection.md](host-reconnection.md)).
+## Overload
+
+Loading 2,000,000 ports into 18 frontends of two cores, with 11,100 hosts each, left them 52 s behind, and they did not recover in three idle minutes. Fast failover
+fed that: members replaced their links 2,561 times, and every host of a stale or late frontend made handshakes with others. These changes were made together:
+
+| Change | Why |
+|---|---|
+| A member that stalls twice in 5 s multiplies its link timeouts by 40. A source that sends a backlog is not late. | A new link repeats data and works no better. |
+| No calls while most frontends are unhealthy | The rest could not take the hosts. |
+| A frontend that is behind although it gets fresh offers does not send its hosts searching, unless all its peers serve. At 2 s it closes new connections before TLS. | At an estimated 1 ms per handshake, one round of searches costs each frontend 11 s. |
+| Hosts allow a stale or late frontend 10 s of silence, and until then leave only for a fresh one. | Late heartbeats started the same searches. |
+
+Four frontends on one core, with 16,000 hosts and 800,000 ports, one run each: the load settled in 38 s instead of 61, and the boot p99 afterwards was 243 ms instead of
+2,687. The newer build also paces versions and heartbeats by load. The older build recovered too, so this did not reproduce the permanent collapse.
+
+## Other results
+
+One run each, and all invalid for late packets. The simulator no longer paces its hosts' dials.
+
+| Run | Result |
+|---|---|
+| `faulty-zone.yaml --scale 0.02` at `7f14ceb`, 8 cores | No violation. Worst p99 of boot, revocation and version: 462, 359 and 528 ms, except for a delay of 200 ms, with 935, 496 and 1,192. Two earlier builds reached a boot p99 of 1,135 and 1,212 ms in partitions. |
+| 6,000 hosts on 8 cores, all frontends restarted | Every host connected after 2.3 s |
+| The same, all frontends cut off or paused for 8 s | 2.5 and 1.1 s after the end of the fault |
+| 20,000 hosts on 25 machines at `7f14ceb`, one zone paused for 200 ms | No call and no new session on the other frontends |
+| The same, paused for 15 s | Hosts connected after 2.6 s. Worst p99: boot 1,200 ms, version 1,486 ms, revocation infinite, because 28 probes never had a packet delivered. The two remaining gateways had two cores each and dropped 328,000 packets as overload. The checker counted 35,718 lost packets as violations; they were not traced one by one. |
