@@ -226,10 +226,9 @@ func (s *server) wakeLoops() {
 func (s *server) runTicker(ctx context.Context) {
 	dueAt := s.readClock() + core.TickInterval
 	for notify.Sleep(ctx, core.TickInterval) == nil {
-		staleness := s.follower.GetMinStaleness()
 		s.callExclusively(func() {
 			now := s.readClock()
-			s.core.ObservePressure(now, core.Pressure{TickDelay: now - dueAt, FeedLag: staleness})
+			s.core.ObservePressure(now, core.Pressure{TickDelay: now - dueAt, FeedLag: s.getFeedLag()})
 			s.core.Tick(now, s.getStalenessForHosts())
 			dueAt = s.readClock() + core.TickInterval
 		})

@@ -15,9 +15,17 @@ const (
 	toleratedStaleness = time.Second
 )
 
+// getFeedLag returns the staleness that overload causes. It is 0 during a partition or an outage of the controllers.
+func (s *server) getFeedLag() time.Duration {
+	if !s.follower.IsBehindSources() {
+		return 0
+	}
+	return s.follower.GetMinStaleness()
+}
+
 // checkAcceptsHosts saves the handshakes of hosts that a lagging replica would refuse for being ahead of it.
 func (s *server) checkAcceptsHosts() error {
-	if s.follower.IsBehindSources() && s.follower.GetMinStaleness() > maxAcceptingLag {
+	if s.getFeedLag() > maxAcceptingLag {
 		return errors.New("the frontend is behind the feed")
 	}
 	return s.follower.CheckReadiness()
