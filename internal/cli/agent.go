@@ -65,9 +65,7 @@ func newAgentStatusCommand() *cobra.Command {
 				},
 				output.Table{Title: "Gateways", List: "gateways", Columns: "address in_use failed"},
 				countersTable,
-			)(
-				agent.GetStatus(ctx, &agentv1.GetStatusRequest{}),
-			)
+			)(agent.GetStatus(ctx, &agentv1.GetStatusRequest{}))
 		},
 	)
 }

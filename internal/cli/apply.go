@@ -31,6 +31,8 @@ type tenantReader struct {
 	writer
 	ignoresConcurrentWrites bool
 	isForced                bool
+	// omitsPorts is set if the ports, which may be many, are not needed.
+	omitsPorts bool
 }
 
 func (r *tenantReader) addIgnoreWritesFlag() {
@@ -42,16 +44,15 @@ func (r *tenantReader) addIgnoreWritesFlag() {
 	)
 }
 
-// readTenant returns the tenant, read first, and then its resources. It omits the
-// ports, which may be many, unless includesPorts is set.
-func (r *tenantReader) readTenant(ctx context.Context, includesPorts bool) (*fathomv1.Tenant, *manifest.Manifest, error) {
+// readTenant returns the tenant, read first, and then its resources.
+func (r *tenantReader) readTenant(ctx context.Context) (*fathomv1.Tenant, *manifest.Manifest, error) {
 	tenant, err := r.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: r.tenant})
 	if err != nil {
 		return nil, nil, err
 	}
 	lists := []pageResponse{nil, nil, nil, &fathomv1.ListPortsResponse{}}
 	fetchers := []pageFunc{r.fetchSubnets, r.fetchRules, r.fetchRoutes}
-	if includesPorts {
+	if !r.omitsPorts {
 		fetchers = append(fetchers, r.fetchPorts)
 	}
 	for i, fetch := range fetchers {
@@ -65,12 +66,9 @@ func (r *tenantReader) readTenant(ctx context.Context, includesPorts bool) (*fat
 }
 
 // readConsistently is readTenant, repeated until the tenant's version is the same before and after.
-func (r *tenantReader) readConsistently(
-	ctx context.Context,
-	includesPorts bool,
-) (*fathomv1.Tenant, *manifest.Manifest, error) {
+func (r *tenantReader) readConsistently(ctx context.Context) (*fathomv1.Tenant, *manifest.Manifest, error) {
 	for range maxConflictAttemptCount {
-		before, content, err := r.readTenant(ctx, includesPorts)
+		before, content, err := r.readTenant(ctx)
 		if err != nil || r.ignoresConcurrentWrites {
 			return before, content, err
 		}
@@ -94,7 +92,7 @@ func newTenantExportCommand() *cobra.Command {
 		"Print a tenant in the format of `fathom apply`",
 		func(ctx context.Context, arguments []string) error {
 			r.tenant = arguments[0]
-			_, content, err := r.readConsistently(ctx, true)
+			_, content, err := r.readConsistently(ctx)
 			if err != nil {
 				return err
 			}
@@ -166,7 +164,8 @@ func (s *session) readManifest(path string) (*manifest.Manifest, error) {
 }
 
 func (r *tenantReader) applyManifest(ctx context.Context, desired *manifest.Manifest) error {
-	tenant, current, err := r.readConsistently(ctx, desired.Ports != nil)
+	r.omitsPorts = desired.Ports == nil
+	tenant, current, err := r.readConsistently(ctx)
 	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
 		if r.requestID != "" {
 			return exitError{fmt.Errorf("outcome unknown: %w", err), ExitOutcomeUnknown}

@@ -19,7 +19,7 @@ func newAuditCommand() *cobra.Command {
 		func(ctx context.Context, size uint32, token string) (pageResponse, error) {
 			return s.client.ListAuditRecords(ctx, s.makeListRequest(size, token))
 		})
-	s.addTenantFlag(list, true)
+	s.addRequiredTenantFlag(list)
 	return newGroupCommand("audit", "Inspect the audit log", list, newAuditExportCommand())
 }
 

@@ -31,7 +31,8 @@ func newCertificateIssueCommand() *cobra.Command {
 		func(ctx context.Context, arguments []string) error {
 			if _, err := os.Stat(filepath.Join(directory, auth.CertificateFile)); err == nil {
 				return newUsageError(
-					"--credentials %q: the directory already holds a certificate; use 'fathom certificate renew'",
+					"--credentials %q: the directory already holds a certificate; "+
+						"use 'fathom certificate renew', or remove a revoked one",
 					directory,
 				)
 			}

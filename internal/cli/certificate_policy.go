@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,11 +20,8 @@ func newCertificateStatusCommand() *cobra.Command {
 	s := &session{}
 	return s.newCommand("status", "Show the earliest expiry, the revocations, and what blocks a replacement of the CA",
 		func(ctx context.Context, _ []string) error {
-			return s.printResponse(
-				certificateStatusTable,
-			)(
-				s.client.GetCertificateStatus(ctx, &fathomv1.GetCertificateStatusRequest{}),
-			)
+			request := &fathomv1.GetCertificateStatusRequest{}
+			return s.printResponse(certificateStatusTable)(s.client.GetCertificateStatus(ctx, request))
 		})
 }
 
@@ -100,10 +95,8 @@ func (s *session) advanceAuthority(ctx context.Context, step string) error {
 		return err
 	}
 	change := &fathomv1.UpdateCertificatePolicyRequest_AuthorityStep{AuthorityStep: step}
-	if _, err := s.client.UpdateCertificatePolicy(
-		ctx,
-		&fathomv1.UpdateCertificatePolicyRequest{RequestId: s.requestID, Change: change},
-	); err != nil {
+	request := &fathomv1.UpdateCertificatePolicyRequest{RequestId: s.requestID, Change: change}
+	if _, err := s.client.UpdateCertificatePolicy(ctx, request); err != nil {
 		return err
 	}
 	return s.printResponse(output.Table{Columns: "version next_step"})(s.refreshAuthorities(ctx))
@@ -116,10 +109,7 @@ func (s *session) refreshAuthorities(ctx context.Context) (*fathomv1.Certificate
 	if err != nil || status.CaCertificate == s.client.Config().CACertificate {
 		return status, err
 	}
-	if err := client.ReplaceCACertificate(
-		cmp.Or(s.configPath, os.Getenv(client.ConfigVariable)),
-		status.CaCertificate,
-	); err != nil {
+	if err := client.ReplaceCACertificate(s.configPath, status.CaCertificate); err != nil {
 		return nil, err
 	}
 	s.client.Close()

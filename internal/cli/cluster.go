@@ -2,25 +2,17 @@ package cli
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"math"
 	"net/netip"
-	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	fathomv1 "fathom.example/fathom/api/fathom/v1"
-	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/model/input"
-	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/geneve"
 )
 
@@ -38,20 +30,6 @@ func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Create, resize, back up and repair the controller cluster",
 		newClusterInitCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(),
 		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterRecoverCommand())
-}
-
-// newOfflineCommand is newCommand for a command that uses only local files.
-func (s *session) newOfflineCommand(use, short string, run runFunc) *cobra.Command {
-	command := &cobra.Command{
-		Use: use, Short: short, Args: checkArguments,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			s.stdout = command.OutOrStdout()
-			return run(command.Context(), arguments)
-		},
-	}
-	s.flags = command.Flags()
-	s.addOutputFlag(command)
-	return command
 }
 
 func parseControllers(specifications []string) ([]bootstrap.Controller, error) {
@@ -138,170 +116,6 @@ func newClusterInitCommand() *cobra.Command {
 	addDecimalFlag(s.flags, &tenantShardCount, "tenant-shards", "number of tenant shards; it cannot change later")
 	requireFlags(command, "dir", "controller")
 	return command
-}
-
-// controllerAddition holds the flags of a command that adds a controller.
-type controllerAddition struct {
-	*session
-	sourceDirectory, credentialsDirectory string
-}
-
-func (a *controllerAddition) addFlags(command *cobra.Command) {
-	command.Long = command.Short + ".\n\nThe new controller is given as " + controllerSyntax + ".\n" +
-		"Start it with the written credentials and an empty data directory. Shards then move to it."
-	a.flags.StringVar(&a.sourceDirectory, "from", "", "credentials `directory` of any existing controller")
-	a.flags.StringVar(
-		&a.credentialsDirectory,
-		"credentials",
-		"",
-		"`directory` to write the new controller's credentials to",
-	)
-	requireFlags(command, "from", "credentials")
-}
-
-// addController writes the new controller's credentials, removes replacedName unless it is empty, and adds the controller.
-func (a *controllerAddition) addController(ctx context.Context, specification, replacedName string) error {
-	controllers, err := parseControllers([]string{specification})
-	if err != nil {
-		return err
-	}
-	controller := controllers[0]
-	if err := a.writeCredentials(ctx, controller); err != nil {
-		return err
-	}
-	if replacedName != "" {
-		if err := a.removeController(ctx, replacedName); err != nil {
-			return err
-		}
-	}
-	if _, err := a.client.AddController(
-		ctx,
-		&fathomv1.AddControllerRequest{Name: controller.Name, PeerAddress: controller.PeerAddress.String()},
-	); err != nil {
-		if replacedName != "" {
-			// The command as a whole had an effect, whatever the outcome of this call.
-			return exitError{
-				fmt.Errorf("%s is removed; finish with 'fathom cluster add': %w", replacedName, err),
-				ExitFailure,
-			}
-		}
-		return err
-	}
-	return a.printObject(describeController(controller, a.credentialsDirectory), output.Table{Columns: controllerColumns})
-}
-
-// checkAuthority returns an error if the cluster could refuse the certificate that authority issues to a controller.
-func (a *controllerAddition) checkAuthority(ctx context.Context, authority *auth.Authority, name string) error {
-	status, err := a.client.GetCertificateStatus(ctx, &fathomv1.GetCertificateStatusRequest{})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		// A cluster with a controller of the first release has no certificate policy.
-		return nil
-	}
-	if err != nil || status.Version <= authority.GetPolicy().Version {
-		return err
-	}
-	isRevoked := slices.Contains(status.Revoked, auth.Identity{Role: auth.RoleController, Name: name}.String())
-	if isRevoked || status.CaCertificate != string(authority.EncodePEM()) {
-		return fmt.Errorf("--from %q: the directory predates a change of the CA or a revocation of %s; "+
-			"copy the credentials directory of a running controller", a.sourceDirectory, name)
-	}
-	return nil
-}
-
-func (a *controllerAddition) writeCredentials(ctx context.Context, controller bootstrap.Controller) error {
-	authority, err := auth.LoadAuthority(a.sourceDirectory)
-	if err != nil {
-		return err
-	}
-	file, err := bootstrap.LoadFile(filepath.Join(a.sourceDirectory, bootstrap.FileName))
-	if err != nil {
-		return err
-	}
-	// A repeated command may replace its own output, but no other process's.
-	if _, err := os.Stat(filepath.Join(a.credentialsDirectory, auth.CertificateFile)); err == nil {
-		existing, err := auth.LoadCredentials(a.credentialsDirectory, auth.RoleController)
-		if err != nil ||
-			existing.Identity() != (auth.Identity{ClusterID: file.ClusterID, Role: auth.RoleController, Name: controller.Name}) {
-			return newUsageError(
-				"--credentials %q: the directory holds another process's certificate",
-				a.credentialsDirectory,
-			)
-		}
-	}
-	if err := a.checkAuthority(ctx, authority, controller.Name); err != nil {
-		return newNotSavedError(err)
-	}
-	return file.WriteControllerDirectory(a.credentialsDirectory, authority, controller)
-}
-
-func newClusterAddCommand() *cobra.Command {
-	addition := &controllerAddition{session: &session{}}
-	command := addition.newCommand(
-		"add NAME=IP[:PORT]",
-		"Add a controller while the cluster serves",
-		func(ctx context.Context, arguments []string) error {
-			return addition.addController(ctx, arguments[0], "")
-		},
-	)
-	addition.addFlags(command)
-	return command
-}
-
-func newClusterReplaceCommand() *cobra.Command {
-	addition := &controllerAddition{session: &session{}}
-	command := addition.newCommand(
-		"replace OLD_NAME NAME=IP[:PORT]",
-		"Remove a controller and add another",
-		func(ctx context.Context, arguments []string) error {
-			return addition.addController(ctx, arguments[1], arguments[0])
-		},
-	)
-	addition.addFlags(command)
-	return command
-}
-
-func newClusterRemoveCommand() *cobra.Command {
-	s := &session{}
-	command := s.newCommand(
-		"remove NAME",
-		"Remove a controller while the cluster serves",
-		func(ctx context.Context, arguments []string) error {
-			if err := s.removeController(ctx, arguments[0]); err != nil {
-				return err
-			}
-			return s.printObject(output.Object{"removed": arguments[0]}, output.Table{Columns: "removed"})
-		},
-	)
-	command.Long = command.Short + ".\n\nThe command returns when the controller's shards have moved to the others. Stop the controller afterwards."
-	return command
-}
-
-// removeController outlasts the default timeout of one call while the controller's shards are moving.
-func (s *session) removeController(ctx context.Context, name string) error {
-	findController := func() (*fathomv1.Controller, error) {
-		status, err := s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
-		for _, controller := range status.GetControllers() {
-			if controller.Name == name {
-				return controller, nil
-			}
-		}
-		return nil, err
-	}
-	// If the cluster is unavailable, the removal says so.
-	initial, _ := findController()
-	for {
-		_, err := s.client.RemoveController(ctx, &fathomv1.RemoveControllerRequest{Name: name})
-		if err == nil || initial == nil {
-			return err
-		}
-		current, statusErr := findController()
-		if current == nil && statusErr == nil {
-			return nil
-		}
-		if !current.GetLeaving() || errors.Is(err, client.ErrNotSaved) || s.flags.Changed("timeout") {
-			return err
-		}
-	}
 }
 
 func addUnderlayMTUFlag(flags *pflag.FlagSet, mtu *int) {

@@ -36,8 +36,10 @@ func newClusterBackupCommand() *cobra.Command {
 			)
 		},
 	)
-	command.Long = command.Short + ".\n\nIt holds every write acknowledged before the command, and the packet keys.\n" +
-		"A restore also needs a controller's credentials directory, which the backup does not hold."
+	command.Long = command.Short + ".\n\nIt holds every write acknowledged before the command, the packet keys\n" +
+		"and, once the CA has been replaced, its key. " +
+		"A restore also needs a controller's credentials\n" +
+		"directory, which the backup does not hold."
 	command.ValidArgsFunction = nil
 	return command
 }

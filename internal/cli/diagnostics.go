@@ -47,7 +47,7 @@ func newTraceCommand() *cobra.Command {
 
 // addPacketFlags adds the flags that describe a packet's ends.
 func (s *session) addPacketFlags(command *cobra.Command, from, to *string, port *uint32) {
-	s.addTenantFlag(command, true)
+	s.addRequiredTenantFlag(command)
 	s.flags.StringVar(from, "from", "", "`name` of the sending port")
 	s.flags.StringVar(to, "to", "", "destination `address` or port name")
 	addDecimalFlag(s.flags, port, "port", "TCP or UDP destination port")
@@ -63,7 +63,7 @@ func newFlowCommand() *cobra.Command {
 		return s.printResponse(output.Table{List: "flows", Columns: flowColumns}, output.Table{Columns: "total_count staleness_ms incomplete unresponsive"})(
 			s.client.ListFlows(ctx, request))
 	})
-	s.addTenantFlag(list, false)
+	s.addTenantFlag(list)
 	s.addHostFlag(list, &request.Host, "list only flows of the host with this `name`")
 	s.flags.StringVar(&request.Port, "port", "", "list only flows of the port with this `name`; needs --tenant")
 	addDecimalFlag(s.flags, &request.Limit, "limit", "highest number of flows to list (default 500)")
@@ -76,6 +76,6 @@ func newDropCommand() *cobra.Command {
 		return s.printResponse(output.Table{List: "counters", Columns: dropColumns}, output.Table{Columns: "staleness_ms incomplete unresponsive"})(
 			s.client.ListDropCounters(ctx, &fathomv1.ListDropCountersRequest{Tenant: s.tenant}))
 	})
-	s.addTenantFlag(list, false)
+	s.addTenantFlag(list)
 	return newGroupCommand("drop", "Inspect dropped packets", list)
 }

@@ -23,7 +23,7 @@ import (
 
 const underlayAddressUsage = "`IP:PORT` of the agent's Geneve socket"
 
-// pendingKeyFile holds the key of an unfinished enrolment, so that a retry sends the same request.
+// pendingKeyFile holds the key of an unfinished enrollment, so that a retry sends the same request.
 const pendingKeyFile = "pending.key"
 
 func newHostEnrollCommand() *cobra.Command {

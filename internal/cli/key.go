@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -55,42 +56,34 @@ func newKeyRotateCommand() *cobra.Command {
 
 func (s *session) rotatePacketKey(ctx context.Context) error {
 	deadline := time.Now().Add(s.timeout)
+	printStatus := s.printResponse(keyStatusTable)
 	for isFinished := false; ; {
 		status, err := s.client.GetPacketKeyStatus(ctx, &fathomv1.GetPacketKeyStatusRequest{})
 		if err != nil || isFinished {
-			return s.printResponse(keyStatusTable)(status, err)
+			return printStatus(status, err)
 		}
 		switch {
 		case status.GetBlockingHostCount() == 0 && len(status.GetBlockingGateways()) == 0:
-			_, err = s.client.AdvancePacketKeyRotation(
-				ctx,
-				&fathomv1.AdvancePacketKeyRotationRequest{Step: status.GetNextStep()},
-			)
+			err = s.advanceKeyRotation(ctx, status.GetNextStep())
 			isFinished = status.GetNextStep() == lastKeyStep
-			if err != nil {
-				// Earlier steps may have been saved, and the command has no request ID to repeat.
-				err = exitError{
-					fmt.Errorf("step %q failed; see 'fathom key status': %w", status.GetNextStep(), err),
-					ExitFailure,
-				}
-			}
 		case time.Now().Before(deadline):
 			err = notify.Sleep(ctx, keyPollInterval)
 		default:
-			if err = s.printResponse(keyStatusTable)(status, nil); err == nil {
-				err = exitError{
-					fmt.Errorf(
-						"step %q is blocked by %d hosts and %d gateways",
-						status.GetNextStep(),
-						status.GetBlockingHostCount(),
-						len(status.GetBlockingGateways()),
-					),
-					ExitHostsPending,
-				}
-			}
+			blocked := fmt.Errorf("step %q is blocked by %d hosts and %d gateways",
+				status.GetNextStep(), status.GetBlockingHostCount(), len(status.GetBlockingGateways()))
+			return cmp.Or[error](printStatus(status, nil), exitError{blocked, ExitHostsPending})
 		}
 		if err != nil {
 			return err
 		}
 	}
+}
+
+func (s *session) advanceKeyRotation(ctx context.Context, step string) error {
+	_, err := s.client.AdvancePacketKeyRotation(ctx, &fathomv1.AdvancePacketKeyRotationRequest{Step: step})
+	if err != nil {
+		// Earlier steps may have been saved, and the command has no request ID to repeat.
+		return exitError{fmt.Errorf("step %q failed; see 'fathom key status': %w", step, err), ExitFailure}
+	}
+	return nil
 }

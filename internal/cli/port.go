@@ -152,8 +152,9 @@ func newPortDeleteCommand() *cobra.Command {
 func newPortListCommand() *cobra.Command {
 	s := &session{}
 	var host string
-	command := portKind.newListCommand(s, false)
-	command.Short = "List a tenant's ports, or a host's ports with their attachment state"
+	const summary = "List a tenant's ports, or a host's ports with their attachment state"
+	command := s.newListCommand(summary, portKind.getListTable(), s.fetchPorts)
+	s.addTenantFlag(command)
 	s.addHostFlag(command, &host, "`name` of the host (operators only)")
 	command.MarkFlagsOneRequired("tenant", "host")
 	command.MarkFlagsMutuallyExclusive("host", "page-size")

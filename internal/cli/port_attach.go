@@ -46,10 +46,7 @@ func newPortDetachCommand() *cobra.Command {
 	s := &session{}
 	return s.newLocalCommand("detach PORT_ID", "Disconnect a port from its device, through the local agent",
 		func(ctx context.Context, agent agentv1connect.AgentServiceClient, portID uint64) error {
-			return s.printResponse(
-				output.Table{Columns: "port_id state"},
-			)(
-				agent.DetachPort(ctx, &agentv1.DetachPortRequest{PortId: portID}),
-			)
+			request := &agentv1.DetachPortRequest{PortId: portID}
+			return s.printResponse(output.Table{Columns: "port_id state"})(agent.DetachPort(ctx, request))
 		})
 }

@@ -31,18 +31,19 @@ func (k resourceKind) newGetCommand() *cobra.Command {
 		request := &fathomv1.GetRequest{Tenant: s.tenant, Name: arguments[0]}
 		return s.printResponse(output.Table{Columns: k.columns})(k.get(s, ctx, request))
 	})
-	s.addTenantFlag(command, true)
+	s.addRequiredTenantFlag(command)
 	command.ValidArgsFunction = s.completeNames(k.getListField(), k.bindFetch(s))
 	return command
 }
 
-func (k resourceKind) newListCommand(s *session, isTenantRequired bool) *cobra.Command {
-	command := s.newListCommand(
-		"List a tenant's "+k.getListField(),
-		output.Table{List: k.getListField(), Columns: k.columns},
-		k.bindFetch(s),
-	)
-	s.addTenantFlag(command, isTenantRequired)
+func (k resourceKind) getListTable() output.Table {
+	return output.Table{List: k.getListField(), Columns: k.columns}
+}
+
+func (k resourceKind) newListCommand() *cobra.Command {
+	s := &session{}
+	command := s.newListCommand("List a tenant's "+k.getListField(), k.getListTable(), k.bindFetch(s))
+	s.addRequiredTenantFlag(command)
 	return command
 }
 
@@ -53,7 +54,7 @@ func (k resourceKind) newWriteCommand(
 	build func(name string) (*fathomv1.Operation, error),
 ) *cobra.Command {
 	command := w.newWriteCommand(verb+" NAME", short, k.columns, build)
-	w.addTenantFlag(command, true)
+	w.addRequiredTenantFlag(command)
 	if verb != "create" {
 		command.ValidArgsFunction = w.completeNames(k.getListField(), k.bindFetch(&w.session))
 	}

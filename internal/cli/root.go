@@ -10,9 +10,10 @@ import (
 // NewRootCommand returns the fathom command with all subcommands.
 func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "fathom",
-		Short:         "Private tenant networks: daemons, client commands and a local cluster",
-		Long:          "Fathom runs private tenant networks. Client commands read the endpoints, CA and\ntoken from --config or $FATHOM_CONFIG.\n\n" + exitCodeHelp,
+		Use:   "fathom",
+		Short: "Private tenant networks: daemons, client commands and a local cluster",
+		Long: "Fathom runs private tenant networks. Client commands read the endpoints, CA and\n" +
+			"token from --config or $FATHOM_CONFIG.\n\n" + exitCodeHelp,
 		Version:       getBuildVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,

@@ -49,7 +49,7 @@ func newRouteCommand() *cobra.Command {
 		update,
 		deletion,
 		routeKind.newGetCommand(),
-		routeKind.newListCommand(&session{}, true),
+		routeKind.newListCommand(),
 	)
 }
 

@@ -37,7 +37,7 @@ func newRuleCommand() *cobra.Command {
 		newRuleUpdateCommand(),
 		deletion,
 		ruleKind.newGetCommand(),
-		ruleKind.newListCommand(&session{}, true),
+		ruleKind.newListCommand(),
 	)
 }
 
@@ -87,22 +87,14 @@ func newRuleCreateCommand() *cobra.Command {
 
 func newRuleUpdateCommand() *cobra.Command {
 	fields := []flagField{
-		{
-			"direction",
-			"direction",
-			false,
-		},
-		{"action", "action", false},
-		{"priority", "priority", true},
-		{"protocol", "protocol", true},
-		{
-			"ports",
-			"ports",
-			true,
-		},
-		{"remote-prefix", "remote_prefixes", true},
-		{"remote-tag", "remote_tags", true},
-		{"target-tag", "target_tags", true},
+		{flag: "direction", field: "direction"},
+		{flag: "action", field: "action"},
+		{flag: "priority", field: "priority", isClearable: true},
+		{flag: "protocol", field: "protocol", isClearable: true},
+		{flag: "ports", field: "ports", isClearable: true},
+		{flag: "remote-prefix", field: "remote_prefixes", isClearable: true},
+		{flag: "remote-tag", field: "remote_tags", isClearable: true},
+		{flag: "target-tag", field: "target_tags", isClearable: true},
 	}
 	w := &writer{}
 	rule := &fathomv1.FirewallRule{Priority: new(uint32)}

@@ -61,6 +61,20 @@ func (s *session) newCommand(use, short string, run runFunc) *cobra.Command {
 	return command
 }
 
+// newOfflineCommand is newCommand for a command that uses only local files.
+func (s *session) newOfflineCommand(use, short string, run runFunc) *cobra.Command {
+	command := &cobra.Command{
+		Use: use, Short: short, Args: checkArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
+			s.stdout = command.OutOrStdout()
+			return run(command.Context(), arguments)
+		},
+	}
+	s.flags = command.Flags()
+	s.addOutputFlag(command)
+	return command
+}
+
 func (s *session) addOutputFlag(command *cobra.Command) {
 	s.format = "table"
 	command.Flags().VarP(&s.format, "output", "o", "output format: table or json")
@@ -123,12 +137,14 @@ func (s *session) getConfigDirectory() string {
 	return filepath.Dir(cmp.Or(s.configPath, os.Getenv(client.ConfigVariable)))
 }
 
-func (s *session) addTenantFlag(command *cobra.Command, isRequired bool) {
+func (s *session) addTenantFlag(command *cobra.Command) {
 	s.flags.StringVarP(&s.tenant, "tenant", "t", "", "tenant `name`")
 	s.completeFlag(command, "tenant", "tenants", s.fetchTenants)
-	if isRequired {
-		requireFlags(command, "tenant")
-	}
+}
+
+func (s *session) addRequiredTenantFlag(command *cobra.Command) {
+	s.addTenantFlag(command)
+	requireFlags(command, "tenant")
 }
 
 func (s *session) addRequestIDFlag() {

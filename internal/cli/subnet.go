@@ -20,7 +20,7 @@ var subnetKind = resourceKind{
 
 func newSubnetCommand() *cobra.Command {
 	return newGroupCommand("subnet", "Manage subnets", newSubnetCreateCommand(), newSubnetUpdateCommand(),
-		newSubnetDeleteCommand(), subnetKind.newGetCommand(), subnetKind.newListCommand(&session{}, true))
+		newSubnetDeleteCommand(), subnetKind.newGetCommand(), subnetKind.newListCommand())
 }
 
 func (s *session) addSubnetFlags(prefix *string, dnsServers *[]string, searchDomain *string) {

@@ -143,8 +143,8 @@ func newQuotaCommand() *cobra.Command {
 	get := s.newCommand("get", "Show a tenant's quotas", func(ctx context.Context, _ []string) error {
 		return s.printTenant(ctx, s.tenant, quotaColumns)
 	})
-	s.addTenantFlag(get, true)
+	s.addRequiredTenantFlag(get)
 	update := w.newQuotaWriteCommand("update")
-	w.addTenantFlag(update, true)
+	w.addRequiredTenantFlag(update)
 	return newGroupCommand("quota", "Manage per-tenant quotas and rate limits", get, update)
 }

@@ -78,7 +78,7 @@ func newTokenCreateCommand() *cobra.Command {
 		},
 	)
 	s.addRequestIDFlag()
-	s.addTenantFlag(command, false)
+	s.addTenantFlag(command)
 	s.flags.BoolVar(&isOperator, "operator", false, "grant access to every tenant and to hosts")
 	s.flags.StringVar(
 		&newConfigPath,

@@ -165,7 +165,7 @@ func newWaitCommand() *cobra.Command {
 			return cmp.Or(w.printObject(object, output.Table{Columns: waitColumns}), waitErr)
 		},
 	)
-	w.addTenantFlag(command, true)
+	w.addRequiredTenantFlag(command)
 	w.flags.Lookup("timeout").Usage = "limit on the wait; 0s reports the current state"
 	addDecimalFlag(w.flags, &request.Version, "version", "tenant version (default the current one)")
 	w.flags.StringSliceVar(&request.Ports, "port", nil, "wait only for the gateways and the hosts of these ports")

@@ -32,17 +32,13 @@ func newControllerCommand() *cobra.Command {
 		"Run one controller node",
 		auth.RoleController,
 		func(ctx context.Context, shared process) (err error) {
-			for flagName, address := range map[string]string{"api-address": config.APIAddress, "peer-address": config.PeerAddress, "feed-address": config.FeedAddress} {
-				if parsed, err := netip.ParseAddrPort(
-					address,
-				); err != nil || parsed.Port() == 0 ||
-					parsed.Addr().IsUnspecified() {
-					return fmt.Errorf(
-						"%s %q: expected the IP:PORT at which other machines reach this one",
-						flagName,
-						address,
-					)
-				}
+			err = cmp.Or(
+				checkAdvertisedAddress("api-address", config.APIAddress),
+				checkAdvertisedAddress("peer-address", config.PeerAddress),
+				checkAdvertisedAddress("feed-address", config.FeedAddress),
+			)
+			if err != nil {
+				return err
 			}
 			daemon.SetDefaultGCPercent(controllerGCPercent)
 			config.Credentials = shared.Credentials
@@ -87,4 +83,12 @@ func newControllerCommand() *cobra.Command {
 	)
 	cliflag.MarkRequired(command, "data-dir", "api-address", "peer-address", "feed-address")
 	return command
+}
+
+func checkAdvertisedAddress(flagName, address string) error {
+	parsed, err := netip.ParseAddrPort(address)
+	if err != nil || parsed.Port() == 0 || parsed.Addr().IsUnspecified() {
+		return fmt.Errorf("%s %q: expected the IP:PORT at which other machines reach this one", flagName, address)
+	}
+	return nil
 }

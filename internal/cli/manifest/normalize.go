@@ -84,15 +84,15 @@ func (r Rule) toMessage() *fathomv1.FirewallRule {
 
 func convertRule(r *fathomv1.FirewallRule) Rule {
 	return Rule{
-		r.Name,
-		r.Direction,
-		r.Action,
-		(*decimal)(r.Priority),
-		protocolName(r.Protocol),
-		r.Ports,
-		r.RemotePrefixes,
-		r.RemoteTags,
-		r.TargetTags,
+		Name:           r.Name,
+		Direction:      r.Direction,
+		Action:         r.Action,
+		Priority:       (*decimal)(r.Priority),
+		Protocol:       protocolName(r.Protocol),
+		Ports:          r.Ports,
+		RemotePrefixes: r.RemotePrefixes,
+		RemoteTags:     r.RemoteTags,
+		TargetTags:     r.TargetTags,
 	}
 }
 

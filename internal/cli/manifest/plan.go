@@ -114,11 +114,11 @@ func compareSections[T resource[T]](
 		if exists && complete != nil {
 			element = complete(existing, element)
 		}
-		switch details := describeFields(existing, element, exists); {
-		case !exists:
+		if !exists {
+			details := describeFields(existing, element, newValues)
 			diff.created = append(diff.created, element)
 			plan.Differences = append(plan.Differences, Difference{"create", kind, element.getName(), details})
-		case details != "":
+		} else if details := describeFields(existing, element, oldAndNewValues); details != "" {
 			diff.updated = append(diff.updated, revision[T]{existing, element})
 			plan.Differences = append(plan.Differences, Difference{"update", kind, element.getName(), details})
 		}
@@ -132,8 +132,16 @@ func compareSections[T resource[T]](
 	return diff
 }
 
+// fieldDetail selects the values that describeFields shows.
+type fieldDetail uint8
+
+const (
+	newValues fieldDetail = iota
+	oldAndNewValues
+)
+
 // describeFields lists the fields, other than the name, that differ between two structs.
-func describeFields(before, after any, showsBefore bool) string {
+func describeFields(before, after any, detail fieldDetail) string {
 	format := func(value reflect.Value) string {
 		value = reflect.Indirect(value)
 		if !value.IsValid() {
@@ -149,7 +157,7 @@ func describeFields(before, after any, showsBefore bool) string {
 		if name == "name" || oldText == newText {
 			continue
 		}
-		if showsBefore {
+		if detail == oldAndNewValues {
 			newText = cmp.Or(oldText, "none") + " -> " + newText
 		}
 		details = append(details, name+": "+newText)
@@ -161,7 +169,8 @@ func (p *Plan) add(operation *fathomv1.Operation) { p.Operations = append(p.Oper
 
 func (p *Plan) releaseRoutes(routes sectionDiff[Route]) {
 	// An updated route is recreated, so that routes can exchange prefixes.
-	for _, route := range slices.Concat(routes.deleted, convertEach(routes.updated, func(r revision[Route]) Route { return r.current })) {
+	updated := convertEach(routes.updated, func(r revision[Route]) Route { return r.current })
+	for _, route := range slices.Concat(routes.deleted, updated) {
 		p.add(
 			&fathomv1.Operation{
 				Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: route.Name}},
@@ -171,7 +180,8 @@ func (p *Plan) releaseRoutes(routes sectionDiff[Route]) {
 }
 
 func (p *Plan) claimRoutes(routes sectionDiff[Route]) {
-	for _, route := range slices.Concat(routes.created, convertEach(routes.updated, func(r revision[Route]) Route { return r.desired })) {
+	updated := convertEach(routes.updated, func(r revision[Route]) Route { return r.desired })
+	for _, route := range slices.Concat(routes.created, updated) {
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{
 			CreateRoute: &fathomv1.Route{Name: route.Name, Prefix: route.Prefix, NextHop: route.NextHop},
 		}})
@@ -202,7 +212,7 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 			)
 		}
 		port.Host = update.current.Host
-		if describeFields(update.current, port, false) != "" {
+		if describeFields(update.current, port, oldAndNewValues) != "" {
 			p.add(port.buildUpdate(update.current))
 		}
 	}
@@ -216,10 +226,8 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 	for _, subnet := range subnets.deleted {
 		// A subnet that returns under another name is renamed, because ports may be using it.
-		if index := slices.IndexFunc(
-			subnets.created,
-			func(created Subnet) bool { return created.Prefix == subnet.Prefix },
-		); index >= 0 {
+		hasSamePrefix := func(created Subnet) bool { return created.Prefix == subnet.Prefix }
+		if index := slices.IndexFunc(subnets.created, hasSamePrefix); index >= 0 {
 			p.add(subnets.created[index].buildUpdate(subnet))
 			subnets.created = slices.Delete(subnets.created, index, index+1)
 			continue
@@ -239,16 +247,6 @@ func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 }
 
 func (p *Plan) changeRules(rules sectionDiff[Rule]) {
-	allFields := []string{
-		"direction",
-		"action",
-		"priority",
-		"protocol",
-		"ports",
-		"remote_prefixes",
-		"remote_tags",
-		"target_tags",
-	}
 	for _, rule := range rules.deleted {
 		p.add(
 			&fathomv1.Operation{
@@ -257,7 +255,7 @@ func (p *Plan) changeRules(rules sectionDiff[Rule]) {
 		)
 	}
 	for _, rule := range rules.updated {
-		update := &fathomv1.UpdateRule{Rule: rule.desired.toMessage(), UpdateFields: allFields}
+		update := &fathomv1.UpdateRule{Rule: rule.desired.toMessage(), UpdateFields: input.RuleFields}
 		// A file cannot have an empty list, so its author has removed the key.
 		update.AllowMatchAll = input.FindEmptiedMatchList(rule.current.toMessage(), update.Rule) != ""
 		p.add(&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}})
