@@ -72,14 +72,15 @@ func (s *Socket) Read() (datagrams []packet.Datagram, isDrained bool, err error)
 		s.fillPosition++
 		frame := s.frames[descriptor.Addr:][:descriptor.Len]
 		end := offsetUDPHeader + int(binary.BigEndian.Uint16(frame[offsetUDPLength:]))
-		if end > headersLength && end <= len(frame) {
-			source := netip.AddrPortFrom(
-				netip.AddrFrom4([4]byte(frame[offsetSourceIP:])), binary.BigEndian.Uint16(frame[offsetUDPHeader:]),
-			)
-			s.datagrams = append(s.datagrams, packet.Datagram{
-				Data: frame[headersLength:end:end], Source: source, ECN: packet.GetECN(frame[offsetIPHeader:]),
-			})
+		if end < headersLength || end > len(frame) {
+			end = headersLength // The caller counts an empty datagram as malformed.
 		}
+		sourceAddress := netip.AddrFrom4([4]byte(frame[offsetSourceIP:]))
+		s.datagrams = append(s.datagrams, packet.Datagram{
+			Data:   frame[headersLength:end:end],
+			Source: netip.AddrPortFrom(sourceAddress, binary.BigEndian.Uint16(frame[offsetUDPHeader:])),
+			ECN:    packet.GetECN(frame[offsetIPHeader:]),
+		})
 	}
 	s.receive.consumer.Store(position + count)
 	return s.datagrams, count < underlay.DefaultBatchSize, nil

@@ -124,6 +124,13 @@ func TestDatagramsAreEchoedUntilEveryRingHasWrapped(t *testing.T) {
 	}
 }
 
+func TestEmptyDatagramIsReturnedToBeCounted(t *testing.T) {
+	f := newFixture(t)
+	f.resolveRouter()
+	f.send(f.host, f.gateway, []byte{})
+	require.Equal(t, []packet.Datagram{{Data: []byte{}, Source: f.host.Address()}}, f.receive(nil))
+}
+
 func TestFlushSendsAWholeRing(t *testing.T) {
 	f := newFixture(t)
 	f.resolveRouter()
