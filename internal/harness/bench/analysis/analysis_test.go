@@ -138,11 +138,8 @@ func TestInvalidRuns(t *testing.T) {
 	analyze := func(modify func(*record.Run), verdict checker.Result) *Result {
 		run := newRun()
 		run.Probes = []record.Probe{
-			{
-				Kind:    plan.ProbeRevocation,
-				FlowID:  1,
-				DueTime: startTime,
-			}, {Kind: plan.ProbeRevocation, FlowID: 2, DueTime: startTime},
+			{Kind: plan.ProbeRevocation, FlowID: 1, DueTime: startTime},
+			{Kind: plan.ProbeRevocation, FlowID: 2, DueTime: startTime},
 		}
 		modify(run)
 		c := newCollector(run)
@@ -159,6 +156,7 @@ func TestInvalidRuns(t *testing.T) {
 			run.MinimumSamples = map[string]int{FigureRevocation: 3}
 		},
 		"generator was 21.0 ms late": func(run *record.Run) { run.Generator.LatenessP99Milliseconds = 21 },
+		"7 flows were not started":   func(run *record.Run) { run.Generator.UnansweredFlowCount = 7 },
 		"sent 2.0% of packets": func(run *record.Run) {
 			run.Fleet = []record.FleetSample{{Time: startTime, SentPacketCount: 100, LatePacketCount: 2}}
 		},

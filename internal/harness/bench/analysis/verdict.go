@@ -83,6 +83,8 @@ func (r *Result) findInvalidReasons(run *record.Run) []string {
 	require(r.LatePacketShare <= maxLatePacketShare,
 		"the simulators sent %.1f%% of packets more than 10 ms late; the limit is %.0f%%", 100*r.LatePacketShare,
 		100*maxLatePacketShare)
+	require(len(r.Faults) > 0 || run.Generator.UnansweredFlowCount == 0,
+		"%d flows were not started, because their simulator did not answer", run.Generator.UnansweredFlowCount)
 	// A fault may prevent offload.
 	expectedCount := int(minOffloadedFraction * run.OffloadedShare * float64(r.Revocation.Count))
 	require(len(r.Faults) > 0 || r.OffloadedRevocation.Count >= expectedCount,

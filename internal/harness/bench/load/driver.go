@@ -35,8 +35,9 @@ type Driver struct {
 	availability      availabilityClock
 
 	// LoadedPortCount and SavedChangeCount show progress.
-	LoadedPortCount, SavedChangeCount                   atomic.Int64
-	skippedChangeCount, skippedFlowCount, lateFlowCount atomic.Int64
+	LoadedPortCount, SavedChangeCount atomic.Int64
+
+	skippedChangeCount, skippedFlowCount, unansweredFlowCount, lateFlowCount atomic.Int64
 
 	// mutex guards the fields below.
 	mutex    sync.Mutex
@@ -102,10 +103,11 @@ func (d *Driver) FillRecord(run *record.Run) {
 	run.Calls = d.calls
 	run.Failures = append(run.Failures, d.failures...)
 	run.Generator = record.Generator{
-		SkippedChangeCount: d.skippedChangeCount.Load(),
-		SkippedFlowCount:   d.skippedFlowCount.Load(),
-		LateFlowCount:      d.lateFlowCount.Load(),
-		Refusals:           d.refusals,
+		SkippedChangeCount:  d.skippedChangeCount.Load(),
+		SkippedFlowCount:    d.skippedFlowCount.Load(),
+		UnansweredFlowCount: d.unansweredFlowCount.Load(),
+		LateFlowCount:       d.lateFlowCount.Load(),
+		Refusals:            d.refusals,
 	}
 	run.Generator.LatenessP99Milliseconds, run.Generator.LatenessMaxMilliseconds = d.summarizeLateness()
 }

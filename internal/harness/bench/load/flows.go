@@ -49,8 +49,8 @@ func (d *Driver) RunFlows(ctx context.Context, origin int64) error {
 				d.lateFlowCount.Add(int64(response.LateCount))
 			case connect.CodeOf(err) == connect.CodeInvalidArgument:
 				return err
-			default:
-				d.skippedFlowCount.Add(int64(len(request.Flows)))
+			case ctx.Err() == nil:
+				d.unansweredFlowCount.Add(int64(len(request.Flows)))
 			}
 		}
 		return nil

@@ -100,6 +100,7 @@ func (g *Generator) add(other Generator) {
 	g.LatenessMaxMilliseconds = max(g.LatenessMaxMilliseconds, other.LatenessMaxMilliseconds)
 	g.SkippedChangeCount += other.SkippedChangeCount
 	g.SkippedFlowCount += other.SkippedFlowCount
+	g.UnansweredFlowCount += other.UnansweredFlowCount
 	g.LateFlowCount += other.LateFlowCount
 	if g.Refusals == nil {
 		g.Refusals = map[string]*Refusal{}

@@ -144,9 +144,11 @@ type Generator struct {
 	LatenessMaxMilliseconds float64 `json:"lateness_max_ms"`
 	// SkippedChangeCount counts the changes of resources whose creation was refused.
 	SkippedChangeCount int64 `json:"skipped_change_count"`
-	// SkippedFlowCount counts the flows whose source port did not exist or whose simulator did not answer.
+	// SkippedFlowCount counts the flows whose source port did not exist.
 	SkippedFlowCount int64 `json:"skipped_flow_count"`
-	LateFlowCount    int64 `json:"late_flow_count"`
+	// UnansweredFlowCount counts the flows whose simulator did not answer.
+	UnansweredFlowCount int64 `json:"unanswered_flow_count"`
+	LateFlowCount       int64 `json:"late_flow_count"`
 	// Refusals counts the changes that were not saved, by error code; "not_sent" is for those that
 	// expired in the driver.
 	Refusals map[string]*Refusal `json:"refusals,omitempty"`
