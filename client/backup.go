@@ -17,7 +17,8 @@ func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) (byteCoun
 	defer cancel()
 	var stream *connect.ServerStreamForClient[fathomv1.BackupResponse]
 	failure := c.runAttempts(retryContext, "", "", func() *WriteError {
-		if stream, err = c.Backup(ctx, &fathomv1.BackupRequest{}); err != nil {
+		stream, err = c.Backup(ctx, &fathomv1.BackupRequest{})
+		if err != nil {
 			return classifyError(err)
 		}
 		if stream.Receive() {
@@ -35,7 +36,8 @@ func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) (byteCoun
 	defer stream.Close()
 	for hasMessage := true; hasMessage; hasMessage = stream.Receive() {
 		count, err := output.Write(stream.Msg().GetData())
-		if byteCount += int64(count); err != nil {
+		byteCount += int64(count)
+		if err != nil {
 			return byteCount, fmt.Errorf("write backup: %w", err)
 		}
 	}

@@ -40,7 +40,8 @@ func requireSentinels(t *testing.T, err error, expected ...error) {
 	t.Helper()
 	require.Equal(t, len(expected) == 0, err == nil, err)
 	for _, sentinel := range []error{ErrNotSaved, ErrOutcomeUnknown, ErrRefused} {
-		require.Equal(t, slices.Contains(expected, sentinel), errors.Is(err, sentinel), "errors.Is(%v, %v)", err, sentinel)
+		require.Equal(t, slices.Contains(expected, sentinel), errors.Is(err, sentinel), "errors.Is(%v, %v)", err,
+			sentinel)
 	}
 }
 
@@ -49,10 +50,14 @@ func TestOutcomeCoversAllAttempts(t *testing.T) {
 		answers  []answer
 		expected []error
 	}{
-		"temporary failures":       {[]answer{unavailableAnswer, unknownAnswer, abortedAnswer, overloadedAnswer, savedAnswer}, nil},
-		"quota is not retried":     {[]answer{overQuotaAnswer}, []error{ErrNotSaved, ErrRefused}},
-		"denied after not saved":   {[]answer{unavailableAnswer, deniedAnswer}, []error{ErrNotSaved, ErrRefused}},
-		"denied after unknown":     {[]answer{unknownAnswer, unavailableAnswer, deniedAnswer}, []error{ErrOutcomeUnknown}},
+		"temporary failures": {
+			[]answer{unavailableAnswer, unknownAnswer, abortedAnswer, overloadedAnswer, savedAnswer}, nil,
+		},
+		"quota is not retried":   {[]answer{overQuotaAnswer}, []error{ErrNotSaved, ErrRefused}},
+		"denied after not saved": {[]answer{unavailableAnswer, deniedAnswer}, []error{ErrNotSaved, ErrRefused}},
+		"denied after unknown": {
+			[]answer{unknownAnswer, unavailableAnswer, deniedAnswer}, []error{ErrOutcomeUnknown},
+		},
 		"denied after lost result": {[]answer{abortedAnswer, deniedAnswer}, []error{ErrOutcomeUnknown}},
 		"refused after unknown":    {[]answer{unknownAnswer, overQuotaAnswer}, []error{ErrNotSaved, ErrRefused}},
 		"outcome is unspecified":   {[]answer{{code: connect.CodeInternal}}, []error{ErrOutcomeUnknown}},

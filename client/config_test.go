@@ -22,7 +22,9 @@ func TestLoadConfig(t *testing.T) {
 		t.Setenv(TokenVariable, variable)
 		config, err := loadConfigText(t, text)
 		require.NoError(t, err)
-		require.Equal(t, Config{[]string{"192.0.2.1:7400"}, "PEM", expectedToken, 3 * time.Second, 2 * time.Second}, config)
+		require.Equal(t, Config{
+			[]string{"192.0.2.1:7400"}, "PEM", expectedToken, 3 * time.Second, 2 * time.Second,
+		}, config)
 	}
 }
 

@@ -42,10 +42,16 @@ func (c *Client) runAttempts(ctx context.Context, tenant, requestID string, atte
 	isUnknown := ctx.Value(retryKey{}) != nil
 	// An election ends soon, so those retries stay frequent. An overload needs the load to fall.
 	failoverDelays := backoff.ExponentialBackOff{
-		InitialInterval: 5 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 80 * time.Millisecond,
+		InitialInterval:     5 * time.Millisecond,
+		RandomizationFactor: 0.5,
+		Multiplier:          2,
+		MaxInterval:         80 * time.Millisecond,
 	}
 	overloadDelays := backoff.ExponentialBackOff{
-		InitialInterval: 100 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 4, MaxInterval: 2 * MaxOverloadDelay,
+		InitialInterval:     100 * time.Millisecond,
+		RandomizationFactor: 0.5,
+		Multiplier:          4,
+		MaxInterval:         2 * MaxOverloadDelay,
 	}
 	remainingOverloadDelay := MaxOverloadDelay
 	for {
@@ -112,7 +118,8 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 				target = c.transport.selectEndpoint()
 			}
 			var err error
-			if response, err = next(withEndpoint(ctx, target), request); err == nil {
+			response, err = next(withEndpoint(ctx, target), request)
+			if err == nil {
 				return nil
 			}
 			if !connect.IsWireError(err) && ctx.Err() == nil {

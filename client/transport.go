@@ -80,7 +80,9 @@ func newTransport(addresses []string, token string, tlsConfig *tls.Config, failo
 	t := &transport{
 		authorization: "Bearer " + token,
 		http: &http.Transport{
-			DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return dialEndpoint(ctx, dialer) },
+			DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				return dialEndpoint(ctx, dialer)
+			},
 			// Otherwise every waiting call dials, and the handshakes keep an overloaded controller overloaded.
 			// A connection whose streams are all in use does not count.
 			MaxConnsPerHost:    1,

@@ -51,7 +51,10 @@ type writeRouter struct {
 func newWriteRouter(service fathomv1connect.NetworkServiceClient, endpoints []*endpoint) *writeRouter {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &writeRouter{
-		service: service, endpoints: endpoints, ctx: ctx, cancel: cancel,
+		service:           service,
+		endpoints:         endpoints,
+		ctx:               ctx,
+		cancel:            cancel,
 		streams:           map[string]*writeStream{},
 		endpointByAddress: map[string]*endpoint{},
 		lastFailure:       errors.New("no controller has answered"),
@@ -66,7 +69,9 @@ func (r *writeRouter) close() {
 
 // selectStream returns the stream to the leader of tenant's shard, unless that is
 // excluded or missing; then it returns any other. It blocks while there is none.
-func (r *writeRouter) selectStream(ctx context.Context, tenant string, excluded *writeStream) (*writeStream, *WriteError) {
+func (r *writeRouter) selectStream(
+	ctx context.Context, tenant string, excluded *writeStream,
+) (*writeStream, *WriteError) {
 	r.startOnce.Do(func() {
 		for _, target := range r.endpoints {
 			r.addEndpoint(target)
@@ -153,7 +158,10 @@ func (r *writeRouter) findStream(leaderAddress string, excluded *writeStream) *w
 // stream of the previous call, which carries the writes until the new one works.
 func (r *writeRouter) maintainStream(target *endpoint, predecessor *writeStream) {
 	delays := backoff.ExponentialBackOff{
-		InitialInterval: 20 * time.Millisecond, RandomizationFactor: 0.5, Multiplier: 2, MaxInterval: 400 * time.Millisecond,
+		InitialInterval:     20 * time.Millisecond,
+		RandomizationFactor: 0.5,
+		Multiplier:          2,
+		MaxInterval:         400 * time.Millisecond,
 	}
 	stopPredecessor := func() {
 		if predecessor != nil {

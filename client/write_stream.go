@@ -82,7 +82,8 @@ func (s *writeStream) write(
 		s.mutex.Unlock()
 		return nil, write.newFailure(s.failure)
 	}
-	if oldest, ok := s.queue.PeekOldest(request.GetTenant()); ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
+	oldest, ok := s.queue.PeekOldest(request.GetTenant())
+	if ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
 		s.mutex.Unlock()
 		return nil, &WriteError{
 			Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED,

@@ -60,10 +60,12 @@ var tenantKind = &resourceKind{
 }
 
 func buildTenantUpdate(planned, prior attributes) (operations []*fathomv1.Operation) {
-	quotas := planned.selectChanged(prior, "max_subnets", "max_ports", "max_rules", "max_routes", "max_writes_per_second")
+	quotas := planned.selectChanged(prior, "max_subnets", "max_ports", "max_rules", "max_routes",
+		"max_writes_per_second")
 	if len(quotas) > 0 {
 		update := &fathomv1.UpdateTenant{Quota: fillMessage(&fathomv1.Quota{}, quotas)}
-		operations = append(operations, &fathomv1.Operation{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: update}})
+		operations = append(operations,
+			&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: update}})
 	}
 	switch isDeleted := planned["delete_default_rule"].(types.Bool); {
 	case isDeleted.Equal(prior["delete_default_rule"]):
@@ -87,8 +89,12 @@ var subnetKind = &resourceKind{
 		"tenant":         tenantAttribute,
 		"prefix":         newRequiredString("An IPv4 or IPv6 prefix. A subnet with ports can only grow."),
 		"router_address": schema.StringAttribute{Computed: true, Description: "The address of the virtual router."},
-		"dns_servers":    schema.ListAttribute{Optional: true, ElementType: types.StringType, Description: "The guests' DNS servers."},
-		"search_domain":  schema.StringAttribute{Optional: true, Description: "The guests' DNS search domain."},
+		"dns_servers": schema.ListAttribute{
+			Optional:    true,
+			ElementType: types.StringType,
+			Description: "The guests' DNS servers.",
+		},
+		"search_domain": schema.StringAttribute{Optional: true, Description: "The guests' DNS search domain."},
 	},
 	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
 		return fathom.GetSubnet(ctx, request)
@@ -99,7 +105,8 @@ var subnetKind = &resourceKind{
 	},
 	buildUpdate: func(planned, prior attributes) []*fathomv1.Operation {
 		changed := planned.selectChanged(prior, "prefix", "dns_servers", "search_domain")
-		update := fillMessage(&fathomv1.UpdateSubnet{Name: planned.getString("name"), UpdateFields: changed.listNames()}, changed)
+		update := &fathomv1.UpdateSubnet{Name: planned.getString("name"), UpdateFields: changed.listNames()}
+		fillMessage(update, changed)
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateSubnet{UpdateSubnet: update}}}
 	},
 	buildDeletion: func(name string) *fathomv1.Operation {
@@ -152,7 +159,8 @@ func newAllocationSubnets() schema.Attribute {
 
 func buildPortUpdate(planned, prior attributes) (operations []*fathomv1.Operation) {
 	name := planned.getString("name")
-	changed := planned.selectChanged(prior, "addresses", "mac", "tags", "ip_forwarding", "max_bits_per_second", "max_packets_per_second")
+	changed := planned.selectChanged(prior, "addresses", "mac", "tags", "ip_forwarding", "max_bits_per_second",
+		"max_packets_per_second")
 	if len(changed) > 0 {
 		update := fillMessage(&fathomv1.UpdatePort{Name: name, UpdateFields: changed.listNames()}, changed)
 		operations = append(operations, &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}})

@@ -43,7 +43,9 @@ func (p *fathomProvider) Schema(_ context.Context, _ provider.SchemaRequest, res
 	}
 }
 
-func (p *fathomProvider) Configure(ctx context.Context, request provider.ConfigureRequest, response *provider.ConfigureResponse) {
+func (p *fathomProvider) Configure(
+	ctx context.Context, request provider.ConfigureRequest, response *provider.ConfigureResponse,
+) {
 	var settings struct {
 		Config      types.String `tfsdk:"config"`
 		Token       types.String `tfsdk:"token"`
@@ -53,7 +55,8 @@ func (p *fathomProvider) Configure(ctx context.Context, request provider.Configu
 	timeout, err := time.ParseDuration(cmp.Or(settings.WaitTimeout.ValueString(), defaultWaitTimeout))
 	if err != nil || timeout <= 0 || timeout > maxWaitTimeout {
 		response.Diagnostics.AddAttributeError(path.Root("wait_timeout"), "Invalid duration",
-			fmt.Sprintf("wait_timeout %s: expected a duration such as 30s, at most %s", settings.WaitTimeout, maxWaitTimeout))
+			fmt.Sprintf("wait_timeout %s: expected a duration such as 30s, at most %s", settings.WaitTimeout,
+				maxWaitTimeout))
 	}
 	p.waitTimeout = timeout
 	config, err := client.LoadConfig(settings.Config.ValueString())
@@ -71,7 +74,9 @@ func (p *fathomProvider) DataSources(context.Context) []func() datasource.DataSo
 func (p *fathomProvider) Resources(context.Context) []func() resource.Resource {
 	var constructors []func() resource.Resource
 	for _, kind := range resourceKinds {
-		constructors = append(constructors, func() resource.Resource { return &managedResource{provider: p, kind: kind} })
+		constructors = append(constructors, func() resource.Resource {
+			return &managedResource{provider: p, kind: kind}
+		})
 	}
 	return constructors
 }
@@ -91,7 +96,8 @@ func (p *fathomProvider) waitUntilInForce(ctx context.Context, write *fathomv1.W
 	}
 	if !response.InForce {
 		return fmt.Errorf("saved as version %d, but %d hosts %v and %d gateways %v are pending after %s", write.Version,
-			response.PendingHostCount, response.PendingHosts, response.PendingGatewayCount, response.PendingGateways, p.waitTimeout)
+			response.PendingHostCount, response.PendingHosts, response.PendingGatewayCount, response.PendingGateways,
+			p.waitTimeout)
 	}
 	return nil
 }

@@ -24,12 +24,15 @@ func newWorkspace(t testing.TB) *workspace {
 	}
 	w := &workspace{t, t.TempDir()}
 	for _, source := range []string{".", "../cmd/fathom"} {
-		output, err := exec.Command("go", "build", "-C", source, "-o", filepath.Join(w.directory, "bin")+"/").CombinedOutput()
+		output, err := exec.Command("go", "build", "-C", source, "-o",
+			filepath.Join(w.directory, "bin")+"/").CombinedOutput()
 		require.NoError(t, err, "%s", output)
 	}
 	w.runCommand("mv bin/terraform bin/terraform-provider-fathom")
-	w.writeFile("tofurc", fmt.Sprintf("provider_installation {\n dev_overrides { %q = %q }\n}", providerAddress, w.directory+"/bin"))
-	w.writeFile("provider.tf", fmt.Sprintf("terraform {\n required_providers { fathom = { source = %q } }\n}", providerAddress))
+	w.writeFile("tofurc", fmt.Sprintf("provider_installation {\n dev_overrides { %q = %q }\n}", providerAddress,
+		w.directory+"/bin"))
+	w.writeFile("provider.tf", fmt.Sprintf("terraform {\n required_providers { fathom = { source = %q } }\n}",
+		providerAddress))
 	t.Cleanup(func() { w.runCommand("bin/fathom dev down --dir cluster") })
 	w.runCommand("bin/fathom dev up --dir cluster --hosts 10 --detach")
 	return w
@@ -42,7 +45,8 @@ func (w *workspace) writeFile(name, content string) {
 func (w *workspace) tryCommand(commandLine string) (string, error) {
 	command := exec.Command("sh", "-c", commandLine)
 	command.Dir = w.directory
-	command.Env = append(os.Environ(), "TF_CLI_CONFIG_FILE=tofurc", "TF_CLI_ARGS=-no-color", "FATHOM_CONFIG=cluster/client.yaml")
+	command.Env = append(os.Environ(), "TF_CLI_CONFIG_FILE=tofurc", "TF_CLI_ARGS=-no-color",
+		"FATHOM_CONFIG=cluster/client.yaml")
 	output, err := command.CombinedOutput()
 	return strings.Join(strings.Fields(string(output)), " "), err
 }
@@ -109,7 +113,8 @@ func TestResourceLifeCycle(t *testing.T) {
 	require.NotContains(t, w.runCommand("bin/fathom rule get postgres --tenant acme"), "0.0.0.0/0")
 
 	t.Log("update")
-	configuration = strings.NewReplacer(`"allow"`, `"Deny"`, "10.0.0.0/24", "10.0.0.0/23", "= 500", "= 600").Replace(configuration)
+	configuration = strings.NewReplacer(`"allow"`, `"Deny"`, "10.0.0.0/24", "10.0.0.0/23", "= 500",
+		"= 600").Replace(configuration)
 	require.Contains(t, w.applyConfiguration(configuration), "0 added, 3 changed, 0 destroyed")
 	require.Contains(t, w.runCommand(ping), `"received": 0`)
 	w.applyConfiguration(strings.Replace(configuration, "delete_default_rule = true", "", 1))

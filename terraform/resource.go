@@ -102,13 +102,17 @@ func addError(diagnostics *diag.Diagnostics, summary string, err error) bool {
 	return err != nil
 }
 
-func getAttributes(ctx context.Context, get func(context.Context, any) diag.Diagnostics, diagnostics *diag.Diagnostics) attributes {
+func getAttributes(
+	ctx context.Context, get func(context.Context, any) diag.Diagnostics, diagnostics *diag.Diagnostics,
+) attributes {
 	var object types.Object
 	diagnostics.Append(get(ctx, &object)...)
 	return object.Attributes()
 }
 
-func (r *managedResource) Metadata(_ context.Context, request resource.MetadataRequest, response *resource.MetadataResponse) {
+func (r *managedResource) Metadata(
+	_ context.Context, request resource.MetadataRequest, response *resource.MetadataResponse,
+) {
 	response.TypeName = request.ProviderTypeName + "_" + r.kind.name
 }
 
@@ -127,7 +131,9 @@ func (r *managedResource) getTenantName(values attributes) string {
 	return values.getString("tenant")
 }
 
-func (r *managedResource) Create(ctx context.Context, request resource.CreateRequest, response *resource.CreateResponse) {
+func (r *managedResource) Create(
+	ctx context.Context, request resource.CreateRequest, response *resource.CreateResponse,
+) {
 	planned := getAttributes(ctx, request.Plan.Get, &response.Diagnostics)
 	var awaitedPorts []string
 	if r.kind == portKind {
@@ -135,10 +141,13 @@ func (r *managedResource) Create(ctx context.Context, request resource.CreateReq
 		awaitedPorts = []string{planned.getString("name")}
 	}
 	result := outcome{&response.State, response.Private, &response.Diagnostics}
-	r.applyChange(ctx, change{planned: planned, operations: r.kind.buildCreation(planned), awaitedPorts: awaitedPorts}, result)
+	creation := change{planned: planned, operations: r.kind.buildCreation(planned), awaitedPorts: awaitedPorts}
+	r.applyChange(ctx, creation, result)
 }
 
-func (r *managedResource) Update(ctx context.Context, request resource.UpdateRequest, response *resource.UpdateResponse) {
+func (r *managedResource) Update(
+	ctx context.Context, request resource.UpdateRequest, response *resource.UpdateResponse,
+) {
 	planned := getAttributes(ctx, request.Plan.Get, &response.Diagnostics)
 	prior := getAttributes(ctx, request.State.Get, &response.Diagnostics)
 	operations := r.kind.buildUpdate(planned, prior)
@@ -233,17 +242,24 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 	result.saveState(ctx, values)
 }
 
-func (r *managedResource) Delete(ctx context.Context, request resource.DeleteRequest, response *resource.DeleteResponse) {
+func (r *managedResource) Delete(
+	ctx context.Context, request resource.DeleteRequest, response *resource.DeleteResponse,
+) {
 	values := getAttributes(ctx, request.State.Get, &response.Diagnostics)
 	operations := []*fathomv1.Operation{r.kind.buildDeletion(values.getString("name"))}
-	write, err := r.provider.client.Write(ctx, &fathomv1.WriteRequest{Tenant: r.getTenantName(values), Operations: operations})
+	write, err := r.provider.client.Write(ctx, &fathomv1.WriteRequest{
+		Tenant:     r.getTenantName(values),
+		Operations: operations,
+	})
 	if connect.CodeOf(err) == connect.CodeNotFound || addError(&response.Diagnostics, "The write failed", err) {
 		return
 	}
 	addError(&response.Diagnostics, "The change is not in force", r.provider.waitUntilInForce(ctx, write, nil))
 }
 
-func (r *managedResource) ImportState(ctx context.Context, request resource.ImportStateRequest, response *resource.ImportStateResponse) {
+func (r *managedResource) ImportState(
+	ctx context.Context, request resource.ImportStateRequest, response *resource.ImportStateResponse,
+) {
 	names := []string{"tenant", "name"}
 	if r.kind == tenantKind {
 		names = names[1:]

@@ -33,7 +33,12 @@ func newAssignedString(description string) schema.StringAttribute {
 
 // newFlag returns an attribute that is false by default.
 func newFlag(description string) schema.Attribute {
-	return schema.BoolAttribute{Optional: true, Computed: true, Description: description, Default: booldefault.StaticBool(false)}
+	return schema.BoolAttribute{
+		Optional:    true,
+		Computed:    true,
+		Description: description,
+		Default:     booldefault.StaticBool(false),
+	}
 }
 
 func newNumber(description string, defaultValue, maximum int64) schema.Attribute {

@@ -32,7 +32,8 @@ func newDatapathCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&config.CaseNames, "cases", gatewaybench.ListCaseNames(), "kinds of traffic")
 	flags.IntVar(&config.PortCount, "ports", 2_000_000, "ports in the gateway's state")
-	flags.IntVar(&config.CoreCount, "cores", 1, "CPUs and workers of each forwarder; the load needs twice as many, plus 4")
+	flags.IntVar(&config.CoreCount, "cores", 1,
+		"CPUs and workers of each forwarder; the load needs twice as many, plus 4")
 	flags.StringSliceVar(
 		&config.TableNames, "tables", nil,
 		"measurements, from "+strings.Join(gatewaybench.ListTableNames(), ",")+" (default: all)",
@@ -62,8 +63,10 @@ func newBareCommand() *cobra.Command {
 	var address netip.AddrPort
 	var workerCount int
 	command := &cobra.Command{
-		Use: "bare", Hidden: true, Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return gatewaybench.RunBareForwarder(address, workerCount) },
+		Use:    "bare",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(*cobra.Command, []string) error { return gatewaybench.RunBareForwarder(address, workerCount) },
 	}
 	command.Flags().TextVar(&address, "underlay-address", netip.AddrPort{}, "UDP address")
 	command.Flags().IntVar(&workerCount, "workers", 1, "forwarding goroutines")

@@ -63,7 +63,10 @@ func newHandler(run func(*plugin, context.Context) error) func(*skel.CmdArgs) er
 }
 
 func (p *plugin) writeOperation(ctx context.Context, operation *fathomv1.Operation) (*fathomv1.WriteResponse, error) {
-	return p.cluster.Write(ctx, &fathomv1.WriteRequest{Tenant: p.config.Tenant, Operations: []*fathomv1.Operation{operation}})
+	return p.cluster.Write(ctx, &fathomv1.WriteRequest{
+		Tenant:     p.config.Tenant,
+		Operations: []*fathomv1.Operation{operation},
+	})
 }
 
 // addContainer creates a port on this host, and returns when the container is reachable through it.
@@ -176,7 +179,8 @@ func (p *plugin) collectGarbage(ctx context.Context) error {
 	}
 	for _, entry := range bound.Ports {
 		port := entry.GetPort()
-		if port.Tenant == p.config.Tenant && strings.HasPrefix(port.Name, p.config.getPortNamePrefix()) && !isInUse[port.Name] {
+		if port.Tenant == p.config.Tenant && strings.HasPrefix(port.Name, p.config.getPortNamePrefix()) &&
+			!isInUse[port.Name] {
 			err = errors.Join(err, p.deletePort(ctx, port.Name))
 		}
 	}

@@ -27,8 +27,7 @@ func newAgentCommand() *cobra.Command {
 
 // newLocalCommand returns a command that calls the agent of this machine. Its argument, if use names one, is a port ID.
 func (s *session) newLocalCommand(
-	use, short string,
-	run func(ctx context.Context, agent agentv1connect.AgentServiceClient, portID uint64) error,
+	use, short string, run func(ctx context.Context, agent agentv1connect.AgentServiceClient, portID uint64) error,
 ) *cobra.Command {
 	var socketPath string
 	command := s.newOfflineCommand(use, short, func(ctx context.Context, arguments []string) error {

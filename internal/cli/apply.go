@@ -37,9 +37,7 @@ type tenantReader struct {
 
 func (r *tenantReader) addIgnoreWritesFlag() {
 	r.flags.BoolVar(
-		&r.ignoresConcurrentWrites,
-		ignoreWritesFlag,
-		false,
+		&r.ignoresConcurrentWrites, ignoreWritesFlag, false,
 		"proceed even if the tenant's version changes while it is read",
 	)
 }
@@ -56,7 +54,8 @@ func (r *tenantReader) readTenant(ctx context.Context) (*fathomv1.Tenant, *manif
 		fetchers = append(fetchers, r.fetchPorts)
 	}
 	for i, fetch := range fetchers {
-		if lists[i], err = fetchAllPages(ctx, fetch); err != nil {
+		lists[i], err = fetchAllPages(ctx, fetch)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -78,10 +77,7 @@ func (r *tenantReader) readConsistently(ctx context.Context) (*fathomv1.Tenant, 
 		}
 	}
 	return nil, nil, fmt.Errorf(
-		"tenant %q changed during each of %d reads; %s",
-		r.tenant,
-		maxConflictAttemptCount,
-		ignoreWritesHint,
+		"tenant %q changed during each of %d reads; %s", r.tenant, maxConflictAttemptCount, ignoreWritesHint,
 	)
 }
 
@@ -140,7 +136,8 @@ func newApplyCommand() *cobra.Command {
 		"a section are deleted; a missing section is left alone. If nothing differs, nothing\n" +
 		"is written. --dry-run shows the difference."
 	r.flags.StringVarP(&path, "file", "f", "", "`path` of the file, or - for standard input")
-	r.flags.BoolVar(&r.isForced, "force", false, "delete or move bound ports, and overwrite changes made since the export")
+	r.flags.BoolVar(&r.isForced, "force", false,
+		"delete or move bound ports, and overwrite changes made since the export")
 	requireFlags(command, "file")
 	r.addWriteFlags()
 	r.addIgnoreWritesFlag()
@@ -220,15 +217,12 @@ func explainOperationIndex(err error, operations []*fathomv1.Operation) error {
 func describeDifferences(differences []manifest.Difference) []any {
 	rows := make([]any, 0, len(differences))
 	for _, difference := range differences {
-		rows = append(
-			rows,
-			output.Object{
-				"action":  difference.Action,
-				"kind":    difference.Kind,
-				"name":    difference.Name,
-				"details": difference.Details,
-			},
-		)
+		rows = append(rows, output.Object{
+			"action":  difference.Action,
+			"kind":    difference.Kind,
+			"name":    difference.Name,
+			"details": difference.Details,
+		})
 	}
 	return rows
 }

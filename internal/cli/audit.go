@@ -32,9 +32,7 @@ func newAuditExportCommand() *cobra.Command {
 	return command
 }
 
-func (s *session) exportAuditRecords(
-	ctx context.Context, request *fathomv1.ListAllAuditRecordsRequest,
-) error {
+func (s *session) exportAuditRecords(ctx context.Context, request *fathomv1.ListAllAuditRecordsRequest) error {
 	var incompleteErr error
 	for encoder := json.NewEncoder(s.stdout); ; {
 		page, err := s.client.ListAllAuditRecords(ctx, request)

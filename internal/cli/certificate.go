@@ -18,7 +18,8 @@ import (
 
 func newCertificateCommand() *cobra.Command {
 	return newGroupCommand("certificate", "Issue, renew and revoke the certificates of daemons (operators only)",
-		newCertificateStatusCommand(), newCertificateRevokeCommand(), newCertificateUpdateCommand(), newAuthorityCommand(),
+		newCertificateStatusCommand(), newCertificateRevokeCommand(), newCertificateUpdateCommand(),
+		newAuthorityCommand(),
 		newCertificateIssueCommand(), newCertificateRenewCommand())
 }
 
@@ -48,8 +49,7 @@ func newCertificateIssueCommand() *cobra.Command {
 				return err
 			}
 			response, err := s.client.IssueCertificate(
-				ctx,
-				&fathomv1.IssueCertificateRequest{Role: arguments[0], Name: arguments[1], PublicKey: publicKeyDER},
+				ctx, &fathomv1.IssueCertificateRequest{Role: arguments[0], Name: arguments[1], PublicKey: publicKeyDER},
 			)
 			if err != nil {
 				return err
@@ -80,7 +80,8 @@ func newCertificateRenewCommand() *cobra.Command {
 }
 
 func (s *session) renewCertificate(ctx context.Context, directory string) error {
-	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, auth.CertificateFile), filepath.Join(directory, auth.KeyFile))
+	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, auth.CertificateFile),
+		filepath.Join(directory, auth.KeyFile))
 	if err != nil {
 		return fmt.Errorf("--credentials %q: %w", directory, err)
 	}
@@ -134,17 +135,16 @@ func (s *session) saveCredentials(directory string, trust *auth.Trust, certifica
 	}
 	if issuer := credentials.Identity().ClusterID; issuer != trust.ClusterID() {
 		return fmt.Errorf(
-			"--credentials %q belong to cluster %s: the client configuration is for cluster %s",
-			directory,
-			trust.ClusterID(),
-			issuer,
+			"--credentials %q belong to cluster %s: the client configuration is for cluster %s", directory,
+			trust.ClusterID(), issuer,
 		)
 	}
 	if err := credentials.Save(directory); err != nil {
 		return err
 	}
 	object := output.Object{
-		"identity": credentials.Identity().String(), "credentials": directory,
+		"identity":    credentials.Identity().String(),
+		"credentials": directory,
 		"expire_time": credentials.Certificate().NotAfter.UTC().Format(time.RFC3339),
 	}
 	return s.printObject(object, output.Table{Columns: "identity credentials expire_time"})

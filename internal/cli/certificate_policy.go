@@ -72,9 +72,7 @@ func newAuthorityCommand() *cobra.Command {
 func newAuthorityStepCommand(step, summary string) *cobra.Command {
 	s := &session{timeoutIsWait: true}
 	command := s.newCommand(
-		step,
-		summary,
-		func(ctx context.Context, _ []string) error { return s.advanceAuthority(ctx, step) },
+		step, summary, func(ctx context.Context, _ []string) error { return s.advanceAuthority(ctx, step) },
 	)
 	command.Long = summary + ".\n\nThe command waits up to --timeout until every daemon has completed the step before.\n" +
 		"It updates ca_certificate in its own configuration file."

@@ -80,7 +80,9 @@ func newClusterRestoreCommand() *cobra.Command {
 			}
 			defer backup.Close()
 			epoch, err := raftnode.Restore(raftnode.RestoreConfig{
-				Name: credentials.Identity().Name, DataDirectory: dataDirectory, Bootstrap: file.Bootstrap,
+				Name:              credentials.Identity().Name,
+				DataDirectory:     dataDirectory,
+				Bootstrap:         file.Bootstrap,
 				BuildEpochPayload: revocations.buildPayload,
 			}, backup)
 			if err == nil {
@@ -97,9 +99,7 @@ func newClusterRestoreCommand() *cobra.Command {
 	s.flags.StringVar(&credentialsDirectory, "credentials", "", "the controller's credentials `directory`")
 	s.flags.StringVar(&dataDirectory, "data-dir", "", "the controller's data `directory`, which must be empty")
 	s.flags.StringSliceVar(
-		&specifications,
-		"controller",
-		nil,
+		&specifications, "controller", nil,
 		"a member after the restore, repeatable (default: the backup's members): "+controllerSyntax,
 	)
 	revocations.addFlag(s.flags)
@@ -139,12 +139,10 @@ func newClusterRecoverCommand() *cobra.Command {
 	command.Long = command.Short + ".\n\nUse it only when 'fathom status' says that the cluster cannot prove safety and the missing\n" +
 		"controllers will not return. Writes that only they hold are lost. Then start all survivors."
 	s.flags.StringVar(&config.DataDirectory, "data-dir", "", "the controller's data `directory`")
-	s.flags.StringVar(&backupPath, "backup", "", "backup `file` that supplies the shards of which no survivor has a replica")
+	s.flags.StringVar(&backupPath, "backup", "",
+		"backup `file` that supplies the shards of which no survivor has a replica")
 	s.flags.StringSliceVar(
-		&config.MemberNames,
-		"survivors",
-		nil,
-		"`names` of the controllers that remain, including this one",
+		&config.MemberNames, "survivors", nil, "`names` of the controllers that remain, including this one",
 	)
 	revocations.addFlag(s.flags)
 	requireFlags(command, "data-dir", "survivors")

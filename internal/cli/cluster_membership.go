@@ -29,15 +29,13 @@ func (a *controllerAddition) addFlags(command *cobra.Command) {
 		"Start it with the written credentials and an empty data directory. Shards then move to it."
 	a.flags.StringVar(&a.sourceDirectory, "from", "", "credentials `directory` of any existing controller")
 	a.flags.StringVar(
-		&a.credentialsDirectory,
-		"credentials",
-		"",
-		"`directory` to write the new controller's credentials to",
+		&a.credentialsDirectory, "credentials", "", "`directory` to write the new controller's credentials to",
 	)
 	requireFlags(command, "from", "credentials")
 }
 
-// addController writes the new controller's credentials, removes replacedName unless it is empty, and adds the controller.
+// addController writes the new controller's credentials, removes replacedName unless it is empty, and
+// adds the controller.
 func (a *controllerAddition) addController(ctx context.Context, specification, replacedName string) error {
 	controllers, err := parseControllers([]string{specification})
 	if err != nil {
@@ -63,7 +61,8 @@ func (a *controllerAddition) addController(ctx context.Context, specification, r
 		}
 		return err
 	}
-	return a.printObject(describeController(controller, a.credentialsDirectory), output.Table{Columns: controllerColumns})
+	return a.printObject(describeController(controller, a.credentialsDirectory),
+		output.Table{Columns: controllerColumns})
 }
 
 // checkAuthority returns an error if the cluster could refuse the certificate that authority issues to a controller.
@@ -99,8 +98,7 @@ func (a *controllerAddition) writeCredentials(ctx context.Context, controller bo
 		expected := auth.Identity{ClusterID: file.ClusterID, Role: auth.RoleController, Name: controller.Name}
 		if err != nil || existing.Identity() != expected {
 			return newUsageError(
-				"--credentials %q: the directory holds another process's certificate",
-				a.credentialsDirectory,
+				"--credentials %q: the directory holds another process's certificate", a.credentialsDirectory,
 			)
 		}
 	}

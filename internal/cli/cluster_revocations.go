@@ -22,15 +22,15 @@ type revocationImport struct {
 
 func (r *revocationImport) addFlag(flags *pflag.FlagSet) {
 	flags.StringArrayVar(
-		&r.directories,
-		"revocations-from",
-		nil,
+		&r.directories, "revocations-from", nil,
 		"a stopped controller's data `directory` whose fenced hosts, revoked credentials and retired keys stay revoked; repeatable",
 	)
 }
 
 // buildPayload is a raftnode.EpochPayloadFunc.
-func (r *revocationImport) buildPayload(clusterID string, loadInitial func(raftnode.StateMachine) error) ([]byte, error) {
+func (r *revocationImport) buildPayload(
+	clusterID string, loadInitial func(raftnode.StateMachine) error,
+) ([]byte, error) {
 	if len(r.directories) == 0 {
 		return nil, nil
 	}

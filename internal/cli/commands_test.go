@@ -46,26 +46,21 @@ func TestCommandsOnCluster(t *testing.T) {
 
 func checkResourceCommands(t *testing.T) {
 	requireSuccess(
-		t,
-		"tenant create acme --subnet 10.0.0.0/16 --max-ports 3",
-		`{"name": "acme", "version": 1, "rule_count": 1}`,
+		t, "tenant create acme --subnet 10.0.0.0/16 --max-ports 3", `{"name": "acme", "version": 1, "rule_count": 1}`,
 	)
 	const createWeb = "port create web -t acme --host host-1 --address 10.0.0.10 --tag web --wait --request-id first"
 	for range 2 {
 		requireSuccess(
-			t,
-			createWeb,
-			`{"version": 2, "host": "host-1", "generation": 1, "in_force": true, "pending_hosts": []}`,
+			t, createWeb, `{"version": 2, "host": "host-1", "generation": 1, "in_force": true, "pending_hosts": []}`,
 		)
 	}
 	requireSuccess(t, "port create db -t acme --host host-1 --dry-run", `{"addresses": ["10.0.0.2"], "dry_run": true}`)
 	requireSuccess(t, "port create db -t acme --host host-1 --tag a,b", `{"version": 3, "addresses": ["10.0.0.2"]}`)
 	requireSuccess(t, "port update db -t acme --clear tag --ip-forwarding", `{"tags": [], "ip_forwarding": true}`)
-	requireFailure(t, "port move db -t acme --host host-2 --expected-generation 7", ExitNotSaved, `expected_generation "7"`)
+	requireFailure(t, "port move db -t acme --host host-2 --expected-generation 7", ExitNotSaved,
+		`expected_generation "7"`)
 	requireSuccess(
-		t,
-		"port move db -t acme --host host-2 --expected-generation 1 --wait",
-		`{"host": "host-2", "generation": 2}`,
+		t, "port move db -t acme --host host-2 --expected-generation 1 --wait", `{"host": "host-2", "generation": 2}`,
 	)
 	requireSuccess(
 		t,
@@ -110,7 +105,8 @@ func checkDiagnosticCommands(t *testing.T) {
 		"dev ping -t acme --from web --to db --protocol tcp --port 22 --reply-timeout 100ms",
 		`{"sent": 3, "received": 0}`,
 	)
-	requireTable(t, "trace -t acme --from web --to db --protocol tcp --port 22", `(?s)drop +ingress_denied.*no-ssh +deny`)
+	requireTable(t, "trace -t acme --from web --to db --protocol tcp --port 22",
+		`(?s)drop +ingress_denied.*no-ssh +deny`)
 	requireTable(t, "host get host-1", `(?s)host-1 .*Tenants:.*acme +12 `)
 	requireTable(t, "status", `(?s)Shards:.*Gateways:.*gateway-1`)
 	requireTable(t, "audit list -t acme", `^VERSION .*\n12 .* update_tenant `)
@@ -130,15 +126,11 @@ func checkApply(t *testing.T) {
 	refused := runCommand(t, "apply -f - --force", "{tenant: other, ports: [{name: db, addresses: 10.9.0.2}]}")
 	require.Equal(t, ExitNotSaved, refused.exitCode)
 	require.Contains(
-		t,
-		refused.stderr,
-		`addresses "10.9.0.2": is not in any subnet of the tenant (operations[1] is create_port db)`,
+		t, refused.stderr, `addresses "10.9.0.2": is not in any subnet of the tenant (operations[1] is create_port db)`,
 	)
 	requireFailure(t, "apply -f missing.yaml", ExitNotSaved, "missing.yaml")
 	requireFailure(
-		t,
-		"rule create x -t other --direction ingress --action allow --remote-prefix=",
-		ExitUsage,
+		t, "rule create x -t other --direction ingress --action allow --remote-prefix=", ExitUsage,
 		"the value is empty",
 	)
 	requireFailure(t, "tenant delete other", ExitNotSaved, "bound to hosts (web)")
@@ -150,7 +142,8 @@ func checkApply(t *testing.T) {
 
 func checkTenantToken(t *testing.T) {
 	configPath := filepath.Join(t.TempDir(), "acme.yaml")
-	secret := requireSuccess(t, "token create ci --tenant acme --write-config "+configPath, `{"name": "ci", "tenant": "acme"}`)["secret"].(string)
+	secret := requireSuccess(t, "token create ci --tenant acme --write-config "+configPath,
+		`{"name": "ci", "tenant": "acme"}`)["secret"].(string)
 	requireSuccess(t, "port get web -t acme --config "+configPath, `{"host": ""}`)
 	requireFailure(t, "token create other --tenant acme --write-config "+configPath, ExitUsage, "the file exists")
 	t.Setenv(client.TokenVariable, secret)
@@ -165,7 +158,8 @@ func checkTenantToken(t *testing.T) {
 
 func checkHostCommands(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "credentials")
-	id := requireSuccess(t, "host enroll real --underlay-address 127.0.0.1:6081 --credentials "+directory, `{"name": "real"}`)["id"]
+	id := requireSuccess(t, "host enroll real --underlay-address 127.0.0.1:6081 --credentials "+directory,
+		`{"name": "real"}`)["id"]
 	credentials, err := auth.LoadCredentials(directory, auth.RoleHost)
 	require.NoError(t, err)
 	require.Equal(t, id, credentials.Identity().Name)
@@ -191,9 +185,6 @@ func checkOutages(t *testing.T, cluster *devcluster.Cluster) {
 	requireFailure(t, "rule delete no-ssh -t acme --timeout 200ms", ExitNotSaved, "not saved")
 	// An earlier attempt with this request ID may have been saved.
 	requireFailure(
-		t,
-		"rule delete no-ssh -t acme --timeout 200ms --request-id retry",
-		ExitOutcomeUnknown,
-		`--request-id "retry"`,
+		t, "rule delete no-ssh -t acme --timeout 200ms --request-id retry", ExitOutcomeUnknown, `--request-id "retry"`,
 	)
 }

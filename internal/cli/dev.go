@@ -45,17 +45,20 @@ func newDevCommand() *cobra.Command {
 		signalCommand("resume", "Continue suspended processes", (*devcluster.Cluster).Resume),
 		newDevClusterCommand("down", "Stop every process and keep the data",
 			func(_ *cobra.Command, cluster *devcluster.Cluster, _ []string) error { return cluster.Down() }),
-		&cobra.Command{Use: "demo", Short: "Show the main job on a temporary cluster", Args: cobra.NoArgs,
+		&cobra.Command{
+			Use:   "demo",
+			Short: "Show the main job on a temporary cluster",
+			Args:  cobra.NoArgs,
 			RunE: func(command *cobra.Command, _ []string) error {
 				return demo.Run(command.Context(), command.OutOrStdout())
-			}})
+			},
+		})
 	return command
 }
 
 // newDevClusterCommand returns a command that acts on the existing cluster in --dir.
 func newDevClusterCommand(
-	use, summary string,
-	run func(*cobra.Command, *devcluster.Cluster, []string) error,
+	use, summary string, run func(*cobra.Command, *devcluster.Cluster, []string) error,
 ) *cobra.Command {
 	var directory string
 	command := &cobra.Command{
@@ -101,7 +104,11 @@ func newDevUpCommand() *cobra.Command {
 	var directory string
 	var size devcluster.Size
 	var isDetached bool
-	command := &cobra.Command{Use: "up", Short: "Create a local cluster, or continue an existing one", Args: cobra.NoArgs}
+	command := &cobra.Command{
+		Use:   "up",
+		Short: "Create a local cluster, or continue an existing one",
+		Args:  cobra.NoArgs,
+	}
 	flags := command.Flags()
 	flags.StringVar(&directory, "dir", "", "`directory` for the cluster's credentials, data and logs")
 	requireFlags(command, "dir")
@@ -123,9 +130,7 @@ func newDevUpCommand() *cobra.Command {
 			return errors.Join(err, cluster.Down())
 		}
 		fmt.Fprintf(
-			command.OutOrStdout(),
-			"# The cluster is ready.\nexport FATHOM_CONFIG=%q\n",
-			cluster.GetClientConfigPath(),
+			command.OutOrStdout(), "# The cluster is ready.\nexport FATHOM_CONFIG=%q\n", cluster.GetClientConfigPath(),
 		)
 		if isDetached {
 			return nil
@@ -137,7 +142,9 @@ func newDevUpCommand() *cobra.Command {
 }
 
 // openOrCreateDevCluster refuses a size flag that contradicts an existing cluster.
-func openOrCreateDevCluster(command *cobra.Command, directory string, size devcluster.Size) (*devcluster.Cluster, error) {
+func openOrCreateDevCluster(
+	command *cobra.Command, directory string, size devcluster.Size,
+) (*devcluster.Cluster, error) {
 	cluster, err := devcluster.Open(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return devcluster.Create(directory, size)
@@ -146,16 +153,15 @@ func openOrCreateDevCluster(command *cobra.Command, directory string, size devcl
 		return nil, err
 	}
 	for name, existingCount := range map[string]int{
-		"controllers": len(cluster.ListByRole(inventory.Controller)), "frontends": len(cluster.ListByRole(inventory.Frontend)),
-		"gateways": len(cluster.ListByRole(inventory.Gateway)), "hosts": cluster.CountHosts(),
+		"controllers":  len(cluster.ListByRole(inventory.Controller)),
+		"frontends":    len(cluster.ListByRole(inventory.Frontend)),
+		"gateways":     len(cluster.ListByRole(inventory.Gateway)),
+		"hosts":        cluster.CountHosts(),
 		"underlay-mtu": cmp.Or(cluster.UnderlayMTU, geneve.DefaultUnderlayMTU),
 	} {
 		if count, _ := command.Flags().GetInt(name); command.Flags().Changed(name) && count != existingCount {
 			return nil, fmt.Errorf(
-				"--%s %d: the cluster in %q has %d; use a new directory for another size",
-				name,
-				count,
-				directory,
+				"--%s %d: the cluster in %q has %d; use a new directory for another size", name, count, directory,
 				existingCount,
 			)
 		}
@@ -166,9 +172,16 @@ func openOrCreateDevCluster(command *cobra.Command, directory string, size devcl
 func describeDevProcess(ctx context.Context, cluster *devcluster.Cluster, process inventory.Process) output.Object {
 	state, pid := cluster.GetState(process.Name)
 	status := output.Object{
-		"name": process.Name, "role": process.Role, "pid": pid, "state": state, "ready": false, "not_ready_reason": "",
-		"address": process.Address.String(), "metrics_address": process.MetricsAddress.String(),
-		"data_directory": "", "log_file": cluster.GetLogPath(process.Name),
+		"name":             process.Name,
+		"role":             process.Role,
+		"pid":              pid,
+		"state":            state,
+		"ready":            false,
+		"not_ready_reason": "",
+		"address":          process.Address.String(),
+		"metrics_address":  process.MetricsAddress.String(),
+		"data_directory":   "",
+		"log_file":         cluster.GetLogPath(process.Name),
 	}
 	if process.DataDirectory != "" {
 		status["data_directory"] = filepath.Join(cluster.Directory, process.DataDirectory)
@@ -194,13 +207,10 @@ func newDevStatusCommand() *cobra.Command {
 				statuses = append(statuses, describeDevProcess(command.Context(), cluster, process))
 			}
 			s.stdout = command.OutOrStdout()
-			return s.printObject(
-				output.Object{"processes": statuses},
-				output.Table{
-					List:    "processes",
-					Columns: "name pid state ready metrics_address data_directory not_ready_reason",
-				},
-			)
+			return s.printObject(output.Object{"processes": statuses}, output.Table{
+				List:    "processes",
+				Columns: "name pid state ready metrics_address data_directory not_ready_reason",
+			})
 		},
 	)
 	s.addOutputFlag(command)

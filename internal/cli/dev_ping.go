@@ -24,8 +24,10 @@ import (
 )
 
 var pingProtocols = map[string]simv1.Protocol{
-	"icmp": simv1.Protocol_PROTOCOL_ICMP, "icmpv6": simv1.Protocol_PROTOCOL_ICMP,
-	"udp": simv1.Protocol_PROTOCOL_UDP, "tcp": simv1.Protocol_PROTOCOL_TCP,
+	"icmp":   simv1.Protocol_PROTOCOL_ICMP,
+	"icmpv6": simv1.Protocol_PROTOCOL_ICMP,
+	"udp":    simv1.Protocol_PROTOCOL_UDP,
+	"tcp":    simv1.Protocol_PROTOCOL_TCP,
 }
 
 // controllerProbeTimeout is how long `dev ping` waits for a controller before it uses the port cache.
@@ -52,7 +54,8 @@ func newDevPingCommand() *cobra.Command {
 	p.flags.Float64Var(&p.flow.PacketsPerSecond, "rate", 10, "packets per second")
 	p.flags.StringVar(&p.protocol, "protocol", "icmp", "icmp, udp or tcp")
 	p.flags.StringVar(&p.flow.SourceAddress, "source-address", "", "source `address` (default the sending port's)")
-	p.flags.DurationVar(&p.replyTimeout, "reply-timeout", time.Second, "how long to wait for replies after the last packet")
+	p.flags.DurationVar(&p.replyTimeout, "reply-timeout", time.Second,
+		"how long to wait for replies after the last packet")
 	p.flags.StringVar(&p.directory, "dir", "", "`directory` of the cluster (default that of the configuration file)")
 	completeChoices(command, "protocol", "icmp", "udp", "tcp")
 	run := command.RunE
@@ -97,13 +100,17 @@ func (p *pinger) ping(ctx context.Context, _ []string) error {
 	}
 	toMilliseconds := func(nanoseconds int64) float64 { return float64(nanoseconds) / float64(time.Millisecond) }
 	return p.printObject(output.Object{
-		"sent": response.Sent, "received": response.Received, "duplicates": response.Duplicates,
-		"via_gateway": response.ViaGateway, "via_direct": response.ViaDirect,
+		"sent":               response.Sent,
+		"received":           response.Received,
+		"duplicates":         response.Duplicates,
+		"via_gateway":        response.ViaGateway,
+		"via_direct":         response.ViaDirect,
 		"replies_by_port":    p.nameReplies(ctx, response.RepliesByPortId),
 		"min_round_trip_ms":  toMilliseconds(response.MinRoundTrip),
 		"mean_round_trip_ms": toMilliseconds(response.MeanRoundTrip),
 		"max_round_trip_ms":  toMilliseconds(response.MaxRoundTrip),
-	}, output.Table{Columns: "sent received via_gateway via_direct duplicates mean_round_trip_ms max_round_trip_ms replies_by_port"})
+	},
+		output.Table{Columns: "sent received via_gateway via_direct duplicates mean_round_trip_ms max_round_trip_ms replies_by_port"})
 }
 
 // loadPorts reads the tenant's ports from a controller or, if none answers promptly, from the cache.

@@ -16,31 +16,55 @@ const (
 
 func newStatusCommand() *cobra.Command {
 	s := &session{}
-	return s.newCommand("status", "Show shards, leaders and lagging components; works without a quorum", func(ctx context.Context, _ []string) error {
-		return s.printResponse(
-			output.Table{Columns: "cluster_id epoch controller host_count connected_host_count certificate_expire_time staleness_ms"},
-			output.Table{Title: "Problems", List: "problems"},
-			output.Table{Title: "Controllers", List: "controllers", Columns: "name zone api_address reachable learner leaving impaired replica_count leader_count"},
-			output.Table{Title: "Shards", List: "shards", Columns: "index leader term commit_index applied_index serving tenant_count port_count staleness_ms " +
-				"replicas move_step move_source move_target wait_reason"},
-			output.Table{Title: "Frontends", List: "frontends", Columns: "name address state lag_entry_count session_count"},
-			output.Table{Title: "Gateways", List: "gateways", Columns: "name address state lag_entry_count load"},
-		)(s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{}))
-	})
+	return s.newCommand("status", "Show shards, leaders and lagging components; works without a quorum",
+		func(ctx context.Context, _ []string) error {
+			return s.printResponse(
+				output.Table{Columns: "cluster_id epoch controller host_count connected_host_count " +
+					"certificate_expire_time staleness_ms"},
+				output.Table{Title: "Problems", List: "problems"},
+				output.Table{
+					Title:   "Controllers",
+					List:    "controllers",
+					Columns: "name zone api_address reachable learner leaving impaired replica_count leader_count",
+				},
+				output.Table{
+					Title: "Shards",
+					List:  "shards",
+					Columns: "index leader term commit_index applied_index serving tenant_count port_count staleness_ms " +
+						"replicas move_step move_source move_target wait_reason",
+				},
+				output.Table{
+					Title:   "Frontends",
+					List:    "frontends",
+					Columns: "name address state lag_entry_count session_count",
+				},
+				output.Table{Title: "Gateways", List: "gateways", Columns: "name address state lag_entry_count load"},
+			)(s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{}))
+		})
 }
 
 func newTraceCommand() *cobra.Command {
-	s, request := &session{}, &fathomv1.TraceRequest{}
-	command := s.newCommand("trace", "Show the rules, route, path and verdict for a packet; works without a quorum", func(ctx context.Context, _ []string) error {
-		request.Tenant = s.tenant
-		return s.printResponse(
-			output.Table{Columns: "verdict reason path protocol port route route_prefix version staleness_ms"},
-			output.Table{Title: "Source (egress)", Columns: "source.port source.address source.host source.applied_version source.rule source.action"},
-			output.Table{Title: "Destination (ingress)", Columns: "destination.port destination.address destination.host destination.applied_version destination.rule destination.action"},
-		)(s.client.Trace(ctx, request))
-	})
+	s := &session{}
+	request := &fathomv1.TraceRequest{}
+	command := s.newCommand("trace", "Show the rules, route, path and verdict for a packet; works without a quorum",
+		func(ctx context.Context, _ []string) error {
+			request.Tenant = s.tenant
+			return s.printResponse(
+				output.Table{Columns: "verdict reason path protocol port route route_prefix version staleness_ms"},
+				output.Table{
+					Title:   "Source (egress)",
+					Columns: "source.port source.address source.host source.applied_version source.rule source.action",
+				},
+				output.Table{
+					Title: "Destination (ingress)",
+					Columns: "destination.port destination.address destination.host " +
+						"destination.applied_version destination.rule destination.action",
+				},
+			)(s.client.Trace(ctx, request))
+		})
 	s.addPacketFlags(command, &request.From, &request.To, &request.Port)
-	s.flags.StringVar(&request.Protocol, "protocol", "", "tcp, udp, icmp, icmpv6 or a protocol number (default ICMP of the address family)")
+	s.flags.StringVar(&request.Protocol, "protocol", "",
+		"tcp, udp, icmp, icmpv6 or a protocol number (default ICMP of the address family)")
 	s.flags.StringVar(&request.SourceAddress, "source-address", "", "source `address` (default the sending port's)")
 	return command
 }
@@ -57,12 +81,15 @@ func (s *session) addPacketFlags(command *cobra.Command, from, to *string, port 
 }
 
 func newFlowCommand() *cobra.Command {
-	s, request := &session{}, &fathomv1.ListFlowsRequest{}
-	list := s.newCommand("list", "List offloaded flows, heaviest first; works without a quorum", func(ctx context.Context, _ []string) error {
-		request.Tenant = s.tenant
-		return s.printResponse(output.Table{List: "flows", Columns: flowColumns}, output.Table{Columns: "total_count staleness_ms incomplete unresponsive"})(
-			s.client.ListFlows(ctx, request))
-	})
+	s := &session{}
+	request := &fathomv1.ListFlowsRequest{}
+	list := s.newCommand("list", "List offloaded flows, heaviest first; works without a quorum",
+		func(ctx context.Context, _ []string) error {
+			request.Tenant = s.tenant
+			return s.printResponse(output.Table{List: "flows", Columns: flowColumns},
+				output.Table{Columns: "total_count staleness_ms incomplete unresponsive"})(
+				s.client.ListFlows(ctx, request))
+		})
 	s.addTenantFlag(list)
 	s.addHostFlag(list, &request.Host, "list only flows of the host with this `name`")
 	s.flags.StringVar(&request.Port, "port", "", "list only flows of the port with this `name`; needs --tenant")
@@ -72,10 +99,12 @@ func newFlowCommand() *cobra.Command {
 
 func newDropCommand() *cobra.Command {
 	s := &session{}
-	list := s.newCommand("list", "List drop counters by tenant and reason; works without a quorum", func(ctx context.Context, _ []string) error {
-		return s.printResponse(output.Table{List: "counters", Columns: dropColumns}, output.Table{Columns: "staleness_ms incomplete unresponsive"})(
-			s.client.ListDropCounters(ctx, &fathomv1.ListDropCountersRequest{Tenant: s.tenant}))
-	})
+	list := s.newCommand("list", "List drop counters by tenant and reason; works without a quorum",
+		func(ctx context.Context, _ []string) error {
+			return s.printResponse(output.Table{List: "counters", Columns: dropColumns},
+				output.Table{Columns: "staleness_ms incomplete unresponsive"})(
+				s.client.ListDropCounters(ctx, &fathomv1.ListDropCountersRequest{Tenant: s.tenant}))
+		})
 	s.addTenantFlag(list)
 	return newGroupCommand("drop", "Inspect dropped packets", list)
 }

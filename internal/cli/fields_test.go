@@ -87,9 +87,7 @@ func requireFieldsPassThrough(t *testing.T, noun string, samples map[string]fiel
 
 	for field, sample := range samples {
 		requireSuccess(
-			t,
-			fmt.Sprintf("%s update sample --tenant %s --%s=%s", noun, tenant, sample.flag, sample.second),
-			"{}",
+			t, fmt.Sprintf("%s update sample --tenant %s --%s=%s", noun, tenant, sample.flag, sample.second), "{}",
 		)
 		require.Equal(t, sample.second, getField(tenant, field), "%s after update", field)
 	}
@@ -100,7 +98,8 @@ func requireFieldsPassThrough(t *testing.T, noun string, samples map[string]fiel
 func TestInvalidDNSSettingsAndRateLimitsAreRefused(t *testing.T) {
 	startCluster(t)
 	requireSuccess(t, "tenant create acme --subnet 10.0.0.0/24", "{}")
-	requireSuccess(t, "subnet update subnet-1 --tenant acme --dns-server 10.0.0.53,10.0.0.53 --search-domain Corp.Example.",
+	requireSuccess(t,
+		"subnet update subnet-1 --tenant acme --dns-server 10.0.0.53,10.0.0.53 --search-domain Corp.Example.",
 		`{"dns_servers": ["10.0.0.53"], "search_domain": "corp.example"}`)
 	for line, expected := range map[string]string{
 		"subnet update subnet-1 --dns-server fd00::53":    "must have the address family",

@@ -13,16 +13,20 @@ import (
 const hostColumns = "name id underlay_address cordoned fenced"
 
 func newHostCommand() *cobra.Command {
-	lister, readdress := &session{}, &fathomv1.UpdateHostRequest{}
+	lister := &session{}
+	readdress := &fathomv1.UpdateHostRequest{}
 	update := newHostUpdateCommand("update", "Change a host's underlay address", readdress)
 	update.Flags().StringVar(&readdress.UnderlayAddress, "underlay-address", "", underlayAddressUsage)
 	requireFlags(update, "underlay-address")
 	return newGroupCommand("host", "Manage hosts (operators only)",
 		newHostEnrollCommand(), newHostGetCommand(), update, newHostDeleteCommand(),
-		lister.newListCommand("List hosts", output.Table{List: "hosts", Columns: hostColumns + " state"}, lister.fetchHosts),
+		lister.newListCommand("List hosts", output.Table{List: "hosts", Columns: hostColumns + " state"},
+			lister.fetchHosts),
 		newHostUpdateCommand("cordon", "Refuse new ports on a host", &fathomv1.UpdateHostRequest{Cordoned: new(true)}),
-		newHostUpdateCommand("uncordon", "Accept new ports on a host again", &fathomv1.UpdateHostRequest{Cordoned: new(false)}),
-		newHostUpdateCommand("fence", "Permanently revoke a host's certificate and exclude it from key rotation", &fathomv1.UpdateHostRequest{Fence: true}))
+		newHostUpdateCommand("uncordon", "Accept new ports on a host again",
+			&fathomv1.UpdateHostRequest{Cordoned: new(false)}),
+		newHostUpdateCommand("fence", "Permanently revoke a host's certificate and exclude it from key rotation",
+			&fathomv1.UpdateHostRequest{Fence: true}))
 }
 
 // flattenField moves the fields of a nested object to the top level.
@@ -35,29 +39,37 @@ func flattenField(object output.Object, field string) output.Object {
 
 func newHostGetCommand() *cobra.Command {
 	s := &session{}
-	command := s.newCommand("get NAME", "Show a host's applied versions, direct rules and last contact", func(ctx context.Context, arguments []string) error {
-		response, err := s.client.GetHost(ctx, &fathomv1.GetHostRequest{Name: arguments[0]})
-		if err != nil {
-			return err
-		}
-		return s.printObject(flattenField(output.FromMessage(response), "host"),
-			output.Table{Columns: hostColumns + " port_count state disk_error"},
-			output.Table{Columns: "connected frontend last_contact_age_ms packet_key_set_version staleness_ms"},
-			output.Table{Title: "Tenants", List: "tenants", Columns: "tenant applied_version slice_version current_version"},
-			output.Table{Title: "Direct rules", List: "direct_rules", Columns: flowColumns},
-			output.Table{Title: "Drops", List: "drop_counters", Columns: dropColumns})
-	})
+	command := s.newCommand("get NAME", "Show a host's applied versions, direct rules and last contact",
+		func(ctx context.Context, arguments []string) error {
+			response, err := s.client.GetHost(ctx, &fathomv1.GetHostRequest{Name: arguments[0]})
+			if err != nil {
+				return err
+			}
+			return s.printObject(flattenField(output.FromMessage(response), "host"),
+				output.Table{Columns: hostColumns + " port_count state disk_error"},
+				output.Table{Columns: "connected frontend last_contact_age_ms packet_key_set_version staleness_ms"},
+				output.Table{
+					Title:   "Tenants",
+					List:    "tenants",
+					Columns: "tenant applied_version slice_version current_version",
+				},
+				output.Table{Title: "Direct rules", List: "direct_rules", Columns: flowColumns},
+				output.Table{Title: "Drops", List: "drop_counters", Columns: dropColumns})
+		})
 	command.ValidArgsFunction = s.completeNames("hosts", s.fetchHosts)
 	return command
 }
 
-func (s *session) newHostWriteCommand(verb, short string, call func(ctx context.Context, name string) (*fathomv1.HostWriteResponse, error)) *cobra.Command {
+func (s *session) newHostWriteCommand(
+	verb, short string, call func(ctx context.Context, name string) (*fathomv1.HostWriteResponse, error),
+) *cobra.Command {
 	command := s.newCommand(verb+" NAME", short, func(ctx context.Context, arguments []string) error {
 		response, err := call(ctx, arguments[0])
 		if err != nil {
 			return err
 		}
-		return s.printObject(flattenField(output.FromMessage(response), "host"), output.Table{Columns: hostColumns + " version"})
+		return s.printObject(flattenField(output.FromMessage(response), "host"),
+			output.Table{Columns: hostColumns + " version"})
 	})
 	s.addRequestIDFlag()
 	command.ValidArgsFunction = s.completeNames("hosts", s.fetchHosts)
@@ -66,15 +78,18 @@ func (s *session) newHostWriteCommand(verb, short string, call func(ctx context.
 
 func newHostUpdateCommand(verb, short string, request *fathomv1.UpdateHostRequest) *cobra.Command {
 	s := &session{}
-	return s.newHostWriteCommand(verb, short, func(ctx context.Context, name string) (*fathomv1.HostWriteResponse, error) {
-		request.RequestId, request.Name = s.requestID, name
-		return s.client.UpdateHost(ctx, request)
-	})
+	return s.newHostWriteCommand(verb, short,
+		func(ctx context.Context, name string) (*fathomv1.HostWriteResponse, error) {
+			request.RequestId = s.requestID
+			request.Name = name
+			return s.client.UpdateHost(ctx, request)
+		})
 }
 
 func newHostDeleteCommand() *cobra.Command {
 	s := &session{}
-	return s.newHostWriteCommand("delete", "Delete a cordoned host that has no ports", func(ctx context.Context, name string) (*fathomv1.HostWriteResponse, error) {
-		return s.client.DeleteHost(ctx, &fathomv1.DeleteHostRequest{RequestId: s.requestID, Name: name})
-	})
+	return s.newHostWriteCommand("delete", "Delete a cordoned host that has no ports",
+		func(ctx context.Context, name string) (*fathomv1.HostWriteResponse, error) {
+			return s.client.DeleteHost(ctx, &fathomv1.DeleteHostRequest{RequestId: s.requestID, Name: name})
+		})
 }

@@ -63,8 +63,7 @@ func (s *session) enrollHost(ctx context.Context, enrollment *fathomv1.HostEnrol
 	}
 	enrollment.PublicKey = publicKeyDER
 	response, err := s.client.EnrollHosts(
-		ctx,
-		&fathomv1.EnrollHostsRequest{RequestId: s.requestID, Hosts: []*fathomv1.HostEnrollment{enrollment}},
+		ctx, &fathomv1.EnrollHostsRequest{RequestId: s.requestID, Hosts: []*fathomv1.HostEnrollment{enrollment}},
 	)
 	if err != nil {
 		return err
@@ -99,7 +98,8 @@ func (s *session) saveAgentAddresses(ctx context.Context, underlayAddress, direc
 		return err
 	}
 	var addresses agent.Addresses
-	if addresses.UnderlayAddress, err = netip.ParseAddrPort(strings.TrimSpace(underlayAddress)); err != nil {
+	addresses.UnderlayAddress, err = netip.ParseAddrPort(strings.TrimSpace(underlayAddress))
+	if err != nil {
 		return err
 	}
 	for _, frontend := range status.Frontends {
@@ -111,7 +111,8 @@ func (s *session) saveAgentAddresses(ctx context.Context, underlayAddress, direc
 func loadOrGenerateKey(path string) (keyDER, publicKeyDER []byte, err error) {
 	keyDER, err = os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if keyDER, publicKeyDER, err = auth.GenerateKey(); err != nil {
+		keyDER, publicKeyDER, err = auth.GenerateKey()
+		if err != nil {
 			return nil, nil, err
 		}
 		if err := durable.CreateDirectory(filepath.Dir(path)); err != nil {

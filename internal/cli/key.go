@@ -29,7 +29,8 @@ func newKeyCommand() *cobra.Command {
 		"status",
 		"Show the packet keys and what blocks a rotation",
 		func(ctx context.Context, _ []string) error {
-			return s.printResponse(keyStatusTable)(s.client.GetPacketKeyStatus(ctx, &fathomv1.GetPacketKeyStatusRequest{}))
+			return s.printResponse(keyStatusTable)(s.client.GetPacketKeyStatus(ctx,
+				&fathomv1.GetPacketKeyStatusRequest{}))
 		},
 	)
 	return newGroupCommand(

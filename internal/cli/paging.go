@@ -25,7 +25,8 @@ func fetchAllPages(ctx context.Context, fetch pageFunc) (pageResponse, error) {
 	all, err := fetch(ctx, input.MaxPageSize, "")
 	for err == nil && all.GetNextPageToken() != "" {
 		var page pageResponse
-		if page, err = fetch(ctx, input.MaxPageSize, all.GetNextPageToken()); err == nil {
+		page, err = fetch(ctx, input.MaxPageSize, all.GetNextPageToken())
+		if err == nil {
 			all.ProtoReflect().Clear(all.ProtoReflect().Descriptor().Fields().ByName("next_page_token"))
 			proto.Merge(all, page)
 		}

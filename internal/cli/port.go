@@ -13,7 +13,9 @@ import (
 )
 
 var portKind = resourceKind{
-	noun: "port", columns: "name id addresses mac tags ip_forwarding host generation", fetchPage: (*session).fetchPorts,
+	noun:      "port",
+	columns:   "name id addresses mac tags ip_forwarding host generation",
+	fetchPage: (*session).fetchPorts,
 	get: func(s *session, ctx context.Context, request *fathomv1.GetRequest) (proto.Message, error) {
 		return s.client.GetPort(ctx, request)
 	},
@@ -101,10 +103,7 @@ func newPortUpdateCommand() *cobra.Command {
 func (s *session) addGenerationFlag() func() *uint32 {
 	var generation uint32
 	addDecimalFlag(
-		s.flags,
-		&generation,
-		"expected-generation",
-		"refuse the write unless the port's binding has this generation",
+		s.flags, &generation, "expected-generation", "refuse the write unless the port's binding has this generation",
 	)
 	return func() *uint32 { return getOptional(s, "expected-generation", generation) }
 }

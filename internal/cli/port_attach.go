@@ -22,18 +22,12 @@ func newPortAttachCommand() *cobra.Command {
 		},
 	)
 	s.flags.StringVar(
-		&request.Tap,
-		"tap",
-		"",
-		"`name` of the TAP device for a hypervisor to open; it is created if it is absent",
+		&request.Tap, "tap", "", "`name` of the TAP device for a hypervisor to open; it is created if it is absent",
 	)
 	s.flags.StringVar(&request.Netns, "netns", "", "`name` or absolute path of a network namespace")
 	s.flags.StringVar(&request.Interface, "interface", "", "`name` of the new interface in the namespace (default eth0)")
 	s.flags.BoolVar(
-		&request.NoConfigure,
-		"no-configure",
-		false,
-		"leave the namespace's addresses and routes to a DHCP client",
+		&request.NoConfigure, "no-configure", false, "leave the namespace's addresses and routes to a DHCP client",
 	)
 	command.MarkFlagsOneRequired("tap", "netns")
 	for _, name := range []string{"netns", "interface", "no-configure"} {

@@ -49,9 +49,7 @@ func (k resourceKind) newListCommand() *cobra.Command {
 
 // newWriteCommand returns the command "verb NAME --tenant TENANT".
 func (k resourceKind) newWriteCommand(
-	w *writer,
-	verb, short string,
-	build func(name string) (*fathomv1.Operation, error),
+	w *writer, verb, short string, build func(name string) (*fathomv1.Operation, error),
 ) *cobra.Command {
 	command := w.newWriteCommand(verb+" NAME", short, k.columns, build)
 	w.addRequiredTenantFlag(command)

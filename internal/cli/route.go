@@ -11,7 +11,9 @@ import (
 )
 
 var routeKind = resourceKind{
-	noun: "route", columns: "name prefix next_hop next_hop_deleted", fetchPage: (*session).fetchRoutes,
+	noun:      "route",
+	columns:   "name prefix next_hop next_hop_deleted",
+	fetchPage: (*session).fetchRoutes,
 	get: func(s *session, ctx context.Context, request *fathomv1.GetRequest) (proto.Message, error) {
 		return s.client.GetRoute(ctx, request)
 	},

@@ -12,7 +12,8 @@ import (
 )
 
 var ruleKind = resourceKind{
-	noun: "rule", columns: "name direction priority action protocol ports remote_prefixes remote_tags target_tags",
+	noun:      "rule",
+	columns:   "name direction priority action protocol ports remote_prefixes remote_tags target_tags",
 	fetchPage: (*session).fetchRules,
 	get: func(s *session, ctx context.Context, request *fathomv1.GetRequest) (proto.Message, error) {
 		return s.client.GetRule(ctx, request)
@@ -46,20 +47,15 @@ func (s *session) addRuleFlags(command *cobra.Command, rule *fathomv1.FirewallRu
 	s.flags.StringVar(&rule.Action, "action", "", "allow or deny")
 	addDecimalFlag(s.flags, rule.Priority, "priority", "0 to 65535; the lowest number wins, and deny wins a tie")
 	s.flags.StringVar(
-		&rule.Protocol,
-		"protocol",
-		"",
-		"any, tcp, udp, icmp, icmpv6, gre, esp, ah, sctp or a number (default any)",
+		&rule.Protocol, "protocol", "", "any, tcp, udp, icmp, icmpv6, gre, esp, ah, sctp or a number (default any)",
 	)
-	s.flags.StringSliceVar(&rule.Ports, "ports", nil, "TCP or UDP destination `ports`, such as 22,8000-8999 (default all)")
+	s.flags.StringSliceVar(&rule.Ports, "ports", nil,
+		"TCP or UDP destination `ports`, such as 22,8000-8999 (default all)")
 	s.flags.StringSliceVar(&rule.RemotePrefixes, "remote-prefix", nil,
 		"match peers with an address in these `prefixes`; internal stands for the tenant's subnets")
 	s.flags.StringSliceVar(&rule.RemoteTags, "remote-tag", nil, "match peers with one of these `tags`")
 	s.flags.StringSliceVar(
-		&rule.TargetTags,
-		"target-tag",
-		nil,
-		"apply to ports with one of these `tags` (default all ports)",
+		&rule.TargetTags, "target-tag", nil, "apply to ports with one of these `tags` (default all ports)",
 	)
 	completeChoices(command, "direction", "ingress", "egress")
 	completeChoices(command, "action", "allow", "deny")

@@ -51,20 +51,26 @@ func newGroupCommand(name, short string, children ...*cobra.Command) *cobra.Comm
 // takes one argument for each word of use after the first.
 func (s *session) newCommand(use, short string, run runFunc) *cobra.Command {
 	command := &cobra.Command{
-		Use: use, Short: short, Args: checkArguments, ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: s.makeRunner(run),
+		Use:               use,
+		Short:             short,
+		Args:              checkArguments,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE:              s.makeRunner(run),
 	}
 	s.flags = command.Flags()
 	s.flags.StringVar(&s.configPath, "config", "", "client configuration `file` (default $"+client.ConfigVariable+")")
 	s.addOutputFlag(command)
-	s.flags.DurationVar(&s.timeout, "timeout", client.DefaultTimeout, "limit on each call with its retries, and on a wait")
+	s.flags.DurationVar(&s.timeout, "timeout", client.DefaultTimeout,
+		"limit on each call with its retries, and on a wait")
 	return command
 }
 
 // newOfflineCommand is newCommand for a command that uses only local files.
 func (s *session) newOfflineCommand(use, short string, run runFunc) *cobra.Command {
 	command := &cobra.Command{
-		Use: use, Short: short, Args: checkArguments,
+		Use:   use,
+		Short: short,
+		Args:  checkArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			s.stdout = command.OutOrStdout()
 			return run(command.Context(), arguments)
@@ -149,9 +155,7 @@ func (s *session) addRequiredTenantFlag(command *cobra.Command) {
 
 func (s *session) addRequestIDFlag() {
 	s.flags.StringVar(
-		&s.requestID,
-		"request-id",
-		"",
+		&s.requestID, "request-id", "",
 		"idempotency `key`: a retry with the same key and content returns the first result (default random)",
 	)
 }

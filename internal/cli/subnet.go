@@ -11,7 +11,8 @@ import (
 )
 
 var subnetKind = resourceKind{
-	noun: "subnet", columns: "name prefix router_address used_address_count dns_servers search_domain",
+	noun:      "subnet",
+	columns:   "name prefix router_address used_address_count dns_servers search_domain",
 	fetchPage: (*session).fetchSubnets,
 	get: func(s *session, ctx context.Context, request *fathomv1.GetRequest) (proto.Message, error) {
 		return s.client.GetSubnet(ctx, request)
@@ -25,17 +26,19 @@ func newSubnetCommand() *cobra.Command {
 
 func (s *session) addSubnetFlags(prefix *string, dnsServers *[]string, searchDomain *string) {
 	s.flags.StringVar(prefix, "prefix", "", "IPv4 or IPv6 `prefix`")
-	s.flags.StringSliceVar(dnsServers, "dns-server", nil, "`addresses` of the guests' DNS servers, in order of preference")
+	s.flags.StringSliceVar(dnsServers, "dns-server", nil,
+		"`addresses` of the guests' DNS servers, in order of preference")
 	s.flags.StringVar(searchDomain, "search-domain", "", "`domain` that guests append to unqualified names")
 }
 
 func newSubnetCreateCommand() *cobra.Command {
 	w := &writer{}
 	subnet := &fathomv1.Subnet{}
-	command := subnetKind.newWriteCommand(w, "create", "Create a subnet", func(name string) (*fathomv1.Operation, error) {
-		subnet.Name = name
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: subnet}}, nil
-	})
+	command := subnetKind.newWriteCommand(w, "create",
+		"Create a subnet", func(name string) (*fathomv1.Operation, error) {
+			subnet.Name = name
+			return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateSubnet{CreateSubnet: subnet}}, nil
+		})
 	w.addSubnetFlags(&subnet.Prefix, &subnet.DnsServers, &subnet.SearchDomain)
 	requireFlags(command, "prefix")
 	return command

@@ -25,7 +25,8 @@ func newTenantCommand() *cobra.Command {
 		newTenantUpdateCommand(),
 		newTenantDeleteCommand(),
 		newTenantExportCommand(),
-		lister.newListCommand("List tenants", output.Table{List: "tenants", Columns: tenantColumns}, lister.fetchTenants),
+		lister.newListCommand("List tenants", output.Table{List: "tenants", Columns: tenantColumns},
+			lister.fetchTenants),
 	)
 }
 
@@ -67,17 +68,15 @@ func newTenantCreateCommand() *cobra.Command {
 		},
 	)
 	w.flags.StringSliceVar(
-		&create.Subnets,
-		"subnet",
-		nil,
-		"`prefixes` of subnets to create, named subnet-1, subnet-2 and so on",
+		&create.Subnets, "subnet", nil, "`prefixes` of subnets to create, named subnet-1, subnet-2 and so on",
 	)
 	addQuotaFlags(w.flags, quota)
 	return command
 }
 
 func (s *session) printTenant(ctx context.Context, name, columns string) error {
-	return s.printResponse(output.Table{Columns: columns})(s.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: name}))
+	return s.printResponse(output.Table{Columns: columns})(s.client.GetTenant(ctx,
+		&fathomv1.GetTenantRequest{Name: name}))
 }
 
 func newTenantGetCommand() *cobra.Command {

@@ -81,16 +81,10 @@ func newTokenCreateCommand() *cobra.Command {
 	s.addTenantFlag(command)
 	s.flags.BoolVar(&isOperator, "operator", false, "grant access to every tenant and to hosts")
 	s.flags.StringVar(
-		&newConfigPath,
-		"write-config",
-		"",
-		"also write a client configuration with the new token to this `file`",
+		&newConfigPath, "write-config", "", "also write a client configuration with the new token to this `file`",
 	)
 	s.flags.BoolVar(
-		&isScheduler,
-		"scheduler",
-		false,
-		"grant what a VM scheduler needs: changing and binding ports of every tenant",
+		&isScheduler, "scheduler", false, "grant what a VM scheduler needs: changing and binding ports of every tenant",
 	)
 	s.flags.BoolVar(&isReadOnly, "read-only", false, "permit no change")
 	s.flags.DurationVar(&lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default unlimited)")

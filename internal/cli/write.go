@@ -32,14 +32,14 @@ func (w *writer) addWriteFlags() {
 	w.addRequestIDFlag()
 	w.flags.BoolVar(&w.shouldWait, "wait", false, "block until the version is in force")
 	w.flags.BoolVar(&w.isDryRun, "dry-run", false, "validate and print the result without saving it")
-	addDecimalFlag(w.flags, &w.expectedVersion, "expected-version", "refuse the write unless the tenant is at this version")
+	addDecimalFlag(w.flags, &w.expectedVersion, "expected-version",
+		"refuse the write unless the tenant is at this version")
 }
 
 // newWriteCommand returns a command that writes the operation that build returns
 // for its argument, and prints columns of the resulting resource.
 func (w *writer) newWriteCommand(
-	use, short, columns string,
-	build func(name string) (*fathomv1.Operation, error),
+	use, short, columns string, build func(name string) (*fathomv1.Operation, error),
 ) *cobra.Command {
 	command := w.newCommand(use, short, func(ctx context.Context, arguments []string) error {
 		operation, err := build(cmp.Or(arguments...))
@@ -78,8 +78,11 @@ func getOneofField(message proto.Message) (string, output.Object) {
 
 func (w *writer) makeRequest(operations []*fathomv1.Operation) *fathomv1.WriteRequest {
 	return &fathomv1.WriteRequest{
-		Tenant: w.tenant, RequestId: cmp.Or(w.requestID, client.NewRequestID()), Operations: operations,
-		ExpectedVersion: getOptional(&w.session, "expected-version", w.expectedVersion), DryRun: w.isDryRun,
+		Tenant:          w.tenant,
+		RequestId:       cmp.Or(w.requestID, client.NewRequestID()),
+		Operations:      operations,
+		ExpectedVersion: getOptional(&w.session, "expected-version", w.expectedVersion),
+		DryRun:          w.isDryRun,
 	}
 }
 
@@ -93,10 +96,7 @@ func (w *writer) sendWrite(ctx context.Context, request *fathomv1.WriteRequest) 
 
 // finishWrite waits if --wait is set, and prints object with the version even if the wait fails.
 func (w *writer) finishWrite(
-	ctx context.Context,
-	wait *fathomv1.WaitForVersionRequest,
-	object output.Object,
-	table output.Table,
+	ctx context.Context, wait *fathomv1.WaitForVersionRequest, object output.Object, table output.Table,
 ) error {
 	object["version"] = wait.Version
 	object["dry_run"] = w.isDryRun
@@ -107,7 +107,8 @@ func (w *writer) finishWrite(
 	} else if w.shouldWait {
 		summary.Columns = waitColumns
 		object["in_force"] = false
-		if waitErr = w.waitForVersion(ctx, wait, object); waitErr != nil {
+		waitErr = w.waitForVersion(ctx, wait, object)
+		if waitErr != nil {
 			waitErr = exitError{fmt.Errorf("saved as version %d, but %w", wait.Version, waitErr), ExitHostsPending}
 		}
 	}
@@ -121,7 +122,9 @@ func (w *writer) finishWrite(
 const waitColumns = "version in_force pending_hosts pending_gateways"
 
 // waitForVersion adds the response's fields to object, and returns an error unless the version is in force.
-func (w *writer) waitForVersion(ctx context.Context, request *fathomv1.WaitForVersionRequest, object output.Object) error {
+func (w *writer) waitForVersion(
+	ctx context.Context, request *fathomv1.WaitForVersionRequest, object output.Object,
+) error {
 	request.Tenant = w.tenant
 	request.TimeoutMs = uint32(w.timeout.Milliseconds())
 	request.WaitForUnreachableHosts = !w.returnsIfUnreachable
@@ -133,7 +136,8 @@ func (w *writer) waitForVersion(ctx context.Context, request *fathomv1.WaitForVe
 	if response.InForce {
 		return nil
 	}
-	message := fmt.Sprintf("%d hosts and %d gateways are pending", response.PendingHostCount, response.PendingGatewayCount)
+	message := fmt.Sprintf("%d hosts and %d gateways are pending", response.PendingHostCount,
+		response.PendingGatewayCount)
 	const maxListedNameCount = 10
 	if names := slices.Concat(response.PendingHosts, response.PendingGateways); len(names) > maxListedNameCount {
 		message += ": " + strings.Join(names[:maxListedNameCount], ", ") + ", ..."
@@ -170,9 +174,7 @@ func newWaitCommand() *cobra.Command {
 	addDecimalFlag(w.flags, &request.Version, "version", "tenant version (default the current one)")
 	w.flags.StringSliceVar(&request.Ports, "port", nil, "wait only for the gateways and the hosts of these ports")
 	w.flags.BoolVar(
-		&w.returnsIfUnreachable,
-		"return-if-unreachable",
-		false,
+		&w.returnsIfUnreachable, "return-if-unreachable", false,
 		"return before the timeout if every pending host is disconnected",
 	)
 	return command
@@ -195,7 +197,8 @@ func listClearableFlags(fields []flagField) (flags []string) {
 
 func (w *writer) addClearFlag(command *cobra.Command, fields []flagField) {
 	flags := listClearableFlags(fields)
-	w.flags.StringSliceVar(&w.clearedFlags, "clear", nil, "`flags` to reset to their defaults: "+strings.Join(flags, ", "))
+	w.flags.StringSliceVar(&w.clearedFlags, "clear", nil, "`flags` to reset to their defaults: "+strings.Join(flags,
+		", "))
 	completeChoices(command, "clear", flags...)
 }
 
@@ -205,9 +208,7 @@ func (w *writer) listUpdateFields(fields []flagField) ([]string, error) {
 	for _, flag := range w.clearedFlags {
 		if !slices.Contains(clearable, flag) || w.flags.Changed(flag) {
 			return nil, newUsageError(
-				"--clear %q: must be one of %s, and not also be set",
-				flag,
-				strings.Join(clearable, ", "),
+				"--clear %q: must be one of %s, and not also be set", flag, strings.Join(clearable, ", "),
 			)
 		}
 	}

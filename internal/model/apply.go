@@ -31,8 +31,12 @@ func (d *Delta) reset(change *statev1.Change) {
 	clear(d.Ports)
 	clear(d.Rules)
 	*d = Delta{
-		TenantID: change.TenantId, Version: change.Version, TenantDeleted: change.DeleteTenant,
-		Ports: d.Ports[:0], Rules: d.Rules[:0], RoutePrefixes: d.RoutePrefixes[:0],
+		TenantID:      change.TenantId,
+		Version:       change.Version,
+		TenantDeleted: change.DeleteTenant,
+		Ports:         d.Ports[:0],
+		Rules:         d.Rules[:0],
+		RoutePrefixes: d.RoutePrefixes[:0],
 	}
 }
 
@@ -72,7 +76,8 @@ func (s *Shard) applyDecoded(change *statev1.Change, rules []Rule, delta *Delta)
 		version = tenant.version
 	}
 	if change.Version != version+1 {
-		return fmt.Errorf("change has version %d, but tenant %d is at version %d", change.Version, change.TenantId, version)
+		return fmt.Errorf("change has version %d, but tenant %d is at version %d", change.Version, change.TenantId,
+			version)
 	}
 	transaction := Transaction{change: change, inverses: s.inverseBuffer, decodedRules: rules}
 	transaction.begin(s, tenant)

@@ -130,7 +130,9 @@ func BenchmarkLoadFleet(b *testing.B) {
 				var chunk statev1.ShardChunk
 				require.NoError(b, chunk.UnmarshalVT(encoded))
 				for _, tenant := range chunk.Tenants {
-					tenants[tenant.Id] = &pointerTenant{tenant, map[uint64]*statev1.Port{}, map[netip.Addr]*statev1.Port{}}
+					tenants[tenant.Id] = &pointerTenant{
+						tenant, map[uint64]*statev1.Port{}, map[netip.Addr]*statev1.Port{},
+					}
 				}
 				for _, port := range chunk.Ports {
 					tenant := tenants[port.TenantId]

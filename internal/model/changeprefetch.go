@@ -110,7 +110,8 @@ func (p *changePrefetcher) addNeighbors(change *prefetchedChange) {
 func (p *changePrefetcher) addTenantTables(change *prefetchedChange) {
 	ports := &p.shard.ports
 	if change.hostID != 0 {
-		p.addLink(&ports.hostLists, addIndexedRecord(&p.Prefetcher, &ports.hostHeads, &ports.records, hashID(change.hostID)))
+		p.addLink(&ports.hostLists, addIndexedRecord(&p.Prefetcher, &ports.hostHeads, &ports.records,
+			hashID(change.hostID)))
 	}
 	switch tenant := change.tenant; {
 	case tenant == nil:

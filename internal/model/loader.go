@@ -179,8 +179,10 @@ func (l *Loader) loadTenant(encoded []byte) error {
 func (l *Loader) loadRule(encoded []byte) error {
 	rule := &l.rule
 	*rule = statev1.Rule{
-		PortRanges: rule.PortRanges[:0], RemotePrefixes: rule.RemotePrefixes[:0],
-		RemoteTagIds: rule.RemoteTagIds[:0], TargetTagIds: rule.TargetTagIds[:0],
+		PortRanges:     rule.PortRanges[:0],
+		RemotePrefixes: rule.RemotePrefixes[:0],
+		RemoteTagIds:   rule.RemoteTagIds[:0],
+		TargetTagIds:   rule.TargetTagIds[:0],
 	}
 	if err := l.decodeMessage(rule, encoded); err != nil {
 		return err

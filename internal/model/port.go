@@ -190,9 +190,15 @@ func decodePort(tenantID uint64, message *statev1.Port, record *portRecord, over
 			message.Id, len(ipv4), len(ipv6), len(message.TagIds))
 	}
 	*record = portRecord{
-		id: message.Id, tenantID: tenantID, hostID: message.HostId,
-		generation: message.Generation, boundVersion: message.BoundVersion, ipForwarding: message.IpForwarding,
-		ipv4Count: uint8(ipv4Count), ipv6Count: uint8(ipv6Count), tagCount: uint8(len(message.TagIds)),
+		id:           message.Id,
+		tenantID:     tenantID,
+		hostID:       message.HostId,
+		generation:   message.Generation,
+		boundVersion: message.BoundVersion,
+		ipForwarding: message.IpForwarding,
+		ipv4Count:    uint8(ipv4Count),
+		ipv6Count:    uint8(ipv6Count),
+		tagCount:     uint8(len(message.TagIds)),
 	}
 	copy(record.mac[:], message.Mac)
 	copy(record.ipv4[:], ipv4)
@@ -231,5 +237,6 @@ func (d PortDelta) BindingChanged() bool {
 // AddressesChanged reports whether the port was created or deleted, or its addresses differ.
 func (d PortDelta) AddressesChanged() bool {
 	var before, after [MaxAddressesPerPort]netip.Addr
-	return d.existenceChanged() || !slices.Equal(d.Before.AppendAddresses(before[:0]), d.After.AppendAddresses(after[:0]))
+	return d.existenceChanged() || !slices.Equal(d.Before.AppendAddresses(before[:0]),
+		d.After.AppendAddresses(after[:0]))
 }

@@ -145,8 +145,11 @@ type RegistrySnapshot struct {
 // Capture returns the current state. It copies a pointer per 256 hosts.
 func (r *Registry) Capture() *RegistrySnapshot {
 	header := &statev1.SnapshotHeader{
-		FormatVersion: SnapshotFormatVersion, ShardIndex: SystemShard, NextCounter: r.nextCounter,
-		HostCount: uint64(r.HostCount()), RegistryVersion: r.version,
+		FormatVersion:   SnapshotFormatVersion,
+		ShardIndex:      SystemShard,
+		NextCounter:     r.nextCounter,
+		HostCount:       uint64(r.HostCount()),
+		RegistryVersion: r.version,
 	}
 	return &RegistrySnapshot{&statev1.RegistryChunk{Header: header, PacketKeys: r.packetKeys}, r.hosts.capture()}
 }

@@ -7,6 +7,3 @@ type Rule = ruleset.Rule
 
 // PackPortRange encodes an inclusive range of ports for a statev1.Rule.
 func PackPortRange(first, last uint16) uint32 { return ruleset.PackPortRange(first, last) }
-
-// UnpackPortRange is the inverse of PackPortRange.
-func UnpackPortRange(packed uint32) (first, last uint16) { return ruleset.UnpackPortRange(packed) }

@@ -93,9 +93,7 @@ func churnPorts(random *rand.Rand, tenant *Tenant, changeCount int, expected map
 			continue
 		}
 		addresses := []netip.Addr{
-			makeTestAddress(
-				index,
-			),
+			makeTestAddress(index),
 			netip.AddrFrom16([16]byte{0xfd, byte(index >> 8), byte(index)}),
 			makeTestAddress(1000 + index),
 		}
@@ -204,7 +202,10 @@ func TestApplyRefusesChangeThatDoesNotFollow(t *testing.T) {
 		return &statev1.Change{TenantId: tenantID, Version: 2, Mutations: []*statev1.Mutation{
 			makePortMutation(0, makeTestPort(MakeID(4, 1), 0)),
 			makeRuleMutation(0, &statev1.Rule{Id: MakeID(5, 1)}),
-			makeRouteMutation(netip.Prefix{}, Route{ID: MakeID(6, 1), Prefix: netip.MustParsePrefix("0.0.0.0/0")}.Encode()),
+			makeRouteMutation(netip.Prefix{}, Route{
+				ID:     MakeID(6, 1),
+				Prefix: netip.MustParsePrefix("0.0.0.0/0"),
+			}.Encode()),
 			mutation,
 		}}
 	}
@@ -254,9 +255,14 @@ func TestDeferredPortRemoval(t *testing.T) {
 		creation := &statev1.Change{TenantId: MakeID(shard.nextCounter, 1), Version: 2}
 		for index := range portCount {
 			port := makeTestPort(MakeID(shard.nextCounter+1+uint64(index), 1), 1, makeTestAddress(index))
-			creation.Mutations = append(creation.Mutations, &statev1.Mutation{Kind: &statev1.Mutation_PutPort{PutPort: port}})
+			creation.Mutations = append(creation.Mutations,
+				&statev1.Mutation{Kind: &statev1.Mutation_PutPort{PutPort: port}})
 		}
-		require.NoError(t, shard.Apply(&statev1.Change{TenantId: creation.TenantId, Version: 1, CreateTenant: true}, nil))
+		require.NoError(t, shard.Apply(&statev1.Change{
+			TenantId:     creation.TenantId,
+			Version:      1,
+			CreateTenant: true,
+		}, nil))
 		_, isFoundByID := shard.Tenant(creation.TenantId).Port(previousPortID)
 		_, isFoundByAddress := shard.Tenant(creation.TenantId).PortByAddress(makeTestAddress(0))
 		require.False(t, isFoundByID || isFoundByAddress, "a port of the deleted tenant")
@@ -264,7 +270,11 @@ func TestDeferredPortRemoval(t *testing.T) {
 		require.Equal(t, portCount, shard.PortCount())
 		require.Empty(t, shard.deletedTenants)
 
-		require.NoError(t, shard.Apply(&statev1.Change{TenantId: creation.TenantId, Version: 3, DeleteTenant: true}, nil))
+		require.NoError(t, shard.Apply(&statev1.Change{
+			TenantId:     creation.TenantId,
+			Version:      3,
+			DeleteTenant: true,
+		}, nil))
 		require.True(t, shard.IsDeleted(creation.TenantId))
 		require.Equal(t, portCount-portRemovalsPerMutation, shard.ports.byID.count)
 		previousPortID = creation.Mutations[0].GetPutPort().Id

@@ -39,8 +39,11 @@ func (s *Shard) Capture() *Snapshot {
 	s.captureCount.Add(1)
 	snapshot := &Snapshot{
 		header: &statev1.SnapshotHeader{
-			FormatVersion: SnapshotFormatVersion, ShardIndex: uint32(s.index), NextCounter: s.nextCounter,
-			TenantCount: uint64(s.TenantCount()), PortCount: uint64(s.PortCount()),
+			FormatVersion: SnapshotFormatVersion,
+			ShardIndex:    uint32(s.index),
+			NextCounter:   s.nextCounter,
+			TenantCount:   uint64(s.TenantCount()),
+			PortCount:     uint64(s.PortCount()),
 		},
 		tenants:          make([]capturedTenant, 0, s.TenantCount()),
 		ports:            s.ports.records.capture(),

@@ -64,7 +64,8 @@ func (m *Monitor) CheckReadiness() error {
 	return (*m.checkReadiness.Load())()
 }
 
-// ExportCertificateExpiry adds the expiry time of the certificate in use to the metrics and to /readyz. It must precede Serve.
+// ExportCertificateExpiry adds the expiry time of the certificate in use to the metrics and to /readyz.
+// It must precede Serve.
 func (m *Monitor) ExportCertificateExpiry(credentials *auth.Credentials) {
 	m.credentials = credentials
 	m.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{

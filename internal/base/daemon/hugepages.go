@@ -14,7 +14,8 @@ import (
 func RequestHugePages(length int) {
 	region := make([]byte, length)
 	// MADV_DONTNEED frees the small pages that the runtime may have used to clear the region.
-	if err := errors.Join(unix.Madvise(region, unix.MADV_DONTNEED), unix.Madvise(region, unix.MADV_HUGEPAGE)); err != nil {
+	if err := errors.Join(unix.Madvise(region, unix.MADV_DONTNEED),
+		unix.Madvise(region, unix.MADV_HUGEPAGE)); err != nil {
 		slog.Debug("huge pages are not available", "error", err)
 	}
 	runtime.GC()

@@ -110,7 +110,8 @@ func (m *Meter) EncodeReport() *queryv1.TenantUsageResponse {
 // CompareRates puts the most CPU time first, and then the most bytes.
 func CompareRates(a, b Rate) int {
 	return cmp.Or(
-		cmp.Compare(b.Cores, a.Cores), cmp.Compare(b.BytesPerSecond, a.BytesPerSecond), cmp.Compare(a.TenantID, b.TenantID))
+		cmp.Compare(b.Cores, a.Cores), cmp.Compare(b.BytesPerSecond, a.BytesPerSecond),
+		cmp.Compare(a.TenantID, b.TenantID))
 }
 
 func (m *Meter) listRates() (rates []Rate) {

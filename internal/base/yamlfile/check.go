@@ -167,6 +167,8 @@ func iterateEntries(node *yaml.Node) iter.Seq2[*yaml.Node, *yaml.Node] {
 
 func isNull(node *yaml.Node) bool { return node.Kind == yaml.ScalarNode && node.ShortTag() == "!!null" }
 
-var standardTags = []string{"", "!!str", "!!int", "!!float", "!!bool", "!!null", "!!seq", "!!map", "!!merge", "!!timestamp"}
+var standardTags = []string{
+	"", "!!str", "!!int", "!!float", "!!bool", "!!null", "!!seq", "!!map", "!!merge", "!!timestamp",
+}
 
 func hasCustomTag(node *yaml.Node) bool { return !slices.Contains(standardTags, node.Tag) }

@@ -33,9 +33,7 @@ func NewAgentCommand() *cobra.Command {
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the host's saved state")
 	flags.StringSliceVar(&config.Frontends, "frontends", nil, "session addresses of frontends"+enrolledDefault)
 	flags.TextVar(
-		&config.UnderlayAddress,
-		"underlay-address",
-		netip.AddrPort{},
+		&config.UnderlayAddress, "underlay-address", netip.AddrPort{},
 		"UDP `IP:PORT` of the Geneve socket"+enrolledDefault,
 	)
 	flags.StringVar(&config.SocketPath, "socket", "", agentclient.SocketUsage)

@@ -44,21 +44,21 @@ func newControllerCommand() *cobra.Command {
 			config.Credentials = shared.Credentials
 			config.Monitor = shared.Monitor
 			config.Zone = shared.Zone
-			if config.Authority, err = shared.Credentials.LoadAuthority(); err != nil {
+			config.Authority, err = shared.Credentials.LoadAuthority()
+			if err != nil {
 				return err
 			}
 			if certificateLifetime < minCertificateLifetime || certificateLifetime > auth.CertificateLifetime {
 				return fmt.Errorf(
-					"certificate-lifetime %s: expected %s to %s",
-					certificateLifetime,
-					minCertificateLifetime,
+					"certificate-lifetime %s: expected %s to %s", certificateLifetime, minCertificateLifetime,
 					auth.CertificateLifetime,
 				)
 			}
 			config.Authority.Lifetime = certificateLifetime
 			bootstrapPath = cmp.Or(bootstrapPath, filepath.Join(shared.CredentialsDirectory, bootstrap.FileName))
 			config.UsageMarker = bootstrap.NewUsageMarker(bootstrapPath)
-			if config.Bootstrap, err = bootstrap.LoadFile(bootstrapPath); err != nil {
+			config.Bootstrap, err = bootstrap.LoadFile(bootstrapPath)
+			if err != nil {
 				return err
 			}
 			return controller.Run(ctx, config)
@@ -70,15 +70,11 @@ func newControllerCommand() *cobra.Command {
 	flags.StringVar(&config.PeerAddress, "peer-address", "", "IP:PORT for other controllers")
 	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT for frontends and gateways")
 	flags.StringVar(
-		&bootstrapPath,
-		"bootstrap",
-		"",
+		&bootstrapPath, "bootstrap", "",
 		"bootstrap file written by 'fathom cluster init' (default: "+bootstrap.FileName+" in the credentials directory)",
 	)
 	flags.DurationVar(
-		&certificateLifetime,
-		"certificate-lifetime",
-		auth.CertificateLifetime,
+		&certificateLifetime, "certificate-lifetime", auth.CertificateLifetime,
 		"validity period of the certificates that this controller issues",
 	)
 	cliflag.MarkRequired(command, "data-dir", "api-address", "peer-address", "feed-address")

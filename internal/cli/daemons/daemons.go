@@ -63,7 +63,8 @@ func newDaemonCommand(name, summary string, role auth.Role, run func(context.Con
 			}
 			shared.Monitor = daemon.NewMonitor()
 			if role != "" {
-				if shared.Credentials, err = auth.LoadCredentials(shared.CredentialsDirectory, role); err != nil {
+				shared.Credentials, err = auth.LoadCredentials(shared.CredentialsDirectory, role)
+				if err != nil {
 					return err
 				}
 				shared.Monitor.ExportCertificateExpiry(shared.Credentials)
@@ -85,9 +86,7 @@ func newDaemonCommand(name, summary string, role auth.Role, run func(context.Con
 	}
 	flags := command.Flags()
 	flags.StringVar(
-		&metricsAddress,
-		"metrics-address",
-		"127.0.0.1:0",
+		&metricsAddress, "metrics-address", "127.0.0.1:0",
 		"IP:PORT of /healthz, /readyz, /metrics and /debug/pprof/ (not authenticated)",
 	)
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")

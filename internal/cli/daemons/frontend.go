@@ -33,48 +33,37 @@ func newFrontendCommand() *cobra.Command {
 	offload := &config.Core.Offload
 	flags.StringSliceVar(&config.Controllers, "controllers", nil, "feed addresses of controllers")
 	flags.StringSliceVar(
-		&config.Peers,
-		"peers",
-		nil,
-		"feed addresses of gateways and other frontends, used while no controller answers",
+		&config.Peers, "peers", nil, "feed addresses of gateways and other frontends, used while no controller answers",
 	)
 	flags.StringVar(&config.SessionAddress, "session-address", "", "IP:PORT on which hosts connect")
 	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT on which peers read the feed")
 	flags.DurationVar(&config.Core.VersionInterval, "version-interval", config.Core.VersionInterval,
 		"longest time for which versions that nobody awaits are coalesced")
 	flags.StringVar(
-		(*string)(&config.Transport),
-		"version-transport",
-		string(frontend.TransportDatagram),
+		(*string)(&config.Transport), "version-transport", string(frontend.TransportDatagram),
 		"how those messages travel: datagram (encrypted UDP) or tls",
 	)
 	flags.IntVar(
-		&config.Core.MaxSessionCount,
-		"max-sessions",
-		config.Core.MaxSessionCount,
+		&config.Core.MaxSessionCount, "max-sessions", config.Core.MaxSessionCount,
 		"number of connected hosts beyond which others are refused",
 	)
 	flags.StringVar((*string)(&offload.Policy), "offload-policy", string(offload.Policy), "adaptive, hysteresis or off")
 	flags.Uint64Var(
-		&offload.ThresholdBytesPerSecond,
-		"offload-threshold",
-		offload.ThresholdBytesPerSecond,
+		&offload.ThresholdBytesPerSecond, "offload-threshold", offload.ThresholdBytesPerSecond,
 		"bytes per second at which a flow is offloaded while the gateways are not busy",
 	)
 	flags.DurationVar(
-		&offload.MinHold,
-		"offload-min-hold",
-		offload.MinHold,
+		&offload.MinHold, "offload-min-hold", offload.MinHold,
 		"time that a flow must stay light before it returns to the gateways",
 	)
 	flags.DurationVar(
-		&offload.MaxHold,
-		"offload-max-hold",
-		offload.MaxHold,
+		&offload.MaxHold, "offload-max-hold", offload.MaxHold,
 		"limit to which that time grows for a flow that keeps coming back",
 	)
-	flags.IntVar(&offload.MaxRulesPerPort, "offload-max-rules-per-port", offload.MaxRulesPerPort, "direct rules per port")
-	flags.IntVar(&offload.MaxRulesPerHost, "offload-max-rules-per-host", offload.MaxRulesPerHost, "direct rules per host")
+	flags.IntVar(&offload.MaxRulesPerPort, "offload-max-rules-per-port", offload.MaxRulesPerPort,
+		"direct rules per port")
+	flags.IntVar(&offload.MaxRulesPerHost, "offload-max-rules-per-host", offload.MaxRulesPerHost,
+		"direct rules per host")
 	cliflag.MarkRequired(command, "controllers", "session-address", "feed-address")
 	return command
 }

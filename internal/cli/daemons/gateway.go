@@ -23,34 +23,23 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringSliceVar(&config.Controllers, "controllers", nil, "feed addresses of controllers, as IP:PORT,...")
 	flags.StringSliceVar(
-		&config.Peers,
-		"peers",
-		nil,
-		"feed addresses of frontends and other gateways, used when no controller answers",
+		&config.Peers, "peers", nil, "feed addresses of frontends and other gateways, used when no controller answers",
 	)
 	flags.TextVar(
-		&config.UnderlayAddress,
-		"underlay-address",
-		netip.AddrPort{},
+		&config.UnderlayAddress, "underlay-address", netip.AddrPort{},
 		"UDP `IP:PORT` that hosts send to; the same TCP port serves the feed",
 	)
 	flags.IntVar(&config.WorkerCount, "workers", 0, "forwarding goroutines; 0 means one per CPU, up to 8")
 	flags.IntVar(
-		&config.Capacity,
-		"capacity",
-		0,
+		&config.Capacity, "capacity", 0,
 		"packets per second beyond which the heaviest tenants' packets are dropped; 0 means what the CPUs allow",
 	)
 	flags.StringVar(
-		&config.XDPInterface,
-		"xdp-interface",
-		"",
+		&config.XDPInterface, "xdp-interface", "",
 		"network interface on which to use AF_XDP, which is faster for light flows; needs root and IPv4",
 	)
 	flags.DurationVar(
-		&config.DrainTimeout,
-		"drain-timeout",
-		gateway.DefaultDrainTimeout,
+		&config.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout,
 		"longest time to keep forwarding after SIGTERM while hosts move away",
 	)
 	cliflag.MarkRequired(command, "controllers", "underlay-address")

@@ -20,10 +20,12 @@ func newSimhostCommand() *cobra.Command {
 		"Run many simulated hosts in one process",
 		"",
 		func(ctx context.Context, shared process) (err error) {
-			if config.UnderlayAddress, err = netip.ParseAddrPort(underlayAddress); err != nil {
+			config.UnderlayAddress, err = netip.ParseAddrPort(underlayAddress)
+			if err != nil {
 				return fmt.Errorf("underlay-address %q: expected IP:PORT", underlayAddress)
 			}
-			if config.Client, err = client.LoadConfig(configPath); err != nil {
+			config.Client, err = client.LoadConfig(configPath)
+			if err != nil {
 				return err
 			}
 			config.Monitor = shared.Monitor
@@ -34,19 +36,14 @@ func newSimhostCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "", "client.yaml with an operator token (default $"+client.ConfigVariable+")")
 	flags.StringVar(
-		&config.DataDirectory,
-		"data-dir",
-		"",
-		"directory for the hosts' credentials, saved state and recording",
+		&config.DataDirectory, "data-dir", "", "directory for the hosts' credentials, saved state and recording",
 	)
 	flags.StringSliceVar(&config.Frontends, "frontends", nil, "session addresses of frontends")
 	flags.Uint32Var(&config.FirstHost, "first-host", 1, "K of the first host, which is named host-K")
-	flags.Uint32Var(&config.HostCount, "host-count", 100, fmt.Sprintf("number of hosts, at most %d", simhost.MaxHostCount))
+	flags.Uint32Var(&config.HostCount, "host-count", 100, fmt.Sprintf("number of hosts, at most %d",
+		simhost.MaxHostCount))
 	flags.StringVar(
-		&underlayAddress,
-		"underlay-address",
-		"",
-		"IP:PORT of the first host; each further host uses the next UDP port",
+		&underlayAddress, "underlay-address", "", "IP:PORT of the first host; each further host uses the next UDP port",
 	)
 	flags.StringVar(&config.ControlAddress, "control-address", "", "IP:PORT of the control API")
 	cliflag.MarkRequired(command, "data-dir", "frontends", "underlay-address", "control-address")

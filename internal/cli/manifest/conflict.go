@@ -92,7 +92,8 @@ func (p *Plan) endsBinding(portName string) bool {
 
 func joinChanges(changes []string) string {
 	if len(changes) > maxListedChanges {
-		return fmt.Sprintf("%s and %d more", strings.Join(changes[:maxListedChanges], ", "), len(changes)-maxListedChanges)
+		return fmt.Sprintf("%s and %d more", strings.Join(changes[:maxListedChanges], ", "),
+			len(changes)-maxListedChanges)
 	}
 	return strings.Join(changes, ", ")
 }

@@ -49,9 +49,11 @@ func exportTenant(t *testing.T, shard *catalog.Shard) *Manifest {
 func applyText(t *testing.T, shard *catalog.Shard, text string) []string {
 	plan, err := ComputePlan(exportTenant(t, shard), mustParse(t, text))
 	require.NoError(t, err)
-	_, err = shard.Write(
-		catalog.Request{Tenant: "acme", Operations: plan.Operations, HostIDs: map[string]uint64{"host-1": 1, "host-2": 2}},
-	)
+	_, err = shard.Write(catalog.Request{
+		Tenant:     "acme",
+		Operations: plan.Operations,
+		HostIDs:    map[string]uint64{"host-1": 1, "host-2": 2},
+	})
 	require.NoError(t, err)
 	repeated, err := ComputePlan(exportTenant(t, shard), mustParse(t, text))
 	require.NoError(t, err)
@@ -79,9 +81,7 @@ func TestApplyConverges(t *testing.T) {
 	}, applyText(t, shard, exchanged))
 
 	require.Equal(
-		t,
-		[]string{"delete rule allow-internal", "delete rule no-ssh"},
-		applyText(t, shard, "tenant: acme\nrules: []"),
+		t, []string{"delete rule allow-internal", "delete rule no-ssh"}, applyText(t, shard, "tenant: acme\nrules: []"),
 	)
 
 	require.Equal(
@@ -101,7 +101,8 @@ func TestApplyConverges(t *testing.T) {
 		"update port web addresses: [10.0.0.2] -> [192.168.0.2]; tags: [public web] -> []",
 		"delete port db",
 		"delete port nat",
-	}, applyText(t, shard, "{tenant: acme, subnets: [{name: other, prefix: 192.168.0.0/24}], ports: [{name: web, addresses: 192.168.0.2}]}"))
+	}, applyText(t, shard,
+		"{tenant: acme, subnets: [{name: other, prefix: 192.168.0.0/24}], ports: [{name: web, addresses: 192.168.0.2}]}"))
 }
 
 func TestNewTenantGetsTheListedRulesAtEveryFeatureVersion(t *testing.T) {
@@ -111,7 +112,11 @@ func TestNewTenantGetsTheListedRulesAtEveryFeatureVersion(t *testing.T) {
 			plan, err := ComputePlan(nil, &Manifest{Tenant: "acme", Rules: &rules})
 			require.NoError(t, err)
 			shard := catalog.NewShard(1)
-			_, err = shard.Write(catalog.Request{Tenant: "acme", Operations: plan.Operations, FeatureVersion: clusterVersion})
+			_, err = shard.Write(catalog.Request{
+				Tenant:         "acme",
+				Operations:     plan.Operations,
+				FeatureVersion: clusterVersion,
+			})
 			if exportVersion > clusterVersion {
 				require.ErrorContains(t, err, `"internal"`)
 				continue
@@ -135,8 +140,18 @@ func TestApplyDoesNotUndoOtherWriters(t *testing.T) {
 		original, replacement, expected string
 		endsBinding                     bool
 	}{
-		{original: "host-2", replacement: "host-1", expected: "update port db host: host-1 -> host-2", endsBinding: true},
-		{original: "\nports:", replacement: "\nports:\n  - {name: new, host: host-1}", expected: "delete port new", endsBinding: true},
+		{
+			original:    "host-2",
+			replacement: "host-1",
+			expected:    "update port db host: host-1 -> host-2",
+			endsBinding: true,
+		},
+		{
+			original:    "\nports:",
+			replacement: "\nports:\n  - {name: new, host: host-1}",
+			expected:    "delete port new",
+			endsBinding: true,
+		},
 		{original: "tags: [db]", replacement: "tags: [quarantined]", expected: "update port db tags"},
 		{original: "name: no-ssh", replacement: "name: renamed", expected: "delete rule renamed"},
 	} {
@@ -183,7 +198,8 @@ func TestOrdinarySpellingsGiveTheSameManifest(t *testing.T) {
 	for _, text := range []string{
 		strings.Replace(sample, "[22, 2200-2299]", "22,2200-2299", 1),
 		utf16, "\ufeff" + strings.ReplaceAll(sample, "\n", " \r\n"), "---\n" + sample + "---\n# end\n",
-		strings.NewReplacer("tcp", "TCP", "ingress", "Ingress", "fd00::", "FD00:0::", "[web]", `" web "`, ": 100", `: "100"`).Replace(sample),
+		strings.NewReplacer("tcp", "TCP", "ingress", "Ingress", "fd00::", "FD00:0::", "[web]", `" web "`, ": 100",
+			`: "100"`).Replace(sample),
 	} {
 		require.Equal(t, mustParse(t, sample), mustParse(t, text))
 	}

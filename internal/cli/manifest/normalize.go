@@ -77,8 +77,15 @@ func (r Rule) checkEmptyMatches() error {
 
 func (r Rule) toMessage() *fathomv1.FirewallRule {
 	return &fathomv1.FirewallRule{
-		Name: r.Name, Direction: r.Direction, Action: r.Action, Priority: (*uint32)(r.Priority), Protocol: string(r.Protocol),
-		Ports: r.Ports, RemotePrefixes: r.RemotePrefixes, RemoteTags: r.RemoteTags, TargetTags: r.TargetTags,
+		Name:           r.Name,
+		Direction:      r.Direction,
+		Action:         r.Action,
+		Priority:       (*uint32)(r.Priority),
+		Protocol:       string(r.Protocol),
+		Ports:          r.Ports,
+		RemotePrefixes: r.RemotePrefixes,
+		RemoteTags:     r.RemoteTags,
+		TargetTags:     r.TargetTags,
 	}
 }
 
@@ -106,20 +113,20 @@ func convertEach[From, To any](elements []From, convert func(From) To) []To {
 
 // FromResources returns the manifest, with every section, of resources read from the API.
 func FromResources(
-	tenant string,
-	subnets []*fathomv1.Subnet,
-	ports []*fathomv1.Port,
-	rules []*fathomv1.FirewallRule,
+	tenant string, subnets []*fathomv1.Subnet, ports []*fathomv1.Port, rules []*fathomv1.FirewallRule,
 	routes []*fathomv1.Route,
 ) *Manifest {
 	manifest := &Manifest{
 		portGenerations: map[string]uint32{},
 		isPortBound:     map[string]bool{},
-		FormatVersion:   FormatVersion, Tenant: tenant,
-		Subnets: new(convertEach(subnets, convertSubnet)),
-		Ports:   new(convertEach(ports, convertPort)),
-		Rules:   new(convertEach(rules, convertRule)),
-		Routes:  new(convertEach(routes, func(r *fathomv1.Route) Route { return Route{r.Name, r.Prefix, r.NextHop} })),
+		FormatVersion:   FormatVersion,
+		Tenant:          tenant,
+		Subnets:         new(convertEach(subnets, convertSubnet)),
+		Ports:           new(convertEach(ports, convertPort)),
+		Rules:           new(convertEach(rules, convertRule)),
+		Routes: new(convertEach(routes, func(r *fathomv1.Route) Route {
+			return Route{r.Name, r.Prefix, r.NextHop}
+		})),
 	}
 	// A tenant's token sees no hosts, so for it every port that was ever bound counts as bound.
 	showsHosts := slices.ContainsFunc(ports, func(port *fathomv1.Port) bool { return port.Host != "" })

@@ -99,10 +99,7 @@ func indexByName[T resource[T]](elements []T) map[string]T {
 
 // compareSections adds the differences to plan. complete, unless nil, fills omitted fields of an existing resource.
 func compareSections[T resource[T]](
-	plan *Plan,
-	kind string,
-	current, desired *[]T,
-	complete func(current, desired T) T,
+	plan *Plan, kind string, current, desired *[]T, complete func(current, desired T) T,
 ) (diff sectionDiff[T]) {
 	if desired == nil {
 		return diff
@@ -171,11 +168,9 @@ func (p *Plan) releaseRoutes(routes sectionDiff[Route]) {
 	// An updated route is recreated, so that routes can exchange prefixes.
 	updated := convertEach(routes.updated, func(r revision[Route]) Route { return r.current })
 	for _, route := range slices.Concat(routes.deleted, updated) {
-		p.add(
-			&fathomv1.Operation{
-				Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: route.Name}},
-			},
-		)
+		p.add(&fathomv1.Operation{
+			Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: route.Name}},
+		})
 	}
 }
 
@@ -205,11 +200,9 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 	for _, update := range ports.updated {
 		port := update.desired
 		if port.Host != update.current.Host {
-			p.add(
-				&fathomv1.Operation{
-					Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: port.Name, Host: port.Host}},
-				},
-			)
+			p.add(&fathomv1.Operation{
+				Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: port.Name, Host: port.Host}},
+			})
 		}
 		port.Host = update.current.Host
 		if describeFields(update.current, port, oldAndNewValues) != "" {
@@ -217,7 +210,9 @@ func (p *Plan) claimPorts(ports sectionDiff[Port]) {
 		}
 	}
 	// Requested addresses are claimed first, so that allocation does not take them.
-	slices.SortStableFunc(ports.created, func(a, b Port) int { return min(len(b.Addresses), 1) - min(len(a.Addresses), 1) })
+	slices.SortStableFunc(ports.created, func(a, b Port) int {
+		return min(len(b.Addresses), 1) - min(len(a.Addresses), 1)
+	})
 	for _, port := range ports.created {
 		p.add(port.buildCreation())
 	}
@@ -232,11 +227,9 @@ func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 			subnets.created = slices.Delete(subnets.created, index, index+1)
 			continue
 		}
-		p.add(
-			&fathomv1.Operation{
-				Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: subnet.Name}},
-			},
-		)
+		p.add(&fathomv1.Operation{
+			Kind: &fathomv1.Operation_DeleteSubnet{DeleteSubnet: &fathomv1.DeleteResource{Name: subnet.Name}},
+		})
 	}
 	for _, subnet := range subnets.updated {
 		p.add(subnet.desired.buildUpdate(subnet.current))
@@ -248,11 +241,9 @@ func (p *Plan) changeSubnets(subnets sectionDiff[Subnet]) {
 
 func (p *Plan) changeRules(rules sectionDiff[Rule]) {
 	for _, rule := range rules.deleted {
-		p.add(
-			&fathomv1.Operation{
-				Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}},
-			},
-		)
+		p.add(&fathomv1.Operation{
+			Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: rule.Name}},
+		})
 	}
 	for _, rule := range rules.updated {
 		update := &fathomv1.UpdateRule{Rule: rule.desired.toMessage(), UpdateFields: input.RuleFields}

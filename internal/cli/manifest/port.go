@@ -41,25 +41,25 @@ func (l *rateLimit) getValue() uint64 { return uint64(*cmp.Or(l, new(rateLimit))
 
 func convertPort(p *fathomv1.Port) Port {
 	return Port{
-		Name:         p.Name,
-		Host:         p.Host,
-		Addresses:    p.Addresses,
-		MAC:          p.Mac,
-		Tags:         p.Tags,
-		IPForwarding: p.IpForwarding,
-		MaxBitsPerSecond: convertRateLimit(
-			p.MaxBitsPerSecond,
-		),
+		Name:                p.Name,
+		Host:                p.Host,
+		Addresses:           p.Addresses,
+		MAC:                 p.Mac,
+		Tags:                p.Tags,
+		IPForwarding:        p.IpForwarding,
+		MaxBitsPerSecond:    convertRateLimit(p.MaxBitsPerSecond),
 		MaxPacketsPerSecond: convertRateLimit(p.MaxPacketsPerSecond),
 	}
 }
 
 func (p Port) normalize() (_ Port, err error) {
-	if p.Name, err = input.NormalizeName("name", p.Name); err != nil {
+	p.Name, err = input.NormalizeName("name", p.Name)
+	if err != nil {
 		return p, err
 	}
 	if p.Host != "" {
-		if p.Host, err = input.NormalizeName("host", p.Host); err != nil {
+		p.Host, err = input.NormalizeName("host", p.Host)
+		if err != nil {
 			return p, err
 		}
 	}
@@ -72,7 +72,8 @@ func (p Port) normalize() (_ Port, err error) {
 	}
 	addresses := make([]netip.Addr, len(p.Addresses))
 	for i, value := range p.Addresses {
-		if addresses[i], err = input.ParseAddress("addresses", value); err != nil {
+		addresses[i], err = input.ParseAddress("addresses", value)
+		if err != nil {
 			return p, err
 		}
 	}
@@ -96,15 +97,25 @@ func keepAssignedFields(current, desired Port) Port {
 
 func (p Port) buildCreation() *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{
-		Name: p.Name, Host: p.Host, Addresses: p.Addresses, Mac: p.MAC, Tags: p.Tags, IpForwarding: p.IPForwarding,
-		MaxBitsPerSecond: p.MaxBitsPerSecond.getValue(), MaxPacketsPerSecond: p.MaxPacketsPerSecond.getValue(),
+		Name:                p.Name,
+		Host:                p.Host,
+		Addresses:           p.Addresses,
+		Mac:                 p.MAC,
+		Tags:                p.Tags,
+		IpForwarding:        p.IPForwarding,
+		MaxBitsPerSecond:    p.MaxBitsPerSecond.getValue(),
+		MaxPacketsPerSecond: p.MaxPacketsPerSecond.getValue(),
 	}}}
 }
 
 // buildUpdate names a rate limit only if it differs from that of current, because that needs an operator's token.
 func (p Port) buildUpdate(current Port) *fathomv1.Operation {
 	update := &fathomv1.UpdatePort{
-		Name: p.Name, Addresses: p.Addresses, Mac: p.MAC, Tags: p.Tags, IpForwarding: p.IPForwarding,
+		Name:         p.Name,
+		Addresses:    p.Addresses,
+		Mac:          p.MAC,
+		Tags:         p.Tags,
+		IpForwarding: p.IPForwarding,
 		UpdateFields: []string{"addresses", "mac", "tags", "ip_forwarding"},
 	}
 	if limit := p.MaxBitsPerSecond.getValue(); limit != current.MaxBitsPerSecond.getValue() {

@@ -16,8 +16,7 @@ import (
 func TestJSONHasNumericVersionsAndStringIDs(t *testing.T) {
 	var text strings.Builder
 	require.NoError(
-		t,
-		FromMessage(&fathomv1.WriteResponse{TenantId: 1<<60 + 1, Version: 1_800_000_000_000_001}).WriteJSON(&text),
+		t, FromMessage(&fathomv1.WriteResponse{TenantId: 1<<60 + 1, Version: 1_800_000_000_000_001}).WriteJSON(&text),
 	)
 	require.JSONEq(t, `{"tenant_id": "1152921504606846977", "version": 1800000000000001, "results": [],
 "results_omitted": false}`, text.String())

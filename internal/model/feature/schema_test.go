@@ -18,6 +18,10 @@ func TestNewFieldNeedsTheNewVersion(t *testing.T) {
 	}
 	require.NoError(t, checkDeletion(&fathomv1.DeleteTenant{}, Version1))
 	require.NoError(t, checkDeletion(&fathomv1.DeleteTenant{Force: true}, Version2))
-	expected := &DisabledFieldError{Field: "fathom.v1.DeleteTenant.force", RequiredVersion: Version2, CurrentVersion: Version1}
+	expected := &DisabledFieldError{
+		Field:           "fathom.v1.DeleteTenant.force",
+		RequiredVersion: Version2,
+		CurrentVersion:  Version1,
+	}
 	require.Equal(t, expected, checkDeletion(&fathomv1.DeleteTenant{Force: true}, Version1))
 }

@@ -31,7 +31,8 @@ func NormalizeName(field, value string) (string, error) {
 		isAlphanumeric := 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9'
 		if i >= MaxNameLength || !isAlphanumeric && (i == 0 || r != '-' && r != '_' && r != '.') {
 			return "", NewInvalidError(field, value,
-				"must be 1 to %d ASCII letters, digits, '-', '_' or '.', and start with a letter or digit", MaxNameLength)
+				"must be 1 to %d ASCII letters, digits, '-', '_' or '.', and start with a letter or digit",
+				MaxNameLength)
 		}
 	}
 	return name, nil
@@ -77,7 +78,8 @@ func ParsePrefix(field, value string) (netip.Prefix, error) {
 func ParseMAC(field, value string) (net.HardwareAddr, error) {
 	mac, err := net.ParseMAC(Trim(value))
 	if err != nil || len(mac) != 6 || mac[0]&1 != 0 || [6]byte(mac) == [6]byte{} {
-		return nil, NewInvalidError(field, value, "must be a non-zero unicast Ethernet address such as 02:00:00:00:00:01")
+		return nil, NewInvalidError(field, value,
+			"must be a non-zero unicast Ethernet address such as 02:00:00:00:00:01")
 	}
 	return mac, nil
 }
@@ -128,7 +130,9 @@ func parseChoice(field, value, ifFalse, ifTrue string) (bool, error) {
 }
 
 // ParseList parses at most maximum values.
-func ParseList[T any](field string, values []string, maximum int, parse func(field, value string) (T, error)) ([]T, error) {
+func ParseList[T any](
+	field string, values []string, maximum int, parse func(field, value string) (T, error),
+) ([]T, error) {
 	if err := CheckListLength(field, len(values), maximum); err != nil {
 		return nil, err
 	}

@@ -70,7 +70,8 @@ func (r *Rule) ParseField(field string, message *fathomv1.FirewallRule, version 
 	case "protocol":
 		r.Protocol, err = parseProtocolOfVersion(field, message.GetProtocol(), version)
 	case "ports":
-		r.PortRanges, err = ParseList(field, splitList(message.GetPorts(), version), MaxPortRangesPerRule, parsePortRange)
+		r.PortRanges, err = ParseList(field, splitList(message.GetPorts(), version), MaxPortRangesPerRule,
+			parsePortRange)
 		slices.Sort(r.PortRanges)
 		r.PortRanges = slices.Compact(r.PortRanges)
 	case "remote_prefixes":
@@ -129,7 +130,11 @@ func (r *Rule) Validate(version feature.Version) error {
 // Format returns the rule as the API shows it.
 func (r *Rule) Format(id uint64, name string) *fathomv1.FirewallRule {
 	rule := &fathomv1.FirewallRule{
-		Id: id, Name: name, Direction: "ingress", Action: "allow", Priority: new(r.Priority),
+		Id:             id,
+		Name:           name,
+		Direction:      "ingress",
+		Action:         "allow",
+		Priority:       new(r.Priority),
 		Protocol:       FormatProtocol(r.Protocol),
 		Ports:          appendEach(r.PortRanges, appendPortRange),
 		RemotePrefixes: appendEach(r.RemotePrefixes, netip.Prefix.AppendTo),

@@ -87,7 +87,9 @@ func (s *RuleSelector) IncludesServices(first Service, lastPort uint16) bool {
 
 func (s *RuleSelector) overlapsRemotePrefix(addresses netip.Prefix) bool {
 	prefixes := s.remotePrefixes
-	successor := sort.Search(len(prefixes), func(index int) bool { return addresses.Addr().Less(prefixes[index].Addr()) })
+	successor := sort.Search(len(prefixes), func(index int) bool {
+		return addresses.Addr().Less(prefixes[index].Addr())
+	})
 	return successor > 0 && prefixes[successor-1].Contains(addresses.Addr()) ||
 		successor < len(prefixes) && addresses.Contains(prefixes[successor].Addr())
 }

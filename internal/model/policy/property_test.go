@@ -26,7 +26,10 @@ type networkPair struct {
 var testSubnets = []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24"), netip.MustParsePrefix("fd00::/64")}
 
 func newNetworkPair(seed uint64) *networkPair {
-	pair := &networkPair{random: rand.New(rand.NewPCG(seed, 0)), transaction: model.NewShard(1, model.Options{}).Begin(nil)}
+	pair := &networkPair{
+		random:      rand.New(rand.NewPCG(seed, 0)),
+		transaction: model.NewShard(1, model.Options{}).Begin(nil),
+	}
 	for _, subnet := range testSubnets {
 		pair.transaction.PutRoute(model.Route{ID: pair.transaction.NextID(), Prefix: subnet, Subnet: true})
 		pair.reference.routes = append(pair.reference.routes, referenceRoute{prefix: subnet, isSubnet: true})
@@ -50,14 +53,12 @@ func (n *networkPair) drawAddress(isIPv4 bool) netip.Addr {
 			[4]byte{choose[byte](n, 10, 10, 10, 11, 200), 0, choose[byte](n, 0, 0, 1), byte(n.random.IntN(8))},
 		)
 	}
-	return netip.AddrFrom16(
-		[16]byte{
-			0:  choose[byte](n, 0xfd, 0xfd, 0xfd, 10),
-			7:  choose[byte](n, 0, 0, 1),
-			8:  choose[byte](n, 0, 0, 128),
-			15: byte(n.random.IntN(8)),
-		},
-	)
+	return netip.AddrFrom16([16]byte{
+		0:  choose[byte](n, 0xfd, 0xfd, 0xfd, 10),
+		7:  choose[byte](n, 0, 0, 1),
+		8:  choose[byte](n, 0, 0, 128),
+		15: byte(n.random.IntN(8)),
+	})
 }
 
 func (n *networkPair) drawPrefix() netip.Prefix {

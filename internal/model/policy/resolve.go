@@ -111,7 +111,8 @@ func (p *Path) Scope() netip.Prefix {
 	remoteAddress := ruleset.MakeAddress(address)
 	// The destination address is the remote address only for rules on the source port.
 	for rule := range p.tenant.Rules() {
-		if ruleLength := rule.ComputeUniformLength(&remoteAddress); ruleLength > length && rule.MatchesTarget(p.Source.Tags()) {
+		ruleLength := rule.ComputeUniformLength(&remoteAddress)
+		if ruleLength > length && rule.MatchesTarget(p.Source.Tags()) {
 			length = ruleLength
 		}
 	}

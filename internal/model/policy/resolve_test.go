@@ -28,7 +28,11 @@ func makeRoutedAddress(index int) netip.Addr {
 func buildTenant(shard *model.Shard, portCount, ruleCount, routeCount int) (*model.Transaction, []uint64) {
 	random := rand.New(rand.NewPCG(1, 2))
 	transaction := shard.Begin(nil)
-	transaction.PutRoute(model.Route{ID: transaction.NextID(), Prefix: netip.MustParsePrefix("10.0.0.0/16"), Subnet: true})
+	transaction.PutRoute(model.Route{
+		ID:     transaction.NextID(),
+		Prefix: netip.MustParsePrefix("10.0.0.0/16"),
+		Subnet: true,
+	})
 	transaction.PutRule(&statev1.Rule{Id: transaction.NextID(), Priority: 65534})
 	portIDs := make([]uint64, portCount)
 	for i := range portIDs {
@@ -44,7 +48,10 @@ func buildTenant(shard *model.Shard, portCount, ruleCount, routeCount int) (*mod
 	for i := 1; i < ruleCount; i++ {
 		first := uint16(random.IntN(10000))
 		rule := &statev1.Rule{
-			Id: transaction.NextID(), Priority: random.Uint32N(5000), Egress: random.IntN(4) == 0, Deny: random.IntN(2) == 0,
+			Id:       transaction.NextID(),
+			Priority: random.Uint32N(5000),
+			Egress:   random.IntN(4) == 0,
+			Deny:     random.IntN(2) == 0,
 			Protocol: 6, PortRanges: []uint32{model.PackPortRange(first, first+uint16(random.IntN(2)*100))},
 		}
 		if i%2 == 0 {
@@ -57,9 +64,11 @@ func buildTenant(shard *model.Shard, portCount, ruleCount, routeCount int) (*mod
 		transaction.PutRule(rule)
 	}
 	for i := range routeCount {
-		transaction.PutRoute(
-			model.Route{ID: transaction.NextID(), Prefix: netip.PrefixFrom(makeRoutedAddress(i), 24), NextHopPortID: portIDs[1]},
-		)
+		transaction.PutRoute(model.Route{
+			ID:            transaction.NextID(),
+			Prefix:        netip.PrefixFrom(makeRoutedAddress(i), 24),
+			NextHopPortID: portIDs[1],
+		})
 	}
 	transaction.Tenant().Firewall().UpdateIndex(math.MaxInt)
 	return transaction, portIDs
@@ -69,7 +78,11 @@ func TestOutcomeAndScope(t *testing.T) {
 	shard := model.NewShard(1, model.Options{})
 	_, foreignPortIDs := buildTenant(shard, 5, 1, 0)
 	transaction, portIDs := buildTenant(shard, 3, 1, 0)
-	for prefix, nextHopID := range map[string]uint64{"0.0.0.0/1": portIDs[1], "12.0.0.0/8": 0, "13.0.0.0/8": foreignPortIDs[1]} {
+	for prefix, nextHopID := range map[string]uint64{
+		"0.0.0.0/1":  portIDs[1],
+		"12.0.0.0/8": 0,
+		"13.0.0.0/8": foreignPortIDs[1],
+	} {
 		transaction.PutRoute(
 			model.Route{ID: transaction.NextID(), Prefix: netip.MustParsePrefix(prefix), NextHopPortID: nextHopID},
 		)

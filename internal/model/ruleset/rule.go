@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 // The protocols whose rules may have port ranges.
@@ -166,8 +167,7 @@ func (r *Rule) Encode() *statev1.Rule {
 		RemoteInternal: r.RemoteInternal(),
 	}
 	for index := range r.RemotePrefixCount() {
-		prefix := r.RemotePrefix(index)
-		message.RemotePrefixes = append(message.RemotePrefixes, append(prefix.Addr().AsSlice(), byte(prefix.Bits())))
+		message.RemotePrefixes = append(message.RemotePrefixes, netipcodec.Encode(r.RemotePrefix(index)))
 	}
 	return message
 }

@@ -32,7 +32,11 @@ func TestManyEmptyMessagesAreRefusedBeforeDecoding(t *testing.T) {
 func TestWriteWithTheMostValuesIsDecoded(t *testing.T) {
 	tags := slices.Repeat([]string{"a"}, 16)
 	rule := &fathomv1.FirewallRule{
-		Name: "rule", Ports: slices.Repeat([]string{"1"}, 64), RemotePrefixes: slices.Repeat([]string{"::/0"}, 64), RemoteTags: tags, TargetTags: tags,
+		Name:           "rule",
+		Ports:          slices.Repeat([]string{"1"}, 64),
+		RemotePrefixes: slices.Repeat([]string{"::/0"}, 64),
+		RemoteTags:     tags,
+		TargetTags:     tags,
 	}
 	expected := newStreamRequest(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}, 1000)
 	for _, codec := range codecs {
@@ -42,6 +46,7 @@ func TestWriteWithTheMostValuesIsDecoded(t *testing.T) {
 		var decoded fathomv1.StreamWritesRequest
 		require.NoError(t, codec.Unmarshal(data, &decoded), codec.Name())
 		require.True(t, expected.EqualVT(&decoded), codec.Name())
-		require.Error(t, codec.Unmarshal(data[:len(data)-1], new(fathomv1.StreamWritesRequest)), "truncated %s", codec.Name())
+		require.Error(t, codec.Unmarshal(data[:len(data)-1], new(fathomv1.StreamWritesRequest)),
+			"truncated %s", codec.Name())
 	}
 }

@@ -21,7 +21,8 @@ func saveCredentials(t *testing.T, authority *Authority, directory string, role 
 }
 
 func TestSavedAuthorityIssuesForSameCluster(t *testing.T) {
-	directory, authority := t.TempDir(), newTestAuthority(t)
+	directory := t.TempDir()
+	authority := newTestAuthority(t)
 	require.NoError(t, authority.Save(directory))
 	loaded, err := LoadAuthority(directory)
 	require.NoError(t, err)
@@ -44,7 +45,8 @@ func TestIssueRefusesInvalidIdentity(t *testing.T) {
 }
 
 func TestLoadedCredentialsAcceptRenewalOfSameIdentityOnly(t *testing.T) {
-	directory, authority := t.TempDir(), newTestAuthority(t)
+	directory := t.TempDir()
+	authority := newTestAuthority(t)
 	saveCredentials(t, authority, directory, RoleGateway, "gateway-1")
 	_, err := LoadCredentials(directory, RoleFrontend)
 	require.ErrorContains(t, err, "expected role frontend")

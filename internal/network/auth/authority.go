@@ -25,7 +25,8 @@ import (
 const (
 	// CertificateLifetime is the default and longest validity period of an issued certificate.
 	CertificateLifetime = 365 * 24 * time.Hour
-	// APIServerName is a DNS name in every controller certificate, for clients that dial an address outside the certificate.
+	// APIServerName is a DNS name in every controller certificate, for clients that dial an address
+	// outside the certificate.
 	APIServerName = "controller.fathom.internal"
 
 	authorityLifetime = 30 * CertificateLifetime
@@ -112,10 +113,12 @@ func loadAuthority(directory string, trust *Trust) (*Authority, error) {
 func (a *Authority) Save(directory string) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return errors.Join(a.save(directory), writeFile(directory, AuthorityKeyFile, encodePEMBlocks(keyBlockType, a.keys...)))
+	keys := encodePEMBlocks(keyBlockType, a.keys...)
+	return errors.Join(a.save(directory), writeFile(directory, AuthorityKeyFile, keys))
 }
 
-// AddKey adds the key of a new authority, also to the directory from which a was loaded. It ignores an empty or known key.
+// AddKey adds the key of a new authority, also to the directory from which a was loaded.
+// It ignores an empty or known key.
 func (a *Authority) AddKey(keyDER []byte) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
@@ -150,7 +153,9 @@ func (a *Authority) findKey(issuer *x509.Certificate) (*ecdsa.PrivateKey, error)
 
 // IssueCertificate returns a DER certificate for publicKeyDER (PKIX form).
 // A controller's certificate also serves the API, at addresses, APIServerName and the policy's names.
-func (a *Authority) IssueCertificate(role Role, name string, publicKeyDER []byte, addresses ...netip.Addr) ([]byte, error) {
+func (a *Authority) IssueCertificate(
+	role Role, name string, publicKeyDER []byte, addresses ...netip.Addr,
+) ([]byte, error) {
 	identity := Identity{ClusterID: a.ClusterID(), Role: role, Name: name}
 	if err := identity.Validate(); err != nil {
 		return nil, err
@@ -176,7 +181,9 @@ func (a *Authority) RenewCertificate(current *x509.Certificate) ([]byte, error) 
 	return a.signCertificate(identity, getPolicyVersion(current), current.PublicKey, current.IPAddresses)
 }
 
-func (a *Authority) signCertificate(identity Identity, policyVersion uint64, publicKey any, addresses []net.IP) ([]byte, error) {
+func (a *Authority) signCertificate(
+	identity Identity, policyVersion uint64, publicKey any, addresses []net.IP,
+) ([]byte, error) {
 	policy := a.current.Load()
 	issuer := policy.authorities[policy.SigningIndex]
 	key, err := a.findKey(issuer)

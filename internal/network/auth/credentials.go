@@ -89,7 +89,8 @@ func (c *Credentials) SavePolicy() error {
 	return c.trust.save(c.directory)
 }
 
-// ReplaceCertificate verifies a renewed certificate, saves it in the directory from which c was loaded, and then uses it.
+// ReplaceCertificate verifies a renewed certificate, saves it in the directory from which c was
+// loaded, and then uses it.
 func (c *Credentials) ReplaceCertificate(der []byte) error {
 	leaf, err := x509.ParseCertificate(der)
 	if err != nil {

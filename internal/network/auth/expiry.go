@@ -28,7 +28,8 @@ func (c *Credentials) CheckRenewal() error {
 	if time.Now().Before(GetLifetimePoint(certificate, overdueShare)) {
 		return nil
 	}
-	return fmt.Errorf("the certificate of %s has not been renewed, and expires at %s", c.identity, certificate.NotAfter.Format(time.RFC3339))
+	return fmt.Errorf("the certificate of %s has not been renewed, and expires at %s", c.identity,
+		certificate.NotAfter.Format(time.RFC3339))
 }
 
 // IsOutdated reports whether the policy asks for another issuer, or other DNS names, than the certificate has.

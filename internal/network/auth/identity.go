@@ -59,7 +59,8 @@ func (i Identity) buildURI() *url.URL {
 // ParseIdentity returns the identity that certificate names. It does not verify the signature.
 func ParseIdentity(certificate *x509.Certificate) (Identity, error) {
 	if len(certificate.URIs) != 1 || certificate.URIs[0].Scheme != identityScheme {
-		return Identity{}, fmt.Errorf("certificate %q: expected exactly one %s:// URI", certificate.Subject, identityScheme)
+		return Identity{}, fmt.Errorf("certificate %q: expected exactly one %s:// URI", certificate.Subject,
+			identityScheme)
 	}
 	uri := certificate.URIs[0]
 	role, name, _ := strings.Cut(strings.TrimPrefix(uri.Path, "/"), "/")

@@ -25,9 +25,11 @@ func (c *Credentials) NewMutualConfig(protocol string, peerRoles ...Role) *tls.C
 		DynamicRecordSizingDisabled: true,
 		ClientAuth:                  tls.RequireAnyClientCert,
 		// VerifyConnection replaces host name verification with identity verification.
-		InsecureSkipVerify:   true,
-		GetCertificate:       func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.getCertificate(), nil },
-		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.getCertificate(), nil },
+		InsecureSkipVerify: true,
+		GetCertificate:     func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.getCertificate(), nil },
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return c.getCertificate(), nil
+		},
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if state.NegotiatedProtocol != protocol {
 				return fmt.Errorf("peer negotiated protocol %q: expected %q", state.NegotiatedProtocol, protocol)

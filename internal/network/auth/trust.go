@@ -36,7 +36,8 @@ type parsedPolicy struct {
 
 func parsePolicy(policy *certificatev1.Policy) (*parsedPolicy, error) {
 	if int(policy.SigningIndex) >= len(policy.Authorities) {
-		return nil, fmt.Errorf("%d CA certificates: expected at least %d", len(policy.Authorities), policy.SigningIndex+1)
+		return nil, fmt.Errorf("%d CA certificates: expected at least %d", len(policy.Authorities),
+			policy.SigningIndex+1)
 	}
 	parsed := &parsedPolicy{Policy: policy, pool: x509.NewCertPool(), revocationVersions: map[string]uint64{}}
 	for _, der := range policy.Authorities {
@@ -122,7 +123,9 @@ func (t *Trust) UpdatePolicy(policy *certificatev1.Policy) error {
 
 // findIssuer returns the index of the authority whose key has keyID, or -1.
 func (p *parsedPolicy) findIssuer(keyID []byte) int {
-	return slices.IndexFunc(p.authorities, func(authority *x509.Certificate) bool { return bytes.Equal(authority.SubjectKeyId, keyID) })
+	return slices.IndexFunc(p.authorities, func(authority *x509.Certificate) bool {
+		return bytes.Equal(authority.SubjectKeyId, keyID)
+	})
 }
 
 func (p *parsedPolicy) isRevoked(identity Identity, policyVersion uint64) bool {
@@ -144,11 +147,18 @@ func (t *Trust) VerifyCertificate(certificate *x509.Certificate, roles ...Role) 
 }
 
 // VerifyCertificateAt is VerifyCertificate with validTime instead of the current time.
-func (t *Trust) VerifyCertificateAt(certificate *x509.Certificate, validTime time.Time, roles ...Role) (Identity, error) {
+func (t *Trust) VerifyCertificateAt(
+	certificate *x509.Certificate, validTime time.Time, roles ...Role,
+) (Identity, error) {
 	policy := t.current.Load()
-	options := x509.VerifyOptions{CurrentTime: validTime, Roots: policy.pool, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	options := x509.VerifyOptions{
+		CurrentTime: validTime,
+		Roots:       policy.pool,
+		KeyUsages:   []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
 	if _, err := certificate.Verify(options); err != nil {
-		return Identity{}, fmt.Errorf("certificate of %q is not valid in cluster %s: %w", certificate.Subject.CommonName, t.ClusterID(), err)
+		return Identity{}, fmt.Errorf("certificate of %q is not valid in cluster %s: %w",
+			certificate.Subject.CommonName, t.ClusterID(), err)
 	}
 	identity, err := ParseIdentity(certificate)
 	switch {

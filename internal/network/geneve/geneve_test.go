@@ -28,8 +28,10 @@ var (
 		OpenerPortID: 0x401, Service: Service{17, 4000}, OpenerService: Service{6, 53},
 		Flags: FlagReply | FlagRouted, HopCount: 5,
 	}
-	ipv4Payload = packet.AppendUDP(nil, netip.MustParseAddrPort("10.0.0.1:4000"), netip.MustParseAddrPort("10.0.0.2:4001"), []byte("data"))
-	ipv6Payload = packet.AppendEchoRequest(nil, netip.MustParseAddr("fd00::1"), netip.MustParseAddr("fd00::2"), 1, 1, nil)
+	ipv4Payload = packet.AppendUDP(nil, netip.MustParseAddrPort("10.0.0.1:4000"),
+		netip.MustParseAddrPort("10.0.0.2:4001"), []byte("data"))
+	ipv6Payload = packet.AppendEchoRequest(nil, netip.MustParseAddr("fd00::1"), netip.MustParseAddr("fd00::2"), 1, 1,
+		nil)
 )
 
 func newTestRing(t testing.TB, sendKeyID uint32, keys ...Key) *KeyRing {
@@ -62,8 +64,10 @@ func TestOpenRefusesEveryChangedBitAndLength(t *testing.T) {
 		requireTamperingFails(t, ring, sealPayload(ring, sampleHeader, make([]byte, length-HeaderLength)))
 	}
 	var codec Codec
-	require.Equal(t, packet.DropNone, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, MaxTenantMTU))))
-	require.Equal(t, packet.DropMalformed, codec.Open(ring, new(Header), sealPayload(ring, sampleHeader, make([]byte, MaxTenantMTU+1))))
+	require.Equal(t, packet.DropNone, codec.Open(ring, new(Header),
+		sealPayload(ring, sampleHeader, make([]byte, MaxTenantMTU))))
+	require.Equal(t, packet.DropMalformed, codec.Open(ring, new(Header),
+		sealPayload(ring, sampleHeader, make([]byte, MaxTenantMTU+1))))
 }
 
 func requireTamperingFails(t *testing.T, ring *KeyRing, datagram []byte) {
@@ -95,7 +99,9 @@ func TestResealAuthenticatesTheChangedHead(t *testing.T) {
 }
 
 func TestKeyRotation(t *testing.T) {
-	before, during, after := newTestRing(t, 1, firstKey), newTestRing(t, 1, firstKey, secondKey), newTestRing(t, 2, secondKey)
+	before := newTestRing(t, 1, firstKey)
+	during := newTestRing(t, 1, firstKey, secondKey)
+	after := newTestRing(t, 2, secondKey)
 	var codec Codec
 	for _, sender := range []*KeyRing{before, during, after} {
 		require.Equal(t, packet.DropNone, codec.Open(during, new(Header), sealPayload(sender, sampleHeader, nil)))
@@ -103,7 +109,8 @@ func TestKeyRotation(t *testing.T) {
 	datagram := sealPayload(before, sampleHeader, nil)
 	require.Equal(t, packet.DropUnknownKey, codec.Open(after, new(Header), datagram))
 	require.Equal(t, packet.DropUnknownKey, codec.Open(nil, new(Header), datagram))
-	require.Equal(t, packet.DropAuthentication, codec.Open(newTestRing(t, 1, Key{1, secondKey.Secret}), new(Header), datagram))
+	require.Equal(t, packet.DropAuthentication, codec.Open(newTestRing(t, 1, Key{1, secondKey.Secret}), new(Header),
+		datagram))
 }
 
 func TestCacheSharesOnlyEqualKeyRings(t *testing.T) {
@@ -130,7 +137,8 @@ func TestNewKeyRing(t *testing.T) {
 }
 
 func TestNoncesAreDistinct(t *testing.T) {
-	ring, datagram := newTestRing(t, 1, firstKey), make([]byte, HeaderLength)
+	ring := newTestRing(t, 1, firstKey)
+	datagram := make([]byte, HeaderLength)
 	seen := map[string]bool{}
 	codecs := make([]Codec, 100)
 	for index := range 1000 {
@@ -151,7 +159,8 @@ func TestAddHopStopsAtTheLimit(t *testing.T) {
 }
 
 func TestSealAndOpenDoNotAllocate(t *testing.T) {
-	ring, codec := newTestRing(t, 1, firstKey), new(Codec)
+	ring := newTestRing(t, 1, firstKey)
+	codec := new(Codec)
 	datagram := sealPayload(ring, sampleHeader, make([]byte, TenantMTU))
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		var header Header
@@ -175,11 +184,17 @@ func TestTsharkDecodesWellFormedGeneve(t *testing.T) {
 		sealPayload(ring, sampleHeader, ipv6Payload),
 		sealPayload(ring, Header{Control: ControlGatewayProbe}, []byte("body")),
 	} {
-		outer := packet.AppendUDP(nil, netip.MustParseAddrPort("192.0.2.1:6081"), netip.MustParseAddrPort("192.0.2.2:6081"), datagram)
-		require.NoError(t, writer.WritePacket(gopacket.CaptureInfo{Timestamp: time.Unix(1, 0), Length: len(outer), CaptureLength: len(outer)}, outer))
+		outer := packet.AppendUDP(nil, netip.MustParseAddrPort("192.0.2.1:6081"),
+			netip.MustParseAddrPort("192.0.2.2:6081"), datagram)
+		require.NoError(t, writer.WritePacket(gopacket.CaptureInfo{
+			Timestamp:     time.Unix(1, 0),
+			Length:        len(outer),
+			CaptureLength: len(outer),
+		}, outer))
 	}
 	command := exec.CommandContext(t.Context(), "tshark", "-n", "-r", "-", "-T", "fields", "-E", "separator=/s",
-		"-e", "frame.protocols", "-e", "geneve.flags.oam", "-e", "geneve.flags.critical", "-e", "geneve.option.class", "-e", "_ws.malformed", "-e", "_ws.expert")
+		"-e", "frame.protocols", "-e", "geneve.flags.oam", "-e", "geneve.flags.critical", "-e", "geneve.option.class",
+		"-e", "_ws.malformed", "-e", "_ws.expert")
 	command.Stdin = &capture
 	output, err := command.Output()
 	require.NoError(t, err)

@@ -50,7 +50,8 @@ const (
 	etherTypeIPv6    = 0x86dd
 	etherTypeControl = 0x88b5 // IEEE 802 local experimental.
 
-	// optionHeader has an experimental class, a critical type that is the format's version, and the data length in words.
+	// optionHeader has an experimental class, a critical type that is the format's version, and the data
+	// length in words.
 	optionHeader       = 0xff46<<16 | 0x81<<8 | (HeaderLength-offsetKeyID)/4
 	optionReservedBits = 0xe0
 )

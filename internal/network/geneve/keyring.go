@@ -81,7 +81,8 @@ func NewKeyRing(keys []Key, sendKeyID uint32) (*KeyRing, error) {
 			return nil, fmt.Errorf("packet key ID %d occurs twice", key.ID)
 		}
 		if len(key.Secret) < minSecretLength {
-			return nil, fmt.Errorf("packet key %d has %d bytes, expected at least %d", key.ID, len(key.Secret), minSecretLength)
+			return nil, fmt.Errorf("packet key %d has %d bytes, expected at least %d", key.ID, len(key.Secret),
+				minSecretLength)
 		}
 		headMAC, headError := deriveMAC(key.Secret, "fathom packet head 1")
 		tailMAC, tailError := deriveMAC(key.Secret, "fathom packet tail 1")

@@ -10,7 +10,8 @@ import (
 // not complemented. Only the last of several chained calls may have data of odd length.
 func Sum(data []byte, initial uint16) uint16 {
 	// The sum is independent of byte order, so it is computed in little-endian words and swapped.
-	sum, carry := uint64(bits.ReverseBytes16(initial)), uint64(0)
+	sum := uint64(bits.ReverseBytes16(initial))
+	carry := uint64(0)
 	for ; len(data) >= 128; data = data[128:] {
 		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data), 0)
 		sum, carry = bits.Add64(sum, binary.LittleEndian.Uint64(data[8:]), carry)
@@ -65,7 +66,8 @@ func SumPseudoHeader(source, destination netip.Addr, protocol uint8, segmentLeng
 
 // SetIPv4Checksum recomputes the header checksum of the valid IPv4 packet in data.
 func SetIPv4Checksum(data []byte) {
-	data[10], data[11] = 0, 0
+	data[10] = 0
+	data[11] = 0
 	binary.BigEndian.PutUint16(data[10:], ^Sum(data[:int(data[0]&0x0f)*4], 0))
 }
 

@@ -21,7 +21,7 @@ const (
 	DropDestinationUnbound DropReason = 10 // The destination port is on no host.
 	DropFirewall           DropReason = 11 // Denied by a firewall rule or an implied rule.
 	DropTTLExpired         DropReason = 12 // The TTL of a routed packet reached zero.
-	DropHoldOverflow       DropReason = 13 // No room to hold the packet for a newer version.
+	DropHoldOverflow       DropReason = 13 // No capacity to hold the packet for a newer version.
 	DropHoldTimeout        DropReason = 14 // The newer version did not arrive in time.
 	DropOverload           DropReason = 15 // The tenant is above its fair share of an overloaded gateway.
 	DropSocketOverflow     DropReason = 16 // The kernel's receive queue was full.
@@ -33,7 +33,7 @@ const (
 	DropNoGateway          DropReason = 22 // The host knows no gateway.
 	DropReturnLimit        DropReason = 23 // The tenant exceeded its limit of returned packets.
 	DropConnectionLimit    DropReason = 24 // The port's connection table is full.
-	DropFragmentLimit      DropReason = 25 // No room to track or hold a fragment.
+	DropFragmentLimit      DropReason = 25 // No capacity to track or hold a fragment.
 	DropFragmentTimeout    DropReason = 26 // The first fragment did not arrive in time.
 	DropUnsupported        DropReason = 27 // Multicast, broadcast or a frame that is not IP.
 	DropGuestQueue         DropReason = 28 // The VM's interface refused the packet.

@@ -66,7 +66,9 @@ func selectByFamily[T any](address netip.Addr, ipv4Value, ipv6Value T) T {
 
 // AppendICMP appends an IP packet with an ICMP or ICMPv6 message, according to the family of source.
 // The argument parameter is the 4 bytes that follow the checksum.
-func AppendICMP(buffer []byte, source, destination netip.Addr, messageType, code uint8, parameter uint32, payload []byte) []byte {
+func AppendICMP(
+	buffer []byte, source, destination netip.Addr, messageType, code uint8, parameter uint32, payload []byte,
+) []byte {
 	header := [ICMPHeaderLength]byte{messageType, code}
 	binary.BigEndian.PutUint32(header[4:], parameter)
 	return appendPacket(buffer, source, destination, GetICMPProtocol(source), header[:], payload)

@@ -116,8 +116,10 @@ func TestPacketTooBigQuotesTheOriginalFlow(t *testing.T) {
 }
 
 func TestParseFragments(t *testing.T) {
-	ipv4, ipv6 := AppendUDP(nil, sourceIPv4, destinationIPv4, nil), AppendUDP(nil, sourceIPv6, destinationIPv6, nil)
-	firstIPv6 := insertExtension(insertExtension(ipv6, extensionDestination, [8]byte{}), extensionFragment, [8]byte{3: 1, 7: 5})
+	ipv4 := AppendUDP(nil, sourceIPv4, destinationIPv4, nil)
+	ipv6 := AppendUDP(nil, sourceIPv6, destinationIPv6, nil)
+	firstIPv6 := insertExtension(insertExtension(ipv6, extensionDestination, [8]byte{}), extensionFragment,
+		[8]byte{3: 1, 7: 5})
 	for _, data := range [][]byte{setBytes(ipv4, 5, 5, 0x20, 0), firstIPv6} {
 		info := mustParse(t, data)
 		require.True(t, info.IsFragment() && info.HasTransportHeader())
@@ -133,7 +135,8 @@ func TestParseFragments(t *testing.T) {
 }
 
 func getInvalidPackets() map[string][]byte {
-	ipv4, ipv6 := AppendTCP(nil, sourceIPv4, destinationIPv4, 0, nil), AppendTCP(nil, sourceIPv6, destinationIPv6, 0, nil)
+	ipv4 := AppendTCP(nil, sourceIPv4, destinationIPv4, 0, nil)
+	ipv6 := AppendTCP(nil, sourceIPv6, destinationIPv6, 0, nil)
 	longChain := ipv6
 	for range maxExtensionCount + 1 {
 		longChain = insertExtension(longChain, extensionDestination, [8]byte{})
@@ -153,7 +156,8 @@ func getInvalidPackets() map[string][]byte {
 		"IPv4-mapped source":             setBytes(ipv6, 8, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff),
 		"extension beyond the packet":    insertExtension(ipv6, extensionRouting, [8]byte{1: 200}),
 		"too many extensions":            longChain,
-		"two fragment headers":           insertExtension(insertExtension(ipv6, extensionFragment, [8]byte{}), extensionFragment, [8]byte{}),
+		"two fragment headers": insertExtension(insertExtension(ipv6, extensionFragment, [8]byte{}),
+			extensionFragment, [8]byte{}),
 	}
 }
 
@@ -177,7 +181,8 @@ func TestDecrementTTLKeepsTheChecksumValid(t *testing.T) {
 
 func TestSumEqualsWordByWordSum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		data := append(bytes.Repeat([]byte{0xff}, rapid.IntRange(0, 200).Draw(t, "ones")), rapid.SliceOfN(rapid.Byte(), 0, 200).Draw(t, "data")...)
+		data := append(bytes.Repeat([]byte{0xff}, rapid.IntRange(0, 200).Draw(t, "ones")),
+			rapid.SliceOfN(rapid.Byte(), 0, 200).Draw(t, "data")...)
 		initial := rapid.Uint16().Draw(t, "initial")
 		expected := uint32(initial)
 		for index, value := range data {
@@ -198,7 +203,8 @@ func TestDropReasonNamesAreDistinct(t *testing.T) {
 
 func TestBuildAndParseDoNotAllocate(t *testing.T) {
 	forEachFamily(t, func(t *testing.T, source, destination netip.AddrPort) {
-		buffer, payload := make([]byte, 0, 1500), make([]byte, 100)
+		buffer := make([]byte, 0, 1500)
+		payload := make([]byte, 100)
 		require.Zero(t, testing.AllocsPerRun(100, func() {
 			var info Info
 			data := AppendUDP(buffer, source, destination, payload)
@@ -216,7 +222,8 @@ func FuzzParse(f *testing.F) {
 	}
 	f.Add(AppendUDP(nil, sourceIPv4, destinationIPv4, []byte("data")))
 	f.Add(insertExtension(AppendUDP(nil, sourceIPv6, destinationIPv6, nil), extensionFragment, [8]byte{3: 1}))
-	f.Add(AppendICMP(nil, sourceIPv4.Addr(), destinationIPv4.Addr(), ICMPUnreachable, 3, 0, AppendUDP(nil, destinationIPv4, sourceIPv4, nil)))
+	f.Add(AppendICMP(nil, sourceIPv4.Addr(), destinationIPv4.Addr(), ICMPUnreachable, 3, 0,
+		AppendUDP(nil, destinationIPv4, sourceIPv4, nil)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var info, inner Info
 		if inner.ParseEmbedded(data) == nil {
@@ -225,7 +232,9 @@ func FuzzParse(f *testing.F) {
 		if info.Parse(data) != nil {
 			return
 		}
-		require.True(t, slices.IsSorted([]int{IPv4HeaderLength, info.TransportOffset, info.PayloadOffset, info.Length, len(data)}))
+		require.True(t, slices.IsSorted([]int{
+			IPv4HeaderLength, info.TransportOffset, info.PayloadOffset, info.Length, len(data),
+		}))
 		require.Equal(t, info, mustParse(t, data[:info.Length]), "padding changed the result")
 		mustParse(t, AppendPacketTooBig(nil, info.Destination, data, &info, 1340))
 	})

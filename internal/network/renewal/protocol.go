@@ -64,11 +64,14 @@ type Client struct {
 }
 
 // RenewCertificate asks the server at one of addresses, chosen at random.
-func (c Client) RenewCertificate(ctx context.Context, addresses []string, certificate *x509.Certificate) ([]byte, error) {
+func (c Client) RenewCertificate(
+	ctx context.Context, addresses []string, certificate *x509.Certificate,
+) ([]byte, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no server that renews certificates is known")
 	}
-	response, err := c.callServer(ctx, addresses[rand.IntN(len(addresses))], &certificatev1.Request{Certificate: certificate.Raw})
+	response, err := c.callServer(ctx, addresses[rand.IntN(len(addresses))],
+		&certificatev1.Request{Certificate: certificate.Raw})
 	return response.GetCertificate(), err
 }
 
@@ -78,7 +81,9 @@ func (c Client) InspectServer(ctx context.Context, address string) (*certificate
 	return response.GetInspection(), err
 }
 
-func (c Client) callServer(ctx context.Context, address string, request *certificatev1.Request) (*certificatev1.Response, error) {
+func (c Client) callServer(
+	ctx context.Context, address string, request *certificatev1.Request,
+) (*certificatev1.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	endpoint := wire.NewEndpoint(c.Credentials, protocol, auth.RoleController, auth.RoleFrontend, auth.RoleGateway)

@@ -105,12 +105,14 @@ func (r *Renewer) renewCertificate(ctx context.Context) error {
 	if err == nil {
 		err = r.Credentials.ReplaceCertificate(renewed)
 	}
-	logger := slog.With("identity", r.Credentials.Identity().String(), "expire_time", r.Credentials.Certificate().NotAfter)
+	logger := slog.With("identity", r.Credentials.Identity().String(), "expire_time",
+		r.Credentials.Certificate().NotAfter)
 	if err != nil {
 		r.retryDelay = retryDelays.GetNextDelay(r.retryDelay)
 		r.retryTime = time.Now().Add(r.retryDelay)
 		if validityErr := r.Credentials.CheckValidity(); validityErr != nil {
-			logger.Error("peers refuse this process's certificate; see 'fathom certificate --help'", "error", validityErr)
+			logger.Error("peers refuse this process's certificate; see 'fathom certificate --help'", "error",
+				validityErr)
 		} else {
 			logger.Warn("certificate renewal failed and will be retried", "error", err)
 		}

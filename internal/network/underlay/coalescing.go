@@ -41,7 +41,8 @@ func NewCoalescingPoller(interval time.Duration) (*CoalescingPoller, error) {
 		return nil, errors.Join(err, sockets.Close())
 	}
 	poller := &CoalescingPoller{interval: interval, sockets: sockets, idle: idle, socketsFD: fd}
-	if sockets.connection, err = sockets.file.SyscallConn(); err == nil {
+	sockets.connection, err = sockets.file.SyscallConn()
+	if err == nil {
 		err = poller.watchSockets(unix.EPOLL_CTL_ADD)
 	}
 	if err != nil {
@@ -78,10 +79,8 @@ func (poller *CoalescingPoller) Wait(hasBacklog bool) ([]int, error) {
 	for {
 		sockets.tokens = sockets.tokens[:0]
 		poller.polledAt = time.Now()
-		if err := sockets.connection.Control(
-			func(fd uintptr) { sockets.collectEvents(fd) },
-		); err != nil ||
-			len(sockets.tokens) > 0 {
+		err := sockets.connection.Control(func(fd uintptr) { sockets.collectEvents(fd) })
+		if err != nil || len(sockets.tokens) > 0 {
 			return sockets.tokens, err
 		}
 		if err := poller.watchSockets(unix.EPOLL_CTL_MOD); err != nil {

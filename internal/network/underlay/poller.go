@@ -48,7 +48,8 @@ func NewPoller() (*Poller, error) {
 		return nil, errors.Join(os.NewSyscallError("fcntl", err), unix.Close(fd))
 	}
 	poller := &Poller{file: os.NewFile(uintptr(fd), "epoll"), tokens: make([]int, 0, maxEventsPerWait)}
-	if poller.connection, err = poller.file.SyscallConn(); err != nil {
+	poller.connection, err = poller.file.SyscallConn()
+	if err != nil {
 		return nil, errors.Join(err, poller.Close())
 	}
 	poller.collect = poller.collectEvents
@@ -81,7 +82,8 @@ func (socket *Socket) Descriptor() int { return socket.fd }
 func (poller *Poller) changeRegistration(operation, fd, token int) error {
 	var controlError error
 	err := poller.connection.Control(func(epollFD uintptr) {
-		controlError = unix.EpollCtl(int(epollFD), operation, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token)})
+		controlError = unix.EpollCtl(int(epollFD), operation, fd,
+			&unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(token)})
 	})
 	if err = errors.Join(err, controlError); err != nil {
 		return fmt.Errorf("epoll_ctl operation %d on file descriptor %d: %w", operation, fd, err)

@@ -100,14 +100,14 @@ func (socket *Socket) setOptions(options Options) error {
 
 func (socket *Socket) bind(raw *rawAddress) error {
 	length := raw.getLength()
-	if _, _, errno := unix.Syscall(
-		unix.SYS_BIND, uintptr(socket.fd), uintptr(unsafe.Pointer(raw)), uintptr(length),
-	); errno != 0 {
+	_, _, errno := unix.Syscall(unix.SYS_BIND, uintptr(socket.fd), uintptr(unsafe.Pointer(raw)), uintptr(length))
+	if errno != 0 {
 		return os.NewSyscallError("bind", errno)
 	}
-	if _, _, errno := unix.Syscall(
+	_, _, errno = unix.Syscall(
 		unix.SYS_GETSOCKNAME, uintptr(socket.fd), uintptr(unsafe.Pointer(raw)), uintptr(unsafe.Pointer(&length)),
-	); errno != 0 {
+	)
+	if errno != 0 {
 		return os.NewSyscallError("getsockname", errno)
 	}
 	socket.address = raw.get()

@@ -69,7 +69,8 @@ func TestDatagramsKeepBoundariesAndOrder(t *testing.T) {
 			source := sockets[rapid.SampledFrom([]int{0, 0, 0, 1}).Draw(t, "source")]
 			target := rapid.IntRange(0, 2).Draw(t, "target")
 			length := rapid.SampledFrom([]int{1, 100, 101, 1452}).Draw(t, "length")
-			write := []func(*Socket, netip.AddrPort, []byte){writer.Write, writer.WriteInPlace}[rapid.IntRange(0, 1).Draw(t, "method")]
+			write := []func(*Socket, netip.AddrPort, []byte){writer.Write, writer.WriteInPlace}[rapid.IntRange(0,
+				1).Draw(t, "method")]
 			for range rapid.SampledFrom([]int{1, 2, 70}).Draw(t, "count") {
 				total++
 				data := bytes.Repeat([]byte{byte(total)}, length)

@@ -19,7 +19,7 @@ const (
 	// Limits of one UDP_SEGMENT message: the lowest UDP_MAX_SEGMENTS of any kernel, and an IPv4 UDP payload.
 	maxSegmentCount  = 64
 	maxPayloadLength = 65507
-	// sendTimeoutMilliseconds is how long one Flush waits for room in a full send queue.
+	// sendTimeoutMilliseconds is how long one Flush waits for capacity in a full send queue.
 	sendTimeoutMilliseconds = 10
 
 	groupTableBits = 11
@@ -99,7 +99,8 @@ func (writer *Writer) WriteInPlace(socket *Socket, destination netip.AddrPort, d
 }
 
 func (writer *Writer) reserve(socket *Socket, arenaBytes int) {
-	if socket != writer.socket || len(writer.entries) == maxQueuedDatagrams || len(writer.arena)+arenaBytes > arenaLength {
+	if socket != writer.socket || len(writer.entries) == maxQueuedDatagrams ||
+		len(writer.arena)+arenaBytes > arenaLength {
 		writer.Flush()
 		writer.socket = socket
 	}
@@ -126,8 +127,13 @@ func (writer *Writer) addToGroup(entryIndex uint16) *writeGroup {
 	}
 	writer.groupTable[tableIndex] = uint16(len(writer.groups))
 	writer.groups = append(writer.groups, writeGroup{
-		destination: entry.destination, outer: outer, segmentLength: len(entry.data), totalLength: len(entry.data),
-		count: 1, first: entryIndex, last: entryIndex,
+		destination:   entry.destination,
+		outer:         outer,
+		segmentLength: len(entry.data),
+		totalLength:   len(entry.data),
+		count:         1,
+		first:         entryIndex,
+		last:          entryIndex,
 	})
 	return &writer.groups[len(writer.groups)-1]
 }
@@ -176,7 +182,8 @@ func (writer *Writer) appendMessage(group *writeGroup) {
 		base := unsafe.SliceData(entry.data)
 		length := uint64(len(entry.data))
 		// Datagrams that are adjacent in memory share a vector, which the kernel copies faster.
-		if last := len(writer.vectors) - 1; count > 0 && getEndAddress(&writer.vectors[last]) == uintptr(unsafe.Pointer(base)) {
+		last := len(writer.vectors) - 1
+		if count > 0 && getEndAddress(&writer.vectors[last]) == uintptr(unsafe.Pointer(base)) {
 			writer.vectors[last].Len += length
 		} else {
 			writer.vectors = append(writer.vectors, unix.Iovec{Base: base, Len: length})
@@ -215,7 +222,7 @@ func (writer *Writer) sendMessages(sender *Socket) {
 			index += count
 		case errno == unix.EAGAIN && mayWait:
 			mayWait = false
-			// The result does not matter: the next attempt shows whether there is room.
+			// The result does not matter: the next attempt shows whether there is capacity.
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(sender.fd), Events: unix.POLLOUT}}, sendTimeoutMilliseconds)
 		default:
 			writer.sendSeparately(sender, writer.messageGroups[index], writer.messages[index])

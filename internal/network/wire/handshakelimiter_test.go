@@ -42,9 +42,11 @@ func startPipeServer(t *testing.T) (listener pipeListener, client *Endpoint) {
 	protocol := Protocol{Name: "fathom-test/1", MaxFrameSize: 100}
 	authority := authtest.NewAuthority(t)
 	listener = pipeListener{backlog: make(chan net.Conn, 2*maxPendingHandshakes)}
-	server := NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleFrontend, "frontend-1"), protocol, auth.RoleHost)
+	server := NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleFrontend, "frontend-1"), protocol,
+		auth.RoleHost)
 	go func() { _ = server.Serve(t.Context(), listener, func(context.Context, *Conn) {}) }()
-	return listener, NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleHost, "256"), protocol, auth.RoleFrontend)
+	return listener, NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleHost, "256"), protocol,
+		auth.RoleFrontend)
 }
 
 func TestIdleConnectionsDoNotBlockHandshakes(t *testing.T) {

@@ -18,7 +18,8 @@ func TestEndpointAdmitsOnlyMatchingPeers(t *testing.T) {
 	authority := authtest.NewAuthority(t)
 	listener, err := Listen("127.0.0.1:0")
 	require.NoError(t, err)
-	server := NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleFrontend, "frontend-1"), protocol, auth.RoleHost)
+	server := NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleFrontend, "frontend-1"), protocol,
+		auth.RoleHost)
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
@@ -51,9 +52,11 @@ func TestEndpointAdmitsOnlyMatchingPeers(t *testing.T) {
 	_, err = exchange(NewEndpoint(host, protocol, auth.RoleFrontend), 101)
 	require.Error(t, err, "oversized frame")
 	for name, client := range map[string]*Endpoint{
-		"client role":      NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleGateway, "gateway-1"), protocol, auth.RoleFrontend),
-		"server role":      NewEndpoint(host, protocol, auth.RoleController),
-		"foreign cluster":  NewEndpoint(authtest.IssueCredentials(t, authtest.NewAuthority(t), auth.RoleHost, "256"), protocol, auth.RoleFrontend),
+		"client role": NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleGateway, "gateway-1"),
+			protocol, auth.RoleFrontend),
+		"server role": NewEndpoint(host, protocol, auth.RoleController),
+		"foreign cluster": NewEndpoint(authtest.IssueCredentials(t, authtest.NewAuthority(t), auth.RoleHost, "256"),
+			protocol, auth.RoleFrontend),
 		"protocol version": NewEndpoint(host, Protocol{Name: "fathom-test/2", MaxFrameSize: 100}, auth.RoleFrontend),
 	} {
 		_, err := exchange(client, 1)

@@ -70,9 +70,7 @@ func (f *FailStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 
 // OpenReadWrite implements vfs.FS.
 func (f *FailStopFS) OpenReadWrite(
-	name string,
-	category vfs.DiskWriteCategory,
-	options ...vfs.OpenOption,
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
 ) (vfs.File, error) {
 	return f.openFile(func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, options...) })
 }

@@ -54,7 +54,9 @@ func fillBlockList(rule *statev1.Rule, index int) {
 	rule.Deny = true
 	for range listLength {
 		value := random.Uint32()
-		rule.RemotePrefixes = append(rule.RemotePrefixes, []byte{100, byte(value), byte(value >> 8), byte(value >> 16), 32})
+		rule.RemotePrefixes = append(rule.RemotePrefixes, []byte{
+			100, byte(value), byte(value >> 8), byte(value >> 16), 32,
+		})
 	}
 }
 
@@ -70,7 +72,8 @@ func fillNested(rule *statev1.Rule, index int, address string) {
 	center := netip.MustParseAddr(address)
 	for range listLength {
 		first := uint16(random.IntN(4096))
-		rule.PortRanges = append(rule.PortRanges, ruleset.PackPortRange(first, first+uint16(random.IntN(1<<random.IntN(16)))))
+		rule.PortRanges = append(rule.PortRanges,
+			ruleset.PackPortRange(first, first+uint16(random.IntN(1<<random.IntN(16)))))
 		prefix := netip.PrefixFrom(center, random.IntN(center.BitLen()+1)).Masked()
 		rule.RemotePrefixes = append(rule.RemotePrefixes, model.EncodePrefix(prefix))
 	}
