@@ -41,7 +41,8 @@ func testTenantToken(t *testing.T, c *testCluster) {
 		getError(tenantClient.Write(ctx, newWrite("foreign", newPortDeletion("web")))),
 		getError(tenantClient.GetPort(ctx, &fathomv1.GetRequest{Tenant: "foreign", Name: "web"})),
 		getError(tenantClient.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "absent"})),
-		getError(tenantClient.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{TenantId: foreign.TenantId, Version: 1})),
+		getError(tenantClient.WaitForVersion(ctx,
+			&fathomv1.WaitForVersionRequest{TenantId: foreign.TenantId, Version: 1})),
 		getError(tenantClient.Trace(ctx, &fathomv1.TraceRequest{Tenant: "foreign", From: "web", To: "web"})),
 		getError(tenantClient.ListFlows(ctx, &fathomv1.ListFlowsRequest{Host: "host-1"})),
 		getError(tenantClient.ListDropCounters(ctx, &fathomv1.ListDropCountersRequest{Tenant: "foreign"})),
@@ -214,7 +215,8 @@ func testRateLimit(t *testing.T, c *testCluster) {
 		break
 	}
 	c.mustWrite(t, "unlimited", newPortCreation("web", ""))
-	// Controllers can admit a write each before they count the others', and repaying that outlasts client.MaxOverloadDelay.
+	// Controllers can admit a write each before they count the others', and repaying that outlasts
+	// client.MaxOverloadDelay.
 	waitUntil(t, func(collect *assert.CollectT) {
 		err := getError(c.client.Write(ctx, newWrite("limited", newPortCreation("after-backoff", ""))))
 		if !assert.NoError(collect, err) {
@@ -225,7 +227,11 @@ func testRateLimit(t *testing.T, c *testCluster) {
 
 func testCertificates(t *testing.T, c *testCluster) {
 	c.enrollHost(t, "certified", "127.0.2.1:1000")
-	for role, name := range map[auth.Role]string{auth.RoleFrontend: "frontend-9", auth.RoleGateway: "gateway-9", auth.RoleHost: "certified"} {
+	for role, name := range map[auth.Role]string{
+		auth.RoleFrontend: "frontend-9",
+		auth.RoleGateway:  "gateway-9",
+		auth.RoleHost:     "certified",
+	} {
 		directory := filepath.Join(t.TempDir(), name)
 		c.mustRunCommand(t, "certificate", "issue", string(role), name, "--credentials", directory)
 		requireRenewal(t, c, directory, role)

@@ -103,14 +103,32 @@ func testInvalidWrites(t *testing.T, c *testCluster) {
 		{newWrite("invalid"), connect.CodeInvalidArgument, `operations "0"`},
 		{newWrite("invalid", make([]*fathomv1.Operation, 1001)...), connect.CodeInvalidArgument, `operations "1001"`},
 		{newWrite("invalid", make([]*fathomv1.Operation, 200_000)...), connect.CodeInvalidArgument, "when decoded"},
-		{newWrite("invalid", newPortCreation(strings.Repeat("x", 1<<20), "")), connect.CodeInvalidArgument, "must be 1 to 63"},
+		{
+			newWrite("invalid", newPortCreation(strings.Repeat("x", 1<<20), "")), connect.CodeInvalidArgument,
+			"must be 1 to 63",
+		},
 		{newWrite("invalid", &fathomv1.Operation{}), connect.CodeInvalidArgument, "kind"},
 		{newWrite("invalid", withUnknownField), connect.CodeInvalidArgument, "CreatePort: unknown field number 99"},
 		{newWrite("invalid", valid, newPortCreation("db", "no-such-host")), connect.CodeNotFound, `"no-such-host"`},
 		{newWrite("invalid", valid, valid), connect.CodeAlreadyExists, `operations[1].name "web"`},
-		{newWrite("invalid", newPortCreation(strings.Repeat("x", 5<<20), "")), connect.CodeInvalidArgument, "the limit is"},
-		{&fathomv1.WriteRequest{Tenant: "invalid", Operations: []*fathomv1.Operation{valid}, ExpectedVersion: new(uint64(7))}, connect.CodeAborted, `expected_version "7"`},
-		{&fathomv1.WriteRequest{Tenant: "invalid", Operations: []*fathomv1.Operation{valid}, RequestId: strings.Repeat("x", 129)}, connect.CodeInvalidArgument, "request_id"},
+		{
+			newWrite("invalid", newPortCreation(strings.Repeat("x", 5<<20), "")), connect.CodeInvalidArgument,
+			"the limit is",
+		},
+		{
+			&fathomv1.WriteRequest{
+				Tenant:          "invalid",
+				Operations:      []*fathomv1.Operation{valid},
+				ExpectedVersion: new(uint64(7)),
+			}, connect.CodeAborted, `expected_version "7"`,
+		},
+		{
+			&fathomv1.WriteRequest{
+				Tenant:     "invalid",
+				Operations: []*fathomv1.Operation{valid},
+				RequestId:  strings.Repeat("x", 129),
+			}, connect.CodeInvalidArgument, "request_id",
+		},
 	} {
 		_, err := c.client.Write(t.Context(), test.request)
 		require.ErrorIs(t, err, client.ErrRefused)
@@ -167,7 +185,8 @@ func testTenantPagination(t *testing.T, c *testCluster) {
 				listed = append(listed, tenant.Name)
 			}
 		}
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if request.PageToken == "" {
 			break
 		}
 	}
@@ -211,7 +230,10 @@ func testProtocols(t *testing.T, c *testCluster) {
 		{config.Token + "x", creation, http.StatusUnauthorized, "OUTCOME_NOT_SAVED"},
 		{config.Token, `{"tenant": "json", "color": 1}`, http.StatusBadRequest, "color"},
 		{config.Token, `{"operations": [{"create_rule": {"ports": []}}]}`, http.StatusBadRequest, "OUTCOME_REFUSED"},
-		{config.Token, `{"tenant": "json", "operations": [{"create_tenant": {}}]}`, http.StatusBadRequest, `bytes","outcome":"OUTCOME_REFUSED"}` + "\n"},
+		{
+			config.Token, `{"tenant": "json", "operations": [{"create_tenant": {}}]}`, http.StatusBadRequest,
+			`bytes","outcome":"OUTCOME_REFUSED"}` + "\n",
+		},
 		{config.Token, "\uFEFF" + creation + "\r\n", http.StatusOK, `"tenant_id"`},
 	} {
 		status, text := postJSON(test.token, test.body)
@@ -223,9 +245,7 @@ func testProtocols(t *testing.T, c *testCluster) {
 	call.RequestHeader().Set("Authorization", "Bearer "+config.Token)
 	tenant, err := fathomv1connect.NewNetworkServiceClient(
 		newHTTPClient(true), baseURL, connect.WithGRPC(),
-	).GetTenant(
-		ctx, &fathomv1.GetTenantRequest{Name: "json"},
-	)
+	).GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "json"})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, tenant.Version)
 
@@ -280,17 +300,14 @@ func testTrace(t *testing.T, c *testCluster) {
 		{to: "198.51.100.1", expected: "drop/no_route///"},
 		{to: "db", sourceAddress: "10.0.0.77", expected: "drop/spoofed_source///"},
 	} {
-		trace, err := c.client.Trace(
-			t.Context(),
-			&fathomv1.TraceRequest{
-				Tenant:        "trace",
-				From:          "web",
-				To:            test.to,
-				Protocol:      test.protocol,
-				Port:          test.port,
-				SourceAddress: test.sourceAddress,
-			},
-		)
+		trace, err := c.client.Trace(t.Context(), &fathomv1.TraceRequest{
+			Tenant:        "trace",
+			From:          "web",
+			To:            test.to,
+			Protocol:      test.protocol,
+			Port:          test.port,
+			SourceAddress: test.sourceAddress,
+		})
 		require.NoError(t, err)
 		require.Equal(
 			t, test.expected,

@@ -72,7 +72,10 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	metadata, err := json.Marshal(server.Metadata{
-		APIAddress: config.APIAddress, FeedAddress: config.FeedAddress, Zone: config.Zone, FeatureVersion: feature.Latest,
+		APIAddress:     config.APIAddress,
+		FeedAddress:    config.FeedAddress,
+		Zone:           config.Zone,
+		FeatureVersion: feature.Latest,
 	})
 	if err != nil {
 		return err
@@ -81,9 +84,15 @@ func Run(ctx context.Context, config Config) error {
 	shards := &server.Shards{InitialUnderlayMTU: config.Bootstrap.UnderlayMTU}
 	source := feed.NewSource(shards.NewSourceConfig())
 	node, err := shards.Open(raftnode.Config{
-		Credentials: config.Credentials, DataDirectory: config.DataDirectory, Metadata: metadata, Zone: config.Zone,
-		Bootstrap: config.Bootstrap.Bootstrap, HasServed: hasServed, Listener: peerListener,
-		Registerer: config.Monitor.Registry, FS: config.FS,
+		Credentials:   config.Credentials,
+		DataDirectory: config.DataDirectory,
+		Metadata:      metadata,
+		Zone:          config.Zone,
+		Bootstrap:     config.Bootstrap.Bootstrap,
+		HasServed:     hasServed,
+		Listener:      peerListener,
+		Registerer:    config.Monitor.Registry,
+		FS:            config.FS,
 	}, source)
 	if err != nil {
 		return err
@@ -103,8 +112,13 @@ func Run(ctx context.Context, config Config) error {
 		ListControllers:  func() []string { return server.ListFeedAddresses(node.Members()) },
 	})
 	api := server.New(server.Config{
-		Credentials: config.Credentials, Issuer: issuer, TokenKey: config.Bootstrap.TokenKey,
-		Shards: shards, Hub: hub, Registerer: config.Monitor.Registry, Usage: config.Monitor.Usage,
+		Credentials: config.Credentials,
+		Issuer:      issuer,
+		TokenKey:    config.Bootstrap.TokenKey,
+		Shards:      shards,
+		Hub:         hub,
+		Registerer:  config.Monitor.Registry,
+		Usage:       config.Monitor.Usage,
 	})
 	config.Monitor.SetReadinessCheck(shards.CheckReadiness)
 

@@ -41,7 +41,10 @@ func (c *testCluster) getDataDirectory(t testing.TB, name string) string {
 }
 
 func TestConcurrentCreationsSurviveLeaderFailure(t *testing.T) {
-	for name, fail := range map[string]func(*devcluster.Cluster, ...string) error{"Kill": (*devcluster.Cluster).Kill, "Pause": (*devcluster.Cluster).Pause} {
+	for name, fail := range map[string]func(*devcluster.Cluster, ...string) error{
+		"Kill":  (*devcluster.Cluster).Kill,
+		"Pause": (*devcluster.Cluster).Pause,
+	} {
 		t.Run(name, func(t *testing.T) { testConcurrentCreations(t, fail) })
 	}
 }
@@ -65,7 +68,8 @@ func testConcurrentCreations(t *testing.T, fail func(*devcluster.Cluster, ...str
 				_, _ = c.client.Write(ctx, request)
 				cancel()
 			}
-			if responses[index], err = c.client.Write(t.Context(), request); err == nil &&
+			responses[index], err = c.client.Write(t.Context(), request)
+			if err == nil &&
 				finishedCount.Add(1) == writerCount {
 				return fail(c.Cluster, leader)
 			}
@@ -174,7 +178,8 @@ func TestDiagnosticsWorkWithoutQuorum(t *testing.T) {
 		status, err := survivor.GetStatus(ctx, &fathomv1.GetStatusRequest{})
 		require.NoError(collect, err)
 		require.Contains(collect, status.Problems, "controller controller-2 is unreachable")
-		require.Contains(collect, status.Problems, "controller controller-1 has no contact with a quorum of shards [0 1 2]")
+		require.Contains(collect, status.Problems,
+			"controller controller-1 has no contact with a quorum of shards [0 1 2]")
 	})
 
 	trace, err := survivor.Trace(ctx, &fathomv1.TraceRequest{Tenant: "acme", From: "web", To: "db"})
@@ -196,7 +201,8 @@ func TestDiagnosticsWorkWithoutQuorum(t *testing.T) {
 		t, connect.CodeUnavailable,
 		connect.CodeOf(getError(shortTimeoutClient.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "acme"}))),
 	)
-	require.ErrorIs(t, getError(shortTimeoutClient.Write(ctx, newWrite("acme", newPortDeletion("web")))), client.ErrNotSaved)
+	require.ErrorIs(t, getError(shortTimeoutClient.Write(ctx, newWrite("acme", newPortDeletion("web")))),
+		client.ErrNotSaved)
 
 	// The operator gives up the other two controllers.
 	require.NoError(t, c.Stop("controller-1"))
@@ -261,19 +267,27 @@ func TestReplaceController(t *testing.T) {
 	old, err := c.GetProcess("controller-3")
 	require.NoError(t, err)
 	flags := c.mustRunCommand(t, "cluster", "replace", "controller-3", fmt.Sprintf("controller-4=%s:7440", old.IP),
-		"--from", filepath.Join(c.Directory, "controller-1"), "--credentials", filepath.Join(c.Directory, "controller-4"))
+		"--from", filepath.Join(c.Directory, "controller-1"), "--credentials",
+		filepath.Join(c.Directory, "controller-4"))
 	added := inventory.Process{
 		Name:      "controller-4",
 		Role:      inventory.Controller,
 		Arguments: []string{"controller", "--data-dir", t.TempDir()},
 	}
-	for flag, field := range map[string]string{"--credentials": "credentials", "--api-address": "api_address", "--peer-address": "peer_address", "--feed-address": "feed_address"} {
+	for flag, field := range map[string]string{
+		"--credentials":  "credentials",
+		"--api-address":  "api_address",
+		"--peer-address": "peer_address",
+		"--feed-address": "feed_address",
+	} {
 		added.Arguments = append(added.Arguments, flag, flags[field].(string))
 	}
 	c.Processes = append(c.Processes, added)
 	require.NoError(t, c.Start("controller-4"))
 	defer func() { require.NoError(t, c.Kill("controller-4")) }()
-	addedClient := c.newClient(t, func(config *client.Config) { config.Endpoints = []string{flags["api_address"].(string)} })
+	addedClient := c.newClient(t, func(config *client.Config) {
+		config.Endpoints = []string{flags["api_address"].(string)}
+	})
 	waitUntil(t, func(collect *assert.CollectT) {
 		status, err := addedClient.GetStatus(t.Context(), &fathomv1.GetStatusRequest{})
 		require.NoError(collect, err)

@@ -38,17 +38,14 @@ type testCluster struct {
 
 // startCluster runs one frontend, one gateway, and each host in its own process.
 func startCluster(t testing.TB, controllerCount, hostCount int) *testCluster {
-	return startSizedCluster(
-		t,
-		devcluster.Size{
-			Controllers:      controllerCount,
-			Frontends:        1,
-			Gateways:         1,
-			Hosts:            hostCount,
-			HostsPerSimhost:  1,
-			TenantShardCount: 2,
-		},
-	)
+	return startSizedCluster(t, devcluster.Size{
+		Controllers:      controllerCount,
+		Frontends:        1,
+		Gateways:         1,
+		Hosts:            hostCount,
+		HostsPerSimhost:  1,
+		TenantShardCount: 2,
+	})
 }
 
 func startSizedCluster(t testing.TB, size devcluster.Size) *testCluster {
@@ -104,7 +101,8 @@ func (c *testCluster) runCommand(t testing.TB, arguments ...string) (exitCode in
 	root.SetArgs(arguments)
 	root.SetOut(&stdout)
 	root.SetErr(&stderr)
-	if exitCode = cli.Execute(t.Context(), root); exitCode != 0 {
+	exitCode = cli.Execute(t.Context(), root)
+	if exitCode != 0 {
 		t.Logf("fathom %s: %s", arguments, &stderr)
 	}
 	if stdout.Len() > 0 {
@@ -142,7 +140,8 @@ func (c *testCluster) listPorts(t testing.TB, tenant string) (ports []*fathomv1.
 		page, err := c.client.ListPorts(t.Context(), request)
 		require.NoError(t, err)
 		ports = append(ports, page.Ports...)
-		if request.PageToken = page.NextPageToken; request.PageToken == "" {
+		request.PageToken = page.NextPageToken
+		if request.PageToken == "" {
 			return ports
 		}
 	}
@@ -152,7 +151,11 @@ func (c *testCluster) listPorts(t testing.TB, tenant string) (ports []*fathomv1.
 func (c *testCluster) requireInForce(t testing.TB, written *fathomv1.WriteResponse, ports ...string) {
 	t.Helper()
 	response, err := c.client.WaitForVersion(t.Context(), &fathomv1.WaitForVersionRequest{
-		TenantId: written.TenantId, Version: written.Version, Ports: ports, TimeoutMs: uint32(testTimeout.Milliseconds()), WaitForUnreachableHosts: true,
+		TenantId:                written.TenantId,
+		Version:                 written.Version,
+		Ports:                   ports,
+		TimeoutMs:               uint32(testTimeout.Milliseconds()),
+		WaitForUnreachableHosts: true,
 	})
 	require.NoError(t, err)
 	require.True(t, response.InForce, response)

@@ -56,7 +56,8 @@ func testHostDeletion(t *testing.T, c *testCluster) {
 		t, getError(c.client.DeleteHost(ctx, &fathomv1.DeleteHostRequest{Name: "doomed"})),
 		connect.CodeFailedPrecondition, "cordoned first",
 	)
-	require.NoError(t, getError(c.client.UpdateHost(ctx, &fathomv1.UpdateHostRequest{Name: "doomed", Cordoned: new(true)})))
+	require.NoError(t, getError(c.client.UpdateHost(ctx,
+		&fathomv1.UpdateHostRequest{Name: "doomed", Cordoned: new(true)})))
 	requireError(
 		t, getError(c.client.Write(ctx, newWrite("resident", newPortCreation("db", "doomed")))),
 		connect.CodeFailedPrecondition, "cordoned",
@@ -163,15 +164,18 @@ func TestPacketKeyRotationWithHostAway(t *testing.T) {
 	})
 	requireError(
 		t,
-		getError(c.client.AdvancePacketKeyRotation(t.Context(), &fathomv1.AdvancePacketKeyRotationRequest{Step: "activate"})),
+		getError(c.client.AdvancePacketKeyRotation(t.Context(),
+			&fathomv1.AdvancePacketKeyRotationRequest{Step: "activate"})),
 		connect.CodeFailedPrecondition, "[host-2]",
 	)
 	requireError(
 		t,
-		getError(c.client.AdvancePacketKeyRotation(t.Context(), &fathomv1.AdvancePacketKeyRotationRequest{Step: "retire"})),
+		getError(c.client.AdvancePacketKeyRotation(t.Context(),
+			&fathomv1.AdvancePacketKeyRotationRequest{Step: "retire"})),
 		connect.CodeFailedPrecondition, `next step is "activate"`,
 	)
 
-	require.NoError(t, getError(c.client.UpdateHost(t.Context(), &fathomv1.UpdateHostRequest{Name: "host-2", Fence: true})))
+	require.NoError(t, getError(c.client.UpdateHost(t.Context(),
+		&fathomv1.UpdateHostRequest{Name: "host-2", Fence: true})))
 	require.Equal(t, []any{3.0}, c.mustRunCommand(t, "key", "rotate", "--timeout", timeout)["key_ids"])
 }

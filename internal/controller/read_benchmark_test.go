@@ -33,10 +33,12 @@ const (
 // 1,000 rules and 1,000 routes. -scale applies to the hosts. Run it with -benchtime 1x; it needs curl.
 func BenchmarkReads(b *testing.B) {
 	hostCount := int(30_000 * *benchmarkScale)
-	c := startSizedCluster(
-		b,
-		devcluster.Size{Controllers: *benchmarkControllers, Frontends: 1 + hostCount/6000, Gateways: 2, Hosts: hostCount},
-	)
+	c := startSizedCluster(b, devcluster.Size{
+		Controllers: *benchmarkControllers,
+		Frontends:   1 + hostCount/6000,
+		Gateways:    2,
+		Hosts:       hostCount,
+	})
 	c.createLargeTenant(b, hostCount)
 	api := c.client
 	for _, pageSize := range []uint32{input.DefaultPageSize, input.MaxPageSize} {

@@ -77,7 +77,8 @@ func testRequestBudget(t *testing.T, c *testCluster) {
 		write := newWrite("budget"+padding, newPortCreation(formatPortName(index), ""))
 		write.RequestId = fmt.Sprint(index)
 		write.DryRun = index%2 == 0
-		require.NoError(t, stream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: write}}}))
+		require.NoError(t,
+			stream.Send(&fathomv1.StreamWritesRequest{Writes: []*fathomv1.StreamedWrite{{Request: write}}}))
 		var response *fathomv1.StreamWritesResponse
 		for len(response.GetResults()) == 0 {
 			response, err = stream.Receive()

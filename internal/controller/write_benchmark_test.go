@@ -115,7 +115,8 @@ func (f *fleet) measureCPU(b *testing.B, run func() (operationCount int)) {
 			require.NoError(b, err)
 			stat, err := process.Stat()
 			require.NoError(b, err)
-			if seconds[pid] = stat.CPUTime(); index > 0 {
+			seconds[pid] = stat.CPUTime()
+			if index > 0 {
 				maxResident = max(maxResident, stat.ResidentMemory())
 			}
 		}
@@ -169,14 +170,11 @@ func (f *fleet) loadState(b *testing.B) (portCount int) {
 				address := netip.AddrPortFrom(
 					netip.AddrFrom4([4]byte{127, byte(index >> 16), byte(index >> 8), byte(index)}), 6081,
 				)
-				request.Hosts = append(
-					request.Hosts,
-					&fathomv1.HostEnrollment{
-						Name:            fmt.Sprintf("host-%d", index),
-						UnderlayAddress: address.String(),
-						PublicKey:       publicKey,
-					},
-				)
+				request.Hosts = append(request.Hosts, &fathomv1.HostEnrollment{
+					Name:            fmt.Sprintf("host-%d", index),
+					UnderlayAddress: address.String(),
+					PublicKey:       publicKey,
+				})
 			}
 			return getError(f.client.EnrollHosts(b.Context(), request))
 		})
@@ -345,7 +343,8 @@ func (f *fleet) runBatches(b *testing.B, batchesPerSecond int) (samples []writeS
 			writeSample{due, due, time.Since(benchmarkStart), [2]uint64{response.GetTenantId(), response.GetVersion()}},
 		)
 		<-ticks
-		if err := errors.Join(creationErr, getError(f.client.Write(b.Context(), newWrite(formatTenantName(1), deletions...)))); err != nil {
+		if err := errors.Join(creationErr, getError(f.client.Write(b.Context(),
+			newWrite(formatTenantName(1), deletions...)))); err != nil {
 			b.Error(err)
 		}
 	}

@@ -49,7 +49,8 @@ func TestWideRulesAreChargedForTheirIndexing(t *testing.T) {
 	for changeSize, expectedRate := range map[int]int{80: 10_000, 450: 220} {
 		var controller Controller
 		cost := WriteWork{OperationCount: 1, ByteCount: 3 * changeSize, RuleChangeByteCount: changeSize}.ComputeCost()
-		require.InEpsilon(t, 10*expectedRate, countAdmitted(&controller, newWrite("acme", cost), 100*time.Microsecond), 0.15)
+		require.InEpsilon(t, 10*expectedRate, countAdmitted(&controller, newWrite("acme", cost), 100*time.Microsecond),
+			0.15)
 	}
 }
 
@@ -112,7 +113,8 @@ func (s *simulatedServer) runPhase(duration time.Duration, heavyCount, capacity 
 			offer(fmt.Sprint("heavy-", s.random.IntN(10)), &result.heavyRefusalCount)
 		}
 		offer(fmt.Sprint("small-", s.random.IntN(1000)), &result.smallRefusalCount)
-		for count := 0; count < capacity && len(s.queue) > 0 && s.now.Sub(s.queue[0].startTime) >= 3*time.Millisecond; count++ {
+		for count := 0; count < capacity && len(s.queue) > 0 &&
+			s.now.Sub(s.queue[0].startTime) >= 3*time.Millisecond; count++ {
 			result.maxLatency = max(result.maxLatency, s.now.Sub(s.queue[0].startTime))
 			result.savedCount++
 			s.queue[0].Finish(bootCost, s.now)

@@ -166,7 +166,8 @@ func (o *overloadControl) detectOverload(latency, load float64, duration time.Du
 	o.slow.finishedCost += o.interval.finishedCost
 	hasLoad := o.slow.offeredCost/o.slow.duration.Seconds() > minBudget.Seconds()
 	isBacklogGrowing := isSaturated || o.slow.offeredCost > surgeFactor*o.slow.finishedCost
-	return hasLoad && (o.slow.intolerableDuration >= sustainedDuration || isSurge && isBacklogGrowing && o.slow.duration >= surgeDuration)
+	return hasLoad && (o.slow.intolerableDuration >= sustainedDuration ||
+		isSurge && isBacklogGrowing && o.slow.duration >= surgeDuration)
 }
 
 func (o *overloadControl) updateUsualLatency(latency float64) {

@@ -21,9 +21,11 @@ func openStore(t *testing.T, fileSystem vfs.FS) *Store {
 // appendVersions makes one version a minute.
 func appendVersions(store *Store, tenantID, first, last uint64) {
 	for version := first; version <= last; version++ {
-		store.Append(
-			&commandv1.AuditEntry{TenantId: tenantID, Version: version, UnixMs: int64(version) * time.Minute.Milliseconds()},
-		)
+		store.Append(&commandv1.AuditEntry{
+			TenantId: tenantID,
+			Version:  version,
+			UnixMs:   int64(version) * time.Minute.Milliseconds(),
+		})
 	}
 }
 

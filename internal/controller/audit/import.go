@@ -21,8 +21,12 @@ func (s *Store) ImportLog(log *commandv1.AuditLog) error {
 			data = data[width:]
 		}
 		s.Append(&commandv1.AuditEntry{
-			TenantId: log.GetTenantId(), Version: values[0], UnixMs: int64(values[1]), TokenId: values[2],
-			OperationField: uint32(values[3]), OperationCount: uint32(values[4]),
+			TenantId:       log.GetTenantId(),
+			Version:        values[0],
+			UnixMs:         int64(values[1]),
+			TokenId:        values[2],
+			OperationField: uint32(values[3]),
+			OperationCount: uint32(values[4]),
 		})
 	}
 	return nil

@@ -68,8 +68,10 @@ type Store struct {
 // Open creates the store if necessary.
 func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 	s := &Store{
-		fileSystem: cmp.Or(fileSystem, vfs.Default), directory: directory,
-		unsynced: &pebble.Batch{}, pending: &pebble.Batch{},
+		fileSystem: cmp.Or(fileSystem, vfs.Default),
+		directory:  directory,
+		unsynced:   &pebble.Batch{},
+		pending:    &pebble.Batch{},
 	}
 	err := s.reopenDatabase(nil)
 	if pebble.IsCorruptionError(err) {

@@ -77,9 +77,7 @@ func CreateCluster(directory string, options Options) (*auth.Authority, error) {
 	}
 	if options.TenantShardCount < 1 || options.TenantShardCount >= raftnode.MaxShardCount {
 		return nil, fmt.Errorf(
-			"tenant shard count %d: expected 1 to %d",
-			options.TenantShardCount,
-			raftnode.MaxShardCount-1,
+			"tenant shard count %d: expected 1 to %d", options.TenantShardCount, raftnode.MaxShardCount-1,
 		)
 	}
 	if _, err := geneve.ComputeTenantMTU(options.UnderlayMTU); err != nil {

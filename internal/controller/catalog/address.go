@@ -73,7 +73,8 @@ func (w *write) claimAddresses(portID uint64, values []string) ([]netip.Addr, er
 				"is reserved as the network, router or broadcast address of %s", subnet,
 			)
 		case isOwned && owner.ID() != portID:
-			return nil, input.NewError(input.AlreadyExists, field, address, "is in use by port %s", w.PortName(owner.ID()))
+			return nil, input.NewError(input.AlreadyExists, field, address,
+				"is in use by port %s", w.PortName(owner.ID()))
 		}
 		w.changeAddressUse(address, 1)
 	}
@@ -114,7 +115,8 @@ func (w *write) allocatePerFamily() ([]netip.Addr, error) {
 	var addresses []netip.Addr
 	var fullSubnet netip.Prefix
 	if w.usage.subnetCount == 0 {
-		return nil, input.NewError(input.FailedPrecondition, "addresses", "", "the tenant has no subnet to allocate from")
+		return nil, input.NewError(input.FailedPrecondition, "addresses", "",
+			"the tenant has no subnet to allocate from")
 	}
 	for route := range w.tenant.Subnets() {
 		isIPv4 := route.Prefix.Addr().Is4()

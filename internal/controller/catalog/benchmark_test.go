@@ -13,7 +13,11 @@ import (
 )
 
 func writeOperation(b *testing.B, shard *Shard, operation *fathomv1.Operation) {
-	if _, err := shard.Write(Request{Tenant: "acme", Operations: []*fathomv1.Operation{operation}, HostIDs: testHostIDs}); err != nil {
+	if _, err := shard.Write(Request{
+		Tenant:     "acme",
+		Operations: []*fathomv1.Operation{operation},
+		HostIDs:    testHostIDs,
+	}); err != nil {
 		b.Fatal(err)
 	}
 }

@@ -44,7 +44,10 @@ func TestValidationFollowsTheFeatureVersion(t *testing.T) {
 		{`{"delete_tenant": {}}`, "", "1 of its ports are bound to hosts (web)"},
 		{`{"delete_tenant": {"force": true}}`, "", ""},
 	} {
-		expectedErrors := map[feature.Version]string{feature.Version1: test.version1Error, feature.Version2: test.version2Error}
+		expectedErrors := map[feature.Version]string{
+			feature.Version1: test.version1Error,
+			feature.Version2: test.version2Error,
+		}
 		for version, expectedError := range expectedErrors {
 			operations := parseOperations(t, test.operation)
 			_, err := shard.Write(Request{Tenant: "acme", Operations: operations, DryRun: true, FeatureVersion: version})
@@ -62,7 +65,8 @@ func TestLargeTenantIsDeletedInSteps(t *testing.T) {
 	for index := range 2 * maxScannedPortCount {
 		createPort(t, shard, fmt.Sprint("port-", index))
 	}
-	mustWrite(t, shard, `{"create_port": {"name": "a", "host": "host-1"}}`, `{"create_port": {"name": "b", "host": "host-3"}}`)
+	mustWrite(t, shard, `{"create_port": {"name": "a", "host": "host-1"}}`,
+		`{"create_port": {"name": "b", "host": "host-3"}}`)
 	mustWrite(t, shard, `{"move_port": {"name": "a", "host": "host-2"}}`, `{"delete_port": {"name": "b"}}`)
 	_, err := tryWrite(t, shard, `{"move_port": {"name": "a", "host": "host-3"}}`, `{}`)
 	require.Error(t, err)

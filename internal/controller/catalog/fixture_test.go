@@ -75,7 +75,9 @@ func listAll[T any](t require.TestingT, list func(Page) ([]T, string, error)) []
 	for page := (Page{Limit: 3}); ; {
 		items, next, err := list(page)
 		require.NoError(t, err)
-		if all, page.After = append(all, items...), next; next == "" {
+		all = append(all, items...)
+		page.After = next
+		if next == "" {
 			return all
 		}
 	}
@@ -86,10 +88,16 @@ func dumpShard(t require.TestingT, shard *Shard) string {
 	var dump []any
 	for _, tenant := range listAll(t, shard.ListTenants) {
 		dump = append(dump, tenant,
-			listAll(t, func(page Page) ([]*fathomv1.Subnet, string, error) { return shard.ListSubnets(tenant.Name, page) }),
+			listAll(t, func(page Page) ([]*fathomv1.Subnet, string, error) {
+				return shard.ListSubnets(tenant.Name, page)
+			}),
 			listAll(t, func(page Page) ([]*fathomv1.Port, string, error) { return shard.ListPorts(tenant.Name, page) }),
-			listAll(t, func(page Page) ([]*fathomv1.FirewallRule, string, error) { return shard.ListRules(tenant.Name, page) }),
-			listAll(t, func(page Page) ([]*fathomv1.Route, string, error) { return shard.ListRoutes(tenant.Name, page) }))
+			listAll(t, func(page Page) ([]*fathomv1.FirewallRule, string, error) {
+				return shard.ListRules(tenant.Name, page)
+			}),
+			listAll(t, func(page Page) ([]*fathomv1.Route, string, error) {
+				return shard.ListRoutes(tenant.Name, page)
+			}))
 	}
 	for _, name := range []string{"host-1", "host-2", "host-3"} {
 		dump = append(dump, shard.ListPortsOnHost(testHostIDs[name]))

@@ -88,7 +88,8 @@ func (w *write) setQuota(quota *fathomv1.Quota) error {
 // checkQuota refuses the new resource name if count resources of its kind reach quota.
 func checkQuota(resource kind, name string, count int, quota uint32) error {
 	if count >= int(quota) {
-		return input.NewError(input.QuotaExceeded, "name", name, "the tenant has reached its quota of %d %ss", quota, resource)
+		return input.NewError(input.QuotaExceeded, "name", name, "the tenant has reached its quota of %d %ss", quota,
+			resource)
 	}
 	return nil
 }

@@ -154,7 +154,8 @@ func (t *nameTable) checkUnused(namespace scope, field, value string) (string, e
 		return "", err
 	}
 	if _, found := t.getEntry(namespace, name); found {
-		return "", input.NewError(input.AlreadyExists, field, name, "a %s with this name already exists", namespace.kind())
+		return "", input.NewError(input.AlreadyExists, field, name, "a %s with this name already exists",
+			namespace.kind())
 	}
 	return name, nil
 }

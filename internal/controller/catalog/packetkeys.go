@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
-
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/model/input"
 )

@@ -53,7 +53,8 @@ func setPacketRateLimit(port *statev1.Port, value uint64) error {
 }
 
 func (w *write) createPort(operation *fathomv1.CreatePort) (*fathomv1.Port, error) {
-	entry, err := w.registerResource(kindPort, operation.GetName(), w.tenant.PortCount(), w.Quota(w.tenant.ID()).MaxPorts)
+	entry, err := w.registerResource(kindPort, operation.GetName(), w.tenant.PortCount(),
+		w.Quota(w.tenant.ID()).MaxPorts)
 	if err != nil {
 		return nil, err
 	}
@@ -236,7 +237,8 @@ func (w *write) movePort(operation *fathomv1.MovePort) (*fathomv1.Port, error) {
 	}
 	var hostID uint64
 	if !operation.Unbind {
-		if hostID, err = w.findHostID(operation.Host); err != nil {
+		hostID, err = w.findHostID(operation.Host)
+		if err != nil {
 			return nil, err
 		}
 	} else if operation.Host != "" {
@@ -268,12 +270,18 @@ func (s *Shard) describePort(tenantName string, entry nameEntry) *fathomv1.Port 
 	mac := port.MAC()
 	var addresses [model.MaxAddressesPerPort]netip.Addr
 	return &fathomv1.Port{
-		Id: entry.id, Name: entry.name, TenantId: port.TenantID(), Tenant: tenantName,
-		Addresses: input.FormatList(
-			port.AppendAddresses(addresses[:0]), netip.Addr.String,
-		), Mac: net.HardwareAddr(mac[:]).String(),
-		Tags: s.formatTags(port.TenantID(), listPortTags(port)), IpForwarding: port.IPForwarding(),
-		HostId: port.HostID(), Generation: port.Generation(), BoundVersion: port.BoundVersion(),
-		MaxBitsPerSecond: port.RateLimits().BitsPerSecond, MaxPacketsPerSecond: port.RateLimits().PacketsPerSecond,
+		Id:                  entry.id,
+		Name:                entry.name,
+		TenantId:            port.TenantID(),
+		Tenant:              tenantName,
+		Addresses:           input.FormatList(port.AppendAddresses(addresses[:0]), netip.Addr.String),
+		Mac:                 net.HardwareAddr(mac[:]).String(),
+		Tags:                s.formatTags(port.TenantID(), listPortTags(port)),
+		IpForwarding:        port.IPForwarding(),
+		HostId:              port.HostID(),
+		Generation:          port.Generation(),
+		BoundVersion:        port.BoundVersion(),
+		MaxBitsPerSecond:    port.RateLimits().BitsPerSecond,
+		MaxPacketsPerSecond: port.RateLimits().PacketsPerSecond,
 	}
 }

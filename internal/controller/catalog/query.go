@@ -41,9 +41,14 @@ func (s *Shard) RouteName(tenantID uint64, route model.Route) string {
 func (s *Shard) describeTenant(entry nameEntry) *fathomv1.Tenant {
 	tenant := s.replica.Tenant(entry.id)
 	return &fathomv1.Tenant{
-		Id: entry.id, Name: entry.name, Version: tenant.Version(), Quota: s.Quota(entry.id),
-		SubnetCount: uint32(s.usages[entry.id].subnetCount), PortCount: uint32(tenant.PortCount()),
-		RuleCount: uint32(tenant.RuleCount()), RouteCount: uint32(s.countRoutes(tenant)),
+		Id:          entry.id,
+		Name:        entry.name,
+		Version:     tenant.Version(),
+		Quota:       s.Quota(entry.id),
+		SubnetCount: uint32(s.usages[entry.id].subnetCount),
+		PortCount:   uint32(tenant.PortCount()),
+		RuleCount:   uint32(tenant.RuleCount()),
+		RouteCount:  uint32(s.countRoutes(tenant)),
 	}
 }
 

@@ -90,7 +90,11 @@ func (r *Registry) FindHost(name string) (model.Host, error) {
 // DescribeHost converts a host to its API resource.
 func DescribeHost(host model.Host) *fathomv1.Host {
 	return &fathomv1.Host{
-		Id: host.ID, Name: host.Name, UnderlayAddress: host.UnderlayAddress.String(), Cordoned: host.Cordoned, Fenced: host.Fenced,
+		Id:              host.ID,
+		Name:            host.Name,
+		UnderlayAddress: host.UnderlayAddress.String(),
+		Cordoned:        host.Cordoned,
+		Fenced:          host.Fenced,
 	}
 }
 
@@ -193,7 +197,8 @@ func (r *Registry) EnrollHosts(requested []*fathomv1.Host) (*statev1.RegistryCha
 
 func (r *Registry) parseNewHost(id uint64, request *fathomv1.Host) (host model.Host, err error) {
 	host.ID = id
-	if host.Name, err = r.names.checkUnused(hostScope, "name", request.GetName()); err != nil {
+	host.Name, err = r.names.checkUnused(hostScope, "name", request.GetName())
+	if err != nil {
 		return host, err
 	}
 	host.UnderlayAddress, err = r.parseUnderlayAddress(id, request.GetUnderlayAddress())
@@ -216,7 +221,8 @@ func (r *Registry) UpdateHost(name string, update HostUpdate) (*statev1.Registry
 	}
 	host := previous
 	if update.UnderlayAddress != "" {
-		if host.UnderlayAddress, err = r.parseUnderlayAddress(host.ID, update.UnderlayAddress); err != nil {
+		host.UnderlayAddress, err = r.parseUnderlayAddress(host.ID, update.UnderlayAddress)
+		if err != nil {
 			return nil, err
 		}
 	}

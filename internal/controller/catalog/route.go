@@ -51,10 +51,12 @@ func (w *write) createRoute(operation *fathomv1.Route) (*fathomv1.Route, error) 
 		return nil, err
 	}
 	route := model.Route{ID: entry.id}
-	if route.Prefix, err = w.parseRoutePrefix(operation.Prefix); err != nil {
+	route.Prefix, err = w.parseRoutePrefix(operation.Prefix)
+	if err != nil {
 		return nil, err
 	}
-	if route.NextHopPortID, err = w.findNextHopID(operation.NextHop); err != nil {
+	route.NextHopPortID, err = w.findNextHopID(operation.NextHop)
+	if err != nil {
 		return nil, err
 	}
 	w.transaction.PutRoute(route)

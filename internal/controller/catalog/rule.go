@@ -25,17 +25,24 @@ func (w *write) createRule(rule *fathomv1.FirewallRule) (*fathomv1.FirewallRule,
 
 func (w *write) putRule(entry nameEntry, rule *input.Rule) (_ *fathomv1.FirewallRule, err error) {
 	message := &statev1.Rule{
-		Id: entry.id, Priority: rule.Priority, Egress: rule.IsEgress, Deny: rule.IsDeny,
-		Protocol: uint32(rule.Protocol), PortRanges: rule.PortRanges, RemoteInternal: rule.IsRemoteInternal,
+		Id:             entry.id,
+		Priority:       rule.Priority,
+		Egress:         rule.IsEgress,
+		Deny:           rule.IsDeny,
+		Protocol:       uint32(rule.Protocol),
+		PortRanges:     rule.PortRanges,
+		RemoteInternal: rule.IsRemoteInternal,
 	}
 	message.RemotePrefixes = slices.Grow(message.RemotePrefixes, len(rule.RemotePrefixes))
 	for _, prefix := range rule.RemotePrefixes {
 		message.RemotePrefixes = append(message.RemotePrefixes, model.EncodePrefix(prefix))
 	}
-	if message.RemoteTagIds, err = w.acquireTags("remote_tags", rule.RemoteTags); err != nil {
+	message.RemoteTagIds, err = w.acquireTags("remote_tags", rule.RemoteTags)
+	if err != nil {
 		return nil, err
 	}
-	if message.TargetTagIds, err = w.acquireTags("target_tags", rule.TargetTags); err != nil {
+	message.TargetTagIds, err = w.acquireTags("target_tags", rule.TargetTags)
+	if err != nil {
 		return nil, err
 	}
 	if previous, found := w.tenant.Rule(entry.id); found {
@@ -104,7 +111,10 @@ func (s *Shard) getParsedRule(entry nameEntry) input.Rule {
 	tenantID := entry.scope.tenantID()
 	stored, _ := s.replica.Tenant(tenantID).Rule(entry.id)
 	rule := input.Rule{
-		IsEgress: stored.Egress(), IsDeny: stored.Deny(), Priority: uint32(stored.Priority()), Protocol: stored.Protocol(),
+		IsEgress:         stored.Egress(),
+		IsDeny:           stored.Deny(),
+		Priority:         uint32(stored.Priority()),
+		Protocol:         stored.Protocol(),
 		PortRanges:       slices.Clone(stored.PortRanges()),
 		RemotePrefixes:   make([]netip.Prefix, stored.RemotePrefixCount()),
 		IsRemoteInternal: stored.RemoteInternal(),

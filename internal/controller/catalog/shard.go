@@ -49,7 +49,8 @@ func (s *Shard) JumpEpoch(epoch uint64) {
 	for tenant := range s.replica.Tenants() {
 		if tenant.Version() < epoch {
 			settings := s.cloneSettings(tenant.ID())
-			settings.VersionGaps = append(settings.VersionGaps, &statev1.VersionGap{After: tenant.Version(), Before: epoch})
+			settings.VersionGaps = append(settings.VersionGaps,
+				&statev1.VersionGap{After: tenant.Version(), Before: epoch})
 			s.settings[tenant.ID()] = settings
 		}
 	}

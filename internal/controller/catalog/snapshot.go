@@ -117,7 +117,8 @@ func (l *Loader) Finish() (shard *Shard, err error) {
 	if !l.isComplete {
 		return nil, errors.New("catalog snapshot does not end with its last chunk")
 	}
-	if l.shard.replica, err = l.replica.Finish(); err != nil {
+	l.shard.replica, err = l.replica.Finish()
+	if err != nil {
 		return nil, err
 	}
 	for tenant := range l.shard.replica.Tenants() {

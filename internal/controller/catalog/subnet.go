@@ -102,7 +102,8 @@ func (w *write) updateSubnet(operation *fathomv1.UpdateSubnet) (*fathomv1.Subnet
 		{"search_domain", operation.SearchDomain != "", assignField(&searchDomain, operation.SearchDomain)},
 		{"new_name", operation.NewName != "", func() (err error) {
 			w.removeName(entry)
-			if entry.name, err = w.names.checkUnused(entry.scope, "new_name", operation.NewName); err == nil {
+			entry.name, err = w.names.checkUnused(entry.scope, "new_name", operation.NewName)
+			if err == nil {
 				w.addName(entry)
 			}
 			return err
@@ -139,7 +140,8 @@ func (w *write) replaceSubnetPrefix(entry nameEntry, value string) error {
 	if w.usage.addressCounts[entry.id] > 0 &&
 		(prefix.Addr() != previous.Prefix.Addr() || prefix.Bits() > previous.Prefix.Bits()) {
 		return input.NewError(input.FailedPrecondition, "prefix", prefix,
-			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name, previous.Prefix)
+			"subnet %s (%s) has ports, so it can only grow and must keep its network address", entry.name,
+			previous.Prefix)
 	}
 	w.transaction.PutRoute(model.Route{ID: entry.id, Prefix: prefix, Subnet: true, DNS: previous.DNS})
 	return nil
@@ -166,10 +168,12 @@ func (w *write) deleteSubnet(name string) (*fathomv1.Subnet, error) {
 func (s *Shard) describeSubnet(entry nameEntry) *fathomv1.Subnet {
 	subnet, _ := s.replica.Tenant(entry.scope.tenantID()).Route(entry.id)
 	return &fathomv1.Subnet{
-		Id: entry.id, Name: entry.name, Prefix: subnet.Prefix.String(),
-		RouterAddress: model.RouterAddress(
-			subnet.Prefix,
-		).String(), UsedAddressCount: uint32(s.usages[entry.scope.tenantID()].addressCounts[entry.id]),
-		DnsServers: formatDNSServers(subnet.DNS), SearchDomain: subnet.DNS.GetSearchDomain(),
+		Id:               entry.id,
+		Name:             entry.name,
+		Prefix:           subnet.Prefix.String(),
+		RouterAddress:    model.RouterAddress(subnet.Prefix).String(),
+		UsedAddressCount: uint32(s.usages[entry.scope.tenantID()].addressCounts[entry.id]),
+		DnsServers:       formatDNSServers(subnet.DNS),
+		SearchDomain:     subnet.DNS.GetSearchDomain(),
 	}
 }

@@ -65,5 +65,7 @@ func listPortTags(port model.Port) []uint32 {
 }
 
 func (s *Shard) formatTags(tenantID uint64, ids []uint32) []string {
-	return input.FormatList(ids, func(id uint32) string { return s.names.getName(makeScope(tenantID, kindTag), uint64(id)) })
+	return input.FormatList(ids, func(id uint32) string {
+		return s.names.getName(makeScope(tenantID, kindTag), uint64(id))
+	})
 }

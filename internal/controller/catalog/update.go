@@ -26,13 +26,14 @@ func assignField[T any](field *T, value T) func() error {
 // that have a value. A value that would be ignored is an error.
 func replaceFields(updateFields []string, fields []updatableField) error {
 	names := input.FormatList(fields, func(field updatableField) string { return field.name })
-	selected, err := input.ParseList("update_fields", updateFields, len(fields), func(field, value string) (string, error) {
-		name := input.NormalizeKeyword(value)
-		if !slices.Contains(names, name) {
-			return "", input.NewInvalidError(field, value, "must be one of %s", strings.Join(names, ", "))
-		}
-		return name, nil
-	})
+	selected, err := input.ParseList("update_fields", updateFields, len(fields),
+		func(field, value string) (string, error) {
+			name := input.NormalizeKeyword(value)
+			if !slices.Contains(names, name) {
+				return "", input.NewInvalidError(field, value, "must be one of %s", strings.Join(names, ", "))
+			}
+			return name, nil
+		})
 	if err != nil {
 		return err
 	}
@@ -44,7 +45,8 @@ func replaceFields(updateFields []string, fields []updatableField) error {
 			}
 			replacedCount++
 		} else if field.hasValue {
-			return input.NewInvalidError("update_fields", strings.Join(selected, ","), "does not list %s, which has a value", field.name)
+			return input.NewInvalidError("update_fields", strings.Join(selected, ","),
+				"does not list %s, which has a value", field.name)
 		}
 	}
 	if replacedCount == 0 {

@@ -97,11 +97,13 @@ func (s *Shard) Write(request Request) (Result, error) {
 func CheckOperationList(operations []*fathomv1.Operation) error {
 	count := len(operations)
 	if count == 0 || count > input.MaxOperationsPerWrite {
-		return input.NewInvalidError("operations", count, "a write must have 1 to %d operations", input.MaxOperationsPerWrite)
+		return input.NewInvalidError("operations", count, "a write must have 1 to %d operations",
+			input.MaxOperationsPerWrite)
 	}
 	for i, operation := range operations {
 		if operation.GetCreateTenant() != nil && i > 0 {
-			return input.NewInvalidError(fmt.Sprintf("operations[%d]", i), "create_tenant", "must be the first operation")
+			return input.NewInvalidError(fmt.Sprintf("operations[%d]", i), "create_tenant",
+				"must be the first operation")
 		}
 		if operation.GetDeleteTenant() != nil && count > 1 {
 			return input.NewInvalidError(fmt.Sprintf("operations[%d]", i), "delete_tenant", "must be the only operation")
@@ -113,7 +115,8 @@ func CheckOperationList(operations []*fathomv1.Operation) error {
 // RequiresOperator reports whether only an operator may perform the operation:
 // it creates or deletes a tenant, sets a quota, or binds a port.
 func RequiresOperator(operation *fathomv1.Operation) bool {
-	return operation.GetCreateTenant() != nil || operation.GetUpdateTenant() != nil || operation.GetDeleteTenant() != nil ||
+	return operation.GetCreateTenant() != nil || operation.GetUpdateTenant() != nil ||
+		operation.GetDeleteTenant() != nil ||
 		operation.GetMovePort() != nil || operation.GetCreatePort().GetHost() != "" || setsRateLimit(operation)
 }
 
@@ -127,7 +130,8 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 	var version uint64
 	isNew := request.Operations[0].GetCreateTenant() != nil
 	if isNew {
-		if w.tenantEntry.name, err = s.names.checkUnused(tenantScope, "tenant", request.Tenant); err != nil {
+		w.tenantEntry.name, err = s.names.checkUnused(tenantScope, "tenant", request.Tenant)
+		if err != nil {
 			return nil, err
 		}
 		if s.replica.TenantCount() >= MaxTenantsPerShard {
@@ -137,7 +141,8 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 			)
 		}
 	} else {
-		if w.tenantEntry, err = s.names.find(tenantScope, "tenant", request.Tenant); err != nil {
+		w.tenantEntry, err = s.names.find(tenantScope, "tenant", request.Tenant)
+		if err != nil {
 			return nil, err
 		}
 		w.tenant = s.replica.Tenant(w.tenantEntry.id)
@@ -223,7 +228,8 @@ func (w *write) createTenant(operation *fathomv1.CreateTenant) error {
 		return err
 	}
 	for i, prefix := range operation.GetSubnets() {
-		if _, err := w.createSubnet(&fathomv1.Subnet{Name: fmt.Sprintf("subnet-%d", i+1), Prefix: prefix}, "subnets"); err != nil {
+		if _, err := w.createSubnet(&fathomv1.Subnet{Name: fmt.Sprintf("subnet-%d", i+1), Prefix: prefix},
+			"subnets"); err != nil {
 			return err
 		}
 	}

@@ -35,11 +35,17 @@ func TestRefusalNamesFieldAndValueAndChangesNothing(t *testing.T) {
 		{`{"create_port": {"name": "web"}}`, input.AlreadyExists, `name "web"`},
 		{`{"create_port": {"name": "a\u001b[2J"}}`, input.InvalidArgument, `name "a\x1b[2J"`},
 		{`{"create_port": {"name": "Drop"}}`, input.InvalidArgument, `name "Drop": is reserved`},
-		{`{"create_port": {"name": "` + strings.Repeat("a", 1000) + `"}}`, input.InvalidArgument, `aaa...": must be 1 to 63`},
+		{
+			`{"create_port": {"name": "` + strings.Repeat("a", 1000) + `"}}`, input.InvalidArgument,
+			`aaa...": must be 1 to 63`,
+		},
 		{makePort(`"host": "host-9"`), input.NotFound, `host "host-9"`},
 		{makePort(`"mac": "01:00:5e:00:00:01"`), input.InvalidArgument, `mac "01:00:5e:00:00:01"`},
 		{makePort(`"tags": ["a b"]`), input.InvalidArgument, `tags "a b"`},
-		{makePort(`"tags": ["x"], "addresses": ["10.0.0.10"]`), input.AlreadyExists, `addresses "10.0.0.10": is in use by port web`},
+		{
+			makePort(`"tags": ["x"], "addresses": ["10.0.0.10"]`), input.AlreadyExists,
+			`addresses "10.0.0.10": is in use by port web`,
+		},
 		{makePort(`"addresses": ["010.0.0.5"]`), input.InvalidArgument, `addresses "010.0.0.5"`},
 		{makePort(`"addresses": ["::ffff:10.0.0.5"]`), input.InvalidArgument, `use 10.0.0.5`},
 		{makePort(`"addresses": ["fd00::5%eth0"]`), input.InvalidArgument, `use fd00::5`},
@@ -53,20 +59,41 @@ func TestRefusalNamesFieldAndValueAndChangesNothing(t *testing.T) {
 		{makePort(`"subnets": ["a","b","c","d","e","f","g","h","i"]`), input.InvalidArgument, `the limit is 8`},
 		{`{"update_port": {"name": "web"}}`, input.InvalidArgument, `changes nothing`},
 		{`{"update_port": {"name": "web", "update_fields": ["host"]}}`, input.InvalidArgument, `update_fields "host"`},
-		{`{"update_port": {"name": "web", "update_fields": ["mac"], "tags": ["a"]}}`, input.InvalidArgument, `does not list tags`},
-		{`{"update_port": {"name": "web", "update_fields": ["addresses"]}}`, input.InvalidArgument, `at least one address`},
+		{
+			`{"update_port": {"name": "web", "update_fields": ["mac"], "tags": ["a"]}}`, input.InvalidArgument,
+			`does not list tags`,
+		},
+		{
+			`{"update_port": {"name": "web", "update_fields": ["addresses"]}}`, input.InvalidArgument,
+			`at least one address`,
+		},
 		{`{"move_port": {"name": "web"}}`, input.InvalidArgument, `host "": is required`},
 		{`{"move_port": {"name": "web", "host": "host-2", "unbind": true}}`, input.InvalidArgument, `host "host-2"`},
-		{`{"move_port": {"name": "web", "host": "host-2", "expected_generation": 0}}`, input.Conflict, `is at generation 1`},
+		{
+			`{"move_port": {"name": "web", "host": "host-2", "expected_generation": 0}}`, input.Conflict,
+			`is at generation 1`,
+		},
 		{`{"delete_port": {"name": "db"}}`, input.NotFound, `name "db": no such port`},
 		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.5/24"}}`, input.InvalidArgument, `use 10.1.0.0/24`},
-		{`{"create_subnet": {"name": "new", "prefix": "::ffff:10.1.0.0/120"}}`, input.InvalidArgument, `use 10.1.0.0/24`},
-		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.0/24", "router_address": "10.1.0.254"}}`, input.InvalidArgument, `is output only`},
+		{
+			`{"create_subnet": {"name": "new", "prefix": "::ffff:10.1.0.0/120"}}`, input.InvalidArgument,
+			`use 10.1.0.0/24`,
+		},
+		{
+			`{"create_subnet": {"name": "new", "prefix": "10.1.0.0/24", "router_address": "10.1.0.254"}}`,
+			input.InvalidArgument, `is output only`,
+		},
 		{`{"update_subnet": {"name": "subnet-1", "new_name": "subnet-2"}}`, input.AlreadyExists, `new_name "subnet-2"`},
 		{`{"create_subnet": {"name": "new", "prefix": "10.1.0.0/31"}}`, input.InvalidArgument, `too small`},
-		{`{"create_subnet": {"name": "new", "prefix": "127.1.0.0/16"}}`, input.InvalidArgument, `reserved range 127.0.0.0/8`},
+		{
+			`{"create_subnet": {"name": "new", "prefix": "127.1.0.0/16"}}`, input.InvalidArgument,
+			`reserved range 127.0.0.0/8`,
+		},
 		{`{"create_subnet": {"name": "new", "prefix": "10.0.0.0/8"}}`, input.AlreadyExists, `overlaps subnet subnet-1`},
-		{`{"create_subnet": {"name": "new", "prefix": "192.168.0.0/16"}}`, input.FailedPrecondition, `contains route lan`},
+		{
+			`{"create_subnet": {"name": "new", "prefix": "192.168.0.0/16"}}`, input.FailedPrecondition,
+			`contains route lan`,
+		},
 		{`{"update_subnet": {"name": "subnet-1", "prefix": "10.0.0.0/25"}}`, input.FailedPrecondition, `can only grow`},
 		{`{"delete_subnet": {"name": "subnet-1"}}`, input.FailedPrecondition, `ports still use 1`},
 		{`{"create_rule": {"name": "new", "action": "allow"}}`, input.InvalidArgument, `direction ""`},
@@ -81,8 +108,14 @@ func TestRefusalNamesFieldAndValueAndChangesNothing(t *testing.T) {
 		{makeRule(`"remote_prefixes": [""]`), input.InvalidArgument, `remote_prefixes ""`},
 		{`{"update_rule": {"rule": {"name": "ssh", "protocol": "icmp"}}}`, input.InvalidArgument, `ports "22"`},
 		{`{"update_rule": {}}`, input.InvalidArgument, `name ""`},
-		{`{"create_route": {"name": "new", "prefix": "10.0.0.8/29", "next_hop": "web"}}`, input.FailedPrecondition, `inside subnet subnet-1`},
-		{`{"create_route": {"name": "new", "prefix": "192.168.1.0/24", "next_hop": "drop"}}`, input.AlreadyExists, `route lan`},
+		{
+			`{"create_route": {"name": "new", "prefix": "10.0.0.8/29", "next_hop": "web"}}`, input.FailedPrecondition,
+			`inside subnet subnet-1`,
+		},
+		{
+			`{"create_route": {"name": "new", "prefix": "192.168.1.0/24", "next_hop": "drop"}}`, input.AlreadyExists,
+			`route lan`,
+		},
 		{`{"update_route": {"name": "lan", "prefix": "0.0.0.0/0", "next_hop": "db"}}`, input.NotFound, `next_hop "db"`},
 	} {
 		_, err := tryWrite(t, shard, test.operation)
@@ -102,7 +135,11 @@ func TestOperationList(t *testing.T) {
 	requireRefusal(t, err, input.InvalidArgument, "first operation")
 	_, err = shard.Write(Request{Tenant: "acme", Operations: make([]*fathomv1.Operation, input.MaxOperationsPerWrite+1)})
 	requireRefusal(t, err, input.InvalidArgument, `operations "1001"`)
-	_, err = shard.Write(Request{Tenant: "acme", Operations: parseOperations(t, create), ExpectedVersion: new(uint64(2))})
+	_, err = shard.Write(Request{
+		Tenant:          "acme",
+		Operations:      parseOperations(t, create),
+		ExpectedVersion: new(uint64(2)),
+	})
 	requireRefusal(t, err, input.Conflict, "at version 1")
 	result, err := shard.Write(
 		Request{Tenant: " acme\n", Operations: parseOperations(t, create), ExpectedVersion: new(uint64(1))},
@@ -117,8 +154,15 @@ func TestOrdinarySpellingsAreNormalized(t *testing.T) {
 		"protocol": "TCP", "ports": ["443", " 80 - 81", "443-443"], "remote_prefixes": ["FD00:0::/64", " 10.0.0.0/8"],
 		"target_tags": ["b", "a ", "b"]}}`).Results[0].GetRule()
 	expected := &fathomv1.FirewallRule{
-		Id: created.Id, Name: "web", Direction: "ingress", Action: "deny", Priority: new(uint32(input.DefaultRulePriority)), Protocol: "tcp",
-		Ports: []string{"80-81", "443"}, RemotePrefixes: []string{"10.0.0.0/8", "fd00::/64"}, TargetTags: []string{"a", "b"},
+		Id:             created.Id,
+		Name:           "web",
+		Direction:      "ingress",
+		Action:         "deny",
+		Priority:       new(uint32(input.DefaultRulePriority)),
+		Protocol:       "tcp",
+		Ports:          []string{"80-81", "443"},
+		RemotePrefixes: []string{"10.0.0.0/8", "fd00::/64"},
+		TargetTags:     []string{"a", "b"},
 	}
 	stored, err := shard.GetRule("acme", "web")
 	require.NoError(t, err)
@@ -130,7 +174,8 @@ func TestAllocationTakesLowestFreeAddressOfEachFamily(t *testing.T) {
 	shard := newTestShard(t, "fd00::/64", "10.0.1.0/30", "10.0.0.0/29")
 	mustWrite(t, shard, `{"create_port": {"name": "fixed", "addresses": ["10.0.0.3", "fd00::1:0:2"]}}`)
 	for i, ipv4 := range []string{"10.0.0.2", "10.0.0.4", "10.0.0.5", "10.0.0.6", "10.0.1.2"} {
-		require.Equal(t, []string{ipv4, fmt.Sprintf("fd00::%d", i+2)}, createPort(t, shard, fmt.Sprint("port-", i)).Addresses)
+		require.Equal(t, []string{ipv4, fmt.Sprintf("fd00::%d", i+2)},
+			createPort(t, shard, fmt.Sprint("port-", i)).Addresses)
 	}
 	_, err := tryWrite(t, shard, `{"create_port": {"name": "extra"}}`)
 	requireRefusal(t, err, input.QuotaExceeded, "no subnet of this address family has a free address")
@@ -156,7 +201,8 @@ func TestQuota(t *testing.T) {
 	shard := newTestShard(t, "10.0.0.0/24")
 	mustWrite(t, shard, `{"update_tenant": {"quota": {"max_subnets": 1, "max_ports": 1}}}`,
 		`{"update_tenant": {"quota": {"max_rules": 1, "max_routes": 1}}}`,
-		`{"create_port": {"name": "web"}}`, `{"create_route": {"name": "all", "prefix": "0.0.0.0/0", "next_hop": "DROP"}}`)
+		`{"create_port": {"name": "web"}}`,
+		`{"create_route": {"name": "all", "prefix": "0.0.0.0/0", "next_hop": "DROP"}}`)
 	for _, resource := range []string{"subnet", "port", "rule", "route"} {
 		_, err := tryWrite(t, shard, `{"create_`+resource+`": {"name": "new"}}`)
 		requireRefusal(t, err, input.QuotaExceeded, "quota of 1 "+resource)
@@ -178,7 +224,9 @@ func TestGenerationAndBoundVersion(t *testing.T) {
 		{`{"move_port": {"name": "web", "unbind": true}}`, [3]uint64{0, 3, 7}},
 	} {
 		port := mustWrite(t, shard, step.operation).Results[0].GetPort()
-		require.Equal(t, step.expected, [3]uint64{port.HostId, uint64(port.Generation), port.BoundVersion}, step.operation)
+		require.Equal(t, step.expected, [3]uint64{
+			port.HostId, uint64(port.Generation), port.BoundVersion,
+		}, step.operation)
 	}
 }
 

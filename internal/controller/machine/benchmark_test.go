@@ -65,7 +65,8 @@ func BenchmarkApplyLargestResults(b *testing.B) {
 	update := &fathomv1.UpdateRule{Rule: &fathomv1.FirewallRule{Name: "wide", Priority: new(uint32(1))}}
 	operations := []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRule{UpdateRule: update}}}
 	for b.Loop() {
-		require.Nil(b, m.applyWrite(m.newWrite(rand.Text(), slices.Repeat(operations, input.MaxOperationsPerWrite)...)).Error)
+		require.Nil(b, m.applyWrite(m.newWrite(rand.Text(),
+			slices.Repeat(operations, input.MaxOperationsPerWrite)...)).Error)
 	}
 }
 

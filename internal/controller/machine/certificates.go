@@ -13,7 +13,8 @@ import (
 func (s *System) setCertificatePolicy(
 	command *commandv1.SetCertificatePolicy,
 ) (*commandv1.Result, *statev1.RegistryChange, error) {
-	if version := s.registry.Replica().PacketKeys().GetCertificatePolicy().GetVersion(); version > command.GetBaseVersion() {
+	version := s.registry.Replica().PacketKeys().GetCertificatePolicy().GetVersion()
+	if version > command.GetBaseVersion() {
 		return nil, nil, connect.NewError(connect.CodeAborted,
 			fmt.Errorf("the certificate policy changed to version %d during the call; send a new request", version))
 	}

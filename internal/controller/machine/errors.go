@@ -22,7 +22,8 @@ var catalogCodes = map[input.Code]connect.Code{
 }
 
 var temporaryErrors = []error{
-	raftnode.ErrUnavailable, raftnode.ErrNotSaved, raftnode.ErrOutcomeUnknown, context.Canceled, context.DeadlineExceeded,
+	raftnode.ErrUnavailable, raftnode.ErrNotSaved, raftnode.ErrOutcomeUnknown, context.Canceled,
+	context.DeadlineExceeded,
 }
 
 // ConvertError gives err the API's status code. An unclassified error is a defect, which clients must not retry.

@@ -133,7 +133,8 @@ func (n *goldenNode) runCommands(round string) (results []*commandv1.Result) {
 	}
 	for index, text := range goldenWrites {
 		request := &fathomv1.WriteRequest{}
-		require.NoError(n.t, prototext.Unmarshal([]byte(strings.ReplaceAll(`tenant: "tenant-#" `+text, "#", round)), request))
+		require.NoError(n.t, prototext.Unmarshal([]byte(strings.ReplaceAll(`tenant: "tenant-#" `+text, "#", round)),
+			request))
 		encoded, err := request.MarshalVT()
 		require.NoError(n.t, err)
 		write := &commandv1.Write{Header: NewHeader(request.Tenant, fmt.Sprint(index), encoded, 1), Request: encoded}
@@ -169,14 +170,18 @@ func (n *goldenNode) describeState() []byte {
 				record, err := audit.DescribeEntry(entry)
 				require.NoError(n.t, err)
 				auditRecords = append(auditRecords,
-					fmt.Sprint(record.Version, entry.UnixMs, record.TokenId, record.OperationCount, " ", record.Operation))
+					fmt.Sprint(record.Version, entry.UnixMs, record.TokenId, record.OperationCount,
+						" ", record.Operation))
 			}
 			described[name] = map[string]any{
-				"id": tenant.Id, "quota": tenant.Quota, "audit": auditRecords, "departures": n.tenants.Departures.ListHosts(tenant.Id),
-				"subnets": describePage(state.Catalog.ListSubnets(name, catalog.Page{})),
-				"ports":   describePage(state.Catalog.ListPorts(name, catalog.Page{})),
-				"rules":   describePage(state.Catalog.ListRules(name, catalog.Page{})),
-				"routes":  describePage(state.Catalog.ListRoutes(name, catalog.Page{})),
+				"id":         tenant.Id,
+				"quota":      tenant.Quota,
+				"audit":      auditRecords,
+				"departures": n.tenants.Departures.ListHosts(tenant.Id),
+				"subnets":    describePage(state.Catalog.ListSubnets(name, catalog.Page{})),
+				"ports":      describePage(state.Catalog.ListPorts(name, catalog.Page{})),
+				"rules":      describePage(state.Catalog.ListRules(name, catalog.Page{})),
+				"routes":     describePage(state.Catalog.ListRoutes(name, catalog.Page{})),
 			}
 		})
 		described["retries-"+round] = n.runCommands(round)
@@ -190,7 +195,8 @@ func createGoldenData(t *testing.T, directory string) {
 	require.NoError(t, os.Mkdir(directory, 0o755))
 	dataDirectory := filepath.Join(directory, "controller")
 	n := startGoldenNode(t, dataDirectory, 1)
-	secret := &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: bytes.Repeat([]byte{1}, catalog.PacketKeyLength)}
+	secret := &commandv1.SystemCommand_InitialPacketKey{InitialPacketKey: bytes.Repeat([]byte{1},
+		catalog.PacketKeyLength)}
 	n.proposeCommand(0, &commandv1.SystemCommand{FeatureVersion: uint32(feature.Latest), Kind: secret})
 	n.runCommands(goldenRounds[0])
 	// Each shard takes a snapshot at its next poll.
@@ -230,7 +236,11 @@ func TestGoldenData(t *testing.T) {
 		t.Run(filepath.Base(directory)+"/backup", func(t *testing.T) {
 			backup, err := os.ReadFile(filepath.Join(directory, "backup"))
 			require.NoError(t, err)
-			config := raftnode.RestoreConfig{Name: goldenMemberName, DataDirectory: t.TempDir(), Bootstrap: goldenBootstrap}
+			config := raftnode.RestoreConfig{
+				Name:          goldenMemberName,
+				DataDirectory: t.TempDir(),
+				Bootstrap:     goldenBootstrap,
+			}
 			_, err = raftnode.Restore(config, bytes.NewReader(backup))
 			require.NoError(t, err)
 			requireState(t, config.DataDirectory)

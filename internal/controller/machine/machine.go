@@ -128,7 +128,8 @@ func (b *base) executeOnce(
 	case header.GetRefusal() != nil:
 		result = &commandv1.Result{Error: header.GetRefusal(), RefusedTenantId: tenantID}
 	default:
-		if result, err = execute(); err != nil {
+		result, err = execute()
+		if err != nil {
 			result = newFailure(fathomv1.Outcome_OUTCOME_REFUSED, err)
 		}
 	}
@@ -182,7 +183,8 @@ func checkFeatureVersion(version uint32) error {
 	return nil
 }
 
-// stopOnUnknownContent panics if err is set, because a replica that skipped a part of entry would differ from the others.
+// stopOnUnknownContent panics if err is set, because a replica that skipped a part of entry would
+// differ from the others.
 func (b *base) stopOnUnknownContent(entry *raftnode.Entry, err error) {
 	if err != nil {
 		panic(fmt.Errorf("shard %d, log entry %d: %w", b.shardIndex, entry.Index, newUnknownContentError(err)))

@@ -62,8 +62,10 @@ type System struct {
 func NewSystem(shardCount int, publisher Publisher) *System {
 	s := &System{
 		base: base{
-			shardIndex: model.SystemShard, shardCount: shardCount, publisher: publisher,
-			requests: requestlog.New(nil, shardCount),
+			shardIndex: model.SystemShard,
+			shardCount: shardCount,
+			publisher:  publisher,
+			requests:   requestlog.New(nil, shardCount),
 		},
 		registry: catalog.NewRegistry(),
 		tokens:   token.NewTable(),
@@ -112,7 +114,8 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	} else if restored := command.GetSetCertificatePolicy(); restored != nil {
 		// It fails, and changes nothing, if another controller has restored its policy first.
 		_, change, _ = s.setCertificatePolicy(restored)
-	} else if secret := command.GetInitialPacketKey(); secret != nil && len(s.registry.Replica().PacketKeys().GetKeys()) == 0 {
+	} else if secret := command.GetInitialPacketKey(); secret != nil &&
+		len(s.registry.Replica().PacketKeys().GetKeys()) == 0 {
 		var err error
 		change, err = s.registry.AddInitialPacketKey(secret, command.GetUnderlayMtu())
 		mustSucceed(err)
@@ -138,7 +141,10 @@ func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.Syst
 	encoded, err := content.MarshalVT()
 	mustSucceed(err)
 	s.Audit.Append(&commandv1.AuditEntry{
-		Version: entry.Index, UnixMs: entry.Time.UnixMilli(), TokenId: command.GetHeader().GetTokenId(), Content: encoded,
+		Version: entry.Index,
+		UnixMs:  entry.Time.UnixMilli(),
+		TokenId: command.GetHeader().GetTokenId(),
+		Content: encoded,
 	})
 }
 
@@ -223,7 +229,8 @@ func (s *System) deleteHost(command *commandv1.DeleteHost) (*commandv1.Result, *
 func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.RegistryChange, error) {
 	step := GetNextKeyStep(s.registry)
 	if command.GetStep() != step || command.GetKeySetVersion() != s.registry.Replica().PacketKeys().GetVersion() {
-		return nil, connect.NewError(connect.CodeAborted, fmt.Errorf("step %q: the next step is %q", command.GetStep(), step))
+		return nil, connect.NewError(connect.CodeAborted, fmt.Errorf("step %q: the next step is %q", command.GetStep(),
+			step))
 	}
 	switch step {
 	case KeyStepAdd:

@@ -92,8 +92,10 @@ type Tenants struct {
 func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
 	t := &Tenants{
 		base: base{
-			shardIndex: shardIndex, shardCount: shardCount, publisher: publisher,
-			requests: requestlog.New(nil, shardCount),
+			shardIndex: shardIndex,
+			shardCount: shardCount,
+			publisher:  publisher,
+			requests:   requestlog.New(nil, shardCount),
 		},
 		catalog: catalog.NewShard(shardIndex),
 	}
@@ -129,7 +131,9 @@ func summarizeTenants(state *catalog.Shard) *sync.Map {
 }
 
 // DryRun returns what write would do to the current state. request is the decoded write.Request.
-func (t *Tenants) DryRun(write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version) *commandv1.Result {
+func (t *Tenants) DryRun(
+	write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version,
+) *commandv1.Result {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if failure := t.checkAttempt(write, request); failure != nil {
@@ -179,7 +183,11 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 		summary, _ := t.FindSummary(request.GetTenant())
 		written, change := t.applyWrite(entry, write, request, summary.ID)
 		if change != nil {
-			records = append(records, &feed.Record{Index: entry.Index, RegistryIndex: write.GetRegistryIndex(), Data: change})
+			records = append(records, &feed.Record{
+				Index:         entry.Index,
+				RegistryIndex: write.GetRegistryIndex(),
+				Data:          change,
+			})
 		}
 		work := admission.WriteWork{
 			OperationCount: len(request.GetOperations()),
@@ -265,8 +273,11 @@ func (t *Tenants) executeWrite(
 		}
 	}
 	t.Audit.Append(&commandv1.AuditEntry{
-		TenantId: result.TenantID, Version: result.Version, UnixMs: entry.Time.UnixMilli(),
-		TokenId: write.GetHeader().GetTokenId(), Content: write.GetRequest(),
+		TenantId: result.TenantID,
+		Version:  result.Version,
+		UnixMs:   entry.Time.UnixMilli(),
+		TokenId:  write.GetHeader().GetTokenId(),
+		Content:  write.GetRequest(),
 	})
 	return result, nil
 }
@@ -284,8 +295,12 @@ func (t *Tenants) freeDeletedTenants() {
 
 func newCatalogRequest(write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version) catalog.Request {
 	return catalog.Request{
-		Tenant: request.GetTenant(), Operations: request.GetOperations(), ExpectedVersion: request.ExpectedVersion,
-		HostIDs: write.GetHostIds(), DryRun: request.GetDryRun(), FeatureVersion: version,
+		Tenant:          request.GetTenant(),
+		Operations:      request.GetOperations(),
+		ExpectedVersion: request.ExpectedVersion,
+		HostIDs:         write.GetHostIds(),
+		DryRun:          request.GetDryRun(),
+		FeatureVersion:  version,
 	}
 }
 
@@ -357,8 +372,10 @@ func (t *Tenants) CaptureReplica() feed.ShardSnapshot {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return feed.ShardSnapshot{
-		Epoch: t.position.Epoch, Index: t.position.Index, RegistryIndex: t.requiredRegistryIndex,
-		Encode: feed.NewChunkEncoder(t.catalog.Replica().Capture().Chunks()),
+		Epoch:         t.position.Epoch,
+		Index:         t.position.Index,
+		RegistryIndex: t.requiredRegistryIndex,
+		Encode:        feed.NewChunkEncoder(t.catalog.Replica().Capture().Chunks()),
 	}
 }
 

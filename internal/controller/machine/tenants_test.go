@@ -69,7 +69,8 @@ func TestHostBarrierRejectsOnlyTheStaleAttempt(t *testing.T) {
 
 	m.reload()
 	creation := newPortCreation("web", "host-1")
-	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED, m.applyWrite(m.newBoundWrite("after", 4, creation)).Error.Outcome)
+	require.Equal(t, fathomv1.Outcome_OUTCOME_NOT_SAVED,
+		m.applyWrite(m.newBoundWrite("after", 4, creation)).Error.Outcome)
 	require.Nil(t, m.applyWrite(m.newBoundWrite("after", 5, creation)).Error)
 }
 
@@ -90,7 +91,8 @@ func TestDeparturesLastUntilTheHostHasSettled(t *testing.T) {
 		m.Departures.add(tenantID, m.position.Index+1, 2*testHostID)
 		return true
 	})
-	require.Equal(t, []uint64{2 * testHostID}, m.Departures.ListHosts(tenantID), "a departure that was added during Prune")
+	require.Equal(t, []uint64{2 * testHostID}, m.Departures.ListHosts(tenantID),
+		"a departure that was added during Prune")
 }
 
 func TestRestoreRefusesEveryTruncation(t *testing.T) {

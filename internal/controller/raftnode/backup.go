@@ -112,10 +112,7 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 		return 0, err
 	}
 	backupEpoch, membership, err := importSnapshots(
-		directory,
-		config.Bootstrap.ShardCount,
-		input,
-		func(int) bool { return true },
+		directory, config.Bootstrap.ShardCount, input, func(int) bool { return true },
 	)
 	if err != nil {
 		return 0, err
@@ -170,9 +167,7 @@ func (r backupReader) readHeader(clusterID string, shardCount int) error {
 		return newInvalidArgumentError("the backup has no valid header: %v", err)
 	case header.FormatVersion != BackupFormatVersion:
 		return newInvalidArgumentError(
-			"the backup has format version %d, expected %d",
-			header.FormatVersion,
-			BackupFormatVersion,
+			"the backup has format version %d, expected %d", header.FormatVersion, BackupFormatVersion,
 		)
 	case header.ClusterId != clusterID || int(header.ShardCount) != shardCount:
 		return newInvalidArgumentError("the backup is of cluster %q with %d shards, expected %q with %d",
@@ -181,7 +176,8 @@ func (r backupReader) readHeader(clusterID string, shardCount int) error {
 	return nil
 }
 
-// importSnapshots stores the backup's snapshots of the needed shards that directory lacks. It returns their highest epoch, and
+// importSnapshots stores the backup's snapshots of the needed shards that directory lacks.
+// It returns their highest epoch, and
 // the membership of shard 0.
 func importSnapshots(
 	directory *storage.Directory, shardCount int, input backupReader, isNeeded func(shardIndex int) bool,
@@ -198,10 +194,12 @@ func importSnapshots(
 	var updates []storage.Update
 	for shardIndex := shardCount - 1; shardIndex >= 0; shardIndex-- {
 		snapshot := new(shardv1.Snapshot)
-		if err := protodelim.UnmarshalFrom(input, snapshot); err != nil || snapshot.File == nil || snapshot.State == nil {
+		if err := protodelim.UnmarshalFrom(input, snapshot); err != nil || snapshot.File == nil ||
+			snapshot.State == nil {
 			return 0, nil, newInvalidArgumentError("the backup is truncated or damaged at shard %d", shardIndex)
 		}
-		if snapshot.File, err = store.ImportSnapshot(snapshot.File, input); err != nil {
+		snapshot.File, err = store.ImportSnapshot(snapshot.File, input)
+		if err != nil {
 			return 0, nil, fmt.Errorf("restore shard %d: %w", shardIndex, err)
 		}
 		epoch = max(epoch, snapshot.State.Epoch)
@@ -212,8 +210,7 @@ func importSnapshots(
 		}
 		hardState := &raftpb.HardState{Term: &snapshot.Term, Commit: &snapshot.Index}
 		updates = append(
-			updates,
-			storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true},
+			updates, storage.Update{ShardIndex: shardIndex, Snapshot: snapshot, HardState: hardState, MustSync: true},
 		)
 	}
 	if err := input.verifyDigest(); err != nil {

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// idleShardWeight is the least weight of a shard, in log bytes per second, so that quiet shards are balanced by their count.
+	// idleShardWeight is the least weight of a shard, in log bytes per second, so that quiet shards are
+	// balanced by their count.
 	idleShardWeight = 16 << 10
 	// loadTolerance is the share of a member's mean measured load by which a move must improve the balance.
 	loadTolerance = 0.2
@@ -127,7 +128,8 @@ func (b balancer) findBestMove() (best move, found bool) {
 		if !isRealizedBy(placement, placement.Configuration) || !b.areAllAvailable(placement) {
 			continue
 		}
-		for _, candidate := range b.listMoves(shardIndex, placement.ReplicaIds, b.listTargets(placement, joiningCounts), loads) {
+		for _, candidate := range b.listMoves(shardIndex, placement.ReplicaIds, b.listTargets(placement, joiningCounts),
+			loads) {
 			improvesLoad := candidate.loadGain > minGain && shardIndex != systemShard
 			isUseful := candidate.zoneGain > 0 || candidate.zoneGain == 0 && improvesLoad
 			if isUseful && (!found || compareMoves(candidate, best) > 0) {

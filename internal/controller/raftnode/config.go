@@ -62,7 +62,8 @@ func (m Member) validate() error {
 	}
 	address, err := netip.ParseAddrPort(m.PeerAddress)
 	if err != nil || address.Port() == 0 || address.Addr().IsUnspecified() {
-		return newInvalidArgumentError("peer_address %q of member %q is not the IP:PORT of one node", m.PeerAddress, m.Name)
+		return newInvalidArgumentError("peer_address %q of member %q is not the IP:PORT of one node", m.PeerAddress,
+			m.Name)
 	}
 	return validateMetadata(m.Metadata)
 }
@@ -160,9 +161,7 @@ func (c *Config) validate() error {
 		return newInvalidArgumentError("DataDirectory is empty")
 	case len(c.StateMachines) != c.Bootstrap.ShardCount:
 		return newInvalidArgumentError(
-			"StateMachines has %d elements, expected %d",
-			len(c.StateMachines),
-			c.Bootstrap.ShardCount,
+			"StateMachines has %d elements, expected %d", len(c.StateMachines), c.Bootstrap.ShardCount,
 		)
 	case c.ElectionTimeout < minElectionTimeout:
 		return newInvalidArgumentError("ElectionTimeout %s is below %s", c.ElectionTimeout, minElectionTimeout)

@@ -24,11 +24,8 @@ func (g *group) dispatchCommitted(entries []*raftpb.Entry, responses []*raftpb.M
 		if kind := entryData(entry.Data).getKind(); entry.GetType() == raftpb.EntryNormal && kind > kindMarker {
 			g.engine.stop(
 				fmt.Errorf(
-					"%w: entry %d of shard %d has the unknown kind %d",
-					storage.ErrUnsupportedFormat,
-					entry.GetIndex(),
-					g.index,
-					kind,
+					"%w: entry %d of shard %d has the unknown kind %d", storage.ErrUnsupportedFormat, entry.GetIndex(),
+					g.index, kind,
 				),
 			)
 			return

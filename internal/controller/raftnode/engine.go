@@ -127,7 +127,8 @@ func (e *engine) run(shutdown context.Context) error {
 }
 
 func (e *engine) openGroups() (err error) {
-	if e.store, err = e.directory.OpenStore(e.node.logger, e.stop); err != nil {
+	e.store, err = e.directory.OpenStore(e.node.logger, e.stop)
+	if err != nil {
 		return err
 	}
 	logs, err := e.store.LoadLogs(len(e.node.replicas))

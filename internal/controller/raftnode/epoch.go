@@ -21,9 +21,7 @@ type identityChange struct {
 
 func (c *identityChange) Error() string {
 	return fmt.Sprintf(
-		"adopting membership version %d of epoch %d",
-		c.cluster.Membership.Version,
-		c.cluster.Membership.Epoch,
+		"adopting membership version %d of epoch %d", c.cluster.Membership.Version, c.cluster.Membership.Epoch,
 	)
 }
 
@@ -73,7 +71,8 @@ func (n *Node) adoptCluster(directory *storage.Directory, previous, next *shardv
 	id := findMemberByName(next.Membership, n.name).GetId()
 	n.logger.Info("adopting a new identity", "epoch", next.Membership.Epoch, "member_id", id)
 	isContinued := id == findMemberByName(previous.Membership, n.name).GetId() &&
-		findMemberByID(next.InitialMembership, id) != nil && slices.Contains(next.AncestorEpochs, previous.Membership.Epoch)
+		findMemberByID(next.InitialMembership, id) != nil &&
+		slices.Contains(next.AncestorEpochs, previous.Membership.Epoch)
 	if id != 0 && !isContinued {
 		if err := n.discardData(directory, "they belong to another epoch or member ID"); err != nil {
 			return err
@@ -120,9 +119,7 @@ func Recover(config RecoverConfig) (uint64, error) {
 	}
 	if !slices.Contains(config.MemberNames, manifest.MemberName) {
 		return 0, newInvalidArgumentError(
-			"members %q omit %q, which owns the data directory",
-			config.MemberNames,
-			manifest.MemberName,
+			"members %q omit %q, which owns the data directory", config.MemberNames, manifest.MemberName,
 		)
 	}
 	if err := config.supplyLostShards(directory, manifest); err != nil {

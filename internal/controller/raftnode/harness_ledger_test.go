@@ -154,12 +154,8 @@ func (l *ledger) propose(ctx context.Context, process *testProcess, shardIndex i
 		index := result.Value.(int)
 		if other, exists := shard.savedValues[index]; exists || index < minIndex {
 			l.t.Errorf(
-				"shard %d saved value %d at list index %d, expected at least %d (index holds %d)",
-				shardIndex,
-				value,
-				index,
-				minIndex,
-				other,
+				"shard %d saved value %d at list index %d, expected at least %d (index holds %d)", shardIndex, value,
+				index, minIndex, other,
 			)
 		}
 		shard.savedValues[index] = value
@@ -194,11 +190,8 @@ func (l *ledger) verifyValues(shardIndex int, values []uint64) {
 		isPresent := make(map[uint64]bool)
 		for _, value := range values {
 			require.False(
-				l.t,
-				shard.refusedValues[value],
-				"shard %d applied value %d, which was reported as not saved",
-				shardIndex,
-				value,
+				l.t, shard.refusedValues[value], "shard %d applied value %d, which was reported as not saved",
+				shardIndex, value,
 			)
 			require.False(l.t, isPresent[value], "shard %d applied value %d twice", shardIndex, value)
 			isPresent[value] = true

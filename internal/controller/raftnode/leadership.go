@@ -115,8 +115,7 @@ func (g *group) handlePeerLoss(memberID uint64) {
 func (g *group) substituteHeartbeat(memberID uint64) {
 	configuration := g.state.Configuration
 	senderID := findReplicaID(
-		slices.Concat([]uint64{g.leaderID}, configuration.VoterIds, configuration.LearnerIds),
-		memberID,
+		slices.Concat([]uint64{g.leaderID}, configuration.VoterIds, configuration.LearnerIds), memberID,
 	)
 	if senderID == 0 || g.leaderID == 0 {
 		return

@@ -100,8 +100,12 @@ func normalizeState(state *shardv1.ShardState, cluster *shardv1.Cluster, shardIn
 		return state
 	}
 	normalized := &shardv1.ShardState{
-		Epoch:         state.GetEpoch(),
-		Configuration: &shardv1.Configuration{Epoch: membership.Epoch, Version: 1, MembershipVersion: membership.Version},
+		Epoch: state.GetEpoch(),
+		Configuration: &shardv1.Configuration{
+			Epoch:             membership.Epoch,
+			Version:           1,
+			MembershipVersion: membership.Version,
+		},
 	}
 	configuration := normalized.Configuration
 	configuration.VoterIds = getPlacement(membership, shardIndex).ReplicaIds

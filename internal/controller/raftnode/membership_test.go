@@ -20,7 +20,8 @@ func (c *testCluster) waitForVoters(nodes ...*testNode) {
 					string(member.Metadata) == "api of "+member.Name
 			})
 			if !isExpected || status.WaitReason != "" {
-				return fmt.Errorf("%s has members %+v and wait reason %q", n.member.Name, status.Members, status.WaitReason)
+				return fmt.Errorf("%s has members %+v and wait reason %q", n.member.Name, status.Members,
+					status.WaitReason)
 			}
 			return nil
 		})
@@ -118,8 +119,9 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 	for expected, err := range map[string]error{
 		"would leave 2 voters of which 1 are reachable": process.RemoveMember(t.Context(), "controller-2"),
 		`no member is named "other"`:                    process.RemoveMember(t.Context(), "other"),
-		`conflicts with member "controller-2"`:          process.AddMember(t.Context(), Member{Name: "controller-2", PeerAddress: "127.0.0.1:9"}),
-		`peer_address "nowhere"`:                        process.AddMember(t.Context(), Member{Name: "other", PeerAddress: "nowhere"}),
+		`conflicts with member "controller-2"`: process.AddMember(t.Context(),
+			Member{Name: "controller-2", PeerAddress: "127.0.0.1:9"}),
+		`peer_address "nowhere"`: process.AddMember(t.Context(), Member{Name: "other", PeerAddress: "nowhere"}),
 	} {
 		require.ErrorIs(t, err, ErrNotSaved)
 		require.ErrorIs(t, err, ErrInvalidArgument)

@@ -53,8 +53,7 @@ func (l *memoryLog) Entries(first, end, maxSize uint64) ([]*raftpb.Entry, error)
 			break
 		}
 		entries = append(
-			entries,
-			&raftpb.Entry{Term: &stored.term, Index: new(index), Type: &stored.entryType, Data: stored.data},
+			entries, &raftpb.Entry{Term: &stored.term, Index: new(index), Type: &stored.entryType, Data: stored.data},
 		)
 	}
 	return entries, nil

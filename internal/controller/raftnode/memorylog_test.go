@@ -22,15 +22,12 @@ func TestMemoryLogAgreesWithTheLibrary(t *testing.T) {
 			var entries []*raftpb.Entry
 			for range rapid.IntRange(1, 5).Draw(t, "entry count") {
 				lastIndex++
-				entries = append(
-					entries,
-					&raftpb.Entry{
-						Term:  &term,
-						Index: new(lastIndex),
-						Type:  raftpb.EntryType(term % 2).Enum(),
-						Data:  []byte{byte(lastIndex)},
-					},
-				)
+				entries = append(entries, &raftpb.Entry{
+					Term:  &term,
+					Index: new(lastIndex),
+					Type:  raftpb.EntryType(term % 2).Enum(),
+					Data:  []byte{byte(lastIndex)},
+				})
 			}
 			log.appendEntries(entries)
 			require.NoError(t, reference.Append(entries))

@@ -19,11 +19,13 @@ type metrics struct {
 func newMetrics(node *Node) (*metrics, error) {
 	m := &metrics{
 		syncDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "fathom_raft_sync_duration_seconds", Help: "Duration of a group commit to the Raft log.",
+			Name:    "fathom_raft_sync_duration_seconds",
+			Help:    "Duration of a group commit to the Raft log.",
 			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
 		}),
 		snapshotDuration: prometheus.NewHistogram(prometheus.HistogramOpts{
-			Name: "fathom_raft_snapshot_duration_seconds", Help: "Time to encode and store one shard's snapshot.",
+			Name:    "fathom_raft_snapshot_duration_seconds",
+			Help:    "Time to encode and store one shard's snapshot.",
 			Buckets: prometheus.ExponentialBuckets(0.004, 4, 8),
 		}),
 		electionsWon: prometheus.NewCounter(prometheus.CounterOpts{

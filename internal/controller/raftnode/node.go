@@ -203,14 +203,8 @@ func (n *Node) loadManifest(directory *storage.Directory) (*shardv1.Manifest, er
 		int(cluster.ShardCount) != bootstrap.ShardCount {
 		return nil, fmt.Errorf(
 			"%w %q: it holds member %q of cluster %q with %d shards, expected member %q of cluster %q with %d shards",
-			errIncompatibleDirectory,
-			n.config.DataDirectory,
-			manifest.MemberName,
-			cluster.ClusterId,
-			cluster.ShardCount,
-			n.name,
-			bootstrap.ClusterID,
-			bootstrap.ShardCount,
+			errIncompatibleDirectory, n.config.DataDirectory, manifest.MemberName, cluster.ClusterId,
+			cluster.ShardCount, n.name, bootstrap.ClusterID, bootstrap.ShardCount,
 		)
 	}
 	return manifest, nil

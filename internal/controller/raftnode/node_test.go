@@ -106,7 +106,8 @@ func TestShutdownTransfersLeadership(t *testing.T) {
 	c.waitUntilPeersReady(leader)
 	term := leader.getProcess().ShardStatus(0).Term
 	c.stop(leader)
-	require.Greater(t, max(c.nodes[1].getProcess().ShardStatus(0).Term, c.nodes[2].getProcess().ShardStatus(0).Term), term)
+	require.Greater(t, max(c.nodes[1].getProcess().ShardStatus(0).Term, c.nodes[2].getProcess().ShardStatus(0).Term),
+		term)
 	c.write(c.nodes[1], 1)
 }
 

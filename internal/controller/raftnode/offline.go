@@ -60,10 +60,7 @@ func LoadSystemShard(path, clusterID string, stateMachine StateMachine) error {
 	defer directory.Close()
 	if manifest.Cluster.ClusterId != clusterID {
 		return newInvalidArgumentError(
-			"data directory %q is of cluster %q, expected %q",
-			path,
-			manifest.Cluster.ClusterId,
-			clusterID,
+			"data directory %q is of cluster %q, expected %q", path, manifest.Cluster.ClusterId, clusterID,
 		)
 	}
 	return replaySystemShard(directory, stateMachine)

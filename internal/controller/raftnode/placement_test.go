@@ -55,11 +55,8 @@ func (c *testCluster) waitUntilBalanced(nodes ...*testNode) {
 			if status.WaitReason != "" || len(status.Members) != len(nodes) || placedCount <= meanCount-1 ||
 				placedCount >= meanCount+1 {
 				return fmt.Errorf(
-					"%s has %g replicas, %d members and the wait reason %q",
-					n.member.Name,
-					placedCount,
-					len(status.Members),
-					status.WaitReason,
+					"%s has %g replicas, %d members and the wait reason %q", n.member.Name, placedCount,
+					len(status.Members), status.WaitReason,
 				)
 			}
 		}
@@ -74,7 +71,8 @@ func (c *testCluster) verifyReplicas(observer *testNode) {
 		c.waitUntil(func() error {
 			for _, n := range c.findNodes(observer.getProcess().Status().Placements[shardIndex].Voters) {
 				process := n.getProcess()
-				err := errors.Join(c.ledger.propose(c.t.Context(), process, shardIndex), c.ledger.read(c.t.Context(), process, shardIndex))
+				err := errors.Join(c.ledger.propose(c.t.Context(), process, shardIndex),
+					c.ledger.read(c.t.Context(), process, shardIndex))
 				values := process.stateMachines[shardIndex].getValues()
 				if err != nil || !process.ShardStatus(shardIndex).IsServing {
 					return fmt.Errorf("%s does not serve shard %d: %w", n.member.Name, shardIndex, err)

@@ -48,10 +48,7 @@ func (n *Node) proposeAndWait(ctx context.Context, shardIndex int, kind entryKin
 	err := ctx.Err()
 	if err == nil {
 		err = n.enqueueProposal(
-			shardIndex,
-			kind,
-			payload,
-			func(result Result, err error) { outcomes <- outcome{result, err} },
+			shardIndex, kind, payload, func(result Result, err error) { outcomes <- outcome{result, err} },
 		)
 	}
 	if err != nil {
@@ -181,7 +178,10 @@ func (g *group) handleForward(senderID uint64, forward *shardv1.Forward) {
 	if g.isLeader() && g.hardState.GetTerm() == forward.Term && g.appendEntries(forward.Entries...) {
 		return
 	}
-	rejection := &shardv1.ForwardRejection{Term: forward.Term, Incarnation: entryData(forward.Entries[0]).getIncarnation()}
+	rejection := &shardv1.ForwardRejection{
+		Term:        forward.Term,
+		Incarnation: entryData(forward.Entries[0]).getIncarnation(),
+	}
 	for _, data := range forward.Entries {
 		rejection.Sequences = append(rejection.Sequences, entryData(data).getSequence())
 	}

@@ -108,14 +108,11 @@ func TestRandomFaults(t *testing.T) {
 				seed = rand.Uint64()
 			}
 			t.Logf("-fault-seed=%d", seed)
-			c := startTestCluster(
-				t,
-				clusterOptions{
-					memberCount:       memberCount,
-					snapshotThreshold: 16 << 10,
-					electionTimeout:   100 * time.Millisecond,
-				},
-			)
+			c := startTestCluster(t, clusterOptions{
+				memberCount:       memberCount,
+				snapshotThreshold: 16 << 10,
+				electionTimeout:   100 * time.Millisecond,
+			})
 			injector := &faultInjector{
 				cluster:  c,
 				random:   rand.New(rand.NewPCG(seed, 0)),

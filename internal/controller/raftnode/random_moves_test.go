@@ -28,7 +28,11 @@ func (f *faultInjector) startRandomMoves() {
 			sourceID := placement.ReplicaIds[random.IntN(len(placement.ReplicaIds))]
 			targetID := membership.Members[random.IntN(len(membership.Members))].Id
 			if isRealizedBy(placement, placement.Configuration) && findReplicaID(placement.ReplicaIds, targetID) == 0 {
-				balancer{membership: membership}.startMove(move{shardIndex: shardIndex, sourceID: sourceID, targetID: targetID})
+				balancer{membership: membership}.startMove(move{
+					shardIndex: shardIndex,
+					sourceID:   sourceID,
+					targetID:   targetID,
+				})
 			}
 		}
 		return nil
@@ -40,7 +44,11 @@ func TestRandomFaultsDuringMoves(t *testing.T) {
 	seed := cmp.Or(*faultSeed, rand.Uint64())
 	t.Logf("-fault-seed=%d", seed)
 	c := startPlacedCluster(t, clusterOptions{memberCount: 6, shardCount: 4, electionTimeout: fastElectionTimeout})
-	injector := &faultInjector{cluster: c, random: rand.New(rand.NewPCG(seed, 0)), oldDisks: map[*testNode][]*vfs.MemFS{}}
+	injector := &faultInjector{
+		cluster:  c,
+		random:   rand.New(rand.NewPCG(seed, 0)),
+		oldDisks: map[*testNode][]*vfs.MemFS{},
+	}
 	for range *faultRoundCount {
 		stopLoad := c.startLoad(8)
 		injector.damageable = injector.pickNodes(1)

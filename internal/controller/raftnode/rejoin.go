@@ -156,7 +156,8 @@ func (g *group) grantRejoin(marker entryData, id entryID) {
 	if g.isLeader() && id.term == g.hardState.GetTerm() {
 		delete(g.rejoin.pendingMarkers, marker.getSequence())
 		grant := &shardv1.RejoinGrant{Incarnation: marker.getIncarnation(), Term: id.term, Index: id.index}
-		g.sendEnvelope(marker.getSequence(), &shardv1.Envelope{Payload: &shardv1.Envelope_RejoinGrant{RejoinGrant: grant}})
+		g.sendEnvelope(marker.getSequence(),
+			&shardv1.Envelope{Payload: &shardv1.Envelope_RejoinGrant{RejoinGrant: grant}})
 	}
 }
 

@@ -179,8 +179,7 @@ func TestEmptyMajorityWaitsForTheOperator(t *testing.T) {
 func TestEmptyMembersThatHaveServedFormNoNewCluster(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(
-		t,
-		clusterOptions{configure: func(n *testNode, config *Config) { config.HasServed = n == n.cluster.nodes[0] }},
+		t, clusterOptions{configure: func(n *testNode, config *Config) { config.HasServed = n == n.cluster.nodes[0] }},
 	)
 	c.start(c.nodes...)
 	c.waitForReason(c.nodes[1], "a majority of the members lost their data")

@@ -13,7 +13,8 @@ import (
 const (
 	// maxReplayDuration is the intended limit on the CPU time that a restart spends on the logs of all local shards.
 	maxReplayDuration = 4 * time.Second
-	// maxEarlySnapshotFactor limits how much more often that limit makes a shard write snapshots, which delay the log's fsyncs.
+	// maxEarlySnapshotFactor limits how much more often that limit makes a shard write snapshots, which
+	// delay the log's fsyncs.
 	maxEarlySnapshotFactor = 3
 )
 

@@ -83,7 +83,8 @@ func (e *engine) receiveSnapshot(conn *wire.Conn, offer *shardv1.Envelope) error
 	if err != nil || snapshot.File == nil || snapshot.GetState().GetConfiguration() == nil {
 		return fmt.Errorf("invalid snapshot offer for shard %d", offer.ShardIndex)
 	}
-	if snapshot.File, err = e.store.ImportSnapshot(snapshot.File, &chunkReader{conn: conn}); err != nil {
+	snapshot.File, err = e.store.ImportSnapshot(snapshot.File, &chunkReader{conn: conn})
+	if err != nil {
 		return err
 	}
 	message.raftMessage.Snapshot = newRaftSnapshot(snapshot)

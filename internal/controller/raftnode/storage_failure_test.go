@@ -62,7 +62,10 @@ func TestNodeThatCannotCreateItsDirectoryRecovers(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{})
 	n := c.nodes[0]
-	for expectedError, injectFault := range map[string]func(){"no space left on device": n.failWrites, "input/output error": n.failSyncs} {
+	for expectedError, injectFault := range map[string]func(){
+		"no space left on device": n.failWrites,
+		"input/output error":      n.failSyncs,
+	} {
 		c.write(n, 5)
 		c.crash(n)
 		n.wipeDisk()

@@ -104,13 +104,12 @@ func (e *engine) checkHello(conn *wire.Conn, hello *shardv1.Hello) error {
 // dialMember connects and exchanges hellos. The connection closes when ctx ends
 // or closeConn is called.
 func (e *engine) dialMember(
-	ctx context.Context,
-	member Member,
-	hello *shardv1.Hello,
+	ctx context.Context, member Member, hello *shardv1.Hello,
 ) (conn *wire.Conn, closeConn func(), err error) {
 	dialCtx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	if conn, err = e.node.endpoint.Dial(dialCtx, member.PeerAddress); err != nil {
+	conn, err = e.node.endpoint.Dial(dialCtx, member.PeerAddress)
+	if err != nil {
 		return nil, nil, err
 	}
 	closeConn = closeWhenDone(ctx, conn)

@@ -113,7 +113,8 @@ func (e *engine) readBatches(conn *wire.Conn, senderID uint64) error {
 		delayAcknowledgements(conn)
 		messages := make([]peerMessage, len(batch.Envelopes))
 		for i, envelope := range batch.Envelopes {
-			if messages[i], err = e.decodeEnvelope(envelope); err != nil {
+			messages[i], err = e.decodeEnvelope(envelope)
+			if err != nil {
 				return err
 			}
 		}

@@ -189,7 +189,10 @@ func writeBatch(conn *wire.Conn, batch *shardv1.Batch) error {
 	remaining := mustEncode(batch.MarshalVT())
 	for fragment := range slices.Chunk(remaining, fragmentSize) {
 		remaining = remaining[len(fragment):]
-		if err := conn.WriteMessage(&shardv1.Batch{Fragment: fragment, IsLastFragment: len(remaining) == 0}); err != nil {
+		if err := conn.WriteMessage(&shardv1.Batch{
+			Fragment:       fragment,
+			IsLastFragment: len(remaining) == 0,
+		}); err != nil {
 			return err
 		}
 	}

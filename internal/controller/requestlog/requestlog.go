@@ -53,8 +53,12 @@ type Log struct {
 // New returns the empty log of one of shardCount shards. Its clock continues from clock, which may be nil.
 func New(clock *commandv1.RequestClock, shardCount int) *Log {
 	return &Log{
-		records: newRecordList(), overflow: newRecordList(), byteCountByTenant: map[uint64]int{},
-		elapsedMs: clock.GetElapsedMs(), lastUnixMs: clock.GetLastUnixMs(), shardCount: shardCount,
+		records:           newRecordList(),
+		overflow:          newRecordList(),
+		byteCountByTenant: map[uint64]int{},
+		elapsedMs:         clock.GetElapsedMs(),
+		lastUnixMs:        clock.GetLastUnixMs(),
+		shardCount:        shardCount,
 	}
 }
 

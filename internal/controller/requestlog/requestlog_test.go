@@ -137,7 +137,12 @@ func TestLargeResultsOfOneTenantBecomeSummaries(t *testing.T) {
 		}
 	}
 	require.Less(t, log.Size(), MaxTenantBytes+maxOverflowBytes+1<<20)
-	for number, isOmitted := range map[int]bool{0: false, writeCount / 2: true, writeCount - 1: false, writeCount: false} {
+	for number, isOmitted := range map[int]bool{
+		0:              false,
+		writeCount / 2: true,
+		writeCount - 1: false,
+		writeCount:     false,
+	} {
 		found, err := log.Find(makeKey(number), 0)
 		require.NoError(t, err)
 		require.EqualValues(t, number, found.GetWrite().GetVersion())

@@ -46,8 +46,10 @@ func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.Err
 		}
 		defer a.callCounts.Release(caller.GetTenantId(), 1)
 		body := &chargedBody{
-			ReadCloser: request.Body, authenticator: a, caller: caller,
-			isStream: request.URL.Path == fathomv1connect.NetworkServiceStreamWritesProcedure,
+			ReadCloser:    request.Body,
+			authenticator: a,
+			caller:        caller,
+			isStream:      request.URL.Path == fathomv1connect.NetworkServiceStreamWritesProcedure,
 		}
 		defer body.finishMessage()
 		ctx := context.WithValue(request.Context(), callerKey{}, caller)

@@ -14,7 +14,11 @@ func TestComputeMajorityLag(t *testing.T) {
 	now := time.Now()
 	current := link.Member{State: feedv1.MemberState_MEMBER_STATE_SERVING, LastContact: now}
 	lagging := link.Member{State: feedv1.MemberState_MEMBER_STATE_LAGGING, Lag: time.Second, LastContact: now}
-	paused := link.Member{State: feedv1.MemberState_MEMBER_STATE_LAGGING, Lag: time.Second, LastContact: now.Add(-time.Second)}
+	paused := link.Member{
+		State:       feedv1.MemberState_MEMBER_STATE_LAGGING,
+		Lag:         time.Second,
+		LastContact: now.Add(-time.Second),
+	}
 	starting := link.Member{State: feedv1.MemberState_MEMBER_STATE_STARTING, Lag: time.Minute, LastContact: now}
 	for name, test := range map[string]struct {
 		members     []link.Member

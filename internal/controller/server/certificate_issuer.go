@@ -67,7 +67,8 @@ func (i *Issuer) RenewCertificate(_ context.Context, current *x509.Certificate) 
 }
 
 func (i *Issuer) renewIfValidAt(current *x509.Certificate, validTime time.Time) ([]byte, error) {
-	identity, err := i.Authority.VerifyCertificateAt(current, validTime, auth.RoleFrontend, auth.RoleGateway, auth.RoleHost)
+	identity, err := i.Authority.VerifyCertificateAt(current, validTime, auth.RoleFrontend, auth.RoleGateway,
+		auth.RoleHost)
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,8 @@ import (
 const (
 	maxRevocationCount = 1000
 	maxAPINameCount    = 16
-	// revocationRetention exceeds the longest lifetime, so a revocation is forgotten only after its certificates have expired.
+	// revocationRetention exceeds the longest lifetime, so a revocation is forgotten only after its
+	// certificates have expired.
 	revocationRetention = auth.CertificateLifetime + 30*24*time.Hour
 	// hostRenewalsPerSecond is the rate at which the fleet changes to a new authority.
 	hostRenewalsPerSecond = 300
@@ -62,7 +63,8 @@ func (s *clusterService) UpdateCertificatePolicy(
 	case *fathomv1.UpdateCertificatePolicyRequest_AuthorityStep:
 		refusal = s.advanceAuthority(ctx, change, kind.AuthorityStep)
 	case *fathomv1.UpdateCertificatePolicyRequest_ApiNames:
-		change.Policy.ApiNames, refusal = input.ParseList("api_names", kind.ApiNames.GetNames(), maxAPINameCount, input.ParseDomain)
+		change.Policy.ApiNames, refusal = input.ParseList("api_names", kind.ApiNames.GetNames(), maxAPINameCount,
+			input.ParseDomain)
 	default:
 		refusal = newError(connect.CodeInvalidArgument, "one of revoke, authority_step and api_names is required")
 	}
@@ -77,7 +79,8 @@ func (s *clusterService) UpdateCertificatePolicy(
 func (s *clusterService) addRevocation(
 	ctx context.Context, policy *certificatev1.Policy, target *fathomv1.CertificateOwner,
 ) error {
-	identity, err := s.resolveIdentity(ctx, &fathomv1.IssueCertificateRequest{Role: target.GetRole(), Name: target.GetName()})
+	identity, err := s.resolveIdentity(ctx,
+		&fathomv1.IssueCertificateRequest{Role: target.GetRole(), Name: target.GetName()})
 	if err != nil {
 		return err
 	}
@@ -113,7 +116,8 @@ func (s *clusterService) advanceAuthority(
 	step := getNextAuthorityStep(policy)
 	switch {
 	case !strings.EqualFold(strings.TrimSpace(requestedStep), step):
-		return newError(connect.CodeFailedPrecondition, "authority_step %.100q: the next step is %q", requestedStep, step)
+		return newError(connect.CodeFailedPrecondition, "authority_step %.100q: the next step is %q", requestedStep,
+			step)
 	case status.BlockingCount > 0:
 		return newError(
 			connect.CodeFailedPrecondition, "authority_step %q: %d processes %v have not completed the step before it",

@@ -37,7 +37,8 @@ func (s *clusterService) IssueCertificate(
 		return nil, err
 	}
 	role := identity.Role
-	if count := len(request.GetAddresses()); count > maxCertificateAddresses || count > 0 && role != auth.RoleController {
+	count := len(request.GetAddresses())
+	if count > maxCertificateAddresses || count > 0 && role != auth.RoleController {
 		return nil, newError(
 			connect.CodeInvalidArgument, "addresses: has %d elements; a controller may have %d, other roles none",
 			count, maxCertificateAddresses,
@@ -45,7 +46,8 @@ func (s *clusterService) IssueCertificate(
 	}
 	addresses := make([]netip.Addr, len(request.GetAddresses()))
 	for index, address := range request.GetAddresses() {
-		if addresses[index], err = input.ParseAddress("addresses", address); err != nil {
+		addresses[index], err = input.ParseAddress("addresses", address)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -106,7 +108,9 @@ func (s *clusterService) resolveIdentity(
 }
 
 // getHostIdentityName returns the decimal ID of the requested host, which must be enrolled and not fenced.
-func (s *clusterService) getHostIdentityName(ctx context.Context, request *fathomv1.IssueCertificateRequest) (string, error) {
+func (s *clusterService) getHostIdentityName(
+	ctx context.Context, request *fathomv1.IssueCertificateRequest,
+) (string, error) {
 	err := s.shards.waitForShard(ctx, model.SystemShard)
 	if err != nil {
 		return "", err

@@ -36,7 +36,8 @@ func (s *diagnosticService) ListFlows(
 		Limit:          2 * uint32(limit),
 		InitiatorsOnly: request.GetHost() == "" && request.GetPort() == "",
 	}
-	if filter.TenantId, filter.PortId, err = s.resolveFilter(ctx, request.GetTenant(), request.GetPort()); err != nil {
+	filter.TenantId, filter.PortId, err = s.resolveFilter(ctx, request.GetTenant(), request.GetPort())
+	if err != nil {
 		return nil, err
 	}
 	if request.GetHost() != "" {
@@ -73,7 +74,9 @@ func mergeRules(rules []*queryv1.Flow) (flows []*queryv1.Flow) {
 		portID uint64
 		prefix netip.Prefix
 	}
-	slices.SortFunc(rules, func(a, b *queryv1.Flow) int { return cmp.Compare(b.GetBytesPerSecond(), a.GetBytesPerSecond()) })
+	slices.SortFunc(rules, func(a, b *queryv1.Flow) int {
+		return cmp.Compare(b.GetBytesPerSecond(), a.GetBytesPerSecond())
+	})
 	isListed := make(map[[2]endpoint]bool, len(rules))
 	for _, rule := range rules {
 		local := endpoint{rule.GetPortId(), decodePrefix(rule.GetLocalPrefix())}
@@ -89,8 +92,7 @@ func mergeRules(rules []*queryv1.Flow) (flows []*queryv1.Flow) {
 // resolveFilter returns the IDs of a tenant and one of its ports, or 0 for an
 // empty name. For a tenant token the tenant defaults to its own.
 func (s *diagnosticService) resolveFilter(
-	ctx context.Context,
-	tenantName, portName string,
+	ctx context.Context, tenantName, portName string,
 ) (tenantID, portID uint64, err error) {
 	if err := s.shards.acceptStale(ctx, model.SystemShard); err != nil {
 		return 0, 0, err
@@ -138,14 +140,15 @@ func (s *Shards) describeFlows(ctx context.Context, flows []*queryv1.Flow) (desc
 	caller := getCaller(ctx)
 	for _, flow := range flows {
 		described = append(described, &fathomv1.Flow{
-			Tenant: names.getTenantName(flow.GetTenantId()),
-			Port: names.getPortName(
-				flow.GetPortId(),
-			), Host: s.getHostName(caller, flow.GetHostId()), LocalPrefix: decodePrefix(flow.GetLocalPrefix()).String(),
-			PeerPort: names.getPortName(
-				flow.GetPeerPortId(),
-			), PeerHost: s.getHostName(caller, flow.GetPeerHostId()), RemotePrefix: decodePrefix(flow.GetRemotePrefix()).String(),
-			BytesPerSecond: flow.GetBytesPerSecond(), AgeMs: flow.GetAgeMs(),
+			Tenant:         names.getTenantName(flow.GetTenantId()),
+			Port:           names.getPortName(flow.GetPortId()),
+			Host:           s.getHostName(caller, flow.GetHostId()),
+			LocalPrefix:    decodePrefix(flow.GetLocalPrefix()).String(),
+			PeerPort:       names.getPortName(flow.GetPeerPortId()),
+			PeerHost:       s.getHostName(caller, flow.GetPeerHostId()),
+			RemotePrefix:   decodePrefix(flow.GetRemotePrefix()).String(),
+			BytesPerSecond: flow.GetBytesPerSecond(),
+			AgeMs:          flow.GetAgeMs(),
 		})
 	}
 	return described
@@ -170,7 +173,10 @@ func (s *diagnosticService) ListDropCounters(
 	}
 	var answers []queryAnswer
 	sums := dropSums{}
-	for role, location := range map[auth.Role]string{auth.RoleFrontend: locationHost, auth.RoleGateway: locationGateway} {
+	for role, location := range map[auth.Role]string{
+		auth.RoleFrontend: locationHost,
+		auth.RoleGateway:  locationGateway,
+	} {
 		for answer := range s.members.queryMembers(ctx, role, query) {
 			answers = append(answers, answer)
 			sums.add(getCaller(ctx), location, answer.response.GetDropCounters().GetCounters())
@@ -195,7 +201,12 @@ type dropSums map[dropKey]uint64
 // add keeps hosts apart only for an operator.
 func (d dropSums) add(caller caller, location string, counters []*queryv1.DropCounter) dropSums {
 	for _, counter := range counters {
-		key := dropKey{tenantID: counter.GetTenantId(), ruleID: counter.GetRuleId(), reason: counter.GetReason(), location: location}
+		key := dropKey{
+			tenantID: counter.GetTenantId(),
+			ruleID:   counter.GetRuleId(),
+			reason:   counter.GetReason(),
+			location: location,
+		}
 		if caller.isOperator() {
 			key.hostID = counter.GetHostId()
 		}
@@ -223,8 +234,11 @@ func (s *Shards) describeDropCounters(ctx context.Context, sums dropSums) (count
 	names := s.lookUpNames(ctx, tenantIDs, nil)
 	for _, key := range keys {
 		counters = append(counters, &fathomv1.DropCounter{
-			Tenant: names.getTenantName(key.tenantID), Reason: key.reason, Location: key.location, PacketCount: sums[key],
-			Rule: formatName(ruleNames[key.ruleID], key.ruleID),
+			Tenant:      names.getTenantName(key.tenantID),
+			Reason:      key.reason,
+			Location:    key.location,
+			PacketCount: sums[key],
+			Rule:        formatName(ruleNames[key.ruleID], key.ruleID),
 		})
 		if key.hostID != 0 {
 			counters[len(counters)-1].Host = s.getHostName(getCaller(ctx), key.hostID)

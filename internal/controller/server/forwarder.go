@@ -99,16 +99,15 @@ func (f *forwarder) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		// The replica was removed during the call, so the response may come from its empty state.
 		if isForwarded {
-			return nil, newError(connect.CodeUnavailable, "shard %d has moved from %s", shardIndex, f.shards.controllerName)
+			return nil, newError(connect.CodeUnavailable, "shard %d has moved from %s", shardIndex,
+				f.shards.controllerName)
 		}
 		return f.forwardUnary(ctx, shardIndex, request)
 	}
 }
 
 func (f *forwarder) forwardUnary(
-	ctx context.Context,
-	shardIndex int,
-	request connect.AnyRequest,
+	ctx context.Context, shardIndex int, request connect.AnyRequest,
 ) (connect.AnyResponse, error) {
 	encoded, err := f.forward(ctx, shardIndex, request.Spec(), mustMarshal(request.Any().(generatedMessage)))
 	if err != nil {
@@ -120,18 +119,12 @@ func (f *forwarder) forwardUnary(
 
 // startWrite forwards a streamed write without blocking.
 func (f *forwarder) startWrite(
-	ctx context.Context,
-	shardIndex int,
-	request *fathomv1.WriteRequest,
-	done func(*commandv1.Result),
+	ctx context.Context, shardIndex int, request *fathomv1.WriteRequest, done func(*commandv1.Result),
 ) {
 	encodedRequest := mustMarshal(request)
 	go func() {
 		encoded, err := f.forward(
-			ctx,
-			shardIndex,
-			connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure},
-			encodedRequest,
+			ctx, shardIndex, connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure}, encodedRequest,
 		)
 		response := new(fathomv1.WriteResponse)
 		if err == nil {
@@ -147,10 +140,7 @@ func (f *forwarder) startWrite(
 
 // forward tries the shard's replicas in turn, as long as the call has certainly had no effect.
 func (f *forwarder) forward(
-	ctx context.Context,
-	shardIndex int,
-	spec connect.Spec,
-	request encodedMessage,
+	ctx context.Context, shardIndex int, spec connect.Spec, request encodedMessage,
 ) ([]byte, error) {
 	failure := newNotSavedError(
 		newError(connect.CodeUnavailable, "%s reaches no replica of shard %d", f.shards.controllerName, shardIndex),

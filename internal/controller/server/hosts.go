@@ -19,7 +19,9 @@ import (
 )
 
 // EnrollHosts implements HostService. Public keys stay out of the log; a retry signs them again.
-func (s *hostService) EnrollHosts(ctx context.Context, request *fathomv1.EnrollHostsRequest) (*fathomv1.EnrollHostsResponse, error) {
+func (s *hostService) EnrollHosts(
+	ctx context.Context, request *fathomv1.EnrollHostsRequest,
+) (*fathomv1.EnrollHostsResponse, error) {
 	hosts := request.GetHosts()
 	if len(hosts) == 0 || len(hosts) > catalog.MaxHostsPerEnroll {
 		err := newError(connect.CodeInvalidArgument,
@@ -33,10 +35,14 @@ func (s *hostService) EnrollHosts(ctx context.Context, request *fathomv1.EnrollH
 				return nil, convertWriteError(newRefusal(err))
 			}
 		}
-		logged.Hosts = append(logged.Hosts, &fathomv1.HostEnrollment{Name: host.GetName(), UnderlayAddress: host.GetUnderlayAddress()})
+		logged.Hosts = append(logged.Hosts, &fathomv1.HostEnrollment{
+			Name:            host.GetName(),
+			UnderlayAddress: host.GetUnderlayAddress(),
+		})
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_EnrollHosts{EnrollHosts: logged}}
-	result, err := s.writes.writeSystem(ctx, request, fmt.Sprintf("%d hosts from %s", len(hosts), hosts[0].GetName()), command, nil)
+	result, err := s.writes.writeSystem(ctx, request, fmt.Sprintf("%d hosts from %s", len(hosts), hosts[0].GetName()),
+		command, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +52,8 @@ func (s *hostService) EnrollHosts(ctx context.Context, request *fathomv1.EnrollH
 	for index, host := range result.GetEnrollment().GetHosts() {
 		if publicKey := hosts[index].GetPublicKey(); len(publicKey) > 0 {
 			signers.Go(func() (err error) {
-				host.Certificate, err = s.authority.IssueCertificate(auth.RoleHost, strconv.FormatUint(host.GetId(), 10), publicKey)
+				host.Certificate, err = s.authority.IssueCertificate(auth.RoleHost,
+					strconv.FormatUint(host.GetId(), 10), publicKey)
 				return err
 			})
 		}
@@ -58,7 +65,9 @@ func (s *hostService) EnrollHosts(ctx context.Context, request *fathomv1.EnrollH
 }
 
 // UpdateHost implements HostService.
-func (s *hostService) UpdateHost(ctx context.Context, request *fathomv1.UpdateHostRequest) (*fathomv1.HostWriteResponse, error) {
+func (s *hostService) UpdateHost(
+	ctx context.Context, request *fathomv1.UpdateHostRequest,
+) (*fathomv1.HostWriteResponse, error) {
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_UpdateHost{UpdateHost: request}}
 	result, err := s.writes.writeSystem(ctx, request, request.GetName(), command, nil)
 	if err != nil {
@@ -76,7 +85,9 @@ func (s *hostService) UpdateHost(ctx context.Context, request *fathomv1.UpdateHo
 
 // DeleteHost implements HostService. A bind that was resolved before the cordon
 // is either counted by the barrier or rejected after it, so no port is left on a deleted host.
-func (s *hostService) DeleteHost(ctx context.Context, request *fathomv1.DeleteHostRequest) (*fathomv1.HostWriteResponse, error) {
+func (s *hostService) DeleteHost(
+	ctx context.Context, request *fathomv1.DeleteHostRequest,
+) (*fathomv1.HostWriteResponse, error) {
 	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
@@ -85,7 +96,8 @@ func (s *hostService) DeleteHost(ctx context.Context, request *fathomv1.DeleteHo
 	deletion := &commandv1.DeleteHost{Name: request.GetName()}
 	s.shards.system.Read(func(state machine.SystemState) {
 		host, refusal = state.Registry.FindHost(request.GetName())
-		deletion.HostId, deletion.RegistryIndex = host.ID, state.Position.Index
+		deletion.HostId = host.ID
+		deletion.RegistryIndex = state.Position.Index
 	})
 	if refusal == nil && !host.Cordoned {
 		refusal = newError(connect.CodeFailedPrecondition, "name %q: the host must be cordoned first", host.Name)
@@ -97,7 +109,8 @@ func (s *hostService) DeleteHost(ctx context.Context, request *fathomv1.DeleteHo
 			return nil, convertWriteError(newNotSavedError(err))
 		}
 		if portCount > 0 {
-			refusal = newError(connect.CodeFailedPrecondition, "name %q: the host still has %d ports", host.Name, portCount)
+			refusal = newError(connect.CodeFailedPrecondition, "name %q: the host still has %d ports", host.Name,
+				portCount)
 		}
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_DeleteHost{DeleteHost: deletion}}
@@ -107,7 +120,10 @@ func (s *hostService) DeleteHost(ctx context.Context, request *fathomv1.DeleteHo
 
 // proposeHostBarrier saves barrier in every tenant shard, and returns the number of ports on its host.
 func (s *hostService) proposeHostBarrier(ctx context.Context, barrier *commandv1.HostBarrier) (int64, error) {
-	command := mustMarshal(&commandv1.TenantCommand{FeatureVersion: uint32(s.shards.system.GetFeatureVersion()), HostBarrier: barrier})
+	command := mustMarshal(&commandv1.TenantCommand{
+		FeatureVersion: uint32(s.shards.system.GetFeatureVersion()),
+		HostBarrier:    barrier,
+	})
 	answers, err := s.shards.queryAllShards(ctx, &commandv1.ShardQuery{HostBarrier: command})
 	var portCount int64
 	for _, answer := range answers {
@@ -117,7 +133,9 @@ func (s *hostService) proposeHostBarrier(ctx context.Context, barrier *commandv1
 }
 
 // ListHosts implements HostService.
-func (s *hostService) ListHosts(ctx context.Context, request *fathomv1.ListHostsRequest) (*fathomv1.ListHostsResponse, error) {
+func (s *hostService) ListHosts(
+	ctx context.Context, request *fathomv1.ListHostsRequest,
+) (*fathomv1.ListHostsResponse, error) {
 	err := s.shards.waitForShard(ctx, model.SystemShard)
 	if err != nil {
 		return nil, err
@@ -131,7 +149,9 @@ func (s *hostService) ListHosts(ctx context.Context, request *fathomv1.ListHosts
 }
 
 // ListHostPorts implements HostService.
-func (s *hostService) ListHostPorts(ctx context.Context, request *fathomv1.GetHostRequest) (*fathomv1.ListHostPortsResponse, error) {
+func (s *hostService) ListHostPorts(
+	ctx context.Context, request *fathomv1.GetHostRequest,
+) (*fathomv1.ListHostPortsResponse, error) {
 	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
@@ -174,11 +194,15 @@ func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequ
 		return nil, err
 	}
 	response := &fathomv1.GetHostResponse{
-		Host: catalog.DescribeHost(host), Connected: session.GetConnected(), Frontend: answer.member.Name,
-		PortCount: uint32(len(ports)), PacketKeySetVersion: session.GetPacketKeySetVersion(),
-		DirectRules:  s.shards.describeFlows(ctx, session.GetFlows()),
-		DropCounters: s.shards.describeDropCounters(ctx, dropSums{}.add(getCaller(ctx), locationHost, session.GetDropCounters())),
-		StalenessMs:  s.shards.getStalenessMs(answer),
+		Host:                catalog.DescribeHost(host),
+		Connected:           session.GetConnected(),
+		Frontend:            answer.member.Name,
+		PortCount:           uint32(len(ports)),
+		PacketKeySetVersion: session.GetPacketKeySetVersion(),
+		DirectRules:         s.shards.describeFlows(ctx, session.GetFlows()),
+		DropCounters: s.shards.describeDropCounters(ctx, dropSums{}.add(getCaller(ctx), locationHost,
+			session.GetDropCounters())),
+		StalenessMs: s.shards.getStalenessMs(answer),
 	}
 	s.members.addHostStates(ctx, response.Host)
 	if session.GetKnown() {
@@ -190,7 +214,11 @@ func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequ
 	}
 	names := s.shards.lookUpNames(ctx, tenantIDs, nil)
 	for _, versions := range session.GetTenants() {
-		described := &fathomv1.HostTenant{TenantId: versions.GetTenantId(), AppliedVersion: versions.GetAppliedVersion(), SliceVersion: versions.GetSliceVersion()}
+		described := &fathomv1.HostTenant{
+			TenantId:       versions.GetTenantId(),
+			AppliedVersion: versions.GetAppliedVersion(),
+			SliceVersion:   versions.GetSliceVersion(),
+		}
 		described.Tenant = names.tenants[versions.GetTenantId()].GetName()
 		described.CurrentVersion = names.tenants[versions.GetTenantId()].GetVersion()
 		response.Tenants = append(response.Tenants, described)

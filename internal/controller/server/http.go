@@ -94,7 +94,8 @@ func (s *Server) serveAPI(ctx context.Context, listener net.Listener) error {
 func (s *Server) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		startTime := time.Now()
-		if _, err = encodeRequest(request.Any().(generatedMessage)); err == nil {
+		_, err = encodeRequest(request.Any().(generatedMessage))
+		if err == nil {
 			response, err = next(ctx, request)
 		}
 		if err != nil {

@@ -22,7 +22,8 @@ func (s *clusterService) AddController(
 	}
 	address, err := netip.ParseAddrPort(strings.TrimSpace(request.GetPeerAddress()))
 	if err != nil {
-		return nil, newError(connect.CodeInvalidArgument, "peer_address %.100q: expected IP:PORT", request.GetPeerAddress())
+		return nil, newError(connect.CodeInvalidArgument, "peer_address %.100q: expected IP:PORT",
+			request.GetPeerAddress())
 	}
 	if err := s.shards.node.AddMember(ctx, raftnode.Member{Name: name, PeerAddress: address.String()}); err != nil {
 		return nil, convertWriteError(newProposalError(err))

@@ -61,7 +61,10 @@ func newMetrics(registerer prometheus.Registerer, s *Shards) *metrics {
 			prometheus.CounterOpts{Name: "calls_total", Help: "Unary API calls."}, []string{"method", "code"},
 		),
 		rejectedCalls: factory.NewCounterVec(
-			prometheus.CounterOpts{Name: "rejected_calls_total", Help: "API calls rejected before their request was read."},
+			prometheus.CounterOpts{
+				Name: "rejected_calls_total",
+				Help: "API calls rejected before their request was read.",
+			},
 			[]string{"code"},
 		),
 		failedWrites: factory.NewCounterVec(
@@ -69,34 +72,38 @@ func newMetrics(registerer prometheus.Registerer, s *Shards) *metrics {
 			[]string{"outcome", "code"},
 		),
 		callDuration: factory.NewHistogramVec(
-			prometheus.HistogramOpts{Name: "call_duration_seconds", Help: "Duration of unary API calls.", Buckets: buckets},
-			[]string{"method"},
-		),
-		writeDuration: factory.NewHistogram(
 			prometheus.HistogramOpts{
-				Name:    "write_duration_seconds",
-				Help:    "Time from the receipt of a successful write to its result.",
+				Name:    "call_duration_seconds",
+				Help:    "Duration of unary API calls.",
 				Buckets: buckets,
 			},
+			[]string{"method"},
 		),
-		operations: factory.NewCounter(
-			prometheus.CounterOpts{
-				Name: "operations_total",
-				Help: "Operations in the successful writes that this controller received.",
-			},
-		),
+		writeDuration: factory.NewHistogram(prometheus.HistogramOpts{
+			Name:    "write_duration_seconds",
+			Help:    "Time from the receipt of a successful write to its result.",
+			Buckets: buckets,
+		}),
+		operations: factory.NewCounter(prometheus.CounterOpts{
+			Name: "operations_total",
+			Help: "Operations in the successful writes that this controller received.",
+		}),
 	}
 }
 
 func (m *metrics) addWriteGauges(writes *writePipeline) {
-	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "replica_lag_seconds", Help: "Lag of most frontends or most gateways."},
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "replica_lag_seconds",
+		Help: "Lag of most frontends or most gateways.",
+	},
 		func() float64 { return writes.getReplicaLag().Seconds() })
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "write_share", Help: "Cost per second up to which a tenant's writes are admitted; below 1 in an overload.",
 	}, func() float64 { return writes.admission.GetWriteShare().Seconds() })
 	for index, proposer := range writes.proposers[1:] {
 		m.factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "queued_writes", Help: "Writes that wait to be proposed.",
+			Name:        "queued_writes",
+			Help:        "Writes that wait to be proposed.",
 			ConstLabels: prometheus.Labels{"shard": strconv.Itoa(index + 1)},
 		}, func() float64 { return float64(proposer.getQueueLength()) })
 	}
@@ -114,7 +121,8 @@ func (m *metrics) observeCall(procedure string, err error, duration time.Duratio
 
 func (m *metrics) observeWrite(failure *fathomv1.WriteError, operationCount int, duration time.Duration) {
 	if failure != nil {
-		m.failedWrites.WithLabelValues(outcomeLabels[failure.GetOutcome()], connect.Code(failure.GetCode()).String()).Inc()
+		m.failedWrites.WithLabelValues(outcomeLabels[failure.GetOutcome()],
+			connect.Code(failure.GetCode()).String()).Inc()
 		return
 	}
 	m.writeDuration.Observe(duration.Seconds())

@@ -128,7 +128,9 @@ func (s *Shards) describePortHosts(ctx context.Context, ports ...*fathomv1.Port)
 		}
 	}
 	s.system.Read(describe)
-	if !slices.ContainsFunc(ports, func(port *fathomv1.Port) bool { return port.GetHostId() != 0 && port.GetHost() == "" }) {
+	if !slices.ContainsFunc(ports, func(port *fathomv1.Port) bool {
+		return port.GetHostId() != 0 && port.GetHost() == ""
+	}) {
 		return nil
 	}
 	if err := s.waitForShard(ctx, model.SystemShard); err != nil {

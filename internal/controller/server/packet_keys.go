@@ -6,18 +6,17 @@ import (
 	"strings"
 	"time"
 
-	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/controller/catalog"
-	"fathom.example/fathom/internal/model/feature"
-
 	"connectrpc.com/connect"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -104,7 +103,9 @@ func (s *clusterService) AdvancePacketKeyRotation(
 		KeySetVersion: status.GetVersion(),
 	}
 	var refusal error
-	switch hosts, gateways := status.GetBlockingHosts(), status.GetBlockingGateways(); {
+	hosts := status.GetBlockingHosts()
+	gateways := status.GetBlockingGateways()
+	switch {
 	case step.GetStep() != status.GetNextStep():
 		refusal = newError(
 			connect.CodeFailedPrecondition, "step %.100q: the next step is %q", request.GetStep(), status.GetNextStep(),

@@ -32,9 +32,12 @@ type queryAnswer struct {
 
 // queryMembers sends request to every responsive member with role, and yields an
 // answer for every member as it arrives. Ending the iteration cancels the rest.
-func (q *memberQuerier) queryMembers(ctx context.Context, role auth.Role, request *queryv1.Request) iter.Seq[queryAnswer] {
+func (q *memberQuerier) queryMembers(
+	ctx context.Context, role auth.Role, request *queryv1.Request,
+) iter.Seq[queryAnswer] {
 	return func(yield func(queryAnswer) bool) {
-		ctx, cancel := context.WithTimeout(ctx, queryTimeout+time.Duration(request.GetWait().GetTimeoutMs())*time.Millisecond)
+		ctx, cancel := context.WithTimeout(ctx,
+			queryTimeout+time.Duration(request.GetWait().GetTimeoutMs())*time.Millisecond)
 		var queries sync.WaitGroup
 		defer queries.Wait()
 		defer cancel()

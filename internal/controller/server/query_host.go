@@ -35,7 +35,8 @@ func selectLatestSession(answers iter.Seq[queryAnswer], getFrontendHistory func(
 			return answer
 		}
 		historyMs = min(historyMs, session.GetHistoryMs())
-		isLater := latest.response == nil || session.GetLastContactAgeMs() < latest.response.GetHost().GetLastContactAgeMs()
+		isLater := latest.response == nil ||
+			session.GetLastContactAgeMs() < latest.response.GetHost().GetLastContactAgeMs()
 		if session.GetKnown() && isLater {
 			latest = answer
 		}

@@ -64,7 +64,8 @@ func (s *Shards) checkQuorumContact(shardIndex int) error {
 		return err
 	}
 	if s.getStaleness(shardIndex) > maxStaleness {
-		return newError(connect.CodeUnavailable, "%s has no contact with a quorum of shard %d", s.controllerName, shardIndex)
+		return newError(connect.CodeUnavailable, "%s has no contact with a quorum of shard %d", s.controllerName,
+			shardIndex)
 	}
 	return nil
 }

@@ -60,7 +60,8 @@ func listResources[T any](
 			page.version = tenant.Version()
 		}
 		isComplete = tenant.ID() != tenantID || tenant.Version() != page.version
-		for startTime := time.Now(); !isComplete && (len(page.items) == 0 || time.Since(startTime) < maxReadStepDuration); {
+		for startTime := time.Now(); !isComplete &&
+			(len(page.items) == 0 || time.Since(startTime) < maxReadStepDuration); {
 			chunk := catalog.Page{After: page.nextToken, Limit: min(listChunkLength, limit-len(page.items))}
 			items, nextToken, err := list(state.Catalog, request.GetTenant(), chunk)
 			if err != nil {
@@ -97,7 +98,8 @@ func parseLimit(field string, value uint32) (int, error) {
 
 // parseNumericPage parses a request whose page token is a number, or 0 if empty.
 func parseNumericPage(request pageRequest) (cursor uint64, limit int, err error) {
-	if cursor, err = strconv.ParseUint(cmp.Or(request.GetPageToken(), "0"), 10, 64); err != nil {
+	cursor, err = strconv.ParseUint(cmp.Or(request.GetPageToken(), "0"), 10, 64)
+	if err != nil {
 		return 0, 0, newError(
 			connect.CodeInvalidArgument, "page_token %.100q: not the next_page_token of this list",
 			request.GetPageToken(),
@@ -173,7 +175,9 @@ func (s *networkService) GetPort(ctx context.Context, request *fathomv1.GetReque
 }
 
 // ListPorts implements NetworkService.
-func (s *networkService) ListPorts(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListPortsResponse, error) {
+func (s *networkService) ListPorts(
+	ctx context.Context, request *fathomv1.ListRequest,
+) (*fathomv1.ListPortsResponse, error) {
 	page, err := listResources(ctx, s.shards, request, (*catalog.Shard).ListPorts)
 	if err != nil {
 		return nil, err
@@ -188,7 +192,9 @@ func (s *networkService) GetRule(ctx context.Context, request *fathomv1.GetReque
 }
 
 // ListRules implements NetworkService.
-func (s *networkService) ListRules(ctx context.Context, request *fathomv1.ListRequest) (*fathomv1.ListRulesResponse, error) {
+func (s *networkService) ListRules(
+	ctx context.Context, request *fathomv1.ListRequest,
+) (*fathomv1.ListRulesResponse, error) {
 	page, err := listResources(ctx, s.shards, request, (*catalog.Shard).ListRules)
 	return &fathomv1.ListRulesResponse{Rules: page.items, NextPageToken: page.nextToken, Version: page.version}, err
 }

@@ -98,9 +98,13 @@ func New(config Config) *Server {
 	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Issuer.Authority}
 	shards.usage = config.Usage
 	s.cluster = &clusterService{
-		hops:   &writes.hops,
-		shards: shards, members: members, writes: writes, issuer: config.Issuer, inspector: inspector,
-		tokenKey: config.TokenKey,
+		hops:      &writes.hops,
+		shards:    shards,
+		members:   members,
+		writes:    writes,
+		issuer:    config.Issuer,
+		inspector: inspector,
+		tokenKey:  config.TokenKey,
 	}
 	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader, inspector: inspector}
 	s.tasks = []func(context.Context){

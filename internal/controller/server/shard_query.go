@@ -20,8 +20,7 @@ func (s *Shards) isLocal(shardIndex int) bool {
 // queryShards sends each tenant shard its result of getQuery, unless that is nil. The answers are indexed by shard.
 // After an error, those of the other shards are still valid.
 func (s *Shards) queryShards(
-	ctx context.Context,
-	getQuery func(shardIndex int) *commandv1.ShardQuery,
+	ctx context.Context, getQuery func(shardIndex int) *commandv1.ShardQuery,
 ) ([]*commandv1.ShardAnswer, error) {
 	answers := make([]*commandv1.ShardAnswer, len(s.tenantShards))
 	var group errgroup.Group
@@ -41,9 +40,7 @@ func (s *Shards) queryAllShards(ctx context.Context, query *commandv1.ShardQuery
 }
 
 func (s *Shards) queryShard(
-	ctx context.Context,
-	shardIndex int,
-	query *commandv1.ShardQuery,
+	ctx context.Context, shardIndex int, query *commandv1.ShardQuery,
 ) (*commandv1.ShardAnswer, error) {
 	if s.isLocal(shardIndex) {
 		return s.answerQuery(ctx, shardIndex, query)
@@ -74,9 +71,7 @@ func (s *Shards) handleCall(ctx context.Context, shardIndex int, request []byte)
 }
 
 func (s *Shards) answerQuery(
-	ctx context.Context,
-	shardIndex int,
-	query *commandv1.ShardQuery,
+	ctx context.Context, shardIndex int, query *commandv1.ShardQuery,
 ) (*commandv1.ShardAnswer, error) {
 	if query.TenantUsage {
 		return &commandv1.ShardAnswer{TenantUsage: mustMarshal(s.usage.EncodeReport())}, nil

@@ -47,7 +47,8 @@ func (s *Shards) compareStates(ctx context.Context, reportInterval time.Duration
 			differing := s.listDifferingControllers(shardIndex)
 			if 2*len(differing) > min(len(s.node.Members()), raftnode.DefaultReplicaCount) {
 				return fmt.Errorf("the state of shard %d differs from that of %v; "+
-					"move the data directory aside and restart, so that the state is copied from them", shardIndex, differing)
+					"move the data directory aside and restart, so that the state is copied from them", shardIndex,
+					differing)
 			}
 			if len(differing) > 0 {
 				slog.Error("replicas have different states", "shard", shardIndex, "controllers", differing)

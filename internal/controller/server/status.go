@@ -25,11 +25,16 @@ var memberStateNames = map[feedv1.MemberState]string{
 }
 
 // GetStatus implements DiagnosticService.
-func (s *diagnosticService) GetStatus(ctx context.Context, _ *fathomv1.GetStatusRequest) (*fathomv1.GetStatusResponse, error) {
+func (s *diagnosticService) GetStatus(
+	ctx context.Context, _ *fathomv1.GetStatusRequest,
+) (*fathomv1.GetStatusResponse, error) {
 	status := s.shards.node.Status()
 	response := &fathomv1.GetStatusResponse{
-		ClusterId: status.ClusterID, Epoch: status.Epoch, Controller: s.shards.controllerName,
-		HostCount: uint64(s.shards.countHosts()), StalenessMs: s.shards.getStalenessMs(),
+		ClusterId:   status.ClusterID,
+		Epoch:       status.Epoch,
+		Controller:  s.shards.controllerName,
+		HostCount:   uint64(s.shards.countHosts()),
+		StalenessMs: s.shards.getStalenessMs(),
 	}
 	s.shards.system.Read(func(state machine.SystemState) {
 		response.UnderlayMtu = cmp.Or(state.Registry.Replica().PacketKeys().GetUnderlayMtu(), geneve.DefaultUnderlayMTU)
@@ -43,7 +48,8 @@ func (s *diagnosticService) GetStatus(ctx context.Context, _ *fathomv1.GetStatus
 	response.Controllers = describeControllers(status, addProblem)
 	response.Shards = s.shards.describeShards(ctx, status, addProblem)
 	response.FeatureVersion = uint32(s.shards.system.GetFeatureVersion())
-	if outdated := s.upgrader.listOutdatedProcesses(); len(outdated) > 0 && s.shards.system.GetFeatureVersion() < feature.Latest {
+	outdated := s.upgrader.listOutdatedProcesses()
+	if len(outdated) > 0 && s.shards.system.GetFeatureVersion() < feature.Latest {
 		addProblem("feature version %d waits for the upgrade of %s", feature.Latest, strings.Join(outdated, ", "))
 	}
 	s.inspector.addToStatus(response)
@@ -53,12 +59,17 @@ func (s *diagnosticService) GetStatus(ctx context.Context, _ *fathomv1.GetStatus
 	return response, nil
 }
 
-func (s *diagnosticService) describeReplicas(role auth.Role, addProblem func(string, ...any)) (replicas []*fathomv1.ReplicaStatus) {
+func (s *diagnosticService) describeReplicas(
+	role auth.Role, addProblem func(string, ...any),
+) (replicas []*fathomv1.ReplicaStatus) {
 	head := s.members.hub.GetHead()
 	for _, member := range s.members.hub.ListMembers(role) {
 		replica := &fathomv1.ReplicaStatus{
-			Name: member.Identity.Name, Address: member.Info.GetAddress(), State: memberStateNames[member.State],
-			Load: float64(member.Info.GetLoad()), SessionCount: member.Info.GetSessionCount(),
+			Name:         member.Identity.Name,
+			Address:      member.Info.GetAddress(),
+			State:        memberStateNames[member.State],
+			Load:         float64(member.Info.GetLoad()),
+			SessionCount: member.Info.GetSessionCount(),
 		}
 		for shardIndex, index := range head.Indexes {
 			if member.Acknowledged.Epoch == head.Epoch && shardIndex < len(member.Acknowledged.Indexes) {

@@ -45,9 +45,7 @@ func describeControllers(status raftnode.Status, addProblem func(string, ...any)
 }
 
 func (s *Shards) describeShards(
-	ctx context.Context,
-	status raftnode.Status,
-	addProblem func(string, ...any),
+	ctx context.Context, status raftnode.Status, addProblem func(string, ...any),
 ) (shards []*fathomv1.ShardStatus) {
 	ctx, cancel := context.WithTimeout(ctx, countTimeout)
 	defer cancel()
@@ -76,7 +74,8 @@ func (s *Shards) describeShards(
 			described.Serving = s.checkQuorumContact(shardIndex) == nil
 		}
 		if !described.Serving {
-			described.WaitReason = cmp.Or(described.WaitReason, "no contact with a quorum; only diagnostics are answered")
+			described.WaitReason = cmp.Or(described.WaitReason,
+				"no contact with a quorum; only diagnostics are answered")
 			staleShards = append(staleShards, shardIndex)
 		}
 		if differing := s.listDifferingControllers(shardIndex); len(differing) > 0 {

@@ -59,7 +59,9 @@ func (s *diagnosticService) Trace(ctx context.Context, request *fathomv1.TraceRe
 	return response, nil
 }
 
-func (p *tracedPacket) resolveAddresses(state *catalog.Shard, tenant *model.Tenant, request *fathomv1.TraceRequest) error {
+func (p *tracedPacket) resolveAddresses(
+	state *catalog.Shard, tenant *model.Tenant, request *fathomv1.TraceRequest,
+) error {
 	findPort := func(field, name string) (port model.Port, err error) {
 		if _, err := input.NormalizeName(field, name); err != nil {
 			return port, err
@@ -75,17 +77,22 @@ func (p *tracedPacket) resolveAddresses(state *catalog.Shard, tenant *model.Tena
 	if err != nil {
 		return err
 	}
-	p.tenantID, p.sourcePortID = tenant.ID(), source.ID()
-	sources, destinations := source.AppendAddresses(nil), make([]netip.Addr, 1)
+	p.tenantID = tenant.ID()
+	p.sourcePortID = source.ID()
+	sources := source.AppendAddresses(nil)
+	destinations := make([]netip.Addr, 1)
 	if request.GetSourceAddress() != "" {
 		sources = make([]netip.Addr, 1)
-		if sources[0], err = input.ParseAddress("source_address", request.GetSourceAddress()); err != nil {
+		sources[0], err = input.ParseAddress("source_address", request.GetSourceAddress())
+		if err != nil {
 			return err
 		}
 	}
-	if destinations[0], err = input.ParseAddress("to", request.GetTo()); err != nil {
+	destinations[0], err = input.ParseAddress("to", request.GetTo())
+	if err != nil {
 		destination, portErr := findPort("to", request.GetTo())
-		looksLikeAddress := strings.Trim(request.GetTo(), "0123456789. ") == "" || strings.ContainsAny(request.GetTo(), ":/")
+		looksLikeAddress := strings.Trim(request.GetTo(), "0123456789. ") == "" ||
+			strings.ContainsAny(request.GetTo(), ":/")
 		if portErr != nil && looksLikeAddress {
 			return err
 		} else if portErr != nil {
@@ -122,7 +129,8 @@ func (p *tracedPacket) parseService(request *fathomv1.TraceRequest) error {
 	}
 	hasPorts := protocol == unix.IPPROTO_TCP || protocol == unix.IPPROTO_UDP
 	if port := request.GetPort(); port > math.MaxUint16 || hasPorts != (port != 0) {
-		return newError(connect.CodeInvalidArgument, "port %d: expected 1 to 65535 for tcp and udp, and none for other protocols", port)
+		return newError(connect.CodeInvalidArgument,
+			"port %d: expected 1 to 65535 for tcp and udp, and none for other protocols", port)
 	}
 	p.service = policy.Service{Protocol: protocol, Port: uint16(request.GetPort())}
 	return nil
@@ -133,16 +141,21 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 	path := policy.Resolve(tenant, p.sourcePortID, p.sourceAddress, p.destinationAddress)
 	explanation := path.Explain(policy.Traffic{Service: p.service})
 	response := &fathomv1.TraceResponse{
-		Verdict: "drop", Path: "gateway", Version: tenant.Version(),
+		Verdict:     "drop",
+		Path:        "gateway",
+		Version:     tenant.Version(),
 		Source:      &fathomv1.TraceEndpoint{Port: state.PortName(p.sourcePortID), Address: p.sourceAddress.String()},
 		Destination: &fathomv1.TraceEndpoint{Address: p.destinationAddress.String()},
-		Protocol:    input.FormatProtocol(p.service.Protocol), Port: uint32(p.service.Port),
+		Protocol:    input.FormatProtocol(p.service.Protocol),
+		Port:        uint32(p.service.Port),
 	}
 	p.sourceHostID = path.Source.HostID()
 	if route := path.Route; route.ID != 0 {
-		response.Route, response.RoutePrefix = state.RouteName(p.tenantID, route), route.Prefix.String()
+		response.Route = state.RouteName(p.tenantID, route)
+		response.RoutePrefix = route.Prefix.String()
 	} else if subnet, ok := tenant.MatchRoute(p.destinationAddress); ok && path.Destination.Exists() {
-		response.Route, response.RoutePrefix = state.RouteName(p.tenantID, subnet), subnet.Prefix.String()
+		response.Route = state.RouteName(p.tenantID, subnet)
+		response.RoutePrefix = subnet.Prefix.String()
 	}
 	if path.Destination.Exists() {
 		p.destinationPortID = path.Destination.ID()
@@ -192,11 +205,14 @@ func limitVerdictToHost(response *fathomv1.TraceResponse, end string, portID uin
 
 func (p *tracedPacket) matchesFlow(flow *queryv1.Flow) bool {
 	return flow.GetPortId() == p.sourcePortID &&
-		decodePrefix(flow.GetLocalPrefix()).Contains(p.sourceAddress) && decodePrefix(flow.GetRemotePrefix()).Contains(p.destinationAddress)
+		decodePrefix(flow.GetLocalPrefix()).Contains(p.sourceAddress) &&
+		decodePrefix(flow.GetRemotePrefix()).Contains(p.destinationAddress)
 }
 
 // describeTraceHost fills the host's fields of endpoint, and returns its frontend's answer.
-func (s *diagnosticService) describeTraceHost(ctx context.Context, tenantID, hostID uint64, endpoint *fathomv1.TraceEndpoint) queryAnswer {
+func (s *diagnosticService) describeTraceHost(
+	ctx context.Context, tenantID, hostID uint64, endpoint *fathomv1.TraceEndpoint,
+) queryAnswer {
 	if hostID == 0 {
 		return queryAnswer{}
 	}

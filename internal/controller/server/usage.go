@@ -25,7 +25,8 @@ func (s *clusterService) ListTenantUsage(
 ) (*fathomv1.ListTenantUsageResponse, error) {
 	limit := int(cmp.Or(request.GetLimit(), defaultUsageLimit))
 	if limit > usage.MaxReportedTenantCount {
-		return nil, newError(connect.CodeInvalidArgument, "limit %d: must be at most %d", limit, usage.MaxReportedTenantCount)
+		return nil, newError(connect.CodeInvalidArgument, "limit %d: must be at most %d", limit,
+			usage.MaxReportedTenantCount)
 	}
 	response := &fathomv1.ListTenantUsageResponse{}
 	for _, role := range []auth.Role{auth.RoleController, auth.RoleFrontend, auth.RoleGateway} {

@@ -54,13 +54,17 @@ type versionWait struct {
 }
 
 // WaitForVersion implements NetworkService.
-func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*fathomv1.WaitForVersionResponse, error) {
+func (v *versionWaiter) WaitForVersion(
+	ctx context.Context, request *fathomv1.WaitForVersionRequest,
+) (*fathomv1.WaitForVersionResponse, error) {
 	timeout := time.Duration(request.GetTimeoutMs()) * time.Millisecond
 	if timeout > maxWaitTimeout {
-		return nil, newError(connect.CodeInvalidArgument, "timeout_ms %d: the limit is %d", request.GetTimeoutMs(), maxWaitTimeout.Milliseconds())
+		return nil, newError(connect.CodeInvalidArgument, "timeout_ms %d: the limit is %d", request.GetTimeoutMs(),
+			maxWaitTimeout.Milliseconds())
 	}
 	if count := len(request.GetPorts()); count > input.MaxOperationsPerWrite {
-		return nil, newError(connect.CodeInvalidArgument, "ports: has %d elements, the limit is %d", count, input.MaxOperationsPerWrite)
+		return nil, newError(connect.CodeInvalidArgument, "ports: has %d elements, the limit is %d", count,
+			input.MaxOperationsPerWrite)
 	}
 	deadline := time.Now().Add(timeout)
 	wait, err := v.prepareWait(ctx, request)
@@ -77,7 +81,8 @@ func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.Wa
 	}
 	isUnreachable := v.waitForHosts(ctx, wait, deadline, request.GetWaitForUnreachableHosts())
 	if len(wait.pending) > 0 && !wait.hasFrontendAnswered {
-		return nil, newError(connect.CodeUnavailable, "no frontend answers this controller, so it knows no host's version")
+		return nil, newError(connect.CodeUnavailable,
+			"no frontend answers this controller, so it knows no host's version")
 	}
 	wait.pending.add(previousEpochHostIDs...)
 	if isUnreachable && time.Until(deadline) > reconnectTimeout {
@@ -86,7 +91,8 @@ func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.Wa
 	gatewayContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	shardIndex := model.ShardOfID(wait.tenantID)
-	pendingGateways, gatewayErr := v.members.hub.WaitForGateways(gatewayContext, shardIndex, wait.position.Epoch, wait.position.Index)
+	pendingGateways, gatewayErr := v.members.hub.WaitForGateways(gatewayContext, shardIndex, wait.position.Epoch,
+		wait.position.Index)
 	if v.shards.node.ShardStatus(shardIndex).Applied.Epoch != wait.position.Epoch {
 		// The retry finds out whether the new epoch discarded the version.
 		return nil, newError(connect.CodeUnavailable, "the cluster started a new epoch during the wait")
@@ -94,8 +100,9 @@ func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.Wa
 
 	caller := getCaller(ctx)
 	response := &fathomv1.WaitForVersionResponse{
-		InForce:      gatewayErr == nil && len(wait.pending) == 0,
-		PendingHosts: v.shards.listHostNames(caller, wait.pending), PendingHostCount: uint32(len(wait.pending)),
+		InForce:             gatewayErr == nil && len(wait.pending) == 0,
+		PendingHosts:        v.shards.listHostNames(caller, wait.pending),
+		PendingHostCount:    uint32(len(wait.pending)),
 		PendingGatewayCount: uint32(len(pendingGateways)),
 	}
 	if caller.isOperator() {
@@ -106,7 +113,12 @@ func (v *versionWaiter) WaitForVersion(ctx context.Context, request *fathomv1.Wa
 
 // prepareWait checks that the version exists, and lists the hosts that must confirm it.
 func (v *versionWaiter) prepareWait(ctx context.Context, request *fathomv1.WaitForVersionRequest) (*versionWait, error) {
-	wait := &versionWait{tenantID: request.GetTenantId(), version: request.GetVersion(), isWholeTenant: len(request.GetPorts()) == 0, pending: hostSet{}}
+	wait := &versionWait{
+		tenantID:      request.GetTenantId(),
+		version:       request.GetVersion(),
+		isWholeTenant: len(request.GetPorts()) == 0,
+		pending:       hostSet{},
+	}
 	var err error
 	if wait.tenantID != 0 {
 		err = v.shards.readTenantByID(ctx, wait.tenantID, func(state machine.TenantState) error {
@@ -178,7 +190,9 @@ func (w *versionWait) addCurrentHosts(state machine.TenantState, portNames []str
 
 // waitForHosts queries the frontends until no host is pending or deadline has passed.
 // Unless waitsForUnreachable is set, it returns true once only unreachable hosts are pending.
-func (v *versionWaiter) waitForHosts(ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool) (isUnreachable bool) {
+func (v *versionWaiter) waitForHosts(
+	ctx context.Context, wait *versionWait, deadline time.Time, waitsForUnreachable bool,
+) (isUnreachable bool) {
 	if wait.isWholeTenant {
 		v.addFrontendHosts(ctx, wait, computeRoundTimeout(deadline))
 	}
@@ -259,7 +273,8 @@ func (v *versionWaiter) runWaitRound(ctx context.Context, wait *versionWait, tim
 			progress := answer.response.GetWait()
 			wait.hasFrontendAnswered = wait.hasFrontendAnswered || progress != nil
 			hasSession = hasSession || len(progress.GetPendingHostIds())+len(progress.GetConfirmedHostIds()) > 0
-			if wait.pending.remove(progress.GetConfirmedHostIds()...); len(wait.pending) == 0 {
+			wait.pending.remove(progress.GetConfirmedHostIds()...)
+			if len(wait.pending) == 0 {
 				return hasSession
 			}
 		}

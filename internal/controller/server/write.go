@@ -148,7 +148,9 @@ func (p *writePipeline) submitWrite(ctx context.Context, write *pendingWrite, te
 	}
 }
 
-func (p *writePipeline) runDry(write *pendingWrite, tenants *tenantShard, request *fathomv1.WriteRequest) *commandv1.Result {
+func (p *writePipeline) runDry(
+	write *pendingWrite, tenants *tenantShard, request *fathomv1.WriteRequest,
+) *commandv1.Result {
 	startTime := time.Now()
 	result := tenants.DryRun(write.command, request, write.featureVersion)
 	summary, _ := tenants.FindSummary(request.GetTenant())
@@ -197,11 +199,13 @@ func encodeWrite(request *fathomv1.WriteRequest) (encoded []byte, err error) {
 	if request == nil {
 		return nil, newError(connect.CodeInvalidArgument, "request: required")
 	}
-	if request.Tenant, err = input.NormalizeName("tenant", request.GetTenant()); err != nil {
+	request.Tenant, err = input.NormalizeName("tenant", request.GetTenant())
+	if err != nil {
 		return nil, err
 	}
 	if !request.GetDryRun() {
-		if request.RequestId, err = normalizeRequestID(request.GetRequestId()); err != nil {
+		request.RequestId, err = normalizeRequestID(request.GetRequestId())
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -26,7 +26,8 @@ func ParseAccess(request *fathomv1.CreateTokenRequest) (string, error) {
 			return AccessScheduler, nil
 		}
 	}
-	return "", input.NewInvalidError("access", request.GetAccess(), "must be full, read-only or, with operator, scheduler")
+	return "", input.NewInvalidError("access", request.GetAccess(),
+		"must be full, read-only or, with operator, scheduler")
 }
 
 // IsValid reports whether token exists, is not revoked, and has not expired at now.

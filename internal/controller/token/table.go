@@ -80,8 +80,12 @@ func (t *Table) Create(command *commandv1.CreateToken, now time.Time) (*fathomv1
 	}
 	t.version++
 	token := &fathomv1.Token{
-		Id: t.version, Name: name, Tenant: command.GetTenant(), TenantId: command.GetTenantId(),
-		Access: command.GetAccess(), CreateTime: now.UTC().Format(time.RFC3339),
+		Id:         t.version,
+		Name:       name,
+		Tenant:     command.GetTenant(),
+		TenantId:   command.GetTenantId(),
+		Access:     command.GetAccess(),
+		CreateTime: now.UTC().Format(time.RFC3339),
 	}
 	if lifetime := time.Duration(command.GetLifetimeSeconds()) * time.Second; lifetime > 0 {
 		token.ExpireTime = now.Add(lifetime).UTC().Format(time.RFC3339)

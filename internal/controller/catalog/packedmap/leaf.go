@@ -9,7 +9,7 @@ import (
 // Sizes in bytes.
 const (
 	recordHeaderSize = 2
-	// leafCapacity leaves room for the typical record that causes a split.
+	// leafCapacity includes the typical record that causes a split.
 	leafCapacity  = 640
 	maxLeafSize   = leafCapacity - 64
 	maxMergedSize = maxLeafSize * 3 / 4
@@ -107,7 +107,8 @@ func (r records) insert(offset int, key, value []byte) records {
 	size := recordHeaderSize + len(key) + len(value)
 	r = slices.Grow(r, size)[:len(r)+size]
 	copy(r[offset+size:], r[offset:])
-	r[offset], r[offset+1] = byte(len(key)), byte(len(value))
+	r[offset] = byte(len(key))
+	r[offset+1] = byte(len(value))
 	copy(r[offset+recordHeaderSize:], key)
 	copy(r[offset+recordHeaderSize+len(key):], value)
 	return r

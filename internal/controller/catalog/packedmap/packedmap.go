@@ -117,7 +117,8 @@ func (m *Map) replaceLeaves(branchIndex, leafIndex, count int, replacements ...l
 	if len(branch) == 0 {
 		m.branches = slices.Delete(m.branches, branchIndex, branchIndex+1)
 	} else if middle := len(branch) / 2; len(branch) > maxBranchLength {
-		m.branches = slices.Replace(m.branches, branchIndex, branchIndex+1, slices.Clone(branch[:middle]), slices.Clone(branch[middle:]))
+		m.branches = slices.Replace(m.branches, branchIndex, branchIndex+1, slices.Clone(branch[:middle]),
+			slices.Clone(branch[middle:]))
 	}
 }
 

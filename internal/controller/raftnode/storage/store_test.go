@@ -66,8 +66,7 @@ func writeTestSnapshot(t *testing.T, store *Store, index uint64) *shardv1.Snapsh
 	file, err := store.CreateSnapshot(makeTextWriter("state"))
 	require.NoError(t, err)
 	require.NoError(
-		t,
-		store.Write([]Update{{Snapshot: &shardv1.Snapshot{Index: index, Term: 1, File: file}, MustSync: true}}),
+		t, store.Write([]Update{{Snapshot: &shardv1.Snapshot{Index: index, Term: 1, File: file}, MustSync: true}}),
 	)
 	return file
 }
@@ -76,15 +75,13 @@ func TestSyncedUpdatesSurvivePowerLoss(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	store := openTestStore(t, disk)
 	require.NoError(
-		t,
-		store.Write([]Update{{Entries: makeEntries(1, 1, 6)}, {ShardIndex: 1, Entries: makeEntries(1, 1, 2)}}),
+		t, store.Write([]Update{{Entries: makeEntries(1, 1, 6)}, {ShardIndex: 1, Entries: makeEntries(1, 1, 2)}}),
 	)
-	require.NoError(
-		t,
-		store.Write(
-			[]Update{{TruncateIndex: 4, Entries: makeEntries(2, 4, 4), HardState: &raftpb.HardState{Vote: new(uint64(3))}}},
-		),
-	)
+	require.NoError(t, store.Write([]Update{{
+		TruncateIndex: 4,
+		Entries:       makeEntries(2, 4, 4),
+		HardState:     &raftpb.HardState{Vote: new(uint64(3))},
+	}}))
 	file := writeTestSnapshot(t, store, 2)
 	_, err := store.CreateSnapshot(makeTextWriter("unreferenced"))
 	require.NoError(t, err)
@@ -103,16 +100,21 @@ func TestSyncedUpdatesSurvivePowerLoss(t *testing.T) {
 
 func TestLoadLogsDetectsCorruption(t *testing.T) {
 	for name, corrupt := range map[string]func(store *Store, snapshotPath string) error{
-		"missing entry": func(store *Store, _ string) error { return store.Write([]Update{{Entries: makeEntries(1, 4, 4)}}) },
+		"missing entry": func(store *Store, _ string) error {
+			return store.Write([]Update{{Entries: makeEntries(1, 4, 4)}})
+		},
 		"commit beyond the log": func(store *Store, _ string) error {
 			return store.Write([]Update{{HardState: &raftpb.HardState{Commit: new(uint64(3))}}})
 		},
-		"missing snapshot":  func(store *Store, path string) error { return store.fs.Remove(path) },
-		"modified snapshot": func(store *Store, path string) error { return writeFile(store.fs, path, makeTextWriter("stale")) },
+		"missing snapshot": func(store *Store, path string) error { return store.fs.Remove(path) },
+		"modified snapshot": func(store *Store, path string) error {
+			return writeFile(store.fs, path, makeTextWriter("stale"))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			store := openTestStore(t, vfs.NewMem())
-			require.NoError(t, corrupt(store, store.fs.PathJoin(store.snapshotPath, writeTestSnapshot(t, store, 2).Name)))
+			require.NoError(t, corrupt(store,
+				store.fs.PathJoin(store.snapshotPath, writeTestSnapshot(t, store, 2).Name)))
 			_, err := store.LoadLogs(testShardCount)
 			require.ErrorIs(t, err, ErrCorrupt)
 		})
@@ -136,7 +138,8 @@ func TestWritesFailAfterOneFailedSync(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	var failsNextSync atomic.Bool
 	store := openTestStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) && failsNextSync.Swap(false) {
+		if (operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData) &&
+			failsNextSync.Swap(false) {
 			return syscall.EIO
 		}
 		return nil
@@ -169,7 +172,10 @@ func TestReadManifestChecksVersionAndChecksum(t *testing.T) {
 	require.Equal(t, "controller-1", manifest.MemberName)
 
 	laterVersion := binary.BigEndian.AppendUint32(nil, FormatVersion+1)
-	for checksum, expectedErr := range map[uint32]error{0: ErrCorrupt, crc32.Checksum(laterVersion, checksumTable): ErrUnsupportedFormat} {
+	for checksum, expectedErr := range map[uint32]error{
+		0: ErrCorrupt,
+		crc32.Checksum(laterVersion, checksumTable): ErrUnsupportedFormat,
+	} {
 		content := binary.BigEndian.AppendUint32(laterVersion, checksum)
 		require.NoError(t, writeFile(directory.fs, directory.joinPath(manifestName), makeTextWriter(string(content))))
 		_, err = directory.ReadManifest()
