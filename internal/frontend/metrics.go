@@ -122,7 +122,7 @@ func (sums metricSums) addLoop(loop loopStatistics) {
 	sums.addCounter("slice_replacements_total", "Updates that held a host's whole slice.", loop.ReplaceUpdateCount)
 	sums.addCounter("version_messages_total", "Coalesced updates that changed no port or direct rule.",
 		loop.VersionUpdateCount)
-	sums.addCounter("late_messages_total", "Version messages and heartbeats that overload delayed by more than 50 ms.",
+	sums.addCounter("late_messages_total", "Version messages and heartbeats that overload delayed by more than 100 ms.",
 		loop.LateMessageCount)
 	sums.addCounter("datagrams_total", "Version messages sent as datagrams.", loop.DatagramCount)
 	sums.addCounter("datagram_timeouts_total", "Datagrams that were not acknowledged in time.",
