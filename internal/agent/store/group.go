@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"fathom.example/fathom/internal/agent/core"
+	"fathom.example/fathom/internal/base/notify"
 )
 
 // minCommitInterval spaces the commits of a busy store, so that each fsync serves many hosts. An idle store commits at once.
@@ -60,10 +61,7 @@ func (s *Store) SaveAndWait(host Saveable) error {
 }
 
 func (q *groupQueue) wakeCommitter() {
-	select {
-	case q.wake <- struct{}{}:
-	default:
-	}
+	notify.Wake(q.wake)
 }
 
 func (s *Store) startCommitter() {

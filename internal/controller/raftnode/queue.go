@@ -1,6 +1,10 @@
 package raftnode
 
-import "sync"
+import (
+	"sync"
+
+	"fathom.example/fathom/internal/base/notify"
+)
 
 // queue passes items from any goroutine to one consumer, which takes them in
 // batches. push never blocks, so each producer bounds what it has outstanding.
@@ -23,10 +27,7 @@ func (q *queue[T]) push(items ...T) bool {
 		q.items = append(q.items, items...)
 	}
 	q.mutex.Unlock()
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	notify.Wake(q.ready)
 	return isOpen
 }
 

@@ -83,10 +83,7 @@ func (b *resultBuffer) add(finished finishedWrite) {
 }
 
 func (b *resultBuffer) wakeSender() {
-	select {
-	case b.hasResults <- struct{}{}:
-	default:
-	}
+	notify.Wake(b.hasResults)
 }
 
 // take removes the results of one response message, and returns them with their weight.

@@ -134,10 +134,7 @@ func (c *gatedConn) waitForInput() error {
 }
 
 func (c *gatedConn) signalReader() {
-	select {
-	case c.wakeReader <- struct{}{}:
-	default:
-	}
+	notify.Wake(c.wakeReader)
 }
 
 func (c *gatedConn) SetReadDeadline(deadline time.Time) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/base/notify"
 )
 
 const (
@@ -93,10 +94,7 @@ func (p *ping) observeReply(reply marker, now int64) {
 	} else {
 		response.ViaGateway++
 	}
-	select {
-	case p.progress <- struct{}{}:
-	default:
-	}
+	notify.Wake(p.progress)
 }
 
 func (p *ping) buildResponse(sentCount int) *simv1.PingResponse {

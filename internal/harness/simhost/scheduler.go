@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/harness/history"
 	"fathom.example/fathom/internal/network/geneve"
 )
@@ -36,10 +37,7 @@ func (s *scheduler) addFlow(f *flow) {
 	s.mutex.Lock()
 	s.added = append(s.added, f)
 	s.mutex.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	notify.Wake(s.wake)
 }
 
 func (s *scheduler) run(ctx context.Context) {
