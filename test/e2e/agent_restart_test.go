@@ -19,7 +19,8 @@ func TestRestartedAgentsForwardWithoutAControlPlane(t *testing.T) {
 
 	var denied []*flow
 	for index, n := range l.tenants {
-		l.connections[index], denied = n.startFlow(n.newServerFlow(80)), append(denied, n.startFlow(n.newServerFlow(22)))
+		l.connections[index] = n.startFlow(n.newServerFlow(80))
+		denied = append(denied, n.startFlow(n.newServerFlow(22)))
 	}
 	requireNoDelivery(0, denied...)
 	for index, n := range l.tenants {
@@ -35,13 +36,18 @@ func TestRestartedAgentsForwardWithoutAControlPlane(t *testing.T) {
 // The frontend that the host can reach has a replica from before the host's last report.
 func TestAgentWithAnOldDiskReportsNothingWithoutAQuorum(t *testing.T) {
 	t.Parallel()
-	for name, disk := range map[string]simv1.DiskFault{"old": simv1.DiskFault_DISK_FAULT_ROLLBACK, "empty": simv1.DiskFault_DISK_FAULT_WIPE} {
+	for name, disk := range map[string]simv1.DiskFault{
+		"old":   simv1.DiskFault_DISK_FAULT_ROLLBACK,
+		"empty": simv1.DiskFault_DISK_FAULT_WIPE,
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, devcluster.Size{})
 			n := c.createTenant("acme", c.newPlacement(0, gatewayPath))
 			connection := n.openConnection(80)
-			require.NoError(t, getError(c.getSimulator(n.serverHost).SnapshotDisk(t.Context(), &simv1.SnapshotDiskRequest{Hosts: []uint32{n.serverHost}})))
-			healFeed, healSessions := c.dropPackets("frontend-2", dialedInput), c.dropPackets("frontend-2", "ip daddr $process")
+			require.NoError(t, getError(c.getSimulator(n.serverHost).SnapshotDisk(t.Context(),
+				&simv1.SnapshotDiskRequest{Hosts: []uint32{n.serverHost}})))
+			healFeed := c.dropPackets("frontend-2", dialedInput)
+			healSessions := c.dropPackets("frontend-2", "ip daddr $process")
 			n.enforce(newRuleDeletion(defaultRuleName))
 			revocationTime := history.Now()
 

@@ -61,7 +61,8 @@ func TestAuthorityIsReplacedWithoutLosingAPacket(t *testing.T) {
 	l.waitUntil(func(t *assert.CollectT) {
 		trust, err := auth.LoadTrust(filepath.Join(l.Directory, "frontend-1"))
 		require.NoError(t, err)
-		require.ErrorContains(t, getError(trust.VerifyCertificate(previousCertificate, auth.RoleGateway)), "unknown authority")
+		require.ErrorContains(t, getError(trust.VerifyCertificate(previousCertificate, auth.RoleGateway)),
+			"unknown authority")
 	})
 
 	var restarts []func()

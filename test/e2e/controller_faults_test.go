@@ -39,11 +39,13 @@ func TestVMsCreatedDuringALeaderCrashAnswerAtTheirAddresses(t *testing.T) {
 	writers.SetLimit(writerCount)
 	for index := range ports {
 		writers.Go(func() error {
-			response, err := n.tryWrite(c.api, newPortCreation(fmt.Sprint("vm-", index), uint32(1+index%defaultHostCount)))
+			response, err := n.tryWrite(c.api, newPortCreation(fmt.Sprint("vm-", index),
+				uint32(1+index%defaultHostCount)))
 			if err != nil {
 				return err
 			}
-			if ports[index] = response.Results[0].GetPort(); savedCount.Add(1) == writerCount {
+			ports[index] = response.Results[0].GetPort()
+			if savedCount.Add(1) == writerCount {
 				return c.Kill(leader)
 			}
 			return nil
@@ -74,18 +76,21 @@ func TestDeposedLeaderServesNoOldState(t *testing.T) {
 		// Clients, frontends and gateways still reach it.
 		"cut-off-from-peers": func(c *cluster, leader string) func() {
 			peerPort := c.getProcess(leader).PeerAddress.Port()
-			return c.dropPackets(leader, fmt.Sprint("ip daddr $process tcp dport ", peerPort), fmt.Sprint("ip saddr $process tcp dport ", peerPort))
+			return c.dropPackets(leader, fmt.Sprint("ip daddr $process tcp dport ", peerPort),
+				fmt.Sprint("ip saddr $process tcp dport ", peerPort))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			startCluster(t, devcluster.Size{}).runUnderLoad(func(l *load) {
 				n := l.createTenant("revoked", l.tenants[1].placement)
-				connection, leader := n.openConnection(80), n.findLeader()
+				connection := n.openConnection(80)
+				leader := n.findLeader()
 				pinned := l.newPinnedClient(leader, waitTimeout)
 				l.recordReads(pinned)
 
 				undo := depose(l.cluster, leader)
-				revocation := n.enforce(newRuleDeletion(defaultRuleName), newPortCreation("contested", n.serverHost, n.getAddress(30)))
+				revocation := n.enforce(newRuleDeletion(defaultRuleName), newPortCreation("contested", n.serverHost,
+					n.getAddress(30)))
 				revocationTime := history.Now()
 				var calls errgroup.Group
 				calls.Go(func() error {
@@ -94,7 +99,8 @@ func TestDeposedLeaderServesNoOldState(t *testing.T) {
 					return err
 				})
 				calls.Go(func() error {
-					assert.ErrorIs(t, getError(n.tryWrite(pinned, newPortCreation("late", n.clientHost, n.getAddress(30)))), client.ErrRefused)
+					assert.ErrorIs(t, getError(n.tryWrite(pinned,
+						newPortCreation("late", n.clientHost, n.getAddress(30)))), client.ErrRefused)
 					return nil
 				})
 				l.requireNewVMsAnswer()
@@ -162,9 +168,13 @@ func (l *load) requireUnavailable(controllers ...string) {
 	for _, controller := range controllers {
 		pinned := l.newPinnedClient(controller, failureTimeout)
 		calls.Go(func() error {
-			creation := &fathomv1.WriteRequest{Tenant: controller, Operations: []*fathomv1.Operation{newTenantCreation(ipv4.subnet)}}
+			creation := &fathomv1.WriteRequest{
+				Tenant:     controller,
+				Operations: []*fathomv1.Operation{newTenantCreation(ipv4.subnet)},
+			}
 			assert.Error(l.t, getError(pinned.Write(l.t.Context(), creation)), "write to %s", controller)
-			assert.Error(l.t, getError(pinned.ListTenants(l.t.Context(), &fathomv1.ListTenantsRequest{})), "read from %s", controller)
+			assert.Error(l.t, getError(pinned.ListTenants(l.t.Context(), &fathomv1.ListTenantsRequest{})),
+				"read from %s", controller)
 			return nil
 		})
 	}
@@ -177,9 +187,11 @@ func TestEmptyControllersFormNoSecondCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := startCluster(t, devcluster.Size{}).startTraffic()
 			controllers := l.ListNames(inventory.Controller)
-			restart, empty := l.kill(controllers...), controllers[:emptyCount]
+			restart := l.kill(controllers...)
+			empty := controllers[:emptyCount]
 			for _, controller := range empty {
-				require.NoError(t, os.Rename(l.getDataDirectory(controller), l.getDataDirectory(controller)+".unmounted"))
+				require.NoError(t, os.Rename(l.getDataDirectory(controller),
+					l.getDataDirectory(controller)+".unmounted"))
 			}
 			require.NoError(t, l.Start(empty...))
 			l.requireUnavailable(empty...)
@@ -188,7 +200,8 @@ func TestEmptyControllersFormNoSecondCluster(t *testing.T) {
 			require.NoError(t, l.Kill(empty...))
 			for _, controller := range empty {
 				require.NoError(t, os.RemoveAll(l.getDataDirectory(controller)))
-				require.NoError(t, os.Rename(l.getDataDirectory(controller)+".unmounted", l.getDataDirectory(controller)))
+				require.NoError(t, os.Rename(l.getDataDirectory(controller)+".unmounted",
+					l.getDataDirectory(controller)))
 			}
 			restart()
 			l.recordReads(l.api)
@@ -203,7 +216,8 @@ func (c *cluster) limitFileSize(byteCount uint64, names ...string) {
 	for _, name := range names {
 		state, pid := c.GetState(name)
 		require.Equal(c.t, devcluster.Running, state, name)
-		require.NoError(c.t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: byteCount, Max: unix.RLIM_INFINITY}, nil))
+		require.NoError(c.t, unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: byteCount, Max: unix.RLIM_INFINITY},
+			nil))
 	}
 }
 

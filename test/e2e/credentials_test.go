@@ -56,7 +56,8 @@ func TestKeyRotationWaitsForAGatewayWithoutItsFeed(t *testing.T) {
 	heal := l.dropPackets("gateway-1", dialedInput)
 	// The restarted controllers have never heard of the gateway, which the hosts still use.
 	l.kill(l.ListNames(inventory.Controller)...)()
-	require.EqualValues(t, 1, l.runCommand(cli.ExitHostsPending, "key", "rotate", "--timeout", (3 * failureTimeout).String())["sending_key_id"])
+	require.EqualValues(t, 1, l.runCommand(cli.ExitHostsPending, "key", "rotate", "--timeout",
+		(3 * failureTimeout).String())["sending_key_id"])
 	heal()
 	require.Equal(t, []any{2.0}, l.rotateKey())
 	l.requireNoLoss(0)
@@ -71,13 +72,19 @@ func TestFencedHostIsExcludedAfterKeyRotation(t *testing.T) {
 			hosts := other.placement
 			hosts.clientHost = fencedHost
 			n := l.createTenant("fenced-"+other.name, hosts)
-			tenants, connections = append(tenants, n), append(connections, n.openConnection(80))
+			tenants = append(tenants, n)
+			connections = append(connections, n.openConnection(80))
 		}
 		l.setHostFault(controlPartition, fencedHost)
 		l.waitForBlockedRotation(fencedHost)
 
 		// To the checker, a fenced host is one that is cut off for ever.
-		l.recording.AddFault(&simv1.Fault{Kind: simv1.FaultKind_FAULT_KIND_PARTITION, Role: simv1.Role_ROLE_HOST, Hosts: []uint32{fencedHost}, StartTime: history.Now()})
+		l.recording.AddFault(&simv1.Fault{
+			Kind:      simv1.FaultKind_FAULT_KIND_PARTITION,
+			Role:      simv1.Role_ROLE_HOST,
+			Hosts:     []uint32{fencedHost},
+			StartTime: history.Now(),
+		})
 		l.runCommand(0, "host", "fence", formatHostName(fencedHost))
 		l.setHostFault(nil, fencedHost)
 		// The host may have received the key of the rotation that was in progress, so a second one follows.
@@ -106,14 +113,18 @@ func TestRunningDaemonsAdoptRenewedCertificates(t *testing.T) {
 		for _, name := range l.ListNames(inventory.Controller, inventory.Frontend, inventory.Gateway) {
 			oldExpiry := l.getMetric(t, name, expiryMetric)
 			l.runCommand(0, "certificate", "renew", "--credentials", name)
-			l.waitUntil(func(t *assert.CollectT) { require.Greater(t, l.getMetric(t, name, expiryMetric), oldExpiry, name) })
+			l.waitUntil(func(t *assert.CollectT) {
+				require.Greater(t, l.getMetric(t, name, expiryMetric), oldExpiry, name)
+			})
 		}
 		renewed, err := auth.LoadCredentials(filepath.Join(l.Directory, "controller-2"), auth.RoleController)
 		require.NoError(t, err)
-		connection, err := tls.Dial("tcp", l.getProcess("controller-2").Address.String(), renewed.Trust().NewAPIClientConfig())
+		connection, err := tls.Dial("tcp", l.getProcess("controller-2").Address.String(),
+			renewed.Trust().NewAPIClientConfig())
 		require.NoError(t, err)
 		defer connection.Close()
-		require.Equal(t, renewed.Certificate().SerialNumber, connection.ConnectionState().PeerCertificates[0].SerialNumber)
+		require.Equal(t, renewed.Certificate().SerialNumber,
+			connection.ConnectionState().PeerCertificates[0].SerialNumber)
 
 		// The restarts make the other processes use their new certificates in handshakes.
 		l.terminate("controller-1")()
@@ -149,7 +160,9 @@ func TestRevokedTokenIsRefusedByEveryController(t *testing.T) {
 			results := make(chan error, 2*len(holders))
 			for _, holder := range holders {
 				go func() { results <- getError(n.tryWrite(holder, newPortCreation(client.NewRequestID(), 0))) }()
-				go func() { results <- getError(holder.GetTenant(t.Context(), &fathomv1.GetTenantRequest{Name: n.name})) }()
+				go func() {
+					results <- getError(holder.GetTenant(t.Context(), &fathomv1.GetTenantRequest{Name: n.name}))
+				}()
 			}
 			resume()
 			for range cap(results) {

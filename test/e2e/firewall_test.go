@@ -62,7 +62,8 @@ func TestUnrelatedRuleChangesLoseNoPacket(t *testing.T) {
 		requests := n.openConnection(80)
 		replies := n.startReverseFlow(requests.definition, n.server)
 		for index := range 100 {
-			last = n.write(newRuleDeletion("unrelated"), newRuleCreation("unrelated", []string{"allow", "deny"}[index%2], 50, fmt.Sprint(1001+index)))
+			last = n.write(newRuleDeletion("unrelated"),
+				newRuleCreation("unrelated", []string{"allow", "deny"}[index%2], 50, fmt.Sprint(1001+index)))
 			time.Sleep(changeInterval)
 		}
 		n.waitUntilInForce(last)
@@ -97,12 +98,14 @@ func TestRuleSetsReplaceEachOtherAtomically(t *testing.T) {
 func TestTagWithoutPortsMatchesNothing(t *testing.T) {
 	runOnEachPath(t, func(_ *testing.T, n *tenant) {
 		n.enforce(newRuleDeletion(defaultRuleName), newRuleCreation("from-client", "allow", 100, "80", "client"))
-		untagged := n.startFlow(n.newFlow(n.bootVM(newPortCreation("untagged", n.clientHost)), n.server.Addresses[0], 80))
+		untagged := n.startFlow(n.newFlow(n.bootVM(newPortCreation("untagged", n.clientHost)), n.server.Addresses[0],
+			80))
 		n.openConnection(80)
 
 		// The successor has the address of the tag's last port, and a new tag that may reuse its storage.
 		n.enforce(newPortDeletion("client"))
-		successor := n.startFlow(n.newFlow(n.bootVM(newPortCreation("successor", n.clientHost, n.client.Addresses...)), n.server.Addresses[0], 80))
+		successor := n.startFlow(n.newFlow(n.bootVM(newPortCreation("successor", n.clientHost, n.client.Addresses...)),
+			n.server.Addresses[0], 80))
 		inheritedReplies := n.startReverseFlow(successor.definition, n.server)
 		requireNoDelivery(0, untagged, successor, inheritedReplies)
 
@@ -119,7 +122,8 @@ func TestEachKindOfChangeEndsAndRestoresAConnection(t *testing.T) {
 		connection := n.openConnection(80)
 
 		egressDenial := newRuleCreation("denial", "deny", 100, "80")
-		egressDenial.GetCreateRule().Direction, egressDenial.GetCreateRule().RemotePrefixes = "egress", []string{n.subnet}
+		egressDenial.GetCreateRule().Direction = "egress"
+		egressDenial.GetCreateRule().RemotePrefixes = []string{n.subnet}
 		for _, step := range []struct{ change, undo *fathomv1.Operation }{
 			{newRuleCreation("denial", "deny", 100, "1-80"), newRuleDeletion("denial")},
 			{egressDenial, newRuleDeletion("denial")},

@@ -49,13 +49,17 @@ type cluster struct {
 // 2 gateways and 2 tenant shards. The hosts are always divided between 2 simulators.
 func startCluster(t *testing.T, size devcluster.Size) *cluster {
 	t.Parallel()
-	size.Controllers, size.Frontends, size.Gateways = cmp.Or(size.Controllers, 3), cmp.Or(size.Frontends, 2), cmp.Or(size.Gateways, 2)
-	size.Hosts, size.TenantShardCount = cmp.Or(size.Hosts, defaultHostCount), cmp.Or(size.TenantShardCount, 2)
+	size.Controllers = cmp.Or(size.Controllers, 3)
+	size.Frontends = cmp.Or(size.Frontends, 2)
+	size.Gateways = cmp.Or(size.Gateways, 2)
+	size.Hosts = cmp.Or(size.Hosts, defaultHostCount)
+	size.TenantShardCount = cmp.Or(size.TenantShardCount, 2)
 	size.HostsPerSimhost = size.Hosts / 2
 	size.ExtraArguments = map[inventory.Role][]string{
 		inventory.Controller: size.ExtraArguments[inventory.Controller],
 		inventory.Gateway:    size.ExtraArguments[inventory.Gateway],
-		inventory.Frontend:   slices.Concat(size.ExtraArguments[inventory.Frontend], []string{"--offload-threshold", strconv.Itoa(offloadThreshold)}),
+		inventory.Frontend: slices.Concat(size.ExtraArguments[inventory.Frontend],
+			[]string{"--offload-threshold", strconv.Itoa(offloadThreshold)}),
 	}
 	processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), size)
 	require.NoError(t, err)
@@ -94,20 +98,31 @@ func (c *cluster) startProcesses(names ...string) {
 	c.waitForReadiness(names...)
 }
 
-// addProcess adds a stopped controller or gateway without credentials on a new address. Its flags are those of the role's
+// addProcess adds a stopped controller or gateway without credentials on a new address.
+// Its flags are those of the role's
 // first process, except that a controller has the ports that `fathom cluster add` assigns.
 func (c *cluster) addProcess(role inventory.Role) inventory.Process {
-	template, ip := c.ListByRole(role)[0], c.Processes[len(c.Processes)-1].IP.Next()
+	template := c.ListByRole(role)[0]
+	ip := c.Processes[len(c.Processes)-1].IP.Next()
 	getAddress := func(offset uint16) netip.AddrPort { return netip.AddrPortFrom(ip, inventory.FirstPort+offset) }
-	added := inventory.Process{Name: fmt.Sprint(role, "-", len(c.ListByRole(role))+1), Role: role, IP: ip, Address: getAddress(0), MetricsAddress: getAddress(3)}
+	added := inventory.Process{
+		Name:           fmt.Sprint(role, "-", len(c.ListByRole(role))+1),
+		Role:           role,
+		IP:             ip,
+		Address:        getAddress(0),
+		MetricsAddress: getAddress(3),
+	}
 	// The last occurrence of a flag wins.
-	added.Arguments = slices.Concat(template.Arguments, []string{"--credentials", added.Name, "--metrics-address", added.MetricsAddress.String()})
+	added.Arguments = slices.Concat(template.Arguments, []string{
+		"--credentials", added.Name, "--metrics-address", added.MetricsAddress.String(),
+	})
 	if role == inventory.Gateway {
 		added.Arguments = append(added.Arguments, "--underlay-address", added.Address.String())
 	} else {
 		added.DataDirectory = filepath.Join("data", added.Name)
 		added.Arguments = append(added.Arguments, "--data-dir", added.DataDirectory,
-			"--api-address", added.Address.String(), "--peer-address", getAddress(1).String(), "--feed-address", getAddress(2).String())
+			"--api-address", added.Address.String(), "--peer-address", getAddress(1).String(), "--feed-address",
+			getAddress(2).String())
 	}
 	c.Processes = append(c.Processes, added)
 	return added
@@ -161,7 +176,9 @@ func (c *cluster) newClient(modify func(*client.Config)) *client.Client {
 // newPinnedClient returns a client that knows only the named controller.
 func (c *cluster) newPinnedClient(name string, timeout time.Duration) *client.Client {
 	return c.newClient(func(config *client.Config) {
-		config.Endpoints, config.Timeout, config.FailoverTimeout = []string{c.getProcess(name).Address.String()}, timeout, timeout
+		config.Endpoints = []string{c.getProcess(name).Address.String()}
+		config.Timeout = timeout
+		config.FailoverTimeout = timeout
 	})
 }
 
@@ -170,9 +187,12 @@ func (c *cluster) runCommand(expectedExitCode int, arguments ...string) (object 
 	c.t.Helper()
 	var stderr bytes.Buffer
 	command := exec.CommandContext(c.t.Context(), c.Command[0], append(arguments, "-o", "json")...)
-	command.Dir, command.Stderr, command.Env = c.Directory, &stderr, []string{client.ConfigVariable + "=" + c.GetClientConfigPath()}
+	command.Dir = c.Directory
+	command.Stderr = &stderr
+	command.Env = []string{client.ConfigVariable + "=" + c.GetClientConfigPath()}
 	stdout, err := command.Output()
-	require.Equal(c.t, expectedExitCode, command.ProcessState.ExitCode(), "fathom %s: %v: %s%s", arguments, err, stdout, &stderr)
+	require.Equal(c.t, expectedExitCode, command.ProcessState.ExitCode(), "fathom %s: %v: %s%s", arguments, err, stdout,
+		&stderr)
 	if expectedExitCode != cli.ExitNotSaved && expectedExitCode != cli.ExitFailure {
 		require.NoError(c.t, json.Unmarshal(stdout, &object))
 	}

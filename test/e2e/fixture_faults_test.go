@@ -20,7 +20,8 @@ var controlPartition = &simv1.HostFault{CutControlIn: true, CutControlOut: true}
 func (c *cluster) setHostFault(fault *simv1.HostFault, hosts ...uint32) {
 	c.t.Helper()
 	for _, host := range hosts {
-		require.NoError(c.t, getError(c.getSimulator(host).SetHostFault(c.t.Context(), &simv1.SetHostFaultRequest{Hosts: []uint32{host}, Fault: fault})))
+		require.NoError(c.t, getError(c.getSimulator(host).SetHostFault(c.t.Context(),
+			&simv1.SetHostFaultRequest{Hosts: []uint32{host}, Fault: fault})))
 	}
 }
 
@@ -68,7 +69,8 @@ func (c *cluster) pause(names ...string) (resume func()) {
 	return c.injectFault(simv1.FaultKind_FAULT_KIND_PAUSE, c.Pause, c.Resume, names)
 }
 
-// dialedInput matches what a process receives on the connections that it opened: for a replica, its feed and member links.
+// dialedInput matches what a process receives on the connections that it opened: for a replica, its
+// feed and member links.
 const dialedInput = "ip daddr $process tcp dport >= 32768"
 
 // dropPackets silently drops the packets that match any of the nftables expressions, in which $process is the
@@ -84,7 +86,8 @@ func (c *cluster) dropPackets(name string, expressions ...string) (heal func()) 
 		output, err := command.CombinedOutput()
 		require.NoError(c.t, err, "%s", output)
 	}
-	table, recordEnd := "fault_"+rand.Text(), c.recordFault(simv1.FaultKind_FAULT_KIND_PARTITION, name)
+	table := "fault_" + rand.Text()
+	recordEnd := c.recordFault(simv1.FaultKind_FAULT_KIND_PARTITION, name)
 	runScript(fmt.Sprintf("define process = %s\ntable ip %s {\nchain input {\ntype filter hook input priority 0\n%s drop\n}\n}\n",
 		c.getProcess(name).IP, table, strings.Join(expressions, " drop\n")))
 	return func() {

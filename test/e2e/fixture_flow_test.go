@@ -34,9 +34,13 @@ func (c *cluster) startFlow(definition *simv1.Flow) *flow {
 func (c *cluster) startReverseFlow(opening *simv1.Flow, server *fathomv1.Port) *flow {
 	c.t.Helper()
 	reverse := opening.CloneVT()
-	reverse.Host, reverse.PortId, reverse.Echo = parseHostName(server.Host), server.Id, false
-	reverse.SourceAddress, reverse.DestinationAddress = opening.DestinationAddress, opening.SourceAddress
-	reverse.SourcePort, reverse.DestinationPort = opening.DestinationPort, opening.SourcePort
+	reverse.Host = parseHostName(server.Host)
+	reverse.PortId = server.Id
+	reverse.Echo = false
+	reverse.SourceAddress = opening.DestinationAddress
+	reverse.DestinationAddress = opening.SourceAddress
+	reverse.SourcePort = opening.DestinationPort
+	reverse.DestinationPort = opening.SourcePort
 	return c.startFlow(reverse)
 }
 
@@ -86,7 +90,8 @@ func (f *flow) waitForPath(receiver *fathomv1.Port, expectedPath history.Path) (
 	var sample []exchange
 	f.waitUntil(func(t *assert.CollectT) {
 		// The sample is from the previous attempt, because the newest packets are still in transit.
-		previous, exchanges := sample, f.listExchanges(t, callTime, history.Now())
+		previous := sample
+		exchanges := f.listExchanges(t, callTime, history.Now())
 		sample = exchanges[max(0, len(exchanges)-sampleSize):]
 		require.Len(t, previous, sampleSize, "packets sent by flow %v", f.definition)
 		startTime = previous[0].sendTime
@@ -94,7 +99,8 @@ func (f *flow) waitForPath(receiver *fathomv1.Port, expectedPath history.Path) (
 			f.requireDelivery(t, packet, receiver)
 			for _, deliveries := range [][]history.Delivery{packet.requests, packet.replies} {
 				for _, delivery := range deliveries {
-					require.Equal(t, expectedPath.String(), delivery.Path.String(), "flow %v: %+v", f.definition, delivery)
+					require.Equal(t, expectedPath.String(), delivery.Path.String(), "flow %v: %+v", f.definition,
+						delivery)
 				}
 			}
 		}
@@ -102,7 +108,8 @@ func (f *flow) waitForPath(receiver *fathomv1.Port, expectedPath history.Path) (
 	return startTime
 }
 
-// requireNoLoss requires the delivery of every packet from startTime until sampleSize packets after the call, and returns them.
+// requireNoLoss requires the delivery of every packet from startTime until sampleSize packets after
+// the call, and returns them.
 func (f *flow) requireNoLoss(startTime int64, receiver *fathomv1.Port) (exchanges []exchange) {
 	f.t.Helper()
 	endTime := f.waitForSends(history.Now())
@@ -121,7 +128,8 @@ func requireNoDelivery(startTime int64, flows ...*flow) {
 	for _, f := range flows {
 		f.t.Helper()
 		for _, packet := range f.listExchanges(f.t, startTime, f.waitForSends(arrivalTime)) {
-			require.Empty(f.t, packet.requests, "flow %v: packet sent %v after startTime", f.definition, time.Duration(packet.sendTime-startTime))
+			require.Empty(f.t, packet.requests, "flow %v: packet sent %v after startTime", f.definition,
+				time.Duration(packet.sendTime-startTime))
 		}
 	}
 }

@@ -30,7 +30,8 @@ func (c *cluster) startTraffic() *load {
 	l := &load{cluster: c}
 	for index, path := range packetPaths {
 		n := c.createTenant(path.name, c.newPlacement(index, path), newHTTPOnlyPolicy()...)
-		l.tenants, l.connections = append(l.tenants, n), append(l.connections, c.startFlow(n.newServerFlow(80)))
+		l.tenants = append(l.tenants, n)
+		l.connections = append(l.connections, c.startFlow(n.newServerFlow(80)))
 	}
 	l.waitForPaths()
 	return l
@@ -83,7 +84,8 @@ func (l *load) startWrites() (stop func()) {
 		writers.Go(func() error {
 			for index := 0; notify.Sleep(ctx, writeInterval) == nil; index++ {
 				host := []uint32{n.clientHost, n.serverHost, n.spareHost}[index%3]
-				if _, err := n.tryWrite(n.api, newPortDeletion(fmt.Sprint("vm-", index)), newPortCreation(fmt.Sprint("vm-", index+1), host)); err != nil {
+				if _, err := n.tryWrite(n.api, newPortDeletion(fmt.Sprint("vm-", index)),
+					newPortCreation(fmt.Sprint("vm-", index+1), host)); err != nil {
 					return fmt.Errorf("write %d of tenant %s: %w", index, n.name, err)
 				}
 			}

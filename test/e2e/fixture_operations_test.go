@@ -61,7 +61,13 @@ func newPortDeletion(name string) *fathomv1.Operation {
 // newRuleCreation creates an ingress rule for a range of TCP ports.
 func newRuleCreation(name, action string, priority uint32, portRange string, remoteTags ...string) *fathomv1.Operation {
 	return &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: &fathomv1.FirewallRule{
-		Name: name, Direction: "ingress", Action: action, Priority: &priority, Protocol: "tcp", Ports: []string{portRange}, RemoteTags: remoteTags,
+		Name:       name,
+		Direction:  "ingress",
+		Action:     action,
+		Priority:   &priority,
+		Protocol:   "tcp",
+		Ports:      []string{portRange},
+		RemoteTags: remoteTags,
 	}}}
 }
 

@@ -20,7 +20,11 @@ import (
 func (c *cluster) waitUntilInForce(written *fathomv1.WriteResponse, portNames ...string) {
 	c.t.Helper()
 	response, err := c.api.WaitForVersion(c.t.Context(), &fathomv1.WaitForVersionRequest{
-		TenantId: written.TenantId, Version: written.Version, Ports: portNames, TimeoutMs: uint32(waitTimeout.Milliseconds()), WaitForUnreachableHosts: true,
+		TenantId:                written.TenantId,
+		Version:                 written.Version,
+		Ports:                   portNames,
+		TimeoutMs:               uint32(waitTimeout.Milliseconds()),
+		WaitForUnreachableHosts: true,
 	})
 	require.NoError(c.t, err)
 	require.True(c.t, response.InForce, "tenant %d, version %d: %v", written.TenantId, written.Version, response)
@@ -34,7 +38,8 @@ func (c *cluster) waitForPendingHosts(written *fathomv1.WriteResponse, hosts ...
 		expected = append(expected, formatHostName(host))
 	}
 	c.waitUntil(func(t *assert.CollectT) {
-		response, err := c.api.WaitForVersion(c.t.Context(), &fathomv1.WaitForVersionRequest{TenantId: written.TenantId, Version: written.Version})
+		response, err := c.api.WaitForVersion(c.t.Context(),
+			&fathomv1.WaitForVersionRequest{TenantId: written.TenantId, Version: written.Version})
 		require.NoError(t, err)
 		assert.False(c.t, response.InForce)
 		require.Subset(t, response.PendingHosts, expected)
@@ -52,7 +57,8 @@ func (c *cluster) getHost(t require.TestingT, host uint32) *fathomv1.GetHostResp
 
 // getSimulatedHost returns the host's own view.
 func (c *cluster) getSimulatedHost(t require.TestingT, host uint32) *simv1.HostStatus {
-	response, err := c.getSimulator(host).ListHosts(c.t.Context(), &simv1.ListHostsRequest{Hosts: []uint32{host}, Details: true})
+	response, err := c.getSimulator(host).ListHosts(c.t.Context(),
+		&simv1.ListHostsRequest{Hosts: []uint32{host}, Details: true})
 	require.NoError(t, err)
 	return response.Hosts[0]
 }

@@ -53,7 +53,8 @@ type exchange struct {
 func (c *cluster) startRecording() {
 	c.recording = &recording{directory: filepath.Join(c.t.ArtifactDir(), "history")}
 	for name, simulator := range c.simulators {
-		require.NoError(c.t, getError(simulator.StartRecording(c.t.Context(), &simv1.StartRecordingRequest{Source: name})))
+		require.NoError(c.t, getError(simulator.StartRecording(c.t.Context(),
+			&simv1.StartRecordingRequest{Source: name})))
 	}
 	var err error
 	c.recording.Writer, err = history.Create(c.recording.directory, &simv1.Header{Source: "driver"})
@@ -93,7 +94,8 @@ func (c *cluster) judgeRecording() {
 	}
 }
 
-// readRecords returns recent records. It reuses them for longer when reading is slow, so that polling does not starve the cluster.
+// readRecords returns recent records. It reuses them for longer when reading is slow, so that polling
+// does not starve the cluster.
 func (c *cluster) readRecords() (*records, error) {
 	r := c.recording
 	r.mutex.Lock()
@@ -126,7 +128,8 @@ func (c *cluster) readRecords() (*records, error) {
 			return nil, err
 		}
 	}
-	r.latest, r.nextReadTime = read, time.Now().Add(min(pollInterval+4*time.Since(startTime), maxRecordAge))
+	r.latest = read
+	r.nextReadTime = time.Now().Add(min(pollInterval+4*time.Since(startTime), maxRecordAge))
 	return read, nil
 }
 
@@ -136,7 +139,8 @@ func (r *records) addSend(send history.Send) *exchange {
 	}
 	added := &r.exchanges[send.FlowID][send.Sequence]
 	if !send.Reply && send.Hop == 0 {
-		added.sequence, added.sendTime = send.Sequence, send.Time
+		added.sequence = send.Sequence
+		added.sendTime = send.Time
 	}
 	return added
 }

@@ -64,7 +64,11 @@ type placement struct {
 
 // newPlacement returns hosts that no other index shares.
 func (c *cluster) newPlacement(index int, path packetPath) placement {
-	hosts := placement{packetPath: path, clientHost: uint32(1 + index), serverHost: uint32(c.CountHosts()/2 + 1 + 2*index)}
+	hosts := placement{
+		packetPath: path,
+		clientHost: uint32(1 + index),
+		serverHost: uint32(c.CountHosts()/2 + 1 + 2*index),
+	}
 	hosts.spareHost = hosts.serverHost + 1
 	if path.isOneHost {
 		hosts.serverHost = hosts.clientHost
@@ -87,7 +91,9 @@ func runOnEachPath(t *testing.T, test func(*testing.T, *tenant)) {
 	var subtests sync.WaitGroup
 	for index, path := range packetPaths {
 		subtests.Go(func() {
-			t.Run(path.name, func(t *testing.T) { test(t, c.bindTo(t).createTenant(path.name, c.newPlacement(index, path))) })
+			t.Run(path.name, func(t *testing.T) {
+				test(t, c.bindTo(t).createTenant(path.name, c.newPlacement(index, path)))
+			})
 		})
 	}
 	subtests.Wait()
@@ -102,17 +108,30 @@ func (c *cluster) createTenant(name string, hosts placement, operations ...*fath
 		newPortCreation("client", hosts.clientHost, hosts.getAddress(10)),
 		newPortCreation("server", hosts.serverHost, hosts.getAddress(20)),
 	}, operations...)...)
-	n.client, n.server = response.Results[1].GetPort(), response.Results[2].GetPort()
+	n.client = response.Results[1].GetPort()
+	n.server = response.Results[2].GetPort()
 	return n
 }
 
 // tryWrite makes one write through api, and records it.
 func (n *tenant) tryWrite(api *client.Client, operations ...*fathomv1.Operation) (*fathomv1.WriteResponse, error) {
-	record := &simv1.Write{RequestId: client.NewRequestID(), InvokeTime: history.Now(), TenantId: n.id, Operations: operations}
-	response, err := api.Write(context.Background(), &fathomv1.WriteRequest{Tenant: n.name, RequestId: record.RequestId, Operations: operations})
+	record := &simv1.Write{
+		RequestId:  client.NewRequestID(),
+		InvokeTime: history.Now(),
+		TenantId:   n.id,
+		Operations: operations,
+	}
+	response, err := api.Write(context.Background(), &fathomv1.WriteRequest{
+		Tenant:     n.name,
+		RequestId:  record.RequestId,
+		Operations: operations,
+	})
 	switch record.ReturnTime = history.Now(); {
 	case err == nil:
-		record.Outcome, record.TenantId, record.Version, record.Results = simv1.Outcome_OUTCOME_SAVED, response.TenantId, response.Version, response.Results
+		record.Outcome = simv1.Outcome_OUTCOME_SAVED
+		record.TenantId = response.TenantId
+		record.Version = response.Version
+		record.Results = response.Results
 	case errors.Is(err, client.ErrNotSaved):
 		record.Outcome = simv1.Outcome_OUTCOME_NOT_SAVED
 	default:
@@ -152,11 +171,15 @@ func (n *tenant) bootVM(creation *fathomv1.Operation) *fathomv1.Port {
 func (n *tenant) newFlow(sender *fathomv1.Port, destinationAddress string, destinationPort uint32) *simv1.Flow {
 	definition := &simv1.Flow{
 		Host: parseHostName(sender.Host), PortId: sender.Id, Protocol: simv1.Protocol_PROTOCOL_TCP, Echo: true,
-		SourceAddress: sender.Addresses[0], SourcePort: 40000, DestinationAddress: destinationAddress, DestinationPort: destinationPort,
-		PacketsPerSecond: 100,
+		SourceAddress:      sender.Addresses[0],
+		SourcePort:         40000,
+		DestinationAddress: destinationAddress,
+		DestinationPort:    destinationPort,
+		PacketsPerSecond:   100,
 	}
 	if n.path == history.PathDirect {
-		definition.PacketsPerSecond, definition.Size = 200, 1200
+		definition.PacketsPerSecond = 200
+		definition.Size = 1200
 	}
 	return definition
 }

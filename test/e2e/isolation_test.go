@@ -13,7 +13,8 @@ import (
 func TestStaleSourceReachesOnlyTheNewOwnerOfAnAddress(t *testing.T) {
 	const partitionDuration = 30 * time.Second
 	runOnEachPath(t, func(t *testing.T, n *tenant) {
-		connection, address := n.openConnection(80), n.server.Addresses[0]
+		connection := n.openConnection(80)
+		address := n.server.Addresses[0]
 		denied := n.openConnection(22)
 		n.setHostFault(controlPartition, n.clientHost)
 		healTime := history.Now() + int64(partitionDuration)
@@ -32,7 +33,8 @@ func TestStaleSourceReachesOnlyTheNewOwnerOfAnAddress(t *testing.T) {
 		} else {
 			changeTime := history.Now()
 			connection.waitForSends(healTime)
-			require.Equal(t, []history.Path{history.PathGateway}, listPaths(connection.requireNoLoss(changeTime, successor)))
+			require.Equal(t, []history.Path{history.PathGateway},
+				listPaths(connection.requireNoLoss(changeTime, successor)))
 			requireNoDelivery(changeTime, denied)
 		}
 
@@ -98,7 +100,8 @@ func TestRecreatedTenantGetsNoPacketOfItsPredecessor(t *testing.T) {
 		old.setHostFault(nil, old.clientHost)
 		old.waitUntilInForce(deletion)
 		old.waitUntilInForce(creation)
-		recreated.client, recreated.server = creation.Results[1].GetPort(), creation.Results[2].GetPort()
+		recreated.client = creation.Results[1].GetPort()
+		recreated.server = creation.Results[2].GetPort()
 		recreated.openConnection(80).requireNoLoss(0, recreated.server)
 		assert.NotContains(t, old.getSimulatedHost(t, old.clientHost).PortIds, old.client.Id)
 		connection.requireIsolation(old.id)

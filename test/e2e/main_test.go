@@ -51,8 +51,10 @@ func runInNamespace(m *testing.M) (exitCode int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	command.Stdout, command.Stderr = os.Stdout, os.Stderr
-	if namespaceErr = command.Start(); namespaceErr != nil {
+	command.Stdout = os.Stdout
+	command.Stderr = os.Stderr
+	namespaceErr = command.Start()
+	if namespaceErr != nil {
 		return runTests(m)
 	}
 	return 0, command.Wait()
@@ -62,7 +64,8 @@ func runTests(m *testing.M) (exitCode int, err error) {
 	const maxDaemonCoreCount = 4
 	coreCount := runtime.GOMAXPROCS(0)
 	// Each parallel test is one cluster, which mostly needs a fraction of a core. The command line overrides the flag.
-	err = errors.Join(flag.Set("test.parallel", strconv.Itoa(2+coreCount/4)), os.Setenv("GOMAXPROCS", strconv.Itoa(min(coreCount, maxDaemonCoreCount))))
+	err = errors.Join(flag.Set("test.parallel", strconv.Itoa(2+coreCount/4)),
+		os.Setenv("GOMAXPROCS", strconv.Itoa(min(coreCount, maxDaemonCoreCount))))
 	if err != nil {
 		return 0, err
 	}

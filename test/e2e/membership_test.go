@@ -26,7 +26,8 @@ func (c *cluster) waitForBalancedVoters(names ...string) {
 		for _, controller := range status.Controllers {
 			require.Contains(t, names, controller.Name)
 			require.False(t, controller.Learner)
-			require.InDelta(t, float64(len(status.Shards))/float64(len(names)), leaderCounts[controller.Name], 0.99, "shards led: %v", leaderCounts)
+			require.InDelta(t, float64(len(status.Shards))/float64(len(names)), leaderCounts[controller.Name], 0.99,
+				"shards led: %v", leaderCounts)
 		}
 	})
 }
@@ -35,14 +36,17 @@ func (c *cluster) waitForBalancedVoters(names ...string) {
 func TestEveryControllerIsReplacedUnderLoad(t *testing.T) {
 	c := startCluster(t, devcluster.Size{TenantShardCount: 8})
 	voters := c.ListNames(inventory.Controller)
-	added := []inventory.Process{c.addProcess(inventory.Controller), c.addProcess(inventory.Controller), c.addProcess(inventory.Controller)}
+	added := []inventory.Process{
+		c.addProcess(inventory.Controller), c.addProcess(inventory.Controller), c.addProcess(inventory.Controller),
+	}
 	c.api = c.newClient(func(config *client.Config) {
 		for _, process := range added {
 			config.Endpoints = append(config.Endpoints, process.Address.String())
 		}
 	})
 	join := func(process inventory.Process, command ...string) {
-		c.runCommand(0, append(command, process.Name+"="+process.Address.String(), "--from", "controller-1", "--credentials", process.Name)...)
+		c.runCommand(0, append(command, process.Name+"="+process.Address.String(), "--from", "controller-1",
+			"--credentials", process.Name)...)
 		c.startProcesses(process.Name)
 		voters = append(voters, process.Name)
 		c.waitForBalancedVoters(voters...)

@@ -42,7 +42,8 @@ func TestRepeatedMovesLoseNoPacket(t *testing.T) {
 		n.enforce(newHTTPOnlyPolicy()...)
 		echoed := n.openConnection(80)
 		definition := n.newServerFlow(80)
-		definition.SourcePort, definition.Echo = definition.SourcePort+1, false
+		definition.SourcePort = definition.SourcePort + 1
+		definition.Echo = false
 		oneWay := n.startFlow(definition)
 		for index := range 40 {
 			n.enforce(newPortMove("server", []uint32{n.spareHost, n.serverHost}[index%2]))

@@ -17,10 +17,13 @@ func TestRateNearTheThresholdDoesNotFlap(t *testing.T) {
 	const packetSize, period, duration = 1000, 6 * time.Second, time.Minute
 	runOnEachPath(t, func(t *testing.T, n *tenant) {
 		definition := n.newServerFlow(80)
-		definition.Size, definition.PacketsPerSecond = packetSize, 0.9*offloadThreshold/packetSize
+		definition.Size = packetSize
+		definition.PacketsPerSecond = 0.9 * offloadThreshold / packetSize
 		steady := n.startFlow(definition)
 		definition.SourcePort++
-		definition.PacketsPerSecond, definition.OnPeriod, definition.OffPeriod = 0.2*offloadThreshold/packetSize, int64(period), int64(period)
+		definition.PacketsPerSecond = 0.2 * offloadThreshold / packetSize
+		definition.OnPeriod = int64(period)
+		definition.OffPeriod = int64(period)
 		if n.path == history.PathGateway {
 			definition.StartTime = history.Now() + int64(period)
 		}
@@ -34,15 +37,21 @@ func TestRateNearTheThresholdDoesNotFlap(t *testing.T) {
 	})
 }
 
-// The delay keeps a confirmation in transit at the start of most pauses, so that its answer is late only because of the pause.
+// The delay keeps a confirmation in transit at the start of most pauses, so that its answer is late
+// only because of the pause.
 func TestPausedAgentKeepsItsDirectPaths(t *testing.T) {
 	const pauseCount, pauseDuration, delay = 8, 300 * time.Millisecond, 20 * time.Millisecond
 	c := startCluster(t, devcluster.Size{})
 	var tenants []*tenant
 	var connections []*flow
 	for _, serverHost := range []uint32{1, 2} {
-		n := c.createTenant(formatHostName(serverHost), placement{packetPath: directPath, clientHost: 1, serverHost: serverHost})
-		tenants, connections = append(tenants, n), append(connections, n.openConnection(80))
+		n := c.createTenant(formatHostName(serverHost), placement{
+			packetPath: directPath,
+			clientHost: 1,
+			serverHost: serverHost,
+		})
+		tenants = append(tenants, n)
+		connections = append(connections, n.openConnection(80))
 	}
 	c.setHostFault(&simv1.HostFault{Delay: int64(delay)}, 1, 2)
 	startTime := history.Now()
@@ -53,7 +62,8 @@ func TestPausedAgentKeepsItsDirectPaths(t *testing.T) {
 		connections[0].waitForSends(history.Now() + int64(pauseDuration))
 	}
 	for index, n := range tenants {
-		assert.Equal(t, []history.Path{history.PathDirect}, listPaths(connections[index].requireNoLoss(startTime, n.server)), "server on %s", n.server.Host)
+		assert.Equal(t, []history.Path{history.PathDirect},
+			listPaths(connections[index].requireNoLoss(startTime, n.server)), "server on %s", n.server.Host)
 	}
 }
 
@@ -61,9 +71,11 @@ func TestOffloadAndWithdrawalLoseNoPacket(t *testing.T) {
 	runOnEachPath(t, func(_ *testing.T, n *tenant) {
 		n.enforce(newHTTPOnlyPolicy()...)
 		// A direct rule covers both directions, so the heavy flow runs with the light one or against it.
-		heavySender, heavyReceiver := n.client, n.server
+		heavySender := n.client
+		heavyReceiver := n.server
 		if n.path == history.PathGateway {
-			heavySender, heavyReceiver = n.server, n.client
+			heavySender = n.server
+			heavyReceiver = n.client
 		}
 		n.path = history.PathGateway
 		light := n.openConnection(80)
@@ -79,7 +91,8 @@ func TestOffloadAndWithdrawalLoseNoPacket(t *testing.T) {
 		light.waitForPath(n.server, history.PathGateway)
 		n.waitUntil(func(t *assert.CollectT) {
 			require.Empty(t, n.listDirectRules(t))
-			require.Zero(t, n.getSimulatedHost(t, n.clientHost).DirectRuleCount+n.getSimulatedHost(t, n.serverHost).DirectRuleCount)
+			require.Zero(t, n.getSimulatedHost(t, n.clientHost).DirectRuleCount+n.getSimulatedHost(t,
+				n.serverHost).DirectRuleCount)
 		})
 		light.requireNoLoss(0, n.server)
 	})

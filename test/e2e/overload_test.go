@@ -30,7 +30,8 @@ func TestFullConnectionTableEvictsOnlyTheScannersConnections(t *testing.T) {
 		if n.path == history.PathGateway {
 			n.setHostFault(&simv1.HostFault{CutDirect: true}, n.clientHost)
 		}
-		router, scanner := n.bootVM(newRouterCreation("router", n.serverHost)), n.bootVM(newPortCreation("scanner", n.clientHost))
+		router := n.bootVM(newRouterCreation("router", n.serverHost))
+		scanner := n.bootVM(newPortCreation("scanner", n.clientHost))
 		n.enforce(append(newHTTPOnlyPolicy(), newRouteCreation("default", n.defaultPrefix, "router"))...)
 		idle := n.startFlow(n.newFlow(n.client, router.Addresses[0], 80))
 		idle.waitForPath(router, n.path)
@@ -38,8 +39,12 @@ func TestFullConnectionTableEvictsOnlyTheScannersConnections(t *testing.T) {
 		neighbor := n.openConnection(80)
 
 		definition := n.newFlow(scanner, n.externalAddress, 80)
-		definition.Echo, definition.Size, definition.PacketsPerSecond, definition.BestEffort = false, 0, scanRate, true
-		definition.DestinationCount, definition.PacketCount = 2*conntrack.DefaultLimit, 2*conntrack.DefaultLimit
+		definition.Echo = false
+		definition.Size = 0
+		definition.PacketsPerSecond = scanRate
+		definition.BestEffort = true
+		definition.DestinationCount = 2 * conntrack.DefaultLimit
+		definition.PacketCount = 2 * conntrack.DefaultLimit
 		scan := n.startFlow(definition)
 		scan.waitForPath(router, n.path)
 		n.waitForDrops("connection_limit", excessCount)
@@ -49,7 +54,8 @@ func TestFullConnectionTableEvictsOnlyTheScannersConnections(t *testing.T) {
 			for _, packet := range scan.listExchanges(t, 0, history.Now()) {
 				connectionCount += min(len(packet.requests), 1)
 			}
-			require.Equal(t, conntrack.DefaultLimit, connectionCount-n.countDrops(t, "connection_limit"), "connections opened and not evicted")
+			require.Equal(t, conntrack.DefaultLimit, connectionCount-n.countDrops(t, "connection_limit"),
+				"connections opened and not evicted")
 		})
 
 		n.startReverseFlow(idle.definition, router).requireNoLoss(0, n.client)
@@ -61,9 +67,12 @@ func TestFullConnectionTableEvictsOnlyTheScannersConnections(t *testing.T) {
 func TestSubnetScanCreatesNoDirectRule(t *testing.T) {
 	const addressCount = 65536
 	startCluster(t, devcluster.Size{}).runUnderLoad(func(l *load) {
-		n := l.createTenant("scanner", l.tenants[0].placement, newPortCreations("target", 500, l.tenants[1].serverHost)...)
+		n := l.createTenant("scanner", l.tenants[0].placement,
+			newPortCreations("target", 500, l.tenants[1].serverHost)...)
 		definition := n.newFlow(n.client, n.getAddress(0), 80)
-		definition.PacketsPerSecond, definition.DestinationCount, definition.BestEffort = 2*scanRate, addressCount, true
+		definition.PacketsPerSecond = 2 * scanRate
+		definition.DestinationCount = addressCount
+		definition.BestEffort = true
 		scan := n.startFlow(definition)
 		n.waitUntil(func(t *assert.CollectT) {
 			assert.Empty(l.t, n.listDirectRules(t))
@@ -85,7 +94,8 @@ func TestPacketFloodDropsOnlyTheFloodingTenantsPackets(t *testing.T) {
 		n.setHostFault(&simv1.HostFault{CutDirect: true}, n.clientHost)
 		for index := range uint32(5) {
 			definition := n.newServerFlow(80 + index)
-			definition.PacketsPerSecond, definition.BestEffort = capacity, true
+			definition.PacketsPerSecond = capacity
+			definition.BestEffort = true
 			n.startFlow(definition)
 		}
 		n.waitForDrops("overload", 10*capacity)
@@ -101,7 +111,10 @@ func TestChangeFloodDoesNotStopOtherTenants(t *testing.T) {
 	const writerCount = 32
 	startCluster(t, devcluster.Size{TenantShardCount: 1}).runUnderLoad(func(l *load) {
 		floodClient := l.newClient(func(*client.Config) {})
-		request := &fathomv1.WriteRequest{Tenant: "flood", Operations: []*fathomv1.Operation{newTenantCreation(ipv4.subnet)}}
+		request := &fathomv1.WriteRequest{
+			Tenant:     "flood",
+			Operations: []*fathomv1.Operation{newTenantCreation(ipv4.subnet)},
+		}
 		require.NoError(t, getError(floodClient.Write(t.Context(), request)))
 		ctx, cancel := context.WithCancel(t.Context())
 		var writers sync.WaitGroup
@@ -112,7 +125,8 @@ func TestChangeFloodDoesNotStopOtherTenants(t *testing.T) {
 			creations := newPortCreations(fmt.Sprint("writer-", index), 100, l.tenants[index%len(l.tenants)].serverHost)
 			writers.Go(func() {
 				for steps := [][]*fathomv1.Operation{creations, newPortDeletions(creations)}; ctx.Err() == nil; slices.Reverse(steps) {
-					if getError(floodClient.Write(ctx, &fathomv1.WriteRequest{Tenant: "flood", Operations: steps[0]})) == nil {
+					if getError(floodClient.Write(ctx,
+						&fathomv1.WriteRequest{Tenant: "flood", Operations: steps[0]})) == nil {
 						savedCount.Add(1)
 					}
 				}

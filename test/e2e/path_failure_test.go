@@ -15,7 +15,8 @@ import (
 
 // killControlPlane kills every controller and frontend.
 func (c *cluster) killControlPlane() (restart func()) {
-	restartControllers, restartFrontends := c.kill(c.ListNames(inventory.Controller)...), c.kill(c.ListNames(inventory.Frontend)...)
+	restartControllers := c.kill(c.ListNames(inventory.Controller)...)
+	restartFrontends := c.kill(c.ListNames(inventory.Frontend)...)
 	return func() {
 		restartControllers()
 		restartFrontends()
@@ -70,7 +71,8 @@ func TestFlowsLeaveGatewaysThatDropData(t *testing.T) {
 // Probes and their answers are short, so they still pass, as on a link with too small an MTU.
 func TestFlowsLeaveAGatewayThatDropsOnlyLongDatagrams(t *testing.T) {
 	const flowCount = 8
-	c := startCluster(t, devcluster.Size{ExtraArguments: map[inventory.Role][]string{inventory.Frontend: {"--offload-policy", "off"}}})
+	c := startCluster(t,
+		devcluster.Size{ExtraArguments: map[inventory.Role][]string{inventory.Frontend: {"--offload-policy", "off"}}})
 	n := c.createTenant("acme", c.newPlacement(0, directPath))
 	c.dropPackets("gateway-1", "ip daddr $process udp length > 1000")
 	var flows []*flow

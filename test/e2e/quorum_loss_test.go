@@ -33,15 +33,23 @@ func TestDiagnosticCommandsShowLiveStateWithoutAQuorum(t *testing.T) {
 	n.requireNewOffload()
 
 	status := l.runCommand(0, "status")
-	require.Subset(t, status["problems"], []any{"controller controller-1 is unreachable", "controller controller-2 is unreachable"})
+	require.Subset(t, status["problems"], []any{
+		"controller controller-1 is unreachable", "controller controller-2 is unreachable",
+	})
 	trace := []string{"trace", "--tenant", n.name, "--from", "client", "--to", "server", "--protocol", "tcp", "--port"}
 	allowed := l.runCommand(0, append(trace, "80")...)
 	require.Subset(t, allowed, map[string]any{"verdict": "deliver", "path": "direct"})
-	require.Subset(t, l.runCommand(0, append(trace, "22")...), map[string]any{"verdict": "drop", "reason": "ingress_denied"})
+	require.Subset(t, l.runCommand(0, append(trace, "22")...),
+		map[string]any{"verdict": "drop", "reason": "ingress_denied"})
 	flows := l.runCommand(0, "flow", "list", "--host", formatHostName(n.clientHost))
 	require.Len(t, flows["flows"], 1)
-	require.Subset(t, flows["flows"].([]any)[0], map[string]any{"tenant": n.name, "port": "client", "peer_port": "server"})
-	require.Len(t, l.runCommand(0, "flow", "list", "--tenant", l.tenants[1].name)["flows"], 1, "rows for a flow that is heavy in both directions")
+	require.Subset(t, flows["flows"].([]any)[0], map[string]any{
+		"tenant":    n.name,
+		"port":      "client",
+		"peer_port": "server",
+	})
+	require.Len(t, l.runCommand(0, "flow", "list", "--tenant", l.tenants[1].name)["flows"], 1,
+		"rows for a flow that is heavy in both directions")
 	host := l.runCommand(0, "host", "get", formatHostName(n.clientHost))
 	require.Equal(t, true, host["connected"])
 	require.Len(t, host["direct_rules"], 1)

@@ -23,7 +23,8 @@ func (c *cluster) restoreBackup() { c.restoreBackupOn(c.ListNames(inventory.Cont
 func (c *cluster) restoreBackupOn(controllers ...string) {
 	c.t.Helper()
 	c.recording.hasNewEpoch = true
-	restart, directory := c.kill(controllers...), c.getDataDirectory("controller-1")
+	restart := c.kill(controllers...)
+	directory := c.getDataDirectory("controller-1")
 	arguments := []string{"cluster", "restore", backupFileName, "--credentials", "controller-1", "--data-dir", directory}
 	unconfirmed := exec.Command(c.Command[0], arguments...)
 	unconfirmed.Dir = c.Directory
@@ -40,7 +41,8 @@ func (c *cluster) restoreBackupOn(controllers ...string) {
 
 func (n *tenant) writeUntilVersion(version uint64) {
 	for last := (&fathomv1.WriteResponse{}); last.Version < version; {
-		if last = n.write(newRuleCreation(fmt.Sprint("rule-", version, "-", last.Version), "deny", 100, "22")); last.Version == version {
+		last = n.write(newRuleCreation(fmt.Sprint("rule-", version, "-", last.Version), "deny", 100, "22"))
+		if last.Version == version {
 			n.waitUntilInForce(last)
 		}
 	}
@@ -63,7 +65,9 @@ func TestHostsConvergeAfterARestore(t *testing.T) {
 		n.writeUntilVersion(150)
 		addressFlow := n.startFlow(n.newFlow(n.client, n.getAddress(30), 80))
 		addressFlow.waitForPath(discarded, n.path)
-		addressFlows, discardedFlows, discardedIDs = append(addressFlows, addressFlow), append(discardedFlows, n.openConnection(443)), append(discardedIDs, discarded.Id)
+		addressFlows = append(addressFlows, addressFlow)
+		discardedFlows = append(discardedFlows, n.openConnection(443))
+		discardedIDs = append(discardedIDs, discarded.Id)
 	}
 
 	// One host misses the restore, and keeps sending with discarded versions and IDs.
@@ -71,7 +75,8 @@ func TestHostsConvergeAfterARestore(t *testing.T) {
 	l.setHostFault(controlPartition, absentHost)
 	l.restoreBackup()
 	recreated := (&tenant{cluster: l.cluster, name: discardedTenant.name}).write(
-		newTenantCreation(ipv4.subnet), newPortCreation("server", discardedTenant.serverHost, discardedTenant.server.Addresses...))
+		newTenantCreation(ipv4.subnet), newPortCreation("server", discardedTenant.serverHost,
+			discardedTenant.server.Addresses...))
 	l.waitUntilInForce(recreated)
 	require.NotContains(t, discardedIDs, recreated.TenantId)
 	l.connections[1].requireNoLoss(0, l.tenants[1].server)
@@ -94,7 +99,8 @@ func TestHostsConvergeAfterARestore(t *testing.T) {
 	for index, n := range l.tenants {
 		successor := n.bootVM(newPortCreation("discarded", n.serverHost, n.getAddress(30)))
 		addressFlows[index].waitForPath(successor, n.path)
-		for _, portID := range append(n.getSimulatedHost(t, n.clientHost).PortIds, n.getSimulatedHost(t, n.serverHost).PortIds...) {
+		for _, portID := range append(n.getSimulatedHost(t, n.clientHost).PortIds,
+			n.getSimulatedHost(t, n.serverHost).PortIds...) {
 			require.NotContains(t, discardedIDs, portID)
 		}
 	}
@@ -137,7 +143,8 @@ func TestRestoreDefaultsToTheMembersOfTheBackup(t *testing.T) {
 	l := startCluster(t, devcluster.Size{}).startTraffic()
 	added := l.addProcess(inventory.Controller)
 	l.kill("controller-3")
-	l.runCommand(0, "cluster", "replace", "controller-3", added.Name+"="+added.Address.String(), "--from", "controller-1", "--credentials", added.Name)
+	l.runCommand(0, "cluster", "replace", "controller-3", added.Name+"="+added.Address.String(), "--from",
+		"controller-1", "--credentials", added.Name)
 	l.startProcesses(added.Name)
 	members := []string{"controller-1", "controller-2", added.Name}
 	l.waitForBalancedVoters(members...)
@@ -159,7 +166,8 @@ func TestRecoveryFromOneSurvivorLosesNoPacket(t *testing.T) {
 	restartSurvivor := l.kill("controller-1")
 	l.requireProgress()
 	l.kill("controller-2", "controller-3")
-	l.runCommand(0, "cluster", "recover", "--data-dir", l.getDataDirectory("controller-1"), "--survivors", "controller-1")
+	l.runCommand(0, "cluster", "recover", "--data-dir", l.getDataDirectory("controller-1"), "--survivors",
+		"controller-1")
 	restartSurvivor()
 	l.requireProgress()
 

@@ -28,9 +28,11 @@ func (c *cluster) compactLogs() {
 		creation := newRuleCreation(fmt.Sprint("rule-", ruleIndex), "allow", 100, "80")
 		rule := creation.GetCreateRule()
 		for prefixIndex := range prefixCount {
-			rule.RemotePrefixes = append(rule.RemotePrefixes, fmt.Sprintf("2001:db8:%x:%x::/64", 1+ruleIndex, 1+2*prefixIndex))
+			rule.RemotePrefixes = append(rule.RemotePrefixes, fmt.Sprintf("2001:db8:%x:%x::/64", 1+ruleIndex,
+				1+2*prefixIndex))
 		}
-		creations, deletions = append(creations, creation), append(deletions, newRuleDeletion(rule.Name))
+		creations = append(creations, creation)
+		deletions = append(deletions, newRuleDeletion(rule.Name))
 	}
 	write := func(operations ...*fathomv1.Operation) {
 		// The controllers tell this tenant to retry while the frontends lag. Any other error fails the test.
@@ -109,7 +111,8 @@ func TestGatewayForwardsOnItsOldStateUntilASnapshotCompletes(t *testing.T) {
 	c := startCluster(t, devcluster.Size{Gateways: 1, TenantShardCount: 1})
 	l := c.startTraffic()
 	n := c.createTenant("changed", l.tenants[0].placement, newHTTPOnlyPolicy()...)
-	revoked, granted := n.openConnection(80), n.startFlow(n.newServerFlow(443))
+	revoked := n.openConnection(80)
+	granted := n.startFlow(n.newServerFlow(443))
 
 	// After the partition, each connection stalls in the middle of the snapshot.
 	healTransfers := c.dropPackets("gateway-1", dialedInput+" ct bytes > 200000")

@@ -12,7 +12,8 @@ import (
 
 func TestFlowFollowsRouteChanges(t *testing.T) {
 	runOnEachPath(t, func(_ *testing.T, n *tenant) {
-		first, second := n.bootVM(newRouterCreation("first", n.serverHost)), n.bootVM(newRouterCreation("second", n.serverHost))
+		first := n.bootVM(newRouterCreation("first", n.serverHost))
+		second := n.bootVM(newRouterCreation("second", n.serverHost))
 		third := n.bootVM(newRouterCreation("third", n.spareHost))
 		routed := n.startFlow(n.newFlow(n.client, n.externalAddress, 80))
 		for _, step := range []struct {
@@ -49,7 +50,8 @@ func TestTTLEndsARoutingLoop(t *testing.T) {
 		definition := n.newFlow(n.client, n.externalAddress, 80)
 		connection := n.startFlow(definition)
 		connection.waitForPath(router, n.path)
-		definition.Forward, definition.PacketCount = true, packetCount
+		definition.Forward = true
+		definition.PacketCount = packetCount
 		loop := n.startFlow(definition)
 
 		requireEndedLoops := func(t require.TestingT) {

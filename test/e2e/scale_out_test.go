@@ -71,16 +71,34 @@ func TestEveryControllerAnswersForEveryShard(t *testing.T) {
 		for _, call := range []struct{ method, body, expected string }{
 			{"NetworkService/GetPort", `{` + tenant + `,"name":"server"}`, `"name":"server"`},
 			{"NetworkService/GetPort", `{` + tenant + `,"name":"missing"}`, `"code":"not_found"`},
-			{"NetworkService/Write", `{` + tenant + `,"dry_run":true,"operations":[{"create_port":{"name":"new"}}]}`, `"name":"new"`},
-			{"NetworkService/Write", `{` + tenant + `,"request_id":"1","operations":[{"create_port":{"name":"server"}}]}`, "OUTCOME_REFUSED"},
-			{"NetworkService/WaitForVersion", fmt.Sprintf(`{"tenant_id":%d,"version":1,"timeout_ms":30000}`, n.id), `"in_force":true`},
+			{
+				"NetworkService/Write", `{` + tenant + `,"dry_run":true,"operations":[{"create_port":{"name":"new"}}]}`,
+				`"name":"new"`,
+			},
+			{
+				"NetworkService/Write",
+				`{` + tenant + `,"request_id":"1","operations":[{"create_port":{"name":"server"}}]}`, "OUTCOME_REFUSED",
+			},
+			{
+				"NetworkService/WaitForVersion", fmt.Sprintf(`{"tenant_id":%d,"version":1,"timeout_ms":30000}`, n.id),
+				`"in_force":true`,
+			},
 			{"NetworkService/ListTenants", `{}`, fmt.Sprintf(`"name":%q`, n.name)},
 			{"HostService/GetHost", host, tenant},
 			{"HostService/ListHostPorts", host, `"name":"server"`},
-			{"HostService/UpdateHost", fmt.Sprintf(`{"request_id":%q,"name":"host-%d","cordoned":true}`, controller, n.serverHost), `"cordoned":true`},
-			{"HostService/DeleteHost", fmt.Sprintf(`{"request_id":"%s-2","name":"host-%d"}`, controller, n.serverHost), "stillhas"},
+			{
+				"HostService/UpdateHost", fmt.Sprintf(`{"request_id":%q,"name":"host-%d","cordoned":true}`, controller,
+					n.serverHost), `"cordoned":true`,
+			},
+			{
+				"HostService/DeleteHost", fmt.Sprintf(`{"request_id":"%s-2","name":"host-%d"}`, controller,
+					n.serverHost), "stillhas",
+			},
 			{"DiagnosticService/ListFlows", `{}`, `"peer_port":"`},
-			{"ClusterService/CreateToken", fmt.Sprintf(`{"request_id":"%s-3","name":%[1]q,%s}`, controller, tenant), `"secret":"fathom_`},
+			{
+				"ClusterService/CreateToken", fmt.Sprintf(`{"request_id":"%s-3","name":%[1]q,%s}`, controller, tenant),
+				`"secret":"fathom_`,
+			},
 		} {
 			response := c.postJSON(controller, call.method, call.body)
 			require.Contains(t, response, call.expected, "%s on %s", call.method, controller)

@@ -19,16 +19,19 @@ func TestHostsLeaveASilentFrontend(t *testing.T) {
 	for name, silence := range map[string]func(c *cluster, frontend string) (undo func()){
 		"paused": func(c *cluster, frontend string) func() { return c.pause(frontend) },
 		"sessions-cannot-send": func(c *cluster, frontend string) func() {
-			return c.dropPackets(frontend, fmt.Sprint("ip saddr $process th sport ", c.getProcess(frontend).Address.Port()))
+			return c.dropPackets(frontend, fmt.Sprint("ip saddr $process th sport ",
+				c.getProcess(frontend).Address.Port()))
 		},
 		"sessions-cannot-receive": func(c *cluster, frontend string) func() {
-			return c.dropPackets(frontend, fmt.Sprint("ip daddr $process th dport ", c.getProcess(frontend).Address.Port()))
+			return c.dropPackets(frontend, fmt.Sprint("ip daddr $process th dport ",
+				c.getProcess(frontend).Address.Port()))
 		},
 		"without-feed": func(c *cluster, frontend string) func() { return c.dropPackets(frontend, dialedInput) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			startCluster(t, devcluster.Size{}).runUnderLoad(func(l *load) {
-				silent, working := "frontend-1", "frontend-2"
+				silent := "frontend-1"
+				working := "frontend-2"
 				if l.getHost(t, l.tenants[1].clientHost).Frontend == working {
 					silent, working = working, silent
 				}

@@ -67,5 +67,6 @@ func TestHostViewNeverComesFromAnAbandonedSession(t *testing.T) {
 	c.kill(c.ListNames(inventory.Frontend)...)
 	_, err := c.newPinnedClient("controller-1", 3*maxTransitTime).WaitForVersion(t.Context(),
 		&fathomv1.WaitForVersionRequest{TenantId: change.TenantId, Version: change.Version})
-	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err), "a controller without frontends knows nothing of hosts")
+	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err),
+		"a controller without frontends knows nothing of hosts")
 }

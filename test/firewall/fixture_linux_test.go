@@ -75,7 +75,8 @@ func (f *linuxFirewall) setRules(rules ...rule) {
 	ip := map[bool]string{true: "ip", false: "ip6"}[f.network.subnet.Addr().Is4()]
 	own := matchKeys{"own", ip + " saddr", ip + " daddr", "meta l4proto", "th dport"}
 	original := matchKeys{
-		"opening", "ct original " + ip + " saddr", "ct original " + ip + " daddr", "ct protocol", "ct original proto-dst",
+		"opening", "ct original " + ip + " saddr", "ct original " + ip + " daddr", "ct protocol",
+		"ct original proto-dst",
 	}
 	f.runScript(fmt.Sprintf(`nft -f - <<END
 		flush ruleset

@@ -141,7 +141,11 @@ func (n *network) commit(mutations ...*statev1.Mutation) {
 
 // createPort gives the port the address that ends in its tag.
 func (n *network) createPort(created port) *port {
-	created.Port = agenttest.Port{TenantID: tenantID, ID: n.allocateID(), Address: makeAddress(n.subnet, byte(created.tag))}
+	created.Port = agenttest.Port{
+		TenantID: tenantID,
+		ID:       n.allocateID(),
+		Address:  makeAddress(n.subnet, byte(created.tag)),
+	}
 	n.ports = append(n.ports, &created)
 	n.bindPort(&created, created.host)
 	return &created
@@ -254,7 +258,10 @@ type host struct {
 }
 
 func (h *host) start() {
-	h.machine = agentcore.NewMachine(agentcore.Config{ConnectionLimit: connectionLimit, ConnectionStorage: &h.connections})
+	h.machine = agentcore.NewMachine(agentcore.Config{
+		ConnectionLimit:   connectionLimit,
+		ConnectionStorage: &h.connections,
+	})
 	require.NoError(h.network.t, h.machine.Restore(h.network.now, h.disk))
 	h.synchronize()
 }

@@ -82,7 +82,8 @@ func (c *comparison) drawSocket(portNumber uint16) *socket {
 func (c *comparison) drawConversation() *conversation {
 	c.lastPortNumber++
 	protocol := drawElement(c, tcp, tcp, tcp, udp, udp, esp, packet.GetICMPProtocol(c.subnet.Addr()))
-	client, server := pairSockets(protocol, c.drawSocket(c.lastPortNumber), c.drawSocket(drawElement(c, servicePorts...)))
+	client, server := pairSockets(protocol, c.drawSocket(c.lastPortNumber),
+		c.drawSocket(drawElement(c, servicePorts...)))
 	addresses := [2]netip.Addr{client.address.Addr(), server.address.Addr()}
 	slices.SortFunc(addresses[:], netip.Addr.Compare)
 	if client.port == server.port || protocol == esp && c.usedESPPairs[addresses] {
@@ -94,7 +95,8 @@ func (c *comparison) drawConversation() *conversation {
 		drawn.script = []uint8{syn, synACK}
 	}
 	drawn.script = append(drawn.script, slices.Repeat([]uint8{ack}, 2+c.random.IntN(12))...)
-	drawn.script = append(drawn.script, drawElement(c, []uint8{rstACK}, []uint8{finACK, finACK}, []uint8{finACK, ack})...)
+	drawn.script = append(drawn.script, drawElement(c, []uint8{rstACK}, []uint8{finACK, finACK},
+		[]uint8{finACK, ack})...)
 	if !drawn.isMidStream && c.random.IntN(10) == 0 {
 		drawn.script = []uint8{syn, rstACK}
 	}
@@ -173,7 +175,8 @@ func (c *comparison) sendError(talk *conversation) {
 		receiver.protocol = udp
 		receiver.address = netip.AddrPortFrom(receiver.address.Addr(), 9)
 	}
-	sent := drawElement(c, receiver.buildPeerError(), receiver.buildErrorFrom(c.firstRouter), receiver.buildErrorFrom(c.client))
+	sent := drawElement(c, receiver.buildPeerError(), receiver.buildErrorFrom(c.firstRouter),
+		receiver.buildErrorFrom(c.client))
 	if sent.sender == receiver.port {
 		return
 	}
@@ -228,7 +231,8 @@ func (c *comparison) run() {
 			if *talk == nil || len((*talk).script) == 0 {
 				*talk = c.drawConversation()
 			}
-			drawElement(c, c.sendNextPacket, c.sendNextPacket, c.sendNextPacket, c.sendNextPacket, c.sendError, c.sendUnsolicited)(*talk)
+			drawElement(c, c.sendNextPacket, c.sendNextPacket, c.sendNextPacket, c.sendNextPacket, c.sendError,
+				c.sendUnsolicited)(*talk)
 		}
 	}
 }

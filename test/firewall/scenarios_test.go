@@ -220,12 +220,16 @@ func TestTimeoutFollowsTheTCPState(t *testing.T) {
 		"ignored RST":        {func(c, _ *socket) segments { return segments{c.buildStraySegment(rstACK)} }, true},
 		"ignored SYN":        {func(c, _ *socket) segments { return segments{c.buildStraySegment(syn)} }, true},
 		"denied reverse SYN": {func(_, s *socket) segments { return segments{s.buildStraySegment(syn)} }, true},
-		"data after RST":     {func(c, _ *socket) segments { return segments{c.buildSegment(rstACK), c.buildData()} }, true},
+		"data after RST": {
+			func(c, _ *socket) segments { return segments{c.buildSegment(rstACK), c.buildData()} }, true,
+		},
 		"ignored FIN": {func(c, s *socket) segments {
 			return segments{c.buildStraySegment(finACK), s.buildSegment(finACK)}
 		}, true},
-		"closed": {func(c, s *socket) segments { return segments{c.buildSegment(finACK), s.buildSegment(finACK)} }, false},
-		"reset":  {func(c, _ *socket) segments { return segments{c.buildSegment(rstACK)} }, false},
+		"closed": {
+			func(c, s *socket) segments { return segments{c.buildSegment(finACK), s.buildSegment(finACK)} }, false,
+		},
+		"reset": {func(c, _ *socket) segments { return segments{c.buildSegment(rstACK)} }, false},
 		"reopened": {func(c, s *socket) segments {
 			return segments{c.buildSegment(rstACK), c.buildSegment(syn), s.buildSegment(synACK), c.buildData()}
 		}, true},
@@ -250,11 +254,17 @@ func TestTimeoutFollowsTheTCPState(t *testing.T) {
 
 func TestFloodEvictsNoEstablishedConnection(t *testing.T) {
 	for name, buildFlood := range map[string]func(client, server *socket) []transmission{
-		"SYN":           func(c, s *socket) []transmission { return []transmission{c.buildSegment(syn), s.buildSegment(synACK)} },
-		"ACK":           func(c, s *socket) []transmission { return []transmission{c.buildData(), s.buildSegment(rstACK)} },
+		"SYN": func(c, s *socket) []transmission {
+			return []transmission{c.buildSegment(syn), s.buildSegment(synACK)}
+		},
+		"ACK": func(c, s *socket) []transmission {
+			return []transmission{c.buildData(), s.buildSegment(rstACK)}
+		},
 		"outbound scan": func(_, s *socket) []transmission { return []transmission{s.buildSegment(syn)} },
 		"short connections": func(c, s *socket) []transmission {
-			return []transmission{c.buildSegment(syn), s.buildSegment(synACK), c.buildSegment(finACK), s.buildSegment(finACK)}
+			return []transmission{
+				c.buildSegment(syn), s.buildSegment(synACK), c.buildSegment(finACK), s.buildSegment(finACK),
+			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -374,7 +384,8 @@ func TestInboundConnectionSurvivesRouteFailover(t *testing.T) {
 	for _, protocol := range []uint8{tcp, udp} {
 		runInEachFamily(t, func(_ *testing.T, n *network) {
 			allowRouter := rule{target: n.secondRouter}
-			n.setRules(allowRouter, rule{protocol: protocol, port: 443}, rule{isEgress: true, isDeny: true, target: n.server})
+			n.setRules(allowRouter, rule{protocol: protocol, port: 443},
+				rule{isEgress: true, isDeny: true, target: n.server})
 			client, server := pairSockets(protocol, n.bindOutside(40000), n.server.bind(443))
 			if protocol == tcp {
 				n.connect(client, server)
@@ -395,7 +406,8 @@ func TestReplayedReturnedPacketIsJudgedByCurrentRules(t *testing.T) {
 		// capture makes the underlay lose the next data packet to the server's host, and returns it.
 		capture := func(send func()) (captured queuedDatagram) {
 			n.isLost = func(datagram queuedDatagram) bool {
-				isCaptured := datagram.destination == n.server.host.address && len(datagram.Data) > geneve.HeaderLength &&
+				isCaptured := datagram.destination == n.server.host.address &&
+					len(datagram.Data) > geneve.HeaderLength &&
 					datagram.Data[geneve.HeaderLength] != 0
 				if isCaptured {
 					captured = datagram

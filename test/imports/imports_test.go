@@ -18,14 +18,16 @@ var (
 	// roleUsers are the packages that assemble, run or measure roles.
 	roleUsers    = []string{"cmd", "test", "internal/cli", "internal/harness"}
 	purePackages = []string{
-		"internal/model", "internal/controller/catalog", "internal/frontend/offload", "internal/network/packet", "internal/network/geneve", "internal/agent/conntrack",
+		"internal/model", "internal/controller/catalog", "internal/frontend/offload", "internal/network/packet",
+		"internal/network/geneve", "internal/agent/conntrack",
 		"internal/agent/core", "internal/frontend/core", "internal/gateway/core",
 	}
 )
 
 // listDependencies maps each package of the module to the packages in field, which is Imports or Deps.
 func listDependencies(t *testing.T, field string) map[string][]string {
-	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`, modulePrefix+"...").Output()
+	output, err := exec.CommandContext(t.Context(), "go", "list", "-f", `{{.ImportPath}} {{join .`+field+` " "}}`,
+		modulePrefix+"...").Output()
 	require.NoError(t, err)
 	dependencies := map[string][]string{}
 	for line := range strings.Lines(strings.ReplaceAll(string(output), modulePrefix, "")) {
@@ -54,7 +56,8 @@ func TestRolesAndLibrariesImportNoOtherRole(t *testing.T) {
 			continue
 		}
 		for _, dependency := range dependencies {
-			assert.Contains(t, []string{"", findRoot(path, roles)}, findRoot(dependency, roles), "%s depends on %s", path, dependency)
+			assert.Contains(t, []string{"", findRoot(path, roles)}, findRoot(dependency, roles),
+				"%s depends on %s", path, dependency)
 		}
 	}
 }
@@ -78,7 +81,9 @@ func TestCheckerSharesNoLogicWithTheProduct(t *testing.T) {
 	dependencies := listDependencies(t, "Deps")
 	for _, dependency := range dependencies["internal/harness/checker"] {
 		if _, isInModule := dependencies[dependency]; isInModule {
-			assert.NotEmpty(t, findRoot(dependency, []string{"api", "internal/harness/history", "internal/harness/checker"}), "checker depends on %s", dependency)
+			assert.NotEmpty(t, findRoot(dependency, []string{
+				"api", "internal/harness/history", "internal/harness/checker",
+			}), "checker depends on %s", dependency)
 		}
 	}
 }

@@ -64,7 +64,8 @@ func TestTimeoutsKeepTheirRelations(t *testing.T) {
 	require.NoError(t, err)
 	scopes := map[string]*types.Scope{}
 	for _, current := range loaded {
-		scopes[strings.TrimPrefix(strings.TrimPrefix(current.PkgPath, modulePrefix), "internal/")] = current.Types.Scope()
+		scopes[strings.TrimPrefix(strings.TrimPrefix(current.PkgPath, modulePrefix),
+			"internal/")] = current.Types.Scope()
 	}
 	for _, relation := range relations {
 		assert.Less(t, evaluateSum(t, scopes, relation.shorter), evaluateSum(t, scopes, relation.longer),

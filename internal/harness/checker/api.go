@@ -59,12 +59,17 @@ func (t *tenant) replayWrites(featureVersion uint32, findings *tally) error {
 		}
 		if err := model.applyWrite(write); err != nil {
 			findings.addViolation(PromiseDurability, write.ReturnTime, func() string {
-				return fmt.Sprintf("tenant %d: version %d contradicts the versions before it: %v", t.id, write.Version, err)
+				return fmt.Sprintf("tenant %d: version %d contradicts the versions before it: %v", t.id, write.Version,
+					err)
 			})
 			break
 		}
 		earliestTime = max(earliestTime, write.InvokeTime)
-		t.commits = append(t.commits, commit{dueTime: write.DueTime, earliestTime: earliestTime, returnTime: write.ReturnTime})
+		t.commits = append(t.commits, commit{
+			dueTime:      write.DueTime,
+			earliestTime: earliestTime,
+			returnTime:   write.ReturnTime,
+		})
 	}
 
 	t.unknownTime = endless
@@ -134,7 +139,8 @@ func (t *tenant) verifyRead(read *simv1.Read, findings *tally) {
 	}
 }
 
-// findDifference compares the descriptions of the resources in a read with the expected ones by name. It returns "" if they agree.
+// findDifference compares the descriptions of the resources in a read with the expected ones by name.
+// It returns "" if they agree.
 func findDifference[Resource interface{ GetName() string }](
 	kind string, expected map[string]string, actual []Resource, isComplete bool, describe func(Resource) string,
 ) string {
@@ -154,7 +160,8 @@ func findDifference[Resource interface{ GetName() string }](
 }
 
 func (p *portState) describe() string {
-	return fmt.Sprintf("id %d, addresses %v, tags %v, host %d, ip_forwarding %t", p.id, p.addresses, p.tags, p.host, p.forwarding)
+	return fmt.Sprintf("id %d, addresses %v, tags %v, host %d, ip_forwarding %t", p.id, p.addresses, p.tags, p.host,
+		p.forwarding)
 }
 
 func describeReadPort(port *fathomv1.Port) string {
@@ -172,7 +179,8 @@ func describeReadPort(port *fathomv1.Port) string {
 	return state.describe()
 }
 
-// describe returns a text that is equal for rules that differ only in the order of their lists or in how their port ranges are split.
+// describe returns a text that is equal for rules that differ only in the order of their lists or in
+// how their port ranges are split.
 func (r *ruleState) describe() string {
 	var ports []portRange
 	for _, next := range slices.SortedFunc(slices.Values(r.ports), func(a, b portRange) int {

@@ -33,21 +33,36 @@ const (
 func writeSyntheticSimulator(b *testing.B, directory string, driver *history.Writer, index int) {
 	random := rand.New(rand.NewPCG(uint64(index), 0))
 	firstHost := uint32(index*syntheticHosts + 1)
-	writer, err := history.Create(directory, &simv1.Header{Source: fmt.Sprint("simhost-", index), FirstHost: firstHost, HostCount: syntheticHosts})
+	writer, err := history.Create(directory, &simv1.Header{
+		Source:    fmt.Sprint("simhost-", index),
+		FirstHost: firstHost,
+		HostCount: syntheticHosts,
+	})
 	require.NoError(b, err)
 	getPort := func(tenantIndex, portIndex int) (history.Endpoint, string) {
 		tenantID := uint64(index*syntheticTenants+tenantIndex+1) << 8
-		port := history.Endpoint{TenantID: tenantID, PortID: tenantID<<8 + uint64(portIndex), Host: firstHost + uint32(tenantIndex+portIndex)%syntheticHosts}
+		port := history.Endpoint{
+			TenantID: tenantID,
+			PortID:   tenantID<<8 + uint64(portIndex),
+			Host:     firstHost + uint32(tenantIndex+portIndex)%syntheticHosts,
+		}
 		return port, netip.AddrFrom4([4]byte{10, 0, byte(portIndex >> 8), byte(portIndex)}).String()
 	}
 	for tenantIndex := range syntheticTenants {
 		changes := []change{{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/16"}}}}}}
 		var port history.Endpoint
-		for portIndex := 0; portIndex < syntheticPorts || (tenantIndex < busyTenants && portIndex < syntheticHosts); portIndex++ {
+		for portIndex := 0; portIndex < syntheticPorts ||
+			(tenantIndex < busyTenants && portIndex < syntheticHosts); portIndex++ {
 			var address string
 			port, address = getPort(tenantIndex, portIndex)
 			changes = append(changes, createPort(fmt.Sprint("port-", portIndex), port, address))
-			writer.AddReports(history.Report{Time: toTime(0), TenantID: port.TenantID, Version: 1, Host: port.Host, Initial: true})
+			writer.AddReports(history.Report{
+				Time:     toTime(0),
+				TenantID: port.TenantID,
+				Version:  1,
+				Host:     port.Host,
+				Initial:  true,
+			})
 		}
 		driver.AddWrite(buildWrite(port.TenantID, 1, -100, changes...))
 	}
@@ -59,15 +74,32 @@ func writeSyntheticSimulator(b *testing.B, directory string, driver *history.Wri
 		for order := range syntheticHosts {
 			for tenantIndex := range busyTenants {
 				port, _ := getPort(tenantIndex, 0)
-				writer.AddReports(history.Report{Time: toTime(milliseconds+10) + int64(order)*57_000 + random.Int64N(50_000), TenantID: port.TenantID, Version: version, Host: firstHost + uint32(order*1009%syntheticHosts)})
+				writer.AddReports(history.Report{
+					Time:     toTime(milliseconds+10) + int64(order)*57_000 + random.Int64N(50_000),
+					TenantID: port.TenantID,
+					Version:  version,
+					Host:     firstHost + uint32(order*1009%syntheticHosts),
+				})
 			}
 		}
 		for flowIndex := milliseconds / 200 % 5; flowIndex < syntheticFlows; flowIndex += 5 {
 			sender, source := getPort(flowIndex%syntheticTenants, flowIndex%7)
 			receiver, destination := getPort(flowIndex%syntheticTenants, 7+flowIndex%23)
-			send := history.Send{FlowID: uint64(index*syntheticFlows + flowIndex + 1), Time: toTime(milliseconds) + random.Int64N(2e8), Sender: sender, Sequence: uint32(milliseconds / 1000)}
+			send := history.Send{
+				FlowID:   uint64(index*syntheticFlows + flowIndex + 1),
+				Time:     toTime(milliseconds) + random.Int64N(2e8),
+				Sender:   sender,
+				Sequence: uint32(milliseconds / 1000),
+			}
 			if send.Sequence == 0 {
-				writer.AddFlow(&simv1.Flow{Id: send.FlowID, Host: sender.Host, PortId: sender.PortID, SourceAddress: source, DestinationAddress: destination, DestinationPort: 7})
+				writer.AddFlow(&simv1.Flow{
+					Id:                 send.FlowID,
+					Host:               sender.Host,
+					PortId:             sender.PortID,
+					SourceAddress:      source,
+					DestinationAddress: destination,
+					DestinationPort:    7,
+				})
 			}
 			writer.AddSends(send)
 			writer.AddDelivery(history.Delivery{Send: send, Time: send.Time + random.Int64N(1e6), Receiver: receiver})

@@ -59,14 +59,25 @@ func newBuilder(t *testing.T) *builder {
 	b.driver, err = history.Create(b.directory, &simv1.Header{Source: "driver"})
 	require.NoError(t, err)
 	for host := uint32(1); host <= 3; host++ {
-		b.hosts[host], err = history.Create(b.directory, &simv1.Header{Source: fmt.Sprint("simhost-", host), StartTime: toTime(0), FirstHost: host, HostCount: 1})
+		b.hosts[host], err = history.Create(b.directory, &simv1.Header{
+			Source:    fmt.Sprint("simhost-", host),
+			StartTime: toTime(0),
+			FirstHost: host,
+			HostCount: 1,
+		})
 		require.NoError(t, err)
 	}
 	createTenant := change{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}}}}
 	b.write(acme, -100, createTenant, createPort("web", web, "10.0.0.10"), createPort("db", db, "10.0.0.11"))
 	b.write(other, -100, createTenant, createPort("foreign", foreign, "10.0.0.11"))
 	for _, port := range []history.Endpoint{web, db, foreign} {
-		b.hosts[port.Host].AddReports(history.Report{Time: toTime(0), TenantID: port.TenantID, Version: 1, Host: port.Host, Initial: true})
+		b.hosts[port.Host].AddReports(history.Report{
+			Time:     toTime(0),
+			TenantID: port.TenantID,
+			Version:  1,
+			Host:     port.Host,
+			Initial:  true,
+		})
 	}
 	b.addFlow(1, "10.0.0.11")
 	return b
@@ -87,7 +98,10 @@ type change struct {
 
 func createPort(name string, port history.Endpoint, address string) change {
 	request := &fathomv1.CreatePort{Name: name, Host: fmt.Sprint("host-", port.Host), Tags: []string{name}}
-	return change{&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: request}}, &fathomv1.Port{Id: port.PortID, Addresses: []string{address}}}
+	return change{
+		&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: request}},
+		&fathomv1.Port{Id: port.PortID, Addresses: []string{address}},
+	}
 }
 
 func deletePort(name string) change {
@@ -112,7 +126,12 @@ func createRoute(name, prefix, nextHop string) change {
 
 // denyIngress returns a rule that denies everything to the ports that have tag.
 func denyIngress(tag string) change {
-	return createRule(&fathomv1.FirewallRule{Name: "deny-" + tag, Direction: "ingress", Action: "deny", TargetTags: []string{tag}})
+	return createRule(&fathomv1.FirewallRule{
+		Name:       "deny-" + tag,
+		Direction:  "ingress",
+		Action:     "deny",
+		TargetTags: []string{tag},
+	})
 }
 
 func buildWrite(tenantID, version uint64, milliseconds int, changes ...change) *simv1.Write {
@@ -122,7 +141,8 @@ func buildWrite(tenantID, version uint64, milliseconds int, changes ...change) *
 	}
 	for _, entry := range changes {
 		write.Operations = append(write.Operations, entry.operation)
-		write.Results = append(write.Results, &fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Port{Port: entry.port}})
+		write.Results = append(write.Results,
+			&fathomv1.OperationResult{Resource: &fathomv1.OperationResult_Port{Port: entry.port}})
 	}
 	return write
 }
@@ -134,11 +154,18 @@ func (b *builder) write(tenantID uint64, milliseconds int, changes ...change) {
 }
 
 func (b *builder) writeUnsaved(milliseconds int, outcome simv1.Outcome) {
-	b.driver.AddWrite(&simv1.Write{InvokeTime: toTime(milliseconds), ReturnTime: toTime(milliseconds + 5), Outcome: outcome, TenantId: acme})
+	b.driver.AddWrite(&simv1.Write{
+		InvokeTime: toTime(milliseconds),
+		ReturnTime: toTime(milliseconds + 5),
+		Outcome:    outcome,
+		TenantId:   acme,
+	})
 }
 
 func (b *builder) read(milliseconds int, read *simv1.Read) {
-	read.InvokeTime, read.ReturnTime, read.TenantId = toTime(milliseconds), toTime(milliseconds+1), acme
+	read.InvokeTime = toTime(milliseconds)
+	read.ReturnTime = toTime(milliseconds + 1)
+	read.TenantId = acme
 	b.driver.AddRead(read)
 }
 
@@ -151,7 +178,12 @@ func (b *builder) wait(milliseconds int, version uint64, pendingHosts ...uint32)
 }
 
 func (b *builder) report(host uint32, milliseconds int, version uint64) {
-	b.hosts[host].AddReports(history.Report{Time: toTime(milliseconds) + b.offsets[host], TenantID: acme, Version: version, Host: host})
+	b.hosts[host].AddReports(history.Report{
+		Time:     toTime(milliseconds) + b.offsets[host],
+		TenantID: acme,
+		Version:  version,
+		Host:     host,
+	})
 }
 
 // send records the next request of flow 1, which is lost unless it is passed to deliver.
@@ -169,7 +201,12 @@ func (b *builder) addSend(send history.Send, milliseconds int) history.Send {
 // reply delivers request to db, and records db's reply.
 func (b *builder) reply(request history.Send, milliseconds int) history.Send {
 	b.deliver(request, db, history.PathGateway)
-	return b.addSend(history.Send{FlowID: request.FlowID, Sender: db, Sequence: request.Sequence, Reply: true}, milliseconds)
+	return b.addSend(history.Send{
+		FlowID:   request.FlowID,
+		Sender:   db,
+		Sequence: request.Sequence,
+		Reply:    true,
+	}, milliseconds)
 }
 
 // deliver records the delivery of send after 1 ms.
@@ -179,7 +216,8 @@ func (b *builder) deliver(send history.Send, receiver history.Endpoint, path his
 }
 
 func (b *builder) addFault(fault *simv1.Fault, startMilliseconds, endMilliseconds int) {
-	fault.StartTime, fault.EndTime = toTime(startMilliseconds), toTime(endMilliseconds)
+	fault.StartTime = toTime(startMilliseconds)
+	fault.EndTime = toTime(endMilliseconds)
 	b.driver.AddFault(fault)
 }
 

@@ -50,8 +50,10 @@ func Check(directory string, options Options) (*Result, error) {
 		return nil, fmt.Errorf("directory %q: no %s files", directory, history.FileExtension)
 	}
 	c := &checker{
-		options: options, sources: newSourceSet(files), tenants: map[uint64]*tenant{},
-		flows: map[uint64]*flowDefinition{},
+		options: options,
+		sources: newSourceSet(files),
+		tenants: map[uint64]*tenant{},
+		flows:   map[uint64]*flowDefinition{},
 	}
 	for _, stage := range []func() error{c.readEvents, c.verifyAPIHistory, c.verifyReports, c.verifyPackets} {
 		if err := stage(); err != nil {
@@ -152,13 +154,16 @@ func (c *checker) listTenants() []*tenant {
 
 // runParallel calls judge for each item on all cores, adds the tallies to c.total, and returns the first error.
 func runParallel[Item any](c *checker, items []Item, judge func(Item, *tally) error) error {
-	return runWorkers(c, make([]struct{}, runtime.GOMAXPROCS(0)), items, func(_ *struct{}, item Item, findings *tally) error {
-		return judge(item, findings)
-	})
+	return runWorkers(c, make([]struct{}, runtime.GOMAXPROCS(0)), items,
+		func(_ *struct{}, item Item, findings *tally) error {
+			return judge(item, findings)
+		})
 }
 
 // runWorkers is runParallel with one goroutine for each element of workers.
-func runWorkers[Worker, Item any](c *checker, workers []Worker, items []Item, judge func(*Worker, Item, *tally) error) error {
+func runWorkers[Worker, Item any](
+	c *checker, workers []Worker, items []Item, judge func(*Worker, Item, *tally) error,
+) error {
 	var group sync.WaitGroup
 	var nextIndex atomic.Int64
 	var firstErr atomic.Pointer[error]

@@ -25,7 +25,8 @@ const (
 // successor takes the address of db on another host.
 var successor = history.Endpoint{TenantID: acme, PortID: 4, Host: 3}
 
-// rollBackHost1 makes host-1 report version 2, which denies flow 1, and then restart from a disk saved at snapshotMilliseconds.
+// rollBackHost1 makes host-1 report version 2, which denies flow 1, and then restart from a disk saved
+// at snapshotMilliseconds.
 func rollBackHost1(b *builder, snapshotMilliseconds int) {
 	b.write(acme, 100, denyIngress("db"))
 	b.report(1, 200, 2)
@@ -37,7 +38,12 @@ func rollBackHost1(b *builder, snapshotMilliseconds int) {
 // skewHost2 puts the clock of host-2 50 ms behind, and makes it report version 2, which denies flow 1, at 200 ms.
 func skewHost2(b *builder) {
 	b.offsets[2] = int64(-50 * time.Millisecond)
-	b.driver.AddClockSample(&simv1.ClockSample{Source: "simhost-2", Time: toTime(0), Offset: int64(-52 * time.Millisecond), Error: int64(3 * time.Millisecond)})
+	b.driver.AddClockSample(&simv1.ClockSample{
+		Source: "simhost-2",
+		Time:   toTime(0),
+		Offset: int64(-52 * time.Millisecond),
+		Error:  int64(3 * time.Millisecond),
+	})
 	b.write(acme, 100, denyIngress("db"))
 	b.report(2, 200, 2)
 }
@@ -61,7 +67,12 @@ func TestPlantedViolationIsFound(t *testing.T) {
 		}},
 		{"stale read among reads that an outage held", PromiseDurability, "not linearizable", func(b *builder) {
 			for index := range 200 {
-				b.driver.AddRead(&simv1.Read{InvokeTime: toTime(index), ReturnTime: toTime(5000), TenantId: acme, Version: 1})
+				b.driver.AddRead(&simv1.Read{
+					InvokeTime: toTime(index),
+					ReturnTime: toTime(5000),
+					TenantId:   acme,
+					Version:    1,
+				})
 			}
 			b.write(acme, 300, denyIngress("db"))
 			b.read(400, &simv1.Read{Version: 1})
@@ -75,7 +86,13 @@ func TestPlantedViolationIsFound(t *testing.T) {
 			b.read(200, &simv1.Read{Version: 2})
 		}},
 		{"acknowledged port is missing", PromiseDurability, `lacks port "db"`, func(b *builder) {
-			port := &fathomv1.Port{Id: 1, Name: "web", Host: "host-1", Addresses: []string{"10.0.0.10"}, Tags: []string{"web"}}
+			port := &fathomv1.Port{
+				Id:        1,
+				Name:      "web",
+				Host:      "host-1",
+				Addresses: []string{"10.0.0.10"},
+				Tags:      []string{"web"},
+			}
 			b.read(200, &simv1.Read{Version: 1, AllPorts: true, Ports: []*fathomv1.Port{port}})
 		}},
 		{"deleted rule is present", PromiseDurability, `has rule "allow-internal"`, func(b *builder) {
@@ -98,7 +115,11 @@ func TestPlantedViolationIsFound(t *testing.T) {
 			b.write(acme, 100, denyIngress("db"))
 			b.silentHosts[2] = true
 		}},
-		{"wait succeeds for a version that does not exist", PromiseReports, "returned in_force", func(b *builder) { b.wait(300, 2) }},
+		{
+			"wait succeeds for a version that does not exist", PromiseReports, "returned in_force", func(b *builder) {
+				b.wait(300, 2)
+			},
+		},
 		{"wait omits a cut-off host", PromiseReports, "omits 1 hosts that had not reported the version, such as host-2", func(b *builder) {
 			b.addFault(newHostFault(2, partition, simv1.Plane_PLANE_CONTROL), 0, 9000)
 			b.write(acme, 100, denyIngress("db"))
@@ -176,10 +197,17 @@ func TestPlantedViolationIsFound(t *testing.T) {
 			b.deliver(b.send(102), db, direct)
 		}},
 		{"loss while a gateway drains", PromiseDelivery, "was lost", func(b *builder) {
-			b.addFault(&simv1.Fault{Role: simv1.Role_ROLE_GATEWAY, Kind: simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP}, 0, 2000)
+			b.addFault(&simv1.Fault{
+				Role: simv1.Role_ROLE_GATEWAY,
+				Kind: simv1.FaultKind_FAULT_KIND_GRACEFUL_STOP,
+			}, 0, 2000)
 			b.send(100)
 		}},
-		{"other tenant", PromiseIsolation, "a VM of tenant 513", func(b *builder) { b.deliver(b.send(100), foreign, gateway) }},
+		{
+			"other tenant", PromiseIsolation, "a VM of tenant 513", func(b *builder) {
+				b.deliver(b.send(100), foreign, gateway)
+			},
+		},
 		{"other tenant under a false tenant ID, during a fault", PromiseIsolation, "(513 in the API history)", func(b *builder) {
 			b.addFault(newHostFault(2, simv1.FaultKind_FAULT_KIND_DISK_WIPE, allPlanes), 0, 2000)
 			b.deliver(b.send(100), history.Endpoint{TenantID: acme, PortID: foreign.PortID, Host: 2}, gateway)
@@ -265,7 +293,11 @@ func TestLegalHistoryPasses(t *testing.T) {
 			b.send(5000)
 		}},
 		{"loss on a killed host", exemptHostFault, func(b *builder) {
-			b.addFault(&simv1.Fault{Role: simv1.Role_ROLE_SIMHOST, Targets: []string{"simhost-2"}, Kind: kill}, 1000, 2000)
+			b.addFault(&simv1.Fault{
+				Role:    simv1.Role_ROLE_SIMHOST,
+				Targets: []string{"simhost-2"},
+				Kind:    kill,
+			}, 1000, 2000)
 			b.send(1500)
 		}},
 		{"loss during a gateway fault", exemptGatewayFault, func(b *builder) {
@@ -300,7 +332,8 @@ func TestLegalHistoryPasses(t *testing.T) {
 
 func TestReorderingAndDuplicationAreCounted(t *testing.T) {
 	b := newBuilder(t)
-	first, second := b.send(100), b.send(101)
+	first := b.send(100)
+	second := b.send(101)
 	b.deliver(second, db, direct)
 	b.deliver(second, db, direct)
 	b.hosts[2].AddDelivery(history.Delivery{Send: first, Time: toTime(105), Receiver: db})
@@ -309,7 +342,14 @@ func TestReorderingAndDuplicationAreCounted(t *testing.T) {
 	result := b.check()
 	require.Empty(t, result.Violations)
 	require.Equal(t, Counts{
-		WriteCount: 2, ReportCount: 6, FlowCount: 1, SendCount: 2, DeliveryCount: 3, PathChangeCount: 1, ReorderedCount: 1, DuplicateCount: 1,
+		WriteCount:      2,
+		ReportCount:     6,
+		FlowCount:       1,
+		SendCount:       2,
+		DeliveryCount:   3,
+		PathChangeCount: 1,
+		ReorderedCount:  1,
+		DuplicateCount:  1,
 	}, result.Counts)
 	require.Equal(t, 1, pathChangeCount)
 }
@@ -336,7 +376,9 @@ func TestVersionLatenciesCoverReachableHostsOfTheTenant(t *testing.T) {
 		}
 	}
 	var catchUpTimes []int64
-	b.options.VisitCatchUp = func(faultEndTime, reportTime int64) { catchUpTimes = append(catchUpTimes, faultEndTime, reportTime) }
+	b.options.VisitCatchUp = func(faultEndTime, reportTime int64) {
+		catchUpTimes = append(catchUpTimes, faultEndTime, reportTime)
+	}
 	b.report(2, 9200, 4)
 	b.check()
 	require.Equal(t, []int64{toTime(9000), toTime(9200)}, catchUpTimes)

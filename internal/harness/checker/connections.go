@@ -56,7 +56,9 @@ func (f *flowVerifier) retainRequests() {
 	if !f.flow.Handshake || !f.flow.hasOpposite {
 		return
 	}
-	requests := slices.DeleteFunc(slices.Clone(f.trace.Deliveries), func(d history.Delivery) bool { return d.Send.Reply })
+	requests := slices.DeleteFunc(slices.Clone(f.trace.Deliveries), func(d history.Delivery) bool {
+		return d.Send.Reply
+	})
 	slices.SortFunc(requests, func(a, b history.Delivery) int { return cmp.Compare(a.Time, b.Time) })
 	f.flow.deliveredRequests = requests
 }

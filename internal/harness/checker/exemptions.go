@@ -95,7 +95,8 @@ type detection struct {
 
 // canGatewayHaveDropped reports whether a fault of a gateway explains the loss.
 func (f *flowVerifier) canGatewayHaveDropped(lost *lostPacket) bool {
-	if f.faults.forwardingOutages.overlap(lost.sendTime-recoveryTime-gatewayFailoverTime, lost.arrivalTime+faultLeadTime) {
+	if f.faults.forwardingOutages.overlap(lost.sendTime-recoveryTime-gatewayFailoverTime,
+		lost.arrivalTime+faultLeadTime) {
 		return true
 	}
 	return f.isBindingUnknownToAllGateways(lost) ||

@@ -30,7 +30,12 @@ func TestExemptionEndsAtItsTimeLimit(t *testing.T) {
 		b.report(1, 2010, 2)
 	}
 	cutGatewayFrom := func(b *builder, peer simv1.Role, names ...string) {
-		cut := &simv1.Fault{Role: simv1.Role_ROLE_GATEWAY, Kind: partition, Targets: names, PeerRoles: []simv1.Role{peer}}
+		cut := &simv1.Fault{
+			Role:      simv1.Role_ROLE_GATEWAY,
+			Kind:      partition,
+			Targets:   names,
+			PeerRoles: []simv1.Role{peer},
+		}
 		b.addFault(cut, 1000, 20_000)
 	}
 	tests := []struct {
@@ -113,8 +118,17 @@ func TestRefusedSendIsAViolationOnlyWhileThePortIsBound(t *testing.T) {
 // openConnection records a TCP connection from web to port 8001 of db, and returns functions that send on each side.
 func (b *builder) openConnection() (sendFromClient, sendFromServer func(milliseconds int) history.Send) {
 	b.hosts[1].AddFlow(&simv1.Flow{
-		Id: 2, Host: 1, PortId: web.PortID, SourceAddress: "10.0.0.10", DestinationAddress: "10.0.0.11", StartTime: toTime(0),
-		Protocol: simv1.Protocol_PROTOCOL_TCP, SourcePort: 40000, DestinationPort: 8001, PacketsPerSecond: 1, Handshake: true,
+		Id:                 2,
+		Host:               1,
+		PortId:             web.PortID,
+		SourceAddress:      "10.0.0.10",
+		DestinationAddress: "10.0.0.11",
+		StartTime:          toTime(0),
+		Protocol:           simv1.Protocol_PROTOCOL_TCP,
+		SourcePort:         40000,
+		DestinationPort:    8001,
+		PacketsPerSecond:   1,
+		Handshake:          true,
 	})
 	b.hosts[2].AddFlow(&simv1.Flow{
 		Id: 3, Host: 2, PortId: db.PortID, SourceAddress: "10.0.0.11", DestinationAddress: "10.0.0.10",
@@ -134,7 +148,12 @@ func (b *builder) openConnection() (sendFromClient, sendFromServer func(millisec
 func TestConnectionKeepsItsOpener(t *testing.T) {
 	const wipe = simv1.FaultKind_FAULT_KIND_DISK_WIPE
 	allowIngress := func(tag string) change {
-		return createRule(&fathomv1.FirewallRule{Name: "allow", Direction: "ingress", Action: "allow", TargetTags: []string{tag}})
+		return createRule(&fathomv1.FirewallRule{
+			Name:       "allow",
+			Direction:  "ingress",
+			Action:     "allow",
+			TargetTags: []string{tag},
+		})
 	}
 	tests := []struct {
 		name    string

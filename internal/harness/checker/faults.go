@@ -161,7 +161,8 @@ func hasFault(faults []fault, match func(*fault) bool) bool {
 // canHostDrop reports whether a fault of host explains the loss of a packet that is in transit between the two times.
 func (s *faultSchedule) canHostDrop(host uint32, sendTime, arrivalTime int64) bool {
 	return s.hasHostFault(host, func(f *fault) bool {
-		return f.isLossy() && f.affects(simv1.Plane_PLANE_DATA) && f.overlaps(sendTime-recoveryTime, arrivalTime+faultLeadTime)
+		return f.isLossy() && f.affects(simv1.Plane_PLANE_DATA) &&
+			f.overlaps(sendTime-recoveryTime, arrivalTime+faultLeadTime)
 	})
 }
 

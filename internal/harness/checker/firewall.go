@@ -25,8 +25,17 @@ const (
 )
 
 var protocolNumbers = map[string]int{
-	"": anyProtocol, "any": anyProtocol, "icmp": protocolICMP, "tcp": protocolTCP, "udp": protocolUDP, "icmpv6": protocolICMPv6,
-	"all": anyProtocol, "gre": 47, "esp": 50, "ah": 51, "sctp": 132,
+	"":       anyProtocol,
+	"any":    anyProtocol,
+	"icmp":   protocolICMP,
+	"tcp":    protocolTCP,
+	"udp":    protocolUDP,
+	"icmpv6": protocolICMPv6,
+	"all":    anyProtocol,
+	"gre":    47,
+	"esp":    50,
+	"ah":     51,
+	"sctp":   132,
 }
 
 type portRange struct{ first, last uint16 }
@@ -108,7 +117,9 @@ func (r *ruleState) matches(local *portState, remote party, opened service) bool
 		return false
 	}
 	if len(r.ports) > 0 &&
-		!slices.ContainsFunc(r.ports, func(p portRange) bool { return p.first <= opened.port && opened.port <= p.last }) {
+		!slices.ContainsFunc(r.ports, func(p portRange) bool {
+			return p.first <= opened.port && opened.port <= p.last
+		}) {
 		return false
 	}
 	if len(r.targetTags) > 0 && !haveCommonTag(r.targetTags, local.tags) {
@@ -126,9 +137,12 @@ func haveCommonTag(a, b []string) bool {
 // parseRule converts a rule that the API accepted or returned.
 func parseRule(rule *fathomv1.FirewallRule) (*ruleState, error) {
 	state := &ruleState{
-		name: strings.TrimSpace(rule.GetName()), priority: defaultPriority,
-		ingress: normalizeKeyword(rule.GetDirection()) == "ingress", allow: normalizeKeyword(rule.GetAction()) == "allow",
-		remoteTags: normalizeTags(rule.GetRemoteTags()), targetTags: normalizeTags(rule.GetTargetTags()),
+		name:       strings.TrimSpace(rule.GetName()),
+		priority:   defaultPriority,
+		ingress:    normalizeKeyword(rule.GetDirection()) == "ingress",
+		allow:      normalizeKeyword(rule.GetAction()) == "allow",
+		remoteTags: normalizeTags(rule.GetRemoteTags()),
+		targetTags: normalizeTags(rule.GetTargetTags()),
 	}
 	if rule != nil && rule.Priority != nil {
 		state.priority = *rule.Priority
@@ -148,7 +162,8 @@ func parseRule(rule *fathomv1.FirewallRule) (*ruleState, error) {
 	}
 	isInternal := func(text string) bool { return normalizeKeyword(text) == internalKeyword }
 	state.matchesInternal = slices.ContainsFunc(rule.GetRemotePrefixes(), isInternal)
-	state.remotePrefixes, err = parseEach(slices.DeleteFunc(slices.Clone(rule.GetRemotePrefixes()), isInternal), parsePrefix)
+	state.remotePrefixes, err = parseEach(slices.DeleteFunc(slices.Clone(rule.GetRemotePrefixes()), isInternal),
+		parsePrefix)
 	return state, err
 }
 

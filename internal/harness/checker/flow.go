@@ -73,7 +73,8 @@ func (c *checker) verifyFlow(flowID uint64, trace *FlowTrace, findings *tally) {
 		if first.count > 0 {
 			findings.violationCounts[promise] += first.count - 1
 			findings.addViolation(Promise(promise), first.time, func() string {
-				return fmt.Sprintf("%s (%d such packets among the flow's %d)", first.describe(), first.count, len(trace.Sends))
+				return fmt.Sprintf("%s (%d such packets among the flow's %d)", first.describe(), first.count,
+					len(trace.Sends))
 			})
 		}
 	}
@@ -170,8 +171,11 @@ func (f *flowVerifier) matchPackets() {
 func (f *flowVerifier) buildQuestion(send *history.Send, deliveryIndex int) question {
 	flow := f.flow
 	q := question{
-		senderPortID: send.Sender.PortID, senderHost: send.Sender.Host, service: flow.request,
-		source: flow.source, destination: history.GetDestination(flow.destination, flow.DestinationCount, send.Sequence),
+		senderPortID: send.Sender.PortID,
+		senderHost:   send.Sender.Host,
+		service:      flow.request,
+		source:       flow.source,
+		destination:  history.GetDestination(flow.destination, flow.DestinationCount, send.Sequence),
 	}
 	if !send.Reply {
 		return q
@@ -206,7 +210,9 @@ func (f *flowVerifier) getVerdicts(q *question) *[]verdict {
 }
 
 // findVerdict returns the verdict of q at the first version from first to last for which match is true.
-func (f *flowVerifier) findVerdict(t *tenant, q *question, first, last uint64, match func(verdict) bool) (verdict, bool) {
+func (f *flowVerifier) findVerdict(
+	t *tenant, q *question, first, last uint64, match func(verdict) bool,
+) (verdict, bool) {
 	cache := f.getVerdicts(q)
 	for version := first; version <= last; {
 		index := sort.Search(len(*cache), func(i int) bool { return (*cache)[i].from > version })
@@ -254,7 +260,8 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	}
 	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host,
 		senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
-	receiverReport, receiverIsCurrent := f.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host, t.id),
+	receiverReport, receiverIsCurrent := f.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host,
+		t.id),
 		send.Time-senderSource.getRelativeError(receiverSource, send.Time), latestTime)
 	var inForce report
 	if senderIsCurrent && receiverIsCurrent {
@@ -288,11 +295,14 @@ func (f *flowVerifier) describePacket(send *history.Send) string {
 		kind = "reply"
 	}
 	if flow := f.flow; flow != nil {
-		definition = fmt.Sprintf("protocol %d, %s port %d to %s port %d, %.4g packets/s", flow.request.protocol, flow.source, flow.reply.port,
-			history.GetDestination(flow.destination, flow.DestinationCount, send.Sequence), flow.request.port, flow.PacketsPerSecond)
+		definition = fmt.Sprintf("protocol %d, %s port %d to %s port %d, %.4g packets/s", flow.request.protocol,
+			flow.source, flow.reply.port,
+			history.GetDestination(flow.destination, flow.DestinationCount, send.Sequence), flow.request.port,
+			flow.PacketsPerSecond)
 	}
 	return fmt.Sprintf("tenant %d, flow %d (%s): %s %d, hop %d, sent at %s by port %d on host-%d,",
-		send.Sender.TenantID, send.FlowID, definition, kind, send.Sequence, send.Hop, formatTime(send.Time), send.Sender.PortID, send.Sender.Host)
+		send.Sender.TenantID, send.FlowID, definition, kind, send.Sequence, send.Hop, formatTime(send.Time),
+		send.Sender.PortID, send.Sender.Host)
 }
 
 func describeDelivery(delivery *history.Delivery) string {
@@ -313,7 +323,8 @@ func (f *flowVerifier) describeVerdicts(t *tenant, q question, first, last uint6
 		}
 		if version := max(v.from, first); outcome != previous {
 			lines = append(lines,
-				fmt.Sprintf("from %d (acknowledged at %s): %s", version, formatTime(t.commits[version-1].returnTime), outcome))
+				fmt.Sprintf("from %d (acknowledged at %s): %s", version, formatTime(t.commits[version-1].returnTime),
+					outcome))
 		}
 		previous = outcome
 		return len(lines) == maxDescribedVerdicts

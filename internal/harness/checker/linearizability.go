@@ -26,11 +26,14 @@ func (c call) String() string {
 	if c.isWrite {
 		kind = "write"
 	}
-	return fmt.Sprintf("the %s of version %d (%s to %s)", kind, c.version, formatTime(c.invokeTime), formatTime(c.returnTime))
+	return fmt.Sprintf("the %s of version %d (%s to %s)", kind, c.version, formatTime(c.invokeTime),
+		formatTime(c.returnTime))
 }
 
-// sequenceModel accepts calls only in the order of listCalls; an input is the call's index. Versions fix that order except among
-// the reads of one version, for which invocation order is legal if any is. A free search is exponential in the reads that an outage holds.
+// sequenceModel accepts calls only in the order of listCalls; an input is the call's index.
+// Versions fix that order except among
+// the reads of one version, for which invocation order is legal if any is.
+// A free search is exponential in the reads that an outage holds.
 var sequenceModel = porcupine.Model{
 	Init: func() any { return 0 },
 	Step: func(state, input, _ any) (bool, any) { return state == input, input.(int) + 1 },
@@ -65,7 +68,8 @@ func (t *tenant) verifyVersionOrder(findings *tally) {
 	}
 }
 
-// listCalls returns the calls by version, each write before its reads and those by invocation, with a write of unknown outcome
+// listCalls returns the calls by version, each write before its reads and those by invocation, with a
+// write of unknown outcome
 // for each version that only reads have. If the versions themselves are
 // impossible, it returns the calls up to the offending one, and the problem.
 func (t *tenant) listCalls() (calls []call, problem string) {
@@ -77,14 +81,19 @@ func (t *tenant) listCalls() (calls []call, problem string) {
 	}
 	slices.SortFunc(t.reads, func(a, b *simv1.Read) int { return cmp.Compare(a.InvokeTime, b.InvokeTime) })
 	for _, read := range t.reads {
-		observed = append(observed, call{invokeTime: read.InvokeTime, returnTime: read.ReturnTime, version: read.Version})
+		observed = append(observed, call{
+			invokeTime: read.InvokeTime,
+			returnTime: read.ReturnTime,
+			version:    read.Version,
+		})
 	}
 	slices.SortStableFunc(observed, func(a, b call) int { return cmp.Compare(a.version, b.version) })
 	unknownInvokeTimes := slices.Sorted(slices.Values(t.unknownInvokeTimes))
 	var current, unexplainedCount uint64
 	for _, entry := range observed {
 		if entry.isWrite && entry.version == current {
-			return append(calls, entry), fmt.Sprintf("%v repeats a version that was acknowledged to another write", entry)
+			return append(calls, entry), fmt.Sprintf("%v repeats a version that was acknowledged to another write",
+				entry)
 		}
 		entry.before = entry.version
 		if entry.isWrite {
@@ -93,8 +102,9 @@ func (t *tenant) listCalls() (calls []call, problem string) {
 		if entry.before > current {
 			unexplainedCount += entry.before - current
 			if unexplainedCount > uint64(len(unknownInvokeTimes)) {
-				return append(calls, entry), fmt.Sprintf("%v follows version %d: versions %d to %d belong to no write that was acknowledged or has an unknown outcome",
-					entry, current, current+1, entry.before)
+				return append(calls,
+						entry), fmt.Sprintf("%v follows version %d: versions %d to %d belong to no write that was acknowledged or has an unknown outcome",
+						entry, current, current+1, entry.before)
 			}
 			calls = append(calls, call{
 				invokeTime: unknownInvokeTimes[unexplainedCount-1],

@@ -92,7 +92,8 @@ type lostPacket struct {
 	previous, next *history.Delivery
 }
 
-// findNeighbor returns the first delivery with the direction and hop of send, looking at a bounded number from index by step.
+// findNeighbor returns the first delivery with the direction and hop of send, looking at a bounded
+// number from index by step.
 func (f *flowVerifier) findNeighbor(send *history.Send, index, step int) *history.Delivery {
 	const maxDistance = 64
 	for range maxDistance {
@@ -111,7 +112,8 @@ func describeNeighbor(delivery *history.Delivery) string {
 	if delivery == nil {
 		return "none"
 	}
-	return fmt.Sprintf("%d, sent at %s, %s", delivery.Send.Sequence, formatTime(delivery.Send.Time), describeDelivery(delivery))
+	return fmt.Sprintf("%d, sent at %s, %s", delivery.Send.Sequence, formatTime(delivery.Send.Time),
+		describeDelivery(delivery))
 }
 
 // involvesHost reports whether match is true for the source host or for a destination host.
@@ -120,9 +122,11 @@ func (p *lostPacket) involvesHost(match func(host uint32) bool) bool {
 		slices.ContainsFunc(p.receivers, func(receiver *portState) bool { return match(receiver.host) })
 }
 
-// wasOnDirectPath reports whether the packets immediately before and after arrived directly at one VM, so that no gateway was involved.
+// wasOnDirectPath reports whether the packets immediately before and after arrived directly at one VM,
+// so that no gateway was involved.
 func (p *lostPacket) wasOnDirectPath() bool {
-	return p.previous != nil && p.next != nil && p.previous.Path == history.PathDirect && p.next.Path == history.PathDirect &&
+	return p.previous != nil && p.next != nil && p.previous.Path == history.PathDirect &&
+		p.next.Path == history.PathDirect &&
 		p.previous.Receiver == p.next.Receiver && p.next.Send.Time-p.previous.Send.Time <= transitionWindow/10
 }
 

@@ -16,7 +16,8 @@ import (
 const (
 	bucketCount    = 1024
 	maxChunkLength = 256
-	// bytesPerPass bounds memory: the packets of a larger history are read in several passes, each for a part of the flows.
+	// bytesPerPass bounds memory: the packets of a larger history are read in several passes, each for a
+	// part of the flows.
 	bytesPerPass = 384 << 20
 )
 
@@ -214,6 +215,7 @@ func compareSends(a, b *history.Send) int {
 	case b.Reply && !a.Reply:
 		return -1
 	default:
-		return cmp.Or(cmp.Compare(a.Hop, b.Hop), cmp.Compare(a.Time, b.Time), cmp.Compare(a.Sender.PortID, b.Sender.PortID))
+		return cmp.Or(cmp.Compare(a.Hop, b.Hop), cmp.Compare(a.Time, b.Time),
+			cmp.Compare(a.Sender.PortID, b.Sender.PortID))
 	}
 }

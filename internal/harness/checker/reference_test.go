@@ -20,9 +20,12 @@ func drawChange(t *rapid.T, model *replayer, version uint64) change {
 		if model.ports[name] == nil {
 			return createPort(name, history.Endpoint{PortID: version, Host: 1}, fmt.Sprint("10.0.0.", name[0]))
 		}
-		return rapid.SampledFrom([]change{deletePort(name), movePort(name, "host-1"), movePort(name, "host-2")}).Draw(t, "port change")
+		return rapid.SampledFrom([]change{
+			deletePort(name), movePort(name, "host-1"), movePort(name, "host-2"),
+		}).Draw(t, "port change")
 	case 1:
-		prefix, nextHop := rapid.SampledFrom([]string{"0.0.0.0/0", "192.0.2.0/24"}).Draw(t, "prefix"), portName.Draw(t, "next hop")
+		prefix := rapid.SampledFrom([]string{"0.0.0.0/0", "192.0.2.0/24"}).Draw(t, "prefix")
+		nextHop := portName.Draw(t, "next hop")
 		if model.routes[prefix] != nil {
 			return change{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: prefix}}}}
 		}
@@ -39,7 +42,8 @@ func drawChange(t *rapid.T, model *replayer, version uint64) change {
 			Name: name, Priority: new(rapid.Uint32Range(0, 2).Draw(t, "priority")),
 			Direction:  rapid.SampledFrom([]string{"ingress", "egress"}).Draw(t, "direction"),
 			Action:     rapid.SampledFrom([]string{"allow", "deny"}).Draw(t, "action"),
-			RemoteTags: rapid.SliceOfN(portName, 0, 1).Draw(t, "remote tags"), TargetTags: rapid.SliceOfN(portName, 0, 1).Draw(t, "target tags"),
+			RemoteTags: rapid.SliceOfN(portName, 0, 1).Draw(t, "remote tags"),
+			TargetTags: rapid.SliceOfN(portName, 0, 1).Draw(t, "target tags"),
 		})
 	}
 }
@@ -55,8 +59,12 @@ func TestVerdictHoldsThroughoutItsLifetime(t *testing.T) {
 		require.NoError(t, model.createTenant(&fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}))
 		require.NoError(t, model.applyWrite(buildWrite(acme, 1, 0, createPort("web", web, "10.0.0.10"))))
 		q := &question{
-			senderPortID: web.PortID, senderHost: web.Host, source: netip.MustParseAddr("10.0.0.10"), isReply: rapid.Bool().Draw(t, "reply"),
-			destination: netip.MustParseAddr(rapid.SampledFrom([]string{"10.0.0.97", "192.0.2.1"}).Draw(t, "destination")),
+			senderPortID: web.PortID,
+			senderHost:   web.Host,
+			source:       netip.MustParseAddr("10.0.0.10"),
+			isReply:      rapid.Bool().Draw(t, "reply"),
+			destination: netip.MustParseAddr(rapid.SampledFrom([]string{"10.0.0.97", "192.0.2.1"}).Draw(t,
+				"destination")),
 		}
 		expected := map[uint64]*portState{}
 		for version := uint64(2); version <= versionCount; version++ {
@@ -75,21 +83,29 @@ func TestVerdictHoldsThroughoutItsLifetime(t *testing.T) {
 
 func TestFirewallSemantics(t *testing.T) {
 	allow := func(rule *fathomv1.FirewallRule) []*fathomv1.FirewallRule {
-		rule.Direction, rule.Action = "ingress", "allow"
+		rule.Direction = "ingress"
+		rule.Action = "allow"
 		return []*fathomv1.FirewallRule{rule}
 	}
 	withDeny := func(direction string, priority uint32) []*fathomv1.FirewallRule {
-		return append(allow(&fathomv1.FirewallRule{}), &fathomv1.FirewallRule{Name: "deny", Direction: direction, Action: " DENY ", Priority: &priority})
+		return append(allow(&fathomv1.FirewallRule{}), &fathomv1.FirewallRule{
+			Name:      "deny",
+			Direction: direction,
+			Action:    " DENY ",
+			Priority:  &priority,
+		})
 	}
 	tests := map[string]struct {
 		rules    []*fathomv1.FirewallRule
 		expected bool
 	}{
-		"implied deny":           {nil, false},
-		"port in range":          {allow(&fathomv1.FirewallRule{Protocol: "UDP", Ports: []string{"1", "50-53"}}), true},
-		"port outside range":     {allow(&fathomv1.FirewallRule{Protocol: "17", Ports: []string{"54-60"}}), false},
-		"other protocol":         {allow(&fathomv1.FirewallRule{Protocol: "tcp"}), false},
-		"remote prefix or tag":   {allow(&fathomv1.FirewallRule{RemotePrefixes: []string{"10.9.0.0/16"}, RemoteTags: []string{"web"}}), true},
+		"implied deny":       {nil, false},
+		"port in range":      {allow(&fathomv1.FirewallRule{Protocol: "UDP", Ports: []string{"1", "50-53"}}), true},
+		"port outside range": {allow(&fathomv1.FirewallRule{Protocol: "17", Ports: []string{"54-60"}}), false},
+		"other protocol":     {allow(&fathomv1.FirewallRule{Protocol: "tcp"}), false},
+		"remote prefix or tag": {
+			allow(&fathomv1.FirewallRule{RemotePrefixes: []string{"10.9.0.0/16"}, RemoteTags: []string{"web"}}), true,
+		},
 		"other remote prefix":    {allow(&fathomv1.FirewallRule{RemotePrefixes: []string{"10.0.0.11/32"}}), false},
 		"other target":           {allow(&fathomv1.FirewallRule{TargetTags: []string{"web"}}), false},
 		"deny wins a tie":        {withDeny("ingress", defaultPriority), false},

@@ -33,8 +33,11 @@ func newReplayer(t *tenant, featureVersion uint32) *replayer {
 	t.owners = map[netip.Addr][]*portState{}
 	return &replayer{
 		featureVersion: featureVersion,
-		tenant:         t, ports: map[string]*portState{}, subnets: map[string]*subnetState{},
-		rules: map[string]*ruleState{}, routes: map[string]*routeState{},
+		tenant:         t,
+		ports:          map[string]*portState{},
+		subnets:        map[string]*subnetState{},
+		rules:          map[string]*ruleState{},
+		routes:         map[string]*routeState{},
 	}
 }
 
@@ -211,8 +214,13 @@ func (r *replayer) createPort(request *fathomv1.CreatePort, result *fathomv1.Por
 		return fmt.Errorf("port ID %d was issued before", result.GetId())
 	}
 	return r.addPort(portState{
-		id: result.GetId(), name: strings.TrimSpace(request.Name), addresses: addresses, tags: normalizeTags(request.Tags),
-		forwarding: request.IpForwarding, host: parseHostName(request.Host), boundVersion: r.version,
+		id:           result.GetId(),
+		name:         strings.TrimSpace(request.Name),
+		addresses:    addresses,
+		tags:         normalizeTags(request.Tags),
+		forwarding:   request.IpForwarding,
+		host:         parseHostName(request.Host),
+		boundVersion: r.version,
 	})
 }
 

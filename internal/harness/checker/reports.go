@@ -16,7 +16,8 @@ const (
 	promisedReportLatency = int64(2 * time.Second)
 	// reportDeadline is the time after which a missing report at the end of the history is a violation.
 	reportDeadline = int64(5 * time.Second)
-	// A version is measured on up to maxSampledHostCount hosts; on fewer, but at least one, in a tenant that would exceed maxTenantSampleCount.
+	// A version is measured on up to maxSampledHostCount hosts; on fewer, but at least one, in a tenant
+	// that would exceed maxTenantSampleCount.
 	maxSampledHostCount  = 32
 	maxTenantSampleCount = 50_000
 	// maxDrawnHostCount bounds the search for reachable hosts, which would otherwise cost versions times hosts
@@ -72,7 +73,8 @@ func (c *checker) verifyReports() error {
 	})
 }
 
-// readReports builds the timelines of one source, and checks that each report is monotonic and names an existing version.
+// readReports builds the timelines of one source, and checks that each report is monotonic and names
+// an existing version.
 func (c *checker) readReports(origin *source, findings *tally) error {
 	origin.reports = map[uint64]map[uint32]*reportTimeline{}
 	// The rows of a table are sorted by tenant, so these rarely change.
@@ -190,7 +192,8 @@ func (c *checker) verifyFinalReport(t *tenant, interval residence, findings *tal
 	}
 	findings.addViolation(PromiseReports, origin.endTime, func() string {
 		return fmt.Sprintf("host-%d has a port of tenant %d since version %d, and never reported version %d, acknowledged at %s; its last report is version %d at %s",
-			interval.host, t.id, interval.from, expected, formatTime(t.commits[expected-1].returnTime), last.version, formatTime(last.time))
+			interval.host, t.id, interval.from, expected, formatTime(t.commits[expected-1].returnTime), last.version,
+			formatTime(last.time))
 	})
 }
 
@@ -231,7 +234,8 @@ func (c *checker) measureReportLatencies(t *tenant, residences []residence) {
 }
 
 // measureReportLatency returns the time from dueTime to the host's first report
-// of version. The pair does not count if the host is unreachable, left the tenant first, or was not recorded for long enough.
+// of version. The pair does not count if the host is unreachable, left the tenant first, or was not
+// recorded for long enough.
 func (c *checker) measureReportLatency(
 	tenantID uint64, interval residence, version uint64, dueTime int64,
 ) (latency time.Duration, counts bool) {

@@ -142,7 +142,9 @@ func (s *source) getClockError(converted int64) int64 {
 	if len(s.samples) == 0 {
 		return 0
 	}
-	before, after := s.findSamples(sort.Search(len(s.samples), func(i int) bool { return s.samples[i].Time > converted }))
+	before, after := s.findSamples(sort.Search(len(s.samples), func(i int) bool {
+		return s.samples[i].Time > converted
+	}))
 	return max(before.Error, after.Error) + max(after.Offset-before.Offset, before.Offset-after.Offset)
 }
 

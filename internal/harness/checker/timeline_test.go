@@ -11,7 +11,8 @@ func TestTimelineSearchEqualsLinearSearch(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var timeline reportTimeline
 		var expectedBefore, expectedFirst report
-		time, version := rapid.Int64Range(0, 20_000).Draw(t, "time"), rapid.Uint64Range(1, 200).Draw(t, "version")
+		time := rapid.Int64Range(0, 20_000).Draw(t, "time")
+		version := rapid.Uint64Range(1, 200).Draw(t, "version")
 		next := report{1, 1}
 		for range rapid.IntRange(0, 4*reportsPerBlock).Draw(t, "count") {
 			next.time += rapid.Int64Range(0, 500).Draw(t, "timeDelta")

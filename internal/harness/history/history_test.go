@@ -36,11 +36,22 @@ func generateRecords(count int) (all records) {
 	generateEndpoint := func() Endpoint { return Endpoint{random.Uint64(), random.Uint64(), random.Uint32()} }
 	for index := range count {
 		now := 1_800_000_000_000_000_000 + int64(index)*nanosecondsPerUnit
-		send := Send{FlowID: random.Uint64N(50), Time: now, Sender: generateEndpoint(), Sequence: random.Uint32(), Reply: index%2 == 0, Hop: uint8(index)}
+		send := Send{
+			FlowID:   random.Uint64N(50),
+			Time:     now,
+			Sender:   generateEndpoint(),
+			Sequence: random.Uint32(),
+			Reply:    index%2 == 0,
+			Hop:      uint8(index),
+		}
 		send.Refused = index%3 == 0
-		all.reports = append(all.reports, Report{now, random.Uint64N(50), random.Uint64(), random.Uint32(), index%3 == 0})
+		all.reports = append(all.reports, Report{
+			now, random.Uint64N(50), random.Uint64(), random.Uint32(), index%3 == 0,
+		})
 		all.sends = append(all.sends, send)
-		all.deliveries = append(all.deliveries, Delivery{send, now - 5*nanosecondsPerUnit, generateEndpoint(), Path(index % 2)})
+		all.deliveries = append(all.deliveries, Delivery{
+			send, now - 5*nanosecondsPerUnit, generateEndpoint(), Path(index % 2),
+		})
 	}
 	all.requestIDs = []string{"first", "second"}
 	return all
@@ -75,7 +86,9 @@ func TestRoundTripKeepsOrderWithinTenantAndFlow(t *testing.T) {
 	for _, all := range []records{expected, actual} {
 		slices.SortStableFunc(all.reports, func(a, b Report) int { return cmp.Compare(a.TenantID, b.TenantID) })
 		slices.SortStableFunc(all.sends, func(a, b Send) int { return cmp.Compare(a.FlowID, b.FlowID) })
-		slices.SortStableFunc(all.deliveries, func(a, b Delivery) int { return cmp.Compare(a.Send.FlowID, b.Send.FlowID) })
+		slices.SortStableFunc(all.deliveries, func(a, b Delivery) int {
+			return cmp.Compare(a.Send.FlowID, b.Send.FlowID)
+		})
 	}
 	require.Equal(t, expected.requestIDs, actual.requestIDs)
 	require.True(t, slices.Equal(expected.reports, actual.reports))

@@ -183,7 +183,8 @@ func readBlocks(path string, read func(*blockReader) error) (err error) {
 	reader := blockReaders.Get().(*blockReader)
 	defer blockReaders.Put(reader)
 	if reader.decoder == nil {
-		reader.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBlockSize))
+		reader.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
+			zstd.WithDecoderMaxMemory(maxBlockSize))
 		if err != nil {
 			return err
 		}

@@ -108,7 +108,8 @@ func GetDestination(first netip.Addr, destinationCount, sequence uint32) netip.A
 // MaxFlowDuration is the duration of a flow that has no limit.
 const MaxFlowDuration = 365 * 24 * time.Hour
 
-// GetDueTime returns the due time of the packet of flow with the given sequence number, or false if the flow ends before it.
+// GetDueTime returns the due time of the packet of flow with the given sequence number, or false if
+// the flow ends before it.
 func GetDueTime(flow *simv1.Flow, sequence uint32) (int64, bool) {
 	if sequence >= cmp.Or(flow.PacketCount, math.MaxUint32) {
 		return 0, false

@@ -29,10 +29,13 @@ type tableCodec[Record any] struct {
 }
 
 var reportCodec = tableCodec[Report]{
-	kind: blockReports, columnCount: 5,
-	getSortKey: func(r *Report) uint64 { return r.TenantID },
+	kind:        blockReports,
+	columnCount: 5,
+	getSortKey:  func(r *Report) uint64 { return r.TenantID },
 	toRow: func(r *Report, out *row) {
-		*out = row{int64(r.TenantID), int64(r.Version), r.Time / nanosecondsPerUnit, int64(r.Host), encodeBool(r.Initial)}
+		*out = row{
+			int64(r.TenantID), int64(r.Version), r.Time / nanosecondsPerUnit, int64(r.Host), encodeBool(r.Initial),
+		}
 	},
 	fromRow: func(r *row) Report {
 		return Report{
@@ -46,15 +49,17 @@ var reportCodec = tableCodec[Report]{
 }
 
 var sendCodec = tableCodec[Send]{
-	kind: blockSends, columnCount: 7,
-	getSortKey: func(s *Send) uint64 { return s.FlowID },
-	toRow:      encodeSend,
-	fromRow:    decodeSend,
+	kind:        blockSends,
+	columnCount: 7,
+	getSortKey:  func(s *Send) uint64 { return s.FlowID },
+	toRow:       encodeSend,
+	fromRow:     decodeSend,
 }
 
 var deliveryCodec = tableCodec[Delivery]{
-	kind: blockDeliveries, columnCount: 12,
-	getSortKey: func(d *Delivery) uint64 { return d.Send.FlowID },
+	kind:        blockDeliveries,
+	columnCount: 12,
+	getSortKey:  func(d *Delivery) uint64 { return d.Send.FlowID },
 	toRow: func(d *Delivery, out *row) {
 		encodeSend(&d.Send, out)
 		out[7] = d.Time/nanosecondsPerUnit - out[2]
@@ -65,7 +70,9 @@ var deliveryCodec = tableCodec[Delivery]{
 	},
 	fromRow: func(r *row) Delivery {
 		return Delivery{
-			Send: decodeSend(r), Time: (r[2] + r[7]) * nanosecondsPerUnit, Path: Path(r[11]),
+			Send:     decodeSend(r),
+			Time:     (r[2] + r[7]) * nanosecondsPerUnit,
+			Path:     Path(r[11]),
 			Receiver: Endpoint{TenantID: uint64(r[8] ^ r[4]), PortID: uint64(r[9]), Host: uint32(r[10])},
 		}
 	},
@@ -81,9 +88,13 @@ func encodeSend(s *Send, out *row) {
 
 func decodeSend(r *row) Send {
 	return Send{
-		FlowID: uint64(r[0]), Sequence: uint32(r[1]), Time: r[2] * nanosecondsPerUnit, Reply: r[3]&1 != 0, Hop: uint8(r[3] >> 1),
-		Refused: r[3]>>refusedBit&1 != 0,
-		Sender:  Endpoint{TenantID: uint64(r[4]), PortID: uint64(r[5]), Host: uint32(r[6])},
+		FlowID:   uint64(r[0]),
+		Sequence: uint32(r[1]),
+		Time:     r[2] * nanosecondsPerUnit,
+		Reply:    r[3]&1 != 0,
+		Hop:      uint8(r[3] >> 1),
+		Refused:  r[3]>>refusedBit&1 != 0,
+		Sender:   Endpoint{TenantID: uint64(r[4]), PortID: uint64(r[5]), Host: uint32(r[6])},
 	}
 }
 

@@ -61,17 +61,23 @@ func startFixture(t *testing.T) *fixture {
 	trust, err := auth.ParseTrust([]byte(f.api.Config().CACertificate))
 	require.NoError(t, err)
 	address := f.cluster.ListByRole(inventory.Simhost)[0].Address.String()
-	f.simulator, f.stranger = simclient.New(address, trust, f.api.Config().Token), simclient.New(address, trust, "other-token")
+	f.simulator = simclient.New(address, trust, f.api.Config().Token)
+	f.stranger = simclient.New(address, trust, "other-token")
 	f.driver, err = history.Create(f.directory, &simv1.Header{Source: "driver"})
 	require.NoError(t, err)
 
 	f.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24", "fd00::/64"}}}})
 	for host := 1; host <= 4; host++ {
-		request := &fathomv1.CreatePort{Name: fmt.Sprint("port-", host), Host: fmt.Sprint("host-", host), IpForwarding: host == 4}
+		request := &fathomv1.CreatePort{
+			Name:         fmt.Sprint("port-", host),
+			Host:         fmt.Sprint("host-", host),
+			IpForwarding: host == 4,
+		}
 		f.ports[host] = f.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: request}}).Results[0].GetPort()
 	}
 	route := &fathomv1.Route{Name: "default", Prefix: "0.0.0.0/0", NextHop: "port-4"}
-	f.waitForReports(f.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}}).Version, 1, 2, 3, 4)
+	f.waitForReports(f.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}}).Version, 1,
+		2, 3, 4)
 	_, err = f.simulator.StartRecording(t.Context(), &simv1.StartRecordingRequest{Source: sourceName})
 	require.NoError(t, err)
 	return f
@@ -90,7 +96,13 @@ func (f *fixture) write(operations ...*fathomv1.Operation) *fathomv1.WriteRespon
 
 // writeVersion makes a change that affects no flow, and returns its version.
 func (f *fixture) writeVersion() uint64 {
-	rule := &fathomv1.FirewallRule{Name: "rule-" + client.NewRequestID(), Direction: "ingress", Action: "deny", Protocol: "tcp", Ports: []string{"22"}}
+	rule := &fathomv1.FirewallRule{
+		Name:      "rule-" + client.NewRequestID(),
+		Direction: "ingress",
+		Action:    "deny",
+		Protocol:  "tcp",
+		Ports:     []string{"22"},
+	}
 	return f.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}).Version
 }
 
@@ -104,12 +116,20 @@ func (f *fixture) getReportedVersion(host uint32) uint64 {
 
 func (f *fixture) waitForReports(version uint64, hosts ...uint32) {
 	for _, host := range hosts {
-		require.Eventually(f, func() bool { return f.getReportedVersion(host) >= version }, waitTimeout, pollInterval, "host-%d, version %d", host, version)
+		require.Eventually(f, func() bool {
+			return f.getReportedVersion(host) >= version
+		}, waitTimeout, pollInterval, "host-%d, version %d", host, version)
 	}
 }
 
 func (f *fixture) newFlow(host uint32, destination string) *simv1.Flow {
-	return &simv1.Flow{Host: host, PortId: f.ports[host].Id, DestinationAddress: destination, PacketsPerSecond: 100, PacketCount: 5}
+	return &simv1.Flow{
+		Host:               host,
+		PortId:             f.ports[host].Id,
+		DestinationAddress: destination,
+		PacketsPerSecond:   100,
+		PacketCount:        5,
+	}
 }
 
 func (f *fixture) ping(flow *simv1.Flow, replyTimeout time.Duration) *simv1.PingResponse {
@@ -119,7 +139,8 @@ func (f *fixture) ping(flow *simv1.Flow, replyTimeout time.Duration) *simv1.Ping
 }
 
 func (f *fixture) requireReplies(flow *simv1.Flow, replier *fathomv1.Port) {
-	require.Equal(f, map[uint64]uint32{replier.Id: flow.PacketCount}, f.ping(flow, waitTimeout).RepliesByPortId, "%v", flow)
+	require.Equal(f, map[uint64]uint32{replier.Id: flow.PacketCount}, f.ping(flow, waitTimeout).RepliesByPortId, "%v",
+		flow)
 }
 
 func (f *fixture) setFault(host uint32, fault *simv1.HostFault) {
@@ -128,7 +149,9 @@ func (f *fixture) setFault(host uint32, fault *simv1.HostFault) {
 }
 
 func (f *fixture) checkProtocolsAndPaths() {
-	for _, protocol := range []simv1.Protocol{simv1.Protocol_PROTOCOL_ICMP, simv1.Protocol_PROTOCOL_UDP, simv1.Protocol_PROTOCOL_TCP} {
+	for _, protocol := range []simv1.Protocol{
+		simv1.Protocol_PROTOCOL_ICMP, simv1.Protocol_PROTOCOL_UDP, simv1.Protocol_PROTOCOL_TCP,
+	} {
 		for _, address := range f.ports[2].Addresses {
 			flow := f.newFlow(1, address)
 			flow.Protocol = protocol
@@ -138,7 +161,8 @@ func (f *fixture) checkProtocolsAndPaths() {
 	f.requireReplies(f.newFlow(1, "192.0.2.1"), f.ports[4])
 
 	heavy := f.newFlow(1, f.ports[3].Addresses[0])
-	heavy.Size, heavy.PacketCount = 1200, 50
+	heavy.Size = 1200
+	heavy.PacketCount = 50
 	require.Eventually(f, func() bool { return f.ping(heavy, waitTimeout).ViaDirect > 0 }, waitTimeout, pollInterval)
 }
 
@@ -188,8 +212,17 @@ func (f *fixture) checkHostFaults() {
 
 // checkRestartWithoutControlPlane leaves the controller and the frontend stopped.
 func (f *fixture) checkRestartWithoutControlPlane() {
-	f.driver.AddFault(&simv1.Fault{Kind: simv1.FaultKind_FAULT_KIND_KILL, Role: simv1.Role_ROLE_CONTROLLER, StartTime: history.Now()})
-	kill := &simv1.Fault{Kind: simv1.FaultKind_FAULT_KIND_KILL, Role: simv1.Role_ROLE_SIMHOST, Targets: []string{sourceName}, StartTime: history.Now()}
+	f.driver.AddFault(&simv1.Fault{
+		Kind:      simv1.FaultKind_FAULT_KIND_KILL,
+		Role:      simv1.Role_ROLE_CONTROLLER,
+		StartTime: history.Now(),
+	})
+	kill := &simv1.Fault{
+		Kind:      simv1.FaultKind_FAULT_KIND_KILL,
+		Role:      simv1.Role_ROLE_SIMHOST,
+		Targets:   []string{sourceName},
+		StartTime: history.Now(),
+	}
 	require.NoError(f, f.cluster.Kill("controller-1", "frontend-1", sourceName))
 	require.NoError(f, f.cluster.Start(sourceName))
 	ctx, cancel := context.WithTimeout(f.Context(), waitTimeout)

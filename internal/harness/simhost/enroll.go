@@ -46,7 +46,9 @@ type enrolledHost struct {
 
 // enrollHosts returns the configured hosts in order, from directory or newly
 // enrolled. It calls the API only for hosts that have no saved certificate.
-func enrollHosts(ctx context.Context, config *Config, directory string) (hosts []enrolledHost, enrolledCount int, err error) {
+func enrollHosts(
+	ctx context.Context, config *Config, directory string,
+) (hosts []enrolledHost, enrolledCount int, err error) {
 	batches, err := loadBatches(directory)
 	if err != nil {
 		return nil, 0, err
@@ -125,8 +127,9 @@ func prepareMissingHosts(config *Config, saved []*enrollmentBatch) ([]*enrollmen
 	var missing []enrolledHost
 	for index := range config.HostCount {
 		entry := enrolledHost{
-			Number:          config.FirstHost + index,
-			UnderlayAddress: netip.AddrPortFrom(config.UnderlayAddress.Addr(), config.UnderlayAddress.Port()+uint16(index)),
+			Number: config.FirstHost + index,
+			UnderlayAddress: netip.AddrPortFrom(config.UnderlayAddress.Addr(),
+				config.UnderlayAddress.Port()+uint16(index)),
 		}
 		if address, isSaved := addresses[entry.Number]; isSaved {
 			if address != entry.UnderlayAddress {
@@ -159,7 +162,9 @@ func (b *enrollmentBatch) enroll(ctx context.Context, api *client.Client, direct
 	request := &fathomv1.EnrollHostsRequest{RequestId: b.RequestID}
 	for _, entry := range b.Hosts {
 		request.Hosts = append(request.Hosts, &fathomv1.HostEnrollment{
-			Name: "host-" + strconv.Itoa(int(entry.Number)), UnderlayAddress: entry.UnderlayAddress.String(), PublicKey: entry.PublicKey,
+			Name:            "host-" + strconv.Itoa(int(entry.Number)),
+			UnderlayAddress: entry.UnderlayAddress.String(),
+			PublicKey:       entry.PublicKey,
 		})
 	}
 	response, err := backoff.Retry(ctx, func() (*fathomv1.EnrollHostsResponse, error) {

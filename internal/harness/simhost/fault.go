@@ -123,8 +123,13 @@ func (h *simulatedHost) listFaultIntervals(fault *simv1.HostFault) []*simv1.Faul
 	for _, effect := range effects {
 		if effect.active {
 			intervals = append(intervals, &simv1.Fault{
-				Kind: effect.kind, Plane: effect.plane, Role: simv1.Role_ROLE_HOST, Hosts: []uint32{h.number},
-				StartTime: history.Now(), SnapshotTime: h.faults.snapshot.Time, Delay: fault.Delay,
+				Kind:         effect.kind,
+				Plane:        effect.plane,
+				Role:         simv1.Role_ROLE_HOST,
+				Hosts:        []uint32{h.number},
+				StartTime:    history.Now(),
+				SnapshotTime: h.faults.snapshot.Time,
+				Delay:        fault.Delay,
 			})
 		}
 	}

@@ -204,7 +204,8 @@ func (f *flow) appendPacket(buffer []byte, sequence uint32, payload []byte) []by
 		uint16(definition.DestinationPort))
 	switch definition.Protocol {
 	case simv1.Protocol_PROTOCOL_ICMP:
-		return packet.AppendEchoRequest(buffer, source.Addr(), destination.Addr(), source.Port(), uint16(sequence), payload)
+		return packet.AppendEchoRequest(buffer, source.Addr(), destination.Addr(), source.Port(), uint16(sequence),
+			payload)
 	case simv1.Protocol_PROTOCOL_TCP:
 		return packet.AppendTCP(buffer, source, destination, f.getTCPFlags(sequence), payload)
 	default:

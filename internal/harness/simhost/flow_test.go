@@ -21,11 +21,18 @@ func TestDueTimesFollowRatePeriodsAndLimits(t *testing.T) {
 	}{
 		"packet count": {&simv1.Flow{PacketCount: 3}, []int64{0, 10, 20}},
 		"duration":     {&simv1.Flow{Duration: 20 * millisecond}, []int64{0, 10}},
-		"on and off":   {&simv1.Flow{Duration: 205 * millisecond, OnPeriod: 20 * millisecond, OffPeriod: 80 * millisecond}, []int64{0, 10, 100, 110, 200}},
+		"on and off": {
+			&simv1.Flow{
+				Duration:  205 * millisecond,
+				OnPeriod:  20 * millisecond,
+				OffPeriod: 80 * millisecond,
+			}, []int64{0, 10, 100, 110, 200},
+		},
 	}
 	for name, test := range tests {
 		t.Run(name, func(t *testing.T) {
-			test.definition.DestinationAddress, test.definition.PacketsPerSecond = "10.0.0.1", 100
+			test.definition.DestinationAddress = "10.0.0.1"
+			test.definition.PacketsPerSecond = 100
 			f, err := newFlow(test.definition, nil, 1000*millisecond)
 			require.NoError(t, err)
 			var actual []int64
@@ -45,8 +52,11 @@ func TestInvalidFlowIsRefused(t *testing.T) {
 		"packets_per_second NaN":                func(f *simv1.Flow) { f.PacketsPerSecond = math.NaN() },
 		"size 9000":                             func(f *simv1.Flow) { f.Size = 9000 },
 		"destination_port 65536":                func(f *simv1.Flow) { f.DestinationPort = 65536 },
-		"destination_port 53":                   func(f *simv1.Flow) { f.Protocol, f.DestinationPort = simv1.Protocol_PROTOCOL_ICMP, 53 },
-		"duration -1":                           func(f *simv1.Flow) { f.Duration = -1 },
+		"destination_port 53": func(f *simv1.Flow) {
+			f.Protocol = simv1.Protocol_PROTOCOL_ICMP
+			f.DestinationPort = 53
+		},
+		"duration -1": func(f *simv1.Flow) { f.Duration = -1 },
 	} {
 		definition := &simv1.Flow{DestinationAddress: "10.0.0.1", PacketsPerSecond: 1}
 		modify(definition)
@@ -59,9 +69,17 @@ func TestPacketAndEchoHaveTheRequestedSizeAndTheMarker(t *testing.T) {
 	expected := marker{flags: flagEcho, send: history.Send{
 		FlowID: 1, Time: 2, Sender: history.Endpoint{TenantID: 3, PortID: 4, Host: 5}, Sequence: 6, Reply: true, Hop: 7,
 	}}
-	for _, protocol := range []simv1.Protocol{simv1.Protocol_PROTOCOL_UDP, simv1.Protocol_PROTOCOL_ICMP, simv1.Protocol_PROTOCOL_TCP} {
+	for _, protocol := range []simv1.Protocol{
+		simv1.Protocol_PROTOCOL_UDP, simv1.Protocol_PROTOCOL_ICMP, simv1.Protocol_PROTOCOL_TCP,
+	} {
 		for source, destination := range map[string]string{"10.0.0.1": "10.0.0.2", "fd00::1": "fd00::2"} {
-			f, err := newFlow(&simv1.Flow{SourceAddress: source, DestinationAddress: destination, Protocol: protocol, Size: 300, PacketsPerSecond: 1}, nil, 1)
+			f, err := newFlow(&simv1.Flow{
+				SourceAddress:      source,
+				DestinationAddress: destination,
+				Protocol:           protocol,
+				Size:               300,
+				PacketsPerSecond:   1,
+			}, nil, 1)
 			require.NoError(t, err)
 			payload := make([]byte, f.payloadLength)
 			expected.encode(payload)
@@ -83,7 +101,11 @@ func TestPacketAndEchoHaveTheRequestedSizeAndTheMarker(t *testing.T) {
 
 func TestTCPFlowOpensAndClosesItsConnection(t *testing.T) {
 	definition := &simv1.Flow{
-		DestinationAddress: "10.0.0.2", Protocol: simv1.Protocol_PROTOCOL_TCP, Echo: true, PacketsPerSecond: 1, PacketCount: 4,
+		DestinationAddress: "10.0.0.2",
+		Protocol:           simv1.Protocol_PROTOCOL_TCP,
+		Echo:               true,
+		PacketsPerSecond:   1,
+		PacketCount:        4,
 	}
 	f, err := newFlow(definition, nil, 1)
 	require.NoError(t, err)

@@ -110,7 +110,12 @@ func (h *simulatedHost) recordVersions(versions []core.TenantVersion) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, entry := range versions {
-		reports = append(reports, history.Report{Time: now, TenantID: entry.TenantID, Version: entry.Version, Host: h.number})
+		reports = append(reports, history.Report{
+			Time:     now,
+			TenantID: entry.TenantID,
+			Version:  entry.Version,
+			Host:     h.number,
+		})
 		if tenant := h.tenants.Find(entry.TenantID); tenant != nil {
 			tenant.reportedVersion = entry.Version
 		}
@@ -134,7 +139,10 @@ func (h *simulatedHost) recordInitialVersions(writer *history.Writer) {
 
 func (h *simulatedHost) getStatus(details bool) *simv1.HostStatus {
 	status := &simv1.HostStatus{
-		Host: h.number, HostId: h.id, Connected: h.connected.Load(), Fault: h.faults.current.Load(),
+		Host:            h.number,
+		HostId:          h.id,
+		Connected:       h.connected.Load(),
+		Fault:           h.faults.current.Load(),
 		DirectRuleCount: uint32(h.agent.DirectRuleCount()),
 	}
 	h.mutex.Lock()

@@ -38,7 +38,8 @@ func newControlHandler(s *simulator, operatorToken string) http.Handler {
 	expected := []byte("Bearer " + operatorToken)
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if subtle.ConstantTimeCompare([]byte(request.Header.Get("Authorization")), expected) != 1 {
-			err := connect.NewError(connect.CodeUnauthenticated, errors.New("authorization: expected the operator token"))
+			err := connect.NewError(connect.CodeUnauthenticated,
+				errors.New("authorization: expected the operator token"))
 			_ = errorWriter.Write(response, request, err) // The client has disconnected.
 			return
 		}
@@ -132,9 +133,12 @@ func (s service) Ping(ctx context.Context, request *simv1.PingRequest) (*simv1.P
 	return response, nil
 }
 
-func (s service) StartRecording(_ context.Context, request *simv1.StartRecordingRequest) (*simv1.StartRecordingResponse, error) {
+func (s service) StartRecording(
+	_ context.Context, request *simv1.StartRecordingRequest,
+) (*simv1.StartRecordingResponse, error) {
 	if !sourcePattern.MatchString(request.Source) {
-		return nil, newInvalidArgument(fmt.Errorf("source %q: expected 1 to 63 letters, digits, '.', '_' or '-'", request.Source))
+		return nil, newInvalidArgument(fmt.Errorf("source %q: expected 1 to 63 letters, digits, '.', '_' or '-'",
+			request.Source))
 	}
 	return &simv1.StartRecordingResponse{}, s.recorder.startRecording(request.Source)
 }
@@ -163,12 +167,17 @@ func (s service) GetStatus(context.Context, *simv1.GetStatusRequest) (*simv1.Get
 		return nil, err
 	}
 	status := &simv1.GetStatusResponse{
-		FirstHost: s.firstHost, HostCount: uint32(len(s.hosts)), ConnectedHostCount: uint32(s.countConnectedHosts()),
-		FlowCount:       uint64(s.flows.countFlows()),
-		SentPacketCount: s.recorder.sendCount.Load(), DeliveredPacketCount: s.recorder.deliveryCount.Load(),
-		LatePacketCount: s.flows.lateCount.Load(), SkippedPacketCount: s.flows.skippedCount.Load(),
-		ReportCount: s.recorder.reportCount.Load(),
-		CpuSeconds:  usage.CPUTime(), ResidentBytes: uint64(usage.ResidentMemory()),
+		FirstHost:            s.firstHost,
+		HostCount:            uint32(len(s.hosts)),
+		ConnectedHostCount:   uint32(s.countConnectedHosts()),
+		FlowCount:            uint64(s.flows.countFlows()),
+		SentPacketCount:      s.recorder.sendCount.Load(),
+		DeliveredPacketCount: s.recorder.deliveryCount.Load(),
+		LatePacketCount:      s.flows.lateCount.Load(),
+		SkippedPacketCount:   s.flows.skippedCount.Load(),
+		ReportCount:          s.recorder.reportCount.Load(),
+		CpuSeconds:           usage.CPUTime(),
+		ResidentBytes:        uint64(usage.ResidentMemory()),
 	}
 	for _, h := range s.hosts {
 		hostStatus := h.getStatus(false)
@@ -194,7 +203,9 @@ func (s service) ListHosts(_ context.Context, request *simv1.ListHostsRequest) (
 	return response, nil
 }
 
-func (s service) SetHostFault(_ context.Context, request *simv1.SetHostFaultRequest) (*simv1.SetHostFaultResponse, error) {
+func (s service) SetHostFault(
+	_ context.Context, request *simv1.SetHostFaultRequest,
+) (*simv1.SetHostFaultResponse, error) {
 	hosts, err := s.findHosts(request.Hosts)
 	if err != nil {
 		return nil, err
@@ -208,7 +219,9 @@ func (s service) SetHostFault(_ context.Context, request *simv1.SetHostFaultRequ
 	return &simv1.SetHostFaultResponse{}, err
 }
 
-func (s service) SnapshotDisk(_ context.Context, request *simv1.SnapshotDiskRequest) (*simv1.SnapshotDiskResponse, error) {
+func (s service) SnapshotDisk(
+	_ context.Context, request *simv1.SnapshotDiskRequest,
+) (*simv1.SnapshotDiskResponse, error) {
 	hosts, err := s.findHosts(request.Hosts)
 	if err != nil {
 		return nil, err

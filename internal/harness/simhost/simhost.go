@@ -104,7 +104,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	runtime, err := host.NewRuntime(host.RuntimeConfig{
-		DataDirectory: filepath.Join(config.DataDirectory, "state"), PollerCount: getWorkerCount(), PollInterval: time.Millisecond,
+		DataDirectory: filepath.Join(config.DataDirectory, "state"),
+		PollerCount:   getWorkerCount(),
+		PollInterval:  time.Millisecond,
 	})
 	if err != nil {
 		return err
@@ -157,8 +159,11 @@ func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enro
 		limits.ReplyPort = entry.UnderlayAddress.Port()
 	}
 	h.agent, err = runtime.NewHost(host.HostConfig{
-		Credentials: h.credentials, UnderlayAddress: entry.UnderlayAddress, Frontends: config.Frontends,
-		Limits: limits, Observer: h.newObserver(),
+		Credentials:          h.credentials,
+		UnderlayAddress:      entry.UnderlayAddress,
+		Frontends:            config.Frontends,
+		Limits:               limits,
+		Observer:             h.newObserver(),
 		AllowSessionDatagram: h.faults.control.allowDatagram,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			return h.faults.control.dial(ctx, wire.NewDialer(entry.UnderlayAddress.Addr()), address)
@@ -172,7 +177,9 @@ func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enro
 func (s *simulator) serve(ctx context.Context, listener net.Listener, operatorToken string) error {
 	group, ctx := errgroup.WithContext(ctx)
 	server := &http.Server{
-		Handler: newControlHandler(s, operatorToken), TLSConfig: s.hosts[0].credentials.NewAPIServerConfig(), ReadHeaderTimeout: readHeaderTimeout,
+		Handler:           newControlHandler(s, operatorToken),
+		TLSConfig:         s.hosts[0].credentials.NewAPIServerConfig(),
+		ReadHeaderTimeout: readHeaderTimeout,
 	}
 	group.Go(func() error {
 		s.flows.runSchedulers(ctx)
@@ -193,7 +200,8 @@ func (s *simulator) newReadinessCheck(isRestart bool) func() error {
 	var ready atomic.Bool
 	return func() error {
 		connectedCount := s.countConnectedHosts()
-		if connectedCount == len(s.hosts) || (isRestart && history.Now()-s.lastConnectTime.Load() > int64(connectTimeout)) {
+		if connectedCount == len(s.hosts) ||
+			(isRestart && history.Now()-s.lastConnectTime.Load() > int64(connectTimeout)) {
 			ready.Store(true)
 		}
 		if !ready.Load() {

@@ -98,7 +98,9 @@ func (v *vm) transmitAfterAttachment(batch *sendBatch) {
 }
 
 // receiveMarked records a generated packet, and adds its reply or its forwarded copy to batch.
-func (v *vm) receiveMarked(batch *sendBatch, data []byte, info *packet.Info, received marker, path core.Path, now int64) {
+func (v *vm) receiveMarked(
+	batch *sendBatch, data []byte, info *packet.Info, received marker, path core.Path, now int64,
+) {
 	simulator := v.host.simulator
 	delivery := history.Delivery{Send: received.send, Time: now, Receiver: v.identity}
 	if path == core.PathDirect {

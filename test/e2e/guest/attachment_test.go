@@ -18,14 +18,16 @@ func (g *guest) waitForAttachmentState(expected string) {
 
 func TestAttachAndDetach(t *testing.T) {
 	c := startCluster(t, "")
-	h, underlay := c.hosts[0], namespace{t: t}
+	h := c.hosts[0]
+	underlay := namespace{t: t}
 	vm := h.createGuest("acme", 0, 10)
 	vm.waitForAttachmentState("detached")
 	vm.attachNamespace()
 	vm.attachNamespace()
 	vm.waitForAttachmentState("attached")
 	require.Contains(t, vm.run("ip link show eth0"), h.runFathom("agent port %s", vm.portID)["mac"])
-	require.Contains(t, underlay.run("curl -sS --noproxy '*' http://%s/metrics", h.MetricsAddress), `fathom_agent_ports{state="attached"} 1`)
+	require.Contains(t, underlay.run("curl -sS --noproxy '*' http://%s/metrics", h.MetricsAddress),
+		`fathom_agent_ports{state="attached"} 1`)
 
 	h.runFathom("port detach %s", vm.portID)
 	vm.waitForAttachmentState("detached")
@@ -38,7 +40,8 @@ func TestAttachAndDetach(t *testing.T) {
 	defer hypervisor.Close()
 	require.Equal(t, "attached", h.runFathom("port attach %s --tap %s", vm.portID, adopted)["state"])
 	h.runFathom("port detach %s", vm.portID)
-	require.NotContains(t, underlay.run("ip link show %s", adopted), "alias", "an adopted device outlives its attachment")
+	require.NotContains(t, underlay.run("ip link show %s", adopted), "alias",
+		"an adopted device outlives its attachment")
 
 	vm.attachNamespace()
 	vm.waitForAttachmentState("attached")
@@ -48,9 +51,12 @@ func TestAttachAndDetach(t *testing.T) {
 
 func TestRefusedAttachmentChangesNothing(t *testing.T) {
 	c := startCluster(t, "")
-	h, underlay := c.hosts[0], namespace{t: t}
-	attached, free := h.startGuest(10), h.createGuest("acme", 0, 11)
-	usedTAP, addressedTAP := generateName("tap"), generateName("tap")
+	h := c.hosts[0]
+	underlay := namespace{t: t}
+	attached := h.startGuest(10)
+	free := h.createGuest("acme", 0, 11)
+	usedTAP := generateName("tap")
+	addressedTAP := generateName("tap")
 	h.runFathom("port attach 77 --tap %s", usedTAP)
 	underlay.run("ip tuntap add %[1]s mode tap && ip address add 198.51.100.1/32 dev %[1]s", addressedTAP)
 	listDevices := func() (devices []string) {
@@ -89,7 +95,8 @@ func TestRefusedAttachmentChangesNothing(t *testing.T) {
 // TestAttachmentPrecedesBinding has a silent guest with a MAC of its own, as after a live migration.
 func TestAttachmentPrecedesBinding(t *testing.T) {
 	c := startCluster(t, "")
-	peer, vm := c.hosts[0].startGuest(10), c.hosts[1].createGuest("acme", 0, 11)
+	peer := c.hosts[0].startGuest(10)
+	vm := c.hosts[1].createGuest("acme", 0, 11)
 	vm.host = c.hosts[2]
 	vm.run("echo 1 >/proc/sys/net/ipv6/conf/default/disable_ipv6")
 	vm.attachTAP(allTAPOffloads)
@@ -109,7 +116,8 @@ func TestAttachmentPrecedesBinding(t *testing.T) {
 
 func TestAttachmentSurvivesRestart(t *testing.T) {
 	c := startCluster(t, "")
-	client, server := c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)
+	client := c.hosts[0].startGuest(10)
+	server := c.hosts[1].startGuest(11)
 	c.allowOnlyTransfer(server)
 	download := startTransfer(client, server, server.ipv4)
 	download.requireProgress("the start")
@@ -129,14 +137,17 @@ func TestAttachmentSurvivesRestart(t *testing.T) {
 
 func TestRunningAgentUsesRenewedCertificate(t *testing.T) {
 	c := startCluster(t, "")
-	h, underlay := c.hosts[0], namespace{t: t}
+	h := c.hosts[0]
+	underlay := namespace{t: t}
 	getExpiry := func() string {
-		return underlay.run("curl -sS --noproxy '*' http://%s/metrics | grep ^fathom_certificate_expiry", h.MetricsAddress)
+		return underlay.run("curl -sS --noproxy '*' http://%s/metrics | grep ^fathom_certificate_expiry",
+			h.MetricsAddress)
 	}
 	initialExpiry := getExpiry()
 	// Expiry times have a resolution of 1 second, so the first renewal may not change the metric.
 	waitUntil(t, "the agent has loaded a renewed certificate", func() bool {
-		underlay.run("%s certificate renew --credentials %s --config %s", os.Args[0], filepath.Join(c.Directory, h.Name), c.GetClientConfigPath())
+		underlay.run("%s certificate renew --credentials %s --config %s", os.Args[0],
+			filepath.Join(c.Directory, h.Name), c.GetClientConfigPath())
 		return getExpiry() != initialExpiry
 	})
 	require.NoError(t, c.Kill("frontend-1"))

@@ -17,20 +17,23 @@ import (
 func BenchmarkIperf(b *testing.B) {
 	for _, path := range [][2]string{{"gateway", offloadNever}, {"direct", offloadForever}} {
 		for _, variant := range []struct{ streamCount, underlayMTU int }{{1, 1500}, {4, 1500}, {1, 9000}} {
-			b.Run(fmt.Sprintf("%s/streams=%d/mtu=%d", path[0], variant.streamCount, variant.underlayMTU), func(b *testing.B) {
-				c := startClusterWithMTU(b, path[1], variant.underlayMTU)
-				client, server := c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)
-				var byteCount, bitRateSum, retransmissionCount float64
-				for b.Loop() {
-					result := runIperf(client, server, server.ipv4, fmt.Sprint("--time 3 --parallel ", variant.streamCount))
-					bitRateSum += result.Received.BitsPerSecond
-					byteCount += result.Received.Bytes
-					retransmissionCount += result.Sent.Retransmits
-				}
-				b.ReportMetric(bitRateSum/1e9/float64(b.N), "Gbit/s")
-				b.ReportMetric(c.readAgentCPUSeconds()/(byteCount/1e9), "agent-CPU-s/GB")
-				b.ReportMetric(retransmissionCount/float64(b.N), "retransmissions/op")
-			})
+			b.Run(fmt.Sprintf("%s/streams=%d/mtu=%d", path[0], variant.streamCount, variant.underlayMTU),
+				func(b *testing.B) {
+					c := startClusterWithMTU(b, path[1], variant.underlayMTU)
+					client := c.hosts[0].startGuest(10)
+					server := c.hosts[1].startGuest(11)
+					var byteCount, bitRateSum, retransmissionCount float64
+					for b.Loop() {
+						result := runIperf(client, server, server.ipv4,
+							fmt.Sprint("--time 3 --parallel ", variant.streamCount))
+						bitRateSum += result.Received.BitsPerSecond
+						byteCount += result.Received.Bytes
+						retransmissionCount += result.Sent.Retransmits
+					}
+					b.ReportMetric(bitRateSum/1e9/float64(b.N), "Gbit/s")
+					b.ReportMetric(c.readAgentCPUSeconds()/(byteCount/1e9), "agent-CPU-s/GB")
+					b.ReportMetric(retransmissionCount/float64(b.N), "retransmissions/op")
+				})
 		}
 	}
 }
@@ -41,11 +44,14 @@ func BenchmarkPathChange(b *testing.B) {
 	for _, bitRate := range []string{"100M", "1G", "0"} { // 0 is unlimited.
 		b.Run("rate="+bitRate, func(b *testing.B) {
 			c := startCluster(b, offloadNever)
-			client, server := c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)
-			client.startDaemon("iperf3 --client %s --port %d --time 0 --fq-rate %s", server.ipv4, server.startIperfServer(), bitRate)
+			client := c.hosts[0].startGuest(10)
+			server := c.hosts[1].startGuest(11)
+			client.startDaemon("iperf3 --client %s --port %d --time 0 --fq-rate %s", server.ipv4,
+				server.startIperfServer(), bitRate)
 			totals := map[string]int{}
 			addCounters := func(change string, sign int) {
-				sender, receiver := client.readKernelCounters(), server.readKernelCounters()
+				sender := client.readKernelCounters()
+				receiver := server.readKernelCounters()
 				totals["retransmitted/"+change] += sign * sender["TcpRetransSegs"]
 				totals["timeouts/"+change] += sign * sender["TcpExtTCPTimeouts"]
 				totals["reordered/"+change] += sign * receiver["TcpExtTCPOFOQueue"]
@@ -54,7 +60,9 @@ func BenchmarkPathChange(b *testing.B) {
 				for _, step := range [][2]string{{"offload", "adaptive"}, {"return", "off"}} {
 					addCounters(step[0], -1)
 					c.restartFrontend("--offload-policy " + step[1])
-					waitUntil(b, "the path has changed", func() bool { return client.hasDirectPath(server.ipv4) == (step[0] == "offload") })
+					waitUntil(b, "the path has changed", func() bool {
+						return client.hasDirectPath(server.ipv4) == (step[0] == "offload")
+					})
 					time.Sleep(500 * time.Millisecond) // This includes a retransmission timeout.
 					addCounters(step[0], 1)
 				}
@@ -67,7 +75,9 @@ func BenchmarkPathChange(b *testing.B) {
 }
 
 func (c *cluster) restartFrontend(extraFlags string) {
-	frontend := &c.Processes[slices.IndexFunc(c.Processes, func(process inventory.Process) bool { return process.Role == inventory.Frontend })]
+	frontend := &c.Processes[slices.IndexFunc(c.Processes, func(process inventory.Process) bool {
+		return process.Role == inventory.Frontend
+	})]
 	frontend.Arguments = append(frontend.Arguments, strings.Fields(extraFlags)...)
 	require.NoError(c.t, c.Kill(frontend.Name))
 	c.startProcesses(frontend.Name)
@@ -79,7 +89,8 @@ func BenchmarkRestartPause(b *testing.B) {
 	for _, attachmentCount := range []int{1, 100} {
 		b.Run(fmt.Sprint("attachments=", attachmentCount), func(b *testing.B) {
 			c := startCluster(b, "")
-			client, server := c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)
+			client := c.hosts[0].startGuest(10)
+			server := c.hosts[1].startGuest(11)
 			for number := 2; number <= attachmentCount; number++ {
 				server.host.createGuest("acme", 1, number).attachNamespace()
 			}

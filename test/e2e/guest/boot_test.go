@@ -8,7 +8,8 @@ import (
 
 func TestGuestBootsUnderDenyAll(t *testing.T) {
 	c := startCluster(t, "")
-	vm, peer := c.hosts[0].createGuest("acme", 0, 10), c.hosts[1].startGuest(11)
+	vm := c.hosts[0].createGuest("acme", 0, 10)
+	peer := c.hosts[1].startGuest(11)
 	for _, direction := range []string{"ingress", "egress"} {
 		c.runFathom("rule create no-%[1]s --tenant acme --direction %[1]s --action deny --priority 0 --target-tag %s --wait", direction, vm.name)
 	}
@@ -46,7 +47,8 @@ func TestSpoofedPacketsAreDroppedAndCounted(t *testing.T) {
 func TestHostStackIgnoresGuest(t *testing.T) {
 	const hostAddress = "192.0.2.1"
 	c := startCluster(t, "")
-	vm, underlay := c.hosts[0].startGuest(10), namespace{t: t}
+	vm := c.hosts[0].startGuest(10)
+	underlay := namespace{t: t}
 	device := vm.host.getStatus().Ports[0].Device
 	underlay.run("ip address add %s peer %s dev %s", hostAddress, vm.ipv4, device)
 	deviceMAC := underlay.run("ip -brief link show %s | awk '{printf $3}'", device)
@@ -56,6 +58,7 @@ func TestHostStackIgnoresGuest(t *testing.T) {
 	require.NoError(t, c.Kill(vm.host.Name))
 	vm.requireNoPingReply(hostAddress)
 
-	underlay.run("tc qdisc delete dev %s ingress", device) // This shows that only the agent's filter dropped the requests.
+	underlay.run("tc qdisc delete dev %s ingress",
+		device) // This shows that only the agent's filter dropped the requests.
 	vm.requirePing(hostAddress)
 }

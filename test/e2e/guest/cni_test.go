@@ -22,7 +22,8 @@ type cniRuntime struct {
 
 func newCNIRuntime(c *cluster) *cniRuntime {
 	r := &cniRuntime{namespace{t: c.t}, c.t.TempDir()}
-	build := exec.Command("go", "build", "-o", r.directory+"/", "../../../cmd/fathom-cni", "github.com/containernetworking/cni/cnitool")
+	build := exec.Command("go", "build", "-o", r.directory+"/", "../../../cmd/fathom-cni",
+		"github.com/containernetworking/cni/cnitool")
 	output, err := build.CombinedOutput()
 	require.NoError(c.t, err, "%s", output)
 	for _, h := range c.hosts {
@@ -60,8 +61,10 @@ func (r *cniRuntime) requireFailure(action, network string, container namespace,
 func TestCNIPluginConnectsContainers(t *testing.T) {
 	c := startCluster(t, "")
 	r := newCNIRuntime(c)
-	clientNetwork, serverNetwork := c.hosts[0].Name, c.hosts[1].Name
-	client, server := createNamespace(t), createNamespace(t)
+	clientNetwork := c.hosts[0].Name
+	serverNetwork := c.hosts[1].Name
+	client := createNamespace(t)
+	server := createNamespace(t)
 	requirePortCount := func(expected int) {
 		t.Helper()
 		require.EqualValues(t, expected, c.runFathom("tenant get acme")["port_count"])
@@ -70,7 +73,8 @@ func TestCNIPluginConnectsContainers(t *testing.T) {
 	r.runAction("status", clientNetwork, client)
 	r.runAction("add", clientNetwork, client)
 	var result current.Result
-	output := r.run(`CAP_ARGS='{"ips": ["10.0.1.7/24", "fd00::7"]}' %s`, r.buildCommandLine("add", serverNetwork, server))
+	output := r.run(`CAP_ARGS='{"ips": ["10.0.1.7/24", "fd00::7"]}' %s`, r.buildCommandLine("add", serverNetwork,
+		server))
 	require.NoError(t, json.Unmarshal([]byte(output), &result))
 	require.Len(t, result.IPs, 2)
 	require.Len(t, result.Routes, 2)
@@ -115,7 +119,8 @@ func BenchmarkCNI(b *testing.B) {
 				startTime := time.Now()
 				for index, container := range containers {
 					group.Go(func() error {
-						if output, err := r.try("%s", r.buildCommandLine(action, c.hosts[index%len(c.hosts)].Name, container)); err != nil {
+						if output, err := r.try("%s", r.buildCommandLine(action, c.hosts[index%len(c.hosts)].Name,
+							container)); err != nil {
 							return fmt.Errorf("%w: %s", err, output)
 						}
 						return nil

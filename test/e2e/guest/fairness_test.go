@@ -46,7 +46,9 @@ func TestFullReceiveQueueDropsOnlyItsPortsPackets(t *testing.T) {
 	echoCount := server.readKernelCounters()["IcmpInEchos"]
 	client.requireNoPingReply("-s 1300", server.ipv4)
 	require.NoError(t, c.Resume(target.Name))
-	waitUntil(t, "the other tenant's packets arrive", func() bool { return server.readKernelCounters()["IcmpInEchos"] == echoCount+3 })
+	waitUntil(t, "the other tenant's packets arrive", func() bool {
+		return server.readKernelCounters()["IcmpInEchos"] == echoCount+3
+	})
 	waitUntil(t, "the drops name the tenant and the host", func() bool {
 		counters, _ := c.runFathom("drop list --tenant flooder")["counters"].([]any)
 		return slices.ContainsFunc(counters, func(counter any) bool {

@@ -29,7 +29,8 @@ func connect(client, server namespace, address netip.Addr) connection {
 
 func connectInEachFamily(client, server *guest) []connection {
 	return []connection{
-		connect(client.namespace, server.namespace, server.ipv4), connect(client.namespace, server.namespace, server.ipv6),
+		connect(client.namespace, server.namespace, server.ipv4), connect(client.namespace, server.namespace,
+			server.ipv6),
 	}
 }
 
@@ -47,7 +48,8 @@ func requireDownload(t *testing.T, event string, connections ...connection) {
 }
 
 func (c *cluster) allowIngress(name, flags string, target *guest) {
-	c.runFathom("rule create %s --tenant acme --direction ingress --action allow %s --target-tag %s --wait", name, flags, target.name)
+	c.runFathom("rule create %s --tenant acme --direction ingress --action allow %s --target-tag %s --wait", name,
+		flags, target.name)
 }
 
 func (c *cluster) deleteRule(name string) { c.runFathom("rule delete %s --tenant acme --wait", name) }
@@ -90,7 +92,8 @@ func TestDenyRuleEndsConnectionThatWasPickedUpMidStream(t *testing.T) {
 		}
 		useExpectedPath(t, connections)
 		c.runFathom("rule create block --tenant acme --direction ingress --action deny --protocol tcp --ports %d --wait", firewallTestPort)
-		trace := c.runFathom("trace --tenant acme --from %s --to %s --protocol tcp --port %d", client.name, server.name, firewallTestPort)
+		trace := c.runFathom("trace --tenant acme --from %s --to %s --protocol tcp --port %d", client.name, server.name,
+			firewallTestPort)
 		require.Equal(t, "drop", trace["verdict"])
 
 		deliveredBytes := server.getCounter("delivered_bytes")
@@ -131,7 +134,9 @@ func TestDeniedOpenerYieldsToItsPeer(t *testing.T) {
 				udpPair[index] = openIn(g.namespace, func() (net.PacketConn, error) {
 					return net.ListenPacket("udp", netip.AddrPortFrom(address, 500).String())
 				})
-				espPair[index] = openIn(g.namespace, func() (net.PacketConn, error) { return net.ListenPacket(espNetwork, address.String()) })
+				espPair[index] = openIn(g.namespace, func() (net.PacketConn, error) {
+					return net.ListenPacket(espNetwork, address.String())
+				})
 			}
 			pairs = append(pairs, udpPair, espPair)
 		}

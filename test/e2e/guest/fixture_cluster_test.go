@@ -93,18 +93,29 @@ func startClusterWithMTU(t testing.TB, frontendFlags string, underlayMTU int) *c
 }
 
 func (c *cluster) createTenant(name string) {
-	c.runFathom("tenant create %s --subnet 10.0.0.0/24 --subnet 10.0.1.0/24 --subnet fd00::/64 --subnet fd00:1::/64", name)
+	c.runFathom("tenant create %s --subnet 10.0.0.0/24 --subnet 10.0.1.0/24 --subnet fd00::/64 --subnet fd00:1::/64",
+		name)
 }
 
 func (c *cluster) addHost() {
-	ip, name := c.Processes[len(c.Processes)-1].IP.Next(), generateName("agent-")
+	ip := c.Processes[len(c.Processes)-1].IP.Next()
+	name := generateName("agent-")
 	h := &host{cluster: c, socketPath: "/run/" + name + ".sock", Process: inventory.Process{
-		Name: name, Role: "agent", IP: ip, Address: netip.AddrPortFrom(ip, genevePort), MetricsAddress: netip.AddrPortFrom(ip, inventory.FirstPort),
-		DataDirectory: filepath.Join(c.Directory, "data", name),
+		Name:           name,
+		Role:           "agent",
+		IP:             ip,
+		Address:        netip.AddrPortFrom(ip, genevePort),
+		MetricsAddress: netip.AddrPortFrom(ip, inventory.FirstPort),
+		DataDirectory:  filepath.Join(c.Directory, "data", name),
 	}}
-	h.Arguments = []string{"agent", "--credentials", name, "--data-dir", h.DataDirectory, "--socket", h.socketPath, "--metrics-address", h.MetricsAddress.String()}
-	c.runFathom("host enroll %s --underlay-address %s --credentials %s", name, h.Address, filepath.Join(c.Directory, name))
-	c.Processes, c.hosts = append(c.Processes, h.Process), append(c.hosts, h)
+	h.Arguments = []string{
+		"agent", "--credentials", name, "--data-dir", h.DataDirectory, "--socket", h.socketPath, "--metrics-address",
+		h.MetricsAddress.String(),
+	}
+	c.runFathom("host enroll %s --underlay-address %s --credentials %s", name, h.Address,
+		filepath.Join(c.Directory, name))
+	c.Processes = append(c.Processes, h.Process)
+	c.hosts = append(c.hosts, h)
 	c.startProcesses(name)
 }
 
@@ -120,7 +131,8 @@ func (c *cluster) startProcesses(names ...string) {
 func tryFathom(ctx context.Context, commandLine string) (result map[string]any, err error) {
 	var stdout, stderr bytes.Buffer
 	command := exec.CommandContext(ctx, os.Args[0], strings.Fields(commandLine+" --timeout 40s -o json")...)
-	command.Stdout, command.Stderr = &stdout, &stderr
+	command.Stdout = &stdout
+	command.Stderr = &stderr
 	if err := command.Run(); err != nil {
 		return nil, fmt.Errorf("fathom %s: %w: %s", commandLine, err, &stderr)
 	}
@@ -136,9 +148,11 @@ func (c *cluster) runFathom(format string, arguments ...any) map[string]any {
 
 // blockDirectPath drops the datagrams between two hosts until the returned function is called.
 func (c *cluster) blockDirectPath(first, second *host) (unblock func()) {
-	table, underlay := generateName("block"), namespace{t: c.t}
+	table := generateName("block")
+	underlay := namespace{t: c.t}
 	underlay.run("nft 'add table ip %[1]s; add chain ip %[1]s input { type filter hook input priority 0; }; "+
-		"add rule ip %[1]s input ip saddr { %[2]s, %[3]s } ip daddr { %[2]s, %[3]s } udp dport %[4]d drop'", table, first.IP, second.IP, genevePort)
+		"add rule ip %[1]s input ip saddr { %[2]s, %[3]s } ip daddr { %[2]s, %[3]s } udp dport %[4]d drop'", table,
+		first.IP, second.IP, genevePort)
 	return func() { underlay.run("nft delete table ip %s", table) }
 }
 

@@ -27,9 +27,11 @@ type guest struct {
 func (h *host) createGuest(tenant string, subnet, number int) *guest {
 	g := &guest{
 		namespace: createNamespace(h.cluster.t), host: h, tenant: tenant,
-		ipv4: netip.MustParseAddr(fmt.Sprintf("10.0.%d.%d", subnet, number)), ipv6: netip.MustParseAddr(fmt.Sprintf("fd00:%d::%d", subnet, number)),
+		ipv4: netip.MustParseAddr(fmt.Sprintf("10.0.%d.%d", subnet, number)),
+		ipv6: netip.MustParseAddr(fmt.Sprintf("fd00:%d::%d", subnet, number)),
 	}
-	g.portID = h.cluster.runFathom("port create %[1]s --tag %[1]s --tenant %s --host %s --address %s,%s --wait", g.name, tenant, h.Name, g.ipv4, g.ipv6)["id"].(string)
+	g.portID = h.cluster.runFathom("port create %[1]s --tag %[1]s --tenant %s --host %s --address %s,%s --wait", g.name,
+		tenant, h.Name, g.ipv4, g.ipv6)["id"].(string)
 	return g
 }
 
@@ -100,7 +102,8 @@ func (g *guest) configureByDHCP() {
 	g.run("udhcpc -i eth0 -f -q -n -s %s", script)
 	g.waitForSuccess("ip -6 address show dev eth0 -tentative | grep fe80::")
 	g.startDaemon("dhclient -6 -d --no-pid -cf /dev/null -lf /run/%s.leases -sf %s eth0", g.name, script)
-	g.waitForSuccess("ip -6 address show dev eth0 -tentative | grep %s/128 && ip -6 route | grep 'default via fe80::1'", g.ipv6)
+	g.waitForSuccess("ip -6 address show dev eth0 -tentative | grep %s/128 && ip -6 route | grep 'default via fe80::1'",
+		g.ipv6)
 }
 
 func (g *guest) getCounter(name string) uint64 {
@@ -116,7 +119,8 @@ func (g *guest) getCounter(name string) uint64 {
 
 func (g *guest) hasDirectPath(peer netip.Addr) bool {
 	return slices.ContainsFunc(g.host.getStatus().DirectRules, func(rule *agentv1.DirectRule) bool {
-		return fmt.Sprint(rule.PortId) == g.portID && rule.Confirmed && netip.MustParsePrefix(rule.RemotePrefix).Contains(peer)
+		return fmt.Sprint(rule.PortId) == g.portID && rule.Confirmed &&
+			netip.MustParsePrefix(rule.RemotePrefix).Contains(peer)
 	})
 }
 
@@ -133,7 +137,8 @@ func (g *guest) requireNoPingReply(pingArguments ...any) {
 	require.Contains(g.t, output, "3 packets transmitted, 0 received")
 }
 
-// runOnEachPath runs test with two guests whose packets cross a gateway, go directly to another host, and stay on one host.
+// runOnEachPath runs test with two guests whose packets cross a gateway, go directly to another host,
+// and stay on one host.
 func runOnEachPath(t *testing.T, test func(t *testing.T, c *cluster, client, server *guest)) {
 	for _, path := range []struct {
 		name, frontendFlags string
@@ -141,7 +146,8 @@ func runOnEachPath(t *testing.T, test func(t *testing.T, c *cluster, client, ser
 	}{{"gateway", offloadNever, 1}, {"direct", offloadForever, 1}, {"same_host", offloadForever, 0}} {
 		t.Run(path.name, func(t *testing.T) {
 			c := startCluster(t, path.frontendFlags)
-			client, server := c.hosts[0].startGuest(10), c.hosts[path.serverHostIndex].startGuest(11)
+			client := c.hosts[0].startGuest(10)
+			server := c.hosts[path.serverHostIndex].startGuest(11)
 			counter := "delivered_gateway_packets"
 			if path.frontendFlags == offloadForever {
 				counter = "delivered_direct_packets"

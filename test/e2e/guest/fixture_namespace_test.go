@@ -32,7 +32,8 @@ func (n namespace) buildCommand(ctx context.Context, script string) *exec.Cmd {
 	if n.name != "" {
 		command = exec.CommandContext(ctx, "ip", "netns", "exec", n.name, "sh", "-c", script)
 	}
-	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}, time.Second
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.WaitDelay = time.Second
 	return command
 }
 

@@ -38,7 +38,9 @@ type transfer struct {
 func startTransfer(client, server *guest, address netip.Addr) *transfer {
 	endpoint := netip.AddrPortFrom(address, transferPort).String()
 	listener := openIn(server.namespace, func() (net.Listener, error) { return net.Listen("tcp", endpoint) })
-	receiver := openIn(client.namespace, func() (net.Conn, error) { return net.DialTimeout("tcp", endpoint, waitTimeout) })
+	receiver := openIn(client.namespace, func() (net.Conn, error) {
+		return net.DialTimeout("tcp", endpoint, waitTimeout)
+	})
 	sender := openIn(server.namespace, listener.Accept)
 	download := &transfer{t: client.t, lastBlockAt: time.Now()}
 	go download.sendBlocks(sender)
@@ -47,7 +49,8 @@ func startTransfer(client, server *guest, address netip.Addr) *transfer {
 }
 
 func (d *transfer) sendBlocks(connection net.Conn) {
-	source, block := rand.NewChaCha8([32]byte{}), make([]byte, blockLength)
+	source := rand.NewChaCha8([32]byte{})
+	block := make([]byte, blockLength)
 	for ; d.t.Context().Err() == nil; time.Sleep(blockInterval) {
 		if !d.isPaused.Load() {
 			_, _ = source.Read(block)
@@ -57,15 +60,20 @@ func (d *transfer) sendBlocks(connection net.Conn) {
 }
 
 func (d *transfer) verifyBlocks(connection net.Conn) {
-	source, expected, actual := rand.NewChaCha8([32]byte{}), make([]byte, blockLength), make([]byte, blockLength)
+	source := rand.NewChaCha8([32]byte{})
+	expected := make([]byte, blockLength)
+	actual := make([]byte, blockLength)
 	for err := error(nil); err == nil; {
 		_, _ = source.Read(expected)
-		if _, err = io.ReadFull(connection, actual); err == nil && !bytes.Equal(expected, actual) {
+		_, err = io.ReadFull(connection, actual)
+		if err == nil && !bytes.Equal(expected, actual) {
 			err = fmt.Errorf("block %d is corrupt", d.blockCount)
 		}
 		d.mutex.Lock()
-		d.blockCount, d.err = d.blockCount+1, err
-		d.longestStall, d.lastBlockAt = max(d.longestStall, time.Since(d.lastBlockAt)), time.Now()
+		d.blockCount = d.blockCount + 1
+		d.err = err
+		d.longestStall = max(d.longestStall, time.Since(d.lastBlockAt))
+		d.lastBlockAt = time.Now()
 		d.mutex.Unlock()
 	}
 }
@@ -111,7 +119,8 @@ func runIperf(client, server *guest, address netip.Addr, flags string) iperfResu
 		End   iperfResult
 		Error string
 	}
-	require.NoError(client.t, json.Unmarshal([]byte(client.run("iperf3 --json --client %s --port %d %s", address, server.startIperfServer(), flags)), &report))
+	require.NoError(client.t, json.Unmarshal([]byte(client.run("iperf3 --json --client %s --port %d %s", address,
+		server.startIperfServer(), flags)), &report))
 	require.Empty(client.t, report.Error)
 	return report.End
 }

@@ -15,7 +15,9 @@ import (
 // isolatedVariable is set in the process that runs in the new namespaces.
 const isolatedVariable = "FATHOM_GUEST_TEST_ISOLATED"
 
-var requiredTools = []string{"ip", "nstat", "ping", "curl", "iperf3", "busybox", "udhcpc", "dhclient", "tshark", "nft", "ethtool"}
+var requiredTools = []string{
+	"ip", "nstat", "ping", "curl", "iperf3", "busybox", "udhcpc", "dhclient", "tshark", "nft", "ethtool",
+}
 
 // skipReason says why the tests cannot run on this machine, or is nil.
 var skipReason error
@@ -28,9 +30,15 @@ func TestMain(m *testing.M) {
 	}
 	const script = `mount -t tmpfs tmpfs /run && ip link set lo up && exec "$0" "$@"`
 	command := exec.Command("sh", append([]string{"-c", script}, os.Args...)...)
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), isolatedVariable+"=1"), os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
-	if skipReason = startIsolated(command); skipReason != nil {
+	command.Env = append(os.Environ(), isolatedVariable+"=1")
+	command.Stdout = os.Stdout
+	command.Stderr = os.Stderr
+	command.SysProcAttr = &syscall.SysProcAttr{
+		Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS,
+		Pdeathsig:    syscall.SIGKILL,
+	}
+	skipReason = startIsolated(command)
+	if skipReason != nil {
 		os.Exit(m.Run())
 	}
 	if command.Wait() != nil {
@@ -40,7 +48,8 @@ func TestMain(m *testing.M) {
 
 func startIsolated(command *exec.Cmd) error {
 	if os.Geteuid() != 0 {
-		return fmt.Errorf("the tests of real guests need root to create namespaces and devices; the user ID is %d", os.Geteuid())
+		return fmt.Errorf("the tests of real guests need root to create namespaces and devices; the user ID is %d",
+			os.Geteuid())
 	}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("the tests of real guests need CAP_SYS_ADMIN to create namespaces: %w", err)

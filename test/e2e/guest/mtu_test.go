@@ -64,21 +64,26 @@ func buildFragments(source, destination netip.AddrPort, id uint16, payload []byt
 		}
 		var header []byte
 		if source.Addr().Is4() {
-			header = packet.AppendIPHeader(nil, source.Addr(), destination.Addr(), packet.ProtocolUDP, packet.DefaultTTL, len(part))
+			header = packet.AppendIPHeader(nil, source.Addr(), destination.Addr(), packet.ProtocolUDP,
+				packet.DefaultTTL, len(part))
 			binary.BigEndian.PutUint16(header[4:], id)
 			binary.BigEndian.PutUint16(header[6:], moreFragments<<13|uint16(offset/8))
 		} else {
-			header = packet.AppendIPHeader(nil, source.Addr(), destination.Addr(), syscall.IPPROTO_FRAGMENT, packet.DefaultTTL, 8+len(part))
+			header = packet.AppendIPHeader(nil, source.Addr(), destination.Addr(), syscall.IPPROTO_FRAGMENT,
+				packet.DefaultTTL, 8+len(part))
 			header = binary.BigEndian.AppendUint16(append(header, packet.ProtocolUDP, 0), uint16(offset)|moreFragments)
 			header = binary.BigEndian.AppendUint32(header, uint32(id))
 		}
-		fragments, offset = append(fragments, append(header, part...)), offset+len(part)
+		fragments = append(fragments, append(header, part...))
+		offset = offset + len(part)
 	}
 	return fragments
 }
 
 func (g *guest) listenUDP(address netip.AddrPort) *net.UDPConn {
-	connection := openIn(g.namespace, func() (*net.UDPConn, error) { return net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)) })
+	connection := openIn(g.namespace, func() (*net.UDPConn, error) {
+		return net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	})
 	require.NoError(g.t, connection.SetReadDeadline(time.Now().Add(waitTimeout)))
 	return connection
 }
@@ -94,17 +99,23 @@ func requireDatagram(t *testing.T, connection *net.UDPConn, expected []byte) {
 func TestFragmentsGetTheVerdictOfTheirDatagram(t *testing.T) {
 	const allowedPort, deniedPort = 53, 54
 	runOnEachPath(t, func(t *testing.T, c *cluster, client, server *guest) {
-		c.runFathom("rule create dns --tenant acme --direction ingress --action allow --protocol udp --ports %d", allowedPort)
+		c.runFathom("rule create dns --tenant acme --direction ingress --action allow --protocol udp --ports %d",
+			allowedPort)
 		c.runFathom("rule delete allow-internal --tenant acme --wait")
 		orders := [][3]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}}
 		for index, network := range []string{"ip4:255", "ip6:255"} { // With IPPROTO_RAW the sender writes the IP header.
-			source, address := netip.AddrPortFrom(client.listAddresses()[index], 4000), server.listAddresses()[index]
-			rawSocket := openIn(client.namespace, func() (net.Conn, error) { return net.Dial(network, address.String()) })
-			clientSocket, serverSocket := client.listenUDP(source), server.listenUDP(netip.AddrPortFrom(address, allowedPort))
+			source := netip.AddrPortFrom(client.listAddresses()[index], 4000)
+			address := server.listAddresses()[index]
+			rawSocket := openIn(client.namespace, func() (net.Conn, error) {
+				return net.Dial(network, address.String())
+			})
+			clientSocket := client.listenUDP(source)
+			serverSocket := server.listenUDP(netip.AddrPortFrom(address, allowedPort))
 			for orderIndex, order := range orders {
 				payload := bytes.Repeat([]byte(rand.Text()), 120)
 				for _, port := range []uint16{deniedPort, allowedPort} {
-					fragments := buildFragments(source, netip.AddrPortFrom(address, port), port<<8|uint16(orderIndex), payload)
+					fragments := buildFragments(source, netip.AddrPortFrom(address, port), port<<8|uint16(orderIndex),
+						payload)
 					for _, fragmentIndex := range order {
 						_, err := rawSocket.Write(fragments[fragmentIndex])
 						require.NoError(t, err)
@@ -127,7 +138,9 @@ func TestICMPErrorPassesAsReply(t *testing.T) {
 		c.runFathom("rule create dns --tenant acme --direction ingress --action allow --protocol udp --ports 53")
 		c.runFathom("rule delete allow-internal --tenant acme --wait")
 		for _, address := range server.listAddresses() {
-			connection := openIn(client.namespace, func() (net.Conn, error) { return net.Dial("udp", netip.AddrPortFrom(address, 53).String()) })
+			connection := openIn(client.namespace, func() (net.Conn, error) {
+				return net.Dial("udp", netip.AddrPortFrom(address, 53).String())
+			})
 			require.NoError(t, connection.SetDeadline(time.Now().Add(waitTimeout)))
 			_, err := connection.Write([]byte("query"))
 			require.NoError(t, err)

@@ -17,9 +17,11 @@ import (
 func TestTwoTenantsOnTheSameAddresses(t *testing.T) {
 	c := startCluster(t, "")
 	c.createTenant("globex")
-	clients, servers := map[string]*guest{}, map[string]*guest{}
+	clients := map[string]*guest{}
+	servers := map[string]*guest{}
 	for _, tenant := range []string{"acme", "globex"} {
-		clients[tenant], servers[tenant] = c.hosts[0].createGuest(tenant, 0, 10), c.hosts[1].createGuest(tenant, 1, 11)
+		clients[tenant] = c.hosts[0].createGuest(tenant, 0, 10)
+		servers[tenant] = c.hosts[1].createGuest(tenant, 1, 11)
 		for _, g := range []*guest{clients[tenant], servers[tenant]} {
 			g.host.runFathom("port attach %s --netns %s --no-configure", g.portID, g.name)
 			g.configureByDHCP()
@@ -51,7 +53,8 @@ func TestTAPDevice(t *testing.T) {
 	for name, offloads := range map[string]int{"with_offloads": allTAPOffloads, "without_offloads": 0} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, "")
-			vm, peer := c.hosts[0].createGuest("acme", 0, 10), c.hosts[1].startGuest(11)
+			vm := c.hosts[0].createGuest("acme", 0, 10)
+			peer := c.hosts[1].startGuest(11)
 			vm.attachTAP(offloads)
 			vm.configureByDHCP()
 			require.Contains(t, vm.run("ip link show eth0"), "mtu 1340")
@@ -61,9 +64,11 @@ func TestTAPDevice(t *testing.T) {
 			}
 			for _, direction := range []string{"rx", "tx"} {
 				var byteCount, frameCount int
-				_, err := fmt.Sscan(vm.run("cd /sys/class/net/eth0/statistics; cat %[1]s_bytes %[1]s_packets", direction), &byteCount, &frameCount)
+				_, err := fmt.Sscan(vm.run("cd /sys/class/net/eth0/statistics; cat %[1]s_bytes %[1]s_packets",
+					direction), &byteCount, &frameCount)
 				require.NoError(t, err)
-				require.Equal(t, offloads != 0, byteCount/frameCount > 1500, "mean %s frame of %d bytes", direction, byteCount/frameCount)
+				require.Equal(t, offloads != 0, byteCount/frameCount > 1500, "mean %s frame of %d bytes", direction,
+					byteCount/frameCount)
 			}
 			require.Zero(t, vm.readKernelCounters()["TcpInCsumErrors"]+peer.readKernelCounters()["TcpInCsumErrors"])
 		})
@@ -79,12 +84,14 @@ func TestTunnelInsideGuest(t *testing.T) {
 	}
 	startTransfer(guests[0], guests[1], netip.MustParseAddr("192.168.0.2")).requireProgress("the start")
 	require.Zero(t, guests[1].getCounter("dropped_malformed"))
-	require.Less(t, guests[1].getCounter("dropped_unsupported"), uint64(20), "only multicast listener reports are unsupported")
+	require.Less(t, guests[1].getCounter("dropped_unsupported"), uint64(20),
+		"only multicast listener reports are unsupported")
 }
 
 func TestTsharkDecodesGeneve(t *testing.T) {
 	c := startCluster(t, "")
-	client, server := c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)
+	client := c.hosts[0].startGuest(10)
+	server := c.hosts[1].startGuest(11)
 	for _, address := range server.listAddresses() {
 		client.startDaemon("ping -q -i 0.005 -s 1200 %s", address)
 	}
@@ -95,9 +102,12 @@ func TestTsharkDecodesGeneve(t *testing.T) {
 		const command = "tshark -n -r %s -d udp.port==%d,geneve -o ip.check_checksum:TRUE -Y '%s' 2>/dev/null"
 		return strings.Count(underlay.run(command, capture, c.ListByRole("gateway")[0].Address.Port(), filter), "\n")
 	}
-	waitUntil(t, "the flows are offloaded", func() bool { return client.hasDirectPath(server.ipv4) && client.hasDirectPath(server.ipv6) })
+	waitUntil(t, "the flows are offloaded", func() bool {
+		return client.hasDirectPath(server.ipv4) && client.hasDirectPath(server.ipv6)
+	})
 	// The agent's socket also carries its session with the frontend, which is not Geneve.
-	underlay.run("tshark -n -i lo -f 'udp and host %s and not host %s' -c 1500 -w - >%s", client.host.IP, c.ListByRole("frontend")[0].IP, capture)
+	underlay.run("tshark -n -i lo -f 'udp and host %s and not host %s' -c 1500 -w - >%s", client.host.IP,
+		c.ListByRole("frontend")[0].IP, capture)
 	require.Equal(t, 1500, countPackets("geneve.version == 0"))
 	require.Zero(t, countPackets(`_ws.malformed || _ws.expert.severity >= "Error"`))
 	for _, filter := range []string{

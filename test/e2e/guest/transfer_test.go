@@ -16,7 +16,8 @@ func TestTransferSurvivesUntilItsRuleIsDeleted(t *testing.T) {
 	for familyIndex, family := range []string{"IPv4", "IPv6"} {
 		t.Run(family, func(t *testing.T) {
 			c := startCluster(t, "")
-			client, server := c.hosts[0].startGuest(10), c.hosts[1].startGuest(11)
+			client := c.hosts[0].startGuest(10)
+			server := c.hosts[1].startGuest(11)
 			c.allowOnlyTransfer(server)
 			download := startTransfer(client, server, server.listAddresses()[familyIndex])
 			isDirect := func() bool { return server.hasDirectPath(client.listAddresses()[familyIndex]) }
@@ -25,7 +26,9 @@ func TestTransferSurvivesUntilItsRuleIsDeleted(t *testing.T) {
 			download.requireProgress("offload")
 
 			download.isPaused.Store(true)
-			waitUntil(t, "the idle flow returns to the gateways", func() bool { return len(server.host.getStatus().DirectRules) == 0 })
+			waitUntil(t, "the idle flow returns to the gateways", func() bool {
+				return len(server.host.getStatus().DirectRules) == 0
+			})
 			gatewayCount := server.getCounter("sent_gateway_packets")
 			download.isPaused.Store(false)
 			download.requireProgress("an idle period and the return")
@@ -64,10 +67,15 @@ func TestTransferSurvivesUntilItsRuleIsDeleted(t *testing.T) {
 				}
 				return count
 			}
-			deliveryCount, timeoutCount := countDeliveries(), server.readKernelCounters()["TcpExtTCPTimeouts"]
-			waitUntil(t, "the server's retransmissions time out", func() bool { return server.readKernelCounters()["TcpExtTCPTimeouts"] >= timeoutCount+2 })
+			deliveryCount := countDeliveries()
+			timeoutCount := server.readKernelCounters()["TcpExtTCPTimeouts"]
+			waitUntil(t, "the server's retransmissions time out", func() bool {
+				return server.readKernelCounters()["TcpExtTCPTimeouts"] >= timeoutCount+2
+			})
 			blockCount := download.getBlockCount()
-			waitUntil(t, "they time out again", func() bool { return server.readKernelCounters()["TcpExtTCPTimeouts"] >= timeoutCount+3 })
+			waitUntil(t, "they time out again", func() bool {
+				return server.readKernelCounters()["TcpExtTCPTimeouts"] >= timeoutCount+3
+			})
 			require.Equal(t, deliveryCount, countDeliveries())
 			require.Equal(t, blockCount, download.getBlockCount())
 		})

@@ -91,7 +91,8 @@ func TestCongestionMarksReachTheGuest(t *testing.T) {
 		flows := openUDPFlows(t, client, server, server.ipv4, 1)
 		// Like a router, the first hop after the client's host marks only the datagrams that are ECN-capable.
 		namespace{t: t}.run("nft 'add table ip %[1]s; add chain ip %[1]s input { type filter hook input priority 0; }; "+
-			"add rule ip %[1]s input ip saddr %s meta l4proto udp ip ecn ect0 ip ecn set ce'", generateName("mark"), client.host.IP)
+			"add rule ip %[1]s input ip saddr %s meta l4proto udp ip ecn ect0 ip ecn set ce'", generateName("mark"),
+			client.host.IP)
 		for _, address := range server.listAddresses() {
 			client.requirePing("-Q", int(packet.ECNCapable0), address)
 		}

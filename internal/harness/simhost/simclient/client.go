@@ -105,7 +105,12 @@ func (c *Client) SampleClock(ctx context.Context, source string) (*simv1.ClockSa
 		halfRoundTrip := (history.Now() - start) / 2
 		if best == nil || halfRoundTrip < best.Error {
 			midpoint := start + halfRoundTrip
-			best = &simv1.ClockSample{Source: source, Time: midpoint, Offset: response.Time - midpoint, Error: halfRoundTrip}
+			best = &simv1.ClockSample{
+				Source: source,
+				Time:   midpoint,
+				Offset: response.Time - midpoint,
+				Error:  halfRoundTrip,
+			}
 		}
 	}
 	return best, nil
