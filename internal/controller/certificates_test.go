@@ -62,3 +62,14 @@ func TestControllerAdditionRefusesOutdatedCredentials(t *testing.T) {
 	c.mustRunCommand(t, "certificate", "ca", "add")
 	require.Equal(t, cli.ExitNotSaved, addController("other"))
 }
+
+func TestAuditRecordDescribesACertificatePolicyWithoutItsKey(t *testing.T) {
+	c := startCluster(t, 1, 1)
+	c.mustRunCommand(t, "certificate", "revoke", "gateway", "stolen")
+	c.mustRunCommand(t, "certificate", "ca", "add")
+
+	page, err := c.client.ListAllAuditRecords(t.Context(), &fathomv1.ListAllAuditRecordsRequest{})
+	require.NoError(t, err)
+	require.Contains(t, page.String(), "gateway/stolen")
+	require.NotContains(t, page.String(), "authority_key")
+}

@@ -134,9 +134,9 @@ func (s *System) appendAuditEntry(entry *raftnode.Entry, command *commandv1.Syst
 	if step := command.GetPacketKeyStep(); step != nil {
 		withoutSecret := &commandv1.PacketKeyStep{Step: step.GetStep()}
 		content.Kind = &commandv1.SystemCommand_PacketKeyStep{PacketKeyStep: withoutSecret}
-	} else if command.GetSetCertificatePolicy() != nil {
-		// The policy can hold an authority's key.
-		content.Kind = &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: &commandv1.SetCertificatePolicy{}}
+	} else if change := command.GetSetCertificatePolicy(); change != nil {
+		withoutKey := &commandv1.SetCertificatePolicy{Policy: change.GetPolicy()}
+		content.Kind = &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: withoutKey}
 	}
 	encoded, err := content.MarshalVT()
 	mustSucceed(err)
