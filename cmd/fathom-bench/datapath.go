@@ -40,7 +40,8 @@ func newDatapathCommand() *cobra.Command {
 	)
 	flags.BoolVar(
 		&config.UseVeth, "veth", false,
-		"measure throughput over a veth pair without segmentation offload instead of loopback; needs root, iproute2 and ethtool",
+		"measure throughput over a veth pair without segmentation offload instead of loopback; needs "+
+			"root, iproute2 and ethtool",
 	)
 	flags.BoolVar(
 		&config.UseSegmentationOffload, "segmentation-offload", false,

@@ -58,9 +58,10 @@ func newAgentStatusCommand() *cobra.Command {
 				output.Table{Title: "Tenants", List: "tenants", Columns: "tenant_id slice_version applied_version"},
 				output.Table{Title: "Ports", List: "ports", Columns: attachmentColumns + " tenant_id connection_count"},
 				output.Table{
-					Title:   "Direct rules",
-					List:    "direct_rules",
-					Columns: "port_id local_prefix remote_prefix peer_port_id peer_address outbound inbound confirmed bytes_per_second",
+					Title: "Direct rules",
+					List:  "direct_rules",
+					Columns: "port_id local_prefix remote_prefix peer_port_id peer_address outbound " +
+						"inbound confirmed bytes_per_second",
 				},
 				output.Table{Title: "Gateways", List: "gateways", Columns: "address in_use failed"},
 				countersTable,

@@ -72,7 +72,8 @@ func newCertificateRenewCommand() *cobra.Command {
 			return s.renewCertificate(ctx, directory)
 		},
 	)
-	command.Long = command.Short + ".\n\nThe key stays the same, and a running daemon uses the new certificate from its next handshake."
+	command.Long = command.Short + ".\n\n" +
+		"The key stays the same, and a running daemon uses the new certificate from its next handshake."
 	s.flags.StringVar(&s.configPath, "config", "", "client configuration `file`; not needed for a controller")
 	s.flags.StringVar(&directory, "credentials", "", "the daemon's credentials `directory`")
 	requireFlags(command, "credentials")

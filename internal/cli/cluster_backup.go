@@ -57,7 +57,8 @@ func newClusterRestoreCommand() *cobra.Command {
 			if len(revocations.directories) == 0 && !acceptsLostRevocations {
 				return errors.New(
 					"hosts that were fenced, credentials that were revoked and keys that were retired after the backup " +
-						"would work again; name a surviving data directory with --revocations-from, or confirm with --accept-lost-revocations",
+						"would work again; name a surviving data directory with --revocations-from, or " +
+						"confirm with --accept-lost-revocations",
 				)
 			}
 			revocations.requiresLaterState = !acceptsLostRevocations
@@ -94,7 +95,8 @@ func newClusterRestoreCommand() *cobra.Command {
 			return revocations.printEpoch(s, epoch)
 		},
 	)
-	command.Long = command.Short + ".\n\nStop every controller, run this on one of them, then start them all. Writes made after\n" +
+	command.Long = command.Short + ".\n\n" +
+		"Stop every controller, run this on one of them, then start them all. Writes made after\n" +
 		"the backup are discarded. Versions and IDs continue above any that were issued."
 	s.flags.StringVar(&credentialsDirectory, "credentials", "", "the controller's credentials `directory`")
 	s.flags.StringVar(&dataDirectory, "data-dir", "", "the controller's data `directory`, which must be empty")
@@ -136,7 +138,8 @@ func newClusterRecoverCommand() *cobra.Command {
 			return revocations.printEpoch(s, epoch)
 		},
 	)
-	command.Long = command.Short + ".\n\nUse it only when 'fathom status' says that the cluster cannot prove safety and the missing\n" +
+	command.Long = command.Short + ".\n\n" +
+		"Use it only when 'fathom status' says that the cluster cannot prove safety and the missing\n" +
 		"controllers will not return. Writes that only they hold are lost. Then start all survivors."
 	s.flags.StringVar(&config.DataDirectory, "data-dir", "", "the controller's data `directory`")
 	s.flags.StringVar(&backupPath, "backup", "",

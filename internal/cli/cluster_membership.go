@@ -146,7 +146,8 @@ func newClusterRemoveCommand() *cobra.Command {
 			return s.printObject(output.Object{"removed": arguments[0]}, output.Table{Columns: "removed"})
 		},
 	)
-	command.Long = command.Short + ".\n\nThe command returns when the controller's shards have moved to the others. Stop the controller afterwards."
+	command.Long = command.Short + ".\n\n" +
+		"The command returns when the controller's shards have moved to the others. Stop the controller afterwards."
 	return command
 }
 

@@ -23,7 +23,8 @@ type revocationImport struct {
 func (r *revocationImport) addFlag(flags *pflag.FlagSet) {
 	flags.StringArrayVar(
 		&r.directories, "revocations-from", nil,
-		"a stopped controller's data `directory` whose fenced hosts, revoked credentials and retired keys stay revoked; repeatable",
+		"a stopped controller's data `directory` whose fenced hosts, revoked credentials and retired "+
+			"keys stay revoked; repeatable",
 	)
 }
 

@@ -110,7 +110,8 @@ func (p *pinger) ping(ctx context.Context, _ []string) error {
 		"mean_round_trip_ms": toMilliseconds(response.MeanRoundTrip),
 		"max_round_trip_ms":  toMilliseconds(response.MaxRoundTrip),
 	},
-		output.Table{Columns: "sent received via_gateway via_direct duplicates mean_round_trip_ms max_round_trip_ms replies_by_port"})
+		output.Table{Columns: "sent received via_gateway via_direct duplicates mean_round_trip_ms " +
+			"max_round_trip_ms replies_by_port"})
 }
 
 // loadPorts reads the tenant's ports from a controller or, if none answers promptly, from the cache.

@@ -50,7 +50,8 @@ func newKeyRotateCommand() *cobra.Command {
 			return s.rotatePacketKey(ctx)
 		},
 	)
-	command.Long = command.Short + ".\n\nEach step waits until every host has acknowledged the one before. After --timeout the command\n" +
+	command.Long = command.Short + ".\n\n" +
+		"Each step waits until every host has acknowledged the one before. After --timeout the command\n" +
 		"names the blocking hosts and exits with code 5. Repeat it when they are back or fenced."
 	return command
 }

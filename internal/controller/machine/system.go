@@ -161,7 +161,8 @@ func (s *System) execute(
 		return s.deleteHost(kind.DeleteHost)
 	case *commandv1.SystemCommand_PacketKeyStep:
 		change, err := s.advancePacketKeys(kind.PacketKeyStep)
-		return &commandv1.Result{PacketKey: &fathomv1.AdvancePacketKeyRotationResponse{Version: change.GetVersion()}}, change, err
+		response := &fathomv1.AdvancePacketKeyRotationResponse{Version: change.GetVersion()}
+		return &commandv1.Result{PacketKey: response}, change, err
 	case *commandv1.SystemCommand_SetCertificatePolicy:
 		return s.setCertificatePolicy(kind.SetCertificatePolicy)
 	case *commandv1.SystemCommand_CreateToken:

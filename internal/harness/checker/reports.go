@@ -191,7 +191,8 @@ func (c *checker) verifyFinalReport(t *tenant, interval residence, findings *tal
 		return
 	}
 	findings.addViolation(PromiseReports, origin.endTime, func() string {
-		return fmt.Sprintf("host-%d has a port of tenant %d since version %d, and never reported version %d, acknowledged at %s; its last report is version %d at %s",
+		return fmt.Sprintf("host-%d has a port of tenant %d since version %d, and never reported "+
+			"version %d, acknowledged at %s; its last report is version %d at %s",
 			interval.host, t.id, interval.from, expected, formatTime(t.commits[expected-1].returnTime), last.version,
 			formatTime(last.time))
 	})

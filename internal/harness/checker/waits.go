@@ -32,7 +32,8 @@ func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally
 		// An answer names at most 1,000 hosts, and counts the others.
 		if len(omitted) > int(wait.PendingHostCount)-len(wait.PendingHosts) {
 			findings.addViolation(PromiseReports, wait.ReturnTime, func() string {
-				return fmt.Sprintf("tenant %d: WaitForVersion(%d), invoked at %s, returned at %s with in_force %t and %d pending hosts, but omits %d hosts that had not reported the version, such as host-%d",
+				return fmt.Sprintf("tenant %d: WaitForVersion(%d), invoked at %s, returned at %s with "+
+					"in_force %t and %d pending hosts, but omits %d hosts that had not reported the version, such as host-%d",
 					t.id, wait.Version, formatTime(wait.InvokeTime), formatTime(wait.ReturnTime), wait.InForce,
 					wait.PendingHostCount, len(omitted), omitted[0])
 			})
