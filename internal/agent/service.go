@@ -67,11 +67,8 @@ func parseTarget(request *agentv1.AttachPortRequest) (device.Target, error) {
 		return target, nil
 	case filepath.IsAbs(target.Namespace):
 	case strings.Contains(target.Namespace, "/"):
-		return target, fmt.Errorf(
-			"netns %.100q is %w: expected a name or an absolute path",
-			target.Namespace,
-			device.ErrInvalid,
-		)
+		return target, fmt.Errorf("netns %.100q is %w: expected a name or an absolute path",
+			target.Namespace, device.ErrInvalid)
 	default:
 		target.Namespace = filepath.Join(namespaceDirectory, target.Namespace)
 	}

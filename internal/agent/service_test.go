@@ -17,7 +17,9 @@ func TestParseTargetAppliesDefaults(t *testing.T) {
 	for expected, request := range map[device.Target]*agentv1.AttachPortRequest{
 		{TAP: "tap0"}: {PortId: 1, Tap: " tap0 "},
 		{Namespace: "/run/netns/web", Interface: "eth0", IsConfigured: true}: {PortId: 1, Netns: "web"},
-		{Namespace: "/mnt/web", Interface: "net1"}:                           {PortId: 1, Netns: "/mnt/web", Interface: "net1", NoConfigure: true},
+		{Namespace: "/mnt/web", Interface: "net1"}: {
+			PortId: 1, Netns: "/mnt/web", Interface: "net1", NoConfigure: true,
+		},
 	} {
 		actual, err := parseTarget(request)
 		require.NoError(t, err)

@@ -63,10 +63,9 @@ func (a *hostAgent) buildStatus() *agentv1.Status {
 		})
 	}
 	for _, gateway := range tables.Gateways {
-		status.Gateways = append(
-			status.Gateways,
-			&agentv1.Gateway{Address: gateway.Address.String(), InUse: gateway.InUse, Failed: gateway.Failed},
-		)
+		status.Gateways = append(status.Gateways, &agentv1.Gateway{
+			Address: gateway.Address.String(), InUse: gateway.InUse, Failed: gateway.Failed,
+		})
 	}
 	return status
 }

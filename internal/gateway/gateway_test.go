@@ -182,7 +182,9 @@ func TestDropCountersReachQueriesAndMetrics(t *testing.T) {
 	f.send(address, newHeader(tenantID, 1))
 	f.receive()
 
-	query, err := (&queryv1.Request{Query: &queryv1.Request_DropCounters{DropCounters: &queryv1.DropCountersRequest{TenantId: tenantID}}}).MarshalVT()
+	query, err := (&queryv1.Request{
+		Query: &queryv1.Request_DropCounters{DropCounters: &queryv1.DropCountersRequest{TenantId: tenantID}},
+	}).MarshalVT()
 	require.NoError(t, err)
 	answer, err := controller.Query(t.Context(), config.Credentials.Identity(), query)
 	require.NoError(t, err)

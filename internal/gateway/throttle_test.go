@@ -56,10 +56,9 @@ func TestAdmissionsFollowTheExcess(t *testing.T) {
 		if len(admissions) > 0 {
 			share = admissions[0].share
 		}
-		admissions = computeAdmissions(
-			admissions,
-			[]core.Flood{{TenantID: tenantID, OfferedCount: int(sentCount * share), ServedCount: servedCount}},
-		)
+		admissions = computeAdmissions(admissions, []core.Flood{
+			{TenantID: tenantID, OfferedCount: int(sentCount * share), ServedCount: servedCount},
+		})
 		require.InEpsilon(t, admissionFactor*servedCount, sentCount*admissions[0].share, 0.02)
 	}
 	belowShare := core.Flood{

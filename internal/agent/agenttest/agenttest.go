@@ -31,13 +31,16 @@ func (p Port) BuildMessage() *sessionv1.Port {
 	}
 	return &sessionv1.Port{
 		TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation, BoundVersion: 1, Mac: []byte{2, 0, 0, 0, 0, byte(p.ID)},
-		Addresses: []*sessionv1.PortAddress{{Prefix: netipcodec.Encode(prefix), Router: netipcodec.Encode(prefix.Masked().Addr().Next())}},
+		Addresses: []*sessionv1.PortAddress{
+			{Prefix: netipcodec.Encode(prefix), Router: netipcodec.Encode(prefix.Masked().Addr().Next())},
+		},
 	}
 }
 
 // BuildUDP returns a UDP packet from p to destination with a payload of payloadLength bytes.
 func (p Port) BuildUDP(sourcePort uint16, destination Port, destinationPort uint16, payloadLength int) []byte {
-	return packet.AppendUDP(nil, netip.AddrPortFrom(p.Address, sourcePort), netip.AddrPortFrom(destination.Address, destinationPort), make([]byte, payloadLength))
+	return packet.AppendUDP(nil, netip.AddrPortFrom(p.Address, sourcePort),
+		netip.AddrPortFrom(destination.Address, destinationPort), make([]byte, payloadLength))
 }
 
 // BuildFlowKey returns the key of the traffic between p and peer.
@@ -63,7 +66,13 @@ func (p Port) BuildRule(peer Port, peerAddress netip.AddrPort, isInitiator bool)
 
 // BuildDecidedHeader returns the header with which a gateway forwards a packet from p to destination at version.
 func (p Port) BuildDecidedHeader(destination Port, version uint64) geneve.Header {
-	return geneve.Header{TenantID: p.TenantID, Version: version, Source: p.Binding(), Destination: destination.Binding(), Flags: geneve.FlagDecided}
+	return geneve.Header{
+		TenantID:    p.TenantID,
+		Version:     version,
+		Source:      p.Binding(),
+		Destination: destination.Binding(),
+		Flags:       geneve.FlagDecided,
+	}
 }
 
 // BuildKeys returns the test keys with the given IDs, of which the first is used for sending.

@@ -71,23 +71,31 @@ func (table *testTable) send(data []byte) opener {
 func TestRepliesAreRecognized(t *testing.T) {
 	local6, remote6 := netip.MustParseAddr("fd00::10"), netip.MustParseAddr("fd00::11")
 	echoIn := packet.AppendEchoRequest(nil, remote.Addr(), local.Addr(), 7, 1, nil)
-	udp, tcp := opener{PortID: peerID, Protocol: packet.ProtocolUDP, DestinationPort: 80}, opener{PortID: peerID, Protocol: packet.ProtocolTCP, DestinationPort: 80}
+	udp := opener{PortID: peerID, Protocol: packet.ProtocolUDP, DestinationPort: 80}
+	tcp := opener{PortID: peerID, Protocol: packet.ProtocolTCP, DestinationPort: 80}
 	for name, test := range map[string]struct {
 		inbound, outbound []byte
 		expected          opener
 	}{
-		"UDP":                    {udpIn, udpOut, udp},
-		"UDP from another port":  {udpIn, packet.AppendUDP(nil, netip.AddrPortFrom(local.Addr(), 81), remote, nil), opener{}},
-		"TCP after UDP":          {udpIn, buildTCPOut(packet.TCPAck), opener{}},
-		"TCP handshake":          {buildTCPIn(packet.TCPSyn), buildTCPOut(packet.TCPSyn | packet.TCPAck), tcp},
-		"TCP mid-stream":         {buildTCPIn(packet.TCPAck), buildTCPOut(packet.TCPAck), tcp},
-		"TCP new local SYN":      {buildTCPIn(packet.TCPAck), buildTCPOut(packet.TCPSyn), opener{}},
-		"TCP unmarked SYN-ACK":   {buildTCPIn(packet.TCPSyn | packet.TCPAck), buildTCPOut(packet.TCPAck), opener{}},
-		"TCP reset":              {buildTCPIn(packet.TCPRst), buildTCPOut(packet.TCPAck), opener{}},
-		"echo":                   {echoIn, packet.AppendEchoReply(nil, local.Addr(), remote.Addr(), 7, 1, nil), opener{PortID: peerID, Protocol: packet.ProtocolICMP}},
+		"UDP":                   {udpIn, udpOut, udp},
+		"UDP from another port": {udpIn, packet.AppendUDP(nil, netip.AddrPortFrom(local.Addr(), 81), remote, nil), opener{}},
+		"TCP after UDP":         {udpIn, buildTCPOut(packet.TCPAck), opener{}},
+		"TCP handshake":         {buildTCPIn(packet.TCPSyn), buildTCPOut(packet.TCPSyn | packet.TCPAck), tcp},
+		"TCP mid-stream":        {buildTCPIn(packet.TCPAck), buildTCPOut(packet.TCPAck), tcp},
+		"TCP new local SYN":     {buildTCPIn(packet.TCPAck), buildTCPOut(packet.TCPSyn), opener{}},
+		"TCP unmarked SYN-ACK":  {buildTCPIn(packet.TCPSyn | packet.TCPAck), buildTCPOut(packet.TCPAck), opener{}},
+		"TCP reset":             {buildTCPIn(packet.TCPRst), buildTCPOut(packet.TCPAck), opener{}},
+		"echo": {
+			echoIn, packet.AppendEchoReply(nil, local.Addr(), remote.Addr(), 7, 1, nil),
+			opener{PortID: peerID, Protocol: packet.ProtocolICMP},
+		},
 		"echo with another ID":   {echoIn, packet.AppendEchoReply(nil, local.Addr(), remote.Addr(), 8, 1, nil), opener{}},
 		"echo request in return": {echoIn, packet.AppendEchoRequest(nil, local.Addr(), remote.Addr(), 7, 1, nil), opener{}},
-		"IPv6 echo":              {packet.AppendEchoRequest(nil, remote6, local6, 7, 1, nil), packet.AppendEchoReply(nil, local6, remote6, 7, 1, nil), opener{PortID: peerID, Protocol: packet.ProtocolICMPv6}},
+		"IPv6 echo": {
+			packet.AppendEchoRequest(nil, remote6, local6, 7, 1, nil),
+			packet.AppendEchoReply(nil, local6, remote6, 7, 1, nil),
+			opener{PortID: peerID, Protocol: packet.ProtocolICMPv6},
+		},
 		"related error":          {udpIn, buildUnreachable(remote.Addr(), udpIn), udp},
 		"error to another host":  {udpIn, buildUnreachable(remote.Addr().Next(), udpIn), opener{}},
 		"error about other flow": {udpIn, buildUnreachable(remote.Addr(), buildTCPIn(packet.TCPSyn)), opener{}},
@@ -142,7 +150,8 @@ func TestRecordsCarryConnectionsToAnotherClock(t *testing.T) {
 	records := source.AppendRecords(nil, source.now+time.Minute, 0, 1)
 	target.now = time.Hour
 	require.ErrorContains(t, target.ImportRecords(target.now, records[1:]), "51 bytes")
-	require.ErrorContains(t, target.ImportRecords(target.now, append(records, make([]byte, conntrack.RecordLength)...)), "format version 0")
+	require.ErrorContains(t,
+		target.ImportRecords(target.now, append(records, make([]byte, conntrack.RecordLength)...)), "format version 0")
 	require.Zero(t, target.Len())
 	require.NoError(t, target.ImportRecords(target.now, records))
 	require.Equal(t, records, target.AppendRecords(nil, target.now, 0, 1))

@@ -49,7 +49,9 @@ func buildOperations(t testing.TB, payloadLength int) map[string]func() {
 	serverHost.ReceiveDatagram(serverHost.now, packet.Datagram{Data: direct, Source: clientHostAddress}, output)
 	require.Equal(t, 1, output.deliveryCount)
 
-	update := &sessionv1.Update{Sequence: gatewayHost.sequence, Versions: []uint64{tenantID, startVersion, 0}, Indexes: []uint64{1, 2}}
+	update := &sessionv1.Update{
+		Sequence: gatewayHost.sequence, Versions: []uint64{tenantID, startVersion, 0}, Indexes: []uint64{1, 2},
+	}
 	saver, report := new(core.Saver), new(sessionv1.Report)
 	return map[string]func(){
 		"send_gateway":      func() { gatewayHost.SendPackets(time.Hour, client.ID, requests, output) },

@@ -72,8 +72,10 @@ func TestFragmentsGetTheirDatagramsServiceInAnyOrder(t *testing.T) {
 		for _, ports := range [][]uint16{{22, 80}, {80, 22}} {
 			var originals, fragments [][]byte
 			for id, port := range ports {
-				originals = append(originals, buildFragmentable(uint16(id), port, rapid.IntRange(geneve.TenantMTU-1, 9000).Draw(rt, "length")))
-				fragments = append(fragments, splitDatagram(rt, originals[id], rapid.IntRange(500, 9000).Draw(rt, "guest MTU"))...)
+				originals = append(originals,
+					buildFragmentable(uint16(id), port, rapid.IntRange(geneve.TenantMTU-1, 9000).Draw(rt, "length")))
+				fragments = append(fragments,
+					splitDatagram(rt, originals[id], rapid.IntRange(500, 9000).Draw(rt, "guest MTU"))...)
 			}
 			host.send(client, rapid.Permutation(fragments).Draw(rt, "order")...)
 			reassembled := [][]byte{make([]byte, len(originals[0])), make([]byte, len(originals[1]))}
@@ -81,8 +83,10 @@ func TestFragmentsGetTheirDatagramsServiceInAnyOrder(t *testing.T) {
 			for _, datagram := range host.takeDatagrams() {
 				info := parsePacket(rt, datagram.getPayload())
 				require.LessOrEqual(rt, info.Length, geneve.TenantMTU)
-				require.Equal(rt, geneve.Service{Protocol: packet.ProtocolUDP, Port: ports[info.FragmentID]}, datagram.header.Service)
-				copy(reassembled[info.FragmentID][packet.IPv4HeaderLength+info.FragmentOffset:], datagram.getPayload()[info.TransportOffset:])
+				require.Equal(rt, geneve.Service{Protocol: packet.ProtocolUDP, Port: ports[info.FragmentID]},
+					datagram.header.Service)
+				copy(reassembled[info.FragmentID][packet.IPv4HeaderLength+info.FragmentOffset:],
+					datagram.getPayload()[info.TransportOffset:])
 				if !info.MoreFragments {
 					lastFragmentCount++
 				}

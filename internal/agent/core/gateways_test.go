@@ -78,7 +78,8 @@ func TestSilentGatewayIsAvoidedUntilItAnswers(t *testing.T) {
 
 		host.advance(time.Hour)
 		host.apply(&sessionv1.Update{Gateways: agenttest.BuildGatewayPool(gateways...)})
-		require.ElementsMatch(t, test.expected, runFlows(host, time.Second, test.silent...).listUsed(), "a failure outlasts idle time and a new pool")
+		require.ElementsMatch(t, test.expected, runFlows(host, time.Second, test.silent...).listUsed(),
+			"a failure outlasts idle time and a new pool")
 
 		runFlows(host, 1100*time.Millisecond)
 		require.ElementsMatch(t, gateways[:2], runFlows(host, time.Second).listUsed())
@@ -119,7 +120,8 @@ func TestSparseTrafficIsRarelyConfirmedWhilePoolIsCurrent(t *testing.T) {
 
 	runFlowsAtInterval(host, 100*time.Millisecond, 100*time.Millisecond) // Answers the probes that follow busy traffic.
 	host.advance(time.Hour)
-	require.Equal(t, 100, runFlowsAtInterval(host, time.Second, 100*time.Second).checkCount, "without a frontend every sparse packet is checked")
+	require.Equal(t, 100, runFlowsAtInterval(host, time.Second, 100*time.Second).checkCount,
+		"without a frontend every sparse packet is checked")
 }
 
 func TestGatewayThatLosesOnlyLongDatagramsIsAvoided(t *testing.T) {

@@ -202,7 +202,8 @@ func exchange(hosts ...*testHost) (toGateways []sentDatagram) {
 			for _, datagram := range source.takeDatagrams() {
 				for _, destination := range hosts {
 					if destination.address == datagram.destination {
-						destination.ReceiveDatagram(destination.now, packet.Datagram{Data: bytes.Clone(datagram.data), Source: source.address}, destination)
+						destination.ReceiveDatagram(destination.now,
+							packet.Datagram{Data: bytes.Clone(datagram.data), Source: source.address}, destination)
 						hasProgress = true
 						continue datagrams
 					}

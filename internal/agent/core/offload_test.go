@@ -62,7 +62,9 @@ func TestMeterFindsHeavyFlowAndRoutedTotalDuringScan(t *testing.T) {
 	for _, flow := range host.takeReport().Flows {
 		kinds[flow.Kind]++
 	}
-	require.Equal(t, map[sessionv1.FlowReport_Kind]int{sessionv1.FlowReport_KIND_UNSPECIFIED: 1, sessionv1.FlowReport_KIND_ROUTED_TOTAL: 1}, kinds)
+	require.Equal(t,
+		map[sessionv1.FlowReport_Kind]int{sessionv1.FlowReport_KIND_UNSPECIFIED: 1, sessionv1.FlowReport_KIND_ROUTED_TOTAL: 1},
+		kinds)
 }
 
 func TestTrafficSwitchesOnlyAfterPeerConfirms(t *testing.T) {
@@ -78,13 +80,19 @@ func TestTrafficSwitchesOnlyAfterPeerConfirms(t *testing.T) {
 			require.Len(t, exchange(clientHost, serverHost), 1)
 			flows := serverHost.takeReport().Flows
 			require.Len(t, flows, 1)
-			require.True(t, flows[0].EqualVT(&sessionv1.FlowReport{Kind: sessionv1.FlowReport_KIND_PEER_REQUEST, Key: server.BuildFlowKey(client), PeerPortId: client.ID}))
+			require.True(t,
+				flows[0].EqualVT(&sessionv1.FlowReport{
+					Kind:       sessionv1.FlowReport_KIND_PEER_REQUEST,
+					Key:        server.BuildFlowKey(client),
+					PeerPortId: client.ID,
+				}))
 
 			serverHost.applyRules(server.BuildRule(client, clientHostAddress, false))
 			exchange(clientHost, serverHost)
 			clientHost.send(client, request)
 			require.Empty(t, exchange(clientHost, serverHost))
-			require.Equal(t, []portDelivery{{server.ID, core.Delivery{Packet: request, Path: core.PathDirect}}}, serverHost.takeDeliveries())
+			require.Equal(t, []portDelivery{{server.ID, core.Delivery{Packet: request, Path: core.PathDirect}}},
+				serverHost.takeDeliveries())
 			serverHost.send(server, server.BuildUDP(53, client, 40000, 0))
 			require.Empty(t, exchange(clientHost, serverHost))
 			require.Equal(t, core.PathDirect, clientHost.takeDeliveries()[0].Path)
@@ -104,9 +112,11 @@ func TestDestinationReturnsDirectPacketsThatItsRuleDoesNotPermit(t *testing.T) {
 		return &sessionv1.Update{Rules: []*sessionv1.DirectRule{rule}, PermissionSets: []*sessionv1.Permissions{{Id: 2}}}
 	}
 	for name, update := range map[string]*sessionv1.Update{
-		"rule removed":          {RemovedRules: []*sessionv1.FlowKey{server.BuildFlowKey(client)}},
-		"rule not in replace":   agenttest.BuildSlice(11, gateways, server),
-		"port deleted":          {Departures: []*sessionv1.Departure{{TenantId: tenantID, PortId: server.ID, Generation: 1, Version: 11}}},
+		"rule removed":        {RemovedRules: []*sessionv1.FlowKey{server.BuildFlowKey(client)}},
+		"rule not in replace": agenttest.BuildSlice(11, gateways, server),
+		"port deleted": {
+			Departures: []*sessionv1.Departure{{TenantId: tenantID, PortId: server.ID, Generation: 1, Version: 11}},
+		},
 		"service denied":        editRule(func(rule *sessionv1.DirectRule) { rule.InboundSetId = 2 }),
 		"direction removed":     editRule(func(rule *sessionv1.DirectRule) { rule.InboundSetId = 0 }),
 		"source moved":          editRule(func(rule *sessionv1.DirectRule) { rule.PeerGeneration++ }),
@@ -144,7 +154,9 @@ func TestReplyUsesDirectPathOnlyWhileOpeningDirectionIsAllowed(t *testing.T) {
 	}{{[]uint32{dns, 1}, 0}, {nil, 1}} {
 		rule := server.BuildRule(client, clientHostAddress, false)
 		rule.OutboundSetId = uint64(2 + test.gatewayCount)
-		serverHost.apply(&sessionv1.Update{PermissionSets: []*sessionv1.Permissions{{Id: rule.OutboundSetId, Reply: test.opening}}})
+		serverHost.apply(&sessionv1.Update{
+			PermissionSets: []*sessionv1.Permissions{{Id: rule.OutboundSetId, Reply: test.opening}},
+		})
 		serverHost.applyRules(rule)
 		serverHost.send(server, server.BuildUDP(53, client, 40000, 0))
 		require.Len(t, exchange(clientHost, serverHost), test.gatewayCount)
@@ -156,7 +168,8 @@ func TestNewSessionKeepsConfirmedPaths(t *testing.T) {
 	slice := agenttest.BuildSlice(11, gateways, client)
 	slice.Rules = []*sessionv1.DirectRule{client.BuildRule(server, serverHostAddress, true)}
 	hello := clientHost.startSession(slice)
-	require.True(t, hello.Flows[0].EqualVT(&sessionv1.HeldFlow{Key: client.BuildFlowKey(server), Initiator: true, PeerPortId: server.ID}))
+	require.True(t,
+		hello.Flows[0].EqualVT(&sessionv1.HeldFlow{Key: client.BuildFlowKey(server), Initiator: true, PeerPortId: server.ID}))
 	clientHost.send(client, request)
 	require.Equal(t, serverHostAddress, clientHost.takeDatagram().destination)
 }

@@ -62,13 +62,17 @@ func TestDestinationHostChecksGatewayPackets(t *testing.T) {
 		isDelivered     bool
 		returnedVersion uint64
 	}{
-		"at the applied version":     {edit: func(*geneve.Header) {}, isDelivered: true},
-		"above the slice version":    {edit: func(h *geneve.Header) { h.Version = 30 }, isDelivered: true},
-		"below the applied version":  {edit: func(h *geneve.Header) { h.Version = 14 }, returnedVersion: 15},
-		"old and returned by nobody": {edit: func(h *geneve.Header) { h.Version, h.Flags = 14, h.Flags|geneve.FlagReturned }, returnedVersion: 15},
-		"old at the hop limit":       {edit: func(h *geneve.Header) { h.Version, h.HopCount = 14, geneve.MaxHopCount }},
-		"not decided":                {edit: func(h *geneve.Header) { h.Flags = geneve.FlagReturned }},
-		"port of another tenant":     {edit: func(h *geneve.Header) { h.Destination = otherServer.Binding() }, returnedVersion: 20},
+		"at the applied version":    {edit: func(*geneve.Header) {}, isDelivered: true},
+		"above the slice version":   {edit: func(h *geneve.Header) { h.Version = 30 }, isDelivered: true},
+		"below the applied version": {edit: func(h *geneve.Header) { h.Version = 14 }, returnedVersion: 15},
+		"old and returned by nobody": {
+			edit: func(h *geneve.Header) { h.Version, h.Flags = 14, h.Flags|geneve.FlagReturned }, returnedVersion: 15,
+		},
+		"old at the hop limit": {edit: func(h *geneve.Header) { h.Version, h.HopCount = 14, geneve.MaxHopCount }},
+		"not decided":          {edit: func(h *geneve.Header) { h.Flags = geneve.FlagReturned }},
+		"port of another tenant": {
+			edit: func(h *geneve.Header) { h.Destination = otherServer.Binding() }, returnedVersion: 20,
+		},
 		"generation that has ended":  {edit: func(h *geneve.Header) { h.Destination.Generation = 7 }, returnedVersion: 20},
 		"generation not yet learned": {edit: func(h *geneve.Header) { h.Destination.Generation, h.Version = 2, 21 }},
 	}
@@ -80,7 +84,8 @@ func TestDestinationHostChecksGatewayPackets(t *testing.T) {
 			test.edit(&header)
 			host.receive(header, request)
 			if test.isDelivered {
-				require.Equal(t, []portDelivery{{server.ID, core.Delivery{Packet: request, Path: core.PathGateway}}}, host.takeDeliveries())
+				require.Equal(t, []portDelivery{{server.ID, core.Delivery{Packet: request, Path: core.PathGateway}}},
+					host.takeDeliveries())
 			}
 			if test.returnedVersion != 0 {
 				header.Version, header.Flags, header.HopCount = test.returnedVersion, geneve.FlagReturned, 1
@@ -208,7 +213,12 @@ func TestMovedPortKeepsItsConnections(t *testing.T) {
 func TestKeyRotation(t *testing.T) {
 	host := newHost(t, serverHostAddress, server)
 	countAccepted := func(keyID uint32) int {
-		host.ReceiveDatagram(host.now, packet.Datagram{Data: agenttest.Seal(keyID, client.BuildDecidedHeader(server, startVersion), request), Source: gateways[0]}, host)
+		host.ReceiveDatagram(host.now,
+			packet.Datagram{
+				Data:   agenttest.Seal(keyID, client.BuildDecidedHeader(server, startVersion), request),
+				Source: gateways[0],
+			},
+			host)
 		return len(host.takeDeliveries())
 	}
 	for _, stage := range []struct {
@@ -219,7 +229,8 @@ func TestKeyRotation(t *testing.T) {
 		host.save()
 		require.Equal(t, stage.expected, []int{countAccepted(1), countAccepted(2)})
 		host.send(server, server.BuildUDP(1, client, 2, 0))
-		require.Equal(t, packet.DropNone, new(geneve.Codec).Open(agenttest.BuildKeyRing(stage.keyIDs[0]), new(geneve.Header), host.takeDatagram().data))
+		require.Equal(t, packet.DropNone,
+			new(geneve.Codec).Open(agenttest.BuildKeyRing(stage.keyIDs[0]), new(geneve.Header), host.takeDatagram().data))
 	}
 	host.restart()
 	require.Equal(t, []int{0, 1}, []int{countAccepted(1), countAccepted(2)})

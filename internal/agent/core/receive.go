@@ -238,7 +238,8 @@ func (r *receiver) deliverPacket(now Time, p *port, header *geneve.Header, info 
 // findDepartureVersion is for a destination binding that is not on the host. If the host knows that the binding ended
 // after header.Version, it returns a version without that binding, or 0 for a deleted tenant.
 func (r *receiver) findDepartureVersion(header *geneve.Header) (version uint64, hasDeparted bool) {
-	if record := r.tombstones.Find(header.Destination); record != nil && (record.version == 0 || record.version > header.Version) {
+	record := r.tombstones.Find(header.Destination)
+	if record != nil && (record.version == 0 || record.version > header.Version) {
 		return record.version, true
 	}
 	if t := r.tenants.Find(header.TenantID); t != nil && t.sliceVersion > header.Version {

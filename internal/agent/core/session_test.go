@@ -29,7 +29,11 @@ func TestVersionsAreReportedOnlyWhenDurableAndNeverLowered(t *testing.T) {
 	host.save()
 	require.Equal(t, []uint64{tenantID, 30}, host.takeReport().Versions)
 
-	host.apply(&sessionv1.Update{RemovedTenantIds: []uint64{tenantID}, Versions: []uint64{tenantID, 40, 20}, Ports: []*sessionv1.Port{server.BuildMessage()}})
+	host.apply(&sessionv1.Update{
+		RemovedTenantIds: []uint64{tenantID},
+		Versions:         []uint64{tenantID, 40, 20},
+		Ports:            []*sessionv1.Port{server.BuildMessage()},
+	})
 	host.save()
 	require.Equal(t, []uint64{tenantID, 40}, host.takeReport().Versions, "a tenant that returns starts at its slice version")
 }
@@ -46,7 +50,11 @@ func TestSaveOfPreviousSessionAcknowledgesNothing(t *testing.T) {
 
 func TestRestartedHostUsesGatewaysAndReportsNothingUntilSynchronized(t *testing.T) {
 	host, _ := newOffloadedPair(t)
-	host.apply(&sessionv1.Update{Versions: []uint64{tenantID, 20, 5}, Indexes: []uint64{7, 8}, Frontends: &sessionv1.FrontendList{Addresses: []string{"a:1"}}})
+	host.apply(&sessionv1.Update{
+		Versions:  []uint64{tenantID, 20, 5},
+		Indexes:   []uint64{7, 8},
+		Frontends: &sessionv1.FrontendList{Addresses: []string{"a:1"}},
+	})
 	host.save()
 	host.restart()
 	host.send(client, request)
@@ -124,8 +132,16 @@ func FuzzApplyUpdate(f *testing.F) {
 	for _, seed := range []*sessionv1.Update{
 		agenttest.BuildSlice(20, gateways, client, server, otherServer),
 		{Versions: []uint64{tenantID, 20, 3}, Indexes: []uint64{1, 2}},
-		{Rules: []*sessionv1.DirectRule{server.BuildRule(client, clientHostAddress, true)}, RemovedRules: []*sessionv1.FlowKey{server.BuildFlowKey(client)}},
-		{RemovedTenantIds: []uint64{tenantID}, Departures: []*sessionv1.Departure{{PortId: server.ID, Generation: 1, NewHostAddress: netipcodec.Encode(clientHostAddress)}}},
+		{
+			Rules:        []*sessionv1.DirectRule{server.BuildRule(client, clientHostAddress, true)},
+			RemovedRules: []*sessionv1.FlowKey{server.BuildFlowKey(client)},
+		},
+		{
+			RemovedTenantIds: []uint64{tenantID},
+			Departures: []*sessionv1.Departure{
+				{PortId: server.ID, Generation: 1, NewHostAddress: netipcodec.Encode(clientHostAddress)},
+			},
+		},
 	} {
 		seed.Sequence = 3
 		encoded, err := (&sessionv1.FrontendMessage{Update: seed}).MarshalVT()
@@ -180,7 +196,10 @@ func FuzzPackets(f *testing.F) {
 func TestTombstoneOutlastsRestart(t *testing.T) {
 	host := newHost(t, serverHostAddress, server)
 	host.apply(&sessionv1.Update{
-		RemovedTenantIds: []uint64{tenantID}, Departures: []*sessionv1.Departure{{PortId: server.ID, Generation: server.Generation, Version: 12}},
+		RemovedTenantIds: []uint64{tenantID},
+		Departures: []*sessionv1.Departure{
+			{PortId: server.ID, Generation: server.Generation, Version: 12},
+		},
 	})
 	host.save()
 	host.restart()

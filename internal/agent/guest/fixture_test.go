@@ -53,7 +53,8 @@ func buildGuestFrame(offload offloadHeader, ipPacket []byte) []byte {
 
 func buildARPRequest(source MAC, sender, target string) []byte {
 	header := frameHeader{destination: broadcastMAC, source: source, etherType: etherTypeARP}.appendTo(nil)
-	return slices.Concat(header, arpPrefix, []byte{arpRequest}, source[:], parseAddress(sender).AsSlice(), make([]byte, 6), parseAddress(target).AsSlice())
+	return slices.Concat(header, arpPrefix, []byte{arpRequest}, source[:], parseAddress(sender).AsSlice(),
+		make([]byte, 6), parseAddress(target).AsSlice())
 }
 
 // decodeIndependently parses a frame for the guest with gopacket.

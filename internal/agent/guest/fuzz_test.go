@@ -88,7 +88,8 @@ func FuzzCoalescingIsReversible(f *testing.F) {
 		for _, parts := range new(Encoder).Encode(guestMAC, expected) {
 			frame := slices.Concat(parts...)
 			require.NoError(t, info.Parse(frame[frameHeaderLength:]))
-			require.Equal(t, packet.DropNone, batch.addPacket(parseFrameHeader(frame).offloadHeader, frame[frameHeaderLength:], &info))
+			require.Equal(t, packet.DropNone,
+				batch.addPacket(parseFrameHeader(frame).offloadHeader, frame[frameHeaderLength:], &info))
 		}
 		require.Equal(t, expected, batch.Packets)
 	})

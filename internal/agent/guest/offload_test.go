@@ -18,11 +18,15 @@ import (
 func buildTCPFrame(source netip.Addr, flags uint8, payloadLength, segmentLength int) []byte {
 	payload := make([]byte, payloadLength)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
-	offload := offloadHeader{segmentationType: getSegmentationType(&packet.Info{Source: source, Protocol: packet.ProtocolTCP}), segmentLength: uint16(segmentLength)}
+	offload := offloadHeader{
+		segmentationType: getSegmentationType(&packet.Info{Source: source, Protocol: packet.ProtocolTCP}),
+		segmentLength:    uint16(segmentLength),
+	}
 	if flags&tcpFlagCWR != 0 {
 		offload.segmentationType |= unix.VIRTIO_NET_HDR_GSO_ECN
 	}
-	return buildGuestFrame(offload, packet.AppendTCP(nil, netip.AddrPortFrom(source, 4000), netip.AddrPortFrom(source.Next(), 4001), flags, payload))
+	return buildGuestFrame(offload,
+		packet.AppendTCP(nil, netip.AddrPortFrom(source, 4000), netip.AddrPortFrom(source.Next(), 4001), flags, payload))
 }
 
 func decodePackets(t testing.TB, frames ...[]byte) [][]byte {
@@ -59,7 +63,8 @@ func TestUDPOffloads(t *testing.T) {
 	buildDatagram := func(payload string) []byte {
 		return packet.AppendUDP(nil, netip.AddrPortFrom(guestIPv6, 1), netip.AddrPortFrom(guestIPv6.Next(), 2), []byte(payload))
 	}
-	frame := buildGuestFrame(offloadHeader{segmentationType: unix.VIRTIO_NET_HDR_GSO_UDP_L4, segmentLength: 3}, buildDatagram("abcde"))
+	frame := buildGuestFrame(offloadHeader{segmentationType: unix.VIRTIO_NET_HDR_GSO_UDP_L4, segmentLength: 3},
+		buildDatagram("abcde"))
 	require.Equal(t, [][]byte{buildDatagram("abc"), buildDatagram("de")}, decodePackets(t, frame))
 
 	partial := buildDatagram("abc")
@@ -77,8 +82,10 @@ func TestInvalidFramesAreDropped(t *testing.T) {
 			buildARPRequest(broadcastMAC, "10.0.0.10", "10.0.0.1"),
 			buildTCPFrame(guestIPv4, packet.TCPAck, 100, 0),
 			buildTCPFrame(guestIPv4, packet.TCPAck, maxSegmentCount+1, 1),
-			buildGuestFrame(offloadHeader{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumStart: 14, checksumOffset: 12}, segment),
-			buildGuestFrame(offloadHeader{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumStart: 34, checksumOffset: 29}, segment),
+			buildGuestFrame(
+				offloadHeader{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumStart: 14, checksumOffset: 12}, segment),
+			buildGuestFrame(
+				offloadHeader{flags: unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, checksumStart: 34, checksumOffset: 29}, segment),
 		},
 		packet.DropUnsupported: {
 			make([]byte, 100),

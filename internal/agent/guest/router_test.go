@@ -22,13 +22,16 @@ func TestARP(t *testing.T) {
 	require.EqualValues(t, layers.ARPReply, reply.Operation)
 	require.Equal(t, [][]byte{routerMAC[:], {10, 0, 0, 77}, guestMAC[:], {10, 0, 0, 10}},
 		[][]byte{reply.SourceHwAddress, reply.SourceProtAddress, reply.DstHwAddress, reply.DstProtAddress})
-	for _, pair := range [][2]string{{"0.0.0.0", "10.0.0.10"}, {"0.0.0.0", "10.0.0.77"}, {"10.0.0.77", "10.0.0.77"}, {"10.0.0.77", "10.0.0.10"}} {
+	for _, pair := range [][2]string{
+		{"0.0.0.0", "10.0.0.10"}, {"0.0.0.0", "10.0.0.77"}, {"10.0.0.77", "10.0.0.77"}, {"10.0.0.77", "10.0.0.10"},
+	} {
 		require.Nil(t, getReply(t, buildARPRequest(guestMAC, pair[0], pair[1])), "sender and target %v", pair)
 	}
 }
 
 func buildDiscoveryFrame(source netip.Addr, messageType ipv6.ICMPType, target string) []byte {
-	return buildGuestFrame(offloadHeader{}, buildDiscoveryPacket(source, parseAddress("ff02::2"), messageType, 0, parseAddress(target).AsSlice()))
+	return buildGuestFrame(offloadHeader{},
+		buildDiscoveryPacket(source, parseAddress("ff02::2"), messageType, 0, parseAddress(target).AsSlice()))
 }
 
 func TestNeighborSolicitation(t *testing.T) {
@@ -151,7 +154,8 @@ func TestMACsAreLearnedPerAddress(t *testing.T) {
 
 func buildDHCPv4Frame(messageType dhcpv4.MessageType, modifiers ...dhcpv4.Modifier) []byte {
 	request, _ := dhcpv4.New(append(modifiers, dhcpv4.WithMessageType(messageType))...)
-	return buildGuestFrame(offloadHeader{}, packet.AppendUDP(nil, netip.MustParseAddrPort("0.0.0.0:68"), netip.AddrPortFrom(limitedBroadcast, 67), request.ToBytes()))
+	return buildGuestFrame(offloadHeader{},
+		packet.AppendUDP(nil, netip.MustParseAddrPort("0.0.0.0:68"), netip.AddrPortFrom(limitedBroadcast, 67), request.ToBytes()))
 }
 
 func TestDHCPv4(t *testing.T) {
@@ -161,8 +165,14 @@ func TestDHCPv4(t *testing.T) {
 		expectedType    dhcpv4.MessageType
 		expectedAddress string
 	}{
-		{buildDHCPv4Frame(dhcpv4.MessageTypeDiscover, dhcpv4.WithOption(dhcpv4.OptRequestedIPAddress(other))), dhcpv4.MessageTypeOffer, "10.0.0.10"},
-		{buildDHCPv4Frame(dhcpv4.MessageTypeRequest, dhcpv4.WithOption(dhcpv4.OptRequestedIPAddress(own))), dhcpv4.MessageTypeAck, "10.0.0.10"},
+		{
+			buildDHCPv4Frame(dhcpv4.MessageTypeDiscover, dhcpv4.WithOption(dhcpv4.OptRequestedIPAddress(other))),
+			dhcpv4.MessageTypeOffer, "10.0.0.10",
+		},
+		{
+			buildDHCPv4Frame(dhcpv4.MessageTypeRequest, dhcpv4.WithOption(dhcpv4.OptRequestedIPAddress(own))),
+			dhcpv4.MessageTypeAck, "10.0.0.10",
+		},
 		{buildDHCPv4Frame(dhcpv4.MessageTypeRequest, dhcpv4.WithClientIP(own)), dhcpv4.MessageTypeAck, "10.0.0.10"},
 		{buildDHCPv4Frame(dhcpv4.MessageTypeRequest, dhcpv4.WithClientIP(other)), dhcpv4.MessageTypeNak, "0.0.0.0"},
 		{buildDHCPv4Frame(dhcpv4.MessageTypeInform, dhcpv4.WithClientIP(own)), dhcpv4.MessageTypeAck, "0.0.0.0"},
@@ -184,7 +194,8 @@ func buildDHCPv6Frame(messageType dhcpv6.MessageType, heldAddress string) []byte
 	request, _ := dhcpv6.NewMessage(dhcpv6.WithClientID(&dhcpv6.DUIDLL{HWType: iana.HWTypeEthernet, LinkLayerAddr: guestMAC[:]}),
 		dhcpv6.WithIANA(dhcpv6.OptIAAddress{IPv6Addr: net.ParseIP(heldAddress)}))
 	request.MessageType = messageType
-	return buildGuestFrame(offloadHeader{}, packet.AppendUDP(nil, netip.AddrPortFrom(guestLocal, 546), netip.AddrPortFrom(allDHCPv6Servers, 547), request.ToBytes()))
+	return buildGuestFrame(offloadHeader{},
+		packet.AppendUDP(nil, netip.AddrPortFrom(guestLocal, 546), netip.AddrPortFrom(allDHCPv6Servers, 547), request.ToBytes()))
 }
 
 func TestDHCPv6(t *testing.T) {

@@ -20,7 +20,9 @@ func openConnectionFile(t *testing.T, directory string) *store.ConnectionFile {
 }
 
 func writeConnection(storage conntrack.Storage, portID uint64) conntrack.Saved {
-	saved := conntrack.Saved{Owner: conntrack.Owner{TenantID: 7, PortID: portID}, SavedAt: time.Hour, Record: conntrack.Record{2, 1}}
+	saved := conntrack.Saved{
+		Owner: conntrack.Owner{TenantID: 7, PortID: portID}, SavedAt: time.Hour, Record: conntrack.Record{2, 1},
+	}
 	saved.Slot = storage.Write(saved)
 	return saved
 }

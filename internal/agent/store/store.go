@@ -124,7 +124,9 @@ func openDatabase(filesystem vfs.FS, path string, logger *slog.Logger, writeErr 
 		FS: failStop, Logger: pebblefs.NewLogger(logger), MemTableSize: memTableBytes, CacheSize: cacheBytes,
 		FormatMajorVersion: pebble.FormatValueSeparation, ReadOnly: writeErr != nil,
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { logger.Error("saved state is corrupt", "error", info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				logger.Error("saved state is corrupt", "error", info.Details)
+			},
 		},
 	})
 	if err != nil {

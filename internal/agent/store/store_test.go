@@ -156,7 +156,8 @@ func TestFullDiskAtOpenLeavesTheStateReadable(t *testing.T) {
 		require.NoError(t, before.Close())
 		var writeCount atomic.Int64
 		opened := openStore(t, errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpCreate) && writeCount.Add(1) > allowedWriteCount {
+			if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpCreate) &&
+				writeCount.Add(1) > allowedWriteCount {
 				return syscall.ENOSPC
 			}
 			return nil

@@ -94,9 +94,9 @@ func (f *fixture) createTenant(id uint64) {
 			&statev1.Port{Id: id + routerOffset, HostId: routerHost.ID, Generation: 1, BoundVersion: 1, IpForwarding: true},
 			routerAddress,
 		),
-		gatewaytest.PutRoute(
-			model.Route{ID: id + routeOffset, Prefix: netip.MustParsePrefix("0.0.0.0/0"), NextHopPortID: id + routerOffset},
-		),
+		gatewaytest.PutRoute(model.Route{
+			ID: id + routeOffset, Prefix: netip.MustParsePrefix("0.0.0.0/0"), NextHopPortID: id + routerOffset,
+		}),
 		putServiceRule(id, allowAction),
 	)
 }
@@ -163,10 +163,9 @@ func (f *fixture) Flush() {
 
 func sealMessages(messages ...message) (datagrams []packet.Datagram) {
 	for _, input := range messages {
-		datagrams = append(
-			datagrams,
-			packet.Datagram{Data: gatewaytest.SealPacket(testRing, input.header, input.payload), Source: input.address},
-		)
+		datagrams = append(datagrams, packet.Datagram{
+			Data: gatewaytest.SealPacket(testRing, input.header, input.payload), Source: input.address,
+		})
 	}
 	return datagrams
 }

@@ -54,17 +54,29 @@ func TestDropReasons(t *testing.T) {
 		{"moved source", putClient(routerHost.ID, 2), func(m *message) { m.header.Version = 2 }, packet.DropSourceBinding},
 		{"unbound source", putClient(0, 1), func(m *message) { m.header.Version = 2 }, packet.DropSourceBinding},
 		{"generation issued again after a restore", putClient(routerHost.ID, 1), nil, packet.DropSourceBinding},
-		{"source port of another tenant", nil, func(m *message) { m.header.Source.PortID = otherTenantID + clientOffset }, packet.DropSourceBinding},
-		{"spoofed source", nil, func(m *message) { m.payload = buildUDP(routerAddress, serverAddress) }, packet.DropSpoofedSource},
+		{
+			"source port of another tenant", nil,
+			func(m *message) { m.header.Source.PortID = otherTenantID + clientOffset }, packet.DropSourceBinding,
+		},
+		{
+			"spoofed source", nil, func(m *message) { m.payload = buildUDP(routerAddress, serverAddress) },
+			packet.DropSpoofedSource,
+		},
 		{"deleted destination", gatewaytest.DeletePort(tenantID + serverOffset), nil, packet.DropNoDestination},
 		{"unbound destination", putServer(0), nil, packet.DropDestinationUnbound},
 		{"unregistered host", putServer(9 << 8), nil, packet.DropDestinationUnbound},
-		{"deleted next hop", gatewaytest.DeletePort(tenantID + routerOffset), func(m *message) { m.payload = buildUDP(clientAddress, externalAddress) }, packet.DropRoute},
+		{
+			"deleted next hop", gatewaytest.DeletePort(tenantID + routerOffset),
+			func(m *message) { m.payload = buildUDP(clientAddress, externalAddress) }, packet.DropRoute,
+		},
 		{"deny rule", putServiceRule(tenantID, denyAction), nil, packet.DropFirewall},
 		{"other service", nil, func(m *message) { m.header.Service.Port++ }, packet.DropFirewall},
 		{"hop limit", nil, func(m *message) { m.header.HopCount = geneve.MaxHopCount }, packet.DropHopLimit},
 		{"truncated payload", nil, func(m *message) { m.payload = m.payload[:24] }, packet.DropMalformed},
-		{"control message for a host", nil, func(m *message) { m.header.Control = geneve.ControlFirstHostType }, packet.DropMisdirected},
+		{
+			"control message for a host", nil, func(m *message) { m.header.Control = geneve.ControlFirstHostType },
+			packet.DropMisdirected,
+		},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			f := newFixture(t, 0)
@@ -159,13 +171,11 @@ func TestRoutesAndTTL(t *testing.T) {
 
 	f.Commit(
 		tenantID,
-		gatewaytest.PutRoute(
-			model.Route{
-				ID:            tenantID + 9<<8,
-				Prefix:        netip.PrefixFrom(externalAddress, 32),
-				NextHopPortID: tenantID + serverOffset,
-			},
-		),
+		gatewaytest.PutRoute(model.Route{
+			ID:            tenantID + 9<<8,
+			Prefix:        netip.PrefixFrom(externalAddress, 32),
+			NextHopPortID: tenantID + serverOffset,
+		}),
 	)
 	require.Equal(t, getBinding(serverOffset), f.requireOne(f.receive(request)).header.Destination)
 }

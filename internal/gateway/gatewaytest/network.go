@@ -93,9 +93,7 @@ func (n *Network) publish(shard int, encode func() ([]byte, error)) {
 	if n.source != nil {
 		data, err := encode()
 		panicOnError(err)
-		n.source.Publish(
-			shard, indexes[shard], []*feed.Record{{Index: indexes[shard], RegistryIndex: registryIndex, Data: data}},
-		)
+		n.source.Publish(shard, indexes[shard], []*feed.Record{{Index: indexes[shard], RegistryIndex: registryIndex, Data: data}})
 	}
 }
 

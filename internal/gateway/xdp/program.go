@@ -20,9 +20,7 @@ const (
 )
 
 func (d *Device) attachProgram() error {
-	sockets, err := ebpf.NewMap(
-		&ebpf.MapSpec{Type: ebpf.XSKMap, KeySize: 4, ValueSize: 4, MaxEntries: uint32(len(d.Sockets))},
-	)
+	sockets, err := ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.XSKMap, KeySize: 4, ValueSize: 4, MaxEntries: uint32(len(d.Sockets))})
 	if err != nil {
 		return err
 	}
@@ -32,9 +30,9 @@ func (d *Device) attachProgram() error {
 			return err
 		}
 	}
-	program, err := ebpf.NewProgram(
-		&ebpf.ProgramSpec{Name: "fathom_gateway", Type: ebpf.XDP, Instructions: d.buildProgram(sockets)},
-	)
+	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
+		Name: "fathom_gateway", Type: ebpf.XDP, Instructions: d.buildProgram(sockets),
+	})
 	if err != nil {
 		return err
 	}

@@ -91,7 +91,8 @@ func (f *fixture) send(source, destination *underlay.Socket, data []byte) {
 // receive returns the next datagrams of socket, or of the Device if socket is nil.
 func (f *fixture) receive(socket *underlay.Socket) (datagrams []packet.Datagram) {
 	var err error
-	for attempt, deadline := 0, time.Now().Add(testTimeout); len(datagrams) == 0 && err == nil && time.Now().Before(deadline); attempt++ {
+	deadline := time.Now().Add(testTimeout)
+	for attempt := 0; len(datagrams) == 0 && err == nil && time.Now().Before(deadline); attempt++ {
 		if socket == nil {
 			datagrams, _, err = f.device.Sockets[attempt%len(f.device.Sockets)].Read()
 		} else {

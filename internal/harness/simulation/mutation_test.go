@@ -36,48 +36,98 @@ var mutations = []mutation{
 	{"source_address_unchecked", "agent/core/send.go", "!slices.Contains(p.Addresses, info.Source)", makeFalse, "enforcement"},
 	{"source_omits_applied_version", "agent/core/send.go", ".version.applied", makeZero, "enforcement"},
 	{"source_omits_bound_version", "agent/core/send.go", "p.BoundVersion", makeZero, "delivery"},
-	{"source_ignores_direct_permissions", "agent/core/send.go", "rule.outbound.Permits(judged, rule.peer.PortID)", makeTrue, "enforcement"},
-	{"source_ignores_confirmation", "agent/core/send.go", "s.selector.checkDirectPath(now, p, rule, &header, run, hashFlow(info), output)", "(ORIGINAL || MUTATED)", "transition"},
+	{
+		"source_ignores_direct_permissions", "agent/core/send.go", "rule.outbound.Permits(judged, rule.peer.PortID)",
+		makeTrue, "enforcement",
+	},
+	{
+		"source_ignores_confirmation", "agent/core/send.go",
+		"s.selector.checkDirectPath(now, p, rule, &header, run, hashFlow(info), output)", "(ORIGINAL || MUTATED)",
+		"transition",
+	},
 	{"source_ignores_relayed_answers", "agent/core/relaycheck.go", "rule.relay.answerCount++", skip, "transition"},
 
 	{"gateway_decides_below_version", "gateway/core/decide.go", "tenant.Version() < r.version", makeFalse, "enforcement"},
-	{"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasCapacity(&tenant.queue, HoldLimitBytes)", makeTrue, "delivery"},
+	{
+		"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasCapacity(&tenant.queue, HoldLimitBytes)",
+		makeTrue, "delivery",
+	},
 	{"gateway_does_not_pass_to_peer", "gateway/core/hold.go", "slices.Contains(h.peers, peer)", makeFalse, "delivery"},
 	{"gateway_ignores_source_binding", "gateway/core/decide.go", "isSourceBindingCurrent(&path, r)", makeTrue, "enforcement"},
 	{"gateway_ignores_firewall", "model/policy/connection.go", "decision.Allowed", makeTrue, "enforcement"},
-	{"gateway_omits_version", "gateway/core/decide.go", "v.version", "map[bool]uint64{false: ORIGINAL, true: header.Version}[MUTATED]", "protocol"},
+	{
+		"gateway_omits_version", "gateway/core/decide.go", "v.version",
+		"map[bool]uint64{false: ORIGINAL, true: header.Version}[MUTATED]", "protocol",
+	},
 
 	{"destination_ignores_tag", "network/geneve/codec.go", "return packet.DropAuthentication", skip, "isolation"},
 	{"destination_ignores_tenant", "agent/core/tables.go", "p.TenantID != header.TenantID", makeFalse, "isolation"},
 	{"destination_ignores_generation", "agent/core/tables.go", "p.getBinding() != header.Destination", makeFalse, "enforcement"},
-	{"destination_ignores_version", "agent/core/receive.go", "if header.Version <", "if !MUTATED && header.Version <", "enforcement"},
+	{
+		"destination_ignores_version", "agent/core/receive.go", "if header.Version <",
+		"if !MUTATED && header.Version <", "enforcement",
+	},
 	{"destination_ignores_returned_flag", "agent/core/receive.go", "!wasReturned", makeTrue, "delivery"},
 	{"destination_ignores_direct_source", "agent/core/rules.go", "r.peer == source", makeTrue, "enforcement"},
-	{"destination_ignores_direct_permissions", "agent/core/receive.go", "rule.inbound.Permits(traffic, p.ID)", makeTrue, "enforcement"},
+	{
+		"destination_ignores_direct_permissions", "agent/core/receive.go", "rule.inbound.Permits(traffic, p.ID)",
+		makeTrue, "enforcement",
+	},
 
 	{"destination_does_not_return", "agent/core/receive.go", "!r.returns.admit(now, header)", makeTrue, "delivery"},
 	{"destination_does_not_hold", "agent/core/receive.go", "r.holdPayload(now, source, &header, payload)", skip, "delivery"},
-	{"return_omits_applied_version", "agent/core/receive.go", "header.Version = max(header.Version, t.version.applied)", skip, "enforcement"},
+	{
+		"return_omits_applied_version", "agent/core/receive.go",
+		"header.Version = max(header.Version, t.version.applied)", skip, "enforcement",
+	},
 	{"return_omits_departure_version", "agent/core/receive.go", "header.Version = departureVersion", skip, "delivery"},
 	{"return_without_tombstone", "agent/core/receive.go", "record != nil", makeFalse, "protocol"},
 
 	{"reply_ignores_opener", "model/policy/firewall.go", "t.OpenerPortID == portID", makeTrue, "enforcement"},
-	{"reply_ignores_opening_rules", "model/policy/firewall.go", "p.decideDirection(reversedDirection, traffic.Opening)", "map[bool]Decision{false: ORIGINAL, true: {Allowed: true}}[MUTATED]", "enforcement"},
+	{
+		"reply_ignores_opening_rules", "model/policy/firewall.go",
+		"p.decideDirection(reversedDirection, traffic.Opening)",
+		"map[bool]Decision{false: ORIGINAL, true: {Allowed: true}}[MUTATED]", "enforcement",
+	},
 	{"reply_unmarked", "agent/conntrack/opener.go", "marks.Flags |= geneve.FlagReply", skip, "delivery"},
 	{"guess_unmarked", "model/policy/connection.go", "header.Flags&geneve.FlagGuess != 0", makeFalse, "enforcement"},
-	{"opener_changes_without_silence", "agent/conntrack/opener.go", "now-e.localSentAt >= openerSilence", makeTrue, "enforcement"},
+	{
+		"opener_changes_without_silence", "agent/conntrack/opener.go", "now-e.localSentAt >= openerSilence", makeTrue,
+		"enforcement",
+	},
 	{"restart_loses_connections", "agent/core/saved.go", "s.tracker.restoreConnections(now)", skip, "delivery"},
-	{"route_rule_ignores_scope", "frontend/core/resolve.go", "path.Scope().Bits() > destination.Bits()", makeFalse, "enforcement"},
-	{"route_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRoute(prefix)", makeFalse, "enforcement"},
-	{"firewall_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRule(&selector)", makeFalse, "enforcement"},
-	{"narrowed_rule_ignores_used_service", "frontend/core/invalidation.go", "rule.use.isSelectedBy(&selector)", makeFalse, "enforcement"},
-	{"stale_rule_does_not_limit_version", "frontend/core/invalidation.go", "limit = min(limit, rule.exactVersion)", skip, "enforcement"},
+	{
+		"route_rule_ignores_scope", "frontend/core/resolve.go", "path.Scope().Bits() > destination.Bits()", makeFalse,
+		"enforcement",
+	},
+	{
+		"route_change_keeps_direct_rule", "frontend/core/invalidation.go", "rule.dependency.IncludesRoute(prefix)",
+		makeFalse, "enforcement",
+	},
+	{
+		"firewall_change_keeps_direct_rule", "frontend/core/invalidation.go",
+		"rule.dependency.IncludesRule(&selector)", makeFalse, "enforcement",
+	},
+	{
+		"narrowed_rule_ignores_used_service", "frontend/core/invalidation.go", "rule.use.isSelectedBy(&selector)",
+		makeFalse, "enforcement",
+	},
+	{
+		"stale_rule_does_not_limit_version", "frontend/core/invalidation.go", "limit = min(limit, rule.exactVersion)",
+		skip, "enforcement",
+	},
 
-	{"stale_frontend_updates_host", "frontend/core/sessions.go", "state.Positions.Covers(session.helloPositions)", makeTrue, "protocol|reports"},
+	{
+		"stale_frontend_updates_host", "frontend/core/sessions.go", "state.Positions.Covers(session.helloPositions)",
+		makeTrue, "protocol|reports",
+	},
 	{"restart_without_linearizable_read", "frontend/core/sessions.go", "hello.Restarted", makeFalse, "reports"},
 	{"unread_shard_reported", "agent/core/update.go", "s.unreadShards = update.UnreadShards", skip, "reports"},
 	{"restart_below_slice_version", "agent/core/update.go", "t.minReportedVersion = versions.Slice", skip, "reports"},
-	{"report_before_save", "agent/core/saved.go", "t.version.saving = t.version.applied", "ORIGINAL; if MUTATED { t.version.durable = t.version.applied }", "enforcement|delivery|reports"},
+	{
+		"report_before_save", "agent/core/saved.go", "t.version.saving = t.version.applied",
+		"ORIGINAL; if MUTATED { t.version.durable = t.version.applied }", "enforcement|delivery|reports",
+	},
 }
 
 const mutationVariable = "SIMULATION_MUTATION"
@@ -98,7 +148,8 @@ func buildMutantBinary(t *testing.T) string {
 		}
 		require.Equal(t, 1, strings.Count(sources[path], current.original),
 			"occurrences of %q in %s; if that check was rewritten, update the mutation %s", current.original, current.file, current.name)
-		replacer := strings.NewReplacer("ORIGINAL", current.original, "MUTATED", fmt.Sprintf("(selectedMutation == %q)", current.name))
+		replacer := strings.NewReplacer("ORIGINAL", current.original,
+			"MUTATED", fmt.Sprintf("(selectedMutation == %q)", current.name))
 		sources[path] = strings.Replace(sources[path], current.original, replacer.Replace(current.template), 1)
 	}
 
@@ -113,7 +164,8 @@ func buildMutantBinary(t *testing.T) string {
 	overlayPath := filepath.Join(directory, "overlay.json")
 	binaryPath := filepath.Join(directory, "mutant.test")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath).CombinedOutput()
+	build := exec.CommandContext(t.Context(), "go", "test", "-c", "-vet=off", "-overlay", overlayPath, "-o", binaryPath)
+	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return binaryPath
 }
@@ -123,7 +175,8 @@ func TestRemovedCheckIsCaught(t *testing.T) {
 	for _, current := range mutations {
 		t.Run(current.name, func(t *testing.T) {
 			t.Parallel()
-			command := exec.CommandContext(t.Context(), binaryPath, "-test.run", "TestRandomHistories", "-seeds", "5000", "-promises", current.promises)
+			command := exec.CommandContext(t.Context(), binaryPath,
+				"-test.run", "TestRandomHistories", "-seeds", "5000", "-promises", current.promises)
 			command.Env = append(os.Environ(), mutationVariable+"="+current.name, "GOMAXPROCS=1")
 			output, err := command.CombinedOutput()
 			require.Error(t, err, "no seed catches the mutation")

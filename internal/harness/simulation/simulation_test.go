@@ -21,11 +21,8 @@ var (
 	firstSeed   = flag.Uint64("seed", 1, "first seed of TestRandomHistories")
 	seedCount   = flag.Uint64("seeds", 200, "number of seeds of TestRandomHistories")
 	maxFailures = flag.Int("max-failures", 1, "number of failed seeds after which TestRandomHistories stops")
-	promises    = flag.String(
-		"promises",
-		".*",
-		"regular expression for the promises whose violation fails TestRandomHistories",
-	)
+	promises    = flag.String("promises", ".*",
+		"regular expression for the promises whose violation fails TestRandomHistories")
 	isTraced = flag.Bool("steps", false, "print every step of TestRandomHistories; use with -seeds 1")
 )
 

@@ -53,11 +53,9 @@ func removeIsolation(link netlink.Link) error {
 // addDropFilter adds a classic BPF program that drops every frame. Unlike an eBPF program, which is the only kind
 // that package netlink can add, it needs no capability besides CAP_NET_ADMIN.
 func addDropFilter(qdisc *netlink.QdiscAttrs) error {
-	program, err := binary.Append(
-		nil,
-		binary.NativeEndian,
-		unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: uint32(netlink.TC_ACT_SHOT)},
-	)
+	program, err := binary.Append(nil, binary.NativeEndian, unix.SockFilter{
+		Code: unix.BPF_RET | unix.BPF_K, K: uint32(netlink.TC_ACT_SHOT),
+	})
 	if err != nil {
 		return err
 	}
