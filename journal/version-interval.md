@@ -75,3 +75,9 @@ With 11,000 hosts, and the frontend on one core beside three busy loops (one 20 
 |---|---:|---|---:|
 | Without | 0.41 | 1,424, 1,865, 13,237 | 2 |
 | With | 0.27 | 118, 1,555, 904 | 0 |
+
+## Congestion outside the frontend
+
+With 45 frontends of 4 cores the full fleet sent 7.8 version messages per host and second. A boot's median wait in the frontend was 0.5 ms, but the round trip to its
+host took 31 ms, and devices dropped packets. Small tenants' `in_force` had a median of 216 ms. Four changes followed: queueing in round trips lengthens the
+interval, bursts are smaller and slower, an awaited datagram is repeated early, and the controller waits 150 instead of 10 ms for the last frontends before it asks all again.

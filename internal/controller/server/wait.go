@@ -27,8 +27,9 @@ const (
 	maxRoundTimeout  = 500 * time.Millisecond
 	minRoundInterval = 50 * time.Millisecond
 	maxHostsPerQuery = 65536
-	// lateAnswerTimeout is how long the first round continues after all known hosts have confirmed.
-	lateAnswerTimeout = 10 * time.Millisecond
+	// lateAnswerTimeout is how long the first round continues after all known hosts have confirmed. It exceeds
+	// the usual delay of the slowest frontend, because giving up costs another query of all.
+	lateAnswerTimeout = 150 * time.Millisecond
 
 	departurePruneInterval = 5 * time.Second
 )

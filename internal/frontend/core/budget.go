@@ -64,9 +64,9 @@ func computeLongSweepCost(rangeCount, loopCount int) time.Duration {
 
 // The limits of all loops together. A burst fits in a network device's queue.
 const (
-	minMessageRate        = 50_000
-	minMessageRatePerLoop = 20_000
-	maxBurstMessageCount  = 900
+	minMessageRate        = 32_000
+	minMessageRatePerLoop = 12_500
+	maxBurstMessageCount  = 600
 )
 
 // pacer spreads the messages that become due together: the backlog after a stall, the slices after a snapshot, or a

@@ -33,6 +33,7 @@ type datagramState struct {
 
 	// retransmitAt is 0 unless the datagram with these fields is outstanding.
 	retransmitAt      time.Duration
+	sentAt            time.Duration
 	versions, indexes []uint64
 }
 
@@ -44,8 +45,9 @@ func (d *datagramState) canSend(now time.Duration, update *sessionv1.Update) boo
 }
 
 // recordDatagram keeps what a retransmission of update needs.
-func (d *datagramState) recordDatagram(retransmitAt time.Duration, update *sessionv1.Update) {
-	d.retransmitAt = retransmitAt
+func (d *datagramState) recordDatagram(now, timeout time.Duration, update *sessionv1.Update) {
+	d.sentAt = now
+	d.retransmitAt = now + timeout
 	d.versions = append(d.versions[:0], update.Versions...)
 	d.indexes = append(d.indexes[:0], update.Indexes...)
 }

@@ -66,3 +66,22 @@ func TestHostWithBlockedDatagramsStaysCurrentOnConnection(t *testing.T) {
 		require.LessOrEqual(t, c.loop.counters.DatagramTimeoutCount, uint64(5))
 	}
 }
+
+func TestAwaitedDatagramIsRepeatedEarly(t *testing.T) {
+	c, host := newDatagramCluster(t)
+	host.losesUpdates = true
+	result := c.writeUnrelatedChange()
+	responses := c.startWait(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version, TimeoutMs: 1000})
+	c.advanceTime(2 * minAwaitedTimeout)
+	require.Len(t, responses, 1)
+}
+
+func TestQueueingLengthensVersionIntervalUntilItEnds(t *testing.T) {
+	var estimator roundTripEstimator
+	for _, phase := range []struct{ roundTripMs, expectedFactor time.Duration }{{8, 1}, {60, maxCongestionFactor}, {15, 1}} {
+		for range 100 {
+			estimator.addSample(phase.roundTripMs * time.Millisecond)
+		}
+		require.Equal(t, phase.expectedFactor*minVersionInterval, estimator.scaleInterval(minVersionInterval))
+	}
+}

@@ -172,7 +172,7 @@ func (b *updateBuilder) finishAsDatagram(session *Session) bool {
 		return false
 	}
 	b.loop.counters.DatagramCount++
-	session.datagram.recordDatagram(now+b.frontend.governor.scaleDuration(retransmissionTimeout), &b.update)
+	session.datagram.recordDatagram(now, b.frontend.governor.scaleDuration(retransmissionTimeout), &b.update)
 	session.recordSentUpdate(now, b.update.Sequence)
 	b.loop.lateness.recordUpdate(now, session)
 	if len(session.waits) > 0 {

@@ -23,9 +23,6 @@ const (
 	smallRoundPeriod        = 200 * time.Microsecond
 	awaitedRoundPeriod      = 20 * time.Microsecond
 	maxRoundInterval        = 300 * time.Millisecond
-
-	// promptReportTimeout is the time for which an awaited report is expected at any moment.
-	promptReportTimeout = 50 * time.Millisecond
 )
 
 // versionRound is the state of one tenant's rounds.
@@ -57,6 +54,7 @@ type versionScheduler struct {
 	interval     time.Duration
 	rounds       keyedHeap[*tenantIndex]
 	isStarved    bool
+	roundTrips   roundTripEstimator
 	promptBudget tokenBucket
 	// expectedReports lists the sessions for whose datagram reports work waits, oldest first.
 	expectedReports []expectedReport
@@ -70,7 +68,8 @@ type expectedReport struct {
 
 func (v *versionScheduler) setSessionCounts(loopSessionCount, totalSessionCount int) {
 	minInterval := min(time.Duration(totalSessionCount)*intervalPerSession, minVersionInterval)
-	v.interval = min(max(time.Duration(loopSessionCount)*sharedVersionPeriod, minInterval), v.maxInterval)
+	interval := max(time.Duration(loopSessionCount)*sharedVersionPeriod, minInterval)
+	v.interval = min(v.roundTrips.scaleInterval(interval), v.maxInterval)
 }
 
 func (v *versionScheduler) getTimerResolution() time.Duration {
@@ -208,10 +207,14 @@ func (v *versionScheduler) advanceTimer(session *Session) {
 	}
 }
 
-// expectReport notes that work waits for the session's report, if that will be a datagram.
+// expectReport notes that work waits for the session's report, if that will be a datagram. A lost one is then
+// repeated early.
 func (v *versionScheduler) expectReport(session *Session) {
 	if session.datagram.isOutstanding() {
-		expected := expectedReport{session, session.sentSequence, v.scheduler.now + promptReportTimeout}
+		datagram := &session.datagram
+		datagram.retransmitAt = min(datagram.retransmitAt, datagram.sentAt+v.roundTrips.getAwaitedTimeout())
+		v.advanceTimer(session)
+		expected := expectedReport{session, session.sentSequence, datagram.retransmitAt}
 		v.expectedReports = append(v.expectedReports[v.countSettledReports():], expected)
 	}
 }
