@@ -154,7 +154,9 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 func (ps *pathSelector) answerGateway(source netip.AddrPort, header *geneve.Header, output Output) {
 	if header.Control == geneve.ControlRelay ||
 		header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect == 0 {
-		answer := geneve.Header{Control: geneve.ControlHostReply, Token: header.Token, SubpathIndex: header.SubpathIndex}
+		answer := geneve.Header{
+			Control: geneve.ControlHostReply, GatewayToken: header.GatewayToken, SubpathIndex: header.SubpathIndex,
+		}
 		ps.sendDatagram(source, &answer, nil, output)
 	}
 }

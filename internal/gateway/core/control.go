@@ -24,7 +24,7 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 	case geneve.ControlPortQuery:
 		f.answerPortQuery(header, datagram)
 	case geneve.ControlHostReply:
-		f.gateway.subpaths.recordAnswer(datagram.Source, header.Token)
+		f.gateway.subpaths.recordAnswer(datagram.Source, header.GatewayToken)
 	case geneve.ControlRelay:
 		f.relayMessage(now, header, datagram)
 	default:

@@ -54,6 +54,10 @@ func (t *subpathTable) findEntry(host netip.AddrPort, requestedIndex uint8) (*at
 func (t *subpathTable) selectSubpath(now time.Time, header *geneve.Header, host netip.AddrPort) {
 	isCheckDue := header.Flags&geneve.FlagConfirm != 0
 	header.Flags &^= geneve.FlagConfirm
+	header.GatewayToken = 0
+	if header.Flags&geneve.FlagReturned == 0 {
+		header.Token = 0
+	}
 	if header.ReplyPort == 0 { // The sender does not spread its flows.
 		return
 	}
@@ -61,25 +65,24 @@ func (t *subpathTable) selectSubpath(now time.Time, header *geneve.Header, host 
 	token := uint32(now.UnixMilli())*geneve.SubpathCount + uint32(header.SubpathIndex)
 	age := int32(token-entry.token) / geneve.SubpathCount // The clock of tokens wraps around.
 	isTimedOut := entry.token != 0 && max(age, -age) >= subpathTimeoutMilliseconds
-	// A returned packet has a token of its own.
-	if (isTimedOut || isCheckDue && entry.token == 0) && header.Flags&geneve.FlagReturned == 0 {
+	if isTimedOut || isCheckDue && entry.token == 0 {
 		if isTimedOut {
 			entry.index = (entry.index + 1) % geneve.SubpathCount
 		}
 		entry.token = token
 		slot.Store(entry.encode())
 		header.Flags |= geneve.FlagConfirm
-		header.Token = token
+		header.GatewayToken = uint16(token)
 	}
 	header.SubpathIndex = entry.index
 }
 
 // recordAnswer ends the check with token.
-func (t *subpathTable) recordAnswer(host netip.AddrPort, token uint32) {
+func (t *subpathTable) recordAnswer(host netip.AddrPort, token uint16) {
 	requestedIndex := uint8(token % geneve.SubpathCount)
 	slot, entry := t.findEntry(host, requestedIndex)
 	switch {
-	case entry.token != token:
+	case uint16(entry.token) != token:
 	case entry.index == requestedIndex:
 		slot.CompareAndSwap(entry.encode(), 0)
 	default:

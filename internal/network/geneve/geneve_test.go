@@ -26,7 +26,7 @@ var (
 	sampleHeader = Header{
 		TenantID: 0x101, Version: 1 << 52, Source: Binding{0x201, 3}, Destination: Binding{0x301, 4},
 		OpenerPortID: 0x401, Service: Service{17, 4000}, OpenerService: Service{6, 53},
-		Flags: FlagReply | FlagRouted, HopCount: 5,
+		Flags: FlagReply | FlagRouted, HopCount: 5, Token: 0x01020304, GatewayToken: 0x0506,
 	}
 	ipv4Payload = packet.AppendUDP(nil, netip.MustParseAddrPort("10.0.0.1:4000"),
 		netip.MustParseAddrPort("10.0.0.2:4001"), []byte("data"))

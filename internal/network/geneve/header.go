@@ -124,7 +124,7 @@ const (
 	// ControlRelay goes from one host to another through a gateway. Its body starts with the address of the receiving
 	// host, which the gateway replaces with that of the sending one.
 	ControlRelay ControlType = 7
-	// ControlHostReply answers a gateway's packet with FlagConfirm, whose Token and SubpathIndex it repeats.
+	// ControlHostReply answers a gateway's packet with FlagConfirm, whose GatewayToken and SubpathIndex it repeats.
 	ControlHostReply ControlType = 8
 	// ControlFirstHostType is the first of the types that hosts define for messages between hosts.
 	ControlFirstHostType ControlType = 16
@@ -161,9 +161,12 @@ type Header struct {
 	// nobody needs it. An echo reply with FlagForwarded has its identifier as the port.
 	OpenerService Service
 	// Token is opaque to gateways. A host puts it in a returned packet or in a request for confirmation, and recognizes
-	// it when the packet or the answer arrives.
+	// it when the packet or the answer arrives. A gateway clears it for any other host, because agents of the first
+	// release read its bytes as part of the destination's generation.
 	Token uint32
-	Flags Flags
+	// GatewayToken identifies a gateway's request for confirmation. It occupies the first byte of each service's word.
+	GatewayToken uint16
+	Flags        Flags
 	// HopCount is 0 from the source host. Whoever sends the packet again calls AddHop.
 	HopCount uint8
 	Control  ControlType
@@ -222,6 +225,7 @@ func (header *Header) Decode(datagram []byte) error {
 	header.ReplyPort = binary.BigEndian.Uint16(data[offsetReplyPort:])
 	header.Service = decodeService(data[offsetService:])
 	header.OpenerService = decodeService(data[offsetOpenerService:])
+	header.GatewayToken = uint16(data[offsetService])<<8 | uint16(data[offsetOpenerService])
 	return nil
 }
 
@@ -256,6 +260,8 @@ func (header *Header) encode(datagram []byte) {
 	data[offsetConnectionFlags] = byte(header.Flags >> 8)
 	encodeService(data[offsetService:], header.Service)
 	encodeService(data[offsetOpenerService:], header.OpenerService)
+	data[offsetService] = byte(header.GatewayToken >> 8)
+	data[offsetOpenerService] = byte(header.GatewayToken)
 }
 
 func decodeService(data []byte) Service {
