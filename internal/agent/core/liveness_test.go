@@ -357,3 +357,13 @@ func TestStalledHostKeepsItsDirectPath(t *testing.T) {
 	require.Empty(t, exchange(clientHost, serverHost))
 	require.Zero(t, clientHost.getCounter("direct_fallbacks"))
 }
+
+func TestFlowLeavesACutPathSoonAfterItsPeerRestarts(t *testing.T) {
+	for downtime := time.Second; downtime < 1400*time.Millisecond; downtime += 50 * time.Millisecond {
+		u := newOffloadedUnderlay(t)
+		u.isLost = func(datagram transit) bool { return datagram.destination == serverHostAddress }
+		u.runFlows(downtime, 10*time.Millisecond, 1)
+		u.isLost = transit.isDirect
+		require.Less(t, u.measureOutage(1), 250*time.Millisecond, "downtime %v", downtime)
+	}
+}

@@ -22,7 +22,7 @@ const (
 )
 
 // relayProbeBackoff spaces unanswered probes through the gateways.
-var relayProbeBackoff = backoff.Exponential{Min: 2 * minAnswerTimeout, Max: 400 * time.Millisecond}
+var relayProbeBackoff = backoff.Exponential{Min: 2 * minAnswerTimeout, Max: 200 * time.Millisecond}
 
 // relayCheck is the state of the probes through the gateways during one silence of a direct path.
 type relayCheck struct {
