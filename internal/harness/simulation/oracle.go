@@ -207,15 +207,22 @@ func (o *oracle) verifyDelivery(p *sentPacket, receiver *vm) {
 	receiverSends := o.lastSends[serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}]
 	lastSentAt, hasSent := receiverSends[receiver.host]
 	isSilent := !hasSent || o.now-lastSentAt >= openerSilence || lastSentAt <= receiver.host.connectionsLostAt
-	mayOpen := p.kind != kindICMPError && (!p.isTracked() || p.tracked.openerPortID != receiver.portID || isSilent)
-	if key := (serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}); mayOpen &&
-		!slices.Contains(o.openerPortIDs[key], p.sender.portID) {
-		o.openerPortIDs[key] = append(o.openerPortIDs[key], p.sender.portID)
-	}
 	floor := max(
 		o.getReportedVersion(p.sender.host.id, tenantID, p.sentAt),
 		o.getLowestVersion(receiver.host.id, tenantID, interval{p.sentAt, o.now}),
 	)
+	key := serverConnection{receiver.portID, p.getAnsweredConnection().reverse()}
+	// A connection that a routed address has opened passes to another forwarding port, if the rules permit that port's
+	// packet as an opening.
+	isRouteFailover := len(o.openerPortIDs[key]) > 0 && !isInSubnet(p.source) &&
+		slices.ContainsFunc(o.tenants[tenantID][floor:], func(version *tenantVersion) bool {
+			port := version.findReceiver(p, nil)
+			return port != nil && port.Id == receiver.portID
+		})
+	mayOpen := !p.isTracked() || p.tracked.openerPortID != receiver.portID || isSilent || isRouteFailover
+	if p.kind != kindICMPError && mayOpen && !slices.Contains(o.openerPortIDs[key], p.sender.portID) {
+		o.openerPortIDs[key] = append(o.openerPortIDs[key], p.sender.portID)
+	}
 	for _, version := range o.tenants[tenantID][floor:] {
 		port := version.findReceiver(p, openerPortIDs)
 		if port == nil && len(receiverSends) > 0 {
