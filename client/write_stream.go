@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -31,12 +33,21 @@ var errStreamReplaced = errors.New("the stream was replaced")
 
 var errSendBacklog = errors.New("the controller accepts writes more slowly than they are made; retry later")
 
+// The states of a pendingWrite. Only stateUnsent changes.
+const (
+	stateUnsent = iota
+	stateSent
+	stateCanceled
+)
+
 // pendingWrite is one attempt on a stream.
 type pendingWrite struct {
 	message   fathomv1.StreamedWrite
 	size      int
 	queueTime time.Time
-	isSent    bool
+	state     atomic.Int32
+	// previous links the list of writeStream.lastSubmitted.
+	previous *pendingWrite
 	// response and failure are valid once done is closed.
 	done     chan struct{}
 	response *fathomv1.WriteResponse
@@ -49,11 +60,14 @@ type writeStream struct {
 	hasQueuedWrites chan struct{}
 	// replaced is closed when another stream carries the new writes.
 	replaced chan struct{}
+	// lastSubmitted lists the writes that are not queued yet. One of their callers queues them all. If every caller
+	// took the mutex, the sender would wait behind thousands of them for each message, and never catch up.
+	lastSubmitted atomic.Pointer[pendingWrite]
 
 	mutex        sync.Mutex
 	lastSequence uint64
 	queue        fairqueue.Queue[*pendingWrite]
-	// pending has the queued and sent writes that a caller still waits for, by sequence.
+	// pending has the queued and sent writes that have no result yet, by sequence.
 	pending map[uint64]*pendingWrite
 	// failure is set when the stream accepts no more writes.
 	failure error
@@ -77,15 +91,57 @@ func (s *writeStream) write(
 		queueTime: time.Now(),
 		done:      make(chan struct{}),
 	}
-	s.mutex.Lock()
-	if s.failure != nil {
-		s.mutex.Unlock()
-		return nil, write.newFailure(s.failure)
+	if s.submitWrite(write) {
+		s.enqueueSubmittedWrites()
 	}
-	oldest, ok := s.queue.PeekOldest(request.GetTenant())
-	if ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
-		s.mutex.Unlock()
-		return nil, &WriteError{
+	select {
+	case <-write.done:
+		return write.response, write.failure
+	case <-ctx.Done():
+		write.state.CompareAndSwap(stateUnsent, stateCanceled)
+		return nil, write.newFailure(fmt.Errorf("no response: %w", ctx.Err()))
+	}
+}
+
+// submitWrite reports whether write is the first in the list, whose caller must call enqueueSubmittedWrites.
+func (s *writeStream) submitWrite(write *pendingWrite) (isFirst bool) {
+	for {
+		previous := s.lastSubmitted.Load()
+		write.previous = previous
+		if s.lastSubmitted.CompareAndSwap(previous, write) {
+			return previous == nil
+		}
+	}
+}
+
+func (s *writeStream) enqueueSubmittedWrites() {
+	s.mutex.Lock()
+	var writes []*pendingWrite
+	for write := s.lastSubmitted.Swap(nil); write != nil; write = write.previous {
+		writes = append(writes, write)
+	}
+	for _, write := range slices.Backward(writes) {
+		write.previous = nil
+		write.failure = s.enqueueWrite(write)
+		if write.failure != nil {
+			close(write.done)
+		}
+	}
+	s.mutex.Unlock()
+	select {
+	case s.hasQueuedWrites <- struct{}{}:
+	default:
+	}
+}
+
+// enqueueWrite returns nil unless it refuses write. The caller holds the mutex.
+func (s *writeStream) enqueueWrite(write *pendingWrite) *WriteError {
+	if s.failure != nil {
+		return write.newFailure(s.failure)
+	}
+	tenant := write.message.GetRequest().GetTenant()
+	if oldest, ok := s.queue.PeekOldest(tenant); ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
+		return &WriteError{
 			Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED,
 			Cause:   connect.NewError(connect.CodeResourceExhausted, errSendBacklog),
 		}
@@ -93,27 +149,13 @@ func (s *writeStream) write(
 	s.lastSequence++
 	write.message.Sequence = s.lastSequence
 	s.pending[s.lastSequence] = write
-	s.queue.Push(request.GetTenant(), size, write)
-	s.mutex.Unlock()
-	select {
-	case s.hasQueuedWrites <- struct{}{}:
-	default:
-	}
-
-	select {
-	case <-write.done:
-		return write.response, write.failure
-	case <-ctx.Done():
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.pending, write.message.GetSequence())
-		return nil, write.newFailure(fmt.Errorf("no response: %w", ctx.Err()))
-	}
+	s.queue.Push(tenant, write.size, write)
+	return nil
 }
 
 // newFailure returns the failure of a write that got no result.
 func (w *pendingWrite) newFailure(cause error) *WriteError {
-	if w.isSent {
+	if w.state.Load() == stateSent {
 		return newUnavailableError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause)
 	}
 	return newUnavailableError(fathomv1.Outcome_OUTCOME_NOT_SAVED, cause)
@@ -173,7 +215,11 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 			if s.pending[write.message.GetSequence()] == nil {
 				continue
 			}
-			write.isSent = true
+			isSent := write.state.CompareAndSwap(stateUnsent, stateSent)
+			if !isSent {
+				delete(s.pending, write.message.GetSequence())
+				continue
+			}
 			size += write.size
 			batch = append(batch, &write.message)
 			if size >= maxBatchSize || len(batch) == maxBatchLength {
