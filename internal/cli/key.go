@@ -29,8 +29,8 @@ func newKeyCommand() *cobra.Command {
 		"status",
 		"Show the packet keys and what blocks a rotation",
 		func(ctx context.Context, _ []string) error {
-			return s.printResponse(keyStatusTable)(s.client.GetPacketKeyStatus(ctx,
-				&fathomv1.GetPacketKeyStatusRequest{}))
+			request := &fathomv1.GetPacketKeyStatusRequest{}
+			return s.printResponse(keyStatusTable)(s.client.GetPacketKeyStatus(ctx, request))
 		},
 	)
 	return newGroupCommand(

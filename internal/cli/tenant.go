@@ -75,8 +75,8 @@ func newTenantCreateCommand() *cobra.Command {
 }
 
 func (s *session) printTenant(ctx context.Context, name, columns string) error {
-	return s.printResponse(output.Table{Columns: columns})(s.client.GetTenant(ctx,
-		&fathomv1.GetTenantRequest{Name: name}))
+	request := &fathomv1.GetTenantRequest{Name: name}
+	return s.printResponse(output.Table{Columns: columns})(s.client.GetTenant(ctx, request))
 }
 
 func newTenantGetCommand() *cobra.Command {

@@ -197,8 +197,8 @@ func listClearableFlags(fields []flagField) (flags []string) {
 
 func (w *writer) addClearFlag(command *cobra.Command, fields []flagField) {
 	flags := listClearableFlags(fields)
-	w.flags.StringSliceVar(&w.clearedFlags, "clear", nil, "`flags` to reset to their defaults: "+strings.Join(flags,
-		", "))
+	usage := "`flags` to reset to their defaults: " + strings.Join(flags, ", ")
+	w.flags.StringSliceVar(&w.clearedFlags, "clear", nil, usage)
 	completeChoices(command, "clear", flags...)
 }
 

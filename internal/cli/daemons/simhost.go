@@ -40,8 +40,8 @@ func newSimhostCommand() *cobra.Command {
 	)
 	flags.StringSliceVar(&config.Frontends, "frontends", nil, "session addresses of frontends")
 	flags.Uint32Var(&config.FirstHost, "first-host", 1, "K of the first host, which is named host-K")
-	flags.Uint32Var(&config.HostCount, "host-count", 100, fmt.Sprintf("number of hosts, at most %d",
-		simhost.MaxHostCount))
+	flags.Uint32Var(&config.HostCount, "host-count", 100,
+		fmt.Sprintf("number of hosts, at most %d", simhost.MaxHostCount))
 	flags.StringVar(
 		&underlayAddress, "underlay-address", "", "IP:PORT of the first host; each further host uses the next UDP port",
 	)

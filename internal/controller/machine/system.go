@@ -230,8 +230,8 @@ func (s *System) deleteHost(command *commandv1.DeleteHost) (*commandv1.Result, *
 func (s *System) advancePacketKeys(command *commandv1.PacketKeyStep) (*statev1.RegistryChange, error) {
 	step := GetNextKeyStep(s.registry)
 	if command.GetStep() != step || command.GetKeySetVersion() != s.registry.Replica().PacketKeys().GetVersion() {
-		return nil, connect.NewError(connect.CodeAborted, fmt.Errorf("step %q: the next step is %q", command.GetStep(),
-			step))
+		return nil, connect.NewError(connect.CodeAborted,
+			fmt.Errorf("step %q: the next step is %q", command.GetStep(), step))
 	}
 	switch step {
 	case KeyStepAdd:

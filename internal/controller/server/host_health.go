@@ -92,7 +92,7 @@ func (s *diagnosticService) addHostProblems(ctx context.Context, response *fatho
 	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
 		names := namesByState[state]
 		examples := strings.Join(names[:min(len(names), maxNamesInError)], ", ")
-		response.Problems = append(response.Problems, fmt.Sprintf("%d hosts %s: %s", len(names), descriptions[state],
-			examples))
+		problem := fmt.Sprintf("%d hosts %s: %s", len(names), descriptions[state], examples)
+		response.Problems = append(response.Problems, problem)
 	}
 }

@@ -193,6 +193,7 @@ func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequ
 	if err != nil {
 		return nil, err
 	}
+	drops := dropSums{}.add(getCaller(ctx), locationHost, session.GetDropCounters())
 	response := &fathomv1.GetHostResponse{
 		Host:                catalog.DescribeHost(host),
 		Connected:           session.GetConnected(),
@@ -200,9 +201,8 @@ func (s *hostService) GetHost(ctx context.Context, request *fathomv1.GetHostRequ
 		PortCount:           uint32(len(ports)),
 		PacketKeySetVersion: session.GetPacketKeySetVersion(),
 		DirectRules:         s.shards.describeFlows(ctx, session.GetFlows()),
-		DropCounters: s.shards.describeDropCounters(ctx, dropSums{}.add(getCaller(ctx), locationHost,
-			session.GetDropCounters())),
-		StalenessMs: s.shards.getStalenessMs(answer),
+		DropCounters:        s.shards.describeDropCounters(ctx, drops),
+		StalenessMs:         s.shards.getStalenessMs(answer),
 	}
 	s.members.addHostStates(ctx, response.Host)
 	if session.GetKnown() {

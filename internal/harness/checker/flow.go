@@ -260,8 +260,8 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	}
 	senderReport, senderIsCurrent := f.findBindingReport(send.Sender.Host,
 		senderSource.getReports(send.Sender.Host, t.id), send.Time, send.Time)
-	receiverReport, receiverIsCurrent := f.findBindingReport(receiver.Host, receiverSource.getReports(receiver.Host,
-		t.id),
+	receiverReport, receiverIsCurrent := f.findBindingReport(receiver.Host,
+		receiverSource.getReports(receiver.Host, t.id),
 		send.Time-senderSource.getRelativeError(receiverSource, send.Time), latestTime)
 	var inForce report
 	if senderIsCurrent && receiverIsCurrent {

@@ -102,10 +102,9 @@ func (t *tenant) listCalls() (calls []call, problem string) {
 		if entry.before > current {
 			unexplainedCount += entry.before - current
 			if unexplainedCount > uint64(len(unknownInvokeTimes)) {
-				return append(calls,
-						entry), fmt.Sprintf("%v follows version %d: versions %d to %d belong to no "+
-						"write that was acknowledged or has an unknown outcome",
-						entry, current, current+1, entry.before)
+				return append(calls, entry), fmt.Sprintf("%v follows version %d: versions %d to %d belong to no "+
+					"write that was acknowledged or has an unknown outcome",
+					entry, current, current+1, entry.before)
 			}
 			calls = append(calls, call{
 				invokeTime: unknownInvokeTimes[unexplainedCount-1],
