@@ -78,10 +78,10 @@ func TestAwaitedDatagramIsRepeatedEarly(t *testing.T) {
 
 func TestQueueingLengthensVersionIntervalUntilItEnds(t *testing.T) {
 	var estimator roundTripEstimator
-	for _, phase := range []struct{ roundTripMs, expectedFactor time.Duration }{{8, 1}, {60, maxCongestionFactor}, {15, 1}} {
+	for _, phase := range []struct{ roundTripMs, expectedFactor int }{{8, 1}, {60, maxCongestionFactor}, {15, 1}} {
 		for range 100 {
-			estimator.addSample(phase.roundTripMs * time.Millisecond)
+			estimator.addSample(time.Duration(phase.roundTripMs) * time.Millisecond)
 		}
-		require.Equal(t, phase.expectedFactor*minVersionInterval, estimator.scaleInterval(minVersionInterval))
+		require.Equal(t, time.Duration(phase.expectedFactor)*minVersionInterval, estimator.scaleInterval(minVersionInterval))
 	}
 }

@@ -215,12 +215,12 @@ func (v *versionScheduler) expectReport(session *Session) {
 		datagram.retransmitAt = min(datagram.retransmitAt, datagram.sentAt+v.roundTrips.getAwaitedTimeout())
 		v.advanceTimer(session)
 		expected := expectedReport{session, session.sentSequence, datagram.retransmitAt}
-		v.expectedReports = append(v.expectedReports[v.countSettledReports():], expected)
+		v.expectedReports = append(v.expectedReports[v.countResolvedReports():], expected)
 	}
 }
 
-// countSettledReports returns the number of leading expectedReports that have arrived or timed out.
-func (v *versionScheduler) countSettledReports() int {
+// countResolvedReports returns the number of leading expectedReports that have arrived or timed out.
+func (v *versionScheduler) countResolvedReports() int {
 	for index, expected := range v.expectedReports {
 		if expected.session.acknowledgedSequence < expected.sequence && v.scheduler.now < expected.deadline {
 			return index
@@ -230,7 +230,7 @@ func (v *versionScheduler) countSettledReports() int {
 }
 
 func (v *versionScheduler) isReportAwaited() bool {
-	v.expectedReports = v.expectedReports[v.countSettledReports():]
+	v.expectedReports = v.expectedReports[v.countResolvedReports():]
 	return len(v.expectedReports) > 0
 }
 
