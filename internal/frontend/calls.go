@@ -71,7 +71,7 @@ func (c *hostCaller) handleMembership(membership *feedv1.Membership) {
 	now := c.server.readClock()
 	c.caller.SetMembership(now, membership)
 	if c.caller.IsActive(now) {
-		signalChannel(c.activations)
+		notify.Wake(c.activations)
 	}
 }
 

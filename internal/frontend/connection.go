@@ -10,6 +10,7 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessiondatagram"
@@ -88,7 +89,7 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 		c.loop.enqueueCall(func(now time.Duration) {
 			c.session = c.loop.core.OpenSession(now, hostID, hello, c)
 			if hello.Restarted {
-				signalChannel(s.barrierRequests)
+				notify.Wake(s.barrierRequests)
 			}
 		})
 		err = c.readReports()

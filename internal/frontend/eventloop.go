@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/frontend/core"
 )
 
@@ -57,7 +58,7 @@ func newEventLoop(server *server, loop *core.Loop, datagrams *datagramPort) *eve
 func (l *eventLoop) enqueueCall(call func(now time.Duration)) {
 	select {
 	case l.calls <- call:
-		signalChannel(l.wakeUps)
+		notify.Wake(l.wakeUps)
 	case <-l.stopped:
 	}
 }
@@ -101,7 +102,7 @@ func (l *eventLoop) wakeIfDueEarlier(now time.Duration) {
 	case dueAt >= l.wakeAt:
 	case dueAt <= now:
 		l.wakeAt = 0
-		signalChannel(l.wakeUps)
+		notify.Wake(l.wakeUps)
 	default:
 		l.wakeAt = dueAt
 		l.timer.Reset(dueAt - now)
@@ -145,7 +146,7 @@ func (l *eventLoop) runIteration() error {
 	}
 	if dueAt <= now || !isDrained || len(l.calls) > 0 {
 		l.wakeAt = 0
-		signalChannel(l.wakeUps)
+		notify.Wake(l.wakeUps)
 	} else if dueAt != l.wakeAt {
 		l.wakeAt = dueAt
 		l.timer.Reset(dueAt - now)

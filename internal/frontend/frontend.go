@@ -250,7 +250,7 @@ func (s *server) getMemberInfo() *feedv1.MemberInfo {
 
 // runBarriers performs one linearizable read at a time, each for all the restarted agents that wait.
 func (s *server) runBarriers(ctx context.Context) {
-	retry := time.AfterFunc(0, func() { signalChannel(s.barrierRequests) })
+	retry := time.AfterFunc(0, func() { notify.Wake(s.barrierRequests) })
 	defer retry.Stop()
 	for {
 		select {
@@ -284,13 +284,5 @@ func (s *server) drainSessions(ctx context.Context) {
 			isDrained = s.core.IsDrained()
 		})
 		_ = notify.Sleep(ctx, core.TickInterval)
-	}
-}
-
-// signalChannel leaves a token in a channel of capacity 1.
-func signalChannel(tokens chan<- struct{}) {
-	select {
-	case tokens <- struct{}{}:
-	default:
 	}
 }

@@ -77,11 +77,9 @@ func startController(t *testing.T) *testController {
 	c.address = controller.Address
 	c.gateway = link.NewClient(controller.NewGatewayConfig(t, "gateway-1", linktest.NopSink{}))
 	linktest.StartTask(t, c.gateway.Run)
-	c.write(
-		&fathomv1.Operation{
-			Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}},
-		},
-	)
+	c.write(&fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}},
+	})
 	return c
 }
 
@@ -98,13 +96,11 @@ func (c *testController) captureShard(shard int) (feed.ShardSnapshot, error) {
 func (c *testController) write(operation *fathomv1.Operation) catalog.Result {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	result, err := c.shard.Write(
-		catalog.Request{
-			Tenant:     "acme",
-			Operations: []*fathomv1.Operation{operation},
-			HostIDs:    map[string]uint64{"host": c.hostID},
-		},
-	)
+	result, err := c.shard.Write(catalog.Request{
+		Tenant:     "acme",
+		Operations: []*fathomv1.Operation{operation},
+		HostIDs:    map[string]uint64{"host": c.hostID},
+	})
 	require.NoError(c.t, err)
 	data, err := result.Change.MarshalVT()
 	require.NoError(c.t, err)
@@ -115,9 +111,9 @@ func (c *testController) write(operation *fathomv1.Operation) catalog.Result {
 }
 
 func (c *testController) createPort(name, host string) catalog.Result {
-	return c.write(
-		&fathomv1.Operation{Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name, Host: host}}},
-	)
+	return c.write(&fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreatePort{CreatePort: &fathomv1.CreatePort{Name: name, Host: host}},
+	})
 }
 
 // testFrontend is a running frontend.
@@ -165,9 +161,7 @@ func (c *testController) query(frontend testFrontend, request *queryv1.Request) 
 }
 
 func (c *testController) waitForVersion(
-	frontend testFrontend,
-	result catalog.Result,
-	timeout time.Duration,
+	frontend testFrontend, result catalog.Result, timeout time.Duration,
 ) *queryv1.WaitResponse {
 	request := &queryv1.WaitRequest{
 		TenantId:  result.TenantID,
@@ -229,10 +223,9 @@ func TestRestartedHostGetsPortAndIsConfirmedByItsReport(t *testing.T) {
 
 	require.NoError(t, session.WriteMessage(&sessionv1.HostMessage{Report: buildReport(update)}))
 	require.Equal(t, []uint64{c.hostID}, c.waitForVersion(frontend, result, testTimeout).ConfirmedHostIds)
-	response, err := c.query(
-		frontend,
-		&queryv1.Request{Query: &queryv1.Request_Host{Host: &queryv1.HostRequest{HostId: c.hostID}}},
-	)
+	response, err := c.query(frontend, &queryv1.Request{
+		Query: &queryv1.Request_Host{Host: &queryv1.HostRequest{HostId: c.hostID}},
+	})
 	require.NoError(t, err)
 	require.EqualValues(t, 1, response.GetHost().PortCount)
 	expectedMetric := "# HELP fathom_frontend_ports Ports on connected hosts.\n# TYPE fathom_frontend_ports gauge\nfathom_frontend_ports 1\n"
@@ -250,9 +243,9 @@ func TestVersionAndReportTravelAsDatagrams(t *testing.T) {
 	go func() {
 		// Acknowledges everything on the connection but reports no version there.
 		for message := (&sessionv1.FrontendMessage{}); session.ReadMessage(message) == nil; message.Reset() {
-			_ = session.WriteMessage(
-				&sessionv1.HostMessage{Report: &sessionv1.Report{AcknowledgedSequence: message.Update.GetSequence()}},
-			)
+			_ = session.WriteMessage(&sessionv1.HostMessage{
+				Report: &sessionv1.Report{AcknowledgedSequence: message.Update.GetSequence()},
+			})
 		}
 	}()
 	buffer := make([]byte, 1500)
@@ -298,9 +291,9 @@ func TestStoppingFrontendRedirectsHosts(t *testing.T) {
 		return len(message.Update.GetFrontends().GetAddresses()) == 2
 	})
 	stopping.stop()
-	redirect := session.readUntil(
-		func(message *sessionv1.FrontendMessage) bool { return message.Update.GetRedirectAddress() != "" },
-	)
+	redirect := session.readUntil(func(message *sessionv1.FrontendMessage) bool {
+		return message.Update.GetRedirectAddress() != ""
+	})
 	require.Equal(t, remaining.Info.Address, redirect.Update.RedirectAddress)
 }
 
@@ -316,9 +309,8 @@ func TestInvalidInputIsNamed(t *testing.T) {
 		modify(&config)
 		require.ErrorContains(t, Run(t.Context(), config), expected)
 	}
-	_, err := c.query(
-		c.startFrontend("frontend-1"),
-		&queryv1.Request{Query: &queryv1.Request_Wait{Wait: &queryv1.WaitRequest{TimeoutMs: 60_001}}},
-	)
+	_, err := c.query(c.startFrontend("frontend-1"), &queryv1.Request{
+		Query: &queryv1.Request_Wait{Wait: &queryv1.WaitRequest{TimeoutMs: 60_001}},
+	})
 	require.ErrorContains(t, err, "timeout_ms 60001")
 }

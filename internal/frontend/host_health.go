@@ -9,13 +9,17 @@ import (
 	"fathom.example/fathom/internal/frontend/core"
 )
 
-func (h queryHandler) describeHostHealth(ctx context.Context, request *queryv1.HostHealthRequest) (*queryv1.HostHealthResponse, error) {
+func (h queryHandler) describeHostHealth(
+	ctx context.Context, request *queryv1.HostHealthRequest,
+) (*queryv1.HostHealthResponse, error) {
 	slices.Sort(request.HostIds)
 	var mutex sync.Mutex
 	diskErrors := map[uint64]string{}
 	hostIDs, err := h.listHosts(ctx, func(session *core.Session) bool {
 		hostID, isConnected, diskError := session.GetHealth()
-		if _, isRequested := slices.BinarySearch(request.HostIds, hostID); !isConnected || !isRequested && len(request.HostIds) > 0 {
+		_, isListed := slices.BinarySearch(request.HostIds, hostID)
+		isRequested := isListed || len(request.HostIds) == 0
+		if !isConnected || !isRequested {
 			return false
 		}
 		if diskError != "" {

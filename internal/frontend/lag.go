@@ -35,11 +35,11 @@ func (s *server) checkAcceptsHosts() error {
 // quorum. If several frontends are overloaded, the handshakes of searching hosts would keep all of them behind.
 func (s *server) getStalenessForHosts() time.Duration {
 	staleness := s.follower.GetMinStaleness()
-	isPeerInTrouble := func(member *feedv1.Member) bool {
+	isPeerDegraded := func(member *feedv1.Member) bool {
 		return member.Info.GetAddress() != s.sessionAddress && member.State != feedv1.MemberState_MEMBER_STATE_SERVING
 	}
 	frontends := s.follower.GetStatus().Membership.GetFrontends()
-	if s.follower.IsBehindSources() && slices.ContainsFunc(frontends, isPeerInTrouble) {
+	if s.follower.IsBehindSources() && slices.ContainsFunc(frontends, isPeerDegraded) {
 		return min(staleness, toleratedStaleness)
 	}
 	return staleness

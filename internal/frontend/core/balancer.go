@@ -77,9 +77,9 @@ func (b *balancer) countSlowSecond() {
 	isLagging := slices.ContainsFunc(b.frontend.membership.latest.GetFrontends(), func(member *feedv1.Member) bool {
 		return member.Name == b.frontend.config.Name && member.State == feedv1.MemberState_MEMBER_STATE_LAGGING
 	})
-	isLagging = isLagging || b.frontend.governor.isStarved()
+	hasSlowMessages := slowCount-b.slowCount >= max(minSlowMessageCount, (timedCount-b.timedCount)*slowPercent/100)
 	b.slowSecondCount++
-	if !isLagging && slowCount-b.slowCount < max(minSlowMessageCount, (timedCount-b.timedCount)*slowPercent/100) {
+	if !isLagging && !hasSlowMessages && !b.frontend.governor.isStarved() {
 		b.slowSecondCount = 0
 	}
 	b.slowCount = slowCount

@@ -87,7 +87,9 @@ func newRuleMutation(iteration int) *statev1.Mutation {
 // BenchmarkChange measures the replica's and the core's time per change, without
 // the coalesced version messages, whose number does not depend on the change rate.
 func BenchmarkChange(b *testing.B) {
-	for _, size := range []struct{ hostCount, ruleCount, flowCount int }{{10, 8, 0}, {5000, 8, 0}, {5000, 1000, 0}, {5000, 1000, 1000}} {
+	for _, size := range []struct{ hostCount, ruleCount, flowCount int }{
+		{10, 8, 0}, {5000, 8, 0}, {5000, 1000, 0}, {5000, 1000, 1000},
+	} {
 		c, tenantID := newBenchmarkCluster(b, size.hostCount, size.ruleCount, size.flowCount)
 		name := fmt.Sprintf("hosts=%d/rules=%d/flows=%d", size.hostCount, size.ruleCount, size.flowCount)
 		var delta model.Delta
@@ -103,11 +105,8 @@ func BenchmarkChange(b *testing.B) {
 			for b.Loop() {
 				c.applyMutation(tenantID, &statev1.Mutation{Kind: &statev1.Mutation_PutPort{PutPort: boot}}, &delta)
 				c.acknowledgeDueMessages()
-				c.applyMutation(
-					tenantID,
-					&statev1.Mutation{Kind: &statev1.Mutation_DeletePortId{DeletePortId: portID}},
-					&delta,
-				)
+				c.applyMutation(tenantID,
+					&statev1.Mutation{Kind: &statev1.Mutation_DeletePortId{DeletePortId: portID}}, &delta)
 				c.acknowledgeDueMessages()
 			}
 		})

@@ -63,9 +63,9 @@ func newTestCluster(t testing.TB, hostCount int) *testCluster {
 	c.applyRegistryChange(c.registry.AddPacketKey(make([]byte, catalog.PacketKeyLength)))
 	for index := range hostCount {
 		name := formatHostName(index)
-		change, err := c.registry.EnrollHosts(
-			[]*fathomv1.Host{{Name: name, UnderlayAddress: fmt.Sprintf("192.0.2.1:%d", 1000+index)}},
-		)
+		change, err := c.registry.EnrollHosts([]*fathomv1.Host{
+			{Name: name, UnderlayAddress: fmt.Sprintf("192.0.2.1:%d", 1000+index)},
+		})
 		c.applyRegistryChange(change, err)
 		c.hosts = append(c.hosts, newTestHost(c, change.PutHosts[0].Id))
 	}
@@ -122,7 +122,8 @@ func (c *testCluster) write(tenant string, operations ...*fathomv1.Operation) ca
 
 // createPort creates a port of testTenant.
 func (c *testCluster) createPort(name string, hostIndex int, address string) *fathomv1.Port {
-	return c.write(testTenant, newCreatePort(&fathomv1.CreatePort{Name: name, Host: formatHostName(hostIndex), Addresses: []string{address}})).Results[0].GetPort()
+	creation := &fathomv1.CreatePort{Name: name, Host: formatHostName(hostIndex), Addresses: []string{address}}
+	return c.write(testTenant, newCreatePort(creation)).Results[0].GetPort()
 }
 
 // writeUnrelatedChange advances testTenant without touching a bound port or the firewall.
@@ -236,16 +237,14 @@ func (h *testHost) connect() {
 		AcceptsDatagrams: h.acceptsDatagrams, AcceptsPermissionSets: true, Report: h.buildReport(),
 	}
 	for _, portID := range sortKeys(h.ports) {
-		hello.Ports = append(
-			hello.Ports,
-			&sessionv1.HeldPort{TenantId: h.ports[portID].TenantId, PortId: portID, Generation: h.ports[portID].Generation},
-		)
+		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{
+			TenantId: h.ports[portID].TenantId, PortId: portID, Generation: h.ports[portID].Generation,
+		})
 	}
 	for _, rule := range h.rules {
-		hello.Flows = append(
-			hello.Flows,
-			&sessionv1.HeldFlow{Key: rule.Key, Initiator: rule.Initiator, PeerPortId: rule.PeerPortId},
-		)
+		hello.Flows = append(hello.Flows, &sessionv1.HeldFlow{
+			Key: rule.Key, Initiator: rule.Initiator, PeerPortId: rule.PeerPortId,
+		})
 	}
 	slices.SortFunc(hello.Flows, func(a, b *sessionv1.HeldFlow) int {
 		return slices.Compare(encodeKeyBytes(a.Key), encodeKeyBytes(b.Key))
@@ -276,11 +275,9 @@ func (h *testHost) sendReport(report *sessionv1.Report) {
 
 // reportFlow reports a flow of a local port, and delivers the frontend's reaction.
 func (h *testHost) reportFlow(kind sessionv1.FlowReport_Kind, key offload.Key, peerPortID, rate uint64) {
-	h.sendReport(
-		&sessionv1.Report{
-			Flows: []*sessionv1.FlowReport{{Kind: kind, Key: key.Encode(), PeerPortId: peerPortID, BytesPerSecond: rate}},
-		},
-	)
+	h.sendReport(&sessionv1.Report{
+		Flows: []*sessionv1.FlowReport{{Kind: kind, Key: key.Encode(), PeerPortId: peerPortID, BytesPerSecond: rate}},
+	})
 	h.cluster.deliverMessages()
 }
 

@@ -24,8 +24,13 @@ func FuzzHostMessage(f *testing.F) {
 		{Report: report},
 		{Hello: &sessionv1.Hello{Restarted: true, Report: report}},
 		{Hello: &sessionv1.Hello{
-			Ports: []*sessionv1.HeldPort{{TenantId: 1 << 40, PortId: sample.web.Id, Generation: 1}, {PortId: 255}, {TenantId: sample.db.TenantId, PortId: sample.db.Id}},
-			Flows: []*sessionv1.HeldFlow{{Key: sample.key.Encode(), PeerPortId: sample.db.Id}, {Key: sample.mirrorKey.Encode()}, {}},
+			Ports: []*sessionv1.HeldPort{
+				{TenantId: 1 << 40, PortId: sample.web.Id, Generation: 1}, {PortId: 255},
+				{TenantId: sample.db.TenantId, PortId: sample.db.Id},
+			},
+			Flows: []*sessionv1.HeldFlow{
+				{Key: sample.key.Encode(), PeerPortId: sample.db.Id}, {Key: sample.mirrorKey.Encode()}, {},
+			},
 		}},
 	} {
 		encoded, err := message.MarshalVT()

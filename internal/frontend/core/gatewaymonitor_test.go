@@ -11,7 +11,9 @@ import (
 func buildZonedMembership(zones string) *membership {
 	m := new(membership)
 	for index, zone := range zones {
-		m.gateways = append(m.gateways, gateway{address: []byte{byte(index)}, hash: mixHash(uint64(index), 7), zone: string(zone)})
+		m.gateways = append(m.gateways, gateway{
+			address: []byte{byte(index)}, hash: mixHash(uint64(index), 7), zone: string(zone),
+		})
 	}
 	return m
 }

@@ -31,7 +31,7 @@ const (
 type Pressure struct {
 	// TickDelay is the time for which a due tick waited for a processor and for the replica's lock.
 	TickDelay time.Duration
-	// FeedLag is the staleness of the freshest shard.
+	// FeedLag is the staleness of the freshest shard if overload causes it, and otherwise 0.
 	FeedLag time.Duration
 }
 

@@ -19,7 +19,8 @@ func (l *indexedList[E]) remove(element E) {
 	index := *element.getListIndex()
 	lastIndex := len(*l) - 1
 	last := (*l)[lastIndex]
-	(*l)[index], *last.getListIndex() = last, index
+	(*l)[index] = last
+	*last.getListIndex() = index
 	*l = slices.Delete(*l, lastIndex, lastIndex+1)
 }
 

@@ -280,12 +280,8 @@ func (l *Loop) GetNextPollTime() time.Duration {
 	// Timers are rounded up, so that one wake-up serves many sessions.
 	resolution := l.versions.getTimerResolution()
 	timerAt := min(l.scheduler.getTimerTime(), l.scheduler.now+heartbeatInterval)
-	return min(
-		(timerAt + resolution - 1).Truncate(resolution),
-		l.scheduler.getTaskTime(),
-		l.versions.rounds.getMinKey(),
-		l.waits.deadlines.getMinKey(),
-	)
+	return min((timerAt + resolution - 1).Truncate(resolution), l.scheduler.getTaskTime(),
+		l.versions.rounds.getMinKey(), l.waits.deadlines.getMinKey())
 }
 
 // IsReportAwaited reports whether the caller should read the hosts' datagrams promptly, because work waits for one.

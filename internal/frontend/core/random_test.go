@@ -44,39 +44,35 @@ func (r randomHistory) pickOperation() *fathomv1.Operation {
 	case choice == 42:
 		return parseOperation(`delete_subnet: {name: "second"}`)
 	case choice < 14:
-		return newCreatePort(
-			&fathomv1.CreatePort{Name: port, Host: formatHostName(hostIndex), Tags: tags, IpForwarding: isForwarding},
-		)
+		return newCreatePort(&fathomv1.CreatePort{
+			Name: port, Host: formatHostName(hostIndex), Tags: tags, IpForwarding: isForwarding,
+		})
 	case choice < 17:
 		return newDeletePort(port)
 	case choice < 21:
 		return newMovePort(port, hostIndex)
 	case choice < 24:
-		return newUpdatePort(
-			&fathomv1.UpdatePort{
-				Name:         port,
-				Tags:         tags,
-				IpForwarding: isForwarding,
-				UpdateFields: []string{"tags", "ip_forwarding"},
-			},
-		)
+		return newUpdatePort(&fathomv1.UpdatePort{
+			Name:         port,
+			Tags:         tags,
+			IpForwarding: isForwarding,
+			UpdateFields: []string{"tags", "ip_forwarding"},
+		})
 	case choice < 26:
-		return newUpdatePort(
-			&fathomv1.UpdatePort{Name: port, Addresses: []string{r.pickAddress()}, UpdateFields: []string{"addresses"}},
-		)
+		return newUpdatePort(&fathomv1.UpdatePort{
+			Name: port, Addresses: []string{r.pickAddress()}, UpdateFields: []string{"addresses"},
+		})
 	case choice < 28:
 		return newDenyRule(&fathomv1.FirewallRule{Name: r.pickName("rule-", 3), Protocol: "tcp", TargetTags: tags,
 			Ports:          []string{r.pickName("2", 3), "40000"}[:r.random.IntN(3)],
 			RemotePrefixes: []string{r.pickAddress() + "/32"}})
 	case choice < 30:
-		return newDenyRule(
-			&fathomv1.FirewallRule{
-				Name:       r.pickName("rule-", 3),
-				Protocol:   "udp",
-				RemoteTags: tags,
-				TargetTags: []string{r.pickName("tag-", 2)}[:r.random.IntN(2)],
-			},
-		)
+		return newDenyRule(&fathomv1.FirewallRule{
+			Name:       r.pickName("rule-", 3),
+			Protocol:   "udp",
+			RemoteTags: tags,
+			TargetTags: []string{r.pickName("tag-", 2)}[:r.random.IntN(2)],
+		})
 	case choice < 32:
 		return newDeleteRule(r.pickName("rule-", 3))
 	case choice < 35:

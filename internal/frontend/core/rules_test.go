@@ -58,7 +58,8 @@ func TestHeavyFlowGetsMirroredRules(t *testing.T) {
 func TestFlowsThatMustNotBeOffloaded(t *testing.T) {
 	f := newOffloadedFlow(t)
 	f.write("foreign", newCreateTenant())
-	foreign := f.write("foreign", newCreatePort(&fathomv1.CreatePort{Name: "web", Host: formatHostName(2), Addresses: []string{"10.0.0.12"}})).Results[0].GetPort()
+	foreign := f.write("foreign",
+		newCreatePort(&fathomv1.CreatePort{Name: "web", Host: formatHostName(2), Addresses: []string{"10.0.0.12"}})).Results[0].GetPort()
 	host := f.hosts[0]
 	host.reportFlow(kindFlow, newKey(f.web.Id, "10.0.0.10", "10.0.0.12"), 0, offload.DefaultThresholdBytesPerSecond-1)
 	host.reportFlow(kindFlow, newKey(f.web.Id, "10.0.0.10", "10.0.0.99"), 0, heavyRate)
@@ -149,7 +150,8 @@ func TestRoutedFlowIsOffloadedByPrefixUntilRouteSplitsIt(t *testing.T) {
 
 func TestRuleWithPreviousNextHopIsWithdrawn(t *testing.T) {
 	f := newOffloadedFlow(t)
-	router := f.write(testTenant, newCreatePort(&fathomv1.CreatePort{Name: "router", Host: formatHostName(2), IpForwarding: true})).Results[0].GetPort()
+	router := f.write(testTenant,
+		newCreatePort(&fathomv1.CreatePort{Name: "router", Host: formatHostName(2), IpForwarding: true})).Results[0].GetPort()
 	f.write(testTenant, newCreateRoute("egress", "172.16.0.0/12", "router"))
 	replyKey := newKey(f.web.Id, "10.0.0.10", "172.16.0.1")
 	f.hosts[0].reportFlow(kindPeer, replyKey, router.Id, heavyRate)

@@ -72,12 +72,8 @@ func (c Config) Validate() error {
 	case c.Policy != PolicyAdaptive && c.Policy != PolicyHysteresis && c.Policy != PolicyOff:
 		return fmt.Errorf("offload-policy %q: expected adaptive, hysteresis or off", c.Policy)
 	case c.ThresholdBytesPerSecond < minThreshold || c.ThresholdBytesPerSecond > maxThreshold:
-		return fmt.Errorf(
-			"offload-threshold %d: expected %d to %d bytes per second",
-			c.ThresholdBytesPerSecond,
-			minThreshold,
-			maxThreshold,
-		)
+		return fmt.Errorf("offload-threshold %d: expected %d to %d bytes per second",
+			c.ThresholdBytesPerSecond, minThreshold, maxThreshold)
 	case c.MinHold < staleRateAge || c.MinHold > maxHold:
 		return fmt.Errorf("offload-min-hold %v: expected %v to %v", c.MinHold, staleRateAge, maxHold)
 	case c.MaxHold < c.MinHold || c.MaxHold > maxHold:

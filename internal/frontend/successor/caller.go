@@ -134,7 +134,7 @@ func (c *Caller) IsImpaired() bool { return c.ownState == feedv1.MemberState_MEM
 // IsActive reports whether Poll may return calls.
 func (c *Caller) IsActive(now time.Duration) bool {
 	isServing := c.ownState == feedv1.MemberState_MEMBER_STATE_SERVING
-	// If most frontends are in trouble, the cause is overload, and their hosts would overwhelm the rest.
+	// If most frontends are degraded, the cause is overload, and their hosts would overwhelm the rest.
 	hasCapacity := 2*(len(c.peerKeys)+1) >= len(c.membership.GetFrontends())
 	return isServing && hasCapacity && len(c.call.UnresponsiveKeys) > 0 && now < c.activeUntil
 }

@@ -35,7 +35,9 @@ func newTestFrontend(t *testing.T, address string) testFrontend {
 		PacketKeys: &statev1.PacketKeySet{Keys: []*statev1.PacketKey{{Id: 1, Secret: []byte("secret")}}, SendingKeyId: 1},
 	}
 	for counter := uint64(1); counter <= hostCount; counter++ {
-		host := model.Host{ID: model.MakeID(counter, 0), UnderlayAddress: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(counter))}
+		host := model.Host{
+			ID: model.MakeID(counter, 0), UnderlayAddress: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(counter)),
+		}
 		change.PutHosts = append(change.PutHosts, host.Encode())
 	}
 	state := model.NewState(2, model.Options{})
