@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -13,10 +14,11 @@ import (
 // DownloadBackup writes a backup of the cluster to output and returns its size.
 // It tries other controllers until the first byte arrives. After an error the output is incomplete.
 func (c *Client) DownloadBackup(ctx context.Context, output io.Writer) (byteCount int64, err error) {
-	retryContext, cancel := context.WithTimeout(ctx, c.timeout)
+	deadline := time.Now().Add(c.timeout)
+	retryContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	var stream *connect.ServerStreamForClient[fathomv1.BackupResponse]
-	failure := c.runAttempts(retryContext, "", "", func() *WriteError {
+	failure := c.runAttempts(retryContext, deadline, "", "", func() *WriteError {
 		stream, err = c.Backup(ctx, &fathomv1.BackupRequest{})
 		if err != nil {
 			return classifyError(err)

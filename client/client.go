@@ -102,17 +102,19 @@ func (c *Client) Write(ctx context.Context, request *fathomv1.WriteRequest) (*fa
 	if size > maxStreamedSize || len(request.GetOperations()) > maxStreamedOperationCount {
 		return c.writeUnary(ctx, request)
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
+	// A child context would register with ctx, whose mutex thousands of concurrent writes may share.
+	deadline := time.Now().Add(c.timeout)
+	timer := time.NewTimer(c.timeout)
+	defer timer.Stop()
 
 	var response *fathomv1.WriteResponse
 	var failedStream *writeStream
-	failure := c.runAttempts(ctx, request.GetTenant(), request.GetRequestId(), func() *WriteError {
-		stream, failure := c.router.selectStream(ctx, request.GetTenant(), failedStream)
+	failure := c.runAttempts(ctx, deadline, request.GetTenant(), request.GetRequestId(), func() *WriteError {
+		stream, failure := c.router.selectStream(ctx, timer.C, request.GetTenant(), failedStream)
 		if failure != nil {
 			return failure
 		}
-		response, failure = stream.write(ctx, request, size)
+		response, failure = stream.write(ctx, timer.C, request, size)
 		if failure != nil && failure.Cause.Code() == connect.CodeUnavailable {
 			failedStream = stream
 		}

@@ -107,7 +107,7 @@ func TestRefusalIsNotRetriedNearTheDeadline(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), minAttemptDuration)
 	defer cancel()
 	attemptCount := 0
-	failure := new(Client).runAttempts(ctx, "acme", "request", func() *WriteError {
+	failure := new(Client).runAttempts(ctx, time.Now().Add(time.Hour), "acme", "request", func() *WriteError {
 		attemptCount++
 		return &WriteError{Outcome: overloadedAnswer.outcome, Cause: connect.NewError(overloadedAnswer.code, nil)}
 	})
@@ -199,7 +199,7 @@ func TestCallsShareTheTimeoutOfASilentController(t *testing.T) {
 func TestBlockedStreamRefusesOnlyTheTenantWithABacklog(t *testing.T) {
 	stream := newWriteStream()
 	stream.queue.Push("", 1, &pendingWrite{queueTime: time.Now().Add(-2 * maxSendDelay)})
-	_, failure := stream.write(t.Context(), &fathomv1.WriteRequest{}, 0)
+	_, failure := stream.write(t.Context(), nil, &fathomv1.WriteRequest{}, 0)
 	requireSentinels(t, failure, ErrNotSaved)
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(failure))
 	require.Equal(t, 1, stream.queue.Len())
@@ -209,7 +209,7 @@ func TestBlockedStreamRefusesOnlyTheTenantWithABacklog(t *testing.T) {
 		sequence := stream.takeBatch()[0].GetSequence()
 		stream.completeWrites([]*fathomv1.StreamedResult{{Sequence: sequence, Response: &fathomv1.WriteResponse{}}})
 	}()
-	_, failure = stream.write(t.Context(), &fathomv1.WriteRequest{Tenant: "other"}, 1)
+	_, failure = stream.write(t.Context(), nil, &fathomv1.WriteRequest{Tenant: "other"}, 1)
 	require.Nil(t, failure)
 }
 

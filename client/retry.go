@@ -35,10 +35,15 @@ func WithEarlierAttempt(ctx context.Context) context.Context {
 // NewRequestID returns a random request ID.
 func NewRequestID() string { return rand.Text() }
 
-// runAttempts calls attempt until it succeeds, fails permanently, or ctx ends.
+// runAttempts calls attempt until it succeeds, fails permanently, ctx ends, or deadline passes.
 // After one attempt with an unknown outcome, only a refusal that covers all
 // attempts changes the outcome of the returned error.
-func (c *Client) runAttempts(ctx context.Context, tenant, requestID string, attempt func() *WriteError) *WriteError {
+func (c *Client) runAttempts(
+	ctx context.Context, deadline time.Time, tenant, requestID string, attempt func() *WriteError,
+) *WriteError {
+	if callerDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callerDeadline.Before(deadline) {
+		deadline = callerDeadline
+	}
 	isUnknown := ctx.Value(retryKey{}) != nil
 	// An election ends soon, so those retries stay frequent. An overload needs the load to fall.
 	failoverDelays := backoff.ExponentialBackOff{
@@ -70,14 +75,13 @@ func (c *Client) runAttempts(ctx context.Context, tenant, requestID string, atte
 		delay := failoverDelays.NextBackOff()
 		if failure.Cause.Code() == connect.CodeResourceExhausted {
 			delay = min(overloadDelays.NextBackOff(), remainingOverloadDelay)
-			deadline, hasDeadline := ctx.Deadline()
-			isDeadlineNear := hasDeadline && time.Until(deadline) < delay+minAttemptDuration
+			isDeadlineNear := time.Until(deadline) < delay+minAttemptDuration
 			if delay == 0 || isDeadlineNear || !c.throttle.getLimiter(tenant).Allow() {
 				return failure
 			}
 			remainingOverloadDelay -= delay
 		}
-		if !sleep(ctx, delay) {
+		if !sleep(ctx, min(delay, time.Until(deadline))) || !time.Now().Before(deadline) {
 			return failure
 		}
 	}
@@ -100,7 +104,8 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 		if wait, ok := request.Any().(*fathomv1.WaitForVersionRequest); ok {
 			timeout += time.Duration(wait.GetTimeoutMs()) * time.Millisecond
 		}
-		ctx, cancel := context.WithTimeout(ctx, timeout)
+		deadline := time.Now().Add(timeout)
+		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 
 		var response connect.AnyResponse
@@ -113,7 +118,7 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			requestID = message.GetRequestId()
 		}
 		target := c.router.findLeader(tenant)
-		failure := c.runAttempts(ctx, tenant, requestID, func() *WriteError {
+		failure := c.runAttempts(ctx, deadline, tenant, requestID, func() *WriteError {
 			if target == nil {
 				target = c.transport.selectEndpoint()
 			}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,7 +84,7 @@ func newWriteStream() *writeStream {
 
 // write makes one attempt. size is the encoded size of request.
 func (s *writeStream) write(
-	ctx context.Context, request *fathomv1.WriteRequest, size int,
+	ctx context.Context, timedOut <-chan time.Time, request *fathomv1.WriteRequest, size int,
 ) (*fathomv1.WriteResponse, *WriteError) {
 	write := &pendingWrite{
 		message:   fathomv1.StreamedWrite{Request: request},
@@ -98,9 +99,10 @@ func (s *writeStream) write(
 	case <-write.done:
 		return write.response, write.failure
 	case <-ctx.Done():
-		write.state.CompareAndSwap(stateUnsent, stateCanceled)
-		return nil, write.newFailure(fmt.Errorf("no response: %w", ctx.Err()))
+	case <-timedOut:
 	}
+	write.state.CompareAndSwap(stateUnsent, stateCanceled)
+	return nil, write.newFailure(fmt.Errorf("no response: %w", cmp.Or(ctx.Err(), context.DeadlineExceeded)))
 }
 
 // submitWrite reports whether write is the first in the list, whose caller must call enqueueSubmittedWrites.
