@@ -37,8 +37,8 @@ func (d *Departures) capture() []departure {
 	return slices.Clip(d.list)
 }
 
-// IsEmpty reports whether there is nothing to prune.
-func (d *Departures) IsEmpty() bool { return len(d.capture()) == 0 }
+// Len returns the number of departures.
+func (d *Departures) Len() int { return len(d.capture()) }
 
 // ListHosts returns the hosts that a port of the tenant has left, possibly more than once.
 func (d *Departures) ListHosts(tenantID uint64) (hostIDs []uint64) {

@@ -31,7 +31,10 @@ const (
 	// the usual delay of the slowest frontend, because giving up costs another query of all.
 	lateAnswerTimeout = 150 * time.Millisecond
 
-	departurePruneInterval = 5 * time.Second
+	// A wait names its tenant's departures to every frontend, so more than maxLazyDepartureCount are pruned sooner.
+	minDeparturePruneInterval = time.Second
+	maxDeparturePruneInterval = 5 * time.Second
+	maxLazyDepartureCount     = 4096
 )
 
 // versionWaiter finds out when a tenant version is in force.
@@ -293,11 +296,17 @@ func newWaitQuery(wait *versionWait, hostIDs []uint64, timeout time.Duration) *q
 // those of fenced and deleted hosts, until ctx ends.
 func (v *versionWaiter) pruneDepartures(ctx context.Context) {
 	request := &queryv1.Request{Query: &queryv1.Request_SettledHosts{SettledHosts: &queryv1.SettledHostsRequest{}}}
-	for notify.Sleep(ctx, departurePruneInterval) == nil {
-		hasDepartures := func(tenants *tenantShard) bool { return !tenants.Departures.IsEmpty() }
+	lastPruneTime := time.Now()
+	for notify.Sleep(ctx, minDeparturePruneInterval) == nil {
+		toleratedCount := maxLazyDepartureCount
+		if time.Since(lastPruneTime) >= maxDeparturePruneInterval {
+			toleratedCount = 0
+		}
+		hasDepartures := func(tenants *tenantShard) bool { return tenants.Departures.Len() > toleratedCount }
 		if !slices.ContainsFunc(v.shards.tenantShards[1:], hasDepartures) {
 			continue
 		}
+		lastPruneTime = time.Now()
 		answerByHost := map[uint64]*queryv1.SettledHostsResponse{}
 		for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, request) {
 			if settled := answer.response.GetSettledHosts(); len(settled.GetIndexes()) == len(v.shards.tenantShards) {
