@@ -92,7 +92,7 @@ func (t *tenant) replayWrites(featureVersion uint32, findings *tally) error {
 // verifyRead compares the resources of a read with the reference model at the version of the read.
 func (t *tenant) verifyRead(read *simv1.Read, findings *tally) {
 	if read.Version > uint64(len(t.commits)) {
-		findings.addExemptions(exemptUnknownState, 1)
+		findings.addExemptions(ExemptUnknownState, 1)
 		return
 	}
 	ports := map[string]string{}

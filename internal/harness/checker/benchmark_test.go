@@ -49,7 +49,9 @@ func writeSyntheticSimulator(b *testing.B, directory string, driver *history.Wri
 		return port, netip.AddrFrom4([4]byte{10, 0, byte(portIndex >> 8), byte(portIndex)}).String()
 	}
 	for tenantIndex := range syntheticTenants {
-		changes := []change{{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/16"}}}}}}
+		changes := []change{{operation: &fathomv1.Operation{
+			Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/16"}}},
+		}}}
 		var port history.Endpoint
 		for portIndex := 0; portIndex < syntheticPorts ||
 			(tenantIndex < busyTenants && portIndex < syntheticHosts); portIndex++ {

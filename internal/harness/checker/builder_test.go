@@ -67,7 +67,9 @@ func newBuilder(t *testing.T) *builder {
 		})
 		require.NoError(t, err)
 	}
-	createTenant := change{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}}}}
+	createTenant := change{operation: &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24"}}},
+	}}
 	b.write(acme, -100, createTenant, createPort("web", web, "10.0.0.10"), createPort("db", db, "10.0.0.11"))
 	b.write(other, -100, createTenant, createPort("foreign", foreign, "10.0.0.11"))
 	for _, port := range []history.Endpoint{web, db, foreign} {
@@ -105,11 +107,15 @@ func createPort(name string, port history.Endpoint, address string) change {
 }
 
 func deletePort(name string) change {
-	return change{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: name}}}}
+	return change{
+		operation: &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: name}}},
+	}
 }
 
 func movePort(name, host string) change {
-	return change{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: name, Host: host}}}}
+	return change{
+		operation: &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: name, Host: host}}},
+	}
 }
 
 func createRule(rule *fathomv1.FirewallRule) change {
@@ -117,11 +123,15 @@ func createRule(rule *fathomv1.FirewallRule) change {
 }
 
 func deleteRule(name string) change {
-	return change{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: name}}}}
+	return change{
+		operation: &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRule{DeleteRule: &fathomv1.DeleteResource{Name: name}}},
+	}
 }
 
 func createRoute(name, prefix, nextHop string) change {
-	return change{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: &fathomv1.Route{Name: name, Prefix: prefix, NextHop: nextHop}}}}
+	return change{operation: &fathomv1.Operation{
+		Kind: &fathomv1.Operation_CreateRoute{CreateRoute: &fathomv1.Route{Name: name, Prefix: prefix, NextHop: nextHop}},
+	}}
 }
 
 // denyIngress returns a rule that denies everything to the ports that have tag.

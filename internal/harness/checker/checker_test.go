@@ -253,7 +253,7 @@ func TestLegalHistoryPasses(t *testing.T) {
 			skewHost2(b)
 			b.hosts[2].AddRead(&simv1.Read{InvokeTime: toTime(60), ReturnTime: toTime(61), TenantId: acme, Version: 2})
 		}},
-		{"write of unknown outcome took effect", exemptUnknownState, func(b *builder) {
+		{"write of unknown outcome took effect", ExemptUnknownState, func(b *builder) {
 			b.writeUnsaved(100, simv1.Outcome_OUTCOME_UNKNOWN)
 			b.read(200, &simv1.Read{Version: 2})
 		}},

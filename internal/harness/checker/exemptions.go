@@ -38,7 +38,7 @@ func (f *flowVerifier) findExemption(lost *lostPacket) string {
 	case lost.Hop > maxSafeHop:
 		return exemptTTLExpired
 	case lost.tenant.unknownTime <= lost.arrivalTime+maxTransitTime:
-		return exemptUnknownState
+		return ExemptUnknownState
 	case lost.involvesHost(canHostDrop), !lost.isSenderCurrent && f.canBeBehind(lost.Sender.Host, lost):
 		return exemptHostFault
 	case lost.involvesHost(canPathDrop):

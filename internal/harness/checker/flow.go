@@ -241,7 +241,7 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	latestTime := delivery.Time + receiverSource.getClockError(delivery.Time)
 	t := f.tenants[receiver.TenantID]
 	if t == nil {
-		f.findings.addExemptions(exemptUnknownState, 1)
+		f.findings.addExemptions(ExemptUnknownState, 1)
 		return
 	}
 	q := f.buildQuestion(send, index)
@@ -272,7 +272,7 @@ func (f *flowVerifier) verifyDelivery(delivery *history.Delivery, index int) {
 	switch {
 	case permitted:
 	case t.unknownTime <= latestTime:
-		f.findings.addExemptions(exemptUnknownState, 1)
+		f.findings.addExemptions(ExemptUnknownState, 1)
 	default:
 		f.addViolation(PromiseEnforcement, send, func() string {
 			return fmt.Sprintf("%s. The source host reported %s, the destination host %s, WaitForVersion %s. %s",

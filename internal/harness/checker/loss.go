@@ -22,7 +22,7 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 	t := f.tenants[send.Sender.TenantID]
 	senderSource := f.sources.findSource(send.Sender.Host)
 	if t == nil {
-		f.findings.addExemptions(exemptUnknownState, 1)
+		f.findings.addExemptions(ExemptUnknownState, 1)
 		return
 	}
 	// The versions in play start at the source host's report: no component may decide by an older one.

@@ -27,7 +27,9 @@ func drawChange(t *rapid.T, model *replayer, version uint64) change {
 		prefix := rapid.SampledFrom([]string{"0.0.0.0/0", "192.0.2.0/24"}).Draw(t, "prefix")
 		nextHop := portName.Draw(t, "next hop")
 		if model.routes[prefix] != nil {
-			return change{operation: &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: prefix}}}}
+			return change{operation: &fathomv1.Operation{
+				Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: prefix}},
+			}}
 		}
 		if model.ports[nextHop] == nil {
 			nextHop = "drop"

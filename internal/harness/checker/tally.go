@@ -17,8 +17,9 @@ const (
 	exemptBestEffort      = "best_effort"
 	exemptTTLExpired      = "ttl_expired"
 	exemptNotRecorded     = "not_recorded"
-	exemptUnknownState    = "unknown_tenant_state"
 	exemptHostUnreachable = "host_unreachable"
+	// ExemptUnknownState is for the packets and calls of a tenant that the checker cannot judge.
+	ExemptUnknownState = "unknown_tenant_state"
 )
 
 // tally accumulates the findings of one goroutine.

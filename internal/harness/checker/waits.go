@@ -25,7 +25,7 @@ func (c *checker) verifyWaits(t *tenant, residences []residence, findings *tally
 			t.versionsInForce.addReport(report{wait.ReturnTime, wait.Version})
 		}
 		if t.unknownTime <= wait.ReturnTime || wait.Version > uint64(len(t.commits)) {
-			findings.addExemptions(exemptUnknownState, 1)
+			findings.addExemptions(ExemptUnknownState, 1)
 			continue
 		}
 		omitted := c.listOmittedHosts(t, residences, wait)

@@ -66,7 +66,9 @@ func startFixture(t *testing.T) *fixture {
 	f.driver, err = history.Create(f.directory, &simv1.Header{Source: "driver"})
 	require.NoError(t, err)
 
-	f.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24", "fd00::/64"}}}})
+	f.write(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{
+		CreateTenant: &fathomv1.CreateTenant{Subnets: []string{"10.0.0.0/24", "fd00::/64"}},
+	}})
 	for host := 1; host <= 4; host++ {
 		request := &fathomv1.CreatePort{
 			Name:         fmt.Sprint("port-", host),

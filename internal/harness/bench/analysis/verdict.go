@@ -9,6 +9,7 @@ import (
 	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/stats"
 	"fathom.example/fathom/internal/harness/bench/workload"
+	"fathom.example/fathom/internal/harness/checker"
 )
 
 // Promises holds the promised p99 by figure name.
@@ -27,9 +28,6 @@ const minWindowSamples = 100
 
 // allTenants is the group of all samples.
 const allTenants = ""
-
-// exemptUnknownState is the checker's exemption for the packets and calls of a tenant that it cannot judge.
-const exemptUnknownState = "unknown_tenant_state"
 
 // judge sets the verdict fields of the result.
 func (r *Result) judge(run *record.Run, groups map[string]figureSeries) {
@@ -64,9 +62,9 @@ func (r *Result) findInvalidReasons(run *record.Run) []string {
 		}
 	}
 	require(r.Write.Count > 0 || r.DeliveryCount > 0, "the run has no samples")
-	require(r.UnjudgedTenantCount == 0 && r.Exemptions[exemptUnknownState] == 0,
+	require(r.UnjudgedTenantCount == 0 && r.Exemptions[checker.ExemptUnknownState] == 0,
 		"%d tenants have writes with an unknown outcome, and %d packets and calls were not judged",
-		r.UnjudgedTenantCount, r.Exemptions[exemptUnknownState])
+		r.UnjudgedTenantCount, r.Exemptions[checker.ExemptUnknownState])
 	for _, name := range FigureNames {
 		count := r.Get(name).Count
 		require(count > 0 || run.MinimumSamples[name] == 0 || len(r.ExcludedSamples[name]) == 0,
