@@ -48,6 +48,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Valid writes fail with {{ $labels.code }} and the outcome {{ $labels.outcome }}."
+      - alert: FathomControllerOverloaded
+        expr: fathom_controller_write_share < 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Controller {{ $labels.instance }} limits the writes of its most expensive tenants. `fathom usage list` names them."
       - alert: FathomReplicaStale
         expr: fathom_replica_staleness_seconds > 2
         for: 1m
@@ -60,6 +66,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Most frontends or gateways lag by {{ $value | humanizeDuration }}, so changes are late and writes are throttled."
+      - alert: FathomFrontendOverloaded
+        expr: fathom_frontend_version_interval_seconds > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Frontend {{ $labels.instance }} delays versions by up to {{ $value | humanizeDuration }}. Add frontends or cores."
       - alert: FathomHostsDisconnected
         expr: sum(fathom_frontend_sessions) < 0.99 * max(fathom_controller_hosts)
         for: 5m
@@ -96,9 +108,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Host {{ $labels.instance }} reaches no gateway."
+      # A daemon renews at 60% of the lifetime at the latest. Lower the threshold if --certificate-lifetime is below a year.
       - alert: FathomCertificateExpiring
-        expr: fathom_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        expr: fathom_certificate_expiry_timestamp_seconds - time() < 90 * 86400
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Run `fathom certificate renew`."
+          summary: "The certificate of {{ $labels.instance }} has not renewed itself, and expires in {{ $value | humanizeDuration }}. The daemon's log has the cause."
