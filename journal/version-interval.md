@@ -81,3 +81,7 @@ With 11,000 hosts, and the frontend on one core beside three busy loops (one 20 
 With 45 frontends of 4 cores the full fleet sent 7.8 version messages per host and second. A boot's median wait in the frontend was 0.5 ms, but the round trip to its
 host took 31 ms, and devices dropped packets. Small tenants' `in_force` had a median of 216 ms. Four changes followed: queueing in round trips lengthens the
 interval, bursts are smaller and slower, an awaited datagram is repeated early, and the controller waits 150 instead of 10 ms for the last frontends before it asks all again.
+
+With the background interval forced to 600 ms, boot p99 fell from 172 to 113 ms, but hosts still got 3.8 messages a second. Most were rounds for the 90 waits a
+second of mid-size tenants, which coalescing per tenant cannot merge. Beyond a small budget, such a round now only shortens each host's interval to 330 ms.
+The floor of the background interval rose from 140 to 170 ms, and queueing may lengthen it fourfold.

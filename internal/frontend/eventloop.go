@@ -21,7 +21,7 @@ const (
 	// For reportPollDuration after a datagram, reports are read at one of these intervals.
 	reportPollDuration      = 200 * time.Millisecond
 	reportPollInterval      = 20 * time.Millisecond
-	awaitedReportPollPeriod = time.Millisecond
+	awaitedReportPollPeriod = 2 * time.Millisecond
 )
 
 // eventLoop drives one core.Loop. Each iteration computes for under a millisecond with the replica's read lock, and

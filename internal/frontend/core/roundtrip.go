@@ -8,7 +8,7 @@ const (
 	// Each round trip multiplies or divides the congestion factor by congestionStep, so it settles where the median
 	// shows no queueing.
 	congestionStep      = 1.02
-	maxCongestionFactor = 3
+	maxCongestionFactor = 4
 	// The shortest round trip grows by 1/minRoundTripMemory per sample, so that it follows a lasting change.
 	minRoundTripMemory = 1000
 	// An awaited datagram is repeated after awaitedTimeoutFactor mean round trips plus minAwaitedTimeout.

@@ -93,6 +93,8 @@ type sessionTimes struct {
 	heartbeatInterval time.Duration
 	// versionAt is the earliest time of the next message that only has versions which nobody awaits.
 	versionAt time.Duration
+	// awaitedVersionAt is the time to which a coalesced round lowers versionAt.
+	awaitedVersionAt time.Duration
 	// phaseChangedAt is the time of opening or of closing.
 	phaseChangedAt time.Duration
 	lastContactAt  time.Duration

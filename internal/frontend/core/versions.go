@@ -12,7 +12,7 @@ const (
 	// A host gets the versions that nobody awaits at most once per interval. That is what sharedVersionPeriod allows,
 	// from minVersionInterval to Config.VersionInterval. A frontend with few hosts lowers the minimum to
 	// intervalPerSession for each.
-	minVersionInterval = 140 * time.Millisecond
+	minVersionInterval = 170 * time.Millisecond
 	intervalPerSession = 250 * time.Microsecond
 	minTimerResolution = 2 * time.Millisecond
 
@@ -22,7 +22,13 @@ const (
 	maxSmallTenantPortCount = 256
 	smallRoundPeriod        = 200 * time.Microsecond
 	awaitedRoundPeriod      = 20 * time.Microsecond
-	maxRoundInterval        = 300 * time.Millisecond
+	maxRoundInterval        = 50 * time.Millisecond
+
+	// Large tenants' rounds send at once within a budget of one message per awaitedVersionPeriod. Beyond it they only
+	// shorten each host's interval to awaitedVersionInterval, so that the waits of all tenants share messages.
+	awaitedVersionPeriod   = 2 * time.Millisecond
+	awaitedVersionBurst    = 5 * time.Second
+	awaitedVersionInterval = 330 * time.Millisecond
 )
 
 // versionRound is the state of one tenant's rounds.
@@ -31,6 +37,8 @@ type versionRound struct {
 	// The last round started at startedAt and sent version.
 	startedAt time.Duration
 	version   uint64
+	// isCoalesced is true if the last round only shortened its hosts' intervals.
+	isCoalesced bool
 	// The range of the awaited versions that no round has sent. Both are 0 if there is none.
 	minAwaitedVersion uint64
 	maxAwaitedVersion uint64
@@ -40,7 +48,8 @@ func (t *tenantIndex) getHeapPosition() *heapPosition { return &t.round.position
 
 // needsPromptVersion reports whether the host lacks a version that must not wait for its interval.
 func (h *hostTenant) needsPromptVersion() bool {
-	return max(h.sentAppliedVersion, h.reportedVersion) < max(h.awaitedVersion, h.tenant.round.version)
+	heldVersion := max(h.sentAppliedVersion, h.reportedVersion)
+	return heldVersion < h.awaitedVersion || heldVersion < h.tenant.round.version && !h.tenant.round.isCoalesced
 }
 
 // versionScheduler decides when a loop's hosts learn of versions that leave their slices alone.
@@ -50,12 +59,13 @@ type versionScheduler struct {
 	stable    *stableTracker
 	scheduler *scheduler
 
-	maxInterval  time.Duration
-	interval     time.Duration
-	rounds       keyedHeap[*tenantIndex]
-	isStarved    bool
-	roundTrips   roundTripEstimator
-	promptBudget tokenBucket
+	maxInterval   time.Duration
+	interval      time.Duration
+	rounds        keyedHeap[*tenantIndex]
+	isStarved     bool
+	roundTrips    roundTripEstimator
+	awaitedBudget tokenBucket
+	promptBudget  tokenBucket
 	// expectedReports lists the sessions for whose datagram reports work waits, oldest first.
 	expectedReports []expectedReport
 }
@@ -147,9 +157,26 @@ func (v *versionScheduler) startDueRounds() {
 			round.minAwaitedVersion = 0
 			round.maxAwaitedVersion = 0
 		}
-		for _, entry := range tenant.hosts {
-			if entry.session.phase == phaseActive && entry.needsPromptVersion() {
-				v.scheduler.enqueueEntry(entry, classVersions)
+		v.sendRound(tenant)
+	}
+}
+
+func (v *versionScheduler) sendRound(tenant *tenantIndex) {
+	current := v.state.GetTenant(tenant.id)
+	isLarge := current != nil && current.PortCount() > maxSmallTenantPortCount
+	round := &tenant.round
+	round.isCoalesced = isLarge && v.awaitedBudget.getReadyTime(awaitedVersionBurst) > v.scheduler.now
+	for _, entry := range tenant.hosts {
+		session := entry.session
+		switch {
+		case max(entry.sentAppliedVersion, entry.reportedVersion) >= round.version || session.phase != phaseActive:
+		case round.isCoalesced:
+			session.times.versionAt = min(session.times.versionAt, session.times.awaitedVersionAt)
+			v.advanceTimer(session)
+		default:
+			v.scheduler.enqueueEntry(entry, classVersions)
+			if isLarge {
+				v.awaitedBudget.charge(v.scheduler.now, awaitedVersionPeriod)
 			}
 		}
 	}
@@ -187,6 +214,7 @@ func (v *versionScheduler) appendVersions(session *Session, update *sessionv1.Up
 	clear(dirtyTenants[len(session.dirtyTenants):])
 	// The jitter separates the hosts that a stall or one change has grouped.
 	jitter := time.Duration(mixHash(session.hostID, session.sentSequence) % uint64(v.interval/8+1))
+	session.times.awaitedVersionAt = v.scheduler.now + awaitedVersionInterval - jitter/2
 	session.times.versionAt = v.scheduler.now + max(v.interval-jitter, minTimerResolution)
 }
 

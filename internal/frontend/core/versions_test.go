@@ -80,7 +80,7 @@ func TestVersionsAreCoalescedAndStaggered(t *testing.T) {
 func TestIntervalFollowsSessionsPerLoop(t *testing.T) {
 	versions := versionScheduler{maxInterval: DefaultConfig().VersionInterval}
 	for _, layout := range []struct{ sessionCount, loopCount, expectedMs int }{
-		{100, 4, 25}, {4400, 4, 140}, {11_200, 2, 700}, {19_000, 1, 700},
+		{100, 4, 25}, {4400, 4, 170}, {11_200, 2, 700}, {19_000, 1, 700},
 	} {
 		versions.setSessionCounts(layout.sessionCount/layout.loopCount, layout.sessionCount)
 		require.EqualValues(t, layout.expectedMs, versions.interval.Milliseconds())
@@ -203,4 +203,19 @@ func TestManyChangesThatBecomeStableTogetherReachTheHosts(t *testing.T) {
 	for _, host := range c.hosts {
 		require.Equal(t, last.Version, host.appliedVersions[last.TenantID])
 	}
+}
+
+func TestAwaitedVersionsBeyondBudgetOnlyShortenIntervals(t *testing.T) {
+	c := newSpreadCluster(t, 700)
+	c.loop.versions.roundTrips.congestionFactor = maxCongestionFactor
+	c.advanceTime(TickInterval)
+	c.writeUnrelatedChange()
+	c.advanceTime(TickInterval)
+	c.loop.versions.awaitedBudget.charge(c.now, time.Minute)
+	result := c.writeUnrelatedChange()
+	responses := c.startWait(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version, TimeoutMs: 1000})
+	c.advanceTime(TickInterval)
+	require.Zero(t, c.countCurrentHosts(result))
+	c.advanceTime(awaitedVersionInterval - TickInterval)
+	require.Len(t, responses, 1)
 }
