@@ -152,6 +152,7 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 		if !c.overload.admitWrite(account, request, now) {
 			return Ticket{}, ErrOverloaded
 		}
+		c.overload.startWrite(request.Cost)
 	}
 	account.pending += request.Cost
 	return Ticket{c, account, request, now}, nil

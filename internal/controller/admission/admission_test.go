@@ -85,12 +85,15 @@ func TestIdleAccountsAreForgotten(t *testing.T) {
 	require.Less(t, len(controller.accounts), 200)
 }
 
-// simulatedServer finishes admitted writes in order, each after at least 3 ms.
+// simulatedServer finishes admitted writes in order, each after at least minLatency.
 type simulatedServer struct {
 	controller Controller
 	now        time.Time
 	queue      []Ticket
 	random     *rand.Rand
+	minLatency time.Duration
+	// utilization is the sum over the milliseconds of the current measurementInterval.
+	utilization float64
 }
 
 type phaseResult struct {
@@ -114,18 +117,23 @@ func (s *simulatedServer) runPhase(duration time.Duration, heavyCount, capacity 
 		}
 		offer(fmt.Sprint("small-", s.random.IntN(1000)), &result.smallRefusalCount)
 		for count := 0; count < capacity && len(s.queue) > 0 &&
-			s.now.Sub(s.queue[0].startTime) >= 3*time.Millisecond; count++ {
+			s.now.Sub(s.queue[0].startTime) >= s.minLatency; count++ {
 			result.maxLatency = max(result.maxLatency, s.now.Sub(s.queue[0].startTime))
 			result.savedCount++
 			s.queue[0].Finish(bootCost, s.now)
 			s.queue = s.queue[1:]
+			s.utilization += 1 / float64(capacity)
+		}
+		if s.now.Sub(startTime)%measurementInterval == 0 {
+			s.controller.RecordCPUUtilization(s.utilization / float64(measurementInterval.Milliseconds()))
+			s.utilization = 0
 		}
 	}
 	return result
 }
 
 func newSimulatedServer() *simulatedServer {
-	return &simulatedServer{now: startTime, random: rand.New(rand.NewPCG(1, 2))}
+	return &simulatedServer{now: startTime, random: rand.New(rand.NewPCG(1, 2)), minLatency: 3 * time.Millisecond}
 }
 
 func TestOverloadRefusesOnlyHeavyTenantsAndKeepsLatencyLow(t *testing.T) {
@@ -193,12 +201,19 @@ func TestListsOfOneTenantTakeTurns(t *testing.T) {
 }
 
 func TestSheddingEndsIfTheWholeLoadFitsAtAHigherLatency(t *testing.T) {
-	const load = 1.0
-	control := overloadControl{usualLatency: 0.003, budget: 0.6 * load, savedFraction: 0.6}
-	for range 20 {
-		control.adjustBudget(0.05)
-	}
-	require.Greater(t, control.budget, load)
+	server := newSimulatedServer()
+	server.runPhase(10*time.Second, 1, 100)
+	server.minLatency = 40 * time.Millisecond
+	require.Positive(t, server.runPhase(time.Second, 30, 10).heavyRefusalCount)
+	server.runPhase(3*time.Second, 30, 100)
+	require.Zero(t, server.runPhase(time.Second, 30, 100).heavyRefusalCount)
+}
+
+func TestSheddingEndsIfOnlyLargeWritesRemain(t *testing.T) {
+	controller := Controller{}
+	controller.overload = overloadControl{isShedding: true, lastRefusalTime: startTime, budget: minBudget.Seconds()}
+	admittedCount := countAdmitted(&controller, newWrite("acme", 2*maxSmallWriteCost), 10*time.Millisecond)
+	require.Greater(t, admittedCount, 900)
 }
 
 func TestModerateLatencyIsAnOverloadOnlyIfTheCoresAreBusy(t *testing.T) {

@@ -26,19 +26,16 @@ const (
 	// recoveryDuration without a refusal ends the shedding.
 	recoveryDuration = time.Second
 
-	// Shedding keeps the latency within this factor or this excess of its usual value.
-	latencyFactor = 1.5
-	latencyExcess = 5 * time.Millisecond
-	// If more than this fraction of the load is saved, the cluster may be able to save
-	// all of it, so the budget grows until the latency is toleratedLatencyExcess above its usual value.
-	mildOverloadFraction = 0.55
+	// Shedding aims at an excess of toleratedLatencyExcess up to idleUtilization, where refusals save no CPU time that
+	// others wait for. The excess falls linearly to latencyExcess at busyUtilization.
+	latencyExcess   = 5 * time.Millisecond
+	idleUtilization = 0.5
+	busyUtilization = 0.7
 	// In each interval the budget changes by one of these factors.
 	budgetIncrease = 1.05
 	budgetDecrease = 0.9
 	// usualWeight is the weight of one interval in the usual latency and load.
 	usualWeight = 0.01
-	// recentWeight is its weight in the saved fraction.
-	recentWeight = 0.2
 
 	// These costs per second, about 2,500 and 10 small writes, are admitted in total
 	// and for each tenant at any latency, which may have another cause than load.
@@ -78,11 +75,11 @@ type overloadControl struct {
 	lastLatency             float64
 
 	slow slowPeriod
+	// pendingSmallWriteCount counts the admitted writes below maxSmallWriteCost that have not finished.
+	pendingSmallWriteCount int
 
 	isShedding      bool
 	lastRefusalTime time.Time
-	// savedFraction is the recent ratio of finished to offered cost.
-	savedFraction float64
 	// budget and share are costs per second, for all tenants and for each.
 	budget, share float64
 	// initialBudget is half of the capacity that was measured when the shedding started.
@@ -113,11 +110,18 @@ func (o *overloadControl) admitWrite(tenant *account, request Request, now time.
 	return false
 }
 
+func (o *overloadControl) startWrite(estimatedCost time.Duration) {
+	if estimatedCost < maxSmallWriteCost {
+		o.pendingSmallWriteCount++
+	}
+}
+
 func (o *overloadControl) finishWrite(estimatedCost, latency time.Duration) {
 	o.interval.finishedCost += estimatedCost.Seconds()
 	if estimatedCost < maxSmallWriteCost {
 		o.interval.logLatencySum += math.Log(max(latency, time.Microsecond).Seconds())
 		o.interval.latencyCount++
+		o.pendingSmallWriteCount--
 	}
 }
 
@@ -125,9 +129,6 @@ func (o *overloadControl) finishInterval(now time.Time) {
 	duration := min(now.Sub(o.interval.startTime), 2*measurementInterval)
 	load := o.interval.offeredCost / now.Sub(o.interval.startTime).Seconds()
 	o.isShedding = o.isShedding && now.Sub(o.lastRefusalTime) < recoveryDuration
-	if o.interval.offeredCost > 0 {
-		o.savedFraction += recentWeight * (min(1, o.interval.finishedCost/o.interval.offeredCost) - o.savedFraction)
-	}
 	if o.interval.latencyCount > 0 || o.replicaLag > toleratedLag {
 		latency := max(0, o.replicaLag-toleratedLag).Seconds()
 		if o.interval.latencyCount > 0 {
@@ -140,6 +141,9 @@ func (o *overloadControl) finishInterval(now time.Time) {
 			o.startShedding(now)
 		}
 		o.lastLatency = latency
+	} else if o.isShedding && o.pendingSmallWriteCount == 0 {
+		// The remaining writes are large, and delay no small one.
+		o.budget *= budgetIncrease
 	}
 	if o.isShedding {
 		o.share = o.interval.computeShare(o.budget / load)
@@ -189,10 +193,8 @@ func (o *overloadControl) startShedding(now time.Time) {
 }
 
 func (o *overloadControl) adjustBudget(latency float64) {
-	targetLatency := max(latencyFactor*o.usualLatency, o.usualLatency+latencyExcess.Seconds())
-	if o.savedFraction > mildOverloadFraction {
-		targetLatency = o.usualLatency + toleratedLatencyExcess.Seconds()
-	}
+	idleFraction := min(1, (busyUtilization-o.cpuUtilization)/(busyUtilization-idleUtilization))
+	targetLatency := o.usualLatency + max(latencyExcess.Seconds(), idleFraction*toleratedLatencyExcess.Seconds())
 	// A tolerable latency is not worth more than half of the throughput.
 	lowestBudget := o.initialBudget
 	if latency > o.usualLatency+toleratedLatencyExcess.Seconds() {
