@@ -33,7 +33,7 @@ const (
 
 const (
 	// proposalInterval bounds the packets and fsyncs per second, whatever the write rate. See journal/raft-packets.md.
-	proposalInterval    = 5 * time.Millisecond
+	proposalInterval    = time.Millisecond
 	quorumCheckInterval = 100 * time.Millisecond
 	// maxQueueDelay is the wait after which a write is refused instead of proposed. It outlasts an election.
 	maxQueueDelay = maxStaleness + quorumCheckInterval
@@ -102,9 +102,8 @@ func (p *proposer) isIdle() bool {
 	return p.queue.Len()+len(p.proposals) == 0
 }
 
-// runProposers proposes the queued writes of all shards together, so that they share packets and fsyncs, until ctx ends.
-// Rounds start at multiples of proposalInterval on the wall clock, so that those of other leaders coincide with them.
-// A client that sends one write at a time to an otherwise idle controller does not wait for a round.
+// runProposers proposes the queued writes of all shards together, so that they share packets and fsyncs, until ctx
+// ends. A client that sends one write at a time to an otherwise idle controller does not wait for a round.
 func (p *writePipeline) runProposers(ctx context.Context) {
 	quorumChecks := time.NewTicker(quorumCheckInterval)
 	defer quorumChecks.Stop()
@@ -126,7 +125,7 @@ func (p *writePipeline) runProposers(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		if wasConcurrent || p.pendingWriteCount.Load() > 1 {
-			time.Sleep(min(proposalInterval, time.Until(roundTime.Truncate(proposalInterval).Add(proposalInterval))))
+			time.Sleep(time.Until(roundTime.Add(proposalInterval)))
 		}
 	}
 	for _, proposer := range p.proposers[1:] {
