@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -139,7 +140,13 @@ func TestRunOnExistingClusterAndCheckAgain(t *testing.T) {
 		"--output-dir", directory)
 	require.Contains(t, stderr, "kill of a controller needs a local cluster")
 
-	decoded, output := runAndCheck(t, "run", "../../workloads/reference.yaml", "--scale", "0.0005", "--duration", "3s",
+	// This run has so few changes that, at the reference workload's share, often none would wait.
+	reference, err := os.ReadFile("../../workloads/reference.yaml")
+	require.NoError(t, err)
+	workloadPath := filepath.Join(t.TempDir(), "reference.yaml")
+	reference = regexp.MustCompile(`wait_share: [\d.]+`).ReplaceAll(reference, []byte("wait_share: 1"))
+	require.NoError(t, os.WriteFile(workloadPath, reference, 0o600))
+	decoded, output := runAndCheck(t, "run", workloadPath, "--scale", "0.0005", "--duration", "3s",
 		"--cluster", cluster, "--output-dir", directory)
 	for _, name := range analysis.FigureNames {
 		require.Greater(t, decoded.Get(name).Count, decoded.Get(name).InfiniteCount, name)

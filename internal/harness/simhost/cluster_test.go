@@ -243,6 +243,8 @@ func TestSimulatorOnLocalCluster(t *testing.T) {
 	loop.Forward = true
 	require.Zero(t, f.ping(loop, 100*time.Millisecond).Received)
 	f.checkHostFaults()
+	// A killed simulator loses its unflushed records, which must not include those of the duplicates.
+	time.Sleep(3 * history.FlushInterval)
 	f.checkRestartWithoutControlPlane()
 
 	_, err := f.simulator.StopRecording(t.Context(), &simv1.StopRecordingRequest{})
