@@ -76,7 +76,9 @@ func Execute(ctx context.Context, root *cobra.Command) int {
 	} else if errors.Is(err, client.ErrNotSaved) {
 		code = ExitNotSaved
 	} else if failure, ok := errors.AsType[*client.WriteError](err); ok {
-		fmt.Fprintf(stderr, "Repeat the command with --request-id %q to learn the result.\n", failure.RequestID)
+		if failure.RequestID != "" {
+			fmt.Fprintf(stderr, "Repeat the command with --request-id %q to learn the result.\n", failure.RequestID)
+		}
 		code = ExitOutcomeUnknown
 	}
 	if code == ExitUsage {
