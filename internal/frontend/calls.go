@@ -42,6 +42,7 @@ func newHostCaller(s *server, registerer prometheus.Registerer) *hostCaller {
 			Address:         s.sessionAddress,
 			State:           s.follower.State,
 			HasSession:      func(hostID uint64) bool { return s.core.FindOpenSession(hostID) != nil },
+			IsCongested:     func() bool { return s.core.IsCongested() },
 			MaxPendingCount: min(pendingCallsPerLoop*len(s.loops), maxPendingCallCount),
 		}),
 		callCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{

@@ -20,10 +20,12 @@ const (
 	// A loop that sends fewer than minGovernedMessageRate messages per second is not the cause of a shortage.
 	minGovernedMessageRate = 1000
 
-	// Heartbeats use slowHeartbeatInterval until the slowdown has stayed below slowHeartbeatSlowdown for
+	// congestedSlowdown is reached after four congested ticks.
+	congestedSlowdown = 1.4
+
+	// Heartbeats use slowHeartbeatInterval until the slowdown has stayed below congestedSlowdown for
 	// slowHeartbeatDuration. Each switch costs a message on every connection.
 	slowHeartbeatInterval = 4 * time.Second
-	slowHeartbeatSlowdown = 1.4
 	slowHeartbeatDuration = time.Minute
 )
 
@@ -74,7 +76,7 @@ func (f *Frontend) ObservePressure(now time.Duration, pressure Pressure) {
 	g.messageCount = messageCount
 	g.timeoutCount = timeoutCount
 	g.moveToward(limit, elapsed)
-	if hasManyHeartbeats && g.slowdown >= slowHeartbeatSlowdown {
+	if hasManyHeartbeats && f.IsCongested() {
 		g.slowHeartbeatsUntil = now + slowHeartbeatDuration
 	}
 	g.heartbeatInterval = heartbeatInterval
@@ -82,6 +84,9 @@ func (f *Frontend) ObservePressure(now time.Duration, pressure Pressure) {
 		g.heartbeatInterval = slowHeartbeatInterval
 	}
 }
+
+// IsCongested reports whether several recent ticks were congested or starved.
+func (f *Frontend) IsCongested() bool { return f.governor.slowdown >= congestedSlowdown }
 
 func (g *governor) moveToward(limit float64, elapsed time.Duration) {
 	if g.slowdown > limit {

@@ -39,6 +39,8 @@ type Config struct {
 	State   *model.State
 	// HasSession reports whether a host has an open session with this frontend.
 	HasSession func(hostID uint64) bool
+	// IsCongested reports whether this frontend has reached its capacity.
+	IsCongested func() bool
 	// MaxPendingCount bounds the calls that have not led to a session yet, so that hosts
 	// arrive at the rate at which they are accepted, and an urgent one finds a short queue.
 	MaxPendingCount int
@@ -134,14 +136,19 @@ func (c *Caller) IsImpaired() bool { return c.ownState == feedv1.MemberState_MEM
 // IsActive reports whether Poll may return calls.
 func (c *Caller) IsActive(now time.Duration) bool {
 	isServing := c.ownState == feedv1.MemberState_MEMBER_STATE_SERVING
-	// If most frontends are degraded, the cause is overload, and their hosts would overwhelm the rest.
-	hasCapacity := 2*(len(c.peerKeys)+1) >= len(c.membership.GetFrontends())
-	return isServing && hasCapacity && len(c.call.UnresponsiveKeys) > 0 && now < c.activeUntil
+	return isServing && len(c.call.UnresponsiveKeys) > 0 && now < c.activeUntil
+}
+
+// isFleetOverloaded distinguishes overload, in which further hosts would make this frontend fail like
+// most of its peers, from the loss of those peers, after which it takes hosts for as long as it can.
+func (c *Caller) isFleetOverloaded() bool {
+	servingCount := len(c.peerKeys) + 1
+	return 2*servingCount < len(c.membership.GetFrontends()) && c.config.IsCongested()
 }
 
 // Poll returns the calls that are due. Only a frontend that receives the feed may call it.
 func (c *Caller) Poll(now time.Duration) (calls []Datagram) {
-	if !c.IsActive(now) {
+	if !c.IsActive(now) || c.isFleetOverloaded() {
 		return nil
 	}
 	for hostID, calledAt := range c.pendingSince {

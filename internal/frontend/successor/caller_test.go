@@ -47,6 +47,7 @@ func newTestFrontend(t *testing.T, address string) testFrontend {
 		Address:         address,
 		State:           state,
 		HasSession:      func(hostID uint64) bool { return sessions[hostID] },
+		IsCongested:     func() bool { return false },
 		MaxPendingCount: maxPendingCount,
 	})}
 }
@@ -95,6 +96,16 @@ func TestUrgentHostIsCalledFirstAndSilentHostsBlockNobody(t *testing.T) {
 	laterID := model.MakeID(hostCount-1, 0)
 	frontend.MarkUrgent(0, laterID)
 	require.Equal(t, []uint64{laterID}, frontend.listCalledHosts(0))
+	require.Len(t, frontend.Poll(answerTimeout), maxPendingCount)
+}
+
+func TestMinorityOfFrontendsCallsUnlessItIsCongested(t *testing.T) {
+	frontend := newTestFrontend(t, addresses[0])
+	frontend.setStates(serving, unresponsive, unresponsive)
+	require.Len(t, frontend.Poll(0), maxPendingCount)
+	frontend.config.IsCongested = func() bool { return true }
+	require.Empty(t, frontend.Poll(answerTimeout))
+	frontend.setStates(serving, serving, unresponsive)
 	require.Len(t, frontend.Poll(answerTimeout), maxPendingCount)
 }
 
