@@ -83,7 +83,7 @@ The limits above counted operations. A write of 1,000 priority updates is applie
 the load shedder and the three bounds of the queue. They were removed together, so their separate effects were not measured. Call count, request bytes, decoded size, stream
 capacity, queue age and the log window remain as bounds on memory, and were not measured by removal either.
 
-The cost is a model, fitted by hand to those two writes and to a single boot (15 µs). The measured time counts only above the model and up to a cap, because it includes preemption.
+The cost is a model, fitted to those two writes and to a single boot (15 µs). The measured time counts only above the model and up to a cap, because it includes preemption.
 
 Each row is one 10 s run on a quiet 32-core machine, with 3 controllers. Latencies are the ordinary tenants' p99 in ms; none of their writes was refused.
 

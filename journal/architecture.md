@@ -8,8 +8,8 @@ minimize is the p99 time from an API call to enforced packet behaviour.
 
 ## Options
 
-The figures here are the systems' published ones, taken from a survey of their papers and repositories. None was rerun,
-except OVN (docs/performance.md).
+The figures here are the systems' published ones, taken from their papers and repositories. None was rerun,
+except [OVN](ovn-comparison.md).
 
 | System | What it does | Taken | Rejected, and why |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Final check
 
-An independent check of the promises, listed afresh from the requirements and `docs/`. It used new seeds and a new workload,
+An independent check of the promises, listed afresh from `docs/` and the goals of the project. It used new seeds and a new workload,
 `workloads/faults-dense.yaml`: 25 ports per host, mostly IPv6, and 70% moves, rule changes and route changes. Every judged run is listed.
 
 ## Promises

@@ -1,7 +1,7 @@
 # Library contracts
 
 Fault tests reach only the failures that they inject. We therefore read the code against what it relies on: etcd Raft 3.7.0, Pebble 2.1.7,
-Connect, renameio, Go's crypto packages and the socket calls. Findings 1 to 7 each have a test that failed before the fix.
+Connect, renameio, Go's crypto packages and the socket calls. Rows 1 to 7 each have a test that failed before the fix.
 
 ## Fixed
 
@@ -21,7 +21,7 @@ Connect, renameio, Go's crypto packages and the socket calls. Findings 1 to 7 ea
 
 | Defect | Fix | Rejected |
 |---|---|---|
-| A deleted tenant's retained refusal reached a token of a new tenant with its name. | The request log keeps the tenant's ID with a refusal, as in finding 2. | Recording the token's tenant, which misses an operator's refusals |
+| A deleted tenant's retained refusal reached a token of a new tenant with its name. | The request log keeps the tenant's ID with a refusal, as in row 2. | Recording the token's tenant, which misses an operator's refusals |
 | `ListFlows` and `ListDropCounters` named unresponsive members to tenant tokens. | Only operators get names. Every caller gets `incomplete`. | Only hiding the names: a partial answer would look complete. |
 | 1,024 idle connections blocked a listener's handshakes for 10 s. | At the limit, the oldest connection without a ClientHello is closed after 500 ms. | A limit per address, which blocks a simulator. Evicting any old handshake, which discards TLS work in a reconnect storm. |
 | The listener waited for the limit while its accepted socket held a frontend's handshake slot. With one slot, no pending handshake could then end. Found by reading. | It waits before `Accept`. | |

@@ -28,7 +28,7 @@ That seed passed after the fixes. [final-check.md](final-check.md) has it and th
 | | | All controllers, then all frontends | No violation; writes in 6.0 s, hosts current in 13.3 s. The latency promises were missed in a window that began 6 s after the second restart. |
 | 3a4b575 | 40, 100 | Reference | Passed. 107, 45, 323, 291. One frontend on a slow machine had 2.5% of the hosts and nearly all timeouts; such a frontend now sheds its hosts. |
 | | | 50,000/s | **Failed: 153 packets lost,** version 4,734. Frontends fell behind the feed while still sending every version, and 51 of 52 subscribers followed three controllers. |
-| dbf91b6 | 46, 110 | Eleven runs | No violation in any; [performance.md](../docs/performance.md) has them. |
+| dbf91b6 | 46, 110 | Eleven runs | No violation in any; `docs/performance.md` in commit 4feb2a7 has them. |
 
 The 6 lost packets all left one simulator machine within 1 ms. That machine lost 44% of its CPU time, and its device counted 408 transmit drops in the same
 5 s: 4,000 hosts shared a queue that held 80 ms of their traffic. Nothing in Fathom was changed for this, since it does not retransmit what the underlay
