@@ -34,8 +34,12 @@ const (
 	overloadSecondCount = 2
 	shedPercent         = 30
 	healthyPercent      = 75
-	// refillDelay is the time after shedding in which peers send no hosts back.
-	refillDelay = time.Minute
+	// refillDelay is the time after shedding in which peers send no hosts back. A frontend
+	// that sheds again after its refill is on a slow machine, and waits repeatedRefillDelay.
+	refillDelay         = time.Minute
+	repeatedRefillDelay = 30 * time.Minute
+	// A frontend is refilled when it is refillPercent below the mean session count.
+	refillPercent = 25
 )
 
 // balancer moves hosts to other frontends: all of them for a drain, the excess over the mean, and those of a frontend
@@ -101,7 +105,10 @@ func (b *balancer) shedOverload(now time.Duration) {
 	}
 	targets := b.listTargets(now, b.frontend.config.MaxSessionCount)
 	if len(targets) > 0 && len(targets)*100 >= len(b.frontend.membership.latest.GetFrontends())*healthyPercent {
-		b.refillAt = now + refillDelay
+		if b.refillAt != 0 && now > b.refillAt && now < b.refillAt+repeatedRefillDelay {
+			b.refillAt = now + repeatedRefillDelay
+		}
+		b.refillAt = max(b.refillAt, now+refillDelay)
 		b.redirectSessions(now, 1+b.frontend.GetSessionCount()*shedPercent/100, targets)
 	}
 }
@@ -121,7 +128,7 @@ func (b *balancer) rebalanceSessions(now time.Duration) {
 		return
 	}
 	tolerance := meanCount*imbalancePercent/100 + imbalanceSlack
-	targets := b.listTargets(now, meanCount-tolerance)
+	targets := b.listTargets(now, meanCount-meanCount*refillPercent/100-imbalanceSlack)
 	if len(targets) == 0 && excessCount > tolerance {
 		targets = b.listTargets(now, meanCount)
 	}

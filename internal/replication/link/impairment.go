@@ -17,9 +17,10 @@ const (
 	// startupGrace follows the start of a frontend. While a fleet connects, some frontend is always an outlier.
 	startupGrace = 20 * time.Second
 	// An outlier is impaired after outlierTimeout, or after severeOutlierTimeout with severeLateShare.
-	outlierTimeout       = 600 * time.Millisecond
-	severeLateShare      = 0.4
-	severeOutlierTimeout = 150 * time.Millisecond
+	// Both outlast one burst of late reports, which a slow machine has every few seconds.
+	outlierTimeout       = 2 * time.Second
+	severeLateShare      = 0.6
+	severeOutlierTimeout = 350 * time.Millisecond
 )
 
 // impairmentDurations applies because a frontend without hosts has no late updates, and so seems to have recovered.
@@ -89,7 +90,8 @@ func (i *impairment) recordShare(now time.Time, share, medianShare float32) bool
 }
 
 func (i *impairment) start(now time.Time) {
-	if now.Sub(i.until) > impairmentDurations.Min {
+	// A slow frontend is late again only once it has been refilled, which takes many seconds.
+	if now.Sub(i.until) > impairmentDurations.Max {
 		i.duration = 0
 	}
 	i.duration = impairmentDurations.GetNextDelay(i.duration)

@@ -21,7 +21,7 @@ func TestOnlyALastingOutlierIsImpaired(t *testing.T) {
 		{"lasting loss", []float32{0, 0.1}, outlierTimeout, []int{1}},
 		{"slow hosts everywhere", []float32{0.3, 0.9, 0.4}, time.Minute, nil},
 		{"the only frontend", []float32{1}, time.Minute, nil},
-		{"more than a third", []float32{1, 1, 0, 0, 0}, time.Second, []int{0}},
+		{"more than a third", []float32{1, 1, 0, 0, 0}, outlierTimeout, []int{0}},
 	} {
 		frontends := make([]*memberRecord, len(test.shares))
 		for index, share := range test.shares {
