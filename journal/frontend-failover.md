@@ -63,7 +63,7 @@ fed that: members replaced their links 2,561 times, and every host of a stale or
 | Change | Why |
 |---|---|
 | A member that stalls twice in 5 s multiplies its link timeouts by 40. A source that sends a backlog is not late. | A new link repeats data and works no better. |
-| A congested frontend makes no calls while most frontends are unhealthy | It could not take the hosts. One that is not congested must call, because its peers may simply have failed. |
+| No calls while most frontends are unhealthy, if the caller is congested or a peer lags | The rest could not take the hosts. Without that condition, two failed frontends of three cost packets. |
 | A frontend that is behind although it gets fresh offers does not send its hosts searching, unless all its peers serve. At 2 s it closes new connections before TLS. | At an estimated 1 ms per handshake, one round of searches costs each frontend 11 s. |
 | Hosts allow a stale or late frontend 10 s of silence, and until then leave only for a fresh one. | Late heartbeats started the same searches. |
 

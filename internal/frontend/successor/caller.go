@@ -143,7 +143,9 @@ func (c *Caller) IsActive(now time.Duration) bool {
 // most of its peers, from the loss of those peers, after which it takes hosts for as long as it can.
 func (c *Caller) isFleetOverloaded() bool {
 	servingCount := len(c.peerKeys) + 1
-	return 2*servingCount < len(c.membership.GetFrontends()) && c.config.IsCongested()
+	frontends := c.membership.GetFrontends()
+	isLagging := func(member *feedv1.Member) bool { return member.State == feedv1.MemberState_MEMBER_STATE_LAGGING }
+	return 2*servingCount < len(frontends) && (c.config.IsCongested() || slices.ContainsFunc(frontends, isLagging))
 }
 
 // Poll returns the calls that are due. Only a frontend that receives the feed may call it.

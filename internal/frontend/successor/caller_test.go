@@ -99,10 +99,13 @@ func TestUrgentHostIsCalledFirstAndSilentHostsBlockNobody(t *testing.T) {
 	require.Len(t, frontend.Poll(answerTimeout), maxPendingCount)
 }
 
-func TestMinorityOfFrontendsCallsUnlessItIsCongested(t *testing.T) {
+func TestMinorityOfFrontendsCallsExceptInOverload(t *testing.T) {
 	frontend := newTestFrontend(t, addresses[0])
 	frontend.setStates(serving, unresponsive, unresponsive)
 	require.Len(t, frontend.Poll(0), maxPendingCount)
+	frontend.setStates(serving, feedv1.MemberState_MEMBER_STATE_LAGGING, unresponsive)
+	require.Empty(t, frontend.Poll(answerTimeout))
+	frontend.setStates(serving, unresponsive, unresponsive)
 	frontend.config.IsCongested = func() bool { return true }
 	require.Empty(t, frontend.Poll(answerTimeout))
 	frontend.setStates(serving, serving, unresponsive)
