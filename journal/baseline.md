@@ -1,6 +1,6 @@
 # The baseline
 
-The first complete version is commit `017e23b4a93017b9f4ebc22b4d160d1a402fac71`, tagged `baseline`. Later versions are measured against it with a command
+The first complete version is commit `017e23b4a93017b9f4ebc22b4d160d1a402fac71`. Later versions are measured against it with a command
 that must keep working on both:
 
 ```sh
