@@ -59,7 +59,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	// The host stops first, so that it does not report the ports as detached.
 	defer a.table.closeAttachments()
 	defer func() { err = errors.Join(err, a.runtime.Close()) }()
-	a.table.host, err = a.runtime.NewHost(host.HostConfig{
+	a.table.host, err = a.runtime.NewHost(host.Config{
 		Credentials: config.Credentials, UnderlayAddress: config.UnderlayAddress, Frontends: config.Frontends,
 		Limits:    core.Config{ReplyPort: config.UnderlayAddress.Port()},
 		Scheduler: a.table.scheduler,

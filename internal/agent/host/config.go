@@ -31,8 +31,8 @@ type RuntimeConfig struct {
 	Logger *slog.Logger
 }
 
-// HostConfig configures a Host.
-type HostConfig struct {
+// Config configures a Host.
+type Config struct {
 	// Credentials hold the host's certificate, whose name is the host ID. The ID keys the saved state.
 	Credentials *auth.Credentials
 	// UnderlayAddress is the address of the host's UDP socket.

@@ -41,7 +41,10 @@ func newExchangePeer(b *testing.B, hostID uint64, address netip.AddrPort) exchan
 func BenchmarkVersionExchange(b *testing.B) {
 	b.Run("echo", func(b *testing.B) { measureExchanges(b, startEchoPeers(b)) })
 	for _, config := range []host.RuntimeConfig{
-		{PollerCount: 4}, {PollerCount: 1}, {PollerCount: 4, PollInterval: time.Millisecond}, {PollerCount: 1, PollInterval: time.Millisecond},
+		{PollerCount: 4},
+		{PollerCount: 1},
+		{PollerCount: 4, PollInterval: time.Millisecond},
+		{PollerCount: 1, PollInterval: time.Millisecond},
 	} {
 		b.Run(fmt.Sprintf("pollers=%d,interval=%s", config.PollerCount, config.PollInterval), func(b *testing.B) {
 			cluster := newClusterWithConfig(b, 1, config)

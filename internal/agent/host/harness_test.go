@@ -106,7 +106,9 @@ func newClusterWithConfig(t testing.TB, frontendCount int, config host.RuntimeCo
 		frontend := &testFrontend{address: listener.Addr().String()}
 		c.frontends = append(c.frontends, frontend)
 		servers.Go(func() {
-			_ = endpoint.Serve(t.Context(), listener, func(ctx context.Context, conn *wire.Conn) { c.greetHost(ctx, frontend, conn) })
+			_ = endpoint.Serve(t.Context(), listener, func(ctx context.Context, conn *wire.Conn) {
+				c.greetHost(ctx, frontend, conn)
+			})
 		})
 	}
 	return c
@@ -119,7 +121,9 @@ func (c *testCluster) issueCredentials(role auth.Role, name string) *auth.Creden
 }
 
 func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, conn *wire.Conn) {
-	greeting := &sessionv1.FrontendMessage{Greeting: &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), DatagramKey: datagramKey}}
+	greeting := &sessionv1.FrontendMessage{
+		Greeting: &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), DatagramKey: datagramKey},
+	}
 	frontend.greetings.Add(1)
 	var message sessionv1.HostMessage
 	if conn.WriteMessage(greeting) == nil && conn.ReadMessage(&message) == nil {
@@ -130,7 +134,7 @@ func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, con
 
 func (c *testCluster) newHost(observer host.Observer) *host.Host {
 	c.hostCount++
-	config := host.HostConfig{
+	config := host.Config{
 		Credentials: c.issueCredentials(auth.RoleHost, fmt.Sprint(c.hostCount<<8)), UnderlayAddress: anyLoopbackPort, Observer: observer,
 	}
 	for _, frontend := range c.frontends {
@@ -224,8 +228,12 @@ func (c *testCluster) offloadPair() (clientHost, serverHost *host.Host) {
 	}}
 	clientHost, serverHost = c.newHost(observer), c.newHost(observer)
 	clientSession, serverSession := c.startHost(clientHost, client), c.startHost(serverHost, server)
-	clientSession.applyUpdate(&sessionv1.Update{Rules: []*sessionv1.DirectRule{client.BuildRule(server, serverHost.UnderlayAddress(), true)}})
-	serverSession.applyUpdate(&sessionv1.Update{Rules: []*sessionv1.DirectRule{server.BuildRule(client, clientHost.UnderlayAddress(), false)}})
+	clientSession.applyUpdate(&sessionv1.Update{
+		Rules: []*sessionv1.DirectRule{client.BuildRule(server, serverHost.UnderlayAddress(), true)},
+	})
+	serverSession.applyUpdate(&sessionv1.Update{
+		Rules: []*sessionv1.DirectRule{server.BuildRule(client, clientHost.UnderlayAddress(), false)},
+	})
 	for range 2 {
 		require.Equal(c.t, core.PathDirect, receiveEvent(c.t, changes).Path)
 	}

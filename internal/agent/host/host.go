@@ -18,7 +18,7 @@ import (
 type Host struct {
 	runtime  *Runtime
 	id       uint64
-	config   HostConfig
+	config   Config
 	poller   *poller
 	endpoint *wire.Endpoint
 	filter   atomic.Pointer[UnderlayFilter]

@@ -37,7 +37,7 @@ func TestUnresolvedNeighborDoesNotBlockOthers(t *testing.T) {
 	require.NoError(t, cluster.gateway.Close())
 	cluster.gateway, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(localAddress))
 	require.NoError(t, err)
-	sender, err := cluster.runtime.NewHost(host.HostConfig{
+	sender, err := cluster.runtime.NewHost(host.Config{
 		Credentials:     cluster.issueCredentials(auth.RoleHost, "256"),
 		UnderlayAddress: localAddress,
 		Frontends:       []string{cluster.frontends[0].address},

@@ -83,7 +83,7 @@ type portQueues struct {
 }
 
 // listenOnUnderlay returns the main socket of a host.
-func listenOnUnderlay(config *HostConfig) (*underlay.Socket, error) {
+func listenOnUnderlay(config *Config) (*underlay.Socket, error) {
 	// This bind fails if the address is in use, whereas one with ReusePort would join another agent's sockets.
 	exclusive, err := underlay.Listen(config.UnderlayAddress, underlay.Options{})
 	if err != nil || config.Scheduler == nil {

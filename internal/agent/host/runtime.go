@@ -74,7 +74,7 @@ func (r *Runtime) getTime() core.Time {
 }
 
 // NewHost returns a stopped host. Attach VMs and set a filter before or after Start.
-func (r *Runtime) NewHost(config HostConfig) (*Host, error) {
+func (r *Runtime) NewHost(config Config) (*Host, error) {
 	identity := config.Credentials.Identity()
 	hostID, err := strconv.ParseUint(identity.Name, 10, 64)
 	if err != nil || identity.Role != auth.RoleHost {

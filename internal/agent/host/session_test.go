@@ -81,7 +81,7 @@ func TestHostSkipsPausedFrontendAndUsesLearnedOne(t *testing.T) {
 	paused, err := net.Listen("tcp", anyLoopbackPort.String()) // The kernel accepts connections that nobody serves.
 	require.NoError(t, err)
 	defer paused.Close()
-	config := host.HostConfig{
+	config := host.Config{
 		Credentials: cluster.issueCredentials(auth.RoleHost, "256"), UnderlayAddress: anyLoopbackPort,
 		Frontends: []string{cluster.frontends[0].address},
 	}
@@ -131,7 +131,9 @@ func TestVersionUpdateAndReportTravelAsDatagrams(t *testing.T) {
 	codec, err := sessiondatagram.NewCodec(datagramKey, host.ID(), sessiondatagram.Frontend)
 	require.NoError(t, err)
 	socket := cluster.gateway
-	for _, update := range []*sessionv1.Update{{Sequence: 3, Versions: []uint64{tenantID, 99, 0}}, {Sequence: 2, Versions: []uint64{tenantID, 11, 0}}} {
+	for _, update := range []*sessionv1.Update{
+		{Sequence: 3, Versions: []uint64{tenantID, 99, 0}}, {Sequence: 2, Versions: []uint64{tenantID, 11, 0}},
+	} {
 		datagram := make([]byte, update.SizeVT()+sessiondatagram.Overhead)
 		codec.Seal(datagram, update)
 		_, err = socket.WriteToUDPAddrPort(datagram, host.UnderlayAddress())
@@ -177,7 +179,7 @@ func TestCalledHostMovesOnlyIfItsFrontendDoesNotAnswer(t *testing.T) {
 	caller := cluster.frontends[1]
 	// The first dial of the caller waits, so that the answer arrives in time on any machine.
 	isCallerReachable := make(chan struct{})
-	host, err := cluster.runtime.NewHost(host.HostConfig{
+	host, err := cluster.runtime.NewHost(host.Config{
 		Credentials:     cluster.issueCredentials(auth.RoleHost, "256"),
 		UnderlayAddress: anyLoopbackPort,
 		Frontends:       []string{current.address},

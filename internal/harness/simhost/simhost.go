@@ -158,7 +158,7 @@ func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enro
 	if config.HostCount <= maxSpreadingHostCount {
 		limits.ReplyPort = entry.UnderlayAddress.Port()
 	}
-	h.agent, err = runtime.NewHost(host.HostConfig{
+	h.agent, err = runtime.NewHost(host.Config{
 		Credentials:          h.credentials,
 		UnderlayAddress:      entry.UnderlayAddress,
 		Frontends:            config.Frontends,

@@ -86,15 +86,8 @@ func (s *selector) removeUpstream(removed *Upstream) {
 func (s *selector) receiveFrame(now time.Duration, upstream *Upstream, frame *feedv1.Frame) {
 	for _, rejection := range frame.Rejections {
 		if assigned := s.findAssignment(rejection.Shard, rejection.SubscriptionId); assigned != nil {
-			slog.Warn(
-				"feed subscription ended",
-				"source",
-				upstream.Address,
-				"shard",
-				rejection.Shard,
-				"reason",
-				rejection.Reason,
-			)
+			slog.Warn("feed subscription ended", "source", upstream.Address, "shard", rejection.Shard,
+				"reason", rejection.Reason)
 			upstream.startAvoidance(now)
 			assigned.source = nil
 			assigned.retryAt = now + rejectionDelays.GetDelay(assigned.failureCount)

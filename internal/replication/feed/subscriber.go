@@ -208,8 +208,5 @@ func (s *Subscriber) NeedsMemberSources() bool {
 func (s *Subscriber) IsSource(upstream *Upstream) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.ContainsFunc(
-		s.selector.assignments,
-		func(assigned assignment) bool { return assigned.source == upstream },
-	)
+	return slices.ContainsFunc(s.selector.assignments, func(assigned assignment) bool { return assigned.source == upstream })
 }

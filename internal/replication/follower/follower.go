@@ -110,14 +110,11 @@ func (f *Follower) Run(ctx context.Context) error {
 		return nil
 	})
 	group.Go(func() error {
-		renewal.Run(
-			ctx,
-			&renewal.Renewer{
-				Credentials: f.config.Credentials,
-				GetPolicy:   f.getCertificatePolicy,
-				Renew:       f.RenewCertificate,
-			},
-		)
+		renewal.Run(ctx, &renewal.Renewer{
+			Credentials: f.config.Credentials,
+			GetPolicy:   f.getCertificatePolicy,
+			Renew:       f.RenewCertificate,
+		})
 		return nil
 	})
 	group.Go(func() error { return f.runDeferredWork(ctx) })

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/network/wire"
 )
 
@@ -39,10 +40,7 @@ func newOutbox[Message any]() *outbox[Message] {
 }
 
 func (o *outbox[Message]) wake() {
-	select {
-	case o.wakeUps <- struct{}{}:
-	default:
-	}
+	notify.Wake(o.wakeUps)
 }
 
 // send calls fill with the next message, and makes that due.

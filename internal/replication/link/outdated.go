@@ -23,11 +23,8 @@ const (
 func (h *Hub) refuseOutdatedMember(ctx context.Context, conn *wire.Conn) {
 	_, isKnown := h.outdatedDialTimes.Swap(conn.Peer.Name, time.Now())
 	if !isKnown {
-		slog.Warn(
-			"a member runs an earlier release, and gets no changes until it is upgraded",
-			"member",
-			conn.Peer.String(),
-		)
+		slog.Warn("a member runs an earlier release, and gets no changes until it is upgraded",
+			"member", conn.Peer.String())
 	}
 	_ = notify.Sleep(ctx, outdatedCloseDelay)
 }

@@ -38,10 +38,9 @@ func TestStablePosition(t *testing.T) {
 		now := start.Add(step.elapsed)
 		var gateways []*memberRecord
 		for _, positions := range listPositions(step.gateways...) {
-			gateways = append(
-				gateways,
-				&memberRecord{Member: Member{Acknowledged: positions, Lag: tracker.getLag(now, positions)}},
-			)
+			gateways = append(gateways, &memberRecord{
+				Member: Member{Acknowledged: positions, Lag: tracker.getLag(now, positions)},
+			})
 		}
 		tracker.gateways = selectGateways(now, gateways)
 		tracker.advanceStable()
