@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"fathom.example/fathom/internal/base/backoff"
 )
 
 const (
@@ -19,6 +21,9 @@ const (
 	suspicionLifetime = time.Second
 )
 
+// suspicionIntervals separates the suspicions of a gateway about which reports keep arriving.
+var suspicionIntervals = backoff.Exponential{Min: suspicionLifetime, Max: time.Minute}
+
 // gatewayReport says that the gateway whose address has gatewayHash timed out on a host.
 type gatewayReport struct{ gatewayHash, hostID uint64 }
 
@@ -28,6 +33,10 @@ type gatewaySuspicion struct {
 	reportedAt time.Duration
 	// announcedAt is the time of the last suspicion, or 0.
 	announcedAt time.Duration
+	// interval is the least time from announcedAt to the next suspicion.
+	interval time.Duration
+	// corroboratedAt is the last time at which enough hosts had reported the gateway, or 0.
+	corroboratedAt time.Duration
 }
 
 // gatewayMonitor finds the gateways that fail for hosts, which may look healthy to controllers, so that hosts with
@@ -50,7 +59,7 @@ func (f *Frontend) monitorGateways() {
 	hasChanged := monitor.advanceTime(f.now, f.membership.gateways, f.GetSessionCount())
 	for _, loop := range f.loops {
 		for _, report := range loop.gatewayReports {
-			if monitor.addReport(report, f.GetSessionCount()) {
+			if monitor.addReport(report, f.membership.gateways, f.GetSessionCount()) {
 				hasChanged = true
 			}
 		}
@@ -79,13 +88,21 @@ func (m *gatewayMonitor) advanceTime(now time.Duration, gateways []gateway, sess
 }
 
 // addReport returns true if the report starts a suspicion.
-func (m *gatewayMonitor) addReport(report gatewayReport, sessionCount int) bool {
+func (m *gatewayMonitor) addReport(report gatewayReport, gateways []gateway, sessionCount int) bool {
 	suspicion := m.suspicions[report.gatewayHash]
-	isSecondReport := suspicion.reporterID != 0 && suspicion.reporterID != report.hostID &&
-		m.now-suspicion.reportedAt <= gatewayReportLifetime
-	isNew := (isSecondReport || sessionCount < minSessionsForSecondReport) && !m.isAnnounced(suspicion.announcedAt)
+	followsReport := suspicion.reporterID != 0 && m.now-suspicion.reportedAt <= gatewayReportLifetime
+	if !followsReport {
+		suspicion.interval = 0
+	}
+	isCorroborated := followsReport && suspicion.reporterID != report.hostID || sessionCount < minSessionsForSecondReport
+	if isCorroborated {
+		suspicion.corroboratedAt = m.now
+	}
+	isDue := m.now-suspicion.announcedAt >= suspicion.interval
+	isNew := isCorroborated && isDue && m.canSuspect(report.gatewayHash, gateways)
 	if isNew {
 		suspicion.announcedAt = m.now
+		suspicion.interval = suspicionIntervals.GetNextDelay(suspicion.interval)
 		m.suspicionCount++
 	}
 	suspicion.reporterID = report.hostID
@@ -95,6 +112,23 @@ func (m *gatewayMonitor) addReport(report gatewayReport, sessionCount int) bool 
 	}
 	m.suspicions[report.gatewayHash] = suspicion
 	return isNew
+}
+
+// canSuspect is false if most serving gateways, and more than two, time out. They are then congested, and a suspicion, which
+// makes every host probe and move its flows, would only add to that.
+func (m *gatewayMonitor) canSuspect(gatewayHash uint64, gateways []gateway) bool {
+	var servingCount, reportedCount int
+	for _, candidate := range gateways {
+		if candidate.rank != 0 {
+			continue
+		}
+		servingCount++
+		corroboratedAt := m.suspicions[candidate.hash].corroboratedAt
+		if candidate.hash == gatewayHash || corroboratedAt != 0 && m.now-corroboratedAt <= gatewayReportLifetime {
+			reportedCount++
+		}
+	}
+	return reportedCount <= max(2, servingCount/2)
 }
 
 func (m *gatewayMonitor) isAnnounced(announcedAt time.Duration) bool {

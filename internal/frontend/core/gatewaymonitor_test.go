@@ -44,10 +44,10 @@ func TestReportsOfTwoHostsSuspectAGatewayWithoutRemovingIt(t *testing.T) {
 	initial, initialHash := m.orderGateways(1)
 	failed := m.gateways[initial.Addresses[1][0]].hash
 	for range 10 {
-		require.False(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 2}, sessionCount))
+		require.False(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 2}, m.gateways, sessionCount))
 	}
-	require.True(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 3}, sessionCount))
-	require.False(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 4}, sessionCount))
+	require.True(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 3}, m.gateways, sessionCount))
+	require.False(t, m.monitor.addReport(gatewayReport{gatewayHash: failed, hostID: 4}, m.gateways, sessionCount))
 	require.EqualValues(t, 1, m.monitor.suspicionCount)
 	pool, hash := m.orderGateways(1)
 	require.Equal(t, []uint32{1}, pool.SuspectedIndexes)
