@@ -20,7 +20,7 @@ const (
 	// PollInterval is the period at which the frontend calls Poll while IsActive.
 	PollInterval = 5 * time.Millisecond
 	// campaignDuration is the time for which hosts are called after a failure. It outlasts their own timeouts.
-	campaignDuration = 5 * time.Second
+	campaignDuration = 15 * time.Second
 	// answerTimeout is the time for which an unanswered call counts against Config.MaxPendingCount.
 	answerTimeout = 150 * time.Millisecond
 	// roundInterval is the minimum time between two passes over all hosts.
