@@ -81,3 +81,15 @@ One run each, and all invalid for late packets. The simulator no longer paces it
 | The same, all frontends cut off or paused for 8 s | 2.5 and 1.1 s after the end of the fault |
 | 20,000 hosts on 25 machines at `7f14ceb`, one zone paused for 200 ms | No call and no new session on the other frontends |
 | The same, paused for 15 s | Hosts connected after 2.6 s. Worst p99: boot 1,200 ms, version 1,486 ms, revocation infinite, because 28 probes never had a packet delivered. The two remaining gateways had two cores each and dropped 328,000 packets as overload. The checker counted 35,718 lost packets as violations; they were not traced one by one. |
+
+`faulty-frontend.yaml --scale 0.02` at `39a4aad` was valid and had no violation. Its worst p99 of boot, revocation and version were 375, 91 and 411 ms.
+
+## The full fleet
+
+With 200,000 hosts and 45 frontends, near `a8dab83`, calls did not yet help: the loss of a zone gave a worst p99 of 2,627 ms for boots and 3,018 ms for versions, and the last
+host was connected after 9.0 s. The median round trip of tenants was 1.8 s for as long as the zone was silent, so the remaining gateways were congested. They answered about 2.2 million
+liveness requests each, against 1.7 million tenant packets, and each frontend announced about 130 suspicions of gateways, which make all its hosts probe. Suspicions now back off,
+and stop while most gateways time out.
+
+In the calm part, frontends on slow machines were emptied and refilled repeatedly, which also left them many hosts to call in vain. An outlier must now last for 2 s, or for 350 ms
+above 60%, and a frontend is refilled only when it is 25% below the mean. The effect of these two changes at full size was not measured when they were made.
