@@ -35,16 +35,20 @@ type impairment struct {
 	duration     time.Duration
 }
 
-// markImpairedFrontends finds the frontends whose path to the hosts is much worse than that of the others. Trouble
+// markImpairedFrontends finds the frontends whose path to the hosts is much worse than that of the others. A fault
 // at the hosts affects all alike and marks none. It leaves two thirds of the frontends, or one of two, to take the hosts.
 func markImpairedFrontends(now time.Time, frontends []*memberRecord) {
+	// Hosts are better served by an impaired frontend than by none.
+	hasAlternative := slices.ContainsFunc(frontends, func(frontend *memberRecord) bool {
+		return frontend.State == feedv1.MemberState_MEMBER_STATE_SERVING && !frontend.impairment.isActive(now)
+	})
 	var serving []*memberRecord
 	var shares []float32
 	for _, frontend := range frontends {
 		if frontend.State == feedv1.MemberState_MEMBER_STATE_STARTING {
 			frontend.impairment.graceUntil = now.Add(startupGrace)
 		}
-		if frontend.State == feedv1.MemberState_MEMBER_STATE_SERVING && now.Before(frontend.impairment.until) {
+		if frontend.State == feedv1.MemberState_MEMBER_STATE_SERVING && frontend.impairment.isActive(now) && hasAlternative {
 			frontend.State = feedv1.MemberState_MEMBER_STATE_IMPAIRED
 		}
 		if frontend.State == feedv1.MemberState_MEMBER_STATE_SERVING {
@@ -75,6 +79,8 @@ func isOutOfService(frontend *memberRecord) bool {
 	return frontend.State == feedv1.MemberState_MEMBER_STATE_LAGGING ||
 		frontend.State == feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE && frontend.link != nil
 }
+
+func (i *impairment) isActive(now time.Time) bool { return now.Before(i.until) }
 
 // recordShare reports whether the frontend has been an outlier for long enough.
 func (i *impairment) recordShare(now time.Time, share, medianShare float32) bool {

@@ -41,6 +41,19 @@ func TestOnlyALastingOutlierIsImpaired(t *testing.T) {
 	}
 }
 
+func TestImpairedFrontendServesWhileNoOtherDoes(t *testing.T) {
+	now := time.Unix(0, 0)
+	for peerState, expected := range map[feedv1.MemberState]feedv1.MemberState{
+		feedv1.MemberState_MEMBER_STATE_SERVING:      feedv1.MemberState_MEMBER_STATE_IMPAIRED,
+		feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE: feedv1.MemberState_MEMBER_STATE_SERVING,
+	} {
+		impaired := &memberRecord{Member: Member{State: feedv1.MemberState_MEMBER_STATE_SERVING}}
+		impaired.impairment.start(now)
+		markImpairedFrontends(now, []*memberRecord{impaired, {Member: Member{State: peerState}}})
+		require.Equal(t, expected, impaired.State, "peer %s", peerState)
+	}
+}
+
 func TestFrontendIsNotImpairedJustAfterItsStart(t *testing.T) {
 	started := &memberRecord{Member: Member{State: feedv1.MemberState_MEMBER_STATE_STARTING}}
 	frontends := []*memberRecord{started, {Member: Member{State: feedv1.MemberState_MEMBER_STATE_SERVING}}}
