@@ -124,7 +124,7 @@ type TrafficFigures struct {
 	PathChangesPerMinute float64 `json:"path_changes_per_minute"`
 	// MaxPathChanges is the largest number of path changes of one flow.
 	MaxPathChanges int `json:"max_path_changes_per_flow"`
-	// MaxPathChangesPerMinute is the largest number of path changes of one flow in any 60 s.
+	// MaxPathChangesPerMinute is the largest number of path changes of one steady flow in any 60 s.
 	MaxPathChangesPerMinute int `json:"max_path_changes_per_flow_and_minute"`
 	// FirstDirect is the time from a flow's first packet to its first direct delivery, for offloaded flows.
 	FirstDirect stats.Summary `json:"first_direct_ms"`

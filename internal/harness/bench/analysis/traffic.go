@@ -134,7 +134,8 @@ func (c *trafficCollector) addFlow(classIndex int, trace *checker.FlowTrace) {
 	}
 }
 
-// countPathChangesPerMinute returns the largest number of path changes of the flow's requests in any 60 s.
+// countPathChangesPerMinute returns the largest number of path changes of the flow's requests in any 60 s in which
+// the flow was steady. It is not steady across a change of its receiver, or across packets that the tenant's state denied.
 func countPathChangesPerMinute(trace *checker.FlowTrace) (highestCount int) {
 	if trace.PathChangeCount <= 1 {
 		return trace.PathChangeCount
@@ -147,7 +148,14 @@ func countPathChangesPerMinute(trace *checker.FlowTrace) (highestCount int) {
 		if delivery.Send.Reply || delivery.Send.Hop > 0 || isDuplicate {
 			continue
 		}
-		if previous != nil && previous.Path != delivery.Path {
+		if previous == nil {
+			previous = delivery
+		}
+		wasDenied := trace.LostCount == 0 && delivery.Send.Sequence > previous.Send.Sequence+1
+		if wasDenied || delivery.Receiver != previous.Receiver {
+			changeTimes = nil
+		}
+		if previous.Path != delivery.Path {
 			changeTimes = append(changeTimes, delivery.Send.Time)
 			for changeTimes[0] <= delivery.Send.Time-int64(time.Minute) {
 				changeTimes = changeTimes[1:]

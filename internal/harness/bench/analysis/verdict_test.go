@@ -173,3 +173,14 @@ func TestPathChangesAreCountedInTheWorstMinute(t *testing.T) {
 	trace.PathChangeCount = 6
 	require.Equal(t, 4, countPathChangesPerMinute(trace))
 }
+
+func TestPathChangesAreCountedPerSteadyPeriod(t *testing.T) {
+	trace := buildTrace(firstClassFlowID, "gd.gd.gd")
+	trace.PathChangeCount = 5
+	require.Equal(t, 2, countPathChangesPerMinute(trace), "the rules denied the undelivered packets")
+	trace.LostCount = 1
+	require.Equal(t, 5, countPathChangesPerMinute(trace), "a permitted packet was lost")
+	trace.Deliveries[4].Receiver.Host = 1
+	trace.Deliveries[5].Receiver.Host = 1
+	require.Equal(t, 3, countPathChangesPerMinute(trace), "the receiver moved")
+}
