@@ -34,9 +34,9 @@ func (c *cluster) compactLogs() {
 		creations = append(creations, creation)
 		deletions = append(deletions, newRuleDeletion(rule.Name))
 	}
-	write := func(operations ...*fathomv1.Operation) {
-		// The controllers tell this tenant to retry while the frontends lag. Any other error fails the test.
-		request := &fathomv1.WriteRequest{Tenant: "padding", RequestId: client.NewRequestID(), Operations: operations}
+	write := func(tenant string, operations ...*fathomv1.Operation) {
+		// The controllers tell a tenant to retry while the frontends lag. Any other error fails the test.
+		request := &fathomv1.WriteRequest{Tenant: tenant, RequestId: client.NewRequestID(), Operations: operations}
 		var err error
 		c.waitUntil(func(t *assert.CollectT) {
 			_, err = c.api.Write(c.t.Context(), request)
@@ -44,12 +44,15 @@ func (c *cluster) compactLogs() {
 		})
 		require.NoError(c.t, err)
 	}
-	write(newTenantCreation(ipv4.subnet))
-	write(creations...)
-	for range 3 * raftnode.DefaultSnapshotThreshold / 2 / (ruleCount * prefixCount * prefixByteCount) {
-		write(deletions...)
-		write(creations...)
+	// Admission limits the rate of one tenant's large writes, so each round has its own tenant.
+	for round := range 3 * raftnode.DefaultSnapshotThreshold / 2 / (ruleCount * prefixCount * prefixByteCount) {
+		tenant := fmt.Sprint("padding-", round)
+		write(tenant, newTenantCreation(ipv4.subnet))
+		write(tenant, creations...)
+		write(tenant, deletions...)
 	}
+	write("padding", newTenantCreation(ipv4.subnet))
+	write("padding", creations...)
 }
 
 func TestHostKeepsItsOldSliceUntilAResynchronizationCompletes(t *testing.T) {
