@@ -158,7 +158,9 @@ func (g *group) tick(now time.Time) {
 		g.handlePeerLoss(getMemberID(g.leaderID))
 	}
 	if g.rejoin.isComplete {
-		g.raft.Tick()
+		if g.isRaftTickDue() {
+			g.raft.Tick()
+		}
 		g.campaignIfDue()
 		if g.isLeader() && g.mustYieldLeadership() {
 			g.transferLeadership(g.chooseUrgentSuccessor(), now)
@@ -169,6 +171,7 @@ func (g *group) tick(now time.Time) {
 
 func (g *group) poll(now time.Time) {
 	g.isDirty = true
+	g.leadership.quorumRoundTrip = g.computeQuorumRoundTrip(now)
 	g.updateLoad(now)
 	g.expireProposals(now)
 	g.pollReads(now)

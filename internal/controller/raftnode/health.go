@@ -40,9 +40,10 @@ type peerHealth struct {
 	report      *shardv1.NodeReport
 	receiptTime time.Time
 	// echoTime is when a round trip was last completed.
-	echoTime     time.Time
-	impairedTime time.Time
-	roundTrip    movingAverage
+	echoTime        time.Time
+	impairedTime    time.Time
+	roundTrip       movingAverage
+	latestRoundTrip time.Duration
 	// exclusionTime is when this node last began to ignore the peer as a leader. See excludeLaggingPeers.
 	exclusionTime time.Time
 	isExcluded    bool
@@ -55,6 +56,8 @@ type nodeHealth struct {
 	commitDelay       time.Duration
 	responsiveCount   int
 	isolatedPollCount int
+	// lastPromptTime is when commitDelay was last within the limit.
+	lastPromptTime time.Time
 	// promptTickCount is the number of consecutive ticks in which a majority of the members answered promptly.
 	promptTickCount int
 	isImpaired      bool
@@ -76,8 +79,11 @@ func (e *engine) handleReport(senderID uint64, report *shardv1.NodeReport) {
 	}
 	now := time.Now()
 	health := &p.health
+	echoAge := time.Duration(e.getClock(now)-report.EchoedTimeUs) * time.Microsecond
+	e.confirmDistantFollower(senderID, echoAge)
 	if report.EchoedTimeUs != 0 && report.EchoedTimeUs != health.report.GetEchoedTimeUs() {
-		health.roundTrip.addSample(time.Duration(e.getClock(now)-report.EchoedTimeUs-report.EchoDelayUs) * time.Microsecond)
+		health.latestRoundTrip = min(max(echoAge-time.Duration(report.EchoDelayUs)*time.Microsecond, 0), peerTimeout)
+		health.roundTrip.addSample(health.latestRoundTrip)
 		health.echoTime = now
 	}
 	if report.IsImpaired {
@@ -117,10 +123,12 @@ func (e *engine) updateHealth(now time.Time) {
 	var roundTrips []time.Duration
 	var commitDelays []time.Duration
 	highestCount := 0
+	var longestRoundTrip time.Duration
 	for _, p := range e.peers {
 		if e.isResponsive(p, now) {
 			roundTrips = append(roundTrips, p.health.roundTrip.value)
 			commitDelays = append(commitDelays, time.Duration(p.health.report.CommitDelayUs)*time.Microsecond)
+			longestRoundTrip = max(longestRoundTrip, p.health.latestRoundTrip)
 			highestCount = max(highestCount, int(p.health.report.ResponsiveCount))
 		}
 	}
@@ -132,7 +140,11 @@ func (e *engine) updateHealth(now time.Time) {
 		health.isolatedPollCount = 0
 	}
 	medianDelay := getLowerMedian(append(commitDelays, health.commitDelay))
-	isSlow := health.commitDelay > slowDelayFactor*medianDelay+slowDelayMargin
+	if health.commitDelay <= slowDelayFactor*medianDelay+slowDelayMargin {
+		health.lastPromptTime = now
+	}
+	// When a delay affects all nodes, each measures it before the reports of the others show it.
+	isSlow := now.Sub(health.lastPromptTime) > longestRoundTrip
 	isImpaired := isSlow || health.isolatedPollCount >= minIsolatedPolls
 	if isImpaired && !health.isImpaired {
 		e.node.logger.Warn("this controller is slow or partly disconnected, and hands over the shards that it leads",

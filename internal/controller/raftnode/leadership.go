@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// campaignStaggerTicks separates the early campaigns of successive candidates.
+	// campaignStaggerTicks, or a longer round trip, separates the early campaigns of successive candidates.
 	campaignStaggerTicks = 2
 	// balanceInterval separates one shard's attempts to move its leader for
 	// balance. A failed attempt blocks writes for one election timeout.
@@ -28,6 +28,8 @@ type leadershipState struct {
 	// leaderContactTick is the tick of the last message from the leader.
 	leaderContactTick uint64
 	nextBalanceTime   time.Time
+	// quorumRoundTrip is updated at each poll.
+	quorumRoundTrip time.Duration
 }
 
 func (g *group) setLeader(leaderID uint64) {
@@ -86,7 +88,8 @@ func (g *group) scheduleCampaign(excludedID uint64) {
 	if g.mustYieldLeadership() {
 		rank += len(ranked)
 	}
-	g.leadership.campaignTick = g.engine.tickCount + 1 + uint64(rank)*campaignStaggerTicks
+	staggerTicks := max(campaignStaggerTicks, g.getRoundTripTicks())
+	g.leadership.campaignTick = g.engine.tickCount + 1 + uint64(rank)*staggerTicks
 }
 
 // yieldToCandidate postpones this replica's campaign if message supports another. A vote needs two fsyncs, which can
@@ -95,7 +98,7 @@ func (g *group) yieldToCandidate(message *raftpb.Message) {
 	isVote := message.GetType() == raftpb.MsgVoteResp || message.GetType() == raftpb.MsgPreVoteResp
 	if isVote && !message.GetReject() && g.leadership.campaignTick != 0 {
 		g.scheduleCampaign(message.GetTo())
-		g.leadership.campaignTick += electionTicks / 2
+		g.leadership.campaignTick += electionTicks/2 + g.getRoundTripTicks()
 	}
 }
 

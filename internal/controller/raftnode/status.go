@@ -33,6 +33,9 @@ type ReplicaStatus struct {
 	// advances about every 60 ms while a quorum is reachable, and is zero
 	// while IsServing is false.
 	LastQuorumContact time.Time
+	// ConfirmationDelay is what the network adds to a read barrier, and so to the age of LastQuorumContact: a round trip
+	// to the leader, and one to its quorum. It is 0 on an impaired node, whose callers should try another.
+	ConfirmationDelay time.Duration
 }
 
 // ShardPlacement names the members that have a replica of one shard.
@@ -176,6 +179,9 @@ func (g *group) publishStatus() {
 		CommitIndex:       g.hardState.GetCommit(),
 		Applied:           g.applied,
 		LastQuorumContact: g.reads.lastQuorumContact,
+	}
+	if !g.engine.health.isImpaired {
+		status.ConfirmationDelay = 2 * g.leadership.quorumRoundTrip
 	}
 	if g.index != systemShard {
 		status.Placement = g.placementState

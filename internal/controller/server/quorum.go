@@ -58,12 +58,17 @@ func (s *Shards) CheckAllServing() error {
 	return nil
 }
 
-// checkQuorumContact returns an error unless the shard's local state is at most maxStaleness old.
+// getStalenessLimit does not count the time that a confirmation spends in the network.
+func (s *Shards) getStalenessLimit(shardIndex int) time.Duration {
+	return maxStaleness + s.node.ShardStatus(shardIndex).ConfirmationDelay
+}
+
+// checkQuorumContact returns an error if the shard's staleness exceeds its limit.
 func (s *Shards) checkQuorumContact(shardIndex int) error {
 	if err := s.checkServing(shardIndex); err != nil {
 		return err
 	}
-	if s.getStaleness(shardIndex) > maxStaleness {
+	if s.getStaleness(shardIndex) > s.getStalenessLimit(shardIndex) {
 		return newError(connect.CodeUnavailable, "%s has no contact with a quorum of shard %d", s.controllerName,
 			shardIndex)
 	}
@@ -75,7 +80,7 @@ func (s *Shards) waitForShard(ctx context.Context, shardIndex int) error {
 	if err := s.checkQuorumContact(shardIndex); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxStaleness)
+	ctx, cancel := context.WithTimeout(ctx, s.getStalenessLimit(shardIndex))
 	defer cancel()
 	if _, err := s.node.ReadBarrier(ctx, shardIndex); err != nil {
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read shard %d: %w", shardIndex, err))
