@@ -87,7 +87,7 @@ func (c *Client) Config() Config { return c.config }
 // Close ends the client's connections. Writes in progress fail.
 func (c *Client) Close() {
 	c.router.close()
-	c.transport.http.CloseIdleConnections()
+	c.transport.close()
 }
 
 // Write applies the operations of request to its tenant atomically. Concurrent

@@ -41,7 +41,7 @@ type Config struct {
 	// Timeout limits one call with all its retries.
 	Timeout time.Duration `yaml:"timeout,omitempty"`
 	// FailoverTimeout is how long a controller may be silent before its calls
-	// are retried on another. It must be above twice the round-trip time.
+	// are retried on another. It grows up to eightfold while every controller's handshake takes longer.
 	FailoverTimeout time.Duration `yaml:"failover_timeout,omitempty"`
 }
 

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -50,13 +52,21 @@ type dialRequest struct {
 
 // dialEndpoint connects for the call of ctx. Calls dial one after another, so a
 // failure also ends the calls that waited for it instead of costing each a timeout.
-func dialEndpoint(ctx context.Context, dialer *tls.Dialer) (net.Conn, error) {
+func (t *transport) dialEndpoint(ctx context.Context, dialer *tls.Dialer) (net.Conn, error) {
 	request := ctx.Value(dialRequestKey{}).(dialRequest)
 	target := request.target
 	if failure := target.lastDialError.Load(); failure != request.previousError {
 		return nil, failure
 	}
+	startTime := time.Now()
 	connection, err := dialer.DialContext(ctx, "tcp", target.address)
+	switch {
+	case !slices.Contains(t.endpoints, target): // It may never be dialed again, so its duration would not be updated.
+	case os.IsTimeout(err):
+		t.scaler.startMeasurement(target.address)
+	default:
+		t.scaler.recordHandshake(target.address, time.Since(startTime), err)
+	}
 	if err != nil {
 		failure := &dialError{cause: &net.OpError{Op: "connect to " + target.address, Err: err}}
 		target.lastDialError.Store(failure)
@@ -68,35 +78,45 @@ func dialEndpoint(ctx context.Context, dialer *tls.Dialer) (net.Conn, error) {
 // transport is the connect.HTTPClient of a cluster. HTTP/2 pings detect a
 // paused or unreachable controller, which fails the calls on its connection.
 type transport struct {
-	http          *http.Transport
+	// pools is indexed by the number of doublings of the failover timeout.
+	pools         [maxDoublingCount + 1]*http.Transport
+	scaler        *timeoutScaler
 	authorization string
 	endpoints     []*endpoint
 	nextIndex     atomic.Uint32
 }
 
+func newDialer(tlsConfig *tls.Config, timeout time.Duration) *tls.Dialer {
+	return &tls.Dialer{NetDialer: &net.Dialer{Timeout: timeout}, Config: tlsConfig}
+}
+
+func (t *transport) newConnectionPool(tlsConfig *tls.Config, failoverTimeout time.Duration) *http.Transport {
+	dialer := newDialer(tlsConfig, failoverTimeout)
+	return &http.Transport{
+		DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return t.dialEndpoint(ctx, dialer)
+		},
+		// Otherwise every waiting call dials, and the handshakes keep an overloaded controller overloaded.
+		// A connection whose streams are all in use does not count.
+		MaxConnsPerHost:    1,
+		ForceAttemptHTTP2:  true,
+		DisableCompression: true,
+		// Controllers close a connection that is idle for 15 s.
+		IdleConnTimeout: 10 * time.Second,
+		HTTP2: &http.HTTP2Config{
+			SendPingTimeout:  failoverTimeout / 4,
+			PingTimeout:      failoverTimeout * 3 / 4,
+			WriteByteTimeout: failoverTimeout,
+			MaxReadFrameSize: 64 << 10,
+		},
+	}
+}
+
 func newTransport(addresses []string, token string, tlsConfig *tls.Config, failoverTimeout time.Duration) *transport {
 	tlsConfig.NextProtos = []string{"h2"}
-	dialer := &tls.Dialer{NetDialer: &net.Dialer{Timeout: failoverTimeout}, Config: tlsConfig}
-	t := &transport{
-		authorization: "Bearer " + token,
-		http: &http.Transport{
-			DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-				return dialEndpoint(ctx, dialer)
-			},
-			// Otherwise every waiting call dials, and the handshakes keep an overloaded controller overloaded.
-			// A connection whose streams are all in use does not count.
-			MaxConnsPerHost:    1,
-			ForceAttemptHTTP2:  true,
-			DisableCompression: true,
-			// Controllers close a connection that is idle for 15 s.
-			IdleConnTimeout: 10 * time.Second,
-			HTTP2: &http.HTTP2Config{
-				SendPingTimeout:  failoverTimeout / 4,
-				PingTimeout:      failoverTimeout * 3 / 4,
-				WriteByteTimeout: failoverTimeout,
-				MaxReadFrameSize: 64 << 10,
-			},
-		},
+	t := &transport{authorization: "Bearer " + token, scaler: newTimeoutScaler(tlsConfig, failoverTimeout)}
+	for doublingCount := range t.pools {
+		t.pools[doublingCount] = t.newConnectionPool(tlsConfig, failoverTimeout<<doublingCount)
 	}
 	for _, address := range addresses {
 		t.endpoints = append(t.endpoints, &endpoint{address: address})
@@ -129,5 +149,12 @@ func (t *transport) Do(request *http.Request) (*http.Response, error) {
 	request.URL.Host = target.address
 	request.Host = target.address
 	request.Header.Set("Authorization", t.authorization)
-	return t.http.RoundTrip(request)
+	return t.pools[t.scaler.selectDoublingCount(target.address)].RoundTrip(request)
+}
+
+func (t *transport) close() {
+	t.scaler.cancel()
+	for _, pool := range t.pools {
+		pool.CloseIdleConnections()
+	}
 }
