@@ -152,7 +152,7 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 
 // answerGateway confirms the subpath of a packet or a relayed message from a gateway that has FlagConfirm.
 func (ps *pathSelector) answerGateway(source netip.AddrPort, header *geneve.Header, output Output) {
-	if header.Control == geneve.ControlRelay ||
+	if header.Control == geneve.ControlRelay || header.Control == geneve.ControlDetour ||
 		header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect == 0 {
 		answer := geneve.Header{
 			Control: geneve.ControlHostReply, GatewayToken: header.GatewayToken, SubpathIndex: header.SubpathIndex,

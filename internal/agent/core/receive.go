@@ -117,6 +117,10 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 		r.selector.receiveGatewayReply(now, source, &header)
 	case geneve.ControlRelay:
 		r.selector.receiveRelayedMessage(now, &header, payload, output)
+	case geneve.ControlDetour:
+		if header.HopCount > 0 {
+			r.sendDatagram(source, &geneve.Header{Control: geneve.ControlDetour, Version: header.Version}, payload, output)
+		}
 	case controlDirectPath:
 		r.selector.receivePathMessage(now, &header, payload, output)
 	case geneve.ControlPortAnswer:

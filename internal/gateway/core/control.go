@@ -25,6 +25,14 @@ func (f *Forwarder) handleControl(now time.Time, header *geneve.Header, datagram
 		f.answerPortQuery(header, datagram)
 	case geneve.ControlHostReply:
 		f.gateway.subpaths.recordAnswer(datagram.Source, header.GatewayToken)
+		f.gateway.detours.recordHostReply(now, datagram.Source)
+	case geneve.ControlDetour:
+		if header.HopCount == 0 {
+			f.relayMessage(now, header, datagram)
+		} else {
+			host, _ := geneve.CutRelayAddress(datagram.Data[geneve.HeaderLength:])
+			f.gateway.detours.recordProbeAnswer(host, int64(header.Version))
+		}
 	case geneve.ControlRelay:
 		f.relayMessage(now, header, datagram)
 	default:
@@ -60,7 +68,7 @@ func locatePort(state *model.State, query *geneve.Header) (address netip.AddrPor
 	return address, true
 }
 
-// relayMessage passes a ControlRelay message on like a data packet.
+// relayMessage passes a ControlRelay or ControlDetour message on like a data packet.
 func (f *Forwarder) relayMessage(now time.Time, header *geneve.Header, datagram *packet.Datagram) {
 	body := datagram.Data[geneve.HeaderLength:]
 	receiver, _ := geneve.CutRelayAddress(body)

@@ -271,7 +271,7 @@ func (f *Forwarder) sendBatch(now time.Time) {
 		default:
 			reason = current.verdict.apply(header, payload)
 			if reason == packet.DropNone {
-				f.gateway.subpaths.selectSubpath(now, header, current.verdict.nextHop)
+				current.verdict.nextHop = f.selectLastHop(now, current)
 				forwardedCount++
 				forwardedBytes += uint64(len(payload))
 			}

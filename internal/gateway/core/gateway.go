@@ -48,6 +48,7 @@ type Gateway struct {
 	isServing atomic.Bool
 	hold      hold
 	subpaths  subpathTable
+	detours   detourTable
 	limiter   limiter
 }
 
@@ -70,9 +71,12 @@ func NewGateway(config Config) *Gateway {
 // It forwards either way, because the version check alone makes a decision safe.
 func (g *Gateway) SetServing(isServing bool) { g.isServing.Store(isServing) }
 
-// SetPeers sets the other gateways, to which packets that need a newer version may be passed.
+// SetPeers sets the other gateways, to which packets that need a newer version or a detour may be passed.
 // It retains peers.
-func (g *Gateway) SetPeers(peers []netip.AddrPort) { g.hold.setPeers(peers) }
+func (g *Gateway) SetPeers(peers []netip.AddrPort) {
+	g.hold.setPeers(peers)
+	g.detours.peers.Store(&peers)
+}
 
 // NotifyStateChange makes held packets due before the time that Poll last returned.
 // If it returns true, the caller should call Poll on some Forwarder.

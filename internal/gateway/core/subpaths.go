@@ -13,6 +13,8 @@ const (
 	subpathTableBits = 15
 	// subpathTimeoutMilliseconds is how long a host may take to confirm a subpath.
 	subpathTimeoutMilliseconds = 100
+	// unansweredTimeoutCount consecutive timeouts suggest that no subpath reaches the host.
+	unansweredTimeoutCount = 2
 )
 
 // subpathTable selects the outer source port of the packets to each host. A packet keeps the subpath index that its
@@ -28,30 +30,39 @@ type subpathEntry struct {
 	// tag identifies the pair. It has 24 bits.
 	tag   uint32
 	index uint8
+	// timeoutCount counts the consecutive timeouts, up to unansweredTimeoutCount.
+	timeoutCount uint8
 	// token is that of the unanswered check, or 0. It holds the time in milliseconds above the requested index.
 	token uint32
 }
 
 func (e subpathEntry) encode() uint64 {
-	return uint64(e.tag)<<40 | uint64(e.index)<<32 | uint64(e.token)
+	return uint64(e.tag)<<40 | uint64(e.timeoutCount)<<36 | uint64(e.index)<<32 | uint64(e.token)
+}
+
+func hashSubpath(host netip.AddrPort, requestedIndex uint8) uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	ip := host.Addr().As16()
+	hash := (binary.BigEndian.Uint64(ip[:]) ^ uint64(host.Port())<<8 ^ uint64(requestedIndex)) * multiplier
+	return (hash ^ hash>>32 ^ binary.BigEndian.Uint64(ip[8:])) * multiplier
 }
 
 // findEntry returns the slot of a pair, and its entry.
 func (t *subpathTable) findEntry(host netip.AddrPort, requestedIndex uint8) (*atomic.Uint64, subpathEntry) {
-	const multiplier = 0x9e3779b97f4a7c15
-	ip := host.Addr().As16()
-	hash := (binary.BigEndian.Uint64(ip[:]) ^ uint64(host.Port())<<8 ^ uint64(requestedIndex)) * multiplier
-	hash = (hash ^ hash>>32 ^ binary.BigEndian.Uint64(ip[8:])) * multiplier
+	hash := hashSubpath(host, requestedIndex)
 	slot := &t[hash>>(64-subpathTableBits)]
 	tag := uint32(hash>>24)&(1<<24-1) | 1
 	if stored := slot.Load(); uint32(stored>>40) == tag {
-		return slot, subpathEntry{tag: tag, index: uint8(stored >> 32), token: uint32(stored)}
+		return slot, subpathEntry{
+			tag: tag, timeoutCount: uint8(stored>>36) & 0xf, index: uint8(stored>>32) & 0xf, token: uint32(stored),
+		}
 	}
 	return slot, subpathEntry{tag: tag, index: requestedIndex}
 }
 
 // selectSubpath replaces the sender's subpath and request for confirmation in header with those for the hop to host.
-func (t *subpathTable) selectSubpath(now time.Time, header *geneve.Header, host netip.AddrPort) {
+// It returns true if host has left the latest checks unanswered.
+func (t *subpathTable) selectSubpath(now time.Time, header *geneve.Header, host netip.AddrPort) (isUnanswered bool) {
 	isCheckDue := header.Flags&geneve.FlagConfirm != 0
 	header.Flags &^= geneve.FlagConfirm
 	header.GatewayToken = 0
@@ -59,7 +70,7 @@ func (t *subpathTable) selectSubpath(now time.Time, header *geneve.Header, host 
 		header.Token = 0
 	}
 	if header.ReplyPort == 0 { // The sender does not spread its flows.
-		return
+		return false
 	}
 	slot, entry := t.findEntry(host, header.SubpathIndex)
 	token := uint32(now.UnixMilli())*geneve.SubpathCount + uint32(header.SubpathIndex)
@@ -68,6 +79,7 @@ func (t *subpathTable) selectSubpath(now time.Time, header *geneve.Header, host 
 	if isTimedOut || isCheckDue && entry.token == 0 {
 		if isTimedOut {
 			entry.index = (entry.index + 1) % geneve.SubpathCount
+			entry.timeoutCount = min(entry.timeoutCount+1, unansweredTimeoutCount)
 		}
 		entry.token = token
 		slot.Store(entry.encode())
@@ -75,6 +87,7 @@ func (t *subpathTable) selectSubpath(now time.Time, header *geneve.Header, host 
 		header.GatewayToken = uint16(token)
 	}
 	header.SubpathIndex = entry.index
+	return entry.timeoutCount == unansweredTimeoutCount
 }
 
 // recordAnswer ends the check with token.

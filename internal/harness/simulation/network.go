@@ -96,6 +96,9 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 		}
 		n.injectCopies(destination, header, datagram, carried)
 	}
+	if header.Control == geneve.ControlDetour && header.Flags&geneve.FlagConfirm != 0 {
+		n.statistics["checks_during_detours"]++
+	}
 	if n.trace != nil {
 		n.tracef("%v sends to %v: %+v with %v", source.Addr(), destination.Addr(), header, carried)
 	}

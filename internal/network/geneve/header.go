@@ -126,6 +126,9 @@ const (
 	ControlRelay ControlType = 7
 	// ControlHostReply answers a gateway's packet with FlagConfirm, whose GatewayToken and SubpathIndex it repeats.
 	ControlHostReply ControlType = 8
+	// ControlDetour checks a path from a gateway to a host. A peer gateway passes it on like a ControlRelay, and the host
+	// sends its Version and its body back through that peer. With FlagConfirm, it checks the path without a peer.
+	ControlDetour ControlType = 9
 	// ControlFirstHostType is the first of the types that hosts define for messages between hosts.
 	ControlFirstHostType ControlType = 16
 )
