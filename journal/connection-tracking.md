@@ -64,3 +64,13 @@ flood through a router evict that router's established connections.
 | Flood: each packet evicts | 2,967 | 936 |
 
 An entry takes 207 bytes of memory (161 before) and 88 in the file, so a port's table is at most 14 MB and 6 MB.
+
+## Silence must be seen at both ends
+
+A full-fleet run with a silent zone delivered 5 packets of one UDP flow after both hosts had reported its deny rule. The flow sent every 1.7 s, and a
+gateway's queue delayed packets by up to 1.3 s. So an answer to the last permitted request could reach the opener's host after the opener had been silent
+for a second. That host then gave up the opener's role, and its later requests passed as replies. The history does not record header flags, so this cause is
+inferred from the times; a test with that sequence reproduced the wrong delivery.
+
+The answering host now marks a reply that it sends within a second of the opener's last packet, and a marked reply never changes the opener. A longer
+silence would only have moved the hole, and would delay a peer that the rules now permit to open.

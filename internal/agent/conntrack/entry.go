@@ -61,6 +61,8 @@ type entry struct {
 	state
 	activeAt    time.Duration
 	localSentAt time.Duration
+	// peerSentAt is when the peer's last packet was delivered.
+	peerSentAt time.Duration
 	// savedAt and slot are 0 until the entry is in the storage.
 	savedAt time.Duration
 	slot    Slot
@@ -126,6 +128,8 @@ func (e *entry) recordPacket(now time.Duration, info *packet.Info, sender side) 
 	e.activeAt = now
 	if sender == sideLocal {
 		e.localSentAt = now
+	} else {
+		e.peerSentAt = now
 	}
 	switch {
 	case info.Protocol != packet.ProtocolTCP:

@@ -8,7 +8,8 @@ import (
 )
 
 // openerSilence is how long an opener whose opening is denied must have sent nothing before the peer can replace it.
-// Without it, one reply that was in flight would undo a revocation.
+// Without it, one reply that was in flight would undo a revocation. Both hosts must have seen the silence, because a
+// request and its reply can be in flight for longer.
 const openerSilence = time.Second
 
 // claim is what an inbound packet's header says about the opener of its connection.
@@ -22,6 +23,7 @@ type claim struct {
 	isGuess         bool
 	isOpeningDenied bool
 	hasYielded      bool
+	isOpenerActive  bool
 	// isForwarded is true if the sender is a router, which need not have seen the local end's packets.
 	isForwarded bool
 }
@@ -36,6 +38,7 @@ func readClaim(info *packet.Info, header *geneve.Header, localPortID uint64) cla
 		isReply: flags&geneve.ConditionalFlags != 0 ||
 			isMarked && (header.OpenerPortID == localPortID || flags&geneve.FlagRouted != 0),
 		isOpeningDenied: flags&geneve.FlagOpeningDenied != 0,
+		isOpenerActive:  flags&geneve.FlagOpenerActive != 0,
 		hasYielded:      flags&geneve.FlagYielded != 0,
 		isForwarded:     flags&geneve.FlagForwarded != 0,
 	}
@@ -89,7 +92,7 @@ func (e *entry) applyClaim(now time.Duration, c claim) {
 	case e.isUnanswered() && !c.isReply && (!hasSent || !c.isForwarded || c.isOpeningDenied):
 		// No packet of the local port has reached the peer.
 		e.setOpener(sidePeer)
-	case c.isOpeningDenied && (!hasSent || now-e.localSentAt >= openerSilence):
+	case c.isOpeningDenied && (!hasSent || now-e.localSentAt >= openerSilence && !c.isOpenerActive):
 		e.setOpener(sidePeer)
 		e.flags |= flagYielded
 	}
@@ -121,6 +124,9 @@ func (e *entry) getMarks(info *packet.Info) Marks {
 		marks.Flags |= geneve.FlagReply
 		if e.flags&flagYielded != 0 {
 			marks.Flags |= geneve.FlagYielded
+		}
+		if canOpenerChange && e.activeAt-e.peerSentAt < openerSilence {
+			marks.Flags |= geneve.FlagOpenerActive
 		}
 		marks.OpenerPortID = e.peerPortID
 		marks.OpenerService = reversed

@@ -62,6 +62,7 @@ func (record *Record) decode(encodedAt time.Duration) (connection key, decoded e
 		decoded.activeAt -= time.Duration(binary.BigEndian.Uint32(record[48:])) * time.Millisecond
 	}
 	decoded.localSentAt = decoded.activeAt
+	decoded.peerSentAt = decoded.activeAt
 	return connection, decoded
 }
 

@@ -95,6 +95,8 @@ const (
 	FlagUnlessGuess
 	// FlagChecksummed says that the source host computed the transport checksum, so nobody needs to verify it.
 	FlagChecksummed
+	// FlagOpenerActive, with FlagReply, says that the source port has just received a packet from the opener.
+	FlagOpenerActive
 
 	// ConditionalFlags are the flags of which a conditional packet has at least one.
 	ConditionalFlags = FlagIfDestinationOpened | FlagIfPeerOpened
