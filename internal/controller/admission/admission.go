@@ -220,6 +220,13 @@ func (c *Controller) RecordCPUUtilization(utilization float64) {
 	c.overload.cpuUtilization = (c.overload.cpuUtilization + utilization) / 2
 }
 
+// GetCPUUtilization returns the moving average of the recorded values.
+func (c *Controller) GetCPUUtilization() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.overload.cpuUtilization
+}
+
 // GetWriteShare returns the cost per second above which a tenant's writes were refused at the last write.
 func (c *Controller) GetWriteShare() time.Duration {
 	c.mutex.Lock()

@@ -32,8 +32,13 @@ const (
 )
 
 const (
-	// proposalInterval bounds the packets and fsyncs per second, whatever the write rate. See journal/raft-packets.md.
-	proposalInterval    = time.Millisecond
+	// The proposal interval bounds the packets and fsyncs per second, whatever the write rate. It grows with the CPU
+	// utilization between these two values. See journal/admission-control.md.
+	minProposalInterval    = time.Millisecond
+	maxProposalInterval    = 5 * time.Millisecond
+	minBatchingUtilization = 0.3
+	maxBatchingUtilization = 0.6
+
 	quorumCheckInterval = 100 * time.Millisecond
 	// maxQueueDelay is the wait after which a write is refused instead of proposed. It outlasts an election.
 	maxQueueDelay = maxStaleness + quorumCheckInterval
@@ -102,6 +107,11 @@ func (p *proposer) isIdle() bool {
 	return p.queue.Len()+len(p.proposals) == 0
 }
 
+func computeProposalInterval(utilization float64) time.Duration {
+	fraction := (utilization - minBatchingUtilization) / (maxBatchingUtilization - minBatchingUtilization)
+	return minProposalInterval + time.Duration(min(max(fraction, 0), 1)*float64(maxProposalInterval-minProposalInterval))
+}
+
 // runProposers proposes the queued writes of all shards together, so that they share packets and fsyncs, until ctx
 // ends. A client that sends one write at a time to an otherwise idle controller does not wait for a round.
 func (p *writePipeline) runProposers(ctx context.Context) {
@@ -125,7 +135,7 @@ func (p *writePipeline) runProposers(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		if wasConcurrent || p.pendingWriteCount.Load() > 1 {
-			time.Sleep(time.Until(roundTime.Add(proposalInterval)))
+			time.Sleep(time.Until(roundTime.Add(computeProposalInterval(p.admission.GetCPUUtilization()))))
 		}
 	}
 	for _, proposer := range p.proposers[1:] {
