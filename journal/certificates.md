@@ -9,6 +9,8 @@ Certificates expired after a year with no renewal and no log entry, and only a h
 | What does a revocation name? | A serial number; an issue time; a policy version | The policy version, which a renewal copies. With a serial number or a time, a controller that has not yet seen the revocation could renew the certificate out of it. |
 | How does a controller know the hosts' certificates? | Reports; the certificate of each open session | The session's. A host reconnects once after a renewal, which is about two handshakes a year. |
 
+The first version of the policy was unsigned. A review found that a compromised frontend could then make its hosts trust another CA for good.
+
 Cross-signing the new CA would have spared API clients an update, but the released CA certificate has a path length of zero.
 
 The new CA's key travels in the Raft log. That is safe for a planned replacement, and not against someone who has the old key and can reach the

@@ -71,6 +71,9 @@ func (s *clusterService) UpdateCertificatePolicy(
 	if connect.CodeOf(refusal) == connect.CodeUnavailable {
 		return nil, refusal
 	}
+	if refusal == nil {
+		refusal = s.issuer.Authority.SignPolicy(change.Policy)
+	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: change}}
 	result, err := s.writes.writeSystem(ctx, request, request.String(), command, refusal)
 	return result.GetCertificatePolicy(), err

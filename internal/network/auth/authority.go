@@ -3,6 +3,7 @@ package auth
 import (
 	"bytes"
 	"cmp"
+	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -217,4 +218,19 @@ func (a *Authority) IssueCredentials(role Role, name string, addresses ...netip.
 		return nil, err
 	}
 	return NewCredentials(a.Trust, certificateDER, keyDER)
+}
+
+// SignPolicy sets the signature of policy. Its first authority signs, because every process already trusts that one.
+func (a *Authority) SignPolicy(policy *certificatev1.Policy) error {
+	parsed, err := parsePolicy(policy)
+	if err != nil {
+		return err
+	}
+	key, keyErr := a.findKey(parsed.authorities[0])
+	content, contentErr := encodeUnsignedPolicy(policy)
+	if err := errors.Join(keyErr, contentErr); err != nil {
+		return err
+	}
+	policy.Signature, err = crypto.SignMessage(key, rand.Reader, content, crypto.SHA256)
+	return err
 }

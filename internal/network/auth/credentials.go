@@ -135,7 +135,7 @@ func (c *Credentials) getCertificate() *tls.Certificate {
 		err = fmt.Errorf("certificate names %s: expected %s", reloaded.identity, c.identity)
 	}
 	if err == nil {
-		err = c.trust.UpdatePolicy(reloaded.trust.GetPolicy())
+		err = c.trust.adoptPolicy(reloaded.trust.GetPolicy())
 	}
 	if err != nil {
 		slog.Warn("keeping the loaded certificate", "directory", c.directory, "error", err)

@@ -103,8 +103,32 @@ func (t *Trust) save(directory string) error {
 // GetPolicy returns the policy in force. The caller must not modify it.
 func (t *Trust) GetPolicy() *certificatev1.Policy { return t.current.Load().Policy }
 
-// UpdatePolicy adopts policy if it is newer, and closes the connections of peers that it makes invalid.
+// UpdatePolicy adopts policy if it is newer. It fails unless a trusted authority has signed it.
 func (t *Trust) UpdatePolicy(policy *certificatev1.Policy) error {
+	current := t.current.Load()
+	if policy.GetVersion() <= current.Version {
+		return nil
+	}
+	content, err := encodeUnsignedPolicy(policy)
+	if err != nil {
+		return err
+	}
+	for _, authority := range current.authorities {
+		if authority.CheckSignature(x509.ECDSAWithSHA256, content, policy.Signature) == nil {
+			return t.adoptPolicy(policy)
+		}
+	}
+	return fmt.Errorf("certificate policy of version %d: no trusted authority has signed it", policy.Version)
+}
+
+func encodeUnsignedPolicy(policy *certificatev1.Policy) ([]byte, error) {
+	unsigned := policy.CloneVT()
+	unsigned.Signature = nil
+	return unsigned.MarshalVT()
+}
+
+// adoptPolicy installs policy if it is newer, and closes the connections of peers that it makes invalid.
+func (t *Trust) adoptPolicy(policy *certificatev1.Policy) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if policy.GetVersion() <= t.GetPolicy().Version {

@@ -55,6 +55,13 @@ func TestRevocationCoversARenewalByAStaleController(t *testing.T) {
 	policy := authority.GetPolicy().CloneVT()
 	policy.Version = 7
 	policy.Revocations = []*certificatev1.Revocation{{Identity: "gateway/gateway-1", Version: 7}}
+	require.ErrorContains(t, authority.UpdatePolicy(policy), "no trusted authority")
+	foreign, err := auth.NewAuthority()
+	require.NoError(t, err)
+	forged := &certificatev1.Policy{Version: 8, Authorities: foreign.GetPolicy().Authorities}
+	require.NoError(t, foreign.SignPolicy(forged))
+	require.ErrorContains(t, authority.UpdatePolicy(forged), "no trusted authority")
+	require.NoError(t, authority.SignPolicy(policy))
 	require.NoError(t, authority.UpdatePolicy(policy))
 
 	require.ErrorContains(t, credentials.CheckValidity(), "revoked")

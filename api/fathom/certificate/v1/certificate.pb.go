@@ -39,8 +39,10 @@ type Policy struct {
 	ApiNames []string `protobuf:"bytes,5,rep,name=api_names,json=apiNames,proto3" json:"api_names,omitempty"`
 	// The time over which hosts spread their renewals after the signing authority has changed.
 	HostRenewalWindowSeconds uint32 `protobuf:"varint,6,opt,name=host_renewal_window_seconds,json=hostRenewalWindowSeconds,proto3" json:"host_renewal_window_seconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// ECDSA with SHA-256 over the other fields, by the first authority. It keeps a relay from changing the policy.
+	Signature     []byte `protobuf:"bytes,7,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
@@ -113,6 +115,13 @@ func (x *Policy) GetHostRenewalWindowSeconds() uint32 {
 		return x.HostRenewalWindowSeconds
 	}
 	return 0
+}
+
+func (x *Policy) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
 }
 
 // Revocation covers the certificates of one identity that were first issued before a policy version.
@@ -370,14 +379,15 @@ var File_fathom_certificate_v1_certificate_proto protoreflect.FileDescriptor
 
 const file_fathom_certificate_v1_certificate_proto_rawDesc = "" +
 	"\n" +
-	"'fathom/certificate/v1/certificate.proto\x12\x15fathom.certificate.v1\"\x8a\x02\n" +
+	"'fathom/certificate/v1/certificate.proto\x12\x15fathom.certificate.v1\"\xa8\x02\n" +
 	"\x06Policy\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12 \n" +
 	"\vauthorities\x18\x02 \x03(\fR\vauthorities\x12#\n" +
 	"\rsigning_index\x18\x03 \x01(\rR\fsigningIndex\x12C\n" +
 	"\vrevocations\x18\x04 \x03(\v2!.fathom.certificate.v1.RevocationR\vrevocations\x12\x1b\n" +
 	"\tapi_names\x18\x05 \x03(\tR\bapiNames\x12=\n" +
-	"\x1bhost_renewal_window_seconds\x18\x06 \x01(\rR\x18hostRenewalWindowSeconds\"V\n" +
+	"\x1bhost_renewal_window_seconds\x18\x06 \x01(\rR\x18hostRenewalWindowSeconds\x12\x1c\n" +
+	"\tsignature\x18\a \x01(\fR\tsignature\"V\n" +
 	"\n" +
 	"Revocation\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x18\n" +
