@@ -60,13 +60,17 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 			pool[index].suspect(now)
 		}
 	}
+	// Every host gets every suspicion, so one that does not affect this host must not make it probe.
+	isNewlyFailed := func(index int) bool { return pool[index].state != s.pool[index].state }
+	if !slices.Equal(addresses, s.listAddresses()) || slices.ContainsFunc(s.active, isNewlyFailed) {
+		s.restartProbes()
+	}
 	s.pool = pool
 	s.preferredCount = int(message.PreferredCount)
 	if s.preferredCount == 0 || s.preferredCount > len(pool) {
 		s.preferredCount = len(pool)
 	}
 	s.scheduleChecks(now, time.Duration(message.CheckIntervalMs)*time.Millisecond)
-	s.restartProbes()
 	s.selectActive(now)
 }
 

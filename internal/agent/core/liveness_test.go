@@ -367,3 +367,23 @@ func TestFlowLeavesACutPathSoonAfterItsPeerRestarts(t *testing.T) {
 		require.Less(t, u.measureOutage(1), 250*time.Millisecond, "downtime %v", downtime)
 	}
 }
+
+func TestSuspicionsOfUnusedGatewaysCauseNoProbes(t *testing.T) {
+	u := newTestUnderlay(t)
+	probeCount := 0
+	u.isLost = func(datagram transit) bool {
+		if datagram.header.Control == geneve.ControlGatewayProbe {
+			probeCount++
+		}
+		return datagram.destination == gateways[0]
+	}
+	u.runFlows(5*time.Second, 10*time.Millisecond, 16)
+	probeCount = 0
+	for index := range 20 {
+		pool := agenttest.BuildGatewayPool(gateways...)
+		pool.SuspectedIndexes = []uint32{0, 3}[:1+index%2]
+		u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+		u.runFlows(100*time.Millisecond, 10*time.Millisecond, 16)
+	}
+	require.Equal(t, 2, probeCount, "the failed gateway is probed once a second")
+}
