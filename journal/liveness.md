@@ -104,3 +104,20 @@ so the figures of large fleets include neither the checks per subpath nor a gate
 
 Seed 251 of the simulation found that a new direct rule sent packets on a subpath that another rule already knew to be cut. A direct path now uses a
 subpath only after it has answered.
+
+Seed 73102063 kept a flow on a cut path for 414 ms, because its peer had just restarted and probes through the gateways had backed off to 400 ms. They
+now back off to 200 ms.
+
+## A cut between a gateway and the destination
+
+With real guests, a host that dropped what two of three gateways sent lost all packets of some inbound flows for the whole cut (50 of 50). The source checks
+only its own hop, and the gateway only changed its source port. Passing packets to any peer after a silence was rejected without building it: agents of the
+first release never answer, nor do congested ones in time, and the peer may be dead. The gateway therefore first needs an answer through that peer. The
+same cut now loses 5 packets in 0.4 s. Sources without subpaths, such as large simulators, cause no checks and so get no detour.
+
+## Flows that seemed to flap
+
+A calm full fleet reported 7 path changes of one heavy flow in a minute. I expected false timeouts. A run on one machine reproduced 5, and nearly all changes
+that I read followed a new owner of the destination address, a move or a denial. The figure now counts within periods without those. With 750 heavy flows, five
+times the usual share of changes aimed at flows, and 25 hosts delayed by 30 and 60 ms, one history gives 11 by the old count and 3 by the new.
+The full fleet's history was not counted again.
