@@ -93,3 +93,7 @@ and stop while most gateways time out.
 
 In the calm part, frontends on slow machines were emptied and refilled repeatedly, which also left them many hosts to call in vain. An outlier must now last for 2 s, or for 350 ms
 above 60%, and a frontend is refilled only when it is 25% below the mean. The effect of these two changes at full size was not measured when they were made.
+
+At `424e1c8`, `faulty-frontend.yaml` and `faulty-zone.yaml` ran at a load average near 160, with 31% and 73% of their packets late. Both had infinite boots, and the second
+had 6,654 lost packets counted as violations, which were not traced. Directly afterwards, `frontend-failover.yaml --scale 0.02` had no violation, and a worst boot p99 of 585 and
+711 ms, against 781 ms at `7f14ceb`. Those runs were invalid too.
