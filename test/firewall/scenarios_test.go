@@ -438,3 +438,18 @@ func TestReplayedReturnedPacketIsJudgedByCurrentRules(t *testing.T) {
 		require.Zero(t, countDeliveries(withheld))
 	})
 }
+
+func TestDeniedOpenerYieldsToAPeerBehindAnotherRouter(t *testing.T) {
+	runInEachFamily(t, func(_ *testing.T, n *network) {
+		n.setRules(allowAll, rule{isDeny: true, target: n.firstRouter, protocol: udp, port: 40000})
+		client, server := pairSockets(udp, n.bindOutside(40000), n.server.bind(53))
+		client.port = n.secondRouter
+		n.requireDrop(server.buildData())
+		n.requireDelivery(client.buildData())
+
+		// The server's packets now pass only as replies.
+		n.routeOutside(n.secondRouter)
+		n.setRules(rule{target: n.server})
+		n.requireDelivery(server.buildData())
+	})
+}

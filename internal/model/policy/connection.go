@@ -61,7 +61,7 @@ func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, g
 	flags := geneve.FlagDecided
 	if traffic.needsOpeningVerdict() {
 		opening := p.decideDirection(reversedDirection, traffic.Opening)
-		if !opening.Allowed {
+		if !opening.Allowed || !traffic.Reply && p.deniesOpeningByRoute(traffic.Opening) {
 			flags |= geneve.FlagOpeningDenied
 		} else if traffic.isReplyTo(p.Destination.ID()) && !traffic.Guessed {
 			return opening, flags
@@ -77,6 +77,17 @@ func (p *Path) JudgeConnection(traffic Traffic, quoted *Connection) (Decision, g
 		return decision, p.findErrorConditions(traffic, quoted)
 	}
 	return decision, p.findForwardedReplyConditions(traffic)
+}
+
+// deniesOpeningByRoute reports whether the rules deny a connection from the destination to a forwarded source address.
+// That address may be routed to another port than the source port.
+func (p *Path) deniesOpeningByRoute(opening Service) bool {
+	if p.isSourceInternal {
+		return false
+	}
+	outbound := Resolve(p.tenant, p.Destination.ID(), p.destinationAddress, p.sourceAddress)
+	return outbound.Destination.Exists() && outbound.Destination.ID() != p.Source.ID() &&
+		!outbound.decideDirection(ownDirection, opening).Allowed
 }
 
 // permitsReplyToNextHop is for a reply to a routed address whose connection came through another forwarding port.
