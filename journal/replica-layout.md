@@ -57,3 +57,6 @@ gateway on one core starved its link, took the source for silent, and started it
 
 A start is still slower than in the first release. In three alternating runs it took 2.0 to 2.5 s against 1.7 to 1.9 on one core, and 0.7 to 1.3 s against 0.6 to 0.8 on four.
 The check for unknown fields takes 0.3 s of that. The gateway then has 415 MB against 390; a process of the same build without any state grew by 12.
+
+The loader then stopped checking for unknown fields in a separate pass, and began to overlap its lookups of tenants. Together that took `BenchmarkLoadFleet` from
+1.93 and 2.02 s to 1.59 and 1.60 s on one core, in simultaneous runs. The resident size stays: 16 MB of its growth is the version at which each port was bound.
