@@ -269,3 +269,11 @@ func TestLeaderOutsideTheConfigurationIsUsed(t *testing.T) {
 	require.Eventually(t, func() bool { return c.router.findLeader("acme") != nil }, MaxTimeout, time.Millisecond)
 	require.Equal(t, leaderAddress, c.router.findLeader("acme").address)
 }
+
+func TestWriteThatTimedOutUnsentIsNeverSent(t *testing.T) {
+	stream := newWriteStream()
+	_, failure := stream.write(t.Context(), time.After(0), &fathomv1.WriteRequest{}, 1)
+	require.ErrorIs(t, failure, ErrNotSaved)
+	require.Empty(t, stream.takeBatch())
+	require.Empty(t, stream.pending)
+}
