@@ -59,4 +59,4 @@ A start is still slower than in the first release. In three alternating runs it 
 The check for unknown fields takes 0.3 s of that. The gateway then has 415 MB against 390; a process of the same build without any state grew by 12.
 
 The loader then stopped checking for unknown fields in a separate pass, and began to overlap its lookups of tenants. Together that took `BenchmarkLoadFleet` from
-1.93 and 2.02 s to 1.59 and 1.60 s on one core, in simultaneous runs. The resident size stays: 16 MB of its growth is the version at which each port was bound.
+1.93 and 2.02 s to 1.59 and 1.60 s on one core, in simultaneous runs. The resident size did not change.
