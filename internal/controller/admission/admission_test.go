@@ -223,3 +223,12 @@ func TestModerateLatencyIsAnOverloadOnlyIfTheCoresAreBusy(t *testing.T) {
 		require.Equal(t, expected, control.detectOverload(0.05, 1, sustainedDuration))
 	}
 }
+
+func TestStallDuringAnOverloadLeavesNoBacklogOfHeavyTenants(t *testing.T) {
+	const capacity = 20
+	server := newSimulatedServer()
+	server.runPhase(10*time.Second, 1, capacity)
+	server.runPhase(5*time.Second, 2*capacity, capacity)
+	require.Zero(t, server.runPhase(200*time.Millisecond, 2*capacity, 0).smallRefusalCount)
+	require.Less(t, len(server.queue), 50*capacity)
+}

@@ -31,6 +31,8 @@ const (
 	latencyExcess   = 5 * time.Millisecond
 	idleUtilization = 0.5
 	busyUtilization = 0.7
+	// maxBacklogDuration bounds the waiting writes of a tenant above its share, as a time at that share.
+	maxBacklogDuration = 20 * time.Millisecond
 	// In each interval the budget changes by one of these factors.
 	budgetIncrease = 1.05
 	budgetDecrease = 0.9
@@ -101,7 +103,10 @@ func (o *overloadControl) admitWrite(tenant *account, request Request, now time.
 	if !o.isShedding || demand <= o.share {
 		return true
 	}
-	tenant.admissionCredit += o.share / demand
+	// By Little's law, more than this is in progress only during a stall, which further writes would prolong.
+	if tenant.pending.Seconds() <= o.share*request.GetWeight()*(o.usualLatency+maxBacklogDuration.Seconds()) {
+		tenant.admissionCredit += o.share / demand
+	}
 	if tenant.admissionCredit >= 1 {
 		tenant.admissionCredit--
 		return true
