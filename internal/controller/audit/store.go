@@ -29,9 +29,6 @@ const (
 	maxUnsyncedSize = 128 << 20
 	memTableSize    = 16 << 20
 
-	// maxPendingSize bytes take about 1 ms to insert, for which the writes of a busy controller may wait.
-	maxPendingSize = 64 << 10
-
 	syncInterval      = time.Second
 	sizeCheckInterval = time.Minute
 	hourSize          = 4
@@ -66,18 +63,15 @@ type Store struct {
 
 	mutex   sync.Mutex
 	pending *pebble.Batch
-	// pendingFilled holds a token after pending has reached maxPendingSize.
-	pendingFilled chan struct{}
 }
 
 // Open creates the store if necessary.
 func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 	s := &Store{
-		fileSystem:    cmp.Or(fileSystem, vfs.Default),
-		directory:     directory,
-		unsynced:      &pebble.Batch{},
-		pending:       &pebble.Batch{},
-		pendingFilled: make(chan struct{}, 1),
+		fileSystem: cmp.Or(fileSystem, vfs.Default),
+		directory:  directory,
+		unsynced:   &pebble.Batch{},
+		pending:    &pebble.Batch{},
 	}
 	err := s.reopenDatabase(nil)
 	if pebble.IsCorruptionError(err) {
@@ -163,9 +157,6 @@ func (s *Store) Append(entry *commandv1.AuditEntry) {
 	// Neither call can fail: the buffer has the exact size, and the batch has no index.
 	_, _ = entry.MarshalToSizedBufferVT(operation.Value)
 	_ = operation.Finish()
-	if s.pending.Len() >= maxPendingSize {
-		notify.Wake(s.pendingFilled)
-	}
 }
 
 // Sync makes the appended entries durable. It must precede the truncation of the log that they came from.
@@ -215,9 +206,6 @@ func (s *Store) recoverDatabase(cause error) error {
 
 // Run writes appended entries and bounds the store's size until ctx ends. It outlasts a failure of the disk.
 func (s *Store) Run(ctx context.Context) error {
-	var inserter sync.WaitGroup
-	defer inserter.Wait()
-	inserter.Go(func() { s.insertPending(ctx) })
 	var err error
 	for elapsed := time.Duration(0); notify.Sleep(ctx, syncInterval) == nil; elapsed += syncInterval {
 		if err != nil {
@@ -232,18 +220,6 @@ func (s *Store) Run(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-func (s *Store) insertPending(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-s.pendingFilled:
-			// A failure of the database persists, so the next Sync reports it.
-			_ = s.commitPending(pebble.NoSync)
-		}
-	}
 }
 
 func (s *Store) getSizeLimit() uint64 {

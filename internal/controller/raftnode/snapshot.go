@@ -2,7 +2,6 @@ package raftnode
 
 import (
 	"fmt"
-	"io"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -133,30 +132,12 @@ func (e *engine) isWritingSnapshot() bool {
 	return e.snapshotWriter != nil && !e.snapshotWriter.isRemoved.Load()
 }
 
-// pacedWriter makes its caller sleep after each timeSlice. Go polls the network only when
-// a processor is idle, or every 10 ms, so a computation without pauses delays every step of a write.
-type pacedWriter struct {
-	output         io.Writer
-	sliceStartTime time.Time
-}
-
-func (w *pacedWriter) Write(data []byte) (int, error) {
-	const timeSlice = time.Millisecond
-	if time.Since(w.sliceStartTime) >= timeSlice {
-		time.Sleep(timeSlice)
-		w.sliceStartTime = time.Now()
-	}
-	return w.output.Write(data)
-}
-
 // writeSnapshot runs in its own goroutine.
 func (g *group) writeSnapshot(captured capturedSnapshot) {
 	e := g.engine
 	startTime := time.Now()
 	if captured.encode != nil {
-		file, err := e.store.CreateSnapshot(func(output io.Writer) error {
-			return captured.encode(&pacedWriter{output: output, sliceStartTime: time.Now()})
-		})
+		file, err := e.store.CreateSnapshot(captured.encode)
 		if err != nil {
 			e.stop(fmt.Errorf("write a snapshot of shard %d: %w", g.index, err))
 			return
