@@ -123,3 +123,31 @@ The overload runs above started shedding at 30 ms above the usual latency. On re
 one core each. Unless a backlog is growing fast or the cores are saturated, shedding now starts at 100 ms, and aims at the usual latency only while it refuses at least 45% of the load.
 Without the test for saturation, a one-core controller saw 40 ms while its clients waited 750 ms, and shed nothing for 8 s.
 Aiming at a latency that it could not reach then cut it from about 24,000 to 6,000 writes/s, so the budget stays above half of the measured capacity while the excess is below 100 ms.
+
+## Shedding that did not end
+
+Refusing 45% of the load selected a target that refusals could not reach, so that state sustained itself. The budget also stood still while only large writes arrived.
+Unit tests reproduce both. They probably explain the 3,500 refusals with which the full fleet took 33 s to load, against 18 s in the first release.
+The target now follows the CPU utilization: 100 ms above the usual latency up to 50%, and 5 ms from 70%.
+
+Each row is three 10 s runs of `overload-heavy-tenants.yaml` on a quiet machine, and includes the rows above it. No ordinary tenant was refused.
+
+| Design | Saved, thousands per second | Boot p50 ms | Boot p99 ms |
+|---|---|---|---|
+| Target by the refused fraction, rounds of 5 ms | 18, 28, 33 | 21, 50, 73 | 102, 230, 277 |
+| Target by utilization, rounds of 1 ms | 22, 20, 24 | 49, 50, 54 | 160, 192, 179 |
+| Rounds of 1 to 5 ms by utilization | 19, 26, 23 | 44, 39, 47 | 225, 169, 166 |
+| "Divide audit insertions and snapshots into steps of 1 ms" (reverted) | 20, 24, 19 | 26, 35, 34 | 160, 172, 151 |
+| A bound on a shed tenant's writes in progress (kept), and half the lowest budget (not kept) | 15, 17, 11 | 24, 28, 24 | 79, 87, 94 |
+
+The goal of about 20 ms is missed. The single core stays about 85% busy whether it saves 11,000 or 26,000 writes/s, so refusing more frees little of it. In a profile
+at 9,000 saved writes/s, receiving and answering the offered ones took about 40% of the CPU time. In an execution trace, most slices above 7 ms were appliers, not background work.
+
+With five controllers at 5,000 writes/s on loopback, one run each, rounds of 1 ms gave a write p50 of 3.0 ms at 9.6 cores, and 5 ms gave 6.4 ms at 6.1 cores. So the
+interval now grows from 1 to 5 ms between 30% and 60% utilization, without alignment. Ten shards instead of 30 gave 2.8 ms at 9.3 cores, so the default stays.
+
+## Memory of one busy tenant
+
+One tenant at 19,000 writes/s for 125 s took a controller to 534 MiB. With the feed limited to 16 MiB per shard, a run with one controller peaked at 477 MB, and no write failed.
+The live heap was 172 MB, of which 131 MB were the request log's 2.1 million records and their index. With the collector's headroom, those alone reach the goal of 200 MB.
+Meeting it needs a request log on disk, which was not built.

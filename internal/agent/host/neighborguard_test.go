@@ -52,10 +52,11 @@ func TestUnresolvedNeighborDoesNotBlockOthers(t *testing.T) {
 
 	session.applyUpdate(&sessionv1.Update{Gateways: agenttest.BuildGatewayPool(netip.MustParseAddrPort("192.0.2.2:6081"))})
 	const payloadLength = 1200
+	packets := [][]byte{client.BuildUDP(40000, server, 53, payloadLength)}
 	for range 2 * underlay.DefaultBufferBytes / payloadLength {
-		endpoint.Send([][]byte{client.BuildUDP(40000, server, 53, payloadLength)})
+		endpoint.Send(packets)
 	}
 	session.applyUpdate(&sessionv1.Update{Gateways: agenttest.BuildGatewayPool(cluster.getGatewayAddress())})
-	endpoint.Send([][]byte{client.BuildUDP(40000, server, 53, payloadLength)})
+	endpoint.Send(packets)
 	require.EqualValues(t, tenantID, cluster.receiveAtGateway().TenantID)
 }
