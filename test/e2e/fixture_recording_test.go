@@ -11,7 +11,6 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/checker"
-	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/history"
 )
 
@@ -59,11 +58,7 @@ func (c *cluster) startRecording() {
 	var err error
 	c.recording.Writer, err = history.Create(c.recording.directory, &simv1.Header{Source: "driver"})
 	require.NoError(c.t, err)
-	c.recording.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: &simv1.Topology{
-		ControllerCount: uint32(len(c.ListNames(inventory.Controller))),
-		FrontendCount:   uint32(len(c.ListNames(inventory.Frontend))),
-		GatewayCount:    uint32(len(c.ListNames(inventory.Gateway))),
-	}}})
+	c.recording.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: c.BuildTopology()}})
 	c.t.Cleanup(c.judgeRecording)
 }
 

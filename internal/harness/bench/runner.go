@@ -90,12 +90,7 @@ func (r *runner) execute(ctx context.Context) (err error) {
 
 // runPrimary is the run of the only generator, or of the first.
 func (r *runner) runPrimary(ctx context.Context) error {
-	counts := r.target.CountTargets()
-	r.history.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: &simv1.Topology{
-		ControllerCount: uint32(counts[workload.RoleController]),
-		FrontendCount:   uint32(counts[workload.RoleFrontend]),
-		GatewayCount:    uint32(counts[workload.RoleGateway]),
-	}}})
+	r.history.AddEvent(&simv1.Event{Event: &simv1.Event_Topology{Topology: r.target.BuildTopology()}})
 	if err := r.loadInitialState(ctx); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -194,5 +195,27 @@ func TestConnectionKeepsItsOpener(t *testing.T) {
 			}
 			require.Equal(t, test.expected, b.check().ViolationsByPromise)
 		})
+	}
+}
+
+func TestLossOfOneZoneIsAnOutageOnlyIfItCanHoldAMajority(t *testing.T) {
+	for _, test := range []struct {
+		// zones has one letter for each controller. The first three controllers fail.
+		zones            string
+		isOutageExpected bool
+	}{
+		{zones: "aaabbbccc"},
+		{zones: "aaabbcc"},
+		{zones: "aababbccc", isOutageExpected: true},
+		{zones: "aaabbbb", isOutageExpected: true},
+		{zones: "aaaaabc", isOutageExpected: true},
+		{zones: "aaabc", isOutageExpected: true},
+	} {
+		topology := &simv1.Topology{ControllerCount: uint32(len(test.zones)), ControllerZones: map[string]string{}}
+		for index, zone := range test.zones {
+			topology.ControllerZones[strconv.Itoa(index)] = string(zone)
+		}
+		failure := fault{period: period{1, 2}, kind: kill, targets: []string{"0", "1", "2"}}
+		require.Equal(t, test.isOutageExpected, findQuorumOutages([]fault{failure}, topology).overlap(1, 2), test.zones)
 	}
 }

@@ -72,7 +72,7 @@ func newFaultSchedule(records []recordedFault, sources *sourceSet, topology *sim
 	const control = simv1.Plane_PLANE_CONTROL
 	schedule.controlPlane = slices.Concat(controllers, frontends)
 	schedule.controlOutages = slices.Concat(
-		findOutages(controllers, control, countControllersForQuorumLoss(topology.GetControllerCount())),
+		findQuorumOutages(controllers, topology),
 		findOutages(frontends, control, topology.GetFrontendCount()))
 	// Without a topology, a gateway that drains is taken to have a peer.
 	gateways := slices.DeleteFunc(slices.Clone(schedule.gateways), func(f fault) bool {

@@ -9,6 +9,8 @@ import (
 // shardReplicaCount is the number of controllers that hold one shard in a cluster that has at least as many.
 const shardReplicaCount = 5
 
+const shardMajority = shardReplicaCount/2 + 1
+
 // period is a closed interval of time.
 type period struct{ startTime, endTime int64 }
 
@@ -26,6 +28,11 @@ func (o outages) overlap(startTime, endTime int64) bool {
 // findOutages returns the periods in which at least processCount processes had a lossy fault of plane.
 // A processCount of 0 stands for an unknown topology, in which each such fault is an outage.
 func findOutages(faults []fault, plane simv1.Plane, processCount uint32) outages {
+	return findPeriods(faults, plane, func(failed map[string]bool) bool { return len(failed) >= int(processCount) })
+}
+
+// findPeriods returns the periods in which isOutage is true of the processes that had a lossy fault of plane.
+func findPeriods(faults []fault, plane simv1.Plane, isOutage func(failed map[string]bool) bool) outages {
 	faults = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return !f.isLossy() || !f.affects(plane) })
 	var boundaries []int64
 	for _, f := range faults {
@@ -45,7 +52,7 @@ func findOutages(faults []fault, plane simv1.Plane, processCount uint32) outages
 				}
 			}
 		}
-		if !isFaulty || len(processes) < int(processCount) {
+		if !isFaulty || !isOutage(processes) {
 			continue
 		}
 		if last := len(found) - 1; last >= 0 && found[last].endTime == candidate.startTime {
@@ -57,7 +64,36 @@ func findOutages(faults []fault, plane simv1.Plane, processCount uint32) outages
 	return found
 }
 
-// countControllersForQuorumLoss returns the least number of failed controllers that can leave a shard without a quorum.
-func countControllersForQuorumLoss(controllerCount uint32) uint32 {
-	return (min(controllerCount, shardReplicaCount) + 1) / 2
+// findQuorumOutages returns the periods in which the faults of controllers can have left a shard without a quorum.
+func findQuorumOutages(faults []fault, topology *simv1.Topology) outages {
+	return findPeriods(faults, simv1.Plane_PLANE_CONTROL, func(failed map[string]bool) bool {
+		return canLoseQuorum(topology, failed)
+	})
+}
+
+// canLoseQuorum reports whether the controllers named in failed can be half of a shard's replicas or more.
+func canLoseQuorum(topology *simv1.Topology, failed map[string]bool) bool {
+	if 2*len(failed) >= int(topology.GetControllerCount()) {
+		return true
+	}
+	if len(failed) < shardMajority {
+		return false
+	}
+	failedZones := map[string]bool{}
+	for name := range failed {
+		failedZones[topology.ControllerZones[name]] = true
+	}
+	if len(failedZones) > 1 || failedZones[""] {
+		return true
+	}
+	// Placement gives no zone a majority if the other zones can hold a majority, each with a minority.
+	controllerCounts := map[string]int{}
+	remainingReplicaCount := 0
+	for _, zone := range topology.ControllerZones {
+		controllerCounts[zone]++
+		if !failedZones[zone] && controllerCounts[zone] < shardMajority {
+			remainingReplicaCount++
+		}
+	}
+	return remainingReplicaCount < shardMajority
 }

@@ -976,6 +976,8 @@ type Topology struct {
 	ControllerCount uint32                 `protobuf:"varint,1,opt,name=controller_count,json=controllerCount,proto3" json:"controller_count,omitempty"`
 	FrontendCount   uint32                 `protobuf:"varint,2,opt,name=frontend_count,json=frontendCount,proto3" json:"frontend_count,omitempty"`
 	GatewayCount    uint32                 `protobuf:"varint,3,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	// Keyed by controller name. Without it, any three controllers can be a majority of a shard.
+	ControllerZones map[string]string `protobuf:"bytes,4,rep,name=controller_zones,json=controllerZones,proto3" json:"controller_zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1029,6 +1031,13 @@ func (x *Topology) GetGatewayCount() uint32 {
 		return x.GatewayCount
 	}
 	return 0
+}
+
+func (x *Topology) GetControllerZones() map[string]string {
+	if x != nil {
+		return x.ControllerZones
+	}
+	return nil
 }
 
 // Fault is one interval of the fault schedule. It may be written twice, first
@@ -1227,11 +1236,15 @@ const file_fathom_sim_v1_history_proto_rawDesc = "" +
 	"\x06source\x18\x01 \x01(\tR\x06source\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\x03R\x05error\"\x81\x01\n" +
+	"\x05error\x18\x04 \x01(\x03R\x05error\"\x9e\x02\n" +
 	"\bTopology\x12)\n" +
 	"\x10controller_count\x18\x01 \x01(\rR\x0fcontrollerCount\x12%\n" +
 	"\x0efrontend_count\x18\x02 \x01(\rR\rfrontendCount\x12#\n" +
-	"\rgateway_count\x18\x03 \x01(\rR\fgatewayCount\"\xe3\x02\n" +
+	"\rgateway_count\x18\x03 \x01(\rR\fgatewayCount\x12W\n" +
+	"\x10controller_zones\x18\x04 \x03(\v2,.fathom.sim.v1.Topology.ControllerZonesEntryR\x0fcontrollerZones\x1aB\n" +
+	"\x14ControllerZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x02\n" +
 	"\x05Fault\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.fathom.sim.v1.FaultKindR\x04kind\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.fathom.sim.v1.RoleR\x04role\x12\x18\n" +
@@ -1294,7 +1307,7 @@ func file_fathom_sim_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_sim_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fathom_sim_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(Outcome)(0),               // 0: fathom.sim.v1.Outcome
 	(Role)(0),                  // 1: fathom.sim.v1.Role
@@ -1309,12 +1322,13 @@ var file_fathom_sim_v1_history_proto_goTypes = []any{
 	(*ClockSample)(nil),        // 10: fathom.sim.v1.ClockSample
 	(*Topology)(nil),           // 11: fathom.sim.v1.Topology
 	(*Fault)(nil),              // 12: fathom.sim.v1.Fault
-	(*Flow)(nil),               // 13: fathom.sim.v1.Flow
-	(*v1.Operation)(nil),       // 14: fathom.v1.Operation
-	(*v1.OperationResult)(nil), // 15: fathom.v1.OperationResult
-	(*v1.Port)(nil),            // 16: fathom.v1.Port
-	(*v1.FirewallRule)(nil),    // 17: fathom.v1.FirewallRule
-	(*v1.Route)(nil),           // 18: fathom.v1.Route
+	nil,                        // 13: fathom.sim.v1.Topology.ControllerZonesEntry
+	(*Flow)(nil),               // 14: fathom.sim.v1.Flow
+	(*v1.Operation)(nil),       // 15: fathom.v1.Operation
+	(*v1.OperationResult)(nil), // 16: fathom.v1.OperationResult
+	(*v1.Port)(nil),            // 17: fathom.v1.Port
+	(*v1.FirewallRule)(nil),    // 18: fathom.v1.FirewallRule
+	(*v1.Route)(nil),           // 19: fathom.v1.Route
 }
 var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	6,  // 0: fathom.sim.v1.EventBatch.events:type_name -> fathom.sim.v1.Event
@@ -1324,22 +1338,23 @@ var file_fathom_sim_v1_history_proto_depIdxs = []int32{
 	9,  // 4: fathom.sim.v1.Event.wait:type_name -> fathom.sim.v1.Wait
 	11, // 5: fathom.sim.v1.Event.topology:type_name -> fathom.sim.v1.Topology
 	12, // 6: fathom.sim.v1.Event.fault:type_name -> fathom.sim.v1.Fault
-	13, // 7: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
+	14, // 7: fathom.sim.v1.Event.flow:type_name -> fathom.sim.v1.Flow
 	0,  // 8: fathom.sim.v1.Write.outcome:type_name -> fathom.sim.v1.Outcome
-	14, // 9: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
-	15, // 10: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
-	16, // 11: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
-	17, // 12: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
-	18, // 13: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
-	2,  // 14: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
-	1,  // 15: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
-	3,  // 16: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
-	1,  // 17: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 9: fathom.sim.v1.Write.operations:type_name -> fathom.v1.Operation
+	16, // 10: fathom.sim.v1.Write.results:type_name -> fathom.v1.OperationResult
+	17, // 11: fathom.sim.v1.Read.ports:type_name -> fathom.v1.Port
+	18, // 12: fathom.sim.v1.Read.rules:type_name -> fathom.v1.FirewallRule
+	19, // 13: fathom.sim.v1.Read.routes:type_name -> fathom.v1.Route
+	13, // 14: fathom.sim.v1.Topology.controller_zones:type_name -> fathom.sim.v1.Topology.ControllerZonesEntry
+	2,  // 15: fathom.sim.v1.Fault.kind:type_name -> fathom.sim.v1.FaultKind
+	1,  // 16: fathom.sim.v1.Fault.role:type_name -> fathom.sim.v1.Role
+	3,  // 17: fathom.sim.v1.Fault.plane:type_name -> fathom.sim.v1.Plane
+	1,  // 18: fathom.sim.v1.Fault.peer_roles:type_name -> fathom.sim.v1.Role
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_fathom_sim_v1_history_proto_init() }
@@ -1363,7 +1378,7 @@ func file_fathom_sim_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_sim_v1_history_proto_rawDesc), len(file_fathom_sim_v1_history_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

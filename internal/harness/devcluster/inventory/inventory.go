@@ -12,6 +12,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/base/yamlfile"
 )
 
@@ -121,4 +122,18 @@ func (i *Inventory) CountHosts() (hostCount int) {
 		hostCount += process.HostCount
 	}
 	return hostCount
+}
+
+// BuildTopology describes the cluster to the checker.
+func (i *Inventory) BuildTopology() *simv1.Topology {
+	controllerZones := map[string]string{}
+	for _, controller := range i.ListByRole(Controller) {
+		controllerZones[controller.Name] = controller.Zone
+	}
+	return &simv1.Topology{
+		ControllerCount: uint32(len(controllerZones)),
+		FrontendCount:   uint32(len(i.ListByRole(Frontend))),
+		GatewayCount:    uint32(len(i.ListByRole(Gateway))),
+		ControllerZones: controllerZones,
+	}
 }
