@@ -157,6 +157,7 @@ func TestInvalidRuns(t *testing.T) {
 		},
 		"generator was 21.0 ms late": func(run *record.Run) { run.Generator.LatenessP99Milliseconds = 21 },
 		"7 flows were not started":   func(run *record.Run) { run.Generator.UnansweredFlowCount = 7 },
+		"8 flows were not started":   func(run *record.Run) { run.Generator.SkippedFlowCount = 8 },
 		"sent 2.0% of packets": func(run *record.Run) {
 			run.Fleet = []record.FleetSample{{Time: startTime, SentPacketCount: 100, LatePacketCount: 2}}
 		},

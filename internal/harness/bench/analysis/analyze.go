@@ -182,7 +182,8 @@ func (c *collector) addProbeSamples() map[string]int {
 	return infiniteCounts
 }
 
-// addWaitSamples excludes a wait for a host's fault only if every pending host had one.
+// addWaitSamples excludes a wait for a host's fault only if every pending host had one. If the answer does not
+// name them all, at least as many hosts must have had a fault.
 func (c *collector) addWaitSamples() {
 	for _, wait := range c.run.Waits {
 		sample := c.newSample(wait.TenantID, wait.DueTime, stats.Infinite)
@@ -191,6 +192,10 @@ func (c *collector) addWaitSamples() {
 		}
 		hosts := wait.PendingHosts
 		if slices.ContainsFunc(hosts, func(host uint32) bool { return !c.exclusions.hasHostFault(sample, host) }) {
+			hosts = nil
+		}
+		if len(hosts) > 0 && wait.PendingHostCount > len(hosts) &&
+			wait.PendingHostCount > c.exclusions.countFaultyHosts(sample) {
 			hosts = nil
 		}
 		c.addUnlessExcluded(FigureInForce, sample, hosts...)

@@ -102,13 +102,34 @@ func (e *exclusions) findReason(sample stats.Sample, hosts ...uint32) string {
 	return ""
 }
 
+func isAffected(sample stats.Sample, faults []period) bool {
+	return slices.ContainsFunc(faults, func(fault period) bool { return fault.affects(sample) })
+}
+
 func (e *exclusions) hasHostFault(sample stats.Sample, host uint32) bool {
-	affects := func(fault period) bool { return fault.affects(sample) }
+	return isAffected(sample, e.hostFaults[host]) || e.hasSimhostFault(sample, host)
+}
+
+func (e *exclusions) hasSimhostFault(sample stats.Sample, host uint32) bool {
 	simhostNumber := sort.Search(len(e.simhosts), func(index int) bool {
 		return e.simhosts[index].FirstHost > int(host)
 	})
-	return slices.ContainsFunc(e.hostFaults[host], affects) ||
-		slices.ContainsFunc(e.simhostFaults[uint32(simhostNumber)], affects)
+	return isAffected(sample, e.simhostFaults[uint32(simhostNumber)])
+}
+
+// countFaultyHosts returns the number of hosts for which hasHostFault is true.
+func (e *exclusions) countFaultyHosts(sample stats.Sample) (hostCount int) {
+	for _, simhost := range e.simhosts {
+		if e.hasSimhostFault(sample, uint32(simhost.FirstHost)) {
+			hostCount += simhost.HostCount
+		}
+	}
+	for host, faults := range e.hostFaults {
+		if isAffected(sample, faults) && !e.hasSimhostFault(sample, host) {
+			hostCount++
+		}
+	}
+	return hostCount
 }
 
 // isDisabling reports whether the targets of fault cannot do the work of their role. A slow or lossy

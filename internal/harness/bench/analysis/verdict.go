@@ -83,6 +83,9 @@ func (r *Result) findInvalidReasons(run *record.Run) []string {
 		100*maxLatePacketShare)
 	require(len(r.Faults) > 0 || run.Generator.UnansweredFlowCount == 0,
 		"%d flows were not started, because their simulator did not answer", run.Generator.UnansweredFlowCount)
+	mayRefuseWrites := len(r.Faults) > 0 || run.LatencyPromises != workload.LatencyPromises{}
+	require(mayRefuseWrites || run.Generator.SkippedFlowCount == 0,
+		"%d flows were not started, because their ports had not been created", run.Generator.SkippedFlowCount)
 	// A fault may prevent offload.
 	expectedCount := int(minOffloadedFraction * run.OffloadedShare * float64(r.Revocation.Count))
 	require(len(r.Faults) > 0 || r.OffloadedRevocation.Count >= expectedCount,

@@ -184,3 +184,14 @@ func TestPathChangesAreCountedPerSteadyPeriod(t *testing.T) {
 	trace.Deliveries[5].Receiver.Host = 1
 	require.Equal(t, 3, countPathChangesPerMinute(trace), "the receiver moved")
 }
+
+func TestWaitIsJudgedIfMoreHostsArePendingThanHaveFaults(t *testing.T) {
+	run := newFaultRun(newFault(workload.FaultKill, workload.RoleHost, 6, 7))
+	run.Waits = []record.Wait{
+		{TenantID: 2, DueTime: getTime(15), PendingHosts: []uint32{6}, PendingHostCount: 2},
+		{TenantID: 2, DueTime: getTime(15), PendingHosts: []uint32{6}, PendingHostCount: 3},
+	}
+	result := newCollector(run).buildResult(&checker.Result{})
+	require.Equal(t, map[string]int{excludedHostFault: 1}, result.ExcludedSamples[FigureInForce])
+	require.Equal(t, 1, result.InForce.InfiniteCount)
+}

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"fathom.example/fathom/internal/harness/bench/analysis"
+	"fathom.example/fathom/internal/harness/bench/stats"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
@@ -29,7 +30,7 @@ type Comparison struct {
 	Workload     string        `json:"workload"`
 	Passed       bool          `json:"passed"`
 	Measurements []Measurement `json:"measurements"`
-	// RunFailures lists the violations and invalid runs.
+	// RunFailures lists the violations, missed promises and invalid runs.
 	RunFailures []string `json:"run_failures"`
 }
 
@@ -79,6 +80,8 @@ func (r Runs) compareGroup(group string) (measurements []Measurement) {
 		})
 		baseline := getMedian(latency.Without)
 		latency.judge(min(max(baseline*maxLatencyRatio, baseline+latencyToleranceMilliseconds), math.MaxFloat32))
+		// An infinite baseline gives no limit.
+		latency.Passed = latency.Passed && !stats.Milliseconds(baseline).IsInfinite()
 		measurements = append(measurements, latency)
 	}
 	refusals := r.measure(group+" refusals", func(result *analysis.Result) float64 {
@@ -123,7 +126,7 @@ func getPeakMemory(result *analysis.Result, role inventory.Role) float64 {
 
 func listRunFailures(kind string, results []*analysis.Result) (failures []string) {
 	for index, result := range results {
-		reasons := slices.Clone(result.InvalidReasons)
+		reasons := slices.Concat(result.InvalidReasons, result.MissedPromises)
 		if result.ViolationCount > 0 {
 			reasons = append(reasons, fmt.Sprintf("%d violations", result.ViolationCount))
 		}

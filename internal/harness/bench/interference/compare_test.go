@@ -7,6 +7,7 @@ import (
 
 	"fathom.example/fathom/internal/harness/bench/analysis"
 	"fathom.example/fathom/internal/harness/bench/interference"
+	"fathom.example/fathom/internal/harness/bench/stats"
 	"fathom.example/fathom/internal/harness/checker"
 )
 
@@ -38,10 +39,17 @@ func TestComparisonAppliesEachLimit(t *testing.T) {
 		"200 MB more": {func(r *analysis.Result) { r.Resources[0].PeakProcessMegabytes = 300 }, true},
 		"201 MB more": {func(r *analysis.Result) { r.Resources[0].PeakProcessMegabytes = 301 }, false},
 		"violation":   {func(r *analysis.Result) { r.ViolationCount = 1 }, false},
+		"promise":     {func(r *analysis.Result) { r.MissedPromises = []string{"boot_ms"} }, false},
 		"invalid run": {func(r *analysis.Result) { r.InvalidReasons = []string{"late"} }, false},
 	} {
 		runs := interference.Runs{Without: []*analysis.Result{newResult()}, With: []*analysis.Result{newResult()}}
 		test.modify(runs.With[0])
 		require.Equal(t, test.isExpectedToPass, runs.Compare(1).Passed, name)
 	}
+}
+
+func TestInfiniteBaselineFailsTheComparison(t *testing.T) {
+	runs := interference.Runs{Without: []*analysis.Result{newResult()}, With: []*analysis.Result{newResult()}}
+	runs.Without[0].Groups["small"].RoundTrip.P99 = stats.ToMilliseconds(stats.Infinite)
+	require.False(t, runs.Compare(1).Passed)
 }

@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -19,8 +18,6 @@ import (
 const (
 	// inForceTimeout is the time after which a sample of in_force_ms is infinite.
 	inForceTimeout = 5 * time.Second
-	// maxRecordedPendingHosts bounds record.Wait.PendingHosts.
-	maxRecordedPendingHosts = 16
 )
 
 // earlyWaitTimeouts are used in turn. They end while hosts are still behind, so the answers list pending hosts.
@@ -48,8 +45,8 @@ func (d *Driver) measureInForce(
 		if wait.GetInForce() {
 			sample.InForceTime = wait.ReturnTime
 		}
-		pendingHosts := wait.GetPendingHosts()
-		sample.PendingHosts = slices.Clone(pendingHosts[:min(len(pendingHosts), maxRecordedPendingHosts)])
+		sample.PendingHosts = wait.GetPendingHosts()
+		sample.PendingHostCount = int(wait.GetPendingHostCount())
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
