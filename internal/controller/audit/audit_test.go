@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 	"github.com/stretchr/testify/require"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/base/durable/pebblefs"
 )
 
 func openStore(t *testing.T, fileSystem vfs.FS) *Store {
@@ -90,4 +92,22 @@ func TestEntriesOutlastAFailureOfTheDisk(t *testing.T) {
 	require.ErrorContains(t, err, "no space left")
 	require.NoError(t, store.recoverDatabase(err))
 	require.Equal(t, []uint64{2, 1}, listVersions(t, 1, store))
+}
+
+func TestStoreOfAnotherFormatVersionIsRefusedAndKept(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	store, err := Open(fileSystem, "/audit")
+	require.NoError(t, err)
+	appendVersions(store, 7, 1, 2)
+	require.NoError(t, store.Close())
+	marker, version, err := atomicfs.LocateMarker(fileSystem, "/audit", "audit-format")
+	require.NoError(t, err)
+	require.Equal(t, "1", version)
+
+	require.NoError(t, marker.Move("2"))
+	_, err = Open(fileSystem, "/audit")
+	require.ErrorIs(t, err, pebblefs.ErrUnsupportedFormat)
+
+	require.NoError(t, errors.Join(marker.Move("1"), marker.Close()))
+	require.Equal(t, []uint64{2, 1}, listVersions(t, 7, openStore(t, fileSystem)))
 }

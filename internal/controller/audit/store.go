@@ -92,7 +92,7 @@ func (s *Store) reopenDatabase(cause error) (err error) {
 	if err := pebblefs.CreateDirectory(s.fileSystem, s.directory); err != nil {
 		return err
 	}
-	if err := pebblefs.CheckFormat(s.fileSystem, s.directory); err != nil {
+	if err := checkFormat(s.fileSystem, s.directory); err != nil {
 		return err
 	}
 	if pebble.IsCorruptionError(cause) {
@@ -115,7 +115,13 @@ func (s *Store) reopenDatabase(cause error) (err error) {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { failStop.RecordFailure(info.Details) },
 		},
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	if err := writeFormatMarker(failStop, s.directory); err != nil {
+		failStop.RecordFailure(err) // Run reopens the database.
+	}
+	return nil
 }
 
 func (s *Store) closeDatabase() error {

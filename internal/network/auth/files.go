@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"fathom.example/fathom/internal/base/durable"
 )
@@ -20,7 +21,9 @@ const (
 const (
 	certificateBlockType = "CERTIFICATE"
 	keyBlockType         = "PRIVATE KEY"
-	policyBlockType      = "FATHOM CERTIFICATE POLICY"
+	// The format version is part of the block type, because not every reader of CA files accepts PEM headers.
+	policyBlockPrefix = "FATHOM CERTIFICATE POLICY"
+	policyBlockType   = policyBlockPrefix + " V1"
 )
 
 func writeFile(directory, name string, content []byte) error {
@@ -48,6 +51,17 @@ func decodePEMBlocks(content []byte, blockType string) (blocks [][]byte) {
 		}
 	}
 	return blocks
+}
+
+// checkPolicyFormat refuses a policy block of another version, because ignoring it would undo its revocations.
+func checkPolicyFormat(content []byte) error {
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if strings.HasPrefix(block.Type, policyBlockPrefix) && block.Type != policyBlockType {
+			return fmt.Errorf("PEM block %q has an unsupported format version, expected %q: run the release that wrote it",
+				block.Type, policyBlockType)
+		}
+	}
+	return nil
 }
 
 // readPEMFile returns at least one block.

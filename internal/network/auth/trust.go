@@ -56,6 +56,9 @@ func parsePolicy(policy *certificatev1.Policy) (*parsedPolicy, error) {
 
 // ParseTrust parses the PEM certificates of a cluster's authorities, or the content of AuthorityCertificateFile.
 func ParseTrust(content []byte) (*Trust, error) {
+	if err := checkPolicyFormat(content); err != nil {
+		return nil, err
+	}
 	policy := &certificatev1.Policy{}
 	for _, encoded := range decodePEMBlocks(content, policyBlockType) {
 		if err := policy.UnmarshalVT(encoded); err != nil {

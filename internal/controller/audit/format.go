@@ -1,0 +1,43 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"fathom.example/fathom/internal/base/durable/pebblefs"
+)
+
+// formatVersion covers the keys and values. It is stored in the name of a marker file, so that it can be
+// checked before Pebble modifies the directory.
+const (
+	formatVersion    = "1"
+	formatMarkerName = "audit-format"
+)
+
+// checkFormat accepts a directory without a marker, which is new.
+func checkFormat(fileSystem vfs.FS, directory string) error {
+	version, err := atomicfs.ReadMarker(fileSystem, directory, formatMarkerName)
+	if err != nil {
+		return err
+	}
+	if version != "" && version != formatVersion {
+		return fmt.Errorf("%w %s, expected %s: run the release that wrote it",
+			pebblefs.ErrUnsupportedFormat, version, formatVersion)
+	}
+	return pebblefs.CheckFormat(fileSystem, directory)
+}
+
+// writeFormatMarker does nothing if the marker exists. It takes a FailStopFS, because Move panics if a sync fails.
+func writeFormatMarker(fileSystem *pebblefs.FailStopFS, directory string) error {
+	marker, version, err := atomicfs.LocateMarker(fileSystem, directory, formatMarkerName)
+	if err != nil {
+		return err
+	}
+	if version == "" {
+		err = marker.Move(formatVersion)
+	}
+	return errors.Join(err, marker.Close())
+}
