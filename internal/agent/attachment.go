@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"errors"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -131,10 +132,22 @@ func (a *attachment) pollDevice() (isDeleted bool) {
 	return isDeleted
 }
 
+// dropQueuedFrames counts the frames that the guest sent and that were not forwarded.
+func (a *attachment) dropQueuedFrames() {
+	batch := frameBatchPool.Get().(*frameBatch)
+	defer frameBatchPool.Put(batch)
+	frameCount, err := a.socket.DiscardFrames(batch.buffer)
+	if err != nil {
+		slog.Warn("cannot count the queued frames of a detached port", "port_id", a.device.PortID, "error", err)
+	}
+	a.countDrops(packet.DropPortInactive, frameCount)
+}
+
 // close stops forwarding and leaves the device as it is.
 func (a *attachment) close() {
-	a.pollDevice()
 	a.outbound.Close()
+	a.dropQueuedFrames()
+	a.pollDevice()
 	a.socket.Close()
 	if a.endpoint != nil {
 		a.endpoint.Detach()

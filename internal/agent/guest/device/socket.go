@@ -160,5 +160,21 @@ func (s *Socket) WriteFrames(frames []guest.Frame) (droppedCount int) {
 	return droppedCount
 }
 
+// DiscardFrames stops reception for good, empties the queue, and returns the number of frames that were in it.
+func (s *Socket) DiscardFrames(buffer *ReadBuffer) (frameCount int, err error) {
+	rejectAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	controlErr := s.connection.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &rejectAll)
+	})
+	if err := errors.Join(controlErr, err); err != nil {
+		return 0, fmt.Errorf("stop reception on device %q: %w", s.file.Name(), err)
+	}
+	for isDrained := false; !isDrained; {
+		_, isDrained = s.ReadFrames(buffer)
+		frameCount += len(buffer.Frames)
+	}
+	return frameCount, nil
+}
+
 // Close discards the queued frames.
 func (s *Socket) Close() error { return s.file.Close() }
