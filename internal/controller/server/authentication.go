@@ -69,16 +69,22 @@ func (a *authenticator) admitCall(request *http.Request) (caller, error) {
 	if err := authenticated.authorizeCall(procedure); err != nil {
 		return caller{}, err
 	}
-	limit := maxOperatorCalls
-	if !authenticated.isOperator() {
-		limit = maxTenantCalls
-	}
-	if !a.callCounts.Acquire(authenticated.GetTenantId(), 1, limit) {
-		return caller{}, newError(
-			connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit,
-		)
+	if err := authenticated.acquireCall(&a.callCounts); err != nil {
+		return caller{}, err
 	}
 	return authenticated, nil
+}
+
+// acquireCall adds one call of the caller's tenant to callCounts. Release must follow unless it fails.
+func (c caller) acquireCall(callCounts *admission.Counter) error {
+	limit := maxOperatorCalls
+	if !c.isOperator() {
+		limit = maxTenantCalls
+	}
+	if !callCounts.Acquire(c.GetTenantId(), 1, limit) {
+		return newError(connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit)
+	}
+	return nil
 }
 
 func hasService(procedure, service string) bool { return strings.HasPrefix(procedure, "/"+service+"/") }

@@ -20,6 +20,7 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/controller/token"
@@ -37,6 +38,8 @@ type forwarder struct {
 	shards     *Shards
 	tokenKey   token.Key
 	httpClient *http.Client
+	// streamedWriteCounts holds the streamed writes in progress, each of which is a call at the replica.
+	streamedWriteCounts admission.Counter
 }
 
 func newForwarder(config Config) *forwarder {
@@ -117,15 +120,21 @@ func (f *forwarder) forwardUnary(
 	return connect.NewResponse(response), proto.Unmarshal(encoded, response)
 }
 
-// startWrite forwards a streamed write without blocking.
+// startWrite forwards a streamed write without blocking. The replica admits it, and charges it to the tenant.
 func (f *forwarder) startWrite(
 	ctx context.Context, shardIndex int, request *fathomv1.WriteRequest, done func(*commandv1.Result),
 ) {
+	caller := getCaller(ctx)
+	if err := caller.acquireCall(&f.streamedWriteCounts); err != nil {
+		done(&commandv1.Result{Error: newNotSavedError(err)})
+		return
+	}
 	encodedRequest := mustMarshal(request)
 	go func() {
 		encoded, err := f.forward(
 			ctx, shardIndex, connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure}, encodedRequest,
 		)
+		f.streamedWriteCounts.Release(caller.GetTenantId(), 1)
 		response := new(fathomv1.WriteResponse)
 		if err == nil {
 			err = response.UnmarshalVT(encoded)
