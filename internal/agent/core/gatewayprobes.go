@@ -61,7 +61,7 @@ func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
 		s.selectActive(now)
 	}
 	isCheckDue := takeIfDue(&s.checkAt, now)
-	if isCheckDue {
+	if isCheckDue && s.checkInterval != 0 {
 		s.checkAt = now + s.checkInterval
 	}
 	if hasFailure || isCheckDue && ps.keyRing != nil {

@@ -72,6 +72,10 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 	}
 	s.scheduleChecks(now, time.Duration(message.CheckIntervalMs)*time.Millisecond)
 	s.selectActive(now)
+	// An idle host may not have probed its preferred gateways since they failed, and the others may be dead.
+	if len(s.active) > 0 && s.active[0] >= s.preferredCount {
+		s.checkAt = now
+	}
 }
 
 // scheduleChecks gives the checks a pseudorandom phase, because all hosts get a new interval at about the same time.

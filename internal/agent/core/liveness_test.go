@@ -387,3 +387,22 @@ func TestSuspicionsOfUnusedGatewaysCauseNoProbes(t *testing.T) {
 	}
 	require.Equal(t, 2, probeCount, "the failed gateway is probed once a second")
 }
+
+func TestIdleHostReturnsToASuspectedGatewayWhenOnlyThatIsPreferred(t *testing.T) {
+	u := newTestUnderlay(t)
+	u.runFlows(time.Millisecond, time.Second, 32)
+	u.runFlows(time.Second, time.Hour, 0)
+	pool := agenttest.BuildGatewayPool(gateways[:2]...)
+	pool.SuspectedIndexes = []uint32{0}
+	u.isLost = func(datagram transit) bool { return datagram.destination == gateways[0] }
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+	u.runFlows(time.Second, time.Hour, 0)
+
+	pool = agenttest.BuildGatewayPool(gateways[:2]...)
+	pool.PreferredCount = 1
+	u.isLost = func(datagram transit) bool { return datagram.destination == gateways[1] }
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+	u.runFlows(time.Second, time.Hour, 0)
+	u.runFlows(time.Millisecond, time.Second, 32)
+	require.Zero(t, len(u.lostData))
+}

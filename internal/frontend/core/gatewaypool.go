@@ -10,6 +10,9 @@ import (
 // leadingGatewayCount covers the two gateways that a host uses, and its first standby.
 const leadingGatewayCount = 3
 
+// maxPreferredRank lets hosts prefer lagging gateways while none is serving.
+const maxPreferredRank = 1
+
 // orderGateways returns the pool of one host, or nil if no gateway is known. The order within a rank is a rendezvous
 // hash, so hosts spread evenly, and a gateway that joins or leaves moves only its own share of them. leadingHash covers
 // the addresses, ranks and suspicions of the first leadingGatewayCount.
@@ -25,7 +28,7 @@ func (m *membership) orderGateways(hostID uint64) (pool *sessionv1.GatewayPool, 
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(mixHash(hostID, a.hash), mixHash(hostID, b.hash)))
 	})
 	for _, candidate := range ordered {
-		if candidate.rank == 0 {
+		if candidate.rank == ordered[0].rank && candidate.rank <= maxPreferredRank {
 			pool.PreferredCount++
 		}
 	}

@@ -148,3 +148,15 @@ func TestOverloadedFrontendShedsToPeersNearMean(t *testing.T) {
 	c.advanceTime(time.Second)
 	require.Len(t, c.takeUpdates(hasRedirect), 100)
 }
+
+func TestLaggingGatewayIsPreferredToAnUnresponsiveOne(t *testing.T) {
+	c := newTestCluster(t, 1)
+	gateways := newServingMembers("gateway", 2)
+	gateways[0].State = feedv1.MemberState_MEMBER_STATE_LAGGING
+	gateways[1].State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
+	c.setMembership(&feedv1.Membership{Gateways: gateways})
+	c.advanceTime(minVersionInterval)
+	updates := c.takeUpdates(hasGateways)
+	require.Len(t, updates, 1)
+	require.EqualValues(t, 1, updates[0].Gateways.PreferredCount)
+}
