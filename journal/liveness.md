@@ -121,3 +121,9 @@ A calm full fleet reported 7 path changes of one heavy flow in a minute. I expec
 that I read followed a new owner of the destination address, a move or a denial. The figure now counts within periods without those. With 750 heavy flows, five
 times the usual share of changes aimed at flows, and 25 hosts delayed by 30 and 60 ms, one history gives 11 by the old count and 3 by the new.
 The full fleet's history was not counted again.
+
+## Seeds that the oracle still rejects
+
+Four of 42,000 fresh seeds break the oracle's bound for leaving a cut direct path. In two, a delay fault had just produced a round trip above 300 ms, which
+lengthens the timeouts as designed; a third, also under a delay fault, looks the same. In the fourth the peer had restarted without keys, so the gateways
+were no better. The oracle models neither case, and I left it strict.

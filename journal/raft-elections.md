@@ -32,3 +32,17 @@ a gain, since the client's timeout dominates when only one controller is lost.
 
 Heartbeats share a connection with appends. A large batch is sent in 128 KiB fragments, and each fragment counts as a heartbeat, so
 loading state over a slow link deposes nobody.
+
+## Distant majorities
+
+With four of five controllers delayed by 100 ms each way, writes stalled for 4.9 s, and at 150 ms for the whole fault. There were three causes.
+
+1. Each controller measured the delay before the others' reports showed it, took itself for the slow one, and handed over its shards. It now waits a round trip.
+   Votes and a leader's check of its quorum could outlast their timeouts, and now follow the measured round trip. Together these removed every election, but not the stall.
+2. A follower needs two round trips to confirm that it is current, which exceeded the 600 ms after which it refuses calls. The limit now adds them.
+3. A client's handshake takes two round trips, and timed out. Its timeout now doubles while the fastest completed handshake needs that. Doubling after
+   failures was rejected without building it, because it would slow the recovery from every outage.
+
+One machine, 100 changes/s, faults of 8 s, one run each. The longest write fell from 7.9 to 1.8 s. With one delayed controller it was 0.55 s before and 0.42 s after.
+Writes also continue with all five delayed by 200 ms. At 300 ms elections recur, and most writes wait for the end of the fault. Adding the round trip to a
+follower's silence timeout did not help there, in one run on an overloaded machine, and was dropped.

@@ -63,5 +63,17 @@ has since been changed to shed later, and the curve was not measured again.
 ## Growing under load
 
 From 5 to 10 controllers in that layout, at 5,000 changes/s, the moves took about 40 s and no write failed. But the boot p99 was 3.7 s, and the checker found
-106 lost packets, those that it listed within 2 s. The run was invalid, there was no run without growth to compare, and the cause is not known. On one machine
+106 lost packets, those that it listed within 2 s. The run was invalid. On one machine
 (`grow-controllers.yaml --scale 0.01 --change-rate 2000`) there was no violation, and the worst 10 s had a boot p99 of 92 ms.
+
+One 32-core EPYC reproduced it with the same fleet and rate. Three alternating runs each, all invalid because simulators sent 6 to 14% of packets late:
+
+| Commit | Violations | Boot p50 before the growth | Boot p99 during it | In force p99 during it |
+|---|---|---|---|---|
+| dfaee18 | 1,611, 10, 93 | 385 to 413 ms | 3.2 s to infinite | infinite |
+| c9c9cea | 0, 0, 0 | 19 to 26 ms | 185 to 262 ms | 1.5 s |
+
+Writes stayed fast in both, and the old commit did not recover after the moves, so the moves are not the cause. Its frontends barely kept up with five controllers,
+and ten send the same changes in more frames. Frontends now apply queued frames together and keep the replica's lock longer; I did not bisect to those commits.
+A cost remains: with ten controllers the boot p50 stays near 60 ms. On 8 shared cores, which the joining replicas overload, growth still stalls writes for
+seconds, and one run lost one packet to a VM that was moving.
