@@ -15,11 +15,11 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/model/input"
 )
 
 const (
 	defaultWaitTimeout = "30s"
-	maxWaitTimeout     = 10 * time.Minute
 )
 
 // fathomProvider holds the connection that all resources share.
@@ -53,10 +53,10 @@ func (p *fathomProvider) Configure(
 	}
 	response.Diagnostics.Append(request.Config.Get(ctx, &settings)...)
 	timeout, err := time.ParseDuration(cmp.Or(settings.WaitTimeout.ValueString(), defaultWaitTimeout))
-	if err != nil || timeout <= 0 || timeout > maxWaitTimeout {
+	if err != nil || timeout <= 0 || timeout > input.MaxWaitTimeout {
 		response.Diagnostics.AddAttributeError(path.Root("wait_timeout"), "Invalid duration",
 			fmt.Sprintf("wait_timeout %s: expected a duration such as 30s, at most %s", settings.WaitTimeout,
-				maxWaitTimeout))
+				input.MaxWaitTimeout))
 	}
 	p.waitTimeout = timeout
 	config, err := client.LoadConfig(settings.Config.ValueString())

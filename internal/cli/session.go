@@ -18,10 +18,8 @@ import (
 	"fathom.example/fathom/client"
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/cli/output"
+	"fathom.example/fathom/internal/model/input"
 )
-
-// maxWaitTimeout is the API's limit on WaitForVersionRequest.timeout_ms.
-const maxWaitTimeout = 10 * time.Minute
 
 // session is one run of a client command.
 type session struct {
@@ -121,8 +119,8 @@ func (s *session) checkFlags() (err error) {
 			err = newUsageError(`--%s "": the value is empty`, flag.Name)
 		}
 	})
-	if s.timeout < 0 || s.timeout > maxWaitTimeout || s.timeout == 0 && !s.timeoutIsWait {
-		return newUsageError("--timeout %q: must be positive and at most %s", s.timeout, maxWaitTimeout)
+	if s.timeout < 0 || s.timeout > input.MaxWaitTimeout || s.timeout == 0 && !s.timeoutIsWait {
+		return newUsageError("--timeout %q: must be positive and at most %s", s.timeout, input.MaxWaitTimeout)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"fathom.example/fathom/internal/base/fibonaccihash"
 	"fathom.example/fathom/internal/network/packet"
 )
 
@@ -52,7 +53,7 @@ func (m *moderator) recordSenders(now time.Time, datagrams []packet.Datagram) {
 		source := datagrams[index].Source
 		address := source.Addr().As16()
 		value := binary.BigEndian.Uint64(address[8:])<<16 | uint64(source.Port())
-		m.senderBits |= 1 << (value * 0x9e3779b97f4a7c15 >> 58)
+		m.senderBits |= 1 << fibonaccihash.GetBucket(value, 6)
 	}
 }
 

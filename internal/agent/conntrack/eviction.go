@@ -1,6 +1,10 @@
 package conntrack
 
-import "time"
+import (
+	"time"
+
+	"fathom.example/fathom/internal/base/fibonaccihash"
+)
 
 const (
 	// evictionSampleSize is the number of entries from which a full table selects one to evict.
@@ -47,7 +51,7 @@ type evictor struct {
 }
 
 func (v *evictor) getLoad(connection key, s state) *int32 {
-	return &v.loads[s.peerPortID*0x9e3779b97f4a7c15>>(64-peerBucketBits)][s.getEvictionClass(connection)]
+	return &v.loads[fibonaccihash.GetBucket(s.peerPortID, peerBucketBits)][s.getEvictionClass(connection)]
 }
 
 // addLoad does nothing if v is nil.

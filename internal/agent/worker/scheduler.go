@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fathom.example/fathom/internal/base/fibonaccihash"
 )
 
 // maxUsageLead is how far a tenant's CPU time may be behind that of the others. It bounds what idle time earns.
@@ -112,7 +114,7 @@ func (s *Scheduler) startPolling() bool {
 func (s *Scheduler) stopPolling() { s.pollingCount.Add(-1) }
 
 func (s *Scheduler) getBulkDeadline(tenantID uint64) *atomic.Int64 {
-	return &s.bulkDeadlines[tenantID*0x9e3779b97f4a7c15>>(64-bulkBucketBits)]
+	return &s.bulkDeadlines[fibonaccihash.GetBucket(tenantID, bulkBucketBits)]
 }
 
 func (s *Scheduler) recordBulkTransfer(tenantID uint64) {

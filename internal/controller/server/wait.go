@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	maxWaitTimeout = 10 * time.Minute
 	// reconnectTimeout is how long a host may be without a session before it counts as unreachable.
 	reconnectTimeout = 2 * time.Second
 	// maxRoundTimeout bounds one query to the frontends, between which hosts may change frontends.
@@ -62,9 +61,9 @@ func (v *versionWaiter) WaitForVersion(
 	ctx context.Context, request *fathomv1.WaitForVersionRequest,
 ) (*fathomv1.WaitForVersionResponse, error) {
 	timeout := time.Duration(request.GetTimeoutMs()) * time.Millisecond
-	if timeout > maxWaitTimeout {
+	if timeout > input.MaxWaitTimeout {
 		return nil, newError(connect.CodeInvalidArgument, "timeout_ms %d: the limit is %d", request.GetTimeoutMs(),
-			maxWaitTimeout.Milliseconds())
+			input.MaxWaitTimeout.Milliseconds())
 	}
 	if count := len(request.GetPorts()); count > input.MaxOperationsPerWrite {
 		return nil, newError(connect.CodeInvalidArgument, "ports: has %d elements, the limit is %d", count,

@@ -1,5 +1,7 @@
 package core
 
+import "fathom.example/fathom/internal/base/fibonaccihash"
+
 const (
 	// packetAllowance is the number of light packets that take about one turn of the backlog.
 	packetAllowance     = 32
@@ -16,7 +18,7 @@ type allowances struct {
 
 // take uses one packet of the tenant's allowance, or returns false if none is left.
 func (a *allowances) take(tenantID uint64) bool {
-	bucket := &a.buckets[(tenantID>>8^tenantID<<40)*0x9e3779b97f4a7c15>>(64-allowanceBucketBits)]
+	bucket := &a.buckets[fibonaccihash.GetBucket(tenantID>>8^tenantID<<40, allowanceBucketBits)]
 	if bucket.round != a.round {
 		bucket.round = a.round
 		bucket.packetCount = 0

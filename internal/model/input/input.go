@@ -2,7 +2,11 @@
 // firewall rules. It has no state, so clients share it with the controller.
 package input
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 // Limits of one request. They affect the result of a write, so a change needs a new feature version.
 const (
@@ -16,6 +20,9 @@ const (
 	MaxPageSize     = 5000
 	DefaultPageSize = 500
 )
+
+// MaxWaitTimeout is the limit of WaitForVersionRequest.timeout_ms.
+const MaxWaitTimeout = 10 * time.Minute
 
 // ShardOfName returns the index, from 1 to tenantShardCount, of the shard that
 // holds the tenant with this normalized name.

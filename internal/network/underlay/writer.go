@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"fathom.example/fathom/internal/base/fibonaccihash"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -146,7 +147,7 @@ func (group *writeGroup) canAppend(length int) bool {
 func hashDestination(destination netip.AddrPort) uint16 {
 	address := destination.Addr().As16()
 	value := binary.BigEndian.Uint64(address[8:])<<16 | uint64(destination.Port())
-	return uint16(value * 0x9e3779b97f4a7c15 >> (64 - groupTableBits))
+	return uint16(fibonaccihash.GetBucket(value, groupTableBits))
 }
 
 // Flush hands every queued datagram to the kernel.
