@@ -33,19 +33,15 @@ type Datapath struct {
 
 // NewDatapath binds workerCount sockets to address. Port 0 selects a free port.
 func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*Datapath, error) {
-	// With SO_REUSEPORT alone, a second gateway on this address would silently get half of the packets.
-	exclusive, err := underlay.Listen(address, underlay.Options{})
+	address, err := underlay.FindUnusedAddress(address)
 	if err != nil {
 		return nil, err
 	}
-	if err := exclusive.Close(); err != nil {
-		return nil, err
-	}
 	config.ReadClock = time.Now
-	config.Port = exclusive.Address().Port()
+	config.Port = address.Port()
 	datapath := &Datapath{Gateway: core.NewGateway(config)}
 	for range workerCount {
-		created, err := newWorker(exclusive.Address(), datapath.Gateway, &config)
+		created, err := newWorker(address, datapath.Gateway, &config)
 		if err != nil {
 			return nil, errors.Join(err, datapath.Close())
 		}

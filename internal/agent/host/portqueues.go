@@ -84,15 +84,14 @@ type portQueues struct {
 
 // listenOnUnderlay returns the main socket of a host.
 func listenOnUnderlay(config *Config) (*underlay.Socket, error) {
-	// This bind fails if the address is in use, whereas one with ReusePort would join another agent's sockets.
-	exclusive, err := underlay.Listen(config.UnderlayAddress, underlay.Options{})
-	if err != nil || config.Scheduler == nil {
-		return exclusive, err
+	if config.Scheduler == nil {
+		return underlay.Listen(config.UnderlayAddress, underlay.Options{})
 	}
-	if err := exclusive.Close(); err != nil {
+	address, err := underlay.FindUnusedAddress(config.UnderlayAddress)
+	if err != nil {
 		return nil, err
 	}
-	return underlay.Listen(exclusive.Address(), underlay.Options{ReusePort: true})
+	return underlay.Listen(address, underlay.Options{ReusePort: true})
 }
 
 func (s *portQueues) listQueues() []*portQueue {

@@ -21,10 +21,10 @@ const (
 	frontendCount = 2
 	shardCount    = 3
 
-	// Changes, flows and faults start until activeDuration. settleDuration then outlasts every
+	// Changes, flows and faults start until activeDuration. recoveryDuration then outlasts every
 	// fault and hold, and leaves time for the last reports.
-	activeDuration = 8 * time.Second
-	settleDuration = maxFaultDuration + 4*time.Second
+	activeDuration   = 8 * time.Second
+	recoveryDuration = maxFaultDuration + 4*time.Second
 )
 
 // Statistics count what a history exercised, by name.
@@ -84,7 +84,7 @@ func Run(seed uint64, trace io.Writer) (statistics Statistics, violation error) 
 	s.workload = newWorkload(s)
 	s.scheduleFaults()
 
-	for s.violation == nil && s.events[0].dueAt < activeDuration+settleDuration {
+	for s.violation == nil && s.events[0].dueAt < activeDuration+recoveryDuration {
 		next := heap.Pop(&s.events).(*event)
 		s.now = max(s.now+1, next.dueAt)
 		next.action()

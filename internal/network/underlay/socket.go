@@ -68,6 +68,16 @@ func Listen(address netip.AddrPort, options Options) (*Socket, error) {
 	return socket, nil
 }
 
+// FindUnusedAddress returns address, with a free port if its port is 0. It fails if the address is in use, whereas
+// Listen with ReusePort would join the sockets of another process and take a part of its datagrams.
+func FindUnusedAddress(address netip.AddrPort) (netip.AddrPort, error) {
+	socket, err := Listen(address, Options{})
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return socket.Address(), socket.Close()
+}
+
 func (socket *Socket) setOptions(options Options) error {
 	if options.BufferBytes == 0 {
 		options.BufferBytes = DefaultBufferBytes
