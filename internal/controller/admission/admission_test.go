@@ -232,3 +232,17 @@ func TestStallDuringAnOverloadLeavesNoBacklogOfHeavyTenants(t *testing.T) {
 	require.Zero(t, server.runPhase(200*time.Millisecond, 2*capacity, 0).smallRefusalCount)
 	require.Less(t, len(server.queue), 50*capacity)
 }
+
+func TestStalledReplicasDoNotStopAllWrites(t *testing.T) {
+	const guaranteedWritesPerSecond = 2500
+	server := newSimulatedServer()
+	server.controller.SetReplicaLag(time.Hour)
+	server.runPhase(30*time.Second, 10, 40)
+	result := server.runPhase(10*time.Second, 10, 40)
+	require.Zero(t, result.smallRefusalCount)
+	require.InEpsilon(t, guaranteedWritesPerSecond, result.savedCount/10, 0.1)
+
+	server.controller.SetReplicaLag(0)
+	server.runPhase(20*time.Second, 10, 40)
+	require.Zero(t, server.runPhase(time.Second, 10, 40).heavyRefusalCount)
+}

@@ -215,3 +215,35 @@ func injectRandomFault(c *testCluster, random *rand.Rand) {
 		}
 	}
 }
+
+func TestBlockedSubscriberDelaysNoOther(t *testing.T) {
+	runWithCluster(t, 1, func(c *testCluster) {
+		c.advanceTime(time.Second)
+		// The first stream stays subscribed to every shard, and nobody reads it any more.
+		source := c.sources[0]
+		c.subscriber.RemoveUpstream(source.upstream)
+		source.connect(source.upstream.Address)
+		c.advanceTime(time.Second)
+		for range 100 {
+			for range 50 {
+				c.commitRecord(1)
+			}
+			c.advanceTime(2 * stepDuration)
+			c.requireCurrent()
+		}
+	})
+}
+
+func TestSnapshotIsNotInstalledIfItsEncodingFails(t *testing.T) {
+	runWithCluster(t, 1, func(c *testCluster) {
+		for range 200 {
+			c.commitRecord(1)
+		}
+		c.sources[0].failsEncoding = true
+		c.advanceTime(time.Second)
+		require.Zero(c.t, c.snapshotCount[1])
+		c.sources[0].failsEncoding = false
+		c.advanceTime(6 * time.Second)
+		c.requireCurrent()
+	})
+}

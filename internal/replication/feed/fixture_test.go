@@ -52,6 +52,7 @@ type testSource struct {
 	// The remaining fields are faults. A shard without a quorum publishes nothing.
 	isAbsent, lacksQuorum [testShardCount]bool
 	isCut, failsBarriers  bool
+	failsEncoding         bool
 	delay                 time.Duration
 	inFlight              []delivery
 }
@@ -125,9 +126,14 @@ func (s *testSource) captureShard(shard int) (ShardSnapshot, error) {
 	for _, record := range records {
 		snapshot.RegistryIndex = record.RegistryIndex
 	}
+	failsEncoding := s.failsEncoding
 	snapshot.Encode = NewChunkEncoder(func(yield func([]byte, error) bool) {
 		for chunk := range slices.Chunk(records, 50) {
 			yield((&feedv1.Batch{Records: chunk}).MarshalVT())
+			if failsEncoding {
+				yield(nil, errors.New("the encoding failed after the first chunk"))
+				return
+			}
 		}
 	})
 	return snapshot, nil
