@@ -1,7 +1,6 @@
 package core
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +23,8 @@ const (
 	drainBatchSize = 250
 	// redirectRetryDelay is the time after which a host that has not left may be redirected again.
 	redirectRetryDelay = time.Second
+	// maxWeightsPerScan bounds the hashes that one scan for hosts to redirect computes under the write lock.
+	maxWeightsPerScan = 1 << 16
 
 	// A second is slow if the controllers see this frontend lag, if it is starved, or if slowPercent of its timed
 	// messages, and at least minSlowMessageCount, were late or timed out.
@@ -48,6 +49,8 @@ type balancer struct {
 	frontend   *Frontend
 	isDraining bool
 	nextAt     time.Duration
+	// scanIndex is where the next scan starts in the interleaved sessions of all loops.
+	scanIndex int
 
 	// slowCount and timedCount are the totals at the last check.
 	slowCount       uint64
@@ -158,31 +161,52 @@ func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer
 	b.redirectSessionsIfPreferred(now, limit, targets, nil)
 }
 
-// redirectSessionsIfPreferred takes hosts from all loops in turn, if they prefer a
-// target to the frontends with otherKeys. It returns what remains of limit.
+// redirectSessionsIfPreferred takes hosts from all loops in turn, if they prefer a target to the frontends with
+// otherKeys. It continues the previous scan, stops at maxWeightsPerScan, and returns what remains of limit.
 func (b *balancer) redirectSessionsIfPreferred(now time.Duration, limit int, targets []peer, otherKeys []uint64) int {
-	for index := 0; limit > 0 && index < b.frontend.GetSessionCount(); index++ {
-		for _, loop := range b.frontend.loops {
-			if limit == 0 || index >= len(loop.sessions.open) {
-				continue
-			}
-			session := loop.sessions.open[index]
-			if session.redirectAddress != "" && now-session.times.redirectedAt < redirectRetryDelay {
-				continue
-			}
-			target := slices.MaxFunc(targets, func(first, second peer) int {
-				return cmp.Compare(
-					sessioncall.ComputeWeight(session.hostID, first.key), sessioncall.ComputeWeight(session.hostID, second.key))
-			})
-			if !sessioncall.IsPreferred(session.hostID, target.key, otherKeys) {
-				continue
-			}
-			limit--
-			loop.counters.RedirectCount++
-			session.redirectAddress = target.GetAddress()
-			session.times.redirectedAt = now
-			loop.markParts(session, partRedirect)
+	loops := b.frontend.loops
+	var indexCount int
+	for _, loop := range loops {
+		indexCount = max(indexCount, len(loops)*len(loop.sessions.open))
+	}
+	sessionBudget := max(1, maxWeightsPerScan/(len(targets)+len(otherKeys)))
+	for range indexCount {
+		if limit == 0 || sessionBudget == 0 {
+			break
 		}
+		b.scanIndex %= indexCount
+		loop := loops[b.scanIndex%len(loops)]
+		sessionIndex := b.scanIndex / len(loops)
+		b.scanIndex++
+		if sessionIndex >= len(loop.sessions.open) {
+			continue
+		}
+		session := loop.sessions.open[sessionIndex]
+		if session.redirectAddress != "" && now-session.times.redirectedAt < redirectRetryDelay {
+			continue
+		}
+		sessionBudget--
+		target := findPreferredTarget(session.hostID, targets)
+		if !sessioncall.IsPreferred(session.hostID, target.key, otherKeys) {
+			continue
+		}
+		limit--
+		loop.counters.RedirectCount++
+		session.redirectAddress = target.GetAddress()
+		session.times.redirectedAt = now
+		loop.markParts(session, partRedirect)
 	}
 	return limit
+}
+
+// findPreferredTarget computes one weight for each of targets, which must not be empty.
+func findPreferredTarget(hostID uint64, targets []peer) (preferred peer) {
+	var maxWeight uint64
+	for _, target := range targets {
+		if weight := sessioncall.ComputeWeight(hostID, target.key); weight >= maxWeight {
+			preferred = target
+			maxWeight = weight
+		}
+	}
+	return preferred
 }
