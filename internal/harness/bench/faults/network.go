@@ -65,6 +65,8 @@ func getImpairment(fault plan.Fault) impairment {
 // back those that survive. Other packets, those of the harness included, stay on the loopback device.
 type Network struct {
 	device *os.File
+	// rulesMutex serializes changes of the routing rules. It is acquired before mutex.
+	rulesMutex sync.Mutex
 
 	mutex       sync.Mutex
 	impairments map[netip.Addr]impairment
@@ -134,35 +136,67 @@ func convertPrefix(prefix netip.Prefix) *net.IPNet {
 	return &net.IPNet{IP: prefix.Masked().Addr().AsSlice(), Mask: net.CIDRMask(prefix.Bits(), prefix.Addr().BitLen())}
 }
 
-// buildRules returns the rules for locally generated packets from and to address, within its cluster.
-func buildRules(address netip.Addr) (outbound, inbound *netlink.Rule) {
-	process := convertPrefix(netip.PrefixFrom(address, address.BitLen()))
-	cluster := convertPrefix(netip.PrefixFrom(address, clusterPrefixBits))
-	outbound = newRule(faultRulePriority, routingTable)
-	inbound = newRule(faultRulePriority, routingTable)
-	outbound.IifName = "lo"
-	outbound.Src = process
-	outbound.Dst = cluster
-	inbound.IifName = "lo"
-	inbound.Src = cluster
-	inbound.Dst = process
-	return outbound, inbound
+// ruleSelector selects the locally generated packets that one rule routes to the device.
+type ruleSelector struct{ source, destination netip.Prefix }
+
+func (s ruleSelector) buildRule() *netlink.Rule {
+	rule := newRule(faultRulePriority, routingTable)
+	rule.IifName = "lo"
+	rule.Src = convertPrefix(s.source)
+	rule.Dst = convertPrefix(s.destination)
+	return rule
+}
+
+// listSelectors covers the packets between each impaired address and its peers, or else its whole cluster. One
+// goroutine serves the device, so other packets would be delayed or dropped there. The caller holds the mutex.
+func (n *Network) listSelectors() map[ruleSelector]bool {
+	selectors := map[ruleSelector]bool{}
+	for address, settings := range n.impairments {
+		process := netip.PrefixFrom(address, address.BitLen())
+		addSelectors := func(remote netip.Prefix) {
+			selectors[ruleSelector{source: process, destination: remote}] = true
+			selectors[ruleSelector{source: remote, destination: process}] = true
+		}
+		if settings.peers == nil {
+			addSelectors(netip.PrefixFrom(address, clusterPrefixBits))
+		}
+		for peer, isImpaired := range settings.peers {
+			if isImpaired {
+				addSelectors(netip.PrefixFrom(peer, peer.BitLen()))
+			}
+		}
+	}
+	return selectors
+}
+
+// updateImpairments calls update with the mutex held, and then adds and deletes rules to match the impairments.
+func (n *Network) updateImpairments(update func()) (err error) {
+	n.rulesMutex.Lock()
+	defer n.rulesMutex.Unlock()
+	n.mutex.Lock()
+	previous := n.listSelectors()
+	update()
+	current := n.listSelectors()
+	n.mutex.Unlock()
+	for selector := range current {
+		if !previous[selector] {
+			err = errors.Join(err, netlink.RuleAdd(selector.buildRule()))
+		}
+	}
+	for selector := range previous {
+		if !current[selector] {
+			err = errors.Join(err, netlink.RuleDel(selector.buildRule()))
+		}
+	}
+	return err
 }
 
 func (n *Network) impair(address netip.Addr, settings impairment) error {
-	n.mutex.Lock()
-	n.impairments[address] = settings
-	n.mutex.Unlock()
-	outbound, inbound := buildRules(address)
-	return errors.Join(netlink.RuleAdd(outbound), netlink.RuleAdd(inbound))
+	return n.updateImpairments(func() { n.impairments[address] = settings })
 }
 
 func (n *Network) restore(address netip.Addr) error {
-	n.mutex.Lock()
-	delete(n.impairments, address)
-	n.mutex.Unlock()
-	outbound, inbound := buildRules(address)
-	return errors.Join(netlink.RuleDel(outbound), netlink.RuleDel(inbound))
+	return n.updateImpairments(func() { delete(n.impairments, address) })
 }
 
 // forwardPackets runs until the device is closed.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/vishvananda/netlink"
 
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/workload"
@@ -87,4 +88,36 @@ func TestNetwork(t *testing.T) {
 	require.Zero(t, countArrivals(victim, peer, 0))
 	require.Equal(t, 1, countArrivals(peer, victim, 1))
 	require.Equal(t, 1, countArrivals(victim, bystander, 1))
+}
+
+func TestFaultWithPeersRoutesOnlyTheirPacketsToTheDevice(t *testing.T) {
+	network, err := NewNetwork()
+	if errors.Is(err, ErrNeedsNamespace) {
+		repeatInNamespace(t, "/dev/net/tun")
+		return
+	}
+	require.NoError(t, err)
+	defer network.Close()
+	getDeviceName := func(source, destination netip.Addr) string {
+		routes, err := netlink.RouteGetWithOptions(destination.AsSlice(), &netlink.RouteGetOptions{SrcAddr: source.AsSlice()})
+		require.NoError(t, err)
+		device, err := netlink.LinkByIndex(routes[0].LinkIndex)
+		require.NoError(t, err)
+		return device.Attrs().Name
+	}
+	victim := netip.MustParseAddr("127.9.9.1")
+	peer := netip.MustParseAddr("127.9.9.2")
+	bystander := netip.MustParseAddr("127.9.9.3")
+	require.NoError(t, network.impair(victim, impairment{dropsOutbound: true, peers: map[netip.Addr]bool{peer: true}}))
+	require.Equal(t, "lo", getDeviceName(victim, bystander))
+	require.Equal(t, "lo", getDeviceName(bystander, victim))
+
+	// Two impairments can need the same rules, which then remain until both have ended.
+	require.NoError(t, network.impair(peer, impairment{dropsOutbound: true, peers: map[netip.Addr]bool{victim: true}}))
+	for _, address := range []netip.Addr{victim, peer} {
+		require.Equal(t, deviceName, getDeviceName(victim, peer))
+		require.Equal(t, deviceName, getDeviceName(peer, victim))
+		require.NoError(t, network.restore(address))
+	}
+	require.Equal(t, "lo", getDeviceName(victim, peer))
 }
