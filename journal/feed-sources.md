@@ -50,3 +50,8 @@ Worst 10 s p99 of boot, revocation and version, in ms, over all faults of one ru
 - In the run with controller faults, `in_force` took up to 4 s. A controller that reached no frontend waited 2 s before it said so, which fits the
   times of 2 and 4 s. It now answers `unavailable` after one round.
 - One log of 128 MiB for all shards let a cluster with one shard keep eight times as much as before. The limit is now 16 MiB per shard, pooled, up to 128.
+- A member judged a link by its frames alone. When only its outbound packets were dropped, frames kept arriving until the controller's congestion window was
+  full, and a tunnel replaced the link only after up to 1.1 s. Heartbeats now say when requests are overdue.
+- The harness routed all packets of an impaired process through its TUN device, also those that the fault did not select. In one run of
+  `partitions.yaml --scale 0.02 --seed 394310575` that device dropped 4,523 packets, and the outbound partition had a boot p99 of 5.9 s. With only the selected
+  packets routed there, and the previous change, the same fault gave 127, 87 and 254 ms. Both runs were invalid for late packets, 2.8% and 1.02%.

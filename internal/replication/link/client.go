@@ -113,7 +113,7 @@ func (c *Client) sendHeartbeats(ctx context.Context) {
 		c.mutex.Lock()
 		for _, current := range c.uplinks {
 			// A member that receives nothing would otherwise look healthy until its TCP window is full.
-			if current.isWorking(maxSilence) {
+			if !current.frameTimer.hasExceeded(maxSilence) {
 				current.requests.wake()
 			}
 		}

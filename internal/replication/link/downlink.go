@@ -21,6 +21,8 @@ type downlink struct {
 	// handleRequest and completeFrame let a Hub add its part of the protocol. They are nil on a member.
 	handleRequest func(*feedv1.Request)
 	completeFrame func(*feedv1.Frame)
+	// readTimer measures the wait for the next request.
+	readTimer readTimer
 	// buffer belongs to the writing goroutine.
 	buffer []byte
 }
@@ -45,9 +47,11 @@ func (d *downlink) serve(ctx context.Context, source *feed.Source) error {
 func (d *downlink) readRequests(ctx context.Context, stream *feed.Stream) error {
 	for {
 		var request feedv1.Request
+		d.readTimer.start()
 		if err := d.conn.ReadMessageWithTimeout(&request, linkTimeout); err != nil {
 			return err
 		}
+		d.readTimer.stop()
 		stream.HandleRequest(ctx, &request)
 		if d.handleRequest != nil {
 			d.handleRequest(&request)

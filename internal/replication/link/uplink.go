@@ -23,9 +23,11 @@ type uplink struct {
 	// relayAddress is the feed address of the member that tunnels the link, or "" for a direct link.
 	relayAddress string
 	requests     *outbox[feedv1.Request]
-	// readStartedAt is nil while a frame is being applied, so that a slow sink does not count as silence.
-	readStartedAt atomic.Pointer[time.Time]
-	isClosed      atomic.Bool
+	// frameTimer is stopped while a frame is being applied, so that a slow sink does not count as silence.
+	frameTimer readTimer
+	// requestTimer runs while the controller's heartbeats say that it receives no requests.
+	requestTimer readTimer
+	isClosed     atomic.Bool
 
 	mutex            sync.Mutex
 	sentAcknowledged *model.Positions
@@ -40,13 +42,13 @@ func (c *Client) newUplink(conn *wire.Conn, address, relayAddress string) *uplin
 	return u
 }
 
-// isWorking reports whether u exists, is open and has not been silent for maxSilence.
+// isWorking reports whether u exists, is open and has not been silent for maxSilence in either direction. Frames
+// alone prove nothing about requests: they arrive without TCP acknowledgements until the congestion window is full.
 func (u *uplink) isWorking(maxSilence time.Duration) bool {
 	if u == nil || u.isClosed.Load() {
 		return false
 	}
-	startedAt := u.readStartedAt.Load()
-	return startedAt == nil || time.Since(*startedAt) < maxSilence
+	return !u.frameTimer.hasExceeded(maxSilence) && !u.requestTimer.hasExceeded(maxSilence)
 }
 
 // run serves the link until it fails or ctx ends.
@@ -110,11 +112,20 @@ func (u *uplink) readFrames(ctx context.Context) error {
 	defer close(queue)
 	for {
 		frame := &feedv1.Frame{}
-		u.readStartedAt.Store(new(time.Now()))
+		u.frameTimer.start()
 		if err := u.conn.ReadMessageWithTimeout(frame, linkTimeout); err != nil {
 			return err
 		}
-		u.readStartedAt.Store(nil)
+		u.frameTimer.stop()
+		switch {
+		case len(queue) == maxQueuedFrameCount:
+			// The heartbeat that would stop the timer cannot be read until the sink has made progress.
+			u.requestTimer.stop()
+		case frame.IsRequestOverdue:
+			u.requestTimer.start()
+		case frame.Heartbeat != nil:
+			u.requestTimer.stop()
+		}
 		queue <- frame
 	}
 }

@@ -450,10 +450,12 @@ type Frame struct {
 	// While true, a gateway acknowledges every change without delay.
 	NeedsPromptAcknowledgements *bool `protobuf:"varint,10,opt,name=needs_prompt_acknowledgements,json=needsPromptAcknowledgements,proto3,oneof" json:"needs_prompt_acknowledgements,omitempty"`
 	// A gateway acknowledges without delay until it has reached these positions.
-	Awaited       *Positions `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
-	Queries       []*Query   `protobuf:"bytes,12,rep,name=queries,proto3" json:"queries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Awaited *Positions `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
+	Queries []*Query   `protobuf:"bytes,12,rep,name=queries,proto3" json:"queries,omitempty"`
+	// Accompanies heartbeat: true if the controller has waited for the link's next Request for over 100 ms.
+	IsRequestOverdue bool `protobuf:"varint,13,opt,name=is_request_overdue,json=isRequestOverdue,proto3" json:"is_request_overdue,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Frame) Reset() {
@@ -568,6 +570,13 @@ func (x *Frame) GetQueries() []*Query {
 		return x.Queries
 	}
 	return nil
+}
+
+func (x *Frame) GetIsRequestOverdue() bool {
+	if x != nil {
+		return x.IsRequestOverdue
+	}
+	return false
 }
 
 // Rejection ends a subscription.
@@ -1059,7 +1068,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xc4\x05\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xf2\x05\n" +
 	"\x05Frame\x129\n" +
 	"\n" +
 	"rejections\x18\x01 \x03(\v2\x19.fathom.feed.v1.RejectionR\n" +
@@ -1077,7 +1086,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x1dneeds_prompt_acknowledgements\x18\n" +
 	" \x01(\bH\x00R\x1bneedsPromptAcknowledgements\x88\x01\x01\x123\n" +
 	"\aawaited\x18\v \x01(\v2\x19.fathom.feed.v1.PositionsR\aawaited\x12/\n" +
-	"\aqueries\x18\f \x03(\v2\x15.fathom.feed.v1.QueryR\aqueriesB \n" +
+	"\aqueries\x18\f \x03(\v2\x15.fathom.feed.v1.QueryR\aqueries\x12,\n" +
+	"\x12is_request_overdue\x18\r \x01(\bR\x10isRequestOverdueB \n" +
 	"\x1e_needs_prompt_acknowledgements\"b\n" +
 	"\tRejection\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +

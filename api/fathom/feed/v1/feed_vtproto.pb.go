@@ -146,6 +146,7 @@ func (m *Frame) CloneVT() *Frame {
 	r.Membership = m.Membership.CloneVT()
 	r.ResponsiveMemberCount = m.ResponsiveMemberCount
 	r.Awaited = m.Awaited.CloneVT()
+	r.IsRequestOverdue = m.IsRequestOverdue
 	if rhs := m.Rejections; rhs != nil {
 		tmpContainer := make([]*Rejection, len(rhs))
 		for k, v := range rhs {
@@ -631,6 +632,9 @@ func (this *Frame) EqualVT(that *Frame) bool {
 				return false
 			}
 		}
+	}
+	if this.IsRequestOverdue != that.IsRequestOverdue {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1190,6 +1194,16 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRequestOverdue {
+		i--
+		if m.IsRequestOverdue {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.Queries) > 0 {
 		for iNdEx := len(m.Queries) - 1; iNdEx >= 0; iNdEx-- {
@@ -1876,6 +1890,9 @@ func (m *Frame) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsRequestOverdue {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3222,6 +3239,26 @@ func (m *Frame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRequestOverdue", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRequestOverdue = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
