@@ -55,3 +55,5 @@ Worst 10 s p99 of boot, revocation and version, in ms, over all faults of one ru
 - The harness routed all packets of an impaired process through its TUN device, also those that the fault did not select. In one run of
   `partitions.yaml --scale 0.02 --seed 394310575` that device dropped 4,523 packets, and the outbound partition had a boot p99 of 5.9 s. With only the selected
   packets routed there, and the previous change, the same fault gave 127, 87 and 254 ms. Both runs were invalid for late packets, 2.8% and 1.02%.
+  The previous change alone gave 160, 54 and 191 ms, but the device then dropped 45,184 packets and the run had 3,703 violations, which began while the
+  gateways were cut from the frontends. A shorter run with neither change and no drops gave 292, 310 and 642 ms.
