@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"time"
 
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
@@ -13,6 +14,11 @@ import (
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/guest"
+)
+
+const (
+	localRouteTimeout      = 10 * time.Second
+	localRoutePollInterval = 200 * time.Microsecond
 )
 
 // assignment is an address of a guest's interface, with the next hop of its default route.
@@ -114,6 +120,26 @@ func addAssignment(link netlink.Link, added assignment) error {
 	case err != nil:
 		return err
 	}
+	if err := addDefaultRoute(link, added); err != nil {
+		return err
+	}
+	return waitForLocalRoute(added.prefix.Addr())
+}
+
+// waitForLocalRoute returns when the namespace accepts packets for address. The kernel adds the route of an IPv6
+// address in the background, even without duplicate address detection.
+func waitForLocalRoute(address netip.Addr) error {
+	for deadline := time.Now().Add(localRouteTimeout); time.Now().Before(deadline); {
+		// A guest's own routing rules can make the lookup fail, and then there is nothing to wait for.
+		if routes, _ := netlink.RouteGet(address.AsSlice()); len(routes) == 0 || routes[0].Type == unix.RTN_LOCAL {
+			return nil
+		}
+		time.Sleep(localRoutePollInterval)
+	}
+	return fmt.Errorf("the kernel added no local route within %s", localRouteTimeout)
+}
+
+func addDefaultRoute(link netlink.Link, added assignment) error {
 	// The kernel removes a route from a router advertisement when the guest enables forwarding, so it is replaced.
 	for {
 		err := netlink.RouteAdd(added.buildRoute(link, unix.RTPROT_BOOT))

@@ -1,23 +1,15 @@
 package device
 
 import (
-	"os"
-	"runtime"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"github.com/vishvananda/netlink"
-	"golang.org/x/sys/unix"
 )
 
 func TestDiscardFramesCountsTheQueueAndStopsReception(t *testing.T) {
-	if os.Geteuid() != 0 {
-		t.Skip("network namespaces need root")
-	}
-	// The thread ends with the test, and the namespace with the thread.
-	runtime.LockOSThread()
-	require.NoError(t, unix.Unshare(unix.CLONE_NEWNET))
+	enterNewNamespace(t)
 	tap := &netlink.Tuntap{
 		LinkAttrs: netlink.LinkAttrs{Name: "guest"},
 		Mode:      netlink.TUNTAP_MODE_TAP,
