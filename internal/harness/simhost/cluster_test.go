@@ -261,3 +261,26 @@ func TestSimulatorOnLocalCluster(t *testing.T) {
 	require.NotZero(t, result.DuplicateCount)
 	require.NotZero(t, result.Exemptions["host_fault"])
 }
+
+// The checker needs the opener's flow to judge the packets of its peer, which outlive the opener's simulator.
+func TestKilledSimulatorHasRecordedItsConnections(t *testing.T) {
+	f := startFixture(t)
+	flow := f.newFlow(1, f.ports[2].Addresses[0])
+	flow.Protocol = simv1.Protocol_PROTOCOL_TCP
+	flow.PacketCount = 1
+	f.requireReplies(flow, f.ports[2])
+	f.checkRestartWithoutControlPlane()
+
+	require.NoError(t, f.simulator.FetchRecording(t.Context(), f.directory))
+	require.NoError(t, f.driver.Close())
+	files, err := history.ListFiles(f.directory)
+	require.NoError(t, err)
+	hasConnection := false
+	for _, file := range files {
+		_, err := file.Read(history.Visitor{Event: func(event *simv1.Event) {
+			hasConnection = hasConnection || event.GetFlow().GetHandshake()
+		}})
+		require.NoError(t, err)
+	}
+	require.True(t, hasConnection)
+}

@@ -156,6 +156,10 @@ func (f *flow) sendPackets(end uint32, batch *sendBatch, payload []byte) {
 	if writer := f.host.simulator.recorder.writer.Load(); writer != f.recordedIn && writer != nil {
 		f.recordedIn = writer
 		writer.AddFlow(f.definition)
+		if f.definition.Handshake {
+			// The connection can outlive this process, and the checker needs its opener. Close returns the error.
+			_ = writer.Flush()
+		}
 	}
 	if f.observeSends != nil {
 		f.observeSends(first, end, now)
