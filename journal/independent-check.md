@@ -40,10 +40,12 @@ and version, in ms.
 | With 100 ms of delay on four of five controllers, writes stalled for 4.9 s, against 1.3 s at 4feb2a7. At 150 ms both stalled for the whole 8 s. | Improved to 0.9 and 4.0 s at ad1ded9 (seed 418788035). The latter still misses the promises. |
 | The simulation failed 3 of 6,000 seeds from 73100000 at 7d4b454: 73102063, 73103722 and 73104974. | One bug of the agent and two of the oracle were fixed. 8,000 seeds from 48200000 passed at 76f64bc. |
 | It failed 1 of 6,000 seeds from 91500000 at f6a0dd2. In 91505613, a packet took a subpath 0.5 s after its cut. | **Open**, cause unknown |
-| With all frontends cut one way from the controllers, `partitions` at scale 0.02 had a boot p99 of 5.9 s. | **Open**; seen once, in an invalid run |
+| With all frontends cut one way from the controllers, `partitions` at scale 0.02 had a boot p99 of 5.9 s. | Fixed by ad5bb58 and 9ca883f. Only their author repeated that scale. |
 | Hosts that were cut one way from two of three frontends delayed `in_force` by up to 6.8 s. They dial one frontend at a time, with a timeout of 3 s. | **Open** |
-| Runs that are starved of CPU lose packets that no exemption covers. | **Open** |
-| The checker reports a server's TCP stream as a violation if the client's simulator was killed before it recorded the flow. | **Open**; a false alarm |
+| Runs that are starved of CPU lose packets that no exemption covers. After the fix for idle hosts, an author's run of `faulty-zone` at scale 0.02 (10.5% late) still lost two, both sent at least 0.6 s late. | **Open** |
+| `faults-dense` misses the latency promises while three or more controllers lose 30% of their packets. | **Open** |
+| A tenant with 2,000 wide rules and 200 rule changes/s has its own versions delayed by over 30 s under faults. Other tenants keep the promises. | **Open** |
+| The checker reports a server's TCP stream as a violation if the client's simulator was killed before it recorded the flow. | A false alarm. The simulator now flushes that record; not verified here. |
 | A controller's disk does not level off in 30 minutes, and its memory does not fall after a large tenant is deleted. | **Open**; see [Soak](#soak). |
 
 ## Upgrade from 4feb2a7
@@ -116,6 +118,33 @@ At 0e24b8f, each on an otherwise idle virtual machine of 8 cores:
 | `grow-controllers`, 1,000 changes/s | 0.02 | 926673834 | 307, 333, 952 | **Invalid** (8.8%), no violation |
 | `heavy-untagged-rules` with random faults | 1 | 364397587 | 249, 443, 38,430 | Passed. Only the small tenants' latency is judged; the last figure includes the heavy tenant. |
 | `large-tenant`, 15 s | 0.2 | 422477572 | 54, 46, 86 | Passed |
+
+## After the fixes
+
+Each run had a fresh seed, on 8 shared cores. 8dd69ec is the final product. These fleets have at most 2,000 hosts; the runs at scale 0.02, the power loss and the mutations were not repeated.
+No run had a violation, and all were valid and passed unless marked.
+
+| Workload | Scale | Seed at f6a0dd2 | Seed at 8dd69ec | Worst at 8dd69ec |
+|---|---|---|---|---|
+| `faults` | 0.005 | 483209058 | 935197237 | 266, 140, 362 |
+| `faults-correlated` | 0.005 | 633299181 | 496694043 | 90, 175, 589 |
+| `faults-dense` | 0.005 | 395931287 | 536804586: **latency missed** during 30% loss on all five controllers | infinite, 2,181, 4,169 |
+| `partitions` | 0.003, then 0.005 | 597321830 | 526936938 | 52, 143, 172 |
+| `zone-loss` | 0.003, then 0.005 | 146518134 | 859565764 | 554, 53, 566 |
+| `grow-controllers` | 0.003, then 0.005 | 408492847: **invalid**, too few offloaded revocations | 691155067 | 43, 28, 67 |
+| `faulty-zone` | 0.003 | 903754372 | 393172401 | 761, 467, 1,133 |
+| `faulty-controller` | 0.003 | | 26013932 | 90, 322, 123 |
+| `faulty-frontend` | 0.003 | | 697091305 | 407, 415, 497 |
+| `faulty-gateway` | 0.003 | | 158965211 | 164, 89, 149 |
+| `heavy-untagged-rules` with random faults | 1 | | 712261769 | 479, 216, 36,645 with the heavy tenant |
+| `faults-connections` | 1 | | 658498929 | |
+| `faults-long-delay` | 1 | 737996199: **invalid** (1.0%) | 297202764 | |
+| `idle-hosts` | 1 | 859524793: **invalid** (1.9%) | 147538844 | |
+| `soak`, 15 minutes at 500 changes/s | 0.004 | 313335174 | | |
+| Recorder: `faults`, `disks`, `upgrade` | | 28485167, 77986207, 90836867 | 21719205, 60157405, 62067219 | |
+
+`idle-hosts` first had 283 violations at 0e24b8f (seed 522945067). Two guesses at the fix left 406 and 160 (205996056, 601721228), and the third none (478425139).
+A variant with a frontend's partition (701137604) did not reproduce the losses of `faults` seed 706748382, so their cause is inferred.
 
 ## Builds with a check removed
 
@@ -203,4 +232,6 @@ Gateways and frontends level off, and return 69% and 54% of what the large tenan
 | `agent/core`: silent direct path, first retransmission | The same 250 and 200 ms limits |
 | `feed`: subscriber tests | Replaced by wider tests in virtual time. The tests of a blocked subscriber and of a failed encoding had no successor. Both were restored, and pass. |
 | `admission`: `TestStalledReplicasDoNotStopAllWrites` | Its successor did not measure the guaranteed rate. It was restored, and passes. |
+| `admission`: `TestSheddingEndsIfTheWholeLoadFitsAtAHigherLatency` | Stricter: it now requires that refusals end, not only that the budget rises. |
+| Fault injector: routes of a fault with `peers` (ad5bb58) | As strict. The same packets are impaired, and others no longer cross the TUN device. |
 | `max_path_changes_per_flow_and_minute` | Looser: the count restarts at a new receiver or a denied gap. It is a figure, and no verdict. |
