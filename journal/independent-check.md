@@ -80,6 +80,25 @@ the start of `cluster remove`. One zone and then all frontends lost power, and t
 There was no violation in 53,052 + 31,494 writes and 1,192,351 packets, and the removal completed. Writes resumed 1.5 and 2.4 s after the controllers' restart.
 The run was valid, and **failed** the latency promises around the zone's power loss: small tenants' boot p99 was 1,145 ms, and their version p99 2,333 ms in one window.
 
+The check was repeated once at ee730f1, with seed 709946367. The 17 machines were 5 controllers of 4 cores, 3 frontends and 3 gateways of 2 cores, and 6 simulators
+of 4 cores with 3,000 hosts. The harness had another machine. The load was the same, for 130 s. The servers had twice the cores and no controller was removed,
+so this run does not show that the earlier latency miss is fixed.
+
+| At s | Fault | Declared for s | Longest write, ms | Worst |
+|---:|---|---:|---:|---|
+| 12.5 | Power loss of all controllers | 6.4 | 7,585 | Exempt during the outage |
+| 32.5 | Power loss of zone 1: two controllers, a frontend and a gateway | 8.5 | 580 | 63, 55, 1,111 |
+| 54.5 | Power loss of all controllers | 5.6 | 6,578 | Exempt during the outage |
+| 76.5 | Power loss of all frontends | 5.6 | 34 | Exempt during the outage |
+| 100.5 | Partition of zone 2's servers from all other machines | 10.2 | 497 | 55, 47, 1,254 |
+
+The run was valid and **passed**, with no missed promise and no violation in 68,012 + 40,063 writes and 1,522,835 packets. The p99 of boot, revocation and version
+was 56, 43 and 519 ms. Exemptions covered all 2,132 lost packets. The verdict does not limit these figures, and their causes were not traced:
+
+- `in_force` had a p99 of 10.6 s, and one infinite sample in 3,047. The workload also cuts single hosts off for up to 12 s. The slowest version took 8.6 s.
+- The recorder's longest write took 8.1 s, during the partition. It retries at a random controller after a timeout of 2 s.
+- 3.1% of the `forged` class's packets arrived, and the checker permitted them. Their senders were probably ports with `ip_forwarding`, which may use any source address.
+
 ## `fathom-bench` on one machine
 
 On 8 cores of a machine that other jobs held at a load average of 35 to 120:
@@ -121,7 +140,7 @@ At 0e24b8f, each on an otherwise idle virtual machine of 8 cores:
 
 ## After the fixes
 
-Each run had a fresh seed, on 8 shared cores. 8dd69ec is the final product. These fleets have at most 2,000 hosts; the runs at scale 0.02, the power loss and the mutations were not repeated.
+Each run had a fresh seed, on 8 shared cores. 8dd69ec is the final product. These fleets have at most 2,000 hosts; the runs at scale 0.02 and the mutations were not repeated. [Power loss](#power-loss) was.
 No run had a violation, and all were valid and passed unless marked.
 
 | Workload | Scale | Seed at f6a0dd2 | Seed at 8dd69ec | Worst at 8dd69ec |
