@@ -43,6 +43,8 @@ func startLinuxFirewall(n *network) *linuxFirewall {
 		request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 		require.NoError(n.t, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
 		f.descriptors = append(f.descriptors, descriptor)
+		// A queue would defer a packet while another CPU sends one of the kernel's multicast reports.
+		f.runScript(fmt.Sprintf("tc qdisc replace dev %s root noqueue", request.Name()))
 		for _, prefix := range f.listPrefixes(p) {
 			f.runScript(fmt.Sprintf("ip link set %[1]s up; ip route add %[2]s dev %[1]s", request.Name(), prefix))
 		}
