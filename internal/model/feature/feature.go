@@ -12,6 +12,8 @@ const (
 	Version1 Version = 1
 	// Version2 has the fields, validation rules and defaults that the second release added.
 	Version2 Version = 2
+	// Version3 has the commands and fields that the third release added.
+	Version3 Version = 3
 	// Latest is the highest version that this build supports. A new cluster starts with it.
 	Latest = Version2
 )
