@@ -142,7 +142,7 @@ func TestClusterDirectoryReplaysToTheSameState(t *testing.T) {
 	c.requireRecordedOutputs("*")
 	c.requireOutput("apply -f acme.yaml", `{"changes": []}`)
 	c.requireEnforcement()
-	hasLatestFeatures := func() bool { return c.runCommand("status")["feature_version"] == json.Number("2") }
+	hasLatestFeatures := func() bool { return c.runCommand("status")["feature_version"] == json.Number("3") }
 	require.Eventually(t, hasLatestFeatures, time.Minute, 200*time.Millisecond)
 }
 

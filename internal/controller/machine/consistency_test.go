@@ -32,7 +32,7 @@ func TestUnknownContentStopsTheReplica(t *testing.T) {
 		"fathom.command.v1.Write": addUnknownField(m.newWrite("command", newPortCreation("web", ""))),
 	} {
 		expected := "shard 1, log entry 2: " + messageName +
-			": unknown field number 99; this build supports feature versions up to 2, so upgrade it"
+			": unknown field number 99; this build supports feature versions up to 3, so upgrade it"
 		require.PanicsWithError(t, expected, func() { m.applyWrite(write) })
 	}
 	require.Equal(t, 1, m.published.recordCount)

@@ -2,6 +2,7 @@ package machine
 
 import (
 	"bytes"
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -111,7 +112,7 @@ func TestLaterFeatureVersionIsNotApplied(t *testing.T) {
 
 	header, _ := (&commandv1.SnapshotChunk{Header: &commandv1.SnapshotHeader{FeatureVersion: uint32(feature.Latest) + 1}}).MarshalVT()
 	require.ErrorContains(
-		t, m.Restore(m.position, bytes.NewReader(append([]byte{byte(len(header))}, header...))), "feature version 3",
+		t, m.Restore(m.position, bytes.NewReader(append([]byte{byte(len(header))}, header...))), fmt.Sprint("feature version ", feature.Latest+1),
 	)
 }
 

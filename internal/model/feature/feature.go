@@ -15,5 +15,5 @@ const (
 	// Version3 has the commands and fields that the third release added.
 	Version3 Version = 3
 	// Latest is the highest version that this build supports. A new cluster starts with it.
-	Latest = Version2
+	Latest = Version3
 )

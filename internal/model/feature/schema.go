@@ -11,40 +11,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// version1FieldCounts has the highest field number that each message of a log entry had in Version1.
-// Every other field needs Version2, so a new field is gated without an entry here.
-var version1FieldCounts = map[protoreflect.FullName]protowire.Number{
-	"fathom.command.v1.CreateToken":        3,
-	"fathom.command.v1.DeleteHost":         3,
-	"fathom.command.v1.Header":             4,
-	"fathom.command.v1.HostBarrier":        2,
-	"fathom.command.v1.PacketKeyStep":      3,
-	"fathom.command.v1.SystemCommand":      9,
-	"fathom.command.v1.TenantCommand":      3,
-	"fathom.command.v1.Write":              5,
-	"fathom.command.v1.Write.HostIdsEntry": 2,
-	"fathom.v1.CreatePort":                 7,
-	"fathom.v1.CreateTenant":               2,
-	"fathom.v1.DeletePort":                 2,
-	"fathom.v1.DeleteResource":             1,
-	"fathom.v1.EnrollHostsRequest":         2,
-	"fathom.v1.FirewallRule":               10,
-	"fathom.v1.HostEnrollment":             3,
-	"fathom.v1.MovePort":                   4,
-	"fathom.v1.Operation":                  16,
-	"fathom.v1.Quota":                      5,
-	"fathom.v1.Route":                      5,
-	"fathom.v1.Subnet":                     5,
-	"fathom.v1.UpdateHostRequest":          5,
-	"fathom.v1.UpdatePort":                 6,
-	"fathom.v1.UpdateRoute":                3,
-	"fathom.v1.UpdateRule":                 2,
-	"fathom.v1.UpdateSubnet":               3,
-	"fathom.v1.UpdateTenant":               1,
-	"fathom.v1.WriteError":                 3,
-	"fathom.v1.WriteRequest":               5,
-}
-
 // ErrUnknownField is wrapped by the error for a field that this build does not know.
 var ErrUnknownField = errors.New("unknown field number")
 
@@ -90,10 +56,7 @@ func compileSchema(descriptor protoreflect.MessageDescriptor) *Schema {
 	schema := &Schema{name: descriptor.FullName()}
 	for index := range descriptor.Fields().Len() {
 		field := descriptor.Fields().Get(index)
-		compiled := fieldSchema{name: field.FullName(), version: Version2}
-		if field.Number() <= version1FieldCounts[schema.name] {
-			compiled.version = Version1
-		}
+		compiled := fieldSchema{name: field.FullName(), version: getFieldVersion(schema.name, field.Number())}
 		if field.Message() != nil {
 			compiled.nested = compileSchema(field.Message())
 		}
