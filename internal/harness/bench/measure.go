@@ -66,7 +66,9 @@ func (r *runner) measure(ctx context.Context) error {
 	monitors.Go(func() {
 		r.record.Fleet = monitor.SampleFleet(monitorContext, r.target, statusInterval, r.newProgressLogger(origin))
 	})
-	monitors.Go(func() { r.record.Resources, r.record.Drops = monitor.SampleResources(monitorContext, r.target) })
+	monitors.Go(func() {
+		r.record.Resources, r.record.Drops, r.record.Failovers = monitor.SampleResources(monitorContext, r.target)
+	})
 	monitors.Go(func() { r.driver.RunReads(monitorContext) })
 	if interval := r.Workload.Probes.WaitInterval; interval > 0 && (len(r.plan.Faults) > 0 || r.ExternalFaults) {
 		monitors.Go(func() { r.driver.RunEarlyWaits(monitorContext, interval) })

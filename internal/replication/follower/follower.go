@@ -98,6 +98,9 @@ func NewFollower(config Config) *Follower {
 			Name: "fathom_replica_staleness_seconds",
 			Help: "Time since the replica was last known to be current with a quorum.",
 		}, func() float64 { return f.GetStaleness().Seconds() }))
+		config.Monitor.Registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{
+			Name: "fathom_replica_links_opened_total", Help: "Links opened to controllers and to other members.",
+		}, func() float64 { return float64(f.CountOpenedLinks()) }))
 	}
 	return f
 }

@@ -43,6 +43,7 @@ type Client struct {
 	acknowledged atomic.Pointer[model.Positions]
 	info         atomic.Pointer[feedv1.MemberInfo]
 	tasks        sync.WaitGroup
+	openedCount  atomic.Uint64
 	tolerance    stallTolerance
 
 	mutex   sync.Mutex
@@ -140,7 +141,11 @@ func (c *Client) updateRoutes(ctx context.Context) {
 	}
 }
 
+// CountOpenedLinks returns the number of links that the client has opened, to controllers and to other members.
+func (c *Client) CountOpenedLinks() uint64 { return c.openedCount.Load() }
+
 func (c *Client) runUplink(ctx context.Context, added *uplink) error {
+	c.openedCount.Add(1)
 	c.mutex.Lock()
 	c.uplinks = append(c.uplinks, added)
 	c.mutex.Unlock()

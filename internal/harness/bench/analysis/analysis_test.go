@@ -199,7 +199,7 @@ func TestTrafficAndRecoveryFigures(t *testing.T) {
 		HostsConnected:    new(stats.Milliseconds(400)),
 		ForwardingGap:     150,
 		Ready:             120,
-		WorstWindowP99:    map[string]stats.Milliseconds{FigureBoot: 0, FigureRevocation: 0, FigureVersion: 600},
+		WorstWindowP99:    map[string]stats.Milliseconds{FigureRoundTrip: 0, FigureBoot: 0, FigureRevocation: 0, FigureVersion: 600},
 	}}, result.Faults)
 }
 

@@ -90,11 +90,15 @@ func (c *collector) addUnlessExcluded(figure string, sample stats.Sample, hosts 
 		c.samples[figure] = append(c.samples[figure], sample)
 		return true
 	}
+	c.countExclusions(figure, reason, 1)
+	return false
+}
+
+func (c *collector) countExclusions(figure, reason string, count int) {
 	if c.excludedCounts[figure] == nil {
 		c.excludedCounts[figure] = map[string]int{}
 	}
-	c.excludedCounts[figure][reason]++
-	return false
+	c.excludedCounts[figure][reason] += count
 }
 
 func (c *collector) visitEvent(event *simv1.Event) {
@@ -143,16 +147,20 @@ func (c *collector) visitCatchUp(faultEndTime, reportTime int64) {
 
 func (c *collector) visitFlow(trace *checker.FlowTrace) {
 	var roundTrips []stats.Sample
+	var excludedCounts map[string]int
 	if index, ok := c.probeIndexes[trace.Flow.Id]; ok {
 		c.probeResults[index] = measureProbe(c.run.Probes[index], trace)
 		c.probePackets[index] = packetCounts{len(trace.Sends), len(trace.Deliveries)}
 	} else if class := plan.GetFlowClass(trace.Flow.Id); class >= 0 && class < len(c.run.Classes) {
 		c.traffic.addFlow(class, trace)
-		roundTrips = measureRoundTrips(trace, c.run.StartTime)
+		roundTrips, excludedCounts = measureRoundTrips(trace, c.exclusions)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.samples[FigureRoundTrip] = append(c.samples[FigureRoundTrip], roundTrips...)
+	for reason, count := range excludedCounts {
+		c.countExclusions(FigureRoundTrip, reason, count)
+	}
 	if group := c.groups[c.run.TenantGroups[trace.TenantID]]; group != nil {
 		group.SentPacketCount += int64(len(trace.Sends))
 		group.LostPacketCount += int64(trace.LostCount)
@@ -233,6 +241,7 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		UnjudgedTenantCount:    len(c.unjudgedTenants),
 		Calls:                  run.Calls,
 		Drops:                  run.Drops,
+		Failovers:              run.Failovers,
 		ControllerChanges:      run.ControllerChanges,
 		FanOut:                 measureFanOut(run, series[FigureWrite]),
 		Resources:              summarizeResources(run),

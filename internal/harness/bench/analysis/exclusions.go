@@ -96,6 +96,18 @@ func (e *exclusions) findReason(sample stats.Sample, hosts ...uint32) string {
 			return outage.reason
 		}
 	}
+	return e.findHostReason(sample, hosts)
+}
+
+// findForwardingReason is findReason for a sample that needs no controller and no frontend.
+func (e *exclusions) findForwardingReason(sample stats.Sample, hosts ...uint32) string {
+	if slices.ContainsFunc(e.outages, func(o outage) bool { return o.reason == excludedNoGateway && o.affects(sample) }) {
+		return excludedNoGateway
+	}
+	return e.findHostReason(sample, hosts)
+}
+
+func (e *exclusions) findHostReason(sample stats.Sample, hosts []uint32) string {
 	if slices.ContainsFunc(hosts, func(host uint32) bool { return e.hasHostFault(sample, host) }) {
 		return excludedHostFault
 	}

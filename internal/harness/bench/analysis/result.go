@@ -102,6 +102,7 @@ type Result struct {
 	Generator         record.Generator          `json:"generator"`
 	Calls             []record.CallCounts       `json:"calls"`
 	Drops             []record.DropCount        `json:"drops"`
+	Failovers         record.Failovers          `json:"failovers"`
 	ControllerChanges []record.ControllerChange `json:"controller_changes"`
 	// LatePacketShare is the fraction of packets that the simulators sent more than 10 ms late.
 	LatePacketShare float64 `json:"late_packet_share"`

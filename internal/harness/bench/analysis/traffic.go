@@ -167,8 +167,10 @@ func countPathChangesPerMinute(trace *checker.FlowTrace) (highestCount int) {
 	return highestCount
 }
 
-// measureRoundTrips returns the time from each answered request until its reply arrived.
-func measureRoundTrips(trace *checker.FlowTrace, startTime int64) (samples []stats.Sample) {
+// measureRoundTrips returns the time from each answered request until its reply arrived, and the number of excluded
+// samples by reason.
+func measureRoundTrips(trace *checker.FlowTrace, e *exclusions) (samples []stats.Sample, excludedCounts map[string]int) {
+	excludedCounts = map[string]int{}
 	sends := trace.Sends
 	for _, delivery := range trace.Deliveries {
 		if !delivery.Send.Reply {
@@ -178,15 +180,20 @@ func measureRoundTrips(trace *checker.FlowTrace, startTime int64) (samples []sta
 			sends = sends[1:]
 		}
 		if len(sends) > 0 && sends[0].Sequence == delivery.Send.Sequence && !sends[0].Reply {
-			samples = append(samples, stats.Sample{
-				Due:      time.Duration(sends[0].Time - startTime),
+			sample := stats.Sample{
+				Due:      time.Duration(sends[0].Time - e.run.StartTime),
 				Latency:  time.Duration(delivery.Time - sends[0].Time),
 				TenantID: trace.TenantID,
-			})
+			}
+			if reason := e.findForwardingReason(sample, delivery.Send.Sender.Host, delivery.Receiver.Host); reason != "" {
+				excludedCounts[reason]++
+			} else {
+				samples = append(samples, sample)
+			}
 			sends = sends[1:]
 		}
 	}
-	return samples
+	return samples, excludedCounts
 }
 
 // findGaps returns, for each run of lost requests, the time from the first until the next one that

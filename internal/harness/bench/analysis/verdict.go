@@ -12,8 +12,10 @@ import (
 	"fathom.example/fathom/internal/harness/checker"
 )
 
-// Promises holds the promised p99 by figure name.
-var Promises = map[string]stats.Milliseconds{FigureBoot: 1000, FigureRevocation: 2000, FigureVersion: 2000}
+// Promises holds the promised p99 by figure name. A boot includes a round trip, so that has the same limit.
+var Promises = map[string]stats.Milliseconds{
+	FigureBoot: 1000, FigureRevocation: 2000, FigureVersion: 2000, FigureRoundTrip: 1000,
+}
 
 // A run is invalid beyond these limits.
 const (

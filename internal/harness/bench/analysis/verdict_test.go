@@ -195,3 +195,32 @@ func TestWaitIsJudgedIfMoreHostsArePendingThanHaveFaults(t *testing.T) {
 	require.Equal(t, map[string]int{excludedHostFault: 1}, result.ExcludedSamples[FigureInForce])
 	require.Equal(t, 1, result.InForce.InfiniteCount)
 }
+
+func TestSlowRoundTripsFailARunUnlessTheirHostsOrAllGatewaysHaveAFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault      record.Fault
+		isExcluded bool
+	}{
+		"one gateway":  {newFault(workload.FaultPause, workload.RoleGateway, 1), false},
+		"quorum":       {newFault(workload.FaultPause, workload.RoleController, 1, 2, 3), false},
+		"another host": {newFault(workload.FaultDelay, workload.RoleHost, 4), false},
+		"server host":  {newFault(workload.FaultDelay, workload.RoleHost, 3), true},
+		"all gateways": {newFault(workload.FaultPause, workload.RoleGateway, 1, 2), true},
+	} {
+		run := newFaultRun(test.fault)
+		run.Classes = []record.Class{{Name: "light"}}
+		c := newCollector(run)
+		trace := buildTrace(firstClassFlowID, strings.Repeat("o", 400))
+		for index := 220; index < 240; index++ { // These are sent from 11 s to 12 s.
+			trace.Deliveries[index].Time += int64(2 * time.Second)
+			trace.Deliveries[index].Send.Sender.Host = 3
+		}
+		c.visitFlow(trace)
+		missed := c.buildResult(&checker.Result{}).MissedPromises
+		if test.isExcluded {
+			require.Empty(t, missed, name)
+		} else {
+			require.Equal(t, []string{"round_trip_ms has a p99 of 2002.0; the promise is 1000.0"}, missed, name)
+		}
+	}
+}

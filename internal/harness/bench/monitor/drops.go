@@ -18,12 +18,8 @@ type dropTotals map[string]*record.DropCount
 
 // addIncrease adds what process has counted between two of its measurements.
 func (t dropTotals) addIncrease(process string, use, previous *usage) {
-	for name, value := range use.metrics {
-		// The counters of a restarted process start again at 0.
-		increase := value
-		if value >= previous.metrics[name] {
-			increase -= previous.metrics[name]
-		}
+	for name := range use.metrics {
+		increase := use.getIncrease(name, previous)
 		match := dropMetricPattern.FindStringSubmatch(name)
 		if match == nil || increase == 0 {
 			continue

@@ -76,3 +76,14 @@ func TestOutageLastsUntilTheProcessIsReady(t *testing.T) {
 	require.Len(t, outages, 1)
 	require.GreaterOrEqual(t, time.Duration(outages[0].EndTime-outages[0].StartTime), 2*outageInterval)
 }
+
+func TestFailoversCountIncreasesAcrossARestart(t *testing.T) {
+	newUsage := func(linkCount int) *usage {
+		return parseUsage(fmt.Sprintf("fathom_replica_links_opened_total %d\nfathom_frontend_sessions_opened_total 9\n",
+			linkCount))
+	}
+	failovers := record.Failovers{}
+	addFailovers(failovers, "frontend-1", newUsage(7), newUsage(5))
+	addFailovers(failovers, "frontend-1", newUsage(5), newUsage(7))
+	require.Equal(t, record.Failovers{record.FailoverLinks: {"frontend-1": 7}, record.FailoverHostMoves: {}}, failovers)
+}

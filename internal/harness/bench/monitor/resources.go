@@ -48,12 +48,23 @@ type usage struct {
 	diskBytes float64
 }
 
+// getIncrease returns the increase of the named counter since previous. A restarted process counts from 0.
+func (u *usage) getIncrease(name string, previous *usage) float64 {
+	if u.metrics[name] < previous.metrics[name] {
+		return u.metrics[name]
+	}
+	return u.metrics[name] - previous.metrics[name]
+}
+
 // SampleResources measures each role, and the harness, until ctx ends.
-// It also returns the increase of each drop counter.
-func SampleResources(ctx context.Context, cluster *target.Target) ([]record.ResourceSample, []record.DropCount) {
+// It also returns the increase of each drop counter, and the failovers.
+func SampleResources(
+	ctx context.Context, cluster *target.Target,
+) ([]record.ResourceSample, []record.DropCount, record.Failovers) {
 	processes := append(slices.Clone(cluster.Processes), inventory.Process{Role: record.HarnessRole})
 	var samples []record.ResourceSample
 	drops := dropTotals{}
+	failovers := record.Failovers{}
 	previous := measureAll(ctx, cluster, 0)
 	for ctx.Err() == nil {
 		now := history.Now() + int64(resourceInterval/2)
@@ -67,6 +78,7 @@ func SampleResources(ctx context.Context, cluster *target.Target) ([]record.Reso
 			if use != nil {
 				addUsage(&samples[len(samples)-1], use, previous[index])
 				drops.addIncrease(processes[index].Name, use, cmp.Or(previous[index], use))
+				addFailovers(failovers, processes[index].Name, use, cmp.Or(previous[index], use))
 				previous[index] = use
 			}
 		}
@@ -74,7 +86,7 @@ func SampleResources(ctx context.Context, cluster *target.Target) ([]record.Reso
 			samples = samples[:first]
 		}
 	}
-	return samples, drops.listCounts(cluster.Processes)
+	return samples, drops.listCounts(cluster.Processes), failovers
 }
 
 // addUsage adds use to sample. previous is nil if the process has not answered before.
@@ -88,8 +100,7 @@ func addUsage(sample *record.ResourceSample, use, previous *usage) {
 	if previous == nil {
 		return
 	}
-	// The counters of a restarted process start again at 0.
-	getIncrease := func(name string) float64 { return max(0, use.metrics[name]-previous.metrics[name]) }
+	getIncrease := func(name string) float64 { return use.getIncrease(name, previous) }
 	sample.Cores += getIncrease(cpuMetric) / use.time.Sub(previous.time).Seconds()
 	sample.Frontend.Add(record.FrontendCounts{
 		Entries:            use.metrics["fathom_frontend_ports"] + use.metrics["fathom_frontend_direct_rules"],

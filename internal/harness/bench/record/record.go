@@ -52,6 +52,7 @@ type Run struct {
 	// Processes lists the cluster at the start of the run. Records of earlier releases lack it.
 	Processes         []Process          `json:"processes"`
 	Drops             []DropCount        `json:"drops"`
+	Failovers         Failovers          `json:"failovers"`
 	ControllerChanges []ControllerChange `json:"controller_changes"`
 	Generator         Generator          `json:"generator"`
 	Faults            []Fault            `json:"faults"`
@@ -129,6 +130,17 @@ type DropCount struct {
 	// BySource divides PacketCount by process, or by machine for the kernel's counters.
 	BySource map[string]int64 `json:"by_source"`
 }
+
+// The kinds of failover.
+const (
+	FailoverLinks     = "link_replacements"
+	FailoverElections = "elections"
+	FailoverHostMoves = "host_moves"
+)
+
+// Failovers counts the failovers of a run by kind, and then by the process that opened the link, won the election or
+// accepted the host. A kind is absent if no process exports its counter.
+type Failovers map[string]map[string]int64
 
 // ControllerChange is the addition or removal of one controller, or the moves of shards that follow.
 type ControllerChange struct {

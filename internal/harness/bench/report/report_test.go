@@ -27,6 +27,9 @@ func newFailedResult() *analysis.Result {
 		MissedPromises:  []string{"boot_ms <script>"},
 		ExcludedSamples: map[string]map[string]int{analysis.FigureBoot: {"no_quorum": 7}},
 		Groups:          map[string]*analysis.GroupFigures{"small": small},
+		Failovers: record.Failovers{
+			record.FailoverElections: {}, record.FailoverHostMoves: {"frontend-1": 2, "frontend-2": 5},
+		},
 		Drops: []record.DropCount{
 			{
 				Location:    "gateway",
@@ -50,7 +53,7 @@ func TestTextShowsGroupsExclusionsDropsAndVerdict(t *testing.T) {
 		`in_force_ms +group small +1 +1 +inf`,
 		`small +0 +3 +50 +0 +0`,
 		`gateway +overload +9 +gateway-2 +8`,
-		`Missed: boot_ms <script>\nFAILED: 0 violations`,
+		`Missed: boot_ms <script>\nFailovers without a fault: 0 elections, 7 host moves \(5 at frontend-2\)\nFAILED: 0 violations`,
 	} {
 		require.Regexp(t, expected, text.String())
 	}

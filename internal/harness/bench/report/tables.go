@@ -97,12 +97,17 @@ func buildCallTable(r *analysis.Result) *table {
 func buildDropTable(r *analysis.Result) *table {
 	t := newTable("Drop counters", "dropped by", "reason", "packets", "most at", "packets there")
 	for _, drops := range r.Drops {
-		source := slices.MaxFunc(slices.Sorted(maps.Keys(drops.BySource)), func(a, b string) int {
-			return cmp.Compare(drops.BySource[a], drops.BySource[b])
-		})
+		source := findLargestSource(drops.BySource)
 		t.addRow("%s|%s|%d|%s|%d", drops.Location, drops.Reason, drops.PacketCount, source, drops.BySource[source])
 	}
 	return t
+}
+
+// findLargestSource returns the first key with the highest count. counts must not be empty.
+func findLargestSource(counts map[string]int64) string {
+	return slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int {
+		return cmp.Compare(counts[a], counts[b])
+	})
 }
 
 func buildTrafficTable(r *analysis.Result) *table {

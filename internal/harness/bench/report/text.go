@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/harness/bench/analysis"
+	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/checker"
 )
 
@@ -57,6 +58,9 @@ func describeRun(r *analysis.Result) []string {
 			r.DuplicateCount),
 		fmt.Sprintf("%s, under %d faults", describeCounts(r.Counts), len(r.Faults)),
 	}
+	if failovers, _ := describeFailovers(r.Failovers); failovers != "" {
+		lines = append(lines, "Failovers: "+failovers)
+	}
 	for _, cause := range slices.Sorted(maps.Keys(r.InfiniteProbes)) {
 		lines = append(lines, fmt.Sprintf("Infinite %s: %d probes", cause, r.InfiniteProbes[cause]))
 	}
@@ -78,6 +82,25 @@ func describeRun(r *analysis.Result) []string {
 	return lines
 }
 
+// describeFailovers lists the count of each kind, and the process that had the most.
+func describeFailovers(failovers record.Failovers) (description string, totalCount int64) {
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(failovers)) {
+		var count int64
+		for _, processCount := range failovers[kind] {
+			count += processCount
+		}
+		part := fmt.Sprintf("%d %s", count, strings.ReplaceAll(kind, "_", " "))
+		if count > 0 {
+			process := findLargestSource(failovers[kind])
+			part += fmt.Sprintf(" (%d at %s)", failovers[kind][process], process)
+		}
+		parts = append(parts, part)
+		totalCount += count
+	}
+	return strings.Join(parts, ", "), totalCount
+}
+
 func describeVerdict(r *analysis.Result) (lines []string) {
 	for _, violation := range r.Violations[:min(len(r.Violations), maxPrintedViolations)] {
 		offset := time.Duration(violation.Time - r.Timeline.Run.StartTime)
@@ -90,15 +113,18 @@ func describeVerdict(r *analysis.Result) (lines []string) {
 	for _, promise := range r.MissedPromises {
 		lines = append(lines, "Missed: "+promise)
 	}
+	if failovers, count := describeFailovers(r.Failovers); count > 0 && len(r.Faults)+len(r.ControllerChanges) == 0 {
+		lines = append(lines, "Failovers without a fault: "+failovers)
+	}
 	if scope := r.Timeline.Run.LatencyPromises; scope.Disabled {
 		lines = append(lines, "Not judged: latency, because the workload sets latency_promises.disabled")
 	} else if scope.Group != "" || scope.Window != "" {
 		lines = append(lines, "Not judged: latency outside "+strings.TrimSpace(scope.Group+" "+scope.Window))
 	}
 	return append(lines,
-		fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, in force %s ms, offload %s ms",
+		fmt.Sprintf("%s; p99 of boot %s ms, revocation %s ms, version %s ms, in force %s ms, offload %s ms, round trip %s ms",
 			summarizeVerdict(r.Passed, r.Result), r.Boot.P99, r.Revocation.P99, r.Version.P99, r.InForce.P99,
-			r.Offload.P99))
+			r.Offload.P99, r.RoundTrip.P99))
 }
 
 func formatVerdict(passed bool) string {
