@@ -157,11 +157,14 @@ func TestRevokedTokenIsRefusedByEveryController(t *testing.T) {
 
 			resume := l.pause(paused)
 			require.NoError(t, getError(l.api.RevokeToken(t.Context(), &fathomv1.RevokeTokenRequest{Name: "leaked"})))
-			results := make(chan error, 2*len(holders))
+			results := make(chan error, 3*len(holders))
 			for _, holder := range holders {
 				go func() { results <- getError(n.tryWrite(holder, newPortCreation(client.NewRequestID(), 0))) }()
 				go func() {
 					results <- getError(holder.GetTenant(t.Context(), &fathomv1.GetTenantRequest{Name: n.name}))
+				}()
+				go func() {
+					results <- getError(holder.ListFlows(t.Context(), &fathomv1.ListFlowsRequest{Tenant: n.name}))
 				}()
 			}
 			resume()

@@ -46,7 +46,14 @@ func (s *System) CollectRevocations(later *System, revocations *commandv1.Revoca
 			revocations.HostIds = append(revocations.HostIds, host.ID)
 		}
 	}
-	_, laterTokens := later.tokens.Capture()
+	laterVersion, laterTokens := later.tokens.Capture()
+	_, earlierTokens := s.tokens.Capture()
+	for _, token := range earlierTokens {
+		// An evicted token may have been revoked first.
+		if id := token.GetId(); !token.GetRevoked() && id <= laterVersion && later.tokens.Find(id) == nil {
+			revocations.TokenIds = append(revocations.TokenIds, id)
+		}
+	}
 	for _, token := range laterTokens {
 		earlier := s.tokens.Find(token.GetId())
 		switch {

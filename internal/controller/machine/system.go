@@ -16,6 +16,7 @@ import (
 	"fathom.example/fathom/internal/controller/requestlog"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/replication/feed"
 )
 
@@ -166,6 +167,9 @@ func (s *System) execute(
 	case *commandv1.SystemCommand_SetCertificatePolicy:
 		return s.setCertificatePolicy(kind.SetCertificatePolicy)
 	case *commandv1.SystemCommand_CreateToken:
+		if s.GetFeatureVersion() >= feature.Version3 {
+			s.tokens.EvictInvalid(entry.Time)
+		}
 		response, err := s.tokens.Create(kind.CreateToken, entry.Time)
 		return &commandv1.Result{Token: response}, nil, err
 	case *commandv1.SystemCommand_RevokeTokenName:

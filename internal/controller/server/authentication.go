@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -20,6 +21,10 @@ const (
 	maxTenantCalls   = 256
 	maxOperatorCalls = 16384
 )
+
+// tokenLease is how long after its last contact with a quorum a controller uses its token table without a read
+// barrier, and how long RevokeToken waits after its commit. It must not depend on anything that a controller measures.
+const tokenLease = 600 * time.Millisecond
 
 var errInvalidToken = connect.NewError(
 	connect.CodeUnauthenticated, errors.New("authorization: the bearer token is missing, invalid, expired or revoked"),
@@ -95,18 +100,7 @@ func (a *authenticator) authenticate(ctx context.Context, procedure, authorizati
 	if !ok || !strings.EqualFold(scheme, "Bearer") {
 		return caller{}, errInvalidToken
 	}
-	// Diagnostics must work without a quorum, so they accept a stale token table.
-	var err error
-	switch {
-	case procedure == fathomv1connect.DiagnosticServiceGetStatusProcedure:
-		err = a.shards.checkTokensLoaded()
-	case hasService(procedure, fathomv1connect.DiagnosticServiceName),
-		procedure == fathomv1connect.HostServiceGetHostProcedure:
-		err = a.shards.checkServing(model.SystemShard)
-	default:
-		err = a.shards.checkQuorumContact(model.SystemShard)
-	}
-	if err != nil {
+	if err := a.shards.prepareTokens(ctx, procedure); err != nil {
 		return caller{}, err
 	}
 	if a.shards.findToken(tokenID) == nil {
@@ -119,11 +113,11 @@ func (a *authenticator) authenticate(ctx context.Context, procedure, authorizati
 }
 
 // refreshCaller authenticates the caller of a stream again.
-func (a *authenticator) refreshCaller(previous caller) (caller, error) {
-	if err := a.shards.checkQuorumContact(model.SystemShard); err != nil {
+func (a *authenticator) refreshCaller(ctx context.Context) (caller, error) {
+	if err := a.shards.prepareTokens(ctx, fathomv1connect.NetworkServiceStreamWritesProcedure); err != nil {
 		return caller{}, err
 	}
-	return a.findCaller(previous.GetId())
+	return a.findCaller(getCaller(ctx).GetId())
 }
 
 func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
@@ -132,6 +126,29 @@ func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
 		return caller{}, errInvalidToken
 	}
 	return caller{found}, nil
+}
+
+// prepareTokens returns nil once the local token table has every revocation that was acknowledged before the call.
+// The exception is a diagnostic procedure on a controller that reaches no quorum, which uses the table as it is.
+func (s *Shards) prepareTokens(ctx context.Context, procedure string) error {
+	if s.getStaleness(model.SystemShard) < tokenLease {
+		return s.checkServing(model.SystemShard)
+	}
+	var err error
+	switch {
+	case procedure == fathomv1connect.DiagnosticServiceGetStatusProcedure:
+		err = s.checkTokensLoaded()
+	case hasService(procedure, fathomv1connect.DiagnosticServiceName),
+		procedure == fathomv1connect.HostServiceGetHostProcedure:
+		err = s.checkServing(model.SystemShard)
+	default:
+		return s.waitForShard(ctx, model.SystemShard)
+	}
+	if err == nil {
+		// A controller that resumes after a pause has a quorum, although its last contact is old.
+		_ = s.readBarrier(ctx, model.SystemShard)
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // checkTokensLoaded returns an error until the local token table has every revocation that this controller has stored.

@@ -63,7 +63,7 @@ func (i *Issuer) RenewCertificate(_ context.Context, current *x509.Certificate) 
 		return nil, err
 	}
 	i.adoptPolicy()
-	return i.renewIfValidAt(current, time.Now())
+	return i.renewIfValidAt(current, auth.GetPeerVerificationTime(current))
 }
 
 func (i *Issuer) renewIfValidAt(current *x509.Certificate, validTime time.Time) ([]byte, error) {

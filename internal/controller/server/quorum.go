@@ -80,6 +80,11 @@ func (s *Shards) waitForShard(ctx context.Context, shardIndex int) error {
 	if err := s.checkQuorumContact(shardIndex); err != nil {
 		return err
 	}
+	return s.readBarrier(ctx, shardIndex)
+}
+
+// readBarrier is waitForShard without the early failure of a replica that has had no recent contact with a quorum.
+func (s *Shards) readBarrier(ctx context.Context, shardIndex int) error {
 	ctx, cancel := context.WithTimeout(ctx, s.getStalenessLimit(shardIndex))
 	defer cancel()
 	if _, err := s.node.ReadBarrier(ctx, shardIndex); err != nil {

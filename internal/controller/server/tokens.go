@@ -67,9 +67,8 @@ func (s *clusterService) RevokeToken(
 	if err != nil {
 		return nil, err
 	}
-	// A controller authenticates only with a table that is at most maxStaleness
-	// old, so after this delay every controller refuses the token.
-	if err := notify.Sleep(ctx, maxStaleness); err != nil {
+	// Each lease that began before the commit has ended after this delay.
+	if err := notify.Sleep(ctx, tokenLease); err != nil {
 		return nil, newIncompleteError(err)
 	}
 	return result.GetToken(), nil

@@ -137,7 +137,7 @@ func (s *networkService) receiveWrites(ctx context.Context, stream *writeStream,
 			return err
 		}
 		// The token may have been revoked since the previous message.
-		caller, callerErr := s.authenticator.refreshCaller(getCaller(ctx))
+		caller, callerErr := s.authenticator.refreshCaller(ctx)
 		for _, write := range message.GetWrites() {
 			sequence := write.GetSequence()
 			weight := int64(min(max(len(write.GetRequest().GetOperations()), 1), input.MaxOperationsPerWrite))

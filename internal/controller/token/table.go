@@ -15,8 +15,10 @@ import (
 const (
 	// InitialName is the name of the token with InitialID.
 	InitialName = "operator"
-	// MaxCount bounds the table. Revoked tokens count, because audit records name them.
+	// MaxCount bounds the table. Invalid tokens stay until it is full, because audit records name them.
 	MaxCount = 1_000_000
+	// evictionCount spreads the cost of a pass over the table across many creations.
+	evictionCount = MaxCount / 100
 )
 
 // Table is the replicated list of tokens. The tokens that it returns are immutable.
@@ -92,6 +94,24 @@ func (t *Table) Create(command *commandv1.CreateToken, now time.Time) (*fathomv1
 	}
 	t.appendToken(token)
 	return &fathomv1.TokenWriteResponse{Version: t.version, Token: token}, nil
+}
+
+// EvictInvalid removes the oldest tokens that are revoked or have expired at now, if the table is full.
+func (t *Table) EvictInvalid(now time.Time) {
+	if len(t.tokens) < MaxCount {
+		return
+	}
+	evictedCount := 0
+	t.tokens = slices.DeleteFunc(t.tokens, func(token *fathomv1.Token) bool {
+		if evictedCount == evictionCount || IsValid(token, now) {
+			return false
+		}
+		if !token.GetRevoked() {
+			delete(t.activeIDs, token.GetName())
+		}
+		evictedCount++
+		return true
+	})
 }
 
 // Revoke revokes the token with name.

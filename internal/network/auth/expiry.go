@@ -16,6 +16,15 @@ func GetLifetimePoint(certificate *x509.Certificate, share float64) time.Time {
 	return issueTime.Add(time.Duration(share * float64(certificate.NotAfter.Sub(issueTime))))
 }
 
+// GetPeerVerificationTime returns the later of the current time and the start of the certificate's validity. No
+// certificate is postdated on purpose: its signer's clock was ahead, and its holder needs a connection to renew it.
+func GetPeerVerificationTime(certificate *x509.Certificate) time.Time {
+	if now := time.Now(); now.After(certificate.NotBefore) {
+		return now
+	}
+	return certificate.NotBefore
+}
+
 // CheckValidity returns the reason for which peers refuse the certificate, or nil.
 func (c *Credentials) CheckValidity() error {
 	_, err := c.trust.VerifyCertificate(c.Certificate(), c.identity.Role)

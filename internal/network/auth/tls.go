@@ -34,7 +34,8 @@ func (c *Credentials) NewMutualConfig(protocol string, peerRoles ...Role) *tls.C
 			if state.NegotiatedProtocol != protocol {
 				return fmt.Errorf("peer negotiated protocol %q: expected %q", state.NegotiatedProtocol, protocol)
 			}
-			_, err := c.trust.VerifyCertificate(state.PeerCertificates[0], peerRoles...)
+			certificate := state.PeerCertificates[0]
+			_, err := c.trust.VerifyCertificateAt(certificate, GetPeerVerificationTime(certificate), peerRoles...)
 			if err != nil {
 				refusalLog.Do(func() { slog.Warn("refused a peer's certificate", "error", err) })
 			}

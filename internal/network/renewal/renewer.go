@@ -54,7 +54,9 @@ func Run(ctx context.Context, renewers ...*Renewer) {
 		group.SetLimit(maxConcurrentRenewals)
 		for _, r := range renewers {
 			r.applyPolicy()
-			if r.isRenewalDue(time.Now()) {
+			if now := time.Now(); !r.isRenewalDue(now) {
+				r.retryDelay = 0
+			} else if !now.Before(r.retryTime) {
 				group.Go(func() error { return r.renewCertificate(ctx) })
 			}
 		}
@@ -87,16 +89,14 @@ func (r *Renewer) applyPolicy() {
 }
 
 func (r *Renewer) isRenewalDue(now time.Time) bool {
-	if now.Before(r.retryTime) {
-		return false
-	}
 	var delay time.Duration
 	if r.Credentials.Identity().Role == auth.RoleHost {
 		window := time.Duration(r.Credentials.Trust().GetPolicy().HostRenewalWindowSeconds) * time.Second
 		delay = minHostDelay + time.Duration(r.jitter*float64(window))
 	}
 	share := earliestRenewalShare + r.jitter*(latestRenewalShare-earliestRenewalShare)
-	return now.After(auth.GetLifetimePoint(r.Credentials.Certificate(), share)) ||
+	certificate := r.Credentials.Certificate()
+	return now.Before(certificate.NotBefore) || now.After(auth.GetLifetimePoint(certificate, share)) ||
 		now.Sub(r.policyTime) >= delay && r.Credentials.IsOutdated()
 }
 
@@ -107,9 +107,10 @@ func (r *Renewer) renewCertificate(ctx context.Context) error {
 	}
 	logger := slog.With("identity", r.Credentials.Identity().String(), "expire_time",
 		r.Credentials.Certificate().NotAfter)
+	// A success also counts, because the next renewal is due at once if the signer's clock disagrees with this one.
+	r.retryDelay = retryDelays.GetNextDelay(r.retryDelay)
+	r.retryTime = time.Now().Add(r.retryDelay)
 	if err != nil {
-		r.retryDelay = retryDelays.GetNextDelay(r.retryDelay)
-		r.retryTime = time.Now().Add(r.retryDelay)
 		if validityErr := r.Credentials.CheckValidity(); validityErr != nil {
 			logger.Error("peers refuse this process's certificate; see 'fathom certificate --help'", "error",
 				validityErr)
@@ -118,7 +119,6 @@ func (r *Renewer) renewCertificate(ctx context.Context) error {
 		}
 		return err
 	}
-	r.retryDelay = 0
 	logger.Info("renewed the certificate")
 	if r.Credentials.Identity().Role == auth.RoleHost {
 		// A frontend reports the certificate with which a host opened its session.
