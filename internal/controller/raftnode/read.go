@@ -51,6 +51,8 @@ type readState struct {
 	// heldProbes are from followers, and share the leader's next round of heartbeats.
 	heldProbes        []*raftpb.Message
 	lastQuorumContact time.Time
+	// lastQuorumConfirmation is the startTime of the latest batch with an index.
+	lastQuorumConfirmation time.Time
 }
 
 // ReadBarrier returns once the local state machine has applied every entry that
@@ -174,6 +176,7 @@ func (g *group) confirmReads(response raft.ReadState) {
 	for _, batch := range g.reads.batches {
 		if batch.index == 0 && batch.sequence <= sequence {
 			batch.index = response.Index
+			g.reads.lastQuorumConfirmation = batch.startTime
 		}
 	}
 	if sequence == g.reads.lastSequence {

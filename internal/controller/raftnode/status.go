@@ -33,6 +33,8 @@ type ReplicaStatus struct {
 	// advances about every 60 ms while a quorum is reachable, and is zero
 	// while IsServing is false.
 	LastQuorumContact time.Time
+	// LastQuorumConfirmation is like LastQuorumContact, but does not wait until the entries have been applied.
+	LastQuorumConfirmation time.Time
 	// ConfirmationDelay is what the network adds to a read barrier, and so to the age of LastQuorumContact: a round trip
 	// to the leader, and one to its quorum. It is 0 on an impaired node, whose callers should try another.
 	ConfirmationDelay time.Duration
@@ -180,6 +182,7 @@ func (g *group) publishStatus() {
 		Applied:           g.applied,
 		LastQuorumContact: g.reads.lastQuorumContact,
 	}
+	status.LastQuorumConfirmation = g.reads.lastQuorumConfirmation
 	if !g.engine.health.isImpaired {
 		status.ConfirmationDelay = 2 * g.leadership.quorumRoundTrip
 	}

@@ -68,7 +68,7 @@ func (s *clusterService) UpdateCertificatePolicy(
 	default:
 		refusal = newError(connect.CodeInvalidArgument, "one of revoke, authority_step and api_names is required")
 	}
-	if connect.CodeOf(refusal) == connect.CodeUnavailable {
+	if isTransient(refusal) {
 		return nil, refusal
 	}
 	if refusal == nil {

@@ -149,7 +149,8 @@ func (p *proposer) prepareProposals(sends []func()) []func() {
 	if p.isIdle() {
 		return sends
 	}
-	if err := p.checkQuorum(); err != nil {
+	// Behind an apply backlog, the proposed writes get their results, and the queued ones expire.
+	if err := p.checkQuorum(); err != nil && !errors.Is(err, errApplyBacklog) {
 		p.failAll(err)
 		return sends
 	}

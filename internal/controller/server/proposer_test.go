@@ -134,3 +134,15 @@ func TestDryRunWaitsForItsTurnAndStaysOutOfTheLog(t *testing.T) {
 	require.Nil(t, (<-results).GetError())
 	require.Empty(t, p.commits)
 }
+
+func TestApplyBacklogRefusesOnlyNewWrites(t *testing.T) {
+	p := newTestProposer(t)
+	proposed := p.submitWrite("acme", 1, futureTime)
+	p.sendProposals()
+	p.quorumErr = errApplyBacklog
+	p.sendProposals()
+	require.Empty(t, *proposed)
+	require.ErrorIs(t, p.submit(&pendingWrite{}), p.quorumErr)
+	p.commits[0]()
+	require.Nil(t, (*proposed)[0].GetError())
+}

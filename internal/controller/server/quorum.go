@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 // maxStaleness is how long a controller may be out of touch with a shard's
 // quorum before it fails that shard's calls, so that clients try another.
 const maxStaleness = 600 * time.Millisecond
+
+var errApplyBacklog = errors.New("the controller is behind in applying writes; retry later")
 
 // NewSourceConfig connects a feed source to the local shards.
 func (s *Shards) NewSourceConfig() feed.SourceConfig {
@@ -69,10 +72,23 @@ func (s *Shards) checkQuorumContact(shardIndex int) error {
 		return err
 	}
 	if s.getStaleness(shardIndex) > s.getStalenessLimit(shardIndex) {
+		return s.newStalenessError(shardIndex)
+	}
+	return nil
+}
+
+// newStalenessError distinguishes an apply backlog, which is an overload, from the loss of a quorum.
+func (s *Shards) newStalenessError(shardIndex int) error {
+	if time.Since(s.node.ShardStatus(shardIndex).LastQuorumConfirmation) > s.getStalenessLimit(shardIndex) {
 		return newError(connect.CodeUnavailable, "%s has no contact with a quorum of shard %d", s.controllerName,
 			shardIndex)
 	}
-	return nil
+	return newError(connect.CodeResourceExhausted, "%s, shard %d: %w", s.controllerName, shardIndex, errApplyBacklog)
+}
+
+// isTransient reports whether err is a failure of checkQuorumContact or waitForShard, which a retry may not meet.
+func isTransient(err error) bool {
+	return connect.CodeOf(err) == connect.CodeUnavailable || errors.Is(err, errApplyBacklog)
 }
 
 // waitForShard makes the following reads of a shard's local state linearizable.
@@ -85,12 +101,16 @@ func (s *Shards) waitForShard(ctx context.Context, shardIndex int) error {
 
 // readBarrier is waitForShard without the early failure of a replica that has had no recent contact with a quorum.
 func (s *Shards) readBarrier(ctx context.Context, shardIndex int) error {
-	ctx, cancel := context.WithTimeout(ctx, s.getStalenessLimit(shardIndex))
+	readContext, cancel := context.WithTimeout(ctx, s.getStalenessLimit(shardIndex))
 	defer cancel()
-	if _, err := s.node.ReadBarrier(ctx, shardIndex); err != nil {
-		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read shard %d: %w", shardIndex, err))
+	_, err := s.node.ReadBarrier(readContext, shardIndex)
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() == nil && readContext.Err() != nil:
+		return s.newStalenessError(shardIndex)
 	}
-	return nil
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("read shard %d: %w", shardIndex, err))
 }
 
 // checkFeedServing also withdraws a leaving replica, so that its subscribers go elsewhere before its log ends.

@@ -37,7 +37,7 @@ func (s *clusterService) CreateToken(
 	var refusal error
 	if !request.GetOperator() {
 		tenant, err := s.shards.getTenant(ctx, request.GetTenant())
-		if err != nil && machine.ConvertError(err).Code() == connect.CodeUnavailable {
+		if err != nil && isTransient(machine.ConvertError(err)) {
 			return nil, err
 		}
 		creation.Tenant = tenant.GetName()
