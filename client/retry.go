@@ -44,6 +44,7 @@ func (c *Client) runAttempts(
 	if callerDeadline, hasDeadline := ctx.Deadline(); hasDeadline && callerDeadline.Before(deadline) {
 		deadline = callerDeadline
 	}
+	startTime := time.Now()
 	isUnknown := ctx.Value(retryKey{}) != nil
 	// An election ends soon, so those retries stay frequent. An overload needs the load to fall.
 	failoverDelays := backoff.ExponentialBackOff{
@@ -80,6 +81,9 @@ func (c *Client) runAttempts(
 				return failure
 			}
 			remainingOverloadDelay -= delay
+		} else if !c.throttle.getLimiter(tenant).Allow() {
+			// The delay lengthens an outage by at most a quarter.
+			delay = max(delay, min(time.Since(startTime)/4, maxThrottledDelay))
 		}
 		if !sleep(ctx, min(delay, time.Until(deadline))) || !time.Now().Before(deadline) {
 			return failure
@@ -130,8 +134,10 @@ func (c *Client) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 			if !connect.IsWireError(err) && ctx.Err() == nil {
 				target.markFailed()
 			}
-			if connect.CodeOf(err) != connect.CodeResourceExhausted {
-				target = nil
+			target = nil
+			if connect.CodeOf(err) == connect.CodeResourceExhausted {
+				// The leader's refusal holds for the shard. Any other controller may be the only one with a backlog.
+				target = c.router.findLeader(tenant)
 			}
 			return classifyError(err)
 		})

@@ -1,15 +1,18 @@
 package client
 
 import (
+	"time"
+
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
 )
 
-// A client retries one tenant's calls after connect.CodeResourceExhausted at most
-// maxRetryRate times per second, with a burst of maxRetryBurst.
+// Every retry draws on its tenant's budget of maxRetryRate per second, with a burst of maxRetryBurst. Beyond it, a
+// refused call fails, and a call that found no controller or quorum waits longer, up to maxThrottledDelay.
 const (
-	maxRetryRate  = 50
-	maxRetryBurst = 250
+	maxRetryRate      = 50
+	maxRetryBurst     = 250
+	maxThrottledDelay = time.Second
 )
 
 // retryThrottle bounds the retries that would multiply an overload. Tenants
