@@ -25,7 +25,8 @@ const (
 	// maxRoundTimeout bounds one query to the frontends, between which hosts may change frontends.
 	maxRoundTimeout  = 500 * time.Millisecond
 	minRoundInterval = 50 * time.Millisecond
-	maxHostsPerQuery = 65536
+	// maxNamedHostCount bounds the hosts that one round of a whole tenant's wait names, because every frontend gets them.
+	maxNamedHostCount = 256
 	// lateAnswerTimeout is how long the first round continues after all known hosts have confirmed. It exceeds
 	// the usual delay of the slowest frontend, because giving up costs another query of all.
 	lateAnswerTimeout = 150 * time.Millisecond
@@ -271,15 +272,36 @@ func (v *versionWaiter) addFrontendHosts(ctx context.Context, wait *versionWait,
 
 // runWaitRound removes confirmed hosts from wait.pending. It reports whether a pending host had a session.
 func (v *versionWaiter) runWaitRound(ctx context.Context, wait *versionWait, timeout time.Duration) (hasSession bool) {
-	for hostIDs := range slices.Chunk(slices.Collect(maps.Keys(wait.pending)), maxHostsPerQuery) {
+	// queryHosts asks about the hosts that hold the tenant if hostIDs is nil.
+	queryHosts := func(hostIDs []uint64, timeout time.Duration) {
 		for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, newWaitQuery(wait, hostIDs, timeout)) {
 			progress := answer.response.GetWait()
 			wait.hasFrontendAnswered = wait.hasFrontendAnswered || progress != nil
-			hasSession = hasSession || len(progress.GetPendingHostIds())+len(progress.GetConfirmedHostIds()) > 0
+			previousCount := len(wait.pending)
 			wait.pending.remove(progress.GetConfirmedHostIds()...)
+			hasSession = hasSession || len(wait.pending) < previousCount ||
+				hostIDs != nil && len(progress.GetPendingHostIds()) > 0
 			if len(wait.pending) == 0 {
-				return hasSession
+				return
 			}
+		}
+	}
+	if !wait.isWholeTenant || len(wait.pending) <= maxNamedHostCount {
+		queryHosts(slices.Collect(maps.Keys(wait.pending)), timeout)
+		return hasSession
+	}
+	queryHosts(nil, timeout)
+	// A host that has lost the tenant's last port confirms only by name. Naming stops at a sample with a late host.
+	for remainingCount := len(wait.pending); remainingCount > 0; {
+		var hostIDs []uint64
+		for hostID := range wait.pending {
+			if hostIDs = append(hostIDs, hostID); len(hostIDs) == maxNamedHostCount {
+				break
+			}
+		}
+		queryHosts(hostIDs, 0)
+		if remainingCount -= len(hostIDs); len(wait.pending) > remainingCount {
+			break
 		}
 	}
 	return hasSession
