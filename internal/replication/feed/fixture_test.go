@@ -91,6 +91,7 @@ func (s *testSource) connect(address string) {
 	s.upstream = &Upstream{Address: address, IsController: true, Send: func(fill func(*feedv1.Request)) {
 		var request feedv1.Request
 		fill(&request)
+		s.cluster.subscriber.SetSendTime(&request)
 		s.transmit(func() { s.stream.HandleRequest(context.Background(), &request) })
 	}}
 	s.cluster.subscriber.AddUpstream(s.upstream)
@@ -176,6 +177,7 @@ func (c *testCluster) advanceTime(duration time.Duration) {
 			source.publishCommitted()
 			if c.elapsed%HeartbeatInterval == 0 {
 				source.updateHeartbeat()
+				source.upstream.Send(func(*feedv1.Request) {})
 			}
 			source.exchangeMessages()
 		}

@@ -38,6 +38,8 @@ type Stream struct {
 	cursors        []*cursor
 	barrierResults []*feedv1.Barrier
 	sentHeartbeat  *feedv1.Heartbeat
+	// subscriberClockOrigin is at or after the local time at which the subscriber's clock was 0. It is zero if unknown.
+	subscriberClockOrigin time.Time
 }
 
 // OpenStream returns a stream that calls wake, which must not block, when FillFrame may have something to send.
@@ -59,6 +61,11 @@ func (s *Stream) Close() {
 
 // HandleRequest takes the subscriptions of request, and starts its barriers, which end with ctx.
 func (s *Stream) HandleRequest(ctx context.Context, request *feedv1.Request) {
+	if request.SendTimeUs != 0 {
+		s.mutex.Lock()
+		s.subscriberClockOrigin = time.Now().Add(-time.Duration(request.SendTimeUs) * time.Microsecond)
+		s.mutex.Unlock()
+	}
 	for _, subscription := range request.Subscriptions {
 		s.subscribe(subscription)
 	}
@@ -125,6 +132,9 @@ func (s *Stream) FillFrame(frame *feedv1.Frame, buffer []byte) []byte {
 	if s.sentHeartbeat != s.source.heartbeat {
 		s.sentHeartbeat = s.source.heartbeat
 		frame.Heartbeat = s.sentHeartbeat
+		if !s.subscriberClockOrigin.IsZero() {
+			frame.MinSendTimeUs = uint64(time.Since(s.subscriberClockOrigin).Microseconds())
+		}
 	}
 	frame.BarrierResults = s.barrierResults
 	s.barrierResults = nil

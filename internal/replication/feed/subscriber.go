@@ -29,9 +29,11 @@ type SubscriberConfig struct {
 // CheckReadiness and the methods that return a staleness never wait for the sink.
 type Subscriber struct {
 	freshness
-	name    string
-	changed notify.Signal
-	status  atomic.Pointer[model.FeedStatus]
+	name string
+	// startTime is the origin of the send times in requests and frames.
+	startTime time.Time
+	changed   notify.Signal
+	status    atomic.Pointer[model.FeedStatus]
 	// relayedMembership is from another member, and has only the controllers.
 	relayedMembership atomic.Pointer[feedv1.Membership]
 	lastBarrierID     atomic.Uint64
@@ -52,6 +54,7 @@ type Subscriber struct {
 func NewSubscriber(config SubscriberConfig) *Subscriber {
 	s := &Subscriber{
 		name:           config.Name,
+		startTime:      time.Now(),
 		applier:        applier{sink: config.Sink, relay: config.Relay},
 		barrierResults: map[uint32]*feedv1.Barrier{},
 	}
@@ -105,6 +108,20 @@ func (s *Subscriber) RemoveUpstream(upstream *Upstream) {
 	}
 }
 
+// SetSendTime is called just before request is sent.
+func (s *Subscriber) SetSendTime(request *feedv1.Request) {
+	request.SendTimeUs = uint64(time.Since(s.startTime).Microseconds()) + 1
+}
+
+// getSendTime returns the earliest time at which frame may have been sent, or receivedAt if its sender does not say.
+func (s *Subscriber) getSendTime(frame *feedv1.Frame, receivedAt time.Time) time.Time {
+	sentAt := s.startTime.Add(time.Duration(frame.MinSendTimeUs) * time.Microsecond)
+	if frame.MinSendTimeUs == 0 || sentAt.After(receivedAt) {
+		return receivedAt
+	}
+	return sentAt
+}
+
 // HandleFrames applies consecutive frames that upstream has received, with one call of the sink for all
 // their batches. It retains their parts.
 func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
@@ -113,14 +130,16 @@ func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	startedAt := time.Now()
-	hasHeartbeat := false
+	var heartbeatSentAt time.Time
 	for _, frame := range frames {
 		upstream.recordFrame(s.clock, frame)
 		s.selector.receiveFrame(s.clock, upstream, frame)
 		if addresses := frame.Membership.GetControllerFeedAddresses(); len(addresses) > 0 && !upstream.IsController {
 			s.relayedMembership.Store(frame.Membership)
 		}
-		hasHeartbeat = hasHeartbeat || frame.Heartbeat != nil
+		if frame.Heartbeat != nil {
+			heartbeatSentAt = s.getSendTime(frame, receivedAt)
+		}
 	}
 	s.applier.applyReceived()
 	if upstream.IsController {
@@ -129,8 +148,8 @@ func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 		}
 	}
 	s.publishStatus()
-	if hasHeartbeat {
-		s.recordFreshness(upstream, receivedAt)
+	if !heartbeatSentAt.IsZero() {
+		s.recordFreshness(upstream, heartbeatSentAt)
 	}
 	s.sinkTime += time.Since(startedAt)
 }
@@ -156,9 +175,9 @@ func (s *Subscriber) publishStatus() {
 	}
 }
 
-// recordFreshness accepts the evidence of any controller, but of a member only if that is the source. Transit time
-// is not counted as staleness, so members that all confirmed each other would appear fresher than they are.
-func (s *Subscriber) recordFreshness(upstream *Upstream, receivedAt time.Time) {
+// recordFreshness accepts the evidence of any controller, but of a member only if that is the source. A heartbeat's
+// staleness is up to HeartbeatInterval old, so members that all confirmed each other would appear fresher than they are.
+func (s *Subscriber) recordFreshness(upstream *Upstream, sentAt time.Time) {
 	if !s.applier.isEpochInstalled() {
 		return
 	}
@@ -172,7 +191,7 @@ func (s *Subscriber) recordFreshness(upstream *Upstream, receivedAt time.Time) {
 		if offer == nil || offer.Index > index || !isSource && !upstream.IsController {
 			continue
 		}
-		s.record(shard, len(applied.Indexes), receivedAt.Add(-getOfferStaleness(offer)))
+		s.record(shard, len(applied.Indexes), sentAt.Add(-getOfferStaleness(offer)))
 		if isSource {
 			s.markCaughtUp(shard)
 		}

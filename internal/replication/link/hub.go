@@ -48,17 +48,19 @@ type HubConfig struct {
 // Hub is a controller's end of the links. Its methods are safe for concurrent use.
 type Hub struct {
 	config HubConfig
-	// gatewaysChanged fires when the acknowledged positions or the state of a gateway may have changed.
-	gatewaysChanged notify.Signal
+	// enforced is what every responsive gateway has acknowledged. Waits read it without the mutex.
+	enforced        atomic.Pointer[model.Positions]
+	enforcedChanged notify.Signal
 	stableAdvanced  notify.Signal
 	status          atomic.Pointer[hubStatus]
 	// outdatedDialTimes holds the time.Time of the latest dial of each outdated member, by name.
 	outdatedDialTimes sync.Map
 
-	mutex   sync.Mutex
-	members map[auth.Identity]*memberRecord
-	tracker stableTracker
-	isWarm  bool
+	mutex              sync.Mutex
+	members            map[auth.Identity]*memberRecord
+	responsiveGateways []*memberRecord
+	tracker            stableTracker
+	isWarm             bool
 	// frontendsKnownSince is the start of the hub, or the last contact with a frontend that it has forgotten.
 	frontendsKnownSince time.Time
 }
@@ -73,6 +75,7 @@ type hubStatus struct {
 func NewHub(config HubConfig) *Hub {
 	h := &Hub{config: config, members: map[auth.Identity]*memberRecord{}, frontendsKnownSince: time.Now()}
 	h.status.Store(&hubStatus{})
+	h.enforced.Store(&model.Positions{})
 	return h
 }
 
@@ -177,7 +180,7 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 		record.Acknowledged = model.DecodePositions(request.Acknowledged)
 		if identity.Role == auth.RoleGateway {
 			h.advanceStable()
-			h.gatewaysChanged.Broadcast()
+			h.updateEnforced()
 		}
 	}
 }
@@ -217,26 +220,28 @@ func (h *Hub) GetHead() model.Positions {
 // has acknowledged index of shard in epoch; the error is that of ctx otherwise. It names the
 // gateways that have not acknowledged, unresponsive ones included.
 func (h *Hub) WaitForGateways(ctx context.Context, shard int, epoch, index uint64) (pendingNames []string, err error) {
-	err = h.gatewaysChanged.WaitUntil(ctx, func() bool {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		pendingNames = nil
-		var isBlocked, isAcknowledged bool
-		for identity, gateway := range h.members {
-			switch {
-			case identity.Role != auth.RoleGateway:
-			case hasReached(gateway.Acknowledged, shard, epoch, index):
-				isAcknowledged = isAcknowledged || gateway.IsResponsive()
-			default:
-				pendingNames = append(pendingNames, identity.Name)
-				isBlocked = isBlocked || gateway.IsResponsive()
-				gateway.requestAcknowledgement(shard, epoch, index)
-			}
-		}
-		return h.isWarm && isAcknowledged && !isBlocked
+	isEnforced := func() bool { return hasReached(*h.enforced.Load(), shard, epoch, index) }
+	if !isEnforced() {
+		h.visitPendingGateways(shard, epoch, index, func(gateway *memberRecord) {
+			gateway.requestAcknowledgement(shard, epoch, index)
+		})
+		err = h.enforcedChanged.WaitUntil(ctx, isEnforced)
+	}
+	h.visitPendingGateways(shard, epoch, index, func(gateway *memberRecord) {
+		pendingNames = append(pendingNames, gateway.Identity.Name)
 	})
 	slices.Sort(pendingNames)
 	return pendingNames, err
+}
+
+func (h *Hub) visitPendingGateways(shard int, epoch, index uint64, visit func(*memberRecord)) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for identity, member := range h.members {
+		if identity.Role == auth.RoleGateway && !hasReached(member.Acknowledged, shard, epoch, index) {
+			visit(member)
+		}
+	}
 }
 
 func hasReached(positions model.Positions, shard int, epoch, index uint64) bool {

@@ -45,13 +45,13 @@ func (h *Hub) runUpdates(ctx context.Context) {
 		h.isWarm = now.Sub(startedAt) > warmUpDuration
 		hasStateChanged := h.updateStates(now, head)
 		h.advanceStable()
+		h.updateEnforced()
 		h.requestPromptAcknowledgements()
 		if h.isWarm && (hasStateChanged || now.Sub(membershipBuiltAt) >= membershipInterval) {
 			membershipBuiltAt = now
 			h.publishMembership(controllers)
 		}
 		h.mutex.Unlock()
-		h.gatewaysChanged.Broadcast()
 	}
 }
 
@@ -75,13 +75,16 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 		record.Lag = h.tracker.getMemberLag(now, record.Member)
 		record.State = record.computeLinkState(now)
 		if identity.Role == auth.RoleFrontend {
-			record.markLagging(now, record.Lag > frontendLagThreshold)
+			if record.recordLag(now, record.Lag > frontendLagThreshold) {
+				record.State = feedv1.MemberState_MEMBER_STATE_LAGGING
+			}
 			frontends = append(frontends, record)
 		} else if record.IsResponsive() {
 			gateways = append(gateways, record)
 		}
 	}
 	markImpairedFrontends(now, frontends)
+	h.responsiveGateways = gateways
 	h.tracker.gateways = selectGateways(now, gateways)
 	for _, record := range h.members {
 		hasStateChanged = hasStateChanged || record.State != record.previousState
@@ -108,6 +111,15 @@ func (h *Hub) advanceStable() {
 	status.Stable = h.tracker.stable
 	h.status.Store(&status)
 	h.stableAdvanced.Broadcast()
+}
+
+func (h *Hub) updateEnforced() {
+	minimum := computeMinAcknowledged(h.responsiveGateways)
+	previous := h.enforced.Load()
+	if h.isWarm && (minimum.Epoch != previous.Epoch || !slices.Equal(minimum.Indexes, previous.Indexes)) {
+		h.enforced.Store(&minimum)
+		h.enforcedChanged.Broadcast()
+	}
 }
 
 func (h *Hub) sendStable() error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -58,23 +59,32 @@ func (s *querySender) sendQuery(ctx context.Context, body []byte) ([]byte, error
 	answers := make(chan *feedv1.Answer, 1)
 	s.answerChannels.Store(queryID, answers)
 	defer s.answerChannels.Delete(queryID)
-	s.enqueueQuery(&feedv1.Query{Id: queryID, Body: body})
+	query := &feedv1.Query{Id: queryID, Body: body}
+	s.frames.send(func(frame *feedv1.Frame) { frame.Queries = append(frame.Queries, query) })
 	select {
 	case answer := <-answers:
 		if answer.Error != "" {
+			s.cancelQuery(query)
 			return nil, errors.New(answer.Error)
 		}
 		return answer.Body, nil
 	case <-s.closed:
 		return nil, ErrDisconnected
 	case <-ctx.Done():
-		s.enqueueQuery(&feedv1.Query{Id: queryID, IsCancellation: true})
+		s.cancelQuery(query)
 		return nil, ctx.Err()
 	}
 }
 
-func (s *querySender) enqueueQuery(query *feedv1.Query) {
-	s.frames.send(func(frame *feedv1.Frame) { frame.Queries = append(frame.Queries, query) })
+// cancelQuery removes query from the outbox if it is unsent, so that maxQueryCount also bounds a blocked outbox.
+func (s *querySender) cancelQuery(query *feedv1.Query) {
+	s.frames.send(func(frame *feedv1.Frame) {
+		if index := slices.Index(frame.Queries, query); index >= 0 {
+			frame.Queries = slices.Delete(frame.Queries, index, index+1)
+		} else {
+			frame.Queries = append(frame.Queries, &feedv1.Query{Id: query.Id, IsCancellation: true})
+		}
+	})
 }
 
 func (s *querySender) deliverAnswer(answer *feedv1.Answer) {

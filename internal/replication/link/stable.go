@@ -56,22 +56,28 @@ func (t *stableTracker) getMemberLag(now time.Time, member Member) time.Duration
 
 // advanceStable raises the stable positions to the minimum of the gateways, and reports whether they have changed.
 func (t *stableTracker) advanceStable() bool {
-	if len(t.gateways) == 0 {
+	minimum := computeMinAcknowledged(t.gateways)
+	if len(minimum.Indexes) == 0 || t.stable.Covers(minimum) {
 		return false
 	}
-	minimum := t.gateways[0].Acknowledged.Clone()
-	for _, gateway := range t.gateways {
+	t.stable = t.stable.Advance(minimum)
+	return true
+}
+
+// computeMinAcknowledged returns no indexes unless there are gateways, and all are in one epoch.
+func computeMinAcknowledged(gateways []*memberRecord) model.Positions {
+	if len(gateways) == 0 {
+		return model.Positions{}
+	}
+	minimum := gateways[0].Acknowledged.Clone()
+	for _, gateway := range gateways {
 		positions := gateway.Acknowledged
 		if positions.Epoch != minimum.Epoch || len(positions.Indexes) != len(minimum.Indexes) {
-			return false
+			return model.Positions{}
 		}
 		for shard, index := range positions.Indexes {
 			minimum.Indexes[shard] = min(minimum.Indexes[shard], index)
 		}
 	}
-	if t.stable.Covers(minimum) {
-		return false
-	}
-	t.stable = t.stable.Advance(minimum)
-	return true
+	return minimum
 }

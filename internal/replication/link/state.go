@@ -1,6 +1,8 @@
 package link
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
@@ -15,7 +17,7 @@ const (
 	gatewaySilenceTimeout  = time.Second
 	// frontendLagThreshold is the lag beyond which a frontend gets no further hosts.
 	frontendLagThreshold = time.Second
-	// gatewayLagThreshold is the lag beyond which a gateway is left out of the stable positions and hosts avoid it.
+	// gatewayLagThreshold is the lag beyond which a gateway is left out of the stable positions.
 	gatewayLagThreshold = 100 * time.Millisecond
 	// poolLagThreshold replaces gatewayLagThreshold while most gateways exceed that.
 	poolLagThreshold = time.Second
@@ -23,6 +25,9 @@ const (
 	// state for a minimum duration. It doubles when the member lags again within maxLaggingDuration.
 	minLaggingDuration = 2 * time.Second
 	maxLaggingDuration = time.Minute
+	// Hosts leave a lagging gateway if the others' mean load stays below the first value, and return above the second.
+	maxLoadBeforeAvoidance = 0.7
+	maxLoadDuringAvoidance = 0.9
 )
 
 type memberRecord struct {
@@ -55,10 +60,10 @@ func (r *memberRecord) computeLinkState(now time.Time) feedv1.MemberState {
 	}
 }
 
-// markLagging replaces the serving state if isLagging is true or laggingDuration has not ended.
-func (r *memberRecord) markLagging(now time.Time, isLagging bool) {
+// recordLag reports whether the member is serving, and isLagging is true or laggingDuration has not ended.
+func (r *memberRecord) recordLag(now time.Time, isLagging bool) bool {
 	if r.State != feedv1.MemberState_MEMBER_STATE_SERVING {
-		return
+		return false
 	}
 	if isLagging {
 		if sinceRecovery := now.Sub(r.laggingUntil); sinceRecovery > maxLaggingDuration {
@@ -68,36 +73,53 @@ func (r *memberRecord) markLagging(now time.Time, isLagging bool) {
 		}
 		r.laggingUntil = now.Add(r.laggingDuration)
 	}
-	if now.Before(r.laggingUntil) {
-		r.State = feedv1.MemberState_MEMBER_STATE_LAGGING
-	}
+	return now.Before(r.laggingUntil)
 }
 
-// selectGateways marks the lagging ones among the responsive gateways, and returns the others. Hosts avoid at
-// most half of the pool for a lag below poolLagThreshold, because the rest could not carry their traffic.
+// selectGateways returns those of the responsive gateways that the stable positions wait for. It marks the others as
+// lagging, the slowest first, as far as the rest of the pool can carry their traffic.
 func selectGateways(now time.Time, gateways []*memberRecord) (selected []*memberRecord) {
-	var laggingCount, avoidedCount int
+	var laggingCount, servingCount int
+	var totalLoad float32
 	for _, gateway := range gateways {
+		totalLoad += gateway.Info.GetLoad()
 		if gateway.Lag > gatewayLagThreshold {
 			laggingCount++
 		}
-		if now.Before(gateway.laggingUntil) {
-			avoidedCount++
+		if gateway.State == feedv1.MemberState_MEMBER_STATE_SERVING {
+			servingCount++
 		}
 	}
 	threshold := gatewayLagThreshold
 	if 2*laggingCount > len(gateways) {
 		threshold = poolLagThreshold
 	}
+	var candidates []*memberRecord
 	for _, gateway := range gateways {
-		isLagging := gateway.Lag > threshold
-		if !isLagging {
+		if gateway.Lag <= threshold {
 			selected = append(selected, gateway)
-		} else if !now.Before(gateway.laggingUntil) {
-			avoidedCount++
-			isLagging = 2*avoidedCount <= len(gateways) || gateway.Lag > poolLagThreshold
 		}
-		gateway.markLagging(now, isLagging)
+		if gateway.recordLag(now, gateway.Lag > threshold) {
+			candidates = append(candidates, gateway)
+		}
+	}
+	// Gateways that hosts avoid already come first, so that equal lags do not take turns.
+	slices.SortFunc(candidates, func(a, b *memberRecord) int {
+		return cmp.Or(cmp.Compare(b.getMaxPeerLoad(), a.getMaxPeerLoad()), cmp.Compare(b.Lag, a.Lag))
+	})
+	for _, gateway := range candidates {
+		if totalLoad < gateway.getMaxPeerLoad()*float32(servingCount-1) {
+			gateway.State = feedv1.MemberState_MEMBER_STATE_LAGGING
+			servingCount--
+		}
 	}
 	return selected
+}
+
+// getMaxPeerLoad returns the mean load of the other serving gateways up to which hosts avoid this one.
+func (r *memberRecord) getMaxPeerLoad() float32 {
+	if r.previousState == feedv1.MemberState_MEMBER_STATE_LAGGING {
+		return maxLoadDuringAvoidance
+	}
+	return maxLoadBeforeAvoidance
 }

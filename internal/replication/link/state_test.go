@@ -21,6 +21,7 @@ func (p *testPool) listLagging(second int64, lagsInMilliseconds ...int) (indexes
 	}
 	selectGateways(time.Unix(second, 0), gateways)
 	for index, gateway := range gateways {
+		gateway.previousState = gateway.State
 		if gateway.State == feedv1.MemberState_MEMBER_STATE_LAGGING {
 			indexes = append(indexes, index)
 		}
@@ -42,10 +43,24 @@ func TestLaggingDurationGrowsWhileGatewayKeepsLagging(t *testing.T) {
 	require.Empty(t, pool.listLagging(103, 0, 0, 0, 0), "the duration resets after maxLaggingDuration without lag")
 }
 
-func TestHostsKeepHalfOfThePool(t *testing.T) {
+func (p *testPool) setLoads(loads ...float32) {
+	for index, load := range loads {
+		p[index].Info = &feedv1.MemberInfo{Load: load}
+	}
+}
+
+func TestHostsAvoidLaggingGatewaysOnlyAsFarAsTheOthersHaveRoom(t *testing.T) {
 	var pool testPool
 	require.Empty(t, pool.listLagging(0, 200, 200, 200, 0), "most gateways lag")
-	require.Equal(t, []int{2, 3}, pool.listLagging(0, 0, 0, 200, 200))
-	require.Equal(t, []int{2, 3}, pool.listLagging(1, 200, 0, 0, 0), "half of the pool is held")
-	require.Equal(t, []int{0, 2, 3}, pool.listLagging(1, 1500, 0, 0, 0), "lag exceeds poolLagThreshold")
+	pool.setLoads(0.6, 0.6, 0.6, 0.6)
+	require.Empty(t, pool.listLagging(0, 0, 0, 200, 5000), "three gateways would be at 0.8")
+	pool.setLoads(0.4, 0.4, 0.4, 0.4)
+	require.Equal(t, []int{3}, pool.listLagging(1, 0, 0, 200, 300), "two gateways would be at 0.8")
+	pool.setLoads(0.8, 0.8, 0.8, 0)
+	require.Equal(t, []int{3}, pool.listLagging(2, 0, 0, 300, 200), "the avoided gateway stays the same")
+	pool.setLoads(1, 1, 1, 0)
+	require.Empty(t, pool.listLagging(3, 0, 0, 200, 200), "the others are saturated")
+	pool.setLoads(0.1, 0.1, 0.1, 0.1)
+	require.Equal(t, []int{2, 3}, pool.listLagging(4, 0, 0, 200, 200))
+	require.Len(t, pool.listLagging(5, 2000, 2000, 2000, 2000), 3, "one gateway remains")
 }

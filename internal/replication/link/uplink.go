@@ -70,6 +70,7 @@ func (u *uplink) writeRequest(request *feedv1.Request) error {
 	if u.IsController {
 		u.addReport(request)
 	}
+	u.client.config.Subscriber.SetSendTime(request)
 	return u.conn.WriteMessage(request)
 }
 

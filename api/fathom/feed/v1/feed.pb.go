@@ -146,8 +146,10 @@ type Request struct {
 	Answer       *Answer     `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	// While true, the controller sends the membership, and a frontend gets stable positions without delay.
 	IsStatusSource *bool `protobuf:"varint,6,opt,name=is_status_source,json=isStatusSource,proto3,oneof" json:"is_status_source,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The member's monotonic clock when it sent the request, or 0. It is also sent to other members.
+	SendTimeUs    uint64 `protobuf:"varint,7,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -220,6 +222,13 @@ func (x *Request) GetIsStatusSource() bool {
 		return *x.IsStatusSource
 	}
 	return false
+}
+
+func (x *Request) GetSendTimeUs() uint64 {
+	if x != nil {
+		return x.SendTimeUs
+	}
+	return 0
 }
 
 // Subscription replaces the link's previous subscription to a shard.
@@ -440,6 +449,9 @@ type Frame struct {
 	Epoch          uint64     `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Heartbeat      *Heartbeat `protobuf:"bytes,5,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	BarrierResults []*Barrier `protobuf:"bytes,6,rep,name=barrier_results,json=barrierResults,proto3" json:"barrier_results,omitempty"`
+	// Accompanies heartbeat: the latest Request.send_time_us plus the time since its arrival, or 0. The frame was
+	// sent no earlier than this time of the member's clock, so the member can measure its delay in queues.
+	MinSendTimeUs uint64 `protobuf:"varint,14,opt,name=min_send_time_us,json=minSendTimeUs,proto3" json:"min_send_time_us,omitempty"`
 	// The remaining fields come from controllers only.
 	// The positions that the gateways have acknowledged.
 	Stable *Positions `protobuf:"bytes,7,opt,name=stable,proto3" json:"stable,omitempty"`
@@ -528,6 +540,13 @@ func (x *Frame) GetBarrierResults() []*Barrier {
 		return x.BarrierResults
 	}
 	return nil
+}
+
+func (x *Frame) GetMinSendTimeUs() uint64 {
+	if x != nil {
+		return x.MinSendTimeUs
+	}
+	return 0
 }
 
 func (x *Frame) GetStable() *Positions {
@@ -1040,14 +1059,16 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\"O\n" +
 	"\x05Hello\x12#\n" +
 	"\rtunnel_target\x18\x02 \x01(\tR\ftunnelTarget\x12\x1b\n" +
-	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\xe5\x02\n" +
+	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\x87\x03\n" +
 	"\aRequest\x12B\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1c.fathom.feed.v1.SubscriptionR\rsubscriptions\x123\n" +
 	"\bbarriers\x18\x02 \x03(\v2\x17.fathom.feed.v1.BarrierR\bbarriers\x12=\n" +
 	"\facknowledged\x18\x03 \x01(\v2\x19.fathom.feed.v1.PositionsR\facknowledged\x12.\n" +
 	"\x04info\x18\x04 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x12.\n" +
 	"\x06answer\x18\x05 \x01(\v2\x16.fathom.feed.v1.AnswerR\x06answer\x12-\n" +
-	"\x10is_status_source\x18\x06 \x01(\bH\x00R\x0eisStatusSource\x88\x01\x01B\x13\n" +
+	"\x10is_status_source\x18\x06 \x01(\bH\x00R\x0eisStatusSource\x88\x01\x01\x12 \n" +
+	"\fsend_time_us\x18\a \x01(\x04R\n" +
+	"sendTimeUsB\x13\n" +
 	"\x11_is_status_source\"\x98\x02\n" +
 	"\fSubscription\x125\n" +
 	"\x04kind\x18\x01 \x01(\x0e2!.fathom.feed.v1.Subscription.KindR\x04kind\x12\x0e\n" +
@@ -1068,7 +1089,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xf2\x05\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\x9b\x06\n" +
 	"\x05Frame\x129\n" +
 	"\n" +
 	"rejections\x18\x01 \x03(\v2\x19.fathom.feed.v1.RejectionR\n" +
@@ -1077,7 +1098,8 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\abatches\x18\x03 \x03(\v2\x15.fathom.feed.v1.BatchR\abatches\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x127\n" +
 	"\theartbeat\x18\x05 \x01(\v2\x19.fathom.feed.v1.HeartbeatR\theartbeat\x12@\n" +
-	"\x0fbarrier_results\x18\x06 \x03(\v2\x17.fathom.feed.v1.BarrierR\x0ebarrierResults\x121\n" +
+	"\x0fbarrier_results\x18\x06 \x03(\v2\x17.fathom.feed.v1.BarrierR\x0ebarrierResults\x12'\n" +
+	"\x10min_send_time_us\x18\x0e \x01(\x04R\rminSendTimeUs\x121\n" +
 	"\x06stable\x18\a \x01(\v2\x19.fathom.feed.v1.PositionsR\x06stable\x12:\n" +
 	"\n" +
 	"membership\x18\b \x01(\v2\x1a.fathom.feed.v1.MembershipR\n" +

@@ -46,6 +46,7 @@ func (m *Request) CloneVT() *Request {
 	r.Acknowledged = m.Acknowledged.CloneVT()
 	r.Info = m.Info.CloneVT()
 	r.Answer = m.Answer.CloneVT()
+	r.SendTimeUs = m.SendTimeUs
 	if rhs := m.Subscriptions; rhs != nil {
 		tmpContainer := make([]*Subscription, len(rhs))
 		for k, v := range rhs {
@@ -142,6 +143,7 @@ func (m *Frame) CloneVT() *Frame {
 	r := new(Frame)
 	r.Epoch = m.Epoch
 	r.Heartbeat = m.Heartbeat.CloneVT()
+	r.MinSendTimeUs = m.MinSendTimeUs
 	r.Stable = m.Stable.CloneVT()
 	r.Membership = m.Membership.CloneVT()
 	r.ResponsiveMemberCount = m.ResponsiveMemberCount
@@ -427,6 +429,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if p, q := this.IsStatusSource, that.IsStatusSource; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.SendTimeUs != that.SendTimeUs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -634,6 +639,9 @@ func (this *Frame) EqualVT(that *Frame) bool {
 		}
 	}
 	if this.IsRequestOverdue != that.IsRequestOverdue {
+		return false
+	}
+	if this.MinSendTimeUs != that.MinSendTimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -933,6 +941,11 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeUs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsStatusSource != nil {
 		i--
 		if *m.IsStatusSource {
@@ -1194,6 +1207,11 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinSendTimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSendTimeUs))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.IsRequestOverdue {
 		i--
@@ -1759,6 +1777,9 @@ func (m *Request) SizeVT() (n int) {
 	if m.IsStatusSource != nil {
 		n += 2
 	}
+	if m.SendTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1893,6 +1914,9 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.IsRequestOverdue {
 		n += 2
+	}
+	if m.MinSendTimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinSendTimeUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2394,6 +2418,25 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			b := bool(v != 0)
 			m.IsStatusSource = &b
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTimeUs", wireType)
+			}
+			m.SendTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTimeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3259,6 +3302,25 @@ func (m *Frame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsRequestOverdue = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinSendTimeUs", wireType)
+			}
+			m.MinSendTimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinSendTimeUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
