@@ -144,7 +144,11 @@ func testDryRun(t *testing.T, c *testCluster) {
 	predicted, err := c.client.Write(t.Context(), request)
 	require.NoError(t, err)
 	require.Empty(t, c.listPorts(t, "dry"))
-	require.True(t, predicted.EqualVT(c.mustWrite(t, "dry", request.Operations...)))
+	saved := c.mustWrite(t, "dry", request.Operations...)
+	// An ID, and the MAC that is derived from it, depend on the time of the write.
+	predicted.Results[0].GetPort().Id = saved.Results[0].GetPort().Id
+	predicted.Results[0].GetPort().Mac = saved.Results[0].GetPort().Mac
+	require.True(t, predicted.EqualVT(saved), "predicted %v, saved %v", predicted, saved)
 }
 
 func testReadsAreLinearizable(t *testing.T, c *testCluster) {

@@ -128,6 +128,11 @@ func (r *Registry) putHosts(messages []*statev1.Host) error {
 	return nil
 }
 
+// AdvanceCounter replaces the ID counter with the result of advance, which must not be lower.
+func (r *Registry) AdvanceCounter(advance func(uint64) uint64) {
+	r.nextCounter = advance(r.nextCounter)
+}
+
 // JumpEpoch raises the ID counter, the version and the key set's version to at least epoch.
 func (r *Registry) JumpEpoch(epoch uint64) {
 	r.nextCounter = max(r.nextCounter, epoch)

@@ -81,6 +81,9 @@ func (s *Shard) IsDeleted(id uint64) bool {
 	return CounterOfID(id) < s.nextCounter && s.Tenant(id) == nil && !isPort
 }
 
+// AdvanceCounter replaces the ID counter with the result of advance, which must not be lower.
+func (s *Shard) AdvanceCounter(advance func(uint64) uint64) { s.nextCounter = advance(s.nextCounter) }
+
 // JumpEpoch raises the ID counter and every tenant's version to at least epoch.
 func (s *Shard) JumpEpoch(epoch uint64) {
 	s.nextCounter = max(s.nextCounter, epoch)

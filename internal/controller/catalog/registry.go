@@ -50,6 +50,9 @@ func (r *Registry) Replica() *model.Registry { return r.replica }
 // JumpEpoch raises the ID counter and the version to at least epoch.
 func (r *Registry) JumpEpoch(epoch uint64) { r.replica.JumpEpoch(epoch) }
 
+// AdvanceCounter replaces the ID counter with the result of advance, which must not be lower.
+func (r *Registry) AdvanceCounter(advance func(uint64) uint64) { r.replica.AdvanceCounter(advance) }
+
 // Capture returns the current state, which is the replica's.
 func (r *Registry) Capture() *model.RegistrySnapshot { return r.replica.Capture() }
 

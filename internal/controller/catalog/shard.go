@@ -58,6 +58,9 @@ func (s *Shard) JumpEpoch(epoch uint64) {
 	s.replica.JumpEpoch(epoch)
 }
 
+// AdvanceCounter replaces the ID counter with the result of advance, which must not be lower.
+func (s *Shard) AdvanceCounter(advance func(uint64) uint64) { s.replica.AdvanceCounter(advance) }
+
 // IsVersionDiscarded reports whether an epoch skipped this version of the tenant.
 func (s *Shard) IsVersionDiscarded(tenantID, version uint64) bool {
 	return slices.ContainsFunc(s.settings[tenantID].GetVersionGaps(), func(gap *statev1.VersionGap) bool {

@@ -64,19 +64,23 @@ func TestDelayedAttemptHasNoEffectAfterItsRecordIsGone(t *testing.T) {
 
 func TestStateReportsRevealADifferentReplica(t *testing.T) {
 	first := newTestTenants(t)
-	second := newTestTenants(t)
+	second := &testTenants{Tenants: first.Tenants, t: t}
+	second.reload()
 	applyCreations := func(firstHostID, secondHostID uint64) {
 		name := fmt.Sprint("port-", first.position.Index)
+		now := time.Now()
 		for replica, hostID := range map[*testTenants]uint64{first: firstHostID, second: secondHostID} {
 			write := replica.newWrite(name, newPortCreation(name, "host"))
 			write.HostIds = map[string]uint64{"host": hostID}
-			require.Nil(t, replica.applyWrite(write).GetError())
+			entries := replica.newEntries(&commandv1.TenantCommand{Writes: []*commandv1.Write{write}})
+			entries[0].Time = now
+			replica.Apply(entries)
+			require.Nil(t, entries[0].Result.(*TenantCommandResult).Writes[0].GetError())
 		}
 		report := first.NewStateReport("first")
 		first.applyCommand(&commandv1.TenantCommand{StateReport: report})
 		second.applyCommand(&commandv1.TenantCommand{StateReport: report})
 	}
-	second.reload()
 	applyCreations(256, 256)
 	require.Empty(t, second.ListDifferingControllers())
 	applyCreations(256, 512)

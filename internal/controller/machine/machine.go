@@ -55,12 +55,17 @@ func (b *base) GetFeatureVersion() feature.Version { return feature.Version(b.fe
 func (b *base) GetClockMs() int64 { return b.clockMs.Load() }
 
 // beginCommand applies the fields that all commands have. The caller holds the mutex.
-func (b *base) beginCommand(entry *raftnode.Entry, decoded command) {
+// updateCounters must replace each ID counter with the result of its argument.
+func (b *base) beginCommand(entry *raftnode.Entry, decoded command, updateCounters func(func(uint64) uint64)) {
 	b.featureVersion.Store(max(b.featureVersion.Load(), decoded.GetFeatureVersion()))
 	if report := decoded.GetStateReport(); report != nil {
 		// The clock stands still, so that a shard without writes expires no results.
 		b.hash.compareReport(report)
 		return
+	}
+	if b.GetFeatureVersion() >= feature.Version3 {
+		previousTime := b.requests.GetLastEntryTime()
+		updateCounters(func(counter uint64) uint64 { return advanceCounter(counter, previousTime, entry.Time) })
 	}
 	b.requests.AdvanceClock(entry.Time, b.GetFeatureVersion())
 	b.clockMs.Store(b.requests.GetClockMs())

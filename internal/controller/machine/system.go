@@ -97,7 +97,10 @@ func (s *System) applyEntry(entry *raftnode.Entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if entry.Command != nil {
-		s.beginCommand(entry, &command)
+		s.beginCommand(entry, &command, func(advance func(uint64) uint64) {
+			s.registry.AdvanceCounter(advance)
+			s.tokens.AdvanceCounter(advance)
+		})
 	}
 	s.previousEpochHosts.removeHosts(s.position.Epoch, command.GetSynchronizedHosts())
 	var change *statev1.RegistryChange

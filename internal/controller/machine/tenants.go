@@ -170,7 +170,7 @@ func (t *Tenants) applyEntry(entry *raftnode.Entry) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if entry.Command != nil {
-		t.beginCommand(entry, &command)
+		t.beginCommand(entry, &command, t.catalog.AdvanceCounter)
 	}
 	result := &TenantCommandResult{
 		Writes: make([]*commandv1.Result, len(requests)),

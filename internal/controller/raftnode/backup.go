@@ -134,6 +134,7 @@ func Restore(config RestoreConfig, backup io.Reader) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	cluster.RefusesEmptyShards = true
 	// Only this node has the data, so it starts with a replica of every shard.
 	selfID := findMemberByName(cluster.Membership, config.Name).Id
 	placeInitially(cluster.Membership, config.Bootstrap.ShardCount, config.Bootstrap.getReplicaCount(), selfID)

@@ -142,6 +142,7 @@ func Recover(config RecoverConfig) (uint64, error) {
 		return 0, err
 	}
 	cluster.AncestorEpochs = append(cluster.AncestorEpochs, cluster.Membership.Epoch)
+	cluster.RefusesEmptyShards = true
 	cluster.InitialMembership = membership
 	cluster.Membership = membership
 	manifest.HasDiscardedData = false
@@ -157,7 +158,6 @@ func (c RecoverConfig) supplyLostShards(directory *storage.Directory, manifest *
 		if placement.Configuration != nil {
 			voterIDs = placement.Configuration.VoterIds
 		}
-		cluster.RefusesEmptyShards = cluster.RefusesEmptyShards || len(voterIDs) < len(cluster.Membership.Members)
 		hasSurvivor := slices.ContainsFunc(c.MemberNames, func(name string) bool {
 			return findReplicaID(voterIDs, findMemberByName(cluster.Membership, name).Id) != 0
 		})

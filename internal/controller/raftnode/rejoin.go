@@ -107,7 +107,7 @@ func (g *group) newRejoinReport(request *shardv1.RejoinRequest) *shardv1.RejoinR
 func (g *group) hasHistory() bool {
 	e := g.engine
 	return g.dispatched.index > 0 && g.state.Epoch == e.epoch || e.manifest.HasDiscardedData ||
-		e.node.config.HasServed && e.epoch == 0
+		g.placement.GetConfiguration() != nil || e.node.config.HasServed && e.epoch == 0
 }
 
 func (g *group) handleRejoinRequest(senderID uint64, request *shardv1.RejoinRequest) {
@@ -185,7 +185,7 @@ type reportSummary struct {
 	// hasLostQuorum is set if a quorum of voters is empty although the shard
 	// has committed entries. Those may have been only on the empty disks.
 	hasLostQuorum bool
-	// hasLostAllReplicas is set if a recovery found no data of the shard.
+	// hasLostAllReplicas is set if no voter has the data that a restore or recovery started the epoch with.
 	hasLostAllReplicas bool
 	voterCount         int
 }
@@ -225,8 +225,7 @@ func summarizeReports(reports map[uint64]*shardv1.RejoinReport, configuration *s
 func (g *group) summarizeRound() reportSummary {
 	g.rejoin.reports[g.replicaID] = g.newRejoinReport(nil)
 	summary := summarizeReports(g.rejoin.reports, g.placement.Configuration)
-	summary.hasLostAllReplicas = g.engine.manifest.Cluster.RefusesEmptyShards && len(summary.missingIDs) == 0 &&
-		summary.floor.index == 0
+	summary.hasLostAllReplicas = g.engine.epoch > 0 && len(summary.missingIDs) == 0 && summary.floor.index == 0
 	return summary
 }
 
@@ -278,7 +277,7 @@ func (g *group) describeRejoinWait() string {
 			"restore their disks or a backup, or accept the loss with `fathom cluster recover`"
 	}
 	if summary.hasLostAllReplicas {
-		return "no survivor has a replica; repeat `fathom cluster recover` with --backup"
+		return "no member has a replica; run `fathom cluster restore`, or `fathom cluster recover` with --backup"
 	}
 	var missing []string
 	for _, id := range summary.missingIDs {

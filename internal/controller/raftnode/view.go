@@ -74,7 +74,8 @@ func (e *engine) reportShards() (led []*shardv1.ShardReport, loading []uint32) {
 			CommitIndex:    g.hardState.GetCommit(),
 			BytesPerSecond: uint64(g.load.bytesPerSecond),
 		}
-		if !isRealizedBy(g.placement, g.placement.Configuration) {
+		// A recorded configuration proves that a quorum had entries. See hasHistory.
+		if g.isServing() && !isRealizedBy(g.placement, g.placement.Configuration) {
 			report.Configuration = g.durableConfiguration
 		}
 		led = append(led, report)

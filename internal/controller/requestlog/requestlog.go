@@ -176,6 +176,9 @@ func (l *Log) uncountRecord(discarded record) {
 	}
 }
 
+// GetLastEntryTime returns the time of the last AdvanceClock, rounded down to a millisecond.
+func (l *Log) GetLastEntryTime() time.Time { return time.UnixMilli(l.lastUnixMs) }
+
 // AdvanceClock takes the time and feature version of the next log entry, and discards
 // expired results. It discards at most two segments of each list, so that no entry is delayed for long.
 func (l *Log) AdvanceClock(now time.Time, version feature.Version) {

@@ -52,6 +52,9 @@ func (t *Table) Capture() (uint64, []*fathomv1.Token) { return t.version, slices
 // JumpEpoch makes later IDs higher than epoch, so that a token lost in a restore never becomes valid again.
 func (t *Table) JumpEpoch(epoch uint64) { t.version = max(t.version, epoch) }
 
+// AdvanceCounter replaces the ID counter with the result of advance, which must not be lower.
+func (t *Table) AdvanceCounter(advance func(uint64) uint64) { t.version = advance(t.version) }
+
 // Find returns the token with id, or nil.
 func (t *Table) Find(id uint64) *fathomv1.Token {
 	if index, ok := t.findIndex(id); ok {

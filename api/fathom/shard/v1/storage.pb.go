@@ -361,7 +361,7 @@ type Cluster struct {
 	// Earlier epochs whose logs this epoch continues. Empty after a restore.
 	AncestorEpochs []uint64       `protobuf:"varint,5,rep,packed,name=ancestor_epochs,json=ancestorEpochs,proto3" json:"ancestor_epochs,omitempty"`
 	EpochPayloads  *EpochPayloads `protobuf:"bytes,6,opt,name=epoch_payloads,json=epochPayloads,proto3" json:"epoch_payloads,omitempty"`
-	// Set after a recovery from members that each had only some shards. A shard of which none has data must not start.
+	// Set in every epoch above 0, for the previous release: a shard of which no member has data must not start.
 	RefusesEmptyShards bool `protobuf:"varint,7,opt,name=refuses_empty_shards,json=refusesEmptyShards,proto3" json:"refuses_empty_shards,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

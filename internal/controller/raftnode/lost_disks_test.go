@@ -1,0 +1,104 @@
+package raftnode
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
+)
+
+func (c *testCluster) takeBackup(n *testNode) *bytes.Buffer {
+	var backup bytes.Buffer
+	c.waitUntil(func() error {
+		backup.Reset()
+		return n.getProcess().Backup(c.t.Context(), &backup)
+	})
+	return &backup
+}
+
+// restore erases the disk of the stopped node n, and prepares it from backup with the backup's members.
+func (c *testCluster) restore(n *testNode, backup *bytes.Buffer) uint64 {
+	n.wipeDisk()
+	config := n.newRestoreConfig()
+	config.Bootstrap.Members = nil
+	epoch, err := Restore(config, bytes.NewReader(backup.Bytes()))
+	require.NoError(c.t, err)
+	return epoch
+}
+
+func (c *testCluster) waitUntilPlacementsRecorded(n *testNode) {
+	c.waitUntil(func() error {
+		placements := n.getProcess().cluster.Load().Membership.Placements
+		if len(placements) == 0 || slices.ContainsFunc(placements, func(placement *shardv1.Placement) bool {
+			return !isRealizedBy(placement, placement.Configuration)
+		}) {
+			return errors.New("a placement has no recorded configuration")
+		}
+		return nil
+	})
+}
+
+func TestShardWithOnlyErasedReplicasDoesNotServe(t *testing.T) {
+	for name, isRestored := range map[string]bool{"first epoch": false, "after a restore": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// Shard 0 is on the first three members, and shard 1 on the others.
+			c := startPlacedCluster(t, clusterOptions{memberCount: 6, electionTimeout: fastElectionTimeout})
+			first := c.nodes[0]
+			c.verifyReplicas(first)
+			if isRestored {
+				backup := c.takeBackup(first)
+				c.crash(c.nodes...)
+				c.restore(first, backup)
+				c.start(c.nodes...)
+				c.waitUntilBalanced(c.nodes...)
+			}
+			c.waitUntilPlacementsRecorded(first)
+			erased := c.findNodes(first.getProcess().Status().Placements[1].Voters)
+			c.crash(erased...)
+			for _, n := range erased {
+				n.wipeDisk()
+			}
+			c.start(erased...)
+			c.waitForReason(erased[0], "shard 1: cannot prove safety: a majority of the members lost their data")
+			require.ErrorIs(t, c.ledger.propose(t.Context(), erased[0].getProcess(), 1), ErrNotSaved)
+		})
+	}
+}
+
+func TestEpochWhoseOnlyCopyIsErasedDoesNotServe(t *testing.T) {
+	for name, prepare := range map[string]func(*testCluster, *bytes.Buffer){
+		"restore": func(c *testCluster, backup *bytes.Buffer) {
+			c.restore(c.nodes[0], backup)
+			c.start(c.nodes[0])
+		},
+		"recovery": func(c *testCluster, _ *bytes.Buffer) { c.recover(c.nodes[0], c.nodes...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, clusterOptions{electionTimeout: fastElectionTimeout})
+			c.write(c.nodes[0], 3)
+			backup := c.takeBackup(c.nodes[0])
+			c.crash(c.nodes...)
+			c.nodes[1].wipeDisk()
+			c.nodes[2].wipeDisk()
+			prepare(c, backup)
+			c.start(c.nodes[1])
+			c.waitUntil(func() error {
+				if c.nodes[1].getProcess().Status().Epoch == 0 {
+					return errors.New("the second member has not adopted the epoch")
+				}
+				return nil
+			})
+			c.crash(c.nodes[0])
+			c.nodes[0].wipeDisk()
+			c.start(c.nodes[0], c.nodes[2])
+			c.waitForReason(c.nodes[1], "no member has a replica")
+			c.requireNotServing(c.nodes...)
+		})
+	}
+}
