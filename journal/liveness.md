@@ -122,8 +122,29 @@ that I read followed a new owner of the destination address, a move or a denial.
 times the usual share of changes aimed at flows, and 25 hosts delayed by 30 and 60 ms, one history gives 11 by the old count and 3 by the new.
 The full fleet's history was not counted again.
 
-## Seeds that the oracle still rejects
+## Seeds that the oracle rejected
 
-Four of 42,000 fresh seeds break the oracle's bound for leaving a cut direct path. In two, a delay fault had just produced a round trip above 300 ms, which
+Four of 42,000 fresh seeds broke the oracle's bound for leaving a cut direct path. In two, a delay fault had just produced a round trip above 300 ms, which
 lengthens the timeouts as designed; a third, also under a delay fault, looks the same. In the fourth the peer had restarted without keys, so the gateways
-were no better. The oracle models neither case, and I left it strict.
+were no better. The oracle modelled neither case, and I left it strict. The next section corrects both.
+
+## One late answer
+
+The timeout followed the longer of the last two round trips. In seed 91505613 one answer took 658 ms, so the timeout became 987 ms; seed 383445955 had one of
+about 390 ms. After one stall of 0.8 s, a unit test used a dead gateway for 2.49 s and a cut direct path for 0.95 s. A sparse host kept such a sample until
+its second next check.
+
+| Option | Result |
+|---|---|
+| The shorter of two samples | Failed earlier: jitter makes most answers overdue. |
+| The median of three | Not built. A stall releases the answers to a request and its repetitions together, so all three can be late. |
+| **The longer of two, but at most twice the shorter; answers that were in flight together are one sample** | Both outages are below 250 ms, also after three stalls. A lasting delay is learned one round trip later. |
+
+In seed 383448838 the oracle was wrong. The peer had restarted without keys, so it discarded the relayed probes, and the gateways were no better than the cut path.
+The oracle now counts those as lost. It also became stricter: a lost relayed message postpones only the failover between its two hosts, and not that of every cut path.
+
+## An idle host without a gateway
+
+With a zone silent, sparse flows lost packets after more than 1.5 s. One cause was found by reading. A host that was told that its last working gateway was suspected
+fell back to the gateway that had answered last, which was that one, and probed for another only with its next packet. That packet was lost, however late it came. One
+earlier false suspicion suffices to leave an idle host with a single gateway. The host now probes at once; a unit test went from 32 lost packets to none. The full fleet was not run again.

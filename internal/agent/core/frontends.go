@@ -20,7 +20,7 @@ func (s *synchronizer) SuspectGateways(now Time, addresses []string) {
 		if listed.state != gatewayFailed && slices.Contains(addresses, listed.address.String()) {
 			listed.suspect(now)
 			gateways.restartProbes()
-			gateways.selectActive(now)
+			gateways.selectActiveAndCheck(now)
 		}
 	}
 }

@@ -71,9 +71,14 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 		s.preferredCount = len(pool)
 	}
 	s.scheduleChecks(now, time.Duration(message.CheckIntervalMs)*time.Millisecond)
+	s.selectActiveAndCheck(now)
+}
+
+// selectActiveAndCheck follows a change that the host was told of. If that leaves it no working preferred gateway, it
+// probes at once, because an idle host would otherwise start to search with a packet that is lost.
+func (s *gatewaySelector) selectActiveAndCheck(now Time) {
 	s.selectActive(now)
-	// An idle host may not have probed its preferred gateways since they failed, and the others may be dead.
-	if len(s.active) > 0 && s.active[0] >= s.preferredCount {
+	if len(s.active) > 0 && (s.active[0] >= s.preferredCount || s.pool[s.active[0]].state == gatewayFailed) {
 		s.checkAt = now
 	}
 }
@@ -181,8 +186,8 @@ func (s *gatewaySelector) getSparseInterval(now Time) time.Duration {
 
 // isOutpaced reports whether candidate answers too late for the shortest timeout, while an active gateway is much faster.
 func (s *gatewaySelector) isOutpaced(candidate *gateway) bool {
-	roundTrip := candidate.liveness.roundTrip.getLatest()
+	roundTrip := candidate.liveness.roundTrip.latest
 	return roundTrip > 2*minAnswerTimeout && slices.ContainsFunc(s.active, func(index int) bool {
-		return s.pool[index].state == gatewayUp && s.pool[index].liveness.roundTrip.getLatest() < roundTrip/2
+		return s.pool[index].state == gatewayUp && s.pool[index].liveness.roundTrip.latest < roundTrip/2
 	})
 }

@@ -248,7 +248,7 @@ func (l *liveness) recordAnswer(now, requestedAt Time, index uint8) bool {
 	}
 	if requestedAt > l.confirmedAt {
 		l.confirmedAt = requestedAt
-		l.roundTrip.addSample(now - requestedAt)
+		l.roundTrip.addSample(now, requestedAt)
 	}
 	if requestedAt < l.resetAt {
 		return false

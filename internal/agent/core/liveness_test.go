@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -405,4 +406,58 @@ func TestIdleHostReturnsToASuspectedGatewayWhenOnlyThatIsPreferred(t *testing.T)
 	u.runFlows(time.Second, time.Hour, 0)
 	u.runFlows(time.Millisecond, time.Second, 32)
 	require.Zero(t, len(u.lostData))
+}
+
+func TestLateAnswersDoNotLengthenTheUseOfADeadNextHop(t *testing.T) {
+	const stallDuration = 800 * time.Millisecond
+	for name, newUnderlay := range map[string]func(*testing.T) *testUnderlay{
+		"direct": newOffloadedUnderlay, "gateway": newTestUnderlay,
+	} {
+		for _, stallCount := range []int{1, 3} {
+			u := newUnderlay(t)
+			for range stallCount {
+				u.runFlows(time.Second, 10*time.Millisecond, 1)
+				// All answers to the first 100 ms of packets arrive together, and nothing else follows.
+				stallEnd := u.clientHost.now + stallDuration
+				u.getDelay = func(datagram transit) time.Duration {
+					if datagram.destination != clientHostAddress {
+						return 0
+					}
+					return max(0, stallEnd-u.clientHost.now)
+				}
+				u.runFlows(110*time.Millisecond, 10*time.Millisecond, 1)
+				u.runFlows(stallDuration-110*time.Millisecond, time.Hour, 0)
+			}
+			u.isLost = func(transit) bool { return true }
+			u.runFlows(time.Millisecond, time.Millisecond, 1)
+			u.runFlows(time.Millisecond, time.Millisecond, 1)
+			nextHop := u.data[len(u.data)-1].destination
+			u.isLost = func(datagram transit) bool {
+				return datagram.source == clientHostAddress && datagram.destination == nextHop
+			}
+			assert.Less(t, u.measureOutage(1), 250*time.Millisecond, "%s, %d stalls", name, stallCount)
+		}
+	}
+}
+
+func TestIdleHostFindsAGatewayWhenAllThatItUsesAreSuspected(t *testing.T) {
+	for name, suspect := range map[string]func(h *testHost, index uint32){
+		"pool": func(h *testHost, index uint32) {
+			pool := agenttest.BuildGatewayPool(gateways...)
+			pool.SuspectedIndexes = []uint32{index}
+			h.apply(&sessionv1.Update{Gateways: pool})
+		},
+		"call": func(h *testHost, index uint32) { h.SuspectGateways(h.now, []string{gateways[index].String()}) },
+	} {
+		u := newTestUnderlay(t)
+		u.runFlows(time.Millisecond, time.Second, 32)
+		u.runFlows(time.Second, time.Hour, 0)
+		u.isLost = func(datagram transit) bool { return slices.Contains(gateways[:2], datagram.destination) }
+		for index := range uint32(2) {
+			suspect(u.clientHost, index)
+			u.runFlows(10*time.Millisecond, time.Hour, 0)
+		}
+		u.runFlows(time.Millisecond, time.Second, 32)
+		assert.Zero(t, len(u.lostData), name)
+	}
 }

@@ -11,18 +11,23 @@ const (
 // roundTripEstimate follows the round trip to one next hop. It uses only the latest samples, because a smoothed mean
 // would keep the timeout long for seconds after a single stall, and so delay the detection of a failure.
 type roundTripEstimate struct {
-	// samples has the latest first. An element is 0 until it is set.
-	samples [2]time.Duration
+	// Each is 0 until it is set. The request of latest was sent after previous was measured, so no stall delayed both.
+	latest, previous time.Duration
+	// latestSince is the time at which previous was last set.
+	latestSince Time
 }
 
-func (e *roundTripEstimate) addSample(roundTrip time.Duration) {
-	e.samples = [...]time.Duration{roundTrip, e.samples[0]}
+func (e *roundTripEstimate) addSample(now, requestedAt Time) {
+	if requestedAt >= e.latestSince {
+		e.previous = e.latest
+		e.latestSince = now
+	}
+	e.latest = now - requestedAt
 }
 
-func (e *roundTripEstimate) getLatest() time.Duration { return e.samples[0] }
-
-// getAnswerTimeout returns the time after a request at which its answer is overdue.
+// getAnswerTimeout returns the time after a request at which its answer is overdue. The longer sample allows for
+// jitter, but counts only as far as the shorter one confirms it.
 func (e *roundTripEstimate) getAnswerTimeout() time.Duration {
-	roundTrip := max(e.samples[0], e.samples[1])
+	roundTrip := min(max(e.latest, e.previous), 2*min(e.latest, e.previous))
 	return min(max(roundTrip+roundTrip/2, minAnswerTimeout), maxAnswerTimeout)
 }

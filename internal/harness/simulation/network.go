@@ -107,7 +107,7 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 		delay = n.drawDuration(time.Second)
 	}
 	if header.Control == geneve.ControlRelay && delay > n.maxDelay {
-		n.postponeFailovers()
+		n.postponeFailovers(source, destination, datagram)
 	}
 	isDirect := header.Flags&geneve.FlagDirect != 0
 	n.scheduleAfter(delay, func() {
@@ -119,8 +119,8 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 		isCut := cut != nil && n.now < cut.end && cut.workingSubpaths>>header.SubpathIndex&1 == 0
 		isLost := isCut || n.now < n.lossUntil && n.drawChance(0.2) ||
 			!n.deliverDatagram(source, destination, datagram, carried)
-		if header.Control == geneve.ControlRelay && isLost {
-			n.postponeFailovers()
+		if header.Control == geneve.ControlRelay && (isLost || n.lacksPacketKey(destination)) {
+			n.postponeFailovers(source, destination, datagram)
 		}
 		if isLost && carried != nil {
 			n.tracef("a fault loses %v", carried)
@@ -145,12 +145,26 @@ func (n *network) deliverDatagram(source, destination netip.AddrPort, datagram [
 	return true
 }
 
-// postponeFailovers accounts for a relayed message that a fault has lost or delayed. Its host cannot tell yet that the
-// gateways are better than its direct path.
-func (n *network) postponeFailovers() {
-	for _, cut := range n.partitions {
-		cut.lastConfirmationAt = n.now + maxRelayRetryDelay - minFailoverTime
-		clear(cut.firstLossAt)
+// lacksPacketKey reports whether address is that of a host that discards every datagram. The host must be running.
+func (n *network) lacksPacketKey(address netip.AddrPort) bool {
+	h, isHost := n.endpoints[address].(*host)
+	return isHost && !h.hasPacketKey()
+}
+
+// postponeFailovers accounts for a relayed message that a fault has lost or delayed. Its two hosts cannot tell yet that
+// the gateways are better than their direct path.
+func (n *network) postponeFailovers(source, destination netip.AddrPort, datagram []byte) {
+	// The message names the host that is not an end of this hop.
+	first, _ := geneve.CutRelayAddress(datagram[geneve.HeaderLength:])
+	second := source
+	if _, isHost := n.endpoints[destination].(*host); isHost {
+		second = destination
+	}
+	for _, direction := range []link{{first, second}, {second, first}} {
+		if cut := n.partitions[direction]; cut != nil {
+			cut.lastConfirmationAt = n.now + maxRelayRetryDelay - minFailoverTime
+			clear(cut.firstLossAt)
+		}
 	}
 }
 
