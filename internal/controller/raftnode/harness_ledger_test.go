@@ -20,8 +20,9 @@ import (
 // listStateMachine appends each command, a unique integer, to a list. The result
 // is the value's index in the list.
 type listStateMachine struct {
-	ledger     *ledger
-	shardIndex int
+	ledger       *ledger
+	shardIndex   int
+	restoreCount atomic.Int64
 
 	mutex    sync.Mutex
 	position Position
@@ -65,6 +66,7 @@ func (m *listStateMachine) Snapshot() SnapshotFunc {
 func (m *listStateMachine) Restore(position Position, snapshot io.Reader) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.restoreCount.Add(1)
 	m.position = position
 	m.values = nil
 	return gob.NewDecoder(snapshot).Decode(&m.values)
@@ -168,11 +170,15 @@ func (l *ledger) propose(ctx context.Context, process *testProcess, shardIndex i
 func (l *ledger) read(ctx context.Context, process *testProcess, shardIndex int) error {
 	var minLength int
 	l.withShard(shardIndex, func(shard *shardLedger) { minLength = shard.knownLength })
+	stateMachine := process.stateMachines[shardIndex]
+	restoreCount := stateMachine.restoreCount.Load()
 	if _, err := process.ReadBarrier(ctx, shardIndex); err != nil {
 		return err
 	}
-	length := len(process.stateMachines[shardIndex].getValues())
-	if !process.ShardStatus(shardIndex).IsServing && length == 0 {
+	length := len(stateMachine.getValues())
+	// A replica that was already empty when the read began must not pass the barrier.
+	wasEmptied := length == 0 && stateMachine.restoreCount.Load() != restoreCount
+	if wasEmptied && !process.ShardStatus(shardIndex).IsServing {
 		return errors.New("the replica was removed during the read")
 	}
 	assert.GreaterOrEqual(l.t, length, minLength, "stale read of shard %d on %s", shardIndex, process.name)

@@ -95,8 +95,7 @@ type detection struct {
 
 // canGatewayHaveDropped reports whether a fault of a gateway explains the loss.
 func (f *flowVerifier) canGatewayHaveDropped(lost *lostPacket) bool {
-	if f.faults.forwardingOutages.overlap(lost.sendTime-recoveryTime-gatewayFailoverTime,
-		lost.arrivalTime+faultLeadTime) {
+	if f.faults.forwardingOutages.overlap(lost.sendTime-recoveryTime, lost.arrivalTime+faultLeadTime) {
 		return true
 	}
 	return f.isBindingUnknownToAllGateways(lost) ||
@@ -113,7 +112,7 @@ func (f *flowVerifier) isBindingUnknownToAllGateways(lost *lostPacket) bool {
 		isUnknown := func(port *portState) bool {
 			return knownVersion < port.boundVersion && port.boundVersion <= newestVersion
 		}
-		if outage.overlaps(lost.sendTime-reconnectTime, lost.arrivalTime) && slices.ContainsFunc(ports, isUnknown) {
+		if outage.overlaps(lost.sendTime-recoveryTime, lost.arrivalTime) && slices.ContainsFunc(ports, isUnknown) {
 			return true
 		}
 	}
@@ -122,7 +121,8 @@ func (f *flowVerifier) isBindingUnknownToAllGateways(lost *lostPacket) bool {
 
 // isFailoverPending reports whether the hosts of the packet may still have used the gateways of gatewayFault.
 func (f *flowVerifier) isFailoverPending(gatewayFault *fault, lost *lostPacket) bool {
-	if !gatewayFault.isLossy() || !gatewayFault.overlaps(lost.sendTime-recoveryTime, lost.arrivalTime+faultLeadTime) {
+	if !gatewayFault.isLossy() || !gatewayFault.affects(simv1.Plane_PLANE_DATA) ||
+		!gatewayFault.overlaps(lost.sendTime-recoveryTime, lost.arrivalTime+faultLeadTime) {
 		return false
 	}
 	isUninformed := lost.involvesHost(func(host uint32) bool { return f.canBeBehind(host, lost) })

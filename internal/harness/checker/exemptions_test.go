@@ -72,14 +72,16 @@ func TestExemptionEndsAtItsTimeLimit(t *testing.T) {
 		{"one dead gateway", exemptGatewayFault, []int{2400}, 2600, func(b *builder) {
 			b.killFrom1To20Seconds(simv1.Role_ROLE_GATEWAY, "gateway-1")
 		}},
-		{"all gateways dead", exemptGatewayFault, []int{10_000, 22_400}, 22_600, func(b *builder) {
+		{"all gateways dead", exemptGatewayFault, []int{10_000, 20_900}, 21_100, func(b *builder) {
 			b.killFrom1To20Seconds(simv1.Role_ROLE_GATEWAY, "gateway-1", "gateway-2")
 		}},
 		{"sparse flow through a gateway that is cut from the hosts", exemptGatewayFault, []int{5000, 8000}, 11_000, func(b *builder) {
 			cutGatewayFrom(b, simv1.Role_ROLE_HOST, "gateway-1")
 		}},
-		{"gateway that is cut from the controllers", exemptGatewayFault, []int{2400}, 2600, func(b *builder) {
-			cutGatewayFrom(b, simv1.Role_ROLE_CONTROLLER, "gateway-1")
+		{"port that was bound while all gateways were dead", exemptGatewayFault, []int{20_900}, 21_100, func(b *builder) {
+			b.killFrom1To20Seconds(simv1.Role_ROLE_GATEWAY, "gateway-1", "gateway-2")
+			b.write(acme, 2000, movePort("db", "host-3"))
+			b.report(3, 2010, 2)
 		}},
 	}
 	for _, test := range tests {
@@ -94,6 +96,51 @@ func TestExemptionEndsAtItsTimeLimit(t *testing.T) {
 			require.Len(t, result.Violations, 1)
 			require.Equal(t, toTime(test.violationTime), result.Violations[0].Time)
 		})
+	}
+}
+
+func TestGatewaysThatAreCutOnlyFromControllersExcuseNoLoss(t *testing.T) {
+	b := newClusterBuilder(t)
+	b.addFault(&simv1.Fault{
+		Role: simv1.Role_ROLE_GATEWAY, Kind: partition, Targets: []string{"gateway-1", "gateway-2"},
+		PeerRoles: []simv1.Role{simv1.Role_ROLE_CONTROLLER},
+	}, 1000, 20_000)
+	b.send(1100)
+	b.write(acme, 5000, movePort("db", "host-3"))
+	b.report(3, 5010, 2)
+	b.send(6000)
+	require.EqualValues(t, 2, b.check().ViolationCount)
+}
+
+func TestConnectionFollowsAMoveBetweenHealthyHosts(t *testing.T) {
+	for name, test := range map[string]struct {
+		sendTime, expectedCount int
+		isOldHostDead           bool
+	}{
+		"during the handoff": {sendTime: 5500},
+		"after the handoff":  {sendTime: 6500, expectedCount: 1},
+		"from a dead host":   {sendTime: 6500, isOldHostDead: true},
+	} {
+		b := newClusterBuilder(t)
+		b.openConnection()
+		b.write(acme, 3000, deleteRule("allow-internal"), createRule(&fathomv1.FirewallRule{
+			Name: "allow", Direction: "ingress", Action: "allow", TargetTags: []string{"db"},
+		}))
+		b.write(acme, 5000, movePort("db", "host-3"))
+		for _, host := range []uint32{1, 3} {
+			b.report(host, 5010, 3)
+		}
+		if test.isOldHostDead {
+			b.addFault(newHostFault(2, kill, allPlanes), 4000, 5200)
+		}
+		b.hosts[3].AddFlow(&simv1.Flow{
+			Id: 4, Host: 3, PortId: db.PortID, SourceAddress: "10.0.0.11", DestinationAddress: "10.0.0.10",
+			Protocol: simv1.Protocol_PROTOCOL_TCP, SourcePort: 8001, DestinationPort: 40000,
+		})
+		movedServer := db
+		movedServer.Host = 3
+		b.addSend(history.Send{FlowID: 4, Sender: movedServer}, test.sendTime)
+		require.EqualValues(t, test.expectedCount, b.check().ViolationsByPromise[PromiseDelivery], name)
 	}
 }
 

@@ -62,7 +62,9 @@ func newFaultSchedule(records []recordedFault, sources *sourceSet, topology *sim
 				schedule.bySource[sources.byName[name]] = append(schedule.bySource[sources.byName[name]], converted)
 			}
 		case simv1.Role_ROLE_GATEWAY:
-			schedule.gateways = append(schedule.gateways, converted)
+			if !record.leavesGatewayIntact() {
+				schedule.gateways = append(schedule.gateways, converted)
+			}
 		case simv1.Role_ROLE_FRONTEND:
 			frontends = append(frontends, converted)
 		default:
@@ -81,6 +83,13 @@ func newFaultSchedule(records []recordedFault, sources *sourceSet, topology *sim
 	schedule.forwardingOutages = findOutages(gateways, simv1.Plane_PLANE_DATA, topology.GetGatewayCount())
 	schedule.gatewayFeedOutages = findOutages(gateways, control, topology.GetGatewayCount())
 	return schedule
+}
+
+// leavesGatewayIntact reports whether a fault of gateways affects only their traffic with one of their two sources of
+// changes, the controllers and the frontends.
+func (r recordedFault) leavesGatewayIntact() bool {
+	return len(r.PeerRoles) > 0 && r.getPlane() == simv1.Plane_PLANE_CONTROL &&
+		!(slices.Contains(r.PeerRoles, simv1.Role_ROLE_CONTROLLER) && slices.Contains(r.PeerRoles, simv1.Role_ROLE_FRONTEND))
 }
 
 // getPlane returns the traffic that the fault affects. Only hosts and gateways exchange tenants' packets.

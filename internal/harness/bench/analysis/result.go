@@ -127,6 +127,8 @@ type TrafficFigures struct {
 	MaxPathChanges int `json:"max_path_changes_per_flow"`
 	// MaxPathChangesPerMinute is the largest number of path changes of one steady flow in any 60 s.
 	MaxPathChangesPerMinute int `json:"max_path_changes_per_flow_and_minute"`
+	// MaxUnfilteredPathChangesPerMinute also counts across changes of the receiver and denials.
+	MaxUnfilteredPathChangesPerMinute int `json:"max_unfiltered_path_changes_per_flow_and_minute"`
 	// FirstDirect is the time from a flow's first packet to its first direct delivery, for offloaded flows.
 	FirstDirect stats.Summary `json:"first_direct_ms"`
 }

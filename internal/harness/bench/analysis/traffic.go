@@ -27,6 +27,7 @@ type TrafficBin struct {
 type trafficTotals struct {
 	flowCount, pathChangeCount              int
 	maxPathChanges, maxPathChangesPerMinute int
+	maxUnfilteredPathChangesPerMinute       int
 	sentPackets, deliveredPackets           int64
 	gatewayBytes, directBytes               int64
 	// firstDirect has one element per offloaded flow.
@@ -38,6 +39,7 @@ func (t *trafficTotals) add(other *trafficTotals) {
 	t.pathChangeCount += other.pathChangeCount
 	t.maxPathChanges = max(t.maxPathChanges, other.maxPathChanges)
 	t.maxPathChangesPerMinute = max(t.maxPathChangesPerMinute, other.maxPathChangesPerMinute)
+	t.maxUnfilteredPathChangesPerMinute = max(t.maxUnfilteredPathChangesPerMinute, other.maxUnfilteredPathChangesPerMinute)
 	t.sentPackets += other.sentPackets
 	t.deliveredPackets += other.deliveredPackets
 	t.gatewayBytes += other.gatewayBytes
@@ -47,14 +49,15 @@ func (t *trafficTotals) add(other *trafficTotals) {
 
 func (t *trafficTotals) summarize(duration time.Duration) *TrafficFigures {
 	return &TrafficFigures{
-		PacketsPerSecond:        float64(t.sentPackets) / duration.Seconds(),
-		DeliveredShare:          divide(t.deliveredPackets, t.sentPackets),
-		GatewayByteShare:        divide(t.gatewayBytes, t.gatewayBytes+t.directBytes),
-		OffloadedFlowShare:      divide(len(t.firstDirect), t.flowCount),
-		PathChangesPerMinute:    float64(t.pathChangeCount) / duration.Minutes(),
-		MaxPathChanges:          t.maxPathChanges,
-		MaxPathChangesPerMinute: t.maxPathChangesPerMinute,
-		FirstDirect:             stats.NewSeries(t.firstDirect).Summarize(0, duration),
+		PacketsPerSecond:                  float64(t.sentPackets) / duration.Seconds(),
+		DeliveredShare:                    divide(t.deliveredPackets, t.sentPackets),
+		GatewayByteShare:                  divide(t.gatewayBytes, t.gatewayBytes+t.directBytes),
+		OffloadedFlowShare:                divide(len(t.firstDirect), t.flowCount),
+		PathChangesPerMinute:              float64(t.pathChangeCount) / duration.Minutes(),
+		MaxPathChanges:                    t.maxPathChanges,
+		MaxPathChangesPerMinute:           t.maxPathChangesPerMinute,
+		MaxUnfilteredPathChangesPerMinute: t.maxUnfilteredPathChangesPerMinute,
+		FirstDirect:                       stats.NewSeries(t.firstDirect).Summarize(0, duration),
 	}
 }
 
@@ -93,7 +96,7 @@ func (c *trafficCollector) addFlow(classIndex int, trace *checker.FlowTrace) {
 	}
 	flow := trafficTotals{flowCount: 1, pathChangeCount: trace.PathChangeCount, maxPathChanges: trace.PathChangeCount}
 	size := int64(trace.Flow.Size)
-	flow.maxPathChangesPerMinute = countPathChangesPerMinute(trace)
+	flow.maxPathChangesPerMinute, flow.maxUnfilteredPathChangesPerMinute = countPathChangesPerMinute(trace)
 	for _, send := range trace.Sends {
 		if bin := c.findBin(send.Time); bin != nil {
 			flow.sentPackets++
@@ -135,13 +138,15 @@ func (c *trafficCollector) addFlow(classIndex int, trace *checker.FlowTrace) {
 }
 
 // countPathChangesPerMinute returns the largest number of path changes of the flow's requests in any 60 s in which
-// the flow was steady. It is not steady across a change of its receiver, or across packets that the tenant's state denied.
-func countPathChangesPerMinute(trace *checker.FlowTrace) (highestCount int) {
+// the flow was steady, and in any 60 s at all. It is not steady across a change of its receiver, or across packets that
+// the tenant's state denied.
+func countPathChangesPerMinute(trace *checker.FlowTrace) (steadyCount, unfilteredCount int) {
 	if trace.PathChangeCount <= 1 {
-		return trace.PathChangeCount
+		return trace.PathChangeCount, trace.PathChangeCount
 	}
 	var previous *history.Delivery
 	var changeTimes []int64
+	steadyChangeCount := 0
 	for index := range trace.Deliveries {
 		delivery := &trace.Deliveries[index]
 		isDuplicate := previous != nil && previous.Send.Sequence == delivery.Send.Sequence
@@ -153,18 +158,20 @@ func countPathChangesPerMinute(trace *checker.FlowTrace) (highestCount int) {
 		}
 		wasDenied := trace.LostCount == 0 && delivery.Send.Sequence > previous.Send.Sequence+1
 		if wasDenied || delivery.Receiver != previous.Receiver {
-			changeTimes = nil
+			steadyChangeCount = 0
 		}
 		if previous.Path != delivery.Path {
 			changeTimes = append(changeTimes, delivery.Send.Time)
 			for changeTimes[0] <= delivery.Send.Time-int64(time.Minute) {
 				changeTimes = changeTimes[1:]
 			}
-			highestCount = max(highestCount, len(changeTimes))
+			steadyChangeCount++
+			steadyCount = max(steadyCount, min(steadyChangeCount, len(changeTimes)))
+			unfilteredCount = max(unfilteredCount, len(changeTimes))
 		}
 		previous = delivery
 	}
-	return highestCount
+	return steadyCount, unfilteredCount
 }
 
 // measureRoundTrips returns the time from each answered request until its reply arrived, and the number of excluded

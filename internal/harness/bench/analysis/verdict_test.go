@@ -167,22 +167,27 @@ func TestGroupsHaveRoundTripsAndLosses(t *testing.T) {
 	require.Zero(t, *groups["largest"])
 }
 
+func countBothPathChanges(trace *checker.FlowTrace) [2]int {
+	steadyCount, unfilteredCount := countPathChangesPerMinute(trace)
+	return [2]int{steadyCount, unfilteredCount}
+}
+
 func TestPathChangesAreCountedInTheWorstMinute(t *testing.T) {
 	steadyMinute := strings.Repeat("d", int(time.Minute/sendInterval))
 	trace := buildTrace(firstClassFlowID, "g"+steadyMinute+"gdg"+steadyMinute+"g")
 	trace.PathChangeCount = 6
-	require.Equal(t, 4, countPathChangesPerMinute(trace))
+	require.Equal(t, [2]int{4, 4}, countBothPathChanges(trace))
 }
 
 func TestPathChangesAreCountedPerSteadyPeriod(t *testing.T) {
 	trace := buildTrace(firstClassFlowID, "gd.gd.gd")
 	trace.PathChangeCount = 5
-	require.Equal(t, 2, countPathChangesPerMinute(trace), "the rules denied the undelivered packets")
+	require.Equal(t, [2]int{2, 5}, countBothPathChanges(trace), "the rules denied the undelivered packets")
 	trace.LostCount = 1
-	require.Equal(t, 5, countPathChangesPerMinute(trace), "a permitted packet was lost")
+	require.Equal(t, [2]int{5, 5}, countBothPathChanges(trace), "a permitted packet was lost")
 	trace.Deliveries[4].Receiver.Host = 1
 	trace.Deliveries[5].Receiver.Host = 1
-	require.Equal(t, 3, countPathChangesPerMinute(trace), "the receiver moved")
+	require.Equal(t, [2]int{3, 5}, countBothPathChanges(trace), "the receiver moved")
 }
 
 func TestWaitIsJudgedIfMoreHostsArePendingThanHaveFaults(t *testing.T) {

@@ -258,10 +258,7 @@ func (g *generator) changePort(kind mixKind, port int32) {
 		g.addPortChange(Change{Kind: UpdatePortTag, Resources: Range{port, 1}, Tag: g.drawTag()})
 		return
 	}
-	state := &g.ports[port]
-	state.host = g.drawOtherHost(state.host)
-	state.changedAt = g.now
-	g.addPortChange(Change{Kind: MovePort, Resources: Range{port, 1}, Host: state.host})
+	g.movePort(port)
 }
 
 // bootPorts adds one change that creates count ports, and probes the first probeCount of them.

@@ -239,6 +239,8 @@ type generator struct {
 	probedPorts []int32
 	// heavyFlows, lightFlows and routedFlows index Flows. They include ended flows until a draw removes them.
 	heavyFlows, lightFlows, routedFlows []int32
+	// sentFlows indexes Flows by their mutable source port. It holds those that started on the port's current host.
+	sentFlows map[int32][]int32
 	// nextWaitTime is the start of the next probes.wait_interval.
 	nextWaitTime time.Duration
 	// offloadedPairs holds the pairs of ports, lower index first, that have carried a heavy flow.
@@ -254,6 +256,7 @@ func Generate(w *workload.Workload, targetCounts map[workload.Keyword]int) (*Pla
 		workload:       w,
 		random:         rand.New(rand.NewPCG(w.Seed, 0)),
 		offloadedPairs: map[[2]int32]bool{},
+		sentFlows:      map[int32][]int32{},
 	}
 	for _, step := range []func() error{
 		g.generatePopulation, g.scheduleChanges, g.scheduleTraffic, g.scheduleTransientTenants,

@@ -318,3 +318,31 @@ func TestEveryFaultWorkloadHasServerStreamsThatNeedConnectionState(t *testing.T)
 		}
 	}
 }
+
+func TestScaledFaultRunKeepsWritesOfTheLargestSize(t *testing.T) {
+	_, p := generatePlan(t, "faults-batches.yaml", workload.Overrides{Scale: 0.005})
+	for _, kind := range []plan.ChangeKind{plan.CreatePort, plan.DeletePort} {
+		require.True(t, slices.ContainsFunc(p.Changes, func(change plan.Change) bool {
+			return change.Kind == kind && change.Resources.Count == 1000
+		}), "kind %d", kind)
+	}
+}
+
+func TestFlowsFollowAMovedPort(t *testing.T) {
+	_, p := generatePlan(t, "faults-connections.yaml", workload.Overrides{Scale: 1})
+	followedCount := 0
+	for _, move := range p.Changes {
+		for _, flow := range p.Flows {
+			end := flow.Start + flow.Duration
+			if move.Kind != plan.MovePort || flow.Source != move.Resources.First || flow.Start >= move.Due || end <= move.Due {
+				continue
+			}
+			followedCount++
+			require.True(t, slices.ContainsFunc(p.Flows, func(next plan.Flow) bool {
+				return next.Source == flow.Source && next.Host == move.Host && next.Start == move.Due &&
+					next.Start+next.Duration == end && next.SourcePort == flow.SourcePort && !next.Replies
+			}), "flow %d", flow.ID)
+		}
+	}
+	require.Positive(t, followedCount)
+}

@@ -223,8 +223,12 @@ func (g *generator) addFlow(classIndex int, flow Flow) int32 {
 	flow.ID = uint64(classIndex+1)<<flowClassShift | uint64(len(g.Flows)+1)
 	flow.Host = g.ports[flow.Source].host
 	flow.SourcePort = cmp.Or(flow.SourcePort, uint16(firstSourcePort+len(g.Flows)%(1<<16-firstSourcePort)))
+	index := int32(len(g.Flows))
 	g.Flows = append(g.Flows, flow)
-	return int32(len(g.Flows) - 1)
+	if g.isMutable(flow.Source) {
+		g.sentFlows[flow.Source] = append(g.sentFlows[flow.Source], index)
+	}
+	return index
 }
 
 // drawActiveFlow returns a random flow of candidates that has not ended and that isSuitable accepts, or nil.

@@ -112,11 +112,11 @@ func findLargestSource(counts map[string]int64) string {
 
 func buildTrafficTable(r *analysis.Result) *table {
 	t := newTable("Traffic", "class", "packets/s", "delivered", "gateway bytes", "offloaded flows", "path changes/min",
-		"most per flow and min", "first direct p99 ms")
+		"most per steady flow and min", "per any flow", "first direct p99 ms")
 	addRow := func(name string, f *analysis.TrafficFigures) {
-		t.addRow("%s|%.0f|%.2f%%|%.2f%%|%.2f%%|%.0f|%d|%s", name, f.PacketsPerSecond, 100*f.DeliveredShare,
+		t.addRow("%s|%.0f|%.2f%%|%.2f%%|%.2f%%|%.0f|%d|%d|%s", name, f.PacketsPerSecond, 100*f.DeliveredShare,
 			100*f.GatewayByteShare, 100*f.OffloadedFlowShare, f.PathChangesPerMinute, f.MaxPathChangesPerMinute,
-			f.FirstDirect.P99)
+			f.MaxUnfilteredPathChangesPerMinute, f.FirstDirect.P99)
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Classes)) {
 		addRow(name, r.Classes[name])

@@ -40,6 +40,9 @@ func (w *Workload) applyScale(scale float64) {
 	w.Changes.Rate *= scale
 	for index := range w.Bursts {
 		burst := &w.Bursts[index]
+		if burst.Unscaled {
+			continue
+		}
 		scaleCount(&burst.Ports, scale, 1)
 		scaleCount(&burst.BatchSize, scale, 1)
 		burst.BatchSize = min(burst.BatchSize, input.MaxOperationsPerWrite)

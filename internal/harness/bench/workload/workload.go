@@ -185,6 +185,8 @@ type Burst struct {
 	Duration  time.Duration `yaml:"duration,omitempty"`
 	Ports     int           `yaml:"ports,omitempty"`
 	BatchSize int           `yaml:"batch_size,omitempty"`
+	// Unscaled keeps Ports and BatchSize at every scale.
+	Unscaled bool `yaml:"unscaled,omitempty"`
 	// ConcurrentCalls makes each batch as simultaneous writes of one port each.
 	ConcurrentCalls bool `yaml:"concurrent_calls,omitempty"`
 	// DeleteDuration spreads the deletions, which begin at Start+Duration. 0 keeps the ports.
