@@ -7,8 +7,9 @@ build:
 
 # Each end-to-end package starts as many clusters as the machine has cores for, so it runs alone.
 # The test cache is off, because it does not track the binaries that tests build.
+test: export PATH := $(PATH):$(CURDIR)/bin/opentofu/bin
 test:
-	go mod download
+	test/setup.sh
 	$(GO_TEST) -count 1 -p 4 -timeout 30m $$(go list ./... | grep -v /test/e2e)
 	$(GO_TEST) -count 1 -p 1 -timeout 60m ./test/e2e/...
 	cd terraform && $(GO_TEST) -count 1 ./...
