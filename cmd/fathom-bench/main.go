@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"os/exec"
 	"os/signal"
@@ -20,6 +21,7 @@ import (
 	"fathom.example/fathom/internal/harness/bench/report"
 	"fathom.example/fathom/internal/harness/checker"
 	"fathom.example/fathom/internal/harness/history"
+	"fathom.example/fathom/internal/harness/udpprobe"
 )
 
 // Exit codes.
@@ -59,7 +61,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newCompareCommand(), newSearchCommand(),
-		newLayoutCommand(), newDatapathCommand())
+		newLayoutCommand(), newProbeCommand(), newDatapathCommand())
 	return root
 }
 
@@ -131,7 +133,7 @@ func newLayoutCommand() *cobra.Command {
 		Use:   "layout MACHINES_FILE DIR",
 		Short: "Write the credentials, inventory and start scripts of a cluster on many machines",
 		Long: "Write the credentials, inventory and start scripts of a cluster on many machines.\n\n" +
-			"Copy DIR and the fathom binary to each machine, run DIR/start/ADDRESS.sh there, " +
+			"Copy DIR, fathom and fathom-bench to each machine, run DIR/start/ADDRESS.sh there, " +
 			"and pass DIR to run --cluster.",
 		Example: "  # machines.yaml\n  hosts: 4000\n  machines:\n" +
 			"    - {address: 192.0.2.1, zone: a, roles: [controller, frontend, gateway]}\n" +
@@ -146,6 +148,23 @@ func newLayoutCommand() *cobra.Command {
 				fmt.Fprintln(command.OutOrStdout(), process.Name, process.IP)
 			}
 			return nil
+		},
+	}
+}
+
+func newProbeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "probe OWN_IP PEER_IP...",
+		Short: "Measure round trip and loss to other machines with plain UDP; the scripts of layout start it",
+		Args:  cobra.MinimumNArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			machines := make([]netip.Addr, len(arguments))
+			for index, argument := range arguments {
+				if machines[index], err = netip.ParseAddr(argument); err != nil {
+					return err
+				}
+			}
+			return udpprobe.Run(command.Context(), netip.AddrPortFrom(machines[0], udpprobe.Port), machines)
 		},
 	}
 }

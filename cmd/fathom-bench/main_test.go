@@ -59,6 +59,8 @@ type result struct {
 	Violations     []struct{ Description string }
 	Faults         []analysis.Recovery
 	Calls          []record.CallCounts
+	Failovers      record.Failovers
+	Underlay       record.Underlay
 	Classes        map[string]analysis.TrafficFigures `json:"traffic_classes"`
 	WaitCount      int                                `json:"wait_count"`
 	FanOut         analysis.FanOut                    `json:"fan_out"`
@@ -151,6 +153,9 @@ func TestRunOnExistingClusterAndCheckAgain(t *testing.T) {
 	for _, name := range analysis.FigureNames {
 		require.Greater(t, decoded.Get(name).Count, decoded.Get(name).InfiniteCount, name)
 	}
+	require.Len(t, decoded.Underlay.Machines, 2)
+	require.Positive(t, decoded.Underlay.RoundTrip.Count)
+	require.Len(t, decoded.Failovers, 3)
 	var fields map[string]any
 	require.NoError(t, json.Unmarshal(output, &fields))
 	for _, name := range []string{

@@ -96,3 +96,11 @@ func TestClientsImportNoReplicatedState(t *testing.T) {
 		assert.NotContains(t, imports[path], "internal/controller/catalog", path)
 	}
 }
+
+func TestUDPProbeSharesNoCodeWithFathom(t *testing.T) {
+	dependencies := listDependencies(t, "Deps")
+	require.NotEmpty(t, dependencies["internal/harness/udpprobe"])
+	for _, dependency := range dependencies["internal/harness/udpprobe"] {
+		assert.NotContains(t, dependencies, dependency)
+	}
+}

@@ -22,10 +22,12 @@ const (
 const scriptHeader = `#!/bin/sh
 # Usage: %s [PROCESS...]
 # Starts the Fathom processes of this machine, or only the named ones, unless they are running.
-# FATHOM is the binary (default: fathom in PATH). FATHOM_DATA and FATHOM_LOGS are the
-# directories for data and for logs and pid files (default: data and logs in the cluster directory).
+# FATHOM is the binary (default: fathom in PATH), and FATHOM_BENCH that of the UDP probe (default:
+# $FATHOM-bench). FATHOM_DATA and FATHOM_LOGS are the directories for data and for logs and pid files
+# (default: data and logs in the cluster directory).
 set -eu
 cd "$(dirname "$0")/.."
+fathom=${FATHOM:-fathom}
 data=${FATHOM_DATA:-data}
 logs=${FATHOM_LOGS:-logs}
 selected=$*
@@ -38,7 +40,7 @@ start_process() {
 	# The process inherits the lock, and so holds it until it exits.
 	(
 		flock -n 9 || exit 0
-		setsid "${FATHOM:-fathom}" "$@" >>"$logs/$name.log" 2>&1 </dev/null &
+		setsid "$@" >>"$logs/$name.log" 2>&1 </dev/null &
 		echo $! >"$logs/$name.pid"
 	) 9>"$logs/$name.lock"
 }
@@ -85,6 +87,7 @@ func WriteLayout(path, directory string) (*inventory.Inventory, error) {
 				script += formatStartCommand(process)
 			}
 		}
+		script += formatProbeCommand(machine.Address, cluster.ListMachines())
 		if err := os.WriteFile(filepath.Join(directory, name), []byte(script), 0o755); err != nil {
 			return nil, err
 		}
@@ -137,7 +140,7 @@ func (l machineList) convert() (inventory.Layout, error) {
 }
 
 func formatStartCommand(process inventory.Process) string {
-	words := []string{"start_process", process.Name}
+	words := []string{"start_process", process.Name, `"$fathom"`}
 	for _, argument := range process.Arguments {
 		if argument != "" && argument == process.DataDirectory {
 			words = append(words, `"$data"/`+process.Name)
@@ -146,4 +149,17 @@ func formatStartCommand(process inventory.Process) string {
 		}
 	}
 	return strings.Join(words, " ") + "\n"
+}
+
+func formatProbeCommand(address netip.Addr, machines []netip.Addr) string {
+	if len(machines) < 2 || !slices.Contains(machines, address) {
+		return ""
+	}
+	command := fmt.Sprintf(`start_process probe-%s "${FATHOM_BENCH:-$fathom-bench}" probe %[1]s`, address)
+	for _, machine := range machines {
+		if machine != address {
+			command += " " + machine.String()
+		}
+	}
+	return command + "\n"
 }

@@ -67,7 +67,7 @@ func (r *runner) measure(ctx context.Context) error {
 		r.record.Fleet = monitor.SampleFleet(monitorContext, r.target, statusInterval, r.newProgressLogger(origin))
 	})
 	monitors.Go(func() {
-		r.record.Resources, r.record.Drops, r.record.Failovers = monitor.SampleResources(monitorContext, r.target)
+		r.record.Resources, r.record.Drops, r.record.Failovers = monitor.SampleResources(monitorContext, r.target, origin)
 	})
 	monitors.Go(func() { r.driver.RunReads(monitorContext) })
 	if interval := r.Workload.Probes.WaitInterval; interval > 0 && (len(r.plan.Faults) > 0 || r.ExternalFaults) {
@@ -90,8 +90,23 @@ func (r *runner) measure(ctx context.Context) error {
 	_ = notify.Sleep(ctx, time.Until(drained))
 	stopMonitors()
 	monitors.Wait()
+	r.fetchUnderlay(ctx, origin)
 	r.completeRecord(append(errs, r.fetchRecordings(ctx)))
 	return ctx.Err()
+}
+
+// fetchUnderlay records the UDP probes that the start scripts of a layout run.
+func (r *runner) fetchUnderlay(ctx context.Context, origin time.Time) {
+	machines := r.target.ListMachines()
+	if r.cluster != nil || len(machines) < 2 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	r.record.Underlay = monitor.FetchUnderlay(ctx, machines, origin, r.Workload.Duration)
+	if r.record.Underlay == nil {
+		r.logf("the report lacks the underlay's figures, because no machine runs fathom-bench probe")
+	}
 }
 
 // completeRecord adds what the driver knows to the record, and those of errs that are not nil.

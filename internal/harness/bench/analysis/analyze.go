@@ -242,6 +242,7 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		Calls:                  run.Calls,
 		Drops:                  run.Drops,
 		Failovers:              run.Failovers,
+		Underlay:               run.Underlay,
 		ControllerChanges:      run.ControllerChanges,
 		FanOut:                 measureFanOut(run, series[FigureWrite]),
 		Resources:              summarizeResources(run),

@@ -103,6 +103,7 @@ type Result struct {
 	Calls             []record.CallCounts       `json:"calls"`
 	Drops             []record.DropCount        `json:"drops"`
 	Failovers         record.Failovers          `json:"failovers"`
+	Underlay          *record.Underlay          `json:"underlay,omitempty"`
 	ControllerChanges []record.ControllerChange `json:"controller_changes"`
 	// LatePacketShare is the fraction of packets that the simulators sent more than 10 ms late.
 	LatePacketShare float64 `json:"late_packet_share"`

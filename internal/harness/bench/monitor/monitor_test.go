@@ -14,6 +14,7 @@ import (
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	"fathom.example/fathom/internal/harness/bench/record"
+	"fathom.example/fathom/internal/harness/bench/stats"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
@@ -86,4 +87,15 @@ func TestFailoversCountIncreasesAcrossARestart(t *testing.T) {
 	addFailovers(failovers, "frontend-1", newUsage(7), newUsage(5))
 	addFailovers(failovers, "frontend-1", newUsage(5), newUsage(7))
 	require.Equal(t, record.Failovers{record.FailoverLinks: {"frontend-1": 7}, record.FailoverHostMoves: {}}, failovers)
+}
+
+func TestUnderlayLossesAreCountedInTheMeasuredPeriod(t *testing.T) {
+	figures := summarizeProbes([]stats.Sample{
+		{Due: -time.Second}, {Due: time.Second}, {Due: 3 * time.Second}, {Due: 3900 * time.Millisecond},
+		{Due: 2 * time.Second, Latency: 4 * time.Millisecond}, {Due: 5 * time.Second},
+	}, 5*time.Second)
+	require.Equal(t, record.UnderlayFigures{
+		RoundTrip: stats.Summary{Count: 1, P50: 4, P99: 4, Max: 4, WorstWindowP99: 4},
+		LostCount: 3, WorstSecond: 3, WorstSecondLostCount: 2,
+	}, figures)
 }

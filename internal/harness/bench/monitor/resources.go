@@ -57,9 +57,10 @@ func (u *usage) getIncrease(name string, previous *usage) float64 {
 }
 
 // SampleResources measures each role, and the harness, until ctx ends.
-// It also returns the increase of each drop counter, and the failovers.
+// It also returns the increase of each drop counter, and the failovers from origin on. A new cluster balances its
+// leaders before that.
 func SampleResources(
-	ctx context.Context, cluster *target.Target,
+	ctx context.Context, cluster *target.Target, origin time.Time,
 ) ([]record.ResourceSample, []record.DropCount, record.Failovers) {
 	processes := append(slices.Clone(cluster.Processes), inventory.Process{Role: record.HarnessRole})
 	var samples []record.ResourceSample
@@ -78,7 +79,9 @@ func SampleResources(
 			if use != nil {
 				addUsage(&samples[len(samples)-1], use, previous[index])
 				drops.addIncrease(processes[index].Name, use, cmp.Or(previous[index], use))
-				addFailovers(failovers, processes[index].Name, use, cmp.Or(previous[index], use))
+				if use.time.After(origin) {
+					addFailovers(failovers, processes[index].Name, use, cmp.Or(previous[index], use))
+				}
 				previous[index] = use
 			}
 		}

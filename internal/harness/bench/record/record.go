@@ -11,6 +11,7 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 
 	"fathom.example/fathom/internal/harness/bench/plan"
+	"fathom.example/fathom/internal/harness/bench/stats"
 	"fathom.example/fathom/internal/harness/bench/workload"
 )
 
@@ -53,6 +54,7 @@ type Run struct {
 	Processes         []Process          `json:"processes"`
 	Drops             []DropCount        `json:"drops"`
 	Failovers         Failovers          `json:"failovers"`
+	Underlay          *Underlay          `json:"underlay,omitempty"`
 	ControllerChanges []ControllerChange `json:"controller_changes"`
 	Generator         Generator          `json:"generator"`
 	Faults            []Fault            `json:"faults"`
@@ -141,6 +143,26 @@ const (
 // Failovers counts the failovers of a run by kind, and then by the process that opened the link, won the election or
 // accepted the host. A kind is absent if no process exports its counter.
 type Failovers map[string]map[string]int64
+
+// Underlay describes the plain UDP probes between the machines in the measured period.
+type Underlay struct {
+	UnderlayFigures
+	// Machines holds the figures of the probes from or to each machine.
+	Machines []UnderlayFigures `json:"machines"`
+	// UnansweredMachineCount counts the machines whose own probes could not be fetched.
+	UnansweredMachineCount int `json:"unanswered_machine_count"`
+}
+
+// UnderlayFigures describes some UDP probes.
+type UnderlayFigures struct {
+	Machine string `json:"machine,omitempty"`
+	// RoundTrip covers the answered probes.
+	RoundTrip stats.Summary `json:"round_trip_ms"`
+	LostCount int           `json:"lost_count"`
+	// WorstSecond is the second of the measured period that had the most losses.
+	WorstSecond          int `json:"worst_second"`
+	WorstSecondLostCount int `json:"worst_second_lost_count"`
+}
 
 // ControllerChange is the addition or removal of one controller, or the moves of shards that follow.
 type ControllerChange struct {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/harness/bench/analysis"
+	"fathom.example/fathom/internal/harness/bench/record"
 	"fathom.example/fathom/internal/harness/bench/stats"
 	"fathom.example/fathom/internal/harness/bench/workload"
 )
@@ -43,7 +44,7 @@ func buildTables(r *analysis.Result) []*table {
 		exemptions.addRow("%s|%d", reason, r.Exemptions[reason])
 	}
 	tables := []*table{
-		buildLatencyTable(r), buildGroupTable(r), buildCallTable(r), buildTrafficTable(r), buildDropTable(r),
+		buildLatencyTable(r), buildUnderlayTable(r), buildGroupTable(r), buildCallTable(r), buildTrafficTable(r), buildDropTable(r),
 		buildFanOutTable(r), buildFaultTable(r), buildResourceTable(r), buildLevelTable(r), exemptions,
 	}
 	return slices.DeleteFunc(tables, func(t *table) bool { return len(t.Rows) == 0 })
@@ -72,6 +73,30 @@ func buildLatencyTable(r *analysis.Result) *table {
 	}
 	addSummary(analysis.FigureRefusal, "all", &r.Refusal)
 	addSummary(analysis.FigureRefusedCall, "all", &r.RefusedCall)
+	return t
+}
+
+// buildUnderlayTable shows all UDP probes, and the machines with the most losses or else the highest p99.
+func buildUnderlayTable(r *analysis.Result) *table {
+	const maxMachineRows = 5
+	t := newTable("Underlay", "plain UDP probes", "answered", "p50", "p99", "max", "worst 10 s p99", "lost",
+		"most in 1 s", "at s")
+	if r.Underlay == nil {
+		return t
+	}
+	addRow := func(label string, f record.UnderlayFigures) {
+		s := f.RoundTrip
+		t.addRow("%s|%d|%s|%s|%s|%s|%d|%d|%d", label, s.Count, s.P50, s.P99, s.Max, s.WorstWindowP99, f.LostCount,
+			f.WorstSecondLostCount, f.WorstSecond)
+	}
+	addRow(fmt.Sprintf("from %d of %d machines", len(r.Underlay.Machines)-r.Underlay.UnansweredMachineCount,
+		len(r.Underlay.Machines)), r.Underlay.UnderlayFigures)
+	machines := slices.SortedStableFunc(slices.Values(r.Underlay.Machines), func(a, b record.UnderlayFigures) int {
+		return cmp.Or(cmp.Compare(b.LostCount, a.LostCount), cmp.Compare(b.RoundTrip.P99, a.RoundTrip.P99))
+	})
+	for _, figures := range machines[:min(len(machines), maxMachineRows)] {
+		addRow("from or to "+figures.Machine, figures)
+	}
 	return t
 }
 

@@ -94,6 +94,15 @@ func (i *Inventory) ListByRole(role Role) []Process {
 	return slices.DeleteFunc(slices.Clone(i.Processes), func(process Process) bool { return process.Role != role })
 }
 
+// ListMachines returns the distinct IP addresses of the processes, in ascending order.
+func (i *Inventory) ListMachines() (addresses []netip.Addr) {
+	for _, process := range i.Processes {
+		addresses = append(addresses, process.IP)
+	}
+	slices.SortFunc(addresses, netip.Addr.Compare)
+	return slices.Compact(addresses)
+}
+
 // GetProcess returns the process with name.
 func (i *Inventory) GetProcess(name string) (Process, error) {
 	var names []string
