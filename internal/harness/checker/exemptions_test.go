@@ -148,8 +148,12 @@ func TestMoveLosesNoPacketWhileOneFrontendIsDead(t *testing.T) {
 	b := newClusterBuilder(t)
 	b.killFrom1To20Seconds(simv1.Role_ROLE_FRONTEND, "frontend-1")
 	b.write(acme, 2000, movePort("db", "host-3"))
+	b.addFault(newHostFault(3, kill, allPlanes), 9000, 9500)
 	b.send(2001)
-	require.EqualValues(t, 1, b.check().ViolationCount)
+	result := b.check()
+	require.EqualValues(t, 1, result.ViolationCount)
+	require.Contains(t, result.Violations[0].Description,
+		"Nearest faults: kill of frontend-1 from -1.00 s to +18.00 s; kill of host-3 from +7.00 s to +7.50 s")
 }
 
 func TestRefusedSendIsAViolationOnlyWhileThePortIsBound(t *testing.T) {

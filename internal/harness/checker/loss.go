@@ -1,8 +1,11 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"fathom.example/fathom/internal/harness/history"
@@ -72,8 +75,9 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 			if send.Refused {
 				outcome = "was refused by its host"
 			}
-			return fmt.Sprintf("%s. The source host reported %s. %s. Previous: %s. Next: %s", outcome, senderReport,
-				f.describeVerdicts(t, q, first, last), describeNeighbor(lost.previous), describeNeighbor(lost.next))
+			return fmt.Sprintf("%s. The source host reported %s. %s. Previous: %s. Next: %s. Nearest faults: %s", outcome, senderReport,
+				f.describeVerdicts(t, q, first, last), describeNeighbor(lost.previous), describeNeighbor(lost.next),
+				f.describeNearestFaults(&lost))
 		})
 	}
 }
@@ -114,6 +118,42 @@ func describeNeighbor(delivery *history.Delivery) string {
 	}
 	return fmt.Sprintf("%d, sent at %s, %s", delivery.Send.Sequence, formatTime(delivery.Send.Time),
 		describeDelivery(delivery))
+}
+
+// describeNearestFaults lists the faults of the packet's hosts and of all servers that were closest to its
+// send, in seconds from that. It shows an exemption that the loss has narrowly missed.
+func (f *flowVerifier) describeNearestFaults(lost *lostPacket) string {
+	const maxFaultCount = 5
+	faults := slices.Concat(f.faults.gateways, f.faults.controlPlane)
+	hosts := map[uint32]bool{lost.Sender.Host: true}
+	for _, receiver := range lost.receivers {
+		hosts[receiver.host] = true
+	}
+	for _, host := range slices.Sorted(maps.Keys(hosts)) {
+		f.faults.hasHostFault(host, func(candidate *fault) bool {
+			faults = append(faults, *candidate)
+			faults[len(faults)-1].targets = []string{fmt.Sprint("host-", host)}
+			return false
+		})
+	}
+	getDistance := func(candidate fault) int64 {
+		return max(0, candidate.startTime-lost.Time, lost.Time-candidate.endTime)
+	}
+	slices.SortFunc(faults, func(a, b fault) int {
+		return cmp.Or(cmp.Compare(getDistance(a), getDistance(b)), cmp.Compare(b.startTime, a.startTime),
+			slices.Compare(a.targets, b.targets))
+	})
+	var descriptions []string
+	for _, nearest := range faults[:min(len(faults), maxFaultCount)] {
+		description := fmt.Sprintf("%s of %s from %+.2f s",
+			strings.ToLower(strings.TrimPrefix(nearest.kind.String(), "FAULT_KIND_")), strings.Join(nearest.targets, ", "),
+			time.Duration(nearest.startTime-lost.Time).Seconds())
+		if nearest.endTime < endless {
+			description += fmt.Sprintf(" to %+.2f s", time.Duration(nearest.endTime-lost.Time).Seconds())
+		}
+		descriptions = append(descriptions, description)
+	}
+	return cmp.Or(strings.Join(descriptions, "; "), "none")
 }
 
 // involvesHost reports whether match is true for the source host or for a destination host.

@@ -97,6 +97,23 @@ func addWrite(c *collector, tenantID uint64, due, latency time.Duration, outcome
 	}
 }
 
+func TestTimedOutRevocationIsDescribed(t *testing.T) {
+	run := newRun()
+	run.Probes = []record.Probe{{
+		Kind: plan.ProbeRevocation, FlowID: 2, DueTime: startTime + int64(sendInterval), TenantID: 1,
+		Hosts: [2]uint32{3, 4}, WriteLatency: 7 * time.Millisecond,
+	}}
+	trace := buildTrace(2, "gdg...")
+	trace.Deliveries[1].Time += int64(time.Second)
+	c := newCollector(run)
+	c.visitFlow(trace)
+	require.Equal(t, map[string][]string{"revocation_ms: timed out": {
+		"revocation_ms of tenant 1, flow 2 from host-3 to host-4, due at 0.050 s: 6 packets sent and 3 delivered; " +
+			"in ms after the due time, the write returned at 7.0, the last packet was sent at 200.0, " +
+			"and the last delivery (direct) was sent at 0.0 and arrived at 1001.0",
+	}}, c.buildResult(&checker.Result{}).InfiniteProbeExamples)
+}
+
 func TestRefusedAndUnobservedChangesAreInfinite(t *testing.T) {
 	run := newRun()
 	run.Probes = []record.Probe{

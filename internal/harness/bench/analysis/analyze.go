@@ -21,7 +21,7 @@ type collector struct {
 	probeIndexes map[uint64]int
 	// probeResults and probePackets have one element per probe. Each is written by one visit.
 	probeResults []probeResult
-	probePackets []packetCounts
+	probePackets []probePackets
 	traffic      *trafficCollector
 	clockErrors  []time.Duration
 	exclusions   *exclusions
@@ -56,7 +56,7 @@ func Analyze(directory string, run *record.Run) (*Result, error) {
 func newCollector(run *record.Run) *collector {
 	c := &collector{
 		run: run, probeIndexes: map[uint64]int{}, probeResults: make([]probeResult, len(run.Probes)),
-		probePackets: make([]packetCounts, len(run.Probes)),
+		probePackets: make([]probePackets, len(run.Probes)),
 		traffic:      newTrafficCollector(run),
 		samples:      map[string][]stats.Sample{},
 		exclusions:   newExclusions(run), unjudgedTenants: map[uint64]bool{},
@@ -150,7 +150,7 @@ func (c *collector) visitFlow(trace *checker.FlowTrace) {
 	var excludedCounts map[string]int
 	if index, ok := c.probeIndexes[trace.Flow.Id]; ok {
 		c.probeResults[index] = measureProbe(c.run.Probes[index], trace)
-		c.probePackets[index] = packetCounts{len(trace.Sends), len(trace.Deliveries)}
+		c.probePackets[index] = summarizeProbePackets(trace)
 	} else if class := plan.GetFlowClass(trace.Flow.Id); class >= 0 && class < len(c.run.Classes) {
 		c.traffic.addFlow(class, trace)
 		roundTrips, excludedCounts = measureRoundTrips(trace, c.exclusions)
@@ -168,9 +168,11 @@ func (c *collector) visitFlow(trace *checker.FlowTrace) {
 	}
 }
 
-// addProbeSamples returns the number of infinite samples by cause.
-func (c *collector) addProbeSamples() map[string]int {
-	infiniteCounts := map[string]int{}
+// addProbeSamples returns the number of infinite samples by cause, and describes the first ones of each cause.
+func (c *collector) addProbeSamples() (infiniteCounts map[string]int, examples map[string][]string) {
+	const maxExamplesPerCause = 3
+	infiniteCounts = map[string]int{}
+	examples = map[string][]string{}
 	for index, probe := range c.run.Probes {
 		result := c.probeResults[index]
 		if probe.Refused {
@@ -184,10 +186,14 @@ func (c *collector) addProbeSamples() map[string]int {
 			c.addSample(FigureOffloadedRevocation, probe.TenantID, probe.DueTime, result.latency)
 		}
 		if result.latency == stats.Infinite {
-			infiniteCounts[explainInfiniteLatency(probe, c.probePackets[index])]++
+			cause := explainInfiniteLatency(probe, c.probePackets[index])
+			infiniteCounts[cause]++
+			if len(examples[cause]) < maxExamplesPerCause {
+				examples[cause] = append(examples[cause], describeProbe(probe, c.probePackets[index], c.run.StartTime))
+			}
 		}
 	}
-	return infiniteCounts
+	return infiniteCounts, examples
 }
 
 // addWaitSamples excludes a wait for a host's fault only if every pending host had one. If the answer does not
@@ -228,7 +234,7 @@ func (c *collector) buildSeries() figureSeries {
 
 func (c *collector) buildResult(verdict *checker.Result) *Result {
 	run := c.run
-	infiniteProbes := c.addProbeSamples()
+	infiniteProbes, infiniteExamples := c.addProbeSamples()
 	c.addWaitSamples()
 	series := c.buildSeries()
 	slices.Sort(c.clockErrors)
@@ -237,6 +243,7 @@ func (c *collector) buildResult(verdict *checker.Result) *Result {
 		Figures: *summarizeFigures(series, 0, run.Duration), Groups: c.groups, Windows: map[string]*Figures{},
 		ClockErrorMilliseconds: stats.GetPercentile(c.clockErrors, 99),
 		InfiniteProbes:         infiniteProbes,
+		InfiniteProbeExamples:  infiniteExamples,
 		ExcludedSamples:        c.excludedCounts,
 		UnjudgedTenantCount:    len(c.unjudgedTenants),
 		Calls:                  run.Calls,

@@ -1,6 +1,8 @@
 package analysis
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -36,11 +38,48 @@ func measureProbe(probe record.Probe, trace *checker.FlowTrace) probeResult {
 	}
 }
 
-// packetCounts holds the packets of one probe.
-type packetCounts struct{ sent, delivered int }
+// probePackets summarizes the packets of one probe.
+type probePackets struct {
+	sent, delivered int
+	lastSendTime    int64
+	lastDelivery    history.Delivery
+}
+
+func summarizeProbePackets(trace *checker.FlowTrace) probePackets {
+	packets := probePackets{sent: len(trace.Sends), delivered: len(trace.Deliveries)}
+	if packets.sent > 0 {
+		packets.lastSendTime = trace.Sends[packets.sent-1].Time
+	}
+	if packets.delivered > 0 {
+		packets.lastDelivery = slices.MaxFunc(trace.Deliveries, func(a, b history.Delivery) int {
+			return cmp.Compare(a.Time, b.Time)
+		})
+	}
+	return packets
+}
+
+// describeProbe tells a late write from a late packet, a late enforcement and a flow that ended early.
+func describeProbe(probe record.Probe, packets probePackets, startTime int64) string {
+	getOffset := func(unixTime int64) stats.Milliseconds {
+		return stats.ToMilliseconds(time.Duration(unixTime - probe.DueTime))
+	}
+	description := fmt.Sprintf("%s of tenant %d, flow %d from host-%d to host-%d, due at %.3f s: "+
+		"%d packets sent and %d delivered; in ms after the due time, the write returned at %s",
+		probeFigures[probe.Kind], probe.TenantID, probe.FlowID, probe.Hosts[0], probe.Hosts[1],
+		time.Duration(probe.DueTime-startTime).Seconds(), packets.sent, packets.delivered,
+		stats.ToMilliseconds(probe.WriteLatency))
+	if packets.sent > 0 {
+		description += fmt.Sprintf(", the last packet was sent at %s", getOffset(packets.lastSendTime))
+	}
+	if last := packets.lastDelivery; packets.delivered > 0 {
+		description += fmt.Sprintf(", and the last delivery (%s) was sent at %s and arrived at %s", last.Path,
+			getOffset(last.Send.Time), getOffset(last.Time))
+	}
+	return description
+}
 
 // explainInfiniteLatency returns a key of Result.InfiniteProbes.
-func explainInfiniteLatency(probe record.Probe, packets packetCounts) string {
+func explainInfiniteLatency(probe record.Probe, packets probePackets) string {
 	cause := "timed out"
 	switch {
 	case probe.Refused:

@@ -86,6 +86,8 @@ type Result struct {
 	Figures
 	// InfiniteProbes counts the probes with an infinite latency, by figure and cause.
 	InfiniteProbes map[string]int `json:"infinite_probes"`
+	// InfiniteProbeExamples describes the first probes of each key of InfiniteProbes.
+	InfiniteProbeExamples map[string][]string `json:"infinite_probe_examples"`
 	// ExcludedSamples counts, by figure and reason, the samples that the figures and the verdict leave out.
 	ExcludedSamples map[string]map[string]int `json:"excluded_samples"`
 	// UnjudgedTenantCount counts the tenants with a write whose outcome stayed unknown.

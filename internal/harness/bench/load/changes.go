@@ -24,7 +24,9 @@ var (
 
 type changeState struct {
 	// lateness is the time from the due time until the change ran, or was found to be blocked.
-	lateness   time.Duration
+	lateness time.Duration
+	// latency is the time from the due time until the change returned.
+	latency    time.Duration
 	wasBlocked bool
 	isSaved    bool
 }
@@ -66,6 +68,7 @@ func (d *Driver) runChange(ctx context.Context, index int32, origin int64) {
 	}
 	response, err := d.sendChange(ctx, *change, strconv.Itoa(int(index)), origin)
 	d.changes[index].isSaved = err == nil
+	d.changes[index].latency = time.Duration(history.Now()-origin) - change.Due
 	d.dispatcher.markReturned(index)
 	switch {
 	case err == nil:

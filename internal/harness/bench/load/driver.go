@@ -94,6 +94,9 @@ func (d *Driver) FillRecord(run *record.Run) {
 			Refused:  probe.Change != plan.None && !d.changes[probe.Change].isSaved,
 			Hosts:    probe.Hosts,
 		}
+		if probe.Change != plan.None {
+			entry.WriteLatency = d.changes[probe.Change].latency
+		}
 		if probe.Port != plan.None {
 			entry.PortID = d.portIDs[probe.Port].Load()
 		}

@@ -87,6 +87,8 @@ type Probe struct {
 	TenantID uint64         `json:"tenant_id"`
 	// Refused is set if the sampled change was not saved.
 	Refused bool `json:"refused,omitempty"`
+	// WriteLatency is the time from DueTime until the sampled change returned.
+	WriteLatency time.Duration `json:"write_latency,omitempty"`
 	// PortID is the booted port.
 	PortID uint64 `json:"port_id,omitempty"`
 	// Hosts holds the hosts of the source and of the destination.

@@ -63,6 +63,9 @@ func describeRun(r *analysis.Result) []string {
 	}
 	for _, cause := range slices.Sorted(maps.Keys(r.InfiniteProbes)) {
 		lines = append(lines, fmt.Sprintf("Infinite %s: %d probes", cause, r.InfiniteProbes[cause]))
+		for _, example := range r.InfiniteProbeExamples[cause] {
+			lines = append(lines, "  "+example)
+		}
 	}
 	for _, figure := range slices.Sorted(maps.Keys(r.ExcludedSamples)) {
 		counts := r.ExcludedSamples[figure]
