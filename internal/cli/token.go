@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,7 +13,7 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-const tokenColumns = "name id tenant access create_time expire_time revoked"
+const tokenColumns = "name id tenant access host create_time expire_time revoked"
 
 const maxTokenLifetime = 100 * 365 * 24 * time.Hour
 
@@ -46,12 +47,15 @@ func newTokenCreateCommand() *cobra.Command {
 	s := &session{}
 	var isOperator, isScheduler, isReadOnly bool
 	var lifetime time.Duration
-	var newConfigPath string
+	var newConfigPath, host string
 	command := s.newCommand(
 		"create NAME",
 		"Create a token and print its secret, which cannot be read later",
 		func(ctx context.Context, arguments []string) error {
 			request := &fathomv1.CreateTokenRequest{RequestId: s.requestID, Name: arguments[0], Tenant: s.tenant}
+			if s.flags.Changed("host") {
+				request.Host, request.Tenants, request.Tenant = host, strings.Split(s.tenant, ","), ""
+			}
 			request.Operator = isOperator || isScheduler
 			request.LifetimeSeconds = uint32(lifetime / time.Second)
 			if s.flags.Changed("expires-in") && (lifetime < time.Second || lifetime > maxTokenLifetime) {
@@ -86,11 +90,14 @@ func newTokenCreateCommand() *cobra.Command {
 	s.flags.BoolVar(
 		&isScheduler, "scheduler", false, "grant what a VM scheduler needs: changing and binding ports of every tenant",
 	)
+	s.flags.StringVar(&host, "host", "",
+		"grant only what fathom-cni needs: this host's ports in the tenants of --tenant, separated by commas")
 	s.flags.BoolVar(&isReadOnly, "read-only", false, "permit no change")
 	s.flags.DurationVar(&lifetime, "expires-in", 0, "lifetime of the token, such as 720h (default unlimited)")
 	command.MarkFlagsOneRequired("tenant", "operator", "scheduler")
 	command.MarkFlagsMutuallyExclusive("tenant", "operator", "scheduler")
 	command.MarkFlagsMutuallyExclusive("read-only", "scheduler")
+	command.MarkFlagsMutuallyExclusive("host", "operator", "scheduler", "read-only")
 	return command
 }
 

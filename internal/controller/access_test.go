@@ -296,6 +296,70 @@ func testLimitedTokens(t *testing.T, c *testCluster) {
 	})
 }
 
+func TestHostTokenReachesOnlyItsPorts(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	ctx := t.Context()
+	c.enrollHost(t, "own", "127.0.2.1:1000")
+	c.enrollHost(t, "other", "127.0.2.2:1000")
+	for _, tenant := range []string{"first", "second", "foreign"} {
+		c.mustWrite(t, tenant, newTenantCreation("10.0.0.0/24"), newPortCreation("local", "own"),
+			newPortCreation("remote", "other"), newPortCreation("unbound", ""))
+	}
+	exitCode, _ := c.runCommand(t, "token", "create", "no-tenants", "--host", "own")
+	require.NotZero(t, exitCode)
+	configPath := filepath.Join(t.TempDir(), "cni.yaml")
+	c.mustRunCommand(t, "token", "create", "cni", "--host", "own", "--tenant", "first,second", "--write-config", configPath)
+	host, err := client.Open(configPath)
+	require.NoError(t, err)
+	defer host.Close()
+
+	forwarder := newPortCreation("forwarder", "own")
+	forwarder.GetCreatePort().IpForwarding = true
+	retag := &fathomv1.Operation_UpdatePort{UpdatePort: &fathomv1.UpdatePort{Name: "remote", Tags: []string{"admin"}}}
+	move := &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: "remote", Host: "own"}}
+	for index, err := range []error{
+		getError(host.Write(ctx, newWrite("foreign", newPortDeletion("local")))),
+		getError(host.Write(ctx, newWrite("foreign", newPortCreation("pod", "own")))),
+		getError(host.Write(ctx, newWrite("first", newPortCreation("pod", "other")))),
+		getError(host.Write(ctx, newWrite("first", newPortCreation("pod", "")))),
+		getError(host.Write(ctx, newWrite("first", forwarder))),
+		getError(host.Write(ctx, newWrite("first", &fathomv1.Operation{Kind: retag}))),
+		getError(host.Write(ctx, newWrite("first", &fathomv1.Operation{Kind: move}))),
+		getError(host.Write(ctx, newWrite("first", newTenantDeletion()))),
+		getError(host.GetPort(ctx, &fathomv1.GetRequest{Tenant: "foreign", Name: "local"})),
+		getError(host.ListPorts(ctx, &fathomv1.ListRequest{Tenant: "first"})),
+		getError(host.ListHostPorts(ctx, &fathomv1.GetHostRequest{Name: "other"})),
+		getError(host.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{Tenant: "foreign", Version: 1})),
+		getError(host.CreateToken(ctx, &fathomv1.CreateTokenRequest{Name: "full", Operator: true})),
+	} {
+		require.Equal(t, connect.CodePermissionDenied, connect.CodeOf(err), "call %d: %v", index, err)
+	}
+	for _, name := range []string{"remote", "unbound"} {
+		requireError(t, getError(host.Write(ctx, newWrite("first", newPortDeletion(name)))), connect.CodeNotFound, name)
+		requireError(t, getError(host.GetPort(ctx, &fathomv1.GetRequest{Tenant: "first", Name: name})),
+			connect.CodeNotFound, name)
+	}
+	require.Len(t, c.listPorts(t, "first"), 3)
+
+	listed, err := host.ListHostPorts(ctx, &fathomv1.GetHostRequest{Name: "own"})
+	require.NoError(t, err)
+	require.Len(t, listed.Ports, 2)
+	for _, tenant := range []string{"first", "second"} {
+		require.NoError(t, getError(host.Write(ctx, newWrite(tenant, newPortCreation("pod", "own"), newPortDeletion("local")))))
+		require.NoError(t, getError(host.GetPort(ctx, &fathomv1.GetRequest{Tenant: tenant, Name: "pod"})))
+	}
+
+	c.mustWrite(t, "second", newTenantDeletion())
+	c.mustWrite(t, "second", newTenantCreation("10.0.0.0/24"))
+	requireError(t, getError(host.Write(ctx, newWrite("second", newPortCreation("pod", "own")))),
+		connect.CodePermissionDenied, "deleted tenant")
+	require.NoError(t, getError(c.client.UpdateHost(ctx, &fathomv1.UpdateHostRequest{Name: "own", Fence: true})))
+	waitUntil(t, func(collect *assert.CollectT) {
+		err := getError(host.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: "first"}))
+		require.Equal(collect, connect.CodeUnauthenticated, connect.CodeOf(err))
+	})
+}
+
 func TestRevokedTokenGetsNoStatusFromAControllerWithoutState(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	ctx := t.Context()

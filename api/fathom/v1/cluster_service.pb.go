@@ -25,7 +25,7 @@ type Token struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Empty for an operator token. A token does not carry over to a later tenant of the same name.
+	// Empty for an operator or host token. A token does not carry over to a later tenant of the same name.
 	Tenant   string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	TenantId uint64 `protobuf:"varint,4,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	// RFC 3339; empty for the token that `fathom cluster init` made.
@@ -34,7 +34,11 @@ type Token struct {
 	// Empty for full access; see CreateTokenRequest.
 	Access string `protobuf:"bytes,7,opt,name=access,proto3" json:"access,omitempty"`
 	// RFC 3339; empty if the token does not expire.
-	ExpireTime    string `protobuf:"bytes,8,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	ExpireTime string `protobuf:"bytes,8,opt,name=expire_time,json=expireTime,proto3" json:"expire_time,omitempty"`
+	// Set for a host token, as are host_id and tenants.
+	Host          string         `protobuf:"bytes,9,opt,name=host,proto3" json:"host,omitempty"`
+	HostId        uint64         `protobuf:"varint,10,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Tenants       []*TokenTenant `protobuf:"bytes,11,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,12 +129,85 @@ func (x *Token) GetExpireTime() string {
 	return ""
 }
 
+func (x *Token) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *Token) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *Token) GetTenants() []*TokenTenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
+type TokenTenant struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            uint64                 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TokenTenant) Reset() {
+	*x = TokenTenant{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TokenTenant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TokenTenant) ProtoMessage() {}
+
+func (x *TokenTenant) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TokenTenant.ProtoReflect.Descriptor instead.
+func (*TokenTenant) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TokenTenant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *TokenTenant) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 type CreateTokenRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Unique among tokens that are not revoked.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Exactly one of tenant and operator is required.
+	// Exactly one of tenant, operator and host is required.
 	Tenant   string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Operator bool   `protobuf:"varint,4,opt,name=operator,proto3" json:"operator,omitempty"`
 	// "full" (default); "read-only"; or, with operator, "scheduler", which may change
@@ -138,13 +215,16 @@ type CreateTokenRequest struct {
 	Access string `protobuf:"bytes,5,opt,name=access,proto3" json:"access,omitempty"`
 	// The token expires this long after its creation; 0 means never.
 	LifetimeSeconds uint32 `protobuf:"varint,6,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Makes a host token. It may create, read and delete ports that are bound to this host, in 1 to 64 tenants.
+	Host          string   `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`
+	Tenants       []string `protobuf:"bytes,8,rep,name=tenants,proto3" json:"tenants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateTokenRequest) Reset() {
 	*x = CreateTokenRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[1]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -156,7 +236,7 @@ func (x *CreateTokenRequest) String() string {
 func (*CreateTokenRequest) ProtoMessage() {}
 
 func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[1]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -169,7 +249,7 @@ func (x *CreateTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateTokenRequest.ProtoReflect.Descriptor instead.
 func (*CreateTokenRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{1}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CreateTokenRequest) GetRequestId() string {
@@ -214,6 +294,20 @@ func (x *CreateTokenRequest) GetLifetimeSeconds() uint32 {
 	return 0
 }
 
+func (x *CreateTokenRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *CreateTokenRequest) GetTenants() []string {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
+}
+
 type RevokeTokenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -224,7 +318,7 @@ type RevokeTokenRequest struct {
 
 func (x *RevokeTokenRequest) Reset() {
 	*x = RevokeTokenRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[2]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +330,7 @@ func (x *RevokeTokenRequest) String() string {
 func (*RevokeTokenRequest) ProtoMessage() {}
 
 func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[2]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +343,7 @@ func (x *RevokeTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeTokenRequest.ProtoReflect.Descriptor instead.
 func (*RevokeTokenRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{2}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RevokeTokenRequest) GetRequestId() string {
@@ -279,7 +373,7 @@ type TokenWriteResponse struct {
 
 func (x *TokenWriteResponse) Reset() {
 	*x = TokenWriteResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[3]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +385,7 @@ func (x *TokenWriteResponse) String() string {
 func (*TokenWriteResponse) ProtoMessage() {}
 
 func (x *TokenWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[3]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +398,7 @@ func (x *TokenWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenWriteResponse.ProtoReflect.Descriptor instead.
 func (*TokenWriteResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{3}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenWriteResponse) GetVersion() uint64 {
@@ -339,7 +433,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[4]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +445,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[4]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +458,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{4}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListTokensRequest) GetPageSize() uint32 {
@@ -392,7 +486,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[5]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +498,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[5]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +511,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{5}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListTokensResponse) GetTokens() []*Token {
@@ -453,7 +547,7 @@ type IssueCertificateRequest struct {
 
 func (x *IssueCertificateRequest) Reset() {
 	*x = IssueCertificateRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[6]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +559,7 @@ func (x *IssueCertificateRequest) String() string {
 func (*IssueCertificateRequest) ProtoMessage() {}
 
 func (x *IssueCertificateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[6]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +572,7 @@ func (x *IssueCertificateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCertificateRequest.ProtoReflect.Descriptor instead.
 func (*IssueCertificateRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{6}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IssueCertificateRequest) GetRole() string {
@@ -533,7 +627,7 @@ type IssueCertificateResponse struct {
 
 func (x *IssueCertificateResponse) Reset() {
 	*x = IssueCertificateResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[7]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -545,7 +639,7 @@ func (x *IssueCertificateResponse) String() string {
 func (*IssueCertificateResponse) ProtoMessage() {}
 
 func (x *IssueCertificateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[7]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -558,7 +652,7 @@ func (x *IssueCertificateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueCertificateResponse.ProtoReflect.Descriptor instead.
 func (*IssueCertificateResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{7}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IssueCertificateResponse) GetCertificate() []byte {
@@ -576,7 +670,7 @@ type GetCertificateStatusRequest struct {
 
 func (x *GetCertificateStatusRequest) Reset() {
 	*x = GetCertificateStatusRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +682,7 @@ func (x *GetCertificateStatusRequest) String() string {
 func (*GetCertificateStatusRequest) ProtoMessage() {}
 
 func (x *GetCertificateStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[8]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +695,7 @@ func (x *GetCertificateStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCertificateStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetCertificateStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{8}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{9}
 }
 
 // Processes are named ROLE/NAME. Each list holds at most 1,000.
@@ -628,7 +722,7 @@ type CertificateStatus struct {
 
 func (x *CertificateStatus) Reset() {
 	*x = CertificateStatus{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +734,7 @@ func (x *CertificateStatus) String() string {
 func (*CertificateStatus) ProtoMessage() {}
 
 func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[9]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +747,7 @@ func (x *CertificateStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateStatus.ProtoReflect.Descriptor instead.
 func (*CertificateStatus) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{9}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CertificateStatus) GetVersion() uint64 {
@@ -734,7 +828,7 @@ type UpdateCertificatePolicyRequest struct {
 
 func (x *UpdateCertificatePolicyRequest) Reset() {
 	*x = UpdateCertificatePolicyRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +840,7 @@ func (x *UpdateCertificatePolicyRequest) String() string {
 func (*UpdateCertificatePolicyRequest) ProtoMessage() {}
 
 func (x *UpdateCertificatePolicyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[10]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +853,7 @@ func (x *UpdateCertificatePolicyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCertificatePolicyRequest.ProtoReflect.Descriptor instead.
 func (*UpdateCertificatePolicyRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{10}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UpdateCertificatePolicyRequest) GetRequestId() string {
@@ -840,7 +934,7 @@ type CertificateOwner struct {
 
 func (x *CertificateOwner) Reset() {
 	*x = CertificateOwner{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +946,7 @@ func (x *CertificateOwner) String() string {
 func (*CertificateOwner) ProtoMessage() {}
 
 func (x *CertificateOwner) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[11]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +959,7 @@ func (x *CertificateOwner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertificateOwner.ProtoReflect.Descriptor instead.
 func (*CertificateOwner) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{11}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CertificateOwner) GetRole() string {
@@ -891,7 +985,7 @@ type DNSNames struct {
 
 func (x *DNSNames) Reset() {
 	*x = DNSNames{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +997,7 @@ func (x *DNSNames) String() string {
 func (*DNSNames) ProtoMessage() {}
 
 func (x *DNSNames) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[12]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1010,7 @@ func (x *DNSNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DNSNames.ProtoReflect.Descriptor instead.
 func (*DNSNames) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{12}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DNSNames) GetNames() []string {
@@ -936,7 +1030,7 @@ type UpdateCertificatePolicyResponse struct {
 
 func (x *UpdateCertificatePolicyResponse) Reset() {
 	*x = UpdateCertificatePolicyResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1042,7 @@ func (x *UpdateCertificatePolicyResponse) String() string {
 func (*UpdateCertificatePolicyResponse) ProtoMessage() {}
 
 func (x *UpdateCertificatePolicyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[13]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1055,7 @@ func (x *UpdateCertificatePolicyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateCertificatePolicyResponse.ProtoReflect.Descriptor instead.
 func (*UpdateCertificatePolicyResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{13}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UpdateCertificatePolicyResponse) GetVersion() uint64 {
@@ -979,7 +1073,7 @@ type GetPacketKeyStatusRequest struct {
 
 func (x *GetPacketKeyStatusRequest) Reset() {
 	*x = GetPacketKeyStatusRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1085,7 @@ func (x *GetPacketKeyStatusRequest) String() string {
 func (*GetPacketKeyStatusRequest) ProtoMessage() {}
 
 func (x *GetPacketKeyStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[14]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1098,7 @@ func (x *GetPacketKeyStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPacketKeyStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetPacketKeyStatusRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{14}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{15}
 }
 
 // A rotation has three steps: "add" distributes a new key, "activate" makes it
@@ -1027,7 +1121,7 @@ type PacketKeyStatus struct {
 
 func (x *PacketKeyStatus) Reset() {
 	*x = PacketKeyStatus{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1133,7 @@ func (x *PacketKeyStatus) String() string {
 func (*PacketKeyStatus) ProtoMessage() {}
 
 func (x *PacketKeyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[15]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1146,7 @@ func (x *PacketKeyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyStatus.ProtoReflect.Descriptor instead.
 func (*PacketKeyStatus) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{15}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PacketKeyStatus) GetVersion() uint64 {
@@ -1115,7 +1209,7 @@ type AdvancePacketKeyRotationRequest struct {
 
 func (x *AdvancePacketKeyRotationRequest) Reset() {
 	*x = AdvancePacketKeyRotationRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1221,7 @@ func (x *AdvancePacketKeyRotationRequest) String() string {
 func (*AdvancePacketKeyRotationRequest) ProtoMessage() {}
 
 func (x *AdvancePacketKeyRotationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[16]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1234,7 @@ func (x *AdvancePacketKeyRotationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvancePacketKeyRotationRequest.ProtoReflect.Descriptor instead.
 func (*AdvancePacketKeyRotationRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{16}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdvancePacketKeyRotationRequest) GetRequestId() string {
@@ -1167,7 +1261,7 @@ type AdvancePacketKeyRotationResponse struct {
 
 func (x *AdvancePacketKeyRotationResponse) Reset() {
 	*x = AdvancePacketKeyRotationResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1273,7 @@ func (x *AdvancePacketKeyRotationResponse) String() string {
 func (*AdvancePacketKeyRotationResponse) ProtoMessage() {}
 
 func (x *AdvancePacketKeyRotationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[17]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1286,7 @@ func (x *AdvancePacketKeyRotationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvancePacketKeyRotationResponse.ProtoReflect.Descriptor instead.
 func (*AdvancePacketKeyRotationResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{17}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdvancePacketKeyRotationResponse) GetVersion() uint64 {
@@ -1212,7 +1306,7 @@ type AddControllerRequest struct {
 
 func (x *AddControllerRequest) Reset() {
 	*x = AddControllerRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1318,7 @@ func (x *AddControllerRequest) String() string {
 func (*AddControllerRequest) ProtoMessage() {}
 
 func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[18]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1331,7 @@ func (x *AddControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerRequest.ProtoReflect.Descriptor instead.
 func (*AddControllerRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{18}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AddControllerRequest) GetName() string {
@@ -1262,7 +1356,7 @@ type AddControllerResponse struct {
 
 func (x *AddControllerResponse) Reset() {
 	*x = AddControllerResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1368,7 @@ func (x *AddControllerResponse) String() string {
 func (*AddControllerResponse) ProtoMessage() {}
 
 func (x *AddControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[19]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1381,7 @@ func (x *AddControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddControllerResponse.ProtoReflect.Descriptor instead.
 func (*AddControllerResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{19}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{20}
 }
 
 type RemoveControllerRequest struct {
@@ -1299,7 +1393,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1405,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[20]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1418,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{20}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -1342,7 +1436,7 @@ type RemoveControllerResponse struct {
 
 func (x *RemoveControllerResponse) Reset() {
 	*x = RemoveControllerResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1448,7 @@ func (x *RemoveControllerResponse) String() string {
 func (*RemoveControllerResponse) ProtoMessage() {}
 
 func (x *RemoveControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1461,7 @@ func (x *RemoveControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveControllerResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{21}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{22}
 }
 
 type ListAllAuditRecordsRequest struct {
@@ -1383,7 +1477,7 @@ type ListAllAuditRecordsRequest struct {
 
 func (x *ListAllAuditRecordsRequest) Reset() {
 	*x = ListAllAuditRecordsRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1489,7 @@ func (x *ListAllAuditRecordsRequest) String() string {
 func (*ListAllAuditRecordsRequest) ProtoMessage() {}
 
 func (x *ListAllAuditRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1502,7 @@ func (x *ListAllAuditRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAllAuditRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListAllAuditRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{22}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListAllAuditRecordsRequest) GetStartTime() string {
@@ -1440,7 +1534,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1546,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1559,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{23}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
 }
 
 type BackupResponse struct {
@@ -1477,7 +1571,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1583,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1596,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -1522,7 +1616,7 @@ type ListTenantUsageRequest struct {
 
 func (x *ListTenantUsageRequest) Reset() {
 	*x = ListTenantUsageRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1628,7 @@ func (x *ListTenantUsageRequest) String() string {
 func (*ListTenantUsageRequest) ProtoMessage() {}
 
 func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1641,7 @@ func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListTenantUsageRequest) GetLimit() uint32 {
@@ -1569,7 +1663,7 @@ type ListTenantUsageResponse struct {
 
 func (x *ListTenantUsageResponse) Reset() {
 	*x = ListTenantUsageResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1675,7 @@ func (x *ListTenantUsageResponse) String() string {
 func (*ListTenantUsageResponse) ProtoMessage() {}
 
 func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1688,7 @@ func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListTenantUsageResponse) GetTenants() []*TenantUsage {
@@ -1629,7 +1723,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1735,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1748,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{27}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TenantUsage) GetRole() string {
@@ -1711,7 +1805,7 @@ type ListHopLatenciesRequest struct {
 
 func (x *ListHopLatenciesRequest) Reset() {
 	*x = ListHopLatenciesRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1817,7 @@ func (x *ListHopLatenciesRequest) String() string {
 func (*ListHopLatenciesRequest) ProtoMessage() {}
 
 func (x *ListHopLatenciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1830,7 @@ func (x *ListHopLatenciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHopLatenciesRequest.ProtoReflect.Descriptor instead.
 func (*ListHopLatenciesRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{28}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListHopLatenciesRequest) GetTenantId() uint64 {
@@ -1765,7 +1859,7 @@ type ListHopLatenciesResponse struct {
 
 func (x *ListHopLatenciesResponse) Reset() {
 	*x = ListHopLatenciesResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1871,7 @@ func (x *ListHopLatenciesResponse) String() string {
 func (*ListHopLatenciesResponse) ProtoMessage() {}
 
 func (x *ListHopLatenciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1884,7 @@ func (x *ListHopLatenciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHopLatenciesResponse.ProtoReflect.Descriptor instead.
 func (*ListHopLatenciesResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{29}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListHopLatenciesResponse) GetHops() []*HopLatency {
@@ -1827,7 +1921,7 @@ type HopLatency struct {
 
 func (x *HopLatency) Reset() {
 	*x = HopLatency{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1933,7 @@ func (x *HopLatency) String() string {
 func (*HopLatency) ProtoMessage() {}
 
 func (x *HopLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1946,7 @@ func (x *HopLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopLatency.ProtoReflect.Descriptor instead.
 func (*HopLatency) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{30}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *HopLatency) GetOperation() string {
@@ -1922,7 +2016,7 @@ var File_fathom_v1_cluster_service_proto protoreflect.FileDescriptor
 
 const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/v1/cluster_service.proto\x12\tfathom.v1\x1a\x1ffathom/v1/network_service.proto\"\xd4\x01\n" +
+	"\x1ffathom/v1/cluster_service.proto\x12\tfathom.v1\x1a\x1ffathom/v1/network_service.proto\"\xb3\x02\n" +
 	"\x05Token\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1933,7 +2027,14 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\arevoked\x18\x06 \x01(\bR\arevoked\x12\x16\n" +
 	"\x06access\x18\a \x01(\tR\x06access\x12\x1f\n" +
 	"\vexpire_time\x18\b \x01(\tR\n" +
-	"expireTime\"\xbe\x01\n" +
+	"expireTime\x12\x12\n" +
+	"\x04host\x18\t \x01(\tR\x04host\x12\x17\n" +
+	"\ahost_id\x18\n" +
+	" \x01(\x04R\x06hostId\x120\n" +
+	"\atenants\x18\v \x03(\v2\x16.fathom.v1.TokenTenantR\atenants\"1\n" +
+	"\vTokenTenant\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"\xec\x01\n" +
 	"\x12CreateTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -1941,7 +2042,9 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x06tenant\x18\x03 \x01(\tR\x06tenant\x12\x1a\n" +
 	"\boperator\x18\x04 \x01(\bR\boperator\x12\x16\n" +
 	"\x06access\x18\x05 \x01(\tR\x06access\x12)\n" +
-	"\x10lifetime_seconds\x18\x06 \x01(\rR\x0flifetimeSeconds\"G\n" +
+	"\x10lifetime_seconds\x18\x06 \x01(\rR\x0flifetimeSeconds\x12\x12\n" +
+	"\x04host\x18\a \x01(\tR\x04host\x12\x18\n" +
+	"\atenants\x18\b \x03(\tR\atenants\"G\n" +
 	"\x12RevokeTokenRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -2085,81 +2188,83 @@ func file_fathom_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_cluster_service_proto_rawDescData
 }
 
-var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*Token)(nil),                            // 0: fathom.v1.Token
-	(*CreateTokenRequest)(nil),               // 1: fathom.v1.CreateTokenRequest
-	(*RevokeTokenRequest)(nil),               // 2: fathom.v1.RevokeTokenRequest
-	(*TokenWriteResponse)(nil),               // 3: fathom.v1.TokenWriteResponse
-	(*ListTokensRequest)(nil),                // 4: fathom.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),               // 5: fathom.v1.ListTokensResponse
-	(*IssueCertificateRequest)(nil),          // 6: fathom.v1.IssueCertificateRequest
-	(*IssueCertificateResponse)(nil),         // 7: fathom.v1.IssueCertificateResponse
-	(*GetCertificateStatusRequest)(nil),      // 8: fathom.v1.GetCertificateStatusRequest
-	(*CertificateStatus)(nil),                // 9: fathom.v1.CertificateStatus
-	(*UpdateCertificatePolicyRequest)(nil),   // 10: fathom.v1.UpdateCertificatePolicyRequest
-	(*CertificateOwner)(nil),                 // 11: fathom.v1.CertificateOwner
-	(*DNSNames)(nil),                         // 12: fathom.v1.DNSNames
-	(*UpdateCertificatePolicyResponse)(nil),  // 13: fathom.v1.UpdateCertificatePolicyResponse
-	(*GetPacketKeyStatusRequest)(nil),        // 14: fathom.v1.GetPacketKeyStatusRequest
-	(*PacketKeyStatus)(nil),                  // 15: fathom.v1.PacketKeyStatus
-	(*AdvancePacketKeyRotationRequest)(nil),  // 16: fathom.v1.AdvancePacketKeyRotationRequest
-	(*AdvancePacketKeyRotationResponse)(nil), // 17: fathom.v1.AdvancePacketKeyRotationResponse
-	(*AddControllerRequest)(nil),             // 18: fathom.v1.AddControllerRequest
-	(*AddControllerResponse)(nil),            // 19: fathom.v1.AddControllerResponse
-	(*RemoveControllerRequest)(nil),          // 20: fathom.v1.RemoveControllerRequest
-	(*RemoveControllerResponse)(nil),         // 21: fathom.v1.RemoveControllerResponse
-	(*ListAllAuditRecordsRequest)(nil),       // 22: fathom.v1.ListAllAuditRecordsRequest
-	(*BackupRequest)(nil),                    // 23: fathom.v1.BackupRequest
-	(*BackupResponse)(nil),                   // 24: fathom.v1.BackupResponse
-	(*ListTenantUsageRequest)(nil),           // 25: fathom.v1.ListTenantUsageRequest
-	(*ListTenantUsageResponse)(nil),          // 26: fathom.v1.ListTenantUsageResponse
-	(*TenantUsage)(nil),                      // 27: fathom.v1.TenantUsage
-	(*ListHopLatenciesRequest)(nil),          // 28: fathom.v1.ListHopLatenciesRequest
-	(*ListHopLatenciesResponse)(nil),         // 29: fathom.v1.ListHopLatenciesResponse
-	(*HopLatency)(nil),                       // 30: fathom.v1.HopLatency
-	(*ListAuditRecordsResponse)(nil),         // 31: fathom.v1.ListAuditRecordsResponse
+	(*TokenTenant)(nil),                      // 1: fathom.v1.TokenTenant
+	(*CreateTokenRequest)(nil),               // 2: fathom.v1.CreateTokenRequest
+	(*RevokeTokenRequest)(nil),               // 3: fathom.v1.RevokeTokenRequest
+	(*TokenWriteResponse)(nil),               // 4: fathom.v1.TokenWriteResponse
+	(*ListTokensRequest)(nil),                // 5: fathom.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),               // 6: fathom.v1.ListTokensResponse
+	(*IssueCertificateRequest)(nil),          // 7: fathom.v1.IssueCertificateRequest
+	(*IssueCertificateResponse)(nil),         // 8: fathom.v1.IssueCertificateResponse
+	(*GetCertificateStatusRequest)(nil),      // 9: fathom.v1.GetCertificateStatusRequest
+	(*CertificateStatus)(nil),                // 10: fathom.v1.CertificateStatus
+	(*UpdateCertificatePolicyRequest)(nil),   // 11: fathom.v1.UpdateCertificatePolicyRequest
+	(*CertificateOwner)(nil),                 // 12: fathom.v1.CertificateOwner
+	(*DNSNames)(nil),                         // 13: fathom.v1.DNSNames
+	(*UpdateCertificatePolicyResponse)(nil),  // 14: fathom.v1.UpdateCertificatePolicyResponse
+	(*GetPacketKeyStatusRequest)(nil),        // 15: fathom.v1.GetPacketKeyStatusRequest
+	(*PacketKeyStatus)(nil),                  // 16: fathom.v1.PacketKeyStatus
+	(*AdvancePacketKeyRotationRequest)(nil),  // 17: fathom.v1.AdvancePacketKeyRotationRequest
+	(*AdvancePacketKeyRotationResponse)(nil), // 18: fathom.v1.AdvancePacketKeyRotationResponse
+	(*AddControllerRequest)(nil),             // 19: fathom.v1.AddControllerRequest
+	(*AddControllerResponse)(nil),            // 20: fathom.v1.AddControllerResponse
+	(*RemoveControllerRequest)(nil),          // 21: fathom.v1.RemoveControllerRequest
+	(*RemoveControllerResponse)(nil),         // 22: fathom.v1.RemoveControllerResponse
+	(*ListAllAuditRecordsRequest)(nil),       // 23: fathom.v1.ListAllAuditRecordsRequest
+	(*BackupRequest)(nil),                    // 24: fathom.v1.BackupRequest
+	(*BackupResponse)(nil),                   // 25: fathom.v1.BackupResponse
+	(*ListTenantUsageRequest)(nil),           // 26: fathom.v1.ListTenantUsageRequest
+	(*ListTenantUsageResponse)(nil),          // 27: fathom.v1.ListTenantUsageResponse
+	(*TenantUsage)(nil),                      // 28: fathom.v1.TenantUsage
+	(*ListHopLatenciesRequest)(nil),          // 29: fathom.v1.ListHopLatenciesRequest
+	(*ListHopLatenciesResponse)(nil),         // 30: fathom.v1.ListHopLatenciesResponse
+	(*HopLatency)(nil),                       // 31: fathom.v1.HopLatency
+	(*ListAuditRecordsResponse)(nil),         // 32: fathom.v1.ListAuditRecordsResponse
 }
 var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
-	0,  // 0: fathom.v1.TokenWriteResponse.token:type_name -> fathom.v1.Token
-	0,  // 1: fathom.v1.ListTokensResponse.tokens:type_name -> fathom.v1.Token
-	11, // 2: fathom.v1.UpdateCertificatePolicyRequest.revoke:type_name -> fathom.v1.CertificateOwner
-	12, // 3: fathom.v1.UpdateCertificatePolicyRequest.api_names:type_name -> fathom.v1.DNSNames
-	27, // 4: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
-	30, // 5: fathom.v1.ListHopLatenciesResponse.hops:type_name -> fathom.v1.HopLatency
-	1,  // 6: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
-	2,  // 7: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
-	4,  // 8: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
-	6,  // 9: fathom.v1.ClusterService.IssueCertificate:input_type -> fathom.v1.IssueCertificateRequest
-	8,  // 10: fathom.v1.ClusterService.GetCertificateStatus:input_type -> fathom.v1.GetCertificateStatusRequest
-	10, // 11: fathom.v1.ClusterService.UpdateCertificatePolicy:input_type -> fathom.v1.UpdateCertificatePolicyRequest
-	14, // 12: fathom.v1.ClusterService.GetPacketKeyStatus:input_type -> fathom.v1.GetPacketKeyStatusRequest
-	16, // 13: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
-	18, // 14: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
-	20, // 15: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
-	22, // 16: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
-	23, // 17: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
-	25, // 18: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
-	28, // 19: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
-	3,  // 20: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
-	3,  // 21: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
-	5,  // 22: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
-	7,  // 23: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
-	9,  // 24: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
-	13, // 25: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
-	15, // 26: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
-	17, // 27: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
-	19, // 28: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
-	21, // 29: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
-	31, // 30: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
-	24, // 31: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
-	26, // 32: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
-	29, // 33: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
-	20, // [20:34] is the sub-list for method output_type
-	6,  // [6:20] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	1,  // 0: fathom.v1.Token.tenants:type_name -> fathom.v1.TokenTenant
+	0,  // 1: fathom.v1.TokenWriteResponse.token:type_name -> fathom.v1.Token
+	0,  // 2: fathom.v1.ListTokensResponse.tokens:type_name -> fathom.v1.Token
+	12, // 3: fathom.v1.UpdateCertificatePolicyRequest.revoke:type_name -> fathom.v1.CertificateOwner
+	13, // 4: fathom.v1.UpdateCertificatePolicyRequest.api_names:type_name -> fathom.v1.DNSNames
+	28, // 5: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
+	31, // 6: fathom.v1.ListHopLatenciesResponse.hops:type_name -> fathom.v1.HopLatency
+	2,  // 7: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
+	3,  // 8: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
+	5,  // 9: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
+	7,  // 10: fathom.v1.ClusterService.IssueCertificate:input_type -> fathom.v1.IssueCertificateRequest
+	9,  // 11: fathom.v1.ClusterService.GetCertificateStatus:input_type -> fathom.v1.GetCertificateStatusRequest
+	11, // 12: fathom.v1.ClusterService.UpdateCertificatePolicy:input_type -> fathom.v1.UpdateCertificatePolicyRequest
+	15, // 13: fathom.v1.ClusterService.GetPacketKeyStatus:input_type -> fathom.v1.GetPacketKeyStatusRequest
+	17, // 14: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
+	19, // 15: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
+	21, // 16: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
+	23, // 17: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
+	24, // 18: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
+	26, // 19: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
+	29, // 20: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
+	4,  // 21: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
+	4,  // 22: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
+	6,  // 23: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
+	8,  // 24: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
+	10, // 25: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
+	14, // 26: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
+	16, // 27: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
+	18, // 28: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
+	20, // 29: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
+	22, // 30: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
+	32, // 31: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
+	25, // 32: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
+	27, // 33: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
+	30, // 34: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
+	21, // [21:35] is the sub-list for method output_type
+	7,  // [7:21] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_cluster_service_proto_init() }
@@ -2168,7 +2273,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 		return
 	}
 	file_fathom_v1_network_service_proto_init()
-	file_fathom_v1_cluster_service_proto_msgTypes[10].OneofWrappers = []any{
+	file_fathom_v1_cluster_service_proto_msgTypes[11].OneofWrappers = []any{
 		(*UpdateCertificatePolicyRequest_Revoke)(nil),
 		(*UpdateCertificatePolicyRequest_AuthorityStep)(nil),
 		(*UpdateCertificatePolicyRequest_ApiNames)(nil),
@@ -2179,7 +2284,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_cluster_service_proto_rawDesc), len(file_fathom_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -92,9 +92,11 @@ type WriteRequest struct {
 	// If set, the write is refused unless the tenant has this version.
 	ExpectedVersion *uint64 `protobuf:"varint,4,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
 	// Validates the write and returns its results without saving it.
-	DryRun        bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRun bool `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// If set, the write fails with NOT_FOUND unless the tenant has this ID.
+	ExpectedTenantId uint64 `protobuf:"varint,6,opt,name=expected_tenant_id,json=expectedTenantId,proto3" json:"expected_tenant_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -160,6 +162,13 @@ func (x *WriteRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *WriteRequest) GetExpectedTenantId() uint64 {
+	if x != nil {
+		return x.ExpectedTenantId
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -1386,7 +1395,7 @@ var File_fathom_v1_network_service_proto protoreflect.FileDescriptor
 
 const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"\n" +
-	"\x1ffathom/v1/network_service.proto\x12\tfathom.v1\x1a\x19fathom/v1/resources.proto\"\xd9\x01\n" +
+	"\x1ffathom/v1/network_service.proto\x12\tfathom.v1\x1a\x19fathom/v1/resources.proto\"\x87\x02\n" +
 	"\fWriteRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x1d\n" +
 	"\n" +
@@ -1395,7 +1404,8 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"operations\x18\x03 \x03(\v2\x14.fathom.v1.OperationR\n" +
 	"operations\x12.\n" +
 	"\x10expected_version\x18\x04 \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRunB\x13\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12,\n" +
+	"\x12expected_tenant_id\x18\x06 \x01(\x04R\x10expectedTenantIdB\x13\n" +
 	"\x11_expected_version\"\xa5\x01\n" +
 	"\rWriteResponse\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x18\n" +

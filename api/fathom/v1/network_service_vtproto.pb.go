@@ -27,6 +27,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r.Tenant = m.Tenant
 	r.RequestId = m.RequestId
 	r.DryRun = m.DryRun
+	r.ExpectedTenantId = m.ExpectedTenantId
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -523,6 +524,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 		return false
 	}
 	if this.DryRun != that.DryRun {
+		return false
+	}
+	if this.ExpectedTenantId != that.ExpectedTenantId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1213,6 +1217,11 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectedTenantId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedTenantId))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.DryRun {
 		i--
@@ -2389,6 +2398,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 	if m.DryRun {
 		n += 2
 	}
+	if m.ExpectedTenantId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpectedTenantId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3012,6 +3024,25 @@ func (m *WriteRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedTenantId", wireType)
+			}
+			m.ExpectedTenantId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedTenantId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -789,7 +789,9 @@ type Operation struct {
 	//	*Operation_UpdateRoute
 	//	*Operation_DeleteRoute
 	//	*Operation_UpdateSubnet
-	Kind          isOperation_Kind `protobuf_oneof:"kind"`
+	Kind isOperation_Kind `protobuf_oneof:"kind"`
+	// If set, the write fails with NOT_FOUND unless the subnet, port, rule or route to change has this ID.
+	ExpectedId    uint64 `protobuf:"varint,17,opt,name=expected_id,json=expectedId,proto3" json:"expected_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +975,13 @@ func (x *Operation) GetUpdateSubnet() *UpdateSubnet {
 		}
 	}
 	return nil
+}
+
+func (x *Operation) GetExpectedId() uint64 {
+	if x != nil {
+		return x.ExpectedId
+	}
+	return 0
 }
 
 type isOperation_Kind interface {
@@ -2029,7 +2038,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\a \x01(\tR\tdiskError\"\xd9\a\n" +
+	"disk_error\x18\a \x01(\tR\tdiskError\"\xfa\a\n" +
 	"\tOperation\x12>\n" +
 	"\rcreate_tenant\x18\x01 \x01(\v2\x17.fathom.v1.CreateTenantH\x00R\fcreateTenant\x12>\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x17.fathom.v1.UpdateTenantH\x00R\fupdateTenant\x12>\n" +
@@ -2053,7 +2062,9 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\fcreate_route\x18\r \x01(\v2\x10.fathom.v1.RouteH\x00R\vcreateRoute\x12;\n" +
 	"\fupdate_route\x18\x0e \x01(\v2\x16.fathom.v1.UpdateRouteH\x00R\vupdateRoute\x12>\n" +
 	"\fdelete_route\x18\x0f \x01(\v2\x19.fathom.v1.DeleteResourceH\x00R\vdeleteRoute\x12>\n" +
-	"\rupdate_subnet\x18\x10 \x01(\v2\x17.fathom.v1.UpdateSubnetH\x00R\fupdateSubnetB\x06\n" +
+	"\rupdate_subnet\x18\x10 \x01(\v2\x17.fathom.v1.UpdateSubnetH\x00R\fupdateSubnet\x12\x1f\n" +
+	"\vexpected_id\x18\x11 \x01(\x04R\n" +
+	"expectedIdB\x06\n" +
 	"\x04kind\"P\n" +
 	"\fCreateTenant\x12\x18\n" +
 	"\asubnets\x18\x01 \x03(\tR\asubnets\x12&\n" +

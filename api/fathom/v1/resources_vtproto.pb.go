@@ -223,6 +223,7 @@ func (m *Operation) CloneVT() *Operation {
 		return (*Operation)(nil)
 	}
 	r := new(Operation)
+	r.ExpectedId = m.ExpectedId
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isOperation_Kind }).CloneVT()
 	}
@@ -1046,6 +1047,9 @@ func (this *Operation) EqualVT(that *Operation) bool {
 		if !this.Kind.(interface{ EqualVT(isOperation_Kind) bool }).EqualVT(that.Kind) {
 			return false
 		}
+	}
+	if this.ExpectedId != that.ExpectedId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2609,6 +2613,13 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.ExpectedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -4104,6 +4115,9 @@ func (m *Operation) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.ExpectedId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7238,6 +7252,25 @@ func (m *Operation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &Operation_UpdateSubnet{UpdateSubnet: v}
 			}
 			iNdEx = postIndex
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedId", wireType)
+			}
+			m.ExpectedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpectedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -167,6 +167,11 @@ func (w *write) putPort(entry nameEntry, port *statev1.Port) *fathomv1.Port {
 	return w.describePort(w.tenantEntry.name, entry)
 }
 
+// NewForeignPortError is the answer to a host token that names a port of another host, or an unbound one.
+func NewForeignPortError(name string) error {
+	return input.NewError(input.NotFound, "name", name, "no such port on the token's host")
+}
+
 // findPort returns an existing port, whose generation must equal expectedGeneration unless that is nil.
 func (w *write) findPort(name string, expectedGeneration *uint32) (nameEntry, model.Port, error) {
 	entry, err := w.findResource(kindPort, name)
@@ -174,6 +179,9 @@ func (w *write) findPort(name string, expectedGeneration *uint32) (nameEntry, mo
 		return entry, model.Port{}, err
 	}
 	port, _ := w.tenant.Port(entry.id)
+	if w.tokenHostID != 0 && w.tokenHostID != port.HostID() {
+		return entry, port, NewForeignPortError(entry.name)
+	}
 	if expectedGeneration != nil && *expectedGeneration != port.Generation() {
 		err = input.NewError(
 			input.Conflict, "expected_generation", *expectedGeneration, "port %s is at generation %d", entry.name,

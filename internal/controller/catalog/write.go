@@ -18,6 +18,10 @@ type Request struct {
 	Operations []*fathomv1.Operation
 	// ExpectedVersion, unless nil, must equal the tenant's version, or be 0 for a new tenant.
 	ExpectedVersion *uint64
+	// ExpectedTenantID, unless 0, must equal the tenant's ID.
+	ExpectedTenantID uint64
+	// TokenHostID, unless 0, makes the ports that are not bound to this host absent for updates, moves and deletions.
+	TokenHostID uint64
 	// HostIDs is the result of Registry.ResolveHosts for Operations.
 	HostIDs map[string]uint64
 	// DryRun computes the result and discards the write.
@@ -46,6 +50,9 @@ type write struct {
 	usage       *tenantUsage
 	leftHostIDs []uint64
 	hostIDs     map[string]uint64
+	tokenHostID uint64
+	// uncheckedID is the expected_id of the current operation, until findResource has checked it.
+	uncheckedID uint64
 	// featureVersion must guard every change to the validation, defaults or effects of a request
 	// that an earlier release could log, so that its logs replay to the same state.
 	featureVersion feature.Version
@@ -68,7 +75,12 @@ func (s *Shard) Write(request Request) (Result, error) {
 		Results:  make([]*fathomv1.OperationResult, 0, len(request.Operations)),
 	}
 	for i, operation := range request.Operations {
+		w.uncheckedID = operation.GetExpectedId()
 		resource, err := w.execute(operation)
+		if err == nil && w.uncheckedID != 0 {
+			err = input.NewInvalidError("expected_id", w.uncheckedID,
+				"applies only to an existing subnet, port, rule or route")
+		}
 		if err != nil {
 			w.rollBack()
 			return Result{}, input.PrefixField(err, "operations", i, len(request.Operations))
@@ -126,6 +138,7 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		return nil, err
 	}
 	w := &write{Shard: s, hostIDs: request.HostIDs, rollbackSteps: make([]func(), 0, 3*len(request.Operations))}
+	w.tokenHostID = request.TokenHostID
 	w.featureVersion = cmp.Or(request.FeatureVersion, feature.Latest)
 	var version uint64
 	isNew := request.Operations[0].GetCreateTenant() != nil
@@ -148,6 +161,9 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 		w.tenant = s.replica.Tenant(w.tenantEntry.id)
 		version = w.tenant.Version()
 	}
+	if err := checkID("expected_tenant_id", request.ExpectedTenantID, w.tenantEntry.id); err != nil {
+		return nil, err
+	}
 	if expected := request.ExpectedVersion; expected != nil && *expected != version {
 		return nil, input.NewError(input.Conflict, "expected_version", *expected, "the tenant is at version %d", version)
 	}
@@ -162,6 +178,14 @@ func (s *Shard) beginWrite(request Request) (*write, error) {
 	}
 	w.usage = s.usages[w.tenant.ID()]
 	return w, nil
+}
+
+// checkID refuses a resource that has taken the name of the one with expectedID. An expectedID of 0 accepts any.
+func checkID(field string, expectedID, actualID uint64) error {
+	if expectedID != 0 && expectedID != actualID {
+		return input.NewError(input.NotFound, field, expectedID, "the name belongs to a resource with another ID")
+	}
+	return nil
 }
 
 func (w *write) execute(operation *fathomv1.Operation) (*fathomv1.OperationResult, error) {
@@ -260,7 +284,12 @@ func (w *write) removeName(entry nameEntry) {
 
 // findResource returns the entry for the "name" field of an operation.
 func (w *write) findResource(resource kind, name string) (nameEntry, error) {
-	return w.names.find(w.getScope(resource), "name", name)
+	entry, err := w.names.find(w.getScope(resource), "name", name)
+	if err == nil {
+		err = checkID("expected_id", w.uncheckedID, entry.id)
+	}
+	w.uncheckedID = 0
+	return entry, err
 }
 
 // registerResource names a new resource, of whose kind count exist. The caller

@@ -295,12 +295,14 @@ func (t *Tenants) freeDeletedTenants() {
 
 func newCatalogRequest(write *commandv1.Write, request *fathomv1.WriteRequest, version feature.Version) catalog.Request {
 	return catalog.Request{
-		Tenant:          request.GetTenant(),
-		Operations:      request.GetOperations(),
-		ExpectedVersion: request.ExpectedVersion,
-		HostIDs:         write.GetHostIds(),
-		DryRun:          request.GetDryRun(),
-		FeatureVersion:  version,
+		Tenant:           request.GetTenant(),
+		Operations:       request.GetOperations(),
+		ExpectedVersion:  request.ExpectedVersion,
+		ExpectedTenantID: request.GetExpectedTenantId(),
+		TokenHostID:      write.GetTokenHostId(),
+		HostIDs:          write.GetHostIds(),
+		DryRun:           request.GetDryRun(),
+		FeatureVersion:   version,
 	}
 }
 

@@ -49,7 +49,7 @@ func (a *authenticator) requireToken(next http.Handler, errorWriter *connect.Err
 			_ = errorWriter.Write(writer, request, convertWriteError(newNotSavedError(err)))
 			return
 		}
-		defer a.callCounts.Release(caller.GetTenantId(), 1)
+		defer a.callCounts.Release(caller.getAccountID(), 1)
 		body := &chargedBody{
 			ReadCloser:    request.Body,
 			authenticator: a,
@@ -86,7 +86,7 @@ func (c caller) acquireCall(callCounts *admission.Counter) error {
 	if !c.isOperator() {
 		limit = maxTenantCalls
 	}
-	if !callCounts.Acquire(c.GetTenantId(), 1, limit) {
+	if !callCounts.Acquire(c.getAccountID(), 1, limit) {
 		return newError(connect.CodeResourceExhausted, "the limit of %d concurrent calls is reached; retry later", limit)
 	}
 	return nil
@@ -122,7 +122,7 @@ func (a *authenticator) refreshCaller(ctx context.Context) (caller, error) {
 
 func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
 	found := a.shards.findToken(tokenID)
-	if !token.IsValid(found, time.Now()) {
+	if !token.IsValid(found, time.Now()) || found.GetHostId() != 0 && a.shards.isHostRetired(found.GetHostId()) {
 		return caller{}, errInvalidToken
 	}
 	return caller{found}, nil

@@ -134,7 +134,7 @@ func (f *forwarder) startWrite(
 		encoded, err := f.forward(
 			ctx, shardIndex, connect.Spec{Procedure: fathomv1connect.NetworkServiceWriteProcedure}, encodedRequest,
 		)
-		f.streamedWriteCounts.Release(caller.GetTenantId(), 1)
+		f.streamedWriteCounts.Release(caller.getAccountID(), 1)
 		response := new(fathomv1.WriteResponse)
 		if err == nil {
 			err = response.UnmarshalVT(encoded)

@@ -159,6 +159,9 @@ func (s *hostService) ListHostPorts(
 	if err != nil {
 		return nil, err
 	}
+	if !getCaller(ctx).reachesHost(host.ID) {
+		return nil, newError(connect.CodePermissionDenied, "name %q: the token belongs to another host", host.Name)
+	}
 	session := s.members.queryHost(ctx, host.ID).response.GetHost()
 	ports, err := s.shards.listPorts(ctx, &commandv1.ShardQuery{HostId: host.ID, RequiresQuorum: true})
 	if err != nil {
@@ -166,6 +169,9 @@ func (s *hostService) ListHostPorts(
 	}
 	response := &fathomv1.ListHostPortsResponse{}
 	for _, port := range ports {
+		if !getCaller(ctx).reachesTenant(port.GetTenantId()) {
+			continue
+		}
 		port.Host = host.Name
 		attachmentState := "unknown"
 		if slices.Contains(session.GetAttachedPortIds(), port.GetId()) && session.GetConnected() {

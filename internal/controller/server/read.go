@@ -171,6 +171,9 @@ func (s *networkService) GetPort(ctx context.Context, request *fathomv1.GetReque
 	if err != nil {
 		return nil, err
 	}
+	if !getCaller(ctx).reachesHost(port.GetHostId()) {
+		return nil, catalog.NewForeignPortError(port.GetName())
+	}
 	return port, s.shards.describePortHosts(ctx, port)
 }
 

@@ -46,7 +46,7 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 			return next(ctx, request)
 		}
 		tenantID := cmp.Or(getCaller(ctx).GetTenantId(), r.findTenantID(request.Any()))
-		if tenantID == 0 {
+		if tenantID == 0 || !getCaller(ctx).reachesTenant(tenantID) {
 			return next(ctx, request)
 		}
 		cost := readCost + r.estimateQueryCost(tenantID, request.Any())

@@ -67,7 +67,7 @@ func (b *chargedBody) chargeBytes(byteCount int) error {
 		b.ticket = &ticket
 	}
 	added := min(b.byteCount+byteCount, maxMessageCharge) - min(b.byteCount, maxMessageCharge)
-	if !b.authenticator.requestBytes.Acquire(b.caller.GetTenantId(), added, maxTenantCharge) {
+	if !b.authenticator.requestBytes.Acquire(b.caller.getAccountID(), added, maxTenantCharge) {
 		return errRequestBudget
 	}
 	b.byteCount += byteCount
@@ -78,7 +78,7 @@ func (b *chargedBody) chargeBytes(byteCount int) error {
 func (b *chargedBody) finishMessage() {
 	if b.ticket != nil {
 		b.ticket.Finish(admission.ComputeMessageCost(b.byteCount), time.Now())
-		b.authenticator.requestBytes.Release(b.caller.GetTenantId(), min(b.byteCount, maxMessageCharge))
+		b.authenticator.requestBytes.Release(b.caller.getAccountID(), min(b.byteCount, maxMessageCharge))
 		b.ticket = nil
 		b.byteCount = 0
 	}

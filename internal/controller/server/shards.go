@@ -104,7 +104,7 @@ func (s *Shards) readTenant(
 		return err
 	}
 	caller := getCaller(ctx)
-	if !caller.isOperator() && caller.GetTenant() != name {
+	if !caller.isOperator() && caller.findTenantID(name) == 0 {
 		return machine.NewTenantDeniedError(name)
 	}
 	tenants := s.getTenantShard(name)
@@ -115,7 +115,7 @@ func (s *Shards) readTenant(
 		var tenant *model.Tenant
 		tenant, err = state.Catalog.FindTenant(name)
 		switch {
-		case !caller.isOperator() && (err != nil || tenant.ID() != caller.GetTenantId()):
+		case !caller.isOperator() && (err != nil || !caller.reachesTenant(tenant.ID())):
 			err = machine.NewTenantDeniedError(name)
 		case err == nil:
 			err = read(state, tenant)

@@ -15,16 +15,15 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
+const maxTenantsPerToken = 64
+
 // CreateToken implements ClusterService.
 func (s *clusterService) CreateToken(
 	ctx context.Context, request *fathomv1.CreateTokenRequest,
 ) (*fathomv1.TokenWriteResponse, error) {
 	name, err := input.NormalizeName("name", request.GetName())
-	if err == nil && request.GetOperator() == (request.GetTenant() != "") {
-		err = newError(
-			connect.CodeInvalidArgument, "tenant %.100q, operator %t: exactly one must be set", request.GetTenant(),
-			request.GetOperator(),
-		)
+	if err == nil {
+		err = checkTokenScope(request)
 	}
 	if err != nil {
 		return nil, convertWriteError(newRefusal(err))
@@ -34,15 +33,9 @@ func (s *clusterService) CreateToken(
 		return nil, convertWriteError(newRefusal(err))
 	}
 	creation := &commandv1.CreateToken{Name: name, Access: access, LifetimeSeconds: request.GetLifetimeSeconds()}
-	var refusal error
-	if !request.GetOperator() {
-		tenant, err := s.shards.getTenant(ctx, request.GetTenant())
-		if err != nil && isTransient(machine.ConvertError(err)) {
-			return nil, err
-		}
-		creation.Tenant = tenant.GetName()
-		creation.TenantId = tenant.GetId()
-		refusal = err
+	refusal := s.resolveTokenScope(ctx, request, creation)
+	if refusal != nil && isTransient(machine.ConvertError(refusal)) {
+		return nil, refusal
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_CreateToken{CreateToken: creation}}
 	result, err := s.writes.writeSystem(ctx, request, name, command, refusal)
@@ -52,6 +45,50 @@ func (s *clusterService) CreateToken(
 	response := result.GetToken()
 	response.Secret = s.tokenKey.Sign(response.GetToken().GetId())
 	return response, nil
+}
+
+func checkTokenScope(request *fathomv1.CreateTokenRequest) error {
+	hasTenant := request.GetTenant() != ""
+	hasHost := request.GetHost() != ""
+	tenantCount := len(request.GetTenants())
+	switch {
+	case hasHost && (hasTenant || request.GetOperator()), !hasHost && hasTenant == request.GetOperator():
+		return newError(connect.CodeInvalidArgument, "tenant %.100q, operator %t, host %.100q: exactly one must be set",
+			request.GetTenant(), request.GetOperator(), request.GetHost())
+	case hasHost != (tenantCount > 0) || tenantCount > maxTenantsPerToken:
+		return newError(connect.CodeInvalidArgument, "tenants: has %d elements; expected 1 to %d with host, else none",
+			tenantCount, maxTenantsPerToken)
+	}
+	return nil
+}
+
+// resolveTokenScope stores in creation the names and IDs of the tenants and the host that request names.
+func (s *clusterService) resolveTokenScope(
+	ctx context.Context, request *fathomv1.CreateTokenRequest, creation *commandv1.CreateToken,
+) error {
+	if request.GetOperator() {
+		return nil
+	}
+	if request.GetHost() == "" {
+		tenant, err := s.shards.getTenant(ctx, request.GetTenant())
+		creation.Tenant = tenant.GetName()
+		creation.TenantId = tenant.GetId()
+		return err
+	}
+	for _, name := range request.GetTenants() {
+		tenant, err := s.shards.getTenant(ctx, name)
+		if err != nil {
+			return err
+		}
+		creation.Tenants = append(creation.Tenants, &fathomv1.TokenTenant{Name: tenant.GetName(), Id: tenant.GetId()})
+	}
+	if err := s.shards.waitForShard(ctx, model.SystemShard); err != nil {
+		return err
+	}
+	host, err := s.shards.findHost(request.GetHost())
+	creation.Host = host.Name
+	creation.HostId = host.ID
+	return err
 }
 
 // RevokeToken implements ClusterService.

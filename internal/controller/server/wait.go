@@ -145,7 +145,7 @@ func (v *versionWaiter) prepareWait(ctx context.Context, request *fathomv1.WaitF
 // readTenantByID calls read with the current state of the tenant's shard, if the caller may see the tenant.
 // The tenant need not exist.
 func (s *Shards) readTenantByID(ctx context.Context, tenantID uint64, read func(machine.TenantState) error) error {
-	if caller := getCaller(ctx); !caller.isOperator() && caller.GetTenantId() != tenantID {
+	if !getCaller(ctx).reachesTenant(tenantID) {
 		return machine.NewTenantDeniedError(formatName("", tenantID))
 	}
 	shardIndex := model.ShardOfID(tenantID)

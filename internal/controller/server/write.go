@@ -119,7 +119,8 @@ func (p *writePipeline) startWrite(
 	write.command = &commandv1.Write{
 		Header:        machine.NewHeader(request.GetTenant(), request.GetRequestId(), encoded, caller.GetId()),
 		Request:       encoded,
-		TokenTenantId: caller.GetTenantId(),
+		TokenTenantId: caller.findTenantID(request.GetTenant()),
+		TokenHostId:   caller.GetHostId(),
 	}
 	if p.resolveHosts(write.command, request) && !request.GetDryRun() {
 		p.submitWrite(ctx, write, tenants)

@@ -12,11 +12,19 @@ const (
 	AccessFull      = ""
 	AccessReadOnly  = "read-only"
 	AccessScheduler = "scheduler"
+	AccessHost      = "host"
 )
 
 // ParseAccess returns the access that request asks for.
 func ParseAccess(request *fathomv1.CreateTokenRequest) (string, error) {
-	switch input.NormalizeKeyword(request.GetAccess()) {
+	access := input.NormalizeKeyword(request.GetAccess())
+	if request.GetHost() != "" {
+		if access != "" && access != AccessHost {
+			return "", input.NewInvalidError("access", request.GetAccess(), "must be omitted if host is set")
+		}
+		return AccessHost, nil
+	}
+	switch access {
 	case AccessFull, "full":
 		return AccessFull, nil
 	case AccessReadOnly, "read_only":

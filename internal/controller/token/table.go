@@ -90,6 +90,9 @@ func (t *Table) Create(command *commandv1.CreateToken, now time.Time) (*fathomv1
 		Tenant:     command.GetTenant(),
 		TenantId:   command.GetTenantId(),
 		Access:     command.GetAccess(),
+		Host:       command.GetHost(),
+		HostId:     command.GetHostId(),
+		Tenants:    command.GetTenants(),
 		CreateTime: now.UTC().Format(time.RFC3339),
 	}
 	if lifetime := time.Duration(command.GetLifetimeSeconds()) * time.Second; lifetime > 0 {

@@ -249,6 +249,8 @@ type Write struct {
 	// The hosts that the request names, as of registry_index in the system shard.
 	HostIds       map[string]uint64 `protobuf:"bytes,4,rep,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RegistryIndex uint64            `protobuf:"varint,5,opt,name=registry_index,json=registryIndex,proto3" json:"registry_index,omitempty"`
+	// For a host token: the only host whose ports it may change.
+	TokenHostId   uint64 `protobuf:"varint,6,opt,name=token_host_id,json=tokenHostId,proto3" json:"token_host_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *Write) GetHostIds() map[string]uint64 {
 func (x *Write) GetRegistryIndex() uint64 {
 	if x != nil {
 		return x.RegistryIndex
+	}
+	return 0
+}
+
+func (x *Write) GetTokenHostId() uint64 {
+	if x != nil {
+		return x.TokenHostId
 	}
 	return 0
 }
@@ -778,6 +787,9 @@ type CreateToken struct {
 	TenantId        uint64                 `protobuf:"varint,3,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	Access          string                 `protobuf:"bytes,4,opt,name=access,proto3" json:"access,omitempty"`
 	LifetimeSeconds uint32                 `protobuf:"varint,5,opt,name=lifetime_seconds,json=lifetimeSeconds,proto3" json:"lifetime_seconds,omitempty"`
+	Host            string                 `protobuf:"bytes,6,opt,name=host,proto3" json:"host,omitempty"`
+	HostId          uint64                 `protobuf:"varint,7,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	Tenants         []*v1.TokenTenant      `protobuf:"bytes,8,rep,name=tenants,proto3" json:"tenants,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -845,6 +857,27 @@ func (x *CreateToken) GetLifetimeSeconds() uint32 {
 		return x.LifetimeSeconds
 	}
 	return 0
+}
+
+func (x *CreateToken) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *CreateToken) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *CreateToken) GetTenants() []*v1.TokenTenant {
+	if x != nil {
+		return x.Tenants
+	}
+	return nil
 }
 
 type PacketKeyStep struct {
@@ -1472,13 +1505,14 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"controller\x18\x01 \x01(\tR\n" +
 	"controller\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\xa1\x02\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\"\xc5\x02\n" +
 	"\x05Write\x121\n" +
 	"\x06header\x18\x01 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12&\n" +
 	"\x0ftoken_tenant_id\x18\x03 \x01(\x04R\rtokenTenantId\x12@\n" +
 	"\bhost_ids\x18\x04 \x03(\v2%.fathom.command.v1.Write.HostIdsEntryR\ahostIds\x12%\n" +
-	"\x0eregistry_index\x18\x05 \x01(\x04R\rregistryIndex\x1a:\n" +
+	"\x0eregistry_index\x18\x05 \x01(\x04R\rregistryIndex\x12\"\n" +
+	"\rtoken_host_id\x18\x06 \x01(\x04R\vtokenHostId\x1a:\n" +
 	"\fHostIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
@@ -1514,13 +1548,16 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"DeleteHost\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\x12\x17\n" +
-	"\ahost_id\x18\x03 \x01(\x04R\x06hostId\"\x99\x01\n" +
+	"\ahost_id\x18\x03 \x01(\x04R\x06hostId\"\xf8\x01\n" +
 	"\vCreateToken\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x03 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06access\x18\x04 \x01(\tR\x06access\x12)\n" +
-	"\x10lifetime_seconds\x18\x05 \x01(\rR\x0flifetimeSeconds\"c\n" +
+	"\x10lifetime_seconds\x18\x05 \x01(\rR\x0flifetimeSeconds\x12\x12\n" +
+	"\x04host\x18\x06 \x01(\tR\x04host\x12\x17\n" +
+	"\ahost_id\x18\a \x01(\x04R\x06hostId\x120\n" +
+	"\atenants\x18\b \x03(\v2\x16.fathom.v1.TokenTenantR\atenants\"c\n" +
 	"\rPacketKeyStep\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12&\n" +
 	"\x0fkey_set_version\x18\x02 \x01(\x04R\rkeySetVersion\x12\x16\n" +
@@ -1616,13 +1653,14 @@ var file_fathom_command_v1_command_proto_goTypes = []any{
 	(*v1.EnrollHostsRequest)(nil),               // 20: fathom.v1.EnrollHostsRequest
 	(*v1.UpdateHostRequest)(nil),                // 21: fathom.v1.UpdateHostRequest
 	(*v11.Policy)(nil),                          // 22: fathom.certificate.v1.Policy
-	(*v1.WriteResponse)(nil),                    // 23: fathom.v1.WriteResponse
-	(*v1.EnrollHostsResponse)(nil),              // 24: fathom.v1.EnrollHostsResponse
-	(*v1.HostWriteResponse)(nil),                // 25: fathom.v1.HostWriteResponse
-	(*v1.TokenWriteResponse)(nil),               // 26: fathom.v1.TokenWriteResponse
-	(*v1.AdvancePacketKeyRotationResponse)(nil), // 27: fathom.v1.AdvancePacketKeyRotationResponse
-	(*v1.UpdateCertificatePolicyResponse)(nil),  // 28: fathom.v1.UpdateCertificatePolicyResponse
-	(*v1.Token)(nil),                            // 29: fathom.v1.Token
+	(*v1.TokenTenant)(nil),                      // 23: fathom.v1.TokenTenant
+	(*v1.WriteResponse)(nil),                    // 24: fathom.v1.WriteResponse
+	(*v1.EnrollHostsResponse)(nil),              // 25: fathom.v1.EnrollHostsResponse
+	(*v1.HostWriteResponse)(nil),                // 26: fathom.v1.HostWriteResponse
+	(*v1.TokenWriteResponse)(nil),               // 27: fathom.v1.TokenWriteResponse
+	(*v1.AdvancePacketKeyRotationResponse)(nil), // 28: fathom.v1.AdvancePacketKeyRotationResponse
+	(*v1.UpdateCertificatePolicyResponse)(nil),  // 29: fathom.v1.UpdateCertificatePolicyResponse
+	(*v1.Token)(nil),                            // 30: fathom.v1.Token
 }
 var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	19, // 0: fathom.command.v1.Header.refusal:type_name -> fathom.v1.WriteError
@@ -1641,25 +1679,26 @@ var file_fathom_command_v1_command_proto_depIdxs = []int32{
 	10, // 13: fathom.command.v1.SystemCommand.packet_key_step:type_name -> fathom.command.v1.PacketKeyStep
 	7,  // 14: fathom.command.v1.SystemCommand.set_certificate_policy:type_name -> fathom.command.v1.SetCertificatePolicy
 	22, // 15: fathom.command.v1.SetCertificatePolicy.policy:type_name -> fathom.certificate.v1.Policy
-	19, // 16: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
-	23, // 17: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
-	24, // 18: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
-	25, // 19: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
-	26, // 20: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
-	27, // 21: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
-	28, // 22: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
-	13, // 23: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
-	15, // 24: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
-	16, // 25: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
-	17, // 26: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
-	29, // 27: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
-	14, // 28: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
-	6,  // 29: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	23, // 16: fathom.command.v1.CreateToken.tenants:type_name -> fathom.v1.TokenTenant
+	19, // 17: fathom.command.v1.Result.error:type_name -> fathom.v1.WriteError
+	24, // 18: fathom.command.v1.Result.write:type_name -> fathom.v1.WriteResponse
+	25, // 19: fathom.command.v1.Result.enrollment:type_name -> fathom.v1.EnrollHostsResponse
+	26, // 20: fathom.command.v1.Result.host:type_name -> fathom.v1.HostWriteResponse
+	27, // 21: fathom.command.v1.Result.token:type_name -> fathom.v1.TokenWriteResponse
+	28, // 22: fathom.command.v1.Result.packet_key:type_name -> fathom.v1.AdvancePacketKeyRotationResponse
+	29, // 23: fathom.command.v1.Result.certificate_policy:type_name -> fathom.v1.UpdateCertificatePolicyResponse
+	13, // 24: fathom.command.v1.SnapshotChunk.header:type_name -> fathom.command.v1.SnapshotHeader
+	15, // 25: fathom.command.v1.SnapshotChunk.request_segment:type_name -> fathom.command.v1.RequestSegment
+	16, // 26: fathom.command.v1.SnapshotChunk.audit_logs:type_name -> fathom.command.v1.AuditLog
+	17, // 27: fathom.command.v1.SnapshotChunk.departures:type_name -> fathom.command.v1.Departure
+	30, // 28: fathom.command.v1.SnapshotChunk.tokens:type_name -> fathom.v1.Token
+	14, // 29: fathom.command.v1.SnapshotHeader.request_clock:type_name -> fathom.command.v1.RequestClock
+	6,  // 30: fathom.command.v1.SnapshotHeader.previous_epoch_hosts:type_name -> fathom.command.v1.EpochHosts
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_command_proto_init() }
