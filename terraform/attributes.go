@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/hashicorp/terraform-plugin-framework/attr"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
 	"github.com/hashicorp/terraform-plugin-framework/types"
+	"github.com/hashicorp/terraform-plugin-go/tftypes"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
@@ -19,12 +21,60 @@ func (a attributes) getString(name string) string {
 	return value.ValueString()
 }
 
-// selectChanged returns those of the named attributes whose planned value is known and differs from prior.
+func (a attributes) getBool(name string) bool {
+	value, _ := a[name].(types.Bool)
+	return value.ValueBool()
+}
+
+// collection is a list or a set.
+type collection interface{ Elements() []attr.Value }
+
+// getStrings returns the known elements of a list or set.
+func (a attributes) getStrings(name string) (elements []string) {
+	for _, element := range a[name].(collection).Elements() {
+		if !element.IsUnknown() {
+			elements = append(elements, element.(types.String).ValueString())
+		}
+	}
+	return elements
+}
+
+// isKnown is also false for a collection with an unknown element.
+func (a attributes) isKnown(name string) bool {
+	elements, isCollection := a[name].(collection)
+	return !a[name].IsUnknown() && !(isCollection && slices.ContainsFunc(elements.Elements(), attr.Value.IsUnknown))
+}
+
+// replaceUnknown replaces each unknown attribute with its value in source, or else with null.
+func (a attributes) replaceUnknown(source attributes) {
+	ctx := context.Background()
+	for name, value := range a {
+		switch valueType := value.Type(ctx); {
+		case !value.IsUnknown():
+		case source[name] != nil:
+			a[name] = source[name]
+		default:
+			// Every type has a null value.
+			a[name], _ = valueType.ValueFromTerraform(ctx, tftypes.NewValue(valueType.TerraformType(ctx), nil))
+		}
+	}
+}
+
+// selectSettings omits the attributes that identify a resource or describe its last write.
+func (a attributes) selectSettings() attributes {
+	settings := maps.Clone(a)
+	for _, name := range []string{idAttribute, inForceAttribute, "tenant", "name"} {
+		delete(settings, name)
+	}
+	return settings
+}
+
+// selectChanged returns those of the named attributes, or of all, whose planned value is known and differs from prior.
 func (a attributes) selectChanged(prior attributes, names ...string) attributes {
 	changed := attributes{}
-	for _, name := range names {
-		if !a[name].IsUnknown() && !a[name].Equal(prior[name]) {
-			changed[name] = a[name]
+	for name, value := range a {
+		if (names == nil || slices.Contains(names, name)) && !value.IsUnknown() && !value.Equal(prior[name]) {
+			changed[name] = value
 		}
 	}
 	return changed
@@ -51,9 +101,9 @@ func fillMessage[Message proto.Message](message Message, values attributes) Mess
 				number = protoreflect.ValueOfUint32(uint32(value.ValueInt64()))
 			}
 			reflected.Set(field, number)
-		case interface{ Elements() []attr.Value }:
-			for _, element := range value.Elements() {
-				reflected.Mutable(field).List().Append(protoreflect.ValueOfString(element.(types.String).ValueString()))
+		case collection:
+			for _, element := range values.getStrings(name) {
+				reflected.Mutable(field).List().Append(protoreflect.ValueOfString(element))
 			}
 		}
 	}

@@ -2,86 +2,20 @@ package main
 
 import (
 	"context"
-	"strings"
 
-	"connectrpc.com/connect"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema"
-	"github.com/hashicorp/terraform-plugin-framework/resource/schema/listplanmodifier"
-	"github.com/hashicorp/terraform-plugin-framework/resource/schema/planmodifier"
-	"github.com/hashicorp/terraform-plugin-framework/resource/schema/setplanmodifier"
 	"github.com/hashicorp/terraform-plugin-framework/resource/schema/stringdefault"
 	"github.com/hashicorp/terraform-plugin-framework/types"
 	"google.golang.org/protobuf/proto"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
-)
-
-const (
-	defaultRuleName     = "allow-internal"
-	defaultRulePriority = 65534
+	"fathom.example/fathom/internal/model/input"
 )
 
 var resourceKinds = []*resourceKind{tenantKind, subnetKind, portKind, ruleKind, routeKind}
 
-var tenantAttribute = newIdentifyingString("The name of the tenant.")
-
-var tenantKind = &resourceKind{
-	name: "tenant",
-	definitions: map[string]schema.Attribute{
-		"delete_default_rule":   newFlag("Deletes the rule allow-internal, so that only the tenant's own rules admit traffic."),
-		"max_subnets":           newQuota(),
-		"max_ports":             newQuota(),
-		"max_rules":             newQuota(),
-		"max_routes":            newQuota(),
-		"max_writes_per_second": newQuota(),
-	},
-	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
-		return fathom.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: request.Name})
-	},
-	readOther: func(ctx context.Context, fathom *client.Client, values attributes) error {
-		_, err := fathom.GetRule(ctx, &fathomv1.GetRequest{Tenant: values.getString("name"), Name: defaultRuleName})
-		isDeleted := connect.CodeOf(err) == connect.CodeNotFound
-		values["delete_default_rule"] = types.BoolValue(isDeleted)
-		if isDeleted {
-			return nil
-		}
-		return err
-	},
-	buildCreation: func(planned attributes) []*fathomv1.Operation {
-		creation := &fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}}
-		initial := attributes{"delete_default_rule": types.BoolValue(false)}
-		return append([]*fathomv1.Operation{creation}, buildTenantUpdate(planned, initial)...)
-	},
-	buildUpdate: buildTenantUpdate,
-	buildDeletion: func(string) *fathomv1.Operation {
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteTenant{DeleteTenant: &fathomv1.DeleteTenant{}}}
-	},
-}
-
-func buildTenantUpdate(planned, prior attributes) (operations []*fathomv1.Operation) {
-	quotas := planned.selectChanged(prior, "max_subnets", "max_ports", "max_rules", "max_routes",
-		"max_writes_per_second")
-	if len(quotas) > 0 {
-		update := &fathomv1.UpdateTenant{Quota: fillMessage(&fathomv1.Quota{}, quotas)}
-		operations = append(operations,
-			&fathomv1.Operation{Kind: &fathomv1.Operation_UpdateTenant{UpdateTenant: update}})
-	}
-	switch isDeleted := planned["delete_default_rule"].(types.Bool); {
-	case isDeleted.Equal(prior["delete_default_rule"]):
-		return operations
-	case isDeleted.ValueBool():
-		return append(operations, ruleKind.buildDeletion(defaultRuleName))
-	}
-	rule := &fathomv1.FirewallRule{
-		Name:           defaultRuleName,
-		Direction:      "ingress",
-		Action:         "allow",
-		Priority:       proto.Uint32(defaultRulePriority),
-		RemotePrefixes: []string{"internal"},
-	}
-	return append(operations, &fathomv1.Operation{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}})
-}
+var tenantAttribute = newRequiredString("The id or name of the tenant. With the id, replacing the tenant replaces this too.")
 
 var subnetKind = &resourceKind{
 	name: "subnet",
@@ -114,66 +48,16 @@ var subnetKind = &resourceKind{
 	},
 }
 
-var portKind = &resourceKind{
-	name: "port",
-	definitions: map[string]schema.Attribute{
-		"tenant": tenantAttribute,
-		"host":   newAssignedString(`The host, or "" for none. Omit it if a VM scheduler moves the port.`),
-		"addresses": schema.ListAttribute{
-			Optional:      true,
-			Computed:      true,
-			ElementType:   types.StringType,
-			Description:   "The port's addresses. They are allocated if this is omitted.",
-			PlanModifiers: []planmodifier.List{listplanmodifier.UseStateForUnknown()},
-		},
-		"subnets":                newAllocationSubnets(),
-		"mac":                    newAssignedString("The Ethernet address."),
-		"tags":                   newStringSet("The tags that firewall rules match."),
-		"ip_forwarding":          newFlag("Lets the port send from addresses that it does not own."),
-		"max_bits_per_second":    newRateLimit(),
-		"max_packets_per_second": newRateLimit(),
-	},
-	get: func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error) {
-		return fathom.GetPort(ctx, request)
-	},
-	buildCreation: func(planned attributes) []*fathomv1.Operation {
-		port := fillMessage(&fathomv1.CreatePort{}, planned)
-		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreatePort{CreatePort: port}}}
-	},
-	buildUpdate: buildPortUpdate,
-	buildDeletion: func(name string) *fathomv1.Operation {
-		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeletePort{DeletePort: &fathomv1.DeletePort{Name: name}}}
-	},
-}
-
-// newAllocationSubnets returns an attribute that the cluster does not store, so an imported port lacks it.
-func newAllocationSubnets() schema.Attribute {
-	const description = "A change replaces the port, unless the port had no value."
-	hadValue := func(_ context.Context, request planmodifier.SetRequest, response *setplanmodifier.RequiresReplaceIfFuncResponse) {
-		response.RequiresReplace = !request.StateValue.IsNull()
-	}
-	definition := newStringSet("The names of subnets to allocate one address from each. " + description)
-	definition.PlanModifiers = []planmodifier.Set{setplanmodifier.RequiresReplaceIf(hadValue, description, description)}
-	return definition
-}
-
-func buildPortUpdate(planned, prior attributes) (operations []*fathomv1.Operation) {
-	name := planned.getString("name")
-	changed := planned.selectChanged(prior, "addresses", "mac", "tags", "ip_forwarding", "max_bits_per_second",
-		"max_packets_per_second")
-	if len(changed) > 0 {
-		update := fillMessage(&fathomv1.UpdatePort{Name: name, UpdateFields: changed.listNames()}, changed)
-		operations = append(operations, &fathomv1.Operation{Kind: &fathomv1.Operation_UpdatePort{UpdatePort: update}})
-	}
-	if len(planned.selectChanged(prior, "host")) > 0 {
-		move := &fathomv1.MovePort{Name: name, Host: planned.getString("host"), Unbind: planned.getString("host") == ""}
-		operations = append(operations, &fathomv1.Operation{Kind: &fathomv1.Operation_MovePort{MovePort: move}})
-	}
-	return operations
-}
-
 var ruleKind = &resourceKind{
-	name: "rule",
+	name:        "rule",
+	isRenamable: true,
+	completePlan: func(_ context.Context, _ *client.Client, plan *resourcePlan) error {
+		if input.Trim(plan.planned.getString("name")) == input.DefaultRuleName {
+			return input.NewInvalidError("name", input.DefaultRuleName,
+				"belongs to fathom_tenant; set its delete_default_rule, and give this rule another name")
+		}
+		return nil
+	},
 	definitions: map[string]schema.Attribute{
 		"tenant":    tenantAttribute,
 		"direction": newRequiredString(`"ingress" or "egress".`),
@@ -198,7 +82,7 @@ var ruleKind = &resourceKind{
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRule{CreateRule: rule}}}
 	},
 	buildUpdate: func(planned, prior attributes) []*fathomv1.Operation {
-		changed := planned.selectChanged(prior, planned.listNames()...)
+		changed := planned.selectSettings().selectChanged(prior)
 		rule := fillMessage(&fathomv1.FirewallRule{Name: planned.getString("name")}, changed)
 		// The schema refuses an empty set, so a cleared match list is one that the configuration omits.
 		update := &fathomv1.UpdateRule{Rule: rule, UpdateFields: changed.listNames(), AllowMatchAll: true}
@@ -210,7 +94,8 @@ var ruleKind = &resourceKind{
 }
 
 var routeKind = &resourceKind{
-	name: "route",
+	name:        "route",
+	isRenamable: true,
 	definitions: map[string]schema.Attribute{
 		"tenant":   tenantAttribute,
 		"prefix":   newRequiredString("The destination prefix."),
@@ -221,23 +106,15 @@ var routeKind = &resourceKind{
 	},
 	buildCreation: func(planned attributes) []*fathomv1.Operation {
 		route := fillMessage(&fathomv1.Route{}, planned)
-		route.NextHop = getPortName(route.NextHop)
+		route.NextHop = parseReference(route.NextHop).name
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_CreateRoute{CreateRoute: route}}}
 	},
 	buildUpdate: func(planned, _ attributes) []*fathomv1.Operation {
 		update := fillMessage(&fathomv1.UpdateRoute{}, planned)
-		update.NextHop = getPortName(update.NextHop)
+		update.NextHop = parseReference(update.NextHop).name
 		return []*fathomv1.Operation{{Kind: &fathomv1.Operation_UpdateRoute{UpdateRoute: update}}}
 	},
 	buildDeletion: func(name string) *fathomv1.Operation {
 		return &fathomv1.Operation{Kind: &fathomv1.Operation_DeleteRoute{DeleteRoute: &fathomv1.DeleteResource{Name: name}}}
 	},
-}
-
-// getPortName returns the name in reference, which is a name or TENANT/NAME/ID.
-func getPortName(reference string) string {
-	if parts := strings.Split(reference, "/"); len(parts) == 3 {
-		return parts[1]
-	}
-	return reference
 }

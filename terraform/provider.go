@@ -18,9 +18,7 @@ import (
 	"fathom.example/fathom/internal/model/input"
 )
 
-const (
-	defaultWaitTimeout = "30s"
-)
+const defaultWaitTimeout = "30s"
 
 // fathomProvider holds the connection that all resources share.
 type fathomProvider struct {
@@ -38,7 +36,7 @@ func (p *fathomProvider) Schema(_ context.Context, _ provider.SchemaRequest, res
 		"token":  schema.StringAttribute{Optional: true, Sensitive: true, Description: "Replaces the token in config."},
 		"wait_timeout": schema.StringAttribute{
 			Optional:    true,
-			Description: "How long each change may take to be in force. Default: " + defaultWaitTimeout + ".",
+			Description: "How long each change waits to be in force. Default: " + defaultWaitTimeout + ".",
 		},
 	}
 }
@@ -52,6 +50,16 @@ func (p *fathomProvider) Configure(
 		WaitTimeout types.String `tfsdk:"wait_timeout"`
 	}
 	response.Diagnostics.Append(request.Config.Get(ctx, &settings)...)
+	// A default in place of an unknown or empty value could select another cluster, which lacks the resources.
+	for name, value := range map[string]types.String{"config": settings.Config, "token": settings.Token} {
+		if value.IsUnknown() || value.Equal(types.StringValue("")) {
+			response.Diagnostics.AddAttributeError(path.Root(name), "Invalid provider configuration", name+
+				": is empty or unknown until apply; give it a value, or first apply its dependencies with -target")
+		}
+	}
+	if response.Diagnostics.HasError() {
+		return
+	}
 	timeout, err := time.ParseDuration(cmp.Or(settings.WaitTimeout.ValueString(), defaultWaitTimeout))
 	if err != nil || timeout <= 0 || timeout > input.MaxWaitTimeout {
 		response.Diagnostics.AddAttributeError(path.Root("wait_timeout"), "Invalid duration",
@@ -81,23 +89,21 @@ func (p *fathomProvider) Resources(context.Context) []func() resource.Resource {
 	return constructors
 }
 
-// waitUntilInForce returns once the gateways and the hosts of ports have the version of write.
-// With no ports it waits for all hosts of the tenant.
-func (p *fathomProvider) waitUntilInForce(ctx context.Context, write *fathomv1.WriteResponse, ports []string) error {
+// waitUntilInForce returns an error unless the gateways and the tenant's hosts have the version of wait within timeout.
+// It returns early if every pending host is disconnected.
+func (p *fathomProvider) waitUntilInForce(ctx context.Context, wait versionWait, timeout time.Duration) error {
 	response, err := p.client.WaitForVersion(ctx, &fathomv1.WaitForVersionRequest{
-		TenantId:                write.TenantId,
-		Version:                 write.Version,
-		Ports:                   ports,
-		TimeoutMs:               uint32(p.waitTimeout.Milliseconds()),
-		WaitForUnreachableHosts: true,
+		TenantId:  wait.TenantID,
+		Version:   wait.Version,
+		Ports:     wait.Ports,
+		TimeoutMs: uint32(timeout.Milliseconds()),
 	})
 	if err != nil {
-		return fmt.Errorf("saved as version %d, but the wait failed: %w", write.Version, err)
+		return fmt.Errorf("saved as version %d, but the wait failed: %w", wait.Version, err)
 	}
 	if !response.InForce {
-		return fmt.Errorf("saved as version %d, but %d hosts %v and %d gateways %v are pending after %s", write.Version,
-			response.PendingHostCount, response.PendingHosts, response.PendingGatewayCount, response.PendingGateways,
-			p.waitTimeout)
+		return fmt.Errorf("saved as version %d, but %d hosts %v and %d gateways %v are pending", wait.Version,
+			response.PendingHostCount, response.PendingHosts, response.PendingGatewayCount, response.PendingGateways)
 	}
 	return nil
 }

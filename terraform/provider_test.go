@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"os/exec"
@@ -128,25 +129,178 @@ func TestResourceLifeCycle(t *testing.T) {
 	w.requireFailure(strings.Replace(configuration, `["5432"]`, "[]", 1), "at least 1")
 	w.requireFailure(strings.Replace(configuration, "0.0.0.0/0", "192.0.2.5/24", 1), "use 192.0.2.0/24")
 
+	w.writeFile("main.tf", configuration)
 	w.runCommand("tofu destroy -auto-approve")
 	require.NotContains(t, w.runCommand("bin/fathom tenant list"), "acme")
 }
 
-func TestApplyFailsWhileAHostIsPending(t *testing.T) {
+const denyRule = `
+	resource "fathom_rule" "deny" {
+		tenant    = "acme"
+		name      = "deny"
+		direction = "ingress"
+		action    = "deny"
+		protocol  = "tcp"
+		ports     = ["22"]
+	}
+`
+
+// getTenantVersion returns the version of acme, which every saved write increments.
+func (w *workspace) getTenantVersion() int {
+	var tenant struct{ Version int }
+	w.t.Helper()
+	require.NoError(w.t, json.Unmarshal([]byte(w.runCommand("bin/fathom tenant get acme -o json")), &tenant))
+	return tenant.Version
+}
+
+func TestRetriesAreHarmlessWhileAHostIsDown(t *testing.T) {
 	t.Parallel()
 	w := newWorkspace(t)
 	w.runCommand("bin/fathom tenant create acme --subnet 10.0.0.0/24")
 	w.runCommand("bin/fathom port create web --tenant acme --host host-1 --wait")
 	w.runCommand("bin/fathom dev kill --dir cluster simhost-1")
-	w.requireFailure(`
-		provider "fathom" { wait_timeout = "1s" }
-		resource "fathom_rule" "deny" {
-			tenant    = "acme"
-			name      = "deny"
-			direction = "ingress"
-			action    = "deny"
-		}`, "[host-1]")
-	require.Equal(t, "fathom_rule.deny", w.runCommand("tofu state list"))
+	const provider = `provider "fathom" { wait_timeout = "1s" }`
+	for _, ports := range []string{"22", "22-23"} {
+		w.writeFile("main.tf", provider+strings.Replace(denyRule, "22", ports, 1))
+		expectedVersion := w.getTenantVersion() + 1
+		for range 2 {
+			output, err := w.tryCommand("tofu apply -auto-approve")
+			require.Equal(t, expectedVersion, w.getTenantVersion(), output)
+			require.NoError(t, err, output)
+			require.Contains(t, output, "[host-1]")
+			require.Contains(t, w.runCommand("tofu state show fathom_rule.deny"), "in_force = false")
+		}
+	}
+	w.runCommand("tofu apply -auto-approve -replace fathom_rule.deny")
+
+	t.Log("a postcondition turns the warning into an error, and taints nothing")
+	postcondition := "lifecycle {\npostcondition {\ncondition = self.in_force\nerror_message = \"Unconfirmed.\"\n}\n}\n}"
+	configuration := strings.NewReplacer(`"deny" {`, `"strict" {`, "\t}", postcondition).Replace(denyRule)
+	configuration = provider + denyRule + strings.Replace(configuration, `"deny"`, `"strict"`, 1)
+	w.requireFailure(configuration, "Unconfirmed")
+	expectedVersion := w.getTenantVersion()
+	w.requireFailure(configuration, "Unconfirmed")
+
+	w.runCommand("bin/fathom dev start --dir cluster simhost-1")
+	w.runCommand("bin/fathom wait --tenant acme --timeout 60s")
+	w.applyConfiguration(configuration)
+	require.Contains(t, w.runCommand("tofu state show fathom_rule.deny"), "in_force = true")
+	require.Equal(t, expectedVersion, w.getTenantVersion())
+}
+
+func TestOnlyPlannedResourcesAreDeleted(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	const tenant = `resource "fathom_tenant" "acme" { name = "acme" }`
+	byName := tenant + strings.Replace(denyRule, `"acme"`, "fathom_tenant.acme.name", 1)
+	w.applyConfiguration(byName)
+	output, _ := w.tryCommand("tofu apply -auto-approve -replace fathom_tenant.acme")
+	w.runCommand("bin/fathom rule get deny --tenant acme")
+	require.Contains(t, output, "1 rules and 0 routes that the plan does not delete")
+
+	byID := strings.Replace(byName, "acme.name", "acme.id", 1)
+	require.Contains(t, w.applyConfiguration(byID), "0 added, 1 changed, 0 destroyed")
+	require.Contains(t, w.runCommand("tofu apply -auto-approve -replace fathom_tenant.acme"), "2 added, 0 changed, 2 destroyed")
+	w.runCommand("bin/fathom rule get deny --tenant acme")
+}
+
+func TestResourceThatTookTheNameIsUntouched(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	configuration := `resource "fathom_tenant" "acme" { name = "acme" }` +
+		strings.Replace(denyRule, `"acme"`, "fathom_tenant.acme.name", 1)
+	w.applyConfiguration(configuration)
+	w.runCommand("cp terraform.tfstate original.tfstate && tofu plan -destroy -out destroy.tfplan")
+	w.writeFile("main.tf", strings.Replace(configuration, "22", "23", 1))
+	w.runCommand("bin/fathom tenant delete acme && bin/fathom tenant create acme")
+	w.runCommand("bin/fathom rule create deny --tenant acme --direction ingress --action deny")
+	expectedVersion := w.getTenantVersion()
+
+	w.runCommand("tofu apply destroy.tfplan")
+	require.Equal(t, expectedVersion, w.getTenantVersion())
+	for flag, expectedMessage := range map[string]string{"-refresh=false": "another ID", "": "has taken its name"} {
+		output, err := w.tryCommand("cp original.tfstate terraform.tfstate && tofu apply -auto-approve " + flag)
+		require.Error(t, err, output)
+		require.Contains(t, output, expectedMessage)
+		require.Equal(t, expectedVersion, w.getTenantVersion())
+	}
+}
+
+func TestUnknownProviderConfigurationIsRefused(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	w.runCommand("bin/fathom tenant create acme")
+	w.applyConfiguration(denyRule)
+	const source = `resource "terraform_data" "source" { input = "cluster/client.yaml" }` + "\n"
+	for _, setting := range []string{"config = terraform_data.source.output", "token = terraform_data.source.id", `config = ""`} {
+		w.requireFailure(source+`provider "fathom" { `+setting+" }"+denyRule, "is empty or unknown")
+		require.Equal(t, "fathom_rule.deny", w.runCommand("tofu state list"))
+	}
+}
+
+func TestPlanShowsEveryEffect(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	configuration := `
+		resource "fathom_tenant" "acme" { name = "acme" }
+		resource "fathom_subnet" "net" {
+			count  = 2
+			tenant = fathom_tenant.acme.name
+			name   = "net-${count.index}"
+			prefix = "10.0.${count.index}.0/24"
+		}
+		resource "fathom_port" "web" {
+			tenant    = fathom_subnet.net[0].tenant
+			name      = "web"
+			addresses = ["10.0.0.10"]
+			subnets   = [fathom_subnet.net[1].name]
+		}
+		resource "fathom_port" "db" {
+			tenant     = "acme"
+			name       = "db"
+			addresses  = ["10.0.0.20"]
+			depends_on = [fathom_port.web]
+		}` + strings.Replace(denyRule, `"acme"`, "fathom_tenant.acme.name", 1)
+	w.applyConfiguration(configuration)
+	edit := func(old, new string) string { return strings.Replace(configuration, old, new, 1) }
+
+	t.Run("an allocated address survives an edit and drift of the others", func(t *testing.T) {
+		w := &workspace{t, w.directory}
+		w.applyConfiguration(edit("10.0.0.10", "10.0.0.11"))
+		require.Contains(t, w.runCommand("bin/fathom port get web --tenant acme"), "10.0.0.11,10.0.1.2")
+		w.runCommand("bin/fathom port update web --tenant acme --address 10.0.0.12,10.0.1.2")
+		w.applyConfiguration(configuration)
+		require.Contains(t, w.runCommand("bin/fathom port get web --tenant acme"), "10.0.0.10,10.0.1.2")
+	})
+	t.Run("the default rule is restored", func(t *testing.T) {
+		w := &workspace{t, w.directory}
+		w.runCommand("bin/fathom rule update allow-internal --tenant acme --remote-prefix 0.0.0.0/0")
+		require.Contains(t, w.applyConfiguration(configuration), "0.0.0.0/0")
+		require.NotContains(t, w.runCommand("bin/fathom rule get allow-internal --tenant acme"), "0.0.0.0/0")
+	})
+	t.Run("an added subnet allocates an address", func(t *testing.T) {
+		w := &workspace{t, w.directory}
+		configuration = edit(`["10.0.0.20"]`, `["10.0.0.20"]`+"\n"+`subnets = ["net-1"]`)
+		require.Contains(t, w.applyConfiguration(configuration), "1 added, 0 changed, 1 destroyed")
+		require.Contains(t, w.runCommand("bin/fathom port get db --tenant acme"), "10.0.0.20,10.0.1.3")
+	})
+	t.Run("a rule is renamed in one write", func(t *testing.T) {
+		w := &workspace{t, w.directory}
+		expectedVersion := w.getTenantVersion() + 1
+		configuration = edit(`name      = "deny"`, `name      = "no-ssh"`)
+		w.applyConfiguration(configuration)
+		require.Equal(t, expectedVersion, w.getTenantVersion())
+	})
+	t.Run("invalid input changes nothing", func(t *testing.T) {
+		w := &workspace{t, w.directory}
+		expectedVersion := w.getTenantVersion()
+		w.requireFailure(edit(`"no-ssh"`, `"no ssh"`), `name "no ssh"`)
+		require.Equal(t, expectedVersion, w.getTenantVersion())
+		w.requireFailure(edit(`"no-ssh"`, `"allow-internal"`), "belongs to fathom_tenant")
+		w.requireFailure(edit(`name       = "db"`, `name = "drop"`), "is reserved")
+		w.requireFailure(edit(`name       = "db"`, `name = "sql"`+"\n"+`mac = "ff"`), `mac "ff"`)
+		require.Equal(t, expectedVersion, w.getTenantVersion())
+	})
 }
 
 func BenchmarkPorts(b *testing.B) {

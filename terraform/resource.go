@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/hashicorp/terraform-plugin-framework/diag"
@@ -23,10 +25,13 @@ import (
 )
 
 const (
-	idAttribute = "id"
+	idAttribute      = "id"
+	inForceAttribute = "in_force"
 	// canonicalKey names the private state that holds the cluster's form of the resource as of the stored state.
 	// The cluster turns "TCP" into "tcp", so drift is a difference from that form, not from the user's spelling.
 	canonicalKey = "canonical"
+	// waitKey names the private state that holds the versionWait of the resource's last write.
+	waitKey = "wait"
 )
 
 // resourceKind is what differs between the types of resources.
@@ -35,14 +40,18 @@ type resourceKind struct {
 	// definitions holds the attributes other than id and name.
 	definitions map[string]schema.Attribute
 	get         func(ctx context.Context, fathom *client.Client, request *fathomv1.GetRequest) (proto.Message, error)
-	// readOther, if set, adds to values the attributes that are not in the result of get.
-	readOther     func(ctx context.Context, fathom *client.Client, values attributes) error
+	// readOther, if set, adds to values the attributes that are not in current, the result of get.
+	readOther func(ctx context.Context, fathom *client.Client, values attributes, current proto.Message) error
+	// completePlan, if set, plans the attributes that readOther adds. It also runs if no attribute changes.
+	completePlan  func(ctx context.Context, fathom *client.Client, plan *resourcePlan) error
 	buildCreation func(planned attributes) []*fathomv1.Operation
 	buildUpdate   func(planned, prior attributes) []*fathomv1.Operation
 	buildDeletion func(name string) *fathomv1.Operation
+	// isRenamable makes a new name one write that deletes and creates, so that packets never meet neither resource.
+	isRenamable bool
 }
 
-// managedResource implements the life cycle of every kind. Each change is one write, and returns when it is in force.
+// managedResource implements the life cycle of every kind. Each change is one write, which it then waits for.
 type managedResource struct {
 	provider *fathomProvider
 	kind     *resourceKind
@@ -70,28 +79,27 @@ func (o outcome) saveState(ctx context.Context, values attributes) {
 // canonicalForm holds the text of the cluster's value of each attribute.
 type canonicalForm map[string]string
 
-// loadCanonicalForm returns an empty form for a new or imported resource.
-func (o outcome) loadCanonicalForm(ctx context.Context) canonicalForm {
-	encoded, diagnostics := o.private.GetKey(ctx, canonicalKey)
+// versionWait holds the parameters of the wait for one write.
+type versionWait struct {
+	TenantID uint64 `json:"tenant_id"`
+	Version  uint64 `json:"version"`
+	// Ports restricts the wait to their hosts.
+	Ports []string `json:"ports"`
+}
+
+// loadPrivate leaves target unchanged if key is absent, as it is for a new or imported resource.
+func (o outcome) loadPrivate(ctx context.Context, key string, target any) {
+	encoded, diagnostics := o.private.GetKey(ctx, key)
 	o.diagnostics.Append(diagnostics...)
-	form := canonicalForm{}
 	if len(encoded) > 0 {
-		addError(o.diagnostics, "Cannot decode the state", json.Unmarshal(encoded, &form))
+		addError(o.diagnostics, "Cannot decode the state", json.Unmarshal(encoded, target))
 	}
-	return form
 }
 
-func (o outcome) saveCanonicalForm(ctx context.Context, form canonicalForm) {
-	encoded, err := json.Marshal(form)
+func (o outcome) savePrivate(ctx context.Context, key string, value any) {
+	encoded, err := json.Marshal(value)
 	addError(o.diagnostics, "Cannot encode the state", err)
-	o.diagnostics.Append(o.private.SetKey(ctx, canonicalKey, encoded)...)
-}
-
-// setID sets the id attribute of the resource that message describes.
-func (a attributes) setID(message protoreflect.Message) {
-	numericID := message.Get(message.Descriptor().Fields().ByName(idAttribute)).Uint()
-	id := fmt.Sprintf("%s/%s/%d", a.getString("tenant"), a.getString("name"), numericID)
-	a[idAttribute] = types.StringValue(strings.TrimPrefix(id, "/"))
+	o.diagnostics.Append(o.private.SetKey(ctx, key, encoded)...)
 }
 
 // addError adds err to diagnostics, and reports whether it is not nil.
@@ -121,14 +129,25 @@ func (r *managedResource) Schema(_ context.Context, _ resource.SchemaRequest, re
 	id.Optional = false
 	response.Schema.Attributes = maps.Clone(r.kind.definitions)
 	response.Schema.Attributes[idAttribute] = id
-	response.Schema.Attributes["name"] = newIdentifyingString("The name of the " + r.kind.name + ".")
+	response.Schema.Attributes["name"] = newRequiredString("The name of the " + r.kind.name + ".")
+	response.Schema.Attributes[inForceAttribute] = schema.BoolAttribute{
+		Computed:    true,
+		Description: "Whether the gateways and hosts have confirmed the last change. While false, each apply waits again.",
+	}
 }
 
-func (r *managedResource) getTenantName(values attributes) string {
+// getTenant returns the tenant that the resource belongs to, or is.
+func (r *managedResource) getTenant(values attributes) reference {
 	if r.kind == tenantKind {
-		return values.getString("name")
+		return reference{name: values.getString("name"), id: values.getNumericID()}
 	}
-	return values.getString("tenant")
+	return parseReference(values.getString("tenant"))
+}
+
+// newWriteRequest returns a write that fails if another tenant has taken the name of the resource's tenant.
+func (r *managedResource) newWriteRequest(values attributes, operations ...*fathomv1.Operation) *fathomv1.WriteRequest {
+	tenant := r.getTenant(values)
+	return &fathomv1.WriteRequest{Tenant: tenant.name, ExpectedTenantId: tenant.id, Operations: operations}
 }
 
 func (r *managedResource) Create(
@@ -150,12 +169,23 @@ func (r *managedResource) Update(
 ) {
 	planned := getAttributes(ctx, request.Plan.Get, &response.Diagnostics)
 	prior := getAttributes(ctx, request.State.Get, &response.Diagnostics)
-	operations := r.kind.buildUpdate(planned, prior)
+	result := outcome{&response.State, response.Private, &response.Diagnostics}
+	var operations []*fathomv1.Operation
+	switch {
+	case !planned["name"].Equal(prior["name"]):
+		operations = append(operations, r.kind.buildDeletion(prior.getString("name")))
+		operations = append(operations, r.kind.buildCreation(planned)...)
+	case len(planned.selectSettings().selectChanged(prior)) > 0:
+		operations = r.kind.buildUpdate(planned, prior)
+	}
 	if len(operations) == 0 {
-		response.State.Raw = request.Plan.Raw
+		planned.replaceUnknown(prior)
+		r.finishChange(ctx, planned, result)
 		return
 	}
-	result := outcome{&response.State, response.Private, &response.Diagnostics}
+	if r.kind != tenantKind {
+		operations[0].ExpectedId = prior.getNumericID()
+	}
 	r.applyChange(ctx, change{prior: prior, planned: planned, operations: operations}, result)
 }
 
@@ -168,19 +198,36 @@ type change struct {
 	awaitedPorts []string
 }
 
-// applyChange saves the state before it waits, because the write stays saved if the wait fails.
+// applyChange reports no error once the write is saved. Terraform would taint a created resource, and the next apply
+// would delete it.
 func (r *managedResource) applyChange(ctx context.Context, applied change, result outcome) {
-	values := applied.planned
-	request := &fathomv1.WriteRequest{Tenant: r.getTenantName(values), Operations: applied.operations}
-	write, err := r.provider.client.Write(ctx, request)
+	values := maps.Clone(applied.planned)
+	write, err := r.provider.client.Write(ctx, r.newWriteRequest(values, applied.operations...))
+	if applied.prior == nil && errors.Is(err, client.ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w; if the next apply finds that it exists, import %q", err, values.formatImportID())
+	}
 	if addError(result.diagnostics, "The write failed", err) {
 		return
 	}
-	written, err := r.findWrittenResource(ctx, write, values)
-	if addError(result.diagnostics, "The read failed", err) {
-		return
+	result.savePrivate(ctx, waitKey, versionWait{write.TenantId, write.Version, applied.awaitedPorts})
+	if err := r.addWrittenValues(ctx, write, applied, values, result); err != nil {
+		result.diagnostics.AddWarning("The change is saved, but the next refresh has to read its result", err.Error())
+		values.replaceUnknown(nil)
 	}
-	canonical := result.loadCanonicalForm(ctx)
+	values[inForceAttribute] = types.BoolValue(false)
+	r.finishChange(ctx, values, result)
+}
+
+// addWrittenValues replaces the unknown attributes in values with those that write assigned.
+func (r *managedResource) addWrittenValues(
+	ctx context.Context, write *fathomv1.WriteResponse, applied change, values attributes, result outcome,
+) error {
+	written, err := r.findWrittenResource(ctx, write, values)
+	if err != nil {
+		return err
+	}
+	canonical := canonicalForm{}
+	result.loadPrivate(ctx, canonicalKey, &canonical)
 	for name, value := range readMessage(written.ProtoReflect(), r.kind.definitions) {
 		// An unchanged attribute keeps its canonical form, so that Read finds any drift since the plan was made.
 		if !values[name].Equal(applied.prior[name]) {
@@ -190,11 +237,38 @@ func (r *managedResource) applyChange(ctx context.Context, applied change, resul
 			values[name] = value
 		}
 	}
-	values.setID(written.ProtoReflect())
-	result.saveCanonicalForm(ctx, canonical)
+	if port, isPort := written.(*fathomv1.Port); isPort && values[allocatedAttribute].IsUnknown() {
+		values[allocatedAttribute] = excludeAddresses(port.Addresses, values.getStrings("addresses"))
+	}
+	values.setID(written)
+	result.savePrivate(ctx, canonicalKey, canonical)
+	return nil
+}
+
+// finishChange waits for the resource's last write, and saves values. A pending host is a warning, because an error
+// would keep the dependent resources from all the other hosts.
+func (r *managedResource) finishChange(ctx context.Context, values attributes, result outcome) {
+	if err := r.updateInForce(ctx, values, r.provider.waitTimeout, result); err != nil {
+		result.diagnostics.AddWarning("The change is not in force", err.Error()+"; the next apply waits again")
+	}
 	result.saveState(ctx, values)
-	err = r.provider.waitUntilInForce(ctx, write, applied.awaitedPorts)
-	addError(result.diagnostics, "The change is not in force", err)
+}
+
+// updateInForce sets in_force, which remains true once it is. The error is the reason why it is false.
+func (r *managedResource) updateInForce(
+	ctx context.Context, values attributes, timeout time.Duration, result outcome,
+) (err error) {
+	var wait versionWait
+	result.loadPrivate(ctx, waitKey, &wait)
+	if wait.Version != 0 && !values.getBool(inForceAttribute) {
+		err = r.provider.waitUntilInForce(ctx, wait, timeout)
+	}
+	if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		// A restore discarded the version. Read shows whatever that reverted as drift.
+		err = nil
+	}
+	values[inForceAttribute] = types.BoolValue(err == nil)
+	return err
 }
 
 // findWrittenResource returns the last result of this kind, or else reads the resource. A write has no such
@@ -212,7 +286,7 @@ func (r *managedResource) findWrittenResource(
 }
 
 func (r *managedResource) readResource(ctx context.Context, values attributes) (proto.Message, error) {
-	selector := &fathomv1.GetRequest{Tenant: r.getTenantName(values), Name: values.getString("name")}
+	selector := &fathomv1.GetRequest{Tenant: r.getTenant(values).name, Name: values.getString("name")}
 	return r.kind.get(ctx, r.provider.client, selector)
 }
 
@@ -223,22 +297,30 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 		response.State.RemoveResource(ctx)
 		return
 	}
-	if err == nil && r.kind.readOther != nil {
-		err = r.kind.readOther(ctx, r.provider.client, values)
-	}
 	if addError(&response.Diagnostics, "The read failed", err) {
 		return
 	}
+	if id := values.getNumericID(); id != 0 && id != getMessageID(current) {
+		response.Diagnostics.AddWarning("The "+r.kind.name+" was deleted outside Terraform", fmt.Sprintf(
+			"another %s has taken its name; to manage that one, import %q", r.kind.name, values.formatImportID()))
+		response.State.RemoveResource(ctx)
+		return
+	}
 	result := outcome{&response.State, response.Private, &response.Diagnostics}
-	canonical := result.loadCanonicalForm(ctx)
+	canonical := canonicalForm{}
+	result.loadPrivate(ctx, canonicalKey, &canonical)
 	for name, value := range readMessage(current.ProtoReflect(), r.kind.definitions) {
 		if value.String() != canonical[name] {
 			values[name] = value
 			canonical[name] = value.String()
 		}
 	}
-	values.setID(current.ProtoReflect())
-	result.saveCanonicalForm(ctx, canonical)
+	if r.kind.readOther != nil {
+		addError(&response.Diagnostics, "The read failed", r.kind.readOther(ctx, r.provider.client, values, current))
+	}
+	values.setID(current)
+	_ = r.updateInForce(ctx, values, 0, result) // The plan shows in_force.
+	result.savePrivate(ctx, canonicalKey, canonical)
 	result.saveState(ctx, values)
 }
 
@@ -246,15 +328,25 @@ func (r *managedResource) Delete(
 	ctx context.Context, request resource.DeleteRequest, response *resource.DeleteResponse,
 ) {
 	values := getAttributes(ctx, request.State.Get, &response.Diagnostics)
-	operations := []*fathomv1.Operation{r.kind.buildDeletion(values.getString("name"))}
-	write, err := r.provider.client.Write(ctx, &fathomv1.WriteRequest{
-		Tenant:     r.getTenantName(values),
-		Operations: operations,
-	})
+	deletion := r.newWriteRequest(values, r.kind.buildDeletion(values.getString("name")))
+	var write *fathomv1.WriteResponse
+	var err error
+	if r.kind == tenantKind {
+		err = requireEmptyTenant(ctx, r.provider.client, deletion)
+	} else {
+		deletion.Operations[0].ExpectedId = values.getNumericID()
+	}
+	if err == nil {
+		write, err = r.provider.client.Write(ctx, deletion)
+	}
 	if connect.CodeOf(err) == connect.CodeNotFound || addError(&response.Diagnostics, "The write failed", err) {
 		return
 	}
-	addError(&response.Diagnostics, "The change is not in force", r.provider.waitUntilInForce(ctx, write, nil))
+	// An error would stop a replacement between its deletion and its creation.
+	wait := versionWait{TenantID: write.TenantId, Version: write.Version}
+	if err := r.provider.waitUntilInForce(ctx, wait, r.provider.waitTimeout); err != nil {
+		response.Diagnostics.AddWarning("The deletion is not in force", err.Error())
+	}
 }
 
 func (r *managedResource) ImportState(
@@ -269,6 +361,9 @@ func (r *managedResource) ImportState(
 		expected := strings.ToUpper(strings.Join(names, "/"))
 		response.Diagnostics.AddError("Invalid import ID", fmt.Sprintf("id %q: expected %s", request.ID, expected))
 		return
+	}
+	if len(parts) > len(names) {
+		response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(idAttribute), request.ID)...)
 	}
 	for index, name := range names {
 		response.Diagnostics.Append(response.State.SetAttribute(ctx, path.Root(name), parts[index])...)

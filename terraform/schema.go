@@ -15,12 +15,6 @@ import (
 	"github.com/hashicorp/terraform-plugin-framework/types"
 )
 
-// newIdentifyingString returns an attribute whose change replaces the resource.
-func newIdentifyingString(description string) schema.Attribute {
-	modifiers := []planmodifier.String{stringplanmodifier.RequiresReplace()}
-	return schema.StringAttribute{Required: true, Description: description, PlanModifiers: modifiers}
-}
-
 func newRequiredString(description string) schema.Attribute {
 	return schema.StringAttribute{Required: true, Description: description}
 }

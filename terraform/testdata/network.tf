@@ -5,7 +5,7 @@ resource "fathom_tenant" "acme" {
 }
 
 resource "fathom_subnet" "main" {
-  tenant        = fathom_tenant.acme.name
+  tenant        = fathom_tenant.acme.id
   name          = "main"
   prefix        = "10.0.0.0/24"
   dns_servers   = ["10.0.0.53"]
@@ -13,7 +13,7 @@ resource "fathom_subnet" "main" {
 }
 
 resource "fathom_port" "web" {
-  tenant        = fathom_tenant.acme.name
+  tenant        = fathom_tenant.acme.id
   name          = "web"
   host          = "host-1"
   subnets       = [fathom_subnet.main.name]
@@ -30,7 +30,7 @@ resource "fathom_port" "db" {
 }
 
 resource "fathom_rule" "postgres" {
-  tenant      = fathom_tenant.acme.name
+  tenant      = fathom_tenant.acme.id
   name        = "postgres"
   direction   = "ingress"
   action      = "allow"
@@ -41,7 +41,7 @@ resource "fathom_rule" "postgres" {
 }
 
 resource "fathom_route" "egress" {
-  tenant   = fathom_tenant.acme.name
+  tenant   = fathom_tenant.acme.id
   name     = "egress"
   prefix   = "0.0.0.0/0"
   next_hop = fathom_port.web.id

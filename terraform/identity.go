@@ -1,0 +1,46 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/hashicorp/terraform-plugin-framework/types"
+	"google.golang.org/protobuf/proto"
+)
+
+// reference names a resource. id is 0 if the reference has only a name.
+type reference struct {
+	name string
+	id   uint64
+}
+
+// parseReference parses a name, or an id attribute: NAME/ID for a tenant, and otherwise TENANT/NAME/ID.
+func parseReference(text string) reference {
+	parts := strings.Split(text, "/")
+	id, err := strconv.ParseUint(parts[len(parts)-1], 10, 64)
+	if len(parts) == 1 || err != nil {
+		return reference{name: text}
+	}
+	return reference{name: parts[len(parts)-2], id: id}
+}
+
+// conflictsWith reports whether the references cannot name the same resource.
+func (r reference) conflictsWith(other reference) bool {
+	return r.name != other.name || r.id != 0 && other.id != 0 && r.id != other.id
+}
+
+func getMessageID(resource proto.Message) uint64 {
+	return resource.(interface{ GetId() uint64 }).GetId()
+}
+
+// getNumericID returns the cluster's ID of the resource, or 0 before its creation or import.
+func (a attributes) getNumericID() uint64 { return parseReference(a.getString(idAttribute)).id }
+
+func (a attributes) formatImportID() string {
+	return strings.TrimPrefix(parseReference(a.getString("tenant")).name+"/"+a.getString("name"), "/")
+}
+
+func (a attributes) setID(resource proto.Message) {
+	a[idAttribute] = types.StringValue(fmt.Sprintf("%s/%d", a.formatImportID(), getMessageID(resource)))
+}
