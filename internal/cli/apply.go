@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"regexp"
 	"strconv"
@@ -18,97 +19,14 @@ import (
 	"fathom.example/fathom/internal/cli/output"
 )
 
-// maxConflictAttemptCount bounds the attempts of apply and export while others write to the tenant.
-const maxConflictAttemptCount = 5
-
-const (
-	ignoreWritesFlag = "ignore-concurrent-writes"
-	ignoreWritesHint = "repeat the command, or use --" + ignoreWritesFlag
-)
-
-// tenantReader reads whole tenants.
-type tenantReader struct {
-	writer
-	ignoresConcurrentWrites bool
-	isForced                bool
-	// omitsPorts is set if the ports, which may be many, are not needed.
-	omitsPorts bool
-}
-
-func (r *tenantReader) addIgnoreWritesFlag() {
-	r.flags.BoolVar(
-		&r.ignoresConcurrentWrites, ignoreWritesFlag, false,
-		"proceed even if the tenant's version changes while it is read",
-	)
-}
-
-// readTenant returns the tenant, read first, and then its resources.
-func (r *tenantReader) readTenant(ctx context.Context) (*fathomv1.Tenant, *manifest.Manifest, error) {
-	tenant, err := r.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: r.tenant})
-	if err != nil {
-		return nil, nil, err
-	}
-	lists := []pageResponse{nil, nil, nil, &fathomv1.ListPortsResponse{}}
-	fetchers := []pageFunc{r.fetchSubnets, r.fetchRules, r.fetchRoutes}
-	if !r.omitsPorts {
-		fetchers = append(fetchers, r.fetchPorts)
-	}
-	for i, fetch := range fetchers {
-		lists[i], err = fetchAllPages(ctx, fetch)
-		if err != nil {
-			return nil, nil, err
-		}
-	}
-	return tenant, manifest.FromResources(tenant.Name,
-		lists[0].(*fathomv1.ListSubnetsResponse).Subnets, lists[3].(*fathomv1.ListPortsResponse).Ports,
-		lists[1].(*fathomv1.ListRulesResponse).Rules, lists[2].(*fathomv1.ListRoutesResponse).Routes), nil
-}
-
-// readConsistently is readTenant, repeated until the tenant's version is the same before and after.
-func (r *tenantReader) readConsistently(ctx context.Context) (*fathomv1.Tenant, *manifest.Manifest, error) {
-	for range maxConflictAttemptCount {
-		before, content, err := r.readTenant(ctx)
-		if err != nil || r.ignoresConcurrentWrites {
-			return before, content, err
-		}
-		after, err := r.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: r.tenant})
-		if err != nil || after.Id == before.Id && after.Version == before.Version {
-			return before, content, err
-		}
-	}
-	return nil, nil, fmt.Errorf(
-		"tenant %q changed during each of %d reads; %s", r.tenant, maxConflictAttemptCount, ignoreWritesHint,
-	)
-}
-
-func newTenantExportCommand() *cobra.Command {
-	r := &tenantReader{}
-	command := r.newCommand(
-		"export NAME",
-		"Print a tenant in the format of `fathom apply`",
-		func(ctx context.Context, arguments []string) error {
-			r.tenant = arguments[0]
-			_, content, err := r.readConsistently(ctx)
-			if err != nil {
-				return err
-			}
-			if r.format != "json" {
-				return content.WriteYAML(r.stdout)
-			}
-			values, err := content.ToMap()
-			if err != nil {
-				return err
-			}
-			return r.printObject(values)
-		},
-	)
-	r.addIgnoreWritesFlag()
-	command.ValidArgsFunction = r.completeNames("tenants", r.fetchTenants)
-	return command
+// applier is a session of fathom apply.
+type applier struct {
+	tenantReader
+	isForced bool
 }
 
 func newApplyCommand() *cobra.Command {
-	r := &tenantReader{}
+	r := &applier{}
 	var path string
 	command := r.newCommand(
 		"apply",
@@ -119,17 +37,7 @@ func newApplyCommand() *cobra.Command {
 				return newNotSavedError(fmt.Errorf("%s: %w", path, err))
 			}
 			r.tenant = desired.Tenant
-			for attemptCount := 1; ; attemptCount++ {
-				err := r.applyManifest(ctx, desired)
-				// Another plan is another write, so it cannot reuse a request ID or an expected version.
-				if !errors.Is(err, client.ErrNotSaved) || connect.CodeOf(err) != connect.CodeAborted ||
-					r.requestID != "" || r.flags.Changed("expected-version") {
-					return err
-				}
-				if attemptCount == maxConflictAttemptCount {
-					return fmt.Errorf("%w; %s", err, ignoreWritesHint)
-				}
-			}
+			return r.applyManifest(ctx, desired, openApplyRecord(r.client.Config(), path, desired))
 		},
 	)
 	command.Long = "Make a tenant match a YAML or JSON file, in one atomic write. Resources missing from\n" +
@@ -160,42 +68,99 @@ func (s *session) readManifest(path string) (*manifest.Manifest, error) {
 	return manifest.Parse(file)
 }
 
-func (r *tenantReader) applyManifest(ctx context.Context, desired *manifest.Manifest) error {
-	r.omitsPorts = desired.Ports == nil
-	tenant, current, err := r.readConsistently(ctx)
-	if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
-		if r.requestID != "" {
-			return exitError{fmt.Errorf("outcome unknown: %w", err), ExitOutcomeUnknown}
-		}
-		return newNotSavedError(err)
+// planChange reads the tenant, and returns it with the plan. The tenant has ID 0 if it does not exist.
+func (r *applier) planChange(ctx context.Context, desired *manifest.Manifest) (*fathomv1.Tenant, *manifest.Plan, error) {
+	readPorts := r.listPorts
+	if desired.Ports == nil {
+		readPorts = r.selectPorts(nil)
 	}
+	tenant, current, err := r.readTenant(ctx, readPorts)
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		tenant, current = &fathomv1.Tenant{}, nil
+	} else if err != nil {
+		return nil, nil, r.convertReadError(err)
+	}
+	computePlan := manifest.ComputeSafePlan
+	if r.isForced {
+		computePlan = manifest.ComputePlan
+	}
+	plan, err := computePlan(current, desired)
 	if err != nil {
-		tenant = &fathomv1.Tenant{}
-		current = nil
+		return nil, nil, newNotSavedError(err)
 	}
-	plan, err := manifest.ComputePlan(current, desired)
-	if err == nil && !r.isForced {
-		err = plan.CheckConflicts(current, desired)
+	return tenant, plan, nil
+}
+
+// convertReadError allows for an earlier command with the same --request-id, which may have saved the write.
+func (r *applier) convertReadError(err error) error {
+	if r.requestID != "" {
+		return exitError{fmt.Errorf("outcome unknown: %w", err), ExitOutcomeUnknown}
 	}
-	if err != nil {
-		return newNotSavedError(err)
+	return newNotSavedError(err)
+}
+
+// errPlanOutdated means that another writer has changed a resource that the plan changes.
+var errPlanOutdated = newNotSavedError(errors.New("the tenant changed during each attempt; " + ignoreWritesHint))
+
+// savePlan makes request conditional on a version at which the resources that plan changes are as it found them.
+// Reading only those takes far less time than reading a large tenant, so other writes rarely intervene.
+func (r *applier) savePlan(
+	ctx context.Context, tenant *fathomv1.Tenant, plan *manifest.Plan, request *fathomv1.WriteRequest,
+) (*fathomv1.WriteResponse, error) {
+	if request.ExpectedVersion != nil || r.ignoresConcurrentWrites {
+		return r.sendWrite(ctx, request)
 	}
-	wait := &fathomv1.WaitForVersionRequest{TenantId: tenant.Id, Version: tenant.Version}
-	object := output.Object{"tenant": desired.Tenant, "changes": describeDifferences(plan.Differences)}
-	if len(plan.Operations) > 0 {
-		request := r.makeRequest(plan.Operations)
-		if request.ExpectedVersion == nil && !r.ignoresConcurrentWrites {
-			request.ExpectedVersion = &tenant.Version
+	for range maxConflictAttemptCount {
+		if tenant.Id != 0 {
+			latestTenant, latest, err := r.readTenant(ctx, r.selectPorts(plan.ListChangedPorts()))
+			if err != nil {
+				return nil, r.convertReadError(err)
+			}
+			if !plan.IsValidFor(latest) {
+				break
+			}
+			tenant = latestTenant
 		}
+		request.ExpectedVersion = &tenant.Version
 		response, err := r.sendWrite(ctx, request)
+		// Another expected version is another write, so it cannot reuse --request-id.
+		if !errors.Is(err, client.ErrNotSaved) || connect.CodeOf(err) != connect.CodeAborted || r.requestID != "" {
+			return response, err
+		}
+		request.RequestId = client.NewRequestID()
+	}
+	return nil, errPlanOutdated
+}
+
+func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest, record applyRecord) error {
+	desired.Exported = record.loadBaseline()
+	for range maxConflictAttemptCount {
+		tenant, plan, err := r.planChange(ctx, desired)
+		if err != nil {
+			return err
+		}
+		object := output.Object{"tenant": desired.Tenant, "changes": describeDifferences(plan.Differences)}
+		response := &fathomv1.WriteResponse{TenantId: tenant.Id, Version: tenant.Version}
+		if len(plan.Operations) > 0 {
+			request := r.makeRequest(plan.Operations)
+			response, err = r.savePlan(ctx, tenant, plan, request)
+			object["request_id"] = request.RequestId
+		}
+		if errors.Is(err, errPlanOutdated) {
+			continue
+		}
 		if err != nil {
 			return explainOperationIndex(err, plan.Operations)
 		}
-		wait.TenantId = response.TenantId
-		wait.Version = response.Version
-		object["request_id"] = request.RequestId
+		if !r.isDryRun {
+			if err := record.saveBaseline(plan.Advance(desired, response.TenantId, response.Results)); err != nil {
+				slog.Warn("the next edit of this file needs a new export", "error", err)
+			}
+		}
+		wait := &fathomv1.WaitForVersionRequest{TenantId: response.TenantId, Version: response.Version}
+		return r.finishWrite(ctx, wait, object, output.Table{List: "changes", Columns: "action kind name details"})
 	}
-	return r.finishWrite(ctx, wait, object, output.Table{List: "changes", Columns: "action kind name details"})
+	return errPlanOutdated
 }
 
 var operationIndexPattern = regexp.MustCompile(`operations\[(\d+)\]`)

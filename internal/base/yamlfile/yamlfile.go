@@ -18,6 +18,9 @@ import (
 // versionField is the top-level key of the format version. A file without it has version 1.
 const versionField = "format_version"
 
+// maxEntryCount bounds the memory of the parser, which builds the whole tree at about 200 bytes for each node.
+const maxEntryCount = 3_000_000
+
 // Format describes one kind of file.
 type Format struct {
 	// Version is the highest format version that is accepted.
@@ -50,6 +53,9 @@ func (f Format) Decode(input io.Reader, target any) error {
 	if len(content) > f.MaxSize {
 		return fmt.Errorf("the file is larger than the limit of %d bytes", f.MaxSize)
 	}
+	if count := countEntries(content); count > maxEntryCount {
+		return fmt.Errorf("the file has up to %d keys and list elements; the limit is %d", count, maxEntryCount)
+	}
 	root, err := parseDocument(content)
 	if err != nil {
 		return err
@@ -63,6 +69,22 @@ func (f Format) Decode(input io.Reader, target any) error {
 		return addLikelyCause(err, content)
 	}
 	return root.Load(target, yaml.WithV3Defaults(), yaml.WithKnownFields())
+}
+
+// countEntries returns an upper bound on the keys and list elements in content: one of these indicators belongs to each.
+func countEntries(content []byte) (count int) {
+	for index, character := range content {
+		switch character {
+		case ',', '[', '{':
+			count++
+		case '-', '?', ':':
+			// The next byte is not printable ASCII for any white space or line break, also in UTF-16.
+			if index+1 == len(content) || content[index+1] <= ' ' || content[index+1] > '~' {
+				count++
+			}
+		}
+	}
+	return count
 }
 
 func parseDocument(content []byte) (*yaml.Node, error) {
@@ -94,7 +116,7 @@ func (f Format) checkVersion(root *yaml.Node) error {
 		}
 		version, err := strconv.Atoi(strings.TrimSpace(value.Value))
 		if err != nil || version < 1 || version > f.Version {
-			return fmt.Errorf("%s %.100s: expected %d", versionField, value.Value, f.Version)
+			return fmt.Errorf("%s %.100s: expected %d, or an earlier version", versionField, value.Value, f.Version)
 		}
 	}
 	return nil

@@ -1,84 +1,117 @@
 package manifest
 
 import (
-	"crypto/sha256"
-	"encoding/json"
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 )
 
 // maxListedChanges bounds the changes that one error names.
 const maxListedChanges = 20
 
-// Fingerprints identify the content of each section at the time of an export.
-type Fingerprints struct {
-	Subnets string `yaml:"subnets,omitempty"`
-	Ports   string `yaml:"ports,omitempty"`
-	Rules   string `yaml:"rules,omitempty"`
-	Routes  string `yaml:"routes,omitempty"`
-}
-
-// computeFingerprints omits hosts, which a tenant's token cannot see. A port's generation stands for its binding.
-func (m *Manifest) computeFingerprints() *Fingerprints {
-	ports := convertEach(*m.Ports, func(port Port) []any {
-		port.Host = ""
-		return []any{port, m.portGenerations[port.Name]}
-	})
-	return &Fingerprints{
-		Subnets: computeFingerprint(m.Subnets),
-		Ports:   computeFingerprint(ports),
-		Rules:   computeFingerprint(m.Rules),
-		Routes:  computeFingerprint(m.Routes),
-	}
-}
-
-func computeFingerprint(section any) string {
-	// A section holds only strings, numbers and Booleans, so it always encodes.
-	encoded, _ := json.Marshal(section)
-	digest := sha256.Sum256(encoded)
-	return fmt.Sprintf("sha256-%x", digest[:8])
-}
-
-func (f *Fingerprints) getByKind(kind string) string {
-	if f == nil {
-		return ""
-	}
-	return map[string]string{"subnet": f.Subnets, "port": f.Ports, "rule": f.Rules, "route": f.Routes}[kind]
-}
-
-// CheckConflicts refuses a plan that would undo the work of another writer, such as a VM scheduler. current is
-// the result of FromResources, or nil if the tenant does not exist.
-//
-// An exported section may be changed freely if the tenant's section is still as exported. The author of a section
-// without a fingerprint may not know of the tenant's VMs, so it must not delete or move a bound port.
-func (p *Plan) CheckConflicts(current, desired *Manifest) error {
+// ComputeSafePlan is ComputePlan without undoing the work of another writer, such as a VM scheduler. A port that
+// only others have changed since the file's baseline stays as it is. Any other conflict is an error.
+func ComputeSafePlan(current, file *Manifest) (*Plan, error) {
 	if current == nil {
-		return nil
+		return ComputePlan(nil, file)
 	}
-	var outdated []string
-	var disruptive []string
+	desired, kept := keepPortsOfOthers(current, file)
+	plan, err := ComputePlan(current, desired)
+	if err != nil {
+		return nil, err
+	}
+	if err := plan.checkConflicts(file); err != nil {
+		return nil, err
+	}
+	plan.isPortKept = map[string]bool{}
+	for _, difference := range kept {
+		plan.isPortKept[difference.Name] = true
+	}
+	plan.Differences = append(plan.Differences, kept...)
+	return plan, nil
+}
+
+// keepPortsOfOthers returns file with the current state of the ports that only other writers have changed.
+func keepPortsOfOthers(current, file *Manifest) (_ *Manifest, kept []Difference) {
+	if file.Ports == nil || file.Exported == nil || file.Exported.TenantID != current.tenantID {
+		return file, nil
+	}
+	keep := func(name, reason string) {
+		kept = append(kept, Difference{"keep", "port", name, reason + " by another writer"})
+	}
+	var ports []Port
+	for _, port := range *file.Ports {
+		exported, message := file.Exported.EachPort[port.Name], current.portMessages[port.Name]
+		switch {
+		case exported.state == fingerprintPortState(message) || exported.file != fingerprintPortEntry(port):
+			ports = append(ports, port)
+		case message == nil:
+			keep(port.Name, "deleted")
+		default:
+			ports = append(ports, convertPort(message))
+			keep(port.Name, "changed")
+		}
+	}
+	listed := indexByName(*file.Ports)
+	for _, port := range *current.Ports {
+		_, isListed := listed[port.Name]
+		if _, wasExported := file.Exported.EachPort[port.Name]; !isListed && !wasExported {
+			ports = append(ports, port)
+			keep(port.Name, "created")
+		}
+	}
+	desired := *file
+	desired.Ports = &ports
+	return &desired, kept
+}
+
+// checkConflicts permits any change of what is still as in the file's baseline. The author of a file without one may
+// not know of the tenant's VMs, so it must not delete or move a bound port.
+func (p *Plan) checkConflicts(file *Manifest) error {
+	var outdated, disruptive []string
+	baseline := cmp.Or(file.Exported, &Baseline{})
+	isSectionOutdated := map[string]bool{
+		"subnet": baseline.Subnets != "" && baseline.Subnets != fingerprintSection(p.current.Subnets),
+		"rule":   baseline.Rules != "" && baseline.Rules != fingerprintSection(p.current.Rules),
+		"route":  baseline.Routes != "" && baseline.Routes != fingerprintSection(p.current.Routes),
+		"port":   baseline.Ports != "" && baseline.Ports != p.current.fingerprintVersion1Ports(),
+	}
+	// A tenant's token sees no hosts, so for it every port that was ever bound counts as bound.
+	showsHosts := slices.ContainsFunc(*p.current.Ports, func(port Port) bool { return port.Host != "" })
 	for _, difference := range p.Differences {
 		description := strings.TrimSpace(
 			fmt.Sprintln(difference.Action, difference.Kind, difference.Name, difference.Details),
 		)
-		exported := desired.Exported.getByKind(difference.Kind)
-		if exported != "" && exported != current.Exported.getByKind(difference.Kind) {
+		port := p.current.portMessages[difference.Name]
+		switch {
+		case isSectionOutdated[difference.Kind]:
 			outdated = append(outdated, description)
-		}
-		if exported == "" && difference.Kind == "port" && p.endsBinding(difference.Name) &&
-			current.isPortBound[difference.Name] {
+		case difference.Kind == "route" && difference.Action != "create" && file.mayBeTruncated():
+			return fmt.Errorf("the file would %s: %w", description, errMayBeTruncated)
+		case difference.Kind != "port" || baseline.Ports != "":
+		case baseline.TenantID != 0:
+			if baseline.EachPort[difference.Name].state != fingerprintPortState(port) {
+				outdated = append(outdated, description)
+			}
+		case p.endsBinding(difference.Name) && (port.GetHost() != "" || !showsHosts && port.GetGeneration() > 0):
 			disruptive = append(disruptive, description)
 		}
 	}
 	if len(outdated) > 0 {
-		return fmt.Errorf("the tenant has changed since the file was exported, and applying it would %s; "+
-			"export it again, remove the outdated section from the file, or use --force", joinChanges(outdated))
+		return fmt.Errorf("the tenant has changed since the file was exported or last applied from this path, and "+
+			"applying it would %s; export it again, or remove the outdated section from the file", joinChanges(outdated))
 	}
 	if len(disruptive) > 0 {
 		return fmt.Errorf("the file would disconnect bound ports: %s; correct or remove the ports section, or use --force",
 			joinChanges(disruptive))
 	}
 	return nil
+}
+
+func (m *Manifest) fingerprintVersion1Ports() string {
+	states := convertEach(*m.Ports, func(port Port) []any { return describePortState(m.portMessages[port.Name]) })
+	return fmt.Sprintf("sha256-%.8x", computeDigest(states))
 }
 
 func (p *Plan) endsBinding(portName string) bool {
@@ -88,6 +121,32 @@ func (p *Plan) endsBinding(portName string) bool {
 		}
 	}
 	return false
+}
+
+// ListChangedPorts returns the names of the ports that the plan creates, updates or deletes.
+func (p *Plan) ListChangedPorts() (names []string) {
+	for _, difference := range p.Differences {
+		if difference.Kind == "port" && difference.Action != "keep" {
+			names = append(names, difference.Name)
+		}
+	}
+	return names
+}
+
+// IsValidFor reports whether what the plan changes is the same in latest as when the plan was computed. latest needs
+// only those ports that ListChangedPorts names.
+func (p *Plan) IsValidFor(latest *Manifest) bool {
+	isUnchanged := map[string]bool{
+		"subnet": fingerprintSection(latest.Subnets) == fingerprintSection(p.current.Subnets),
+		"rule":   fingerprintSection(latest.Rules) == fingerprintSection(p.current.Rules),
+		"route":  fingerprintSection(latest.Routes) == fingerprintSection(p.current.Routes),
+	}
+	return latest.tenantID == p.current.tenantID && !slices.ContainsFunc(p.Differences, func(d Difference) bool {
+		if d.Kind != "port" {
+			return !isUnchanged[d.Kind]
+		}
+		return d.Action != "keep" && !latest.portMessages[d.Name].EqualVT(p.current.portMessages[d.Name])
+	})
 }
 
 func joinChanges(changes []string) string {

@@ -10,11 +10,12 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/yamlfile"
 )
 
-// FormatVersion is the version of the file format.
-const FormatVersion = 1
+// FormatVersion is the version of an export. Unlike version 1, it requires the key end.
+const FormatVersion = 2
 
 // MaxFileSize is the limit on a manifest in bytes. It holds a tenant at the default quotas.
 const MaxFileSize = 32 << 20
@@ -22,18 +23,20 @@ const MaxFileSize = 32 << 20
 // Manifest describes a tenant. A nil section leaves that kind of resource alone;
 // any other section lists all resources of its kind.
 type Manifest struct {
-	FormatVersion decimal `yaml:"format_version"`
-	Tenant        string  `yaml:"tenant"`
-	// Exported is set by an export. See Plan.CheckConflicts.
-	Exported *Fingerprints `yaml:"exported,flow,omitempty"`
-	Subnets  *[]Subnet     `yaml:"subnets,omitempty"`
-	Ports    *[]Port       `yaml:"ports,omitempty"`
-	Rules    *[]Rule       `yaml:"rules,omitempty"`
-	Routes   *[]Route      `yaml:"routes,omitempty"`
+	FormatVersion decimal   `yaml:"format_version"`
+	Tenant        string    `yaml:"tenant"`
+	Subnets       *[]Subnet `yaml:"subnets,omitempty"`
+	Ports         *[]Port   `yaml:"ports,omitempty"`
+	Rules         *[]Rule   `yaml:"rules,omitempty"`
+	Routes        *[]Route  `yaml:"routes,omitempty"`
+	// Exported is set by an export. See ComputeSafePlan.
+	Exported *Baseline `yaml:"exported,flow,omitempty"`
+	// End is the last key, so a truncated file lacks it.
+	End bool `yaml:"end,omitempty"`
 
-	// FromResources sets these, by port name.
-	portGenerations map[string]uint32
-	isPortBound     map[string]bool
+	// FromResources sets these. portMessages is indexed by name.
+	tenantID     uint64
+	portMessages map[string]*fathomv1.Port
 }
 
 // Rule is an element of Manifest.Rules.
@@ -98,12 +101,20 @@ var fileFormat = yamlfile.Format{Version: FormatVersion, MaxSize: MaxFileSize, R
 
 // Parse reads, validates and normalizes a manifest in YAML or JSON.
 func Parse(reader io.Reader) (*Manifest, error) {
-	manifest := &Manifest{FormatVersion: FormatVersion}
+	manifest := &Manifest{FormatVersion: 1}
 	if err := fileFormat.Decode(reader, manifest); err != nil {
 		return nil, err
 	}
+	if !manifest.End && manifest.FormatVersion > 1 || manifest.mayBeTruncated() && manifest.Routes == nil {
+		return nil, errMayBeTruncated
+	}
 	return manifest, manifest.normalize()
 }
+
+var errMayBeTruncated = errors.New(`end: is missing, so the file may be truncated; if it is complete, append "end: true"`)
+
+// mayBeTruncated is true for an export in format version 1, whose last section is routes.
+func (m *Manifest) mayBeTruncated() bool { return m.Exported != nil && !m.End }
 
 // WriteYAML writes the manifest in the form that Parse reads.
 func (m *Manifest) WriteYAML(writer io.Writer) error {

@@ -31,7 +31,8 @@ func mustParse(t *testing.T, text string) *Manifest {
 
 // exportTenant returns the manifest of "acme", or nil if the tenant does not exist.
 func exportTenant(t *testing.T, shard *catalog.Shard) *Manifest {
-	if _, err := shard.GetTenant("acme"); err != nil {
+	tenant, err := shard.GetTenant("acme")
+	if err != nil {
 		return nil
 	}
 	subnets, _, subnetErr := shard.ListSubnets("acme", catalog.Page{})
@@ -42,7 +43,9 @@ func exportTenant(t *testing.T, shard *catalog.Shard) *Manifest {
 	for _, port := range ports {
 		port.Host = fmt.Sprint("host-", port.HostId)
 	}
-	return FromResources("acme", subnets, ports, rules, routes)
+	exported := FromResources(tenant, subnets, ports, rules, routes)
+	exported.AddBaseline()
+	return exported
 }
 
 // applyText applies a manifest, requires a second apply to be empty, and returns the differences.
@@ -57,7 +60,8 @@ func applyText(t *testing.T, shard *catalog.Shard, text string) []string {
 	require.NoError(t, err)
 	repeated, err := ComputePlan(exportTenant(t, shard), mustParse(t, text))
 	require.NoError(t, err)
-	require.Equal(t, &Plan{}, repeated)
+	require.Empty(t, repeated.Operations)
+	require.Empty(t, repeated.Differences)
 	return convertEach(plan.Differences, func(d Difference) string {
 		return strings.TrimSpace(fmt.Sprintln(d.Action, d.Kind, d.Name, d.Details))
 	})
@@ -127,47 +131,78 @@ func TestNewTenantGetsTheListedRulesAtEveryFeatureVersion(t *testing.T) {
 	}
 }
 
+func formatYAML(t *testing.T, manifest *Manifest) string {
+	var text strings.Builder
+	require.NoError(t, manifest.WriteYAML(&text))
+	return text.String()
+}
+
 func TestApplyDoesNotUndoOtherWriters(t *testing.T) {
 	sample := readSample(t)
-	checkConflicts := func(shard *catalog.Shard, text string) error {
-		current := exportTenant(t, shard)
-		desired := mustParse(t, strings.Replace(text, "2200-2299", "2300", 1))
-		plan, err := ComputePlan(current, desired)
-		require.NoError(t, err)
-		return plan.CheckConflicts(current, desired)
+	computePlan := func(shard *catalog.Shard, text string) (*Plan, error) {
+		return ComputeSafePlan(exportTenant(t, shard), mustParse(t, strings.Replace(text, "2200-2299", "2300", 1)))
 	}
 	for _, test := range []struct {
 		original, replacement, expected string
-		endsBinding                     bool
+		// keptPort is the port that the other writer changes.
+		keptPort    string
+		endsBinding bool
 	}{
-		{
-			original:    "host-2",
-			replacement: "host-1",
-			expected:    "update port db host: host-1 -> host-2",
-			endsBinding: true,
-		},
-		{
-			original:    "\nports:",
-			replacement: "\nports:\n  - {name: new, host: host-1}",
-			expected:    "delete port new",
-			endsBinding: true,
-		},
-		{original: "tags: [db]", replacement: "tags: [quarantined]", expected: "update port db tags"},
-		{original: "name: no-ssh", replacement: "name: renamed", expected: "delete rule renamed"},
+		{"host-2", "host-1", "update port db host: host-1 -> host-2", "db", true},
+		{"\nports:", "\nports:\n  - {name: new, host: host-1}", "delete port new", "new", true},
+		{"tags: [db]", "tags: [quarantined]", "update port db tags", "db", false},
+		{"  - name: db\n    host: host-2\n    tags: [db]\n", "", "create port db", "db", false},
+		{"name: no-ssh", "name: renamed", "delete rule renamed", "", false},
 	} {
 		shard := catalog.NewShard(1)
 		applyText(t, shard, sample)
-		var exported strings.Builder
-		require.NoError(t, exportTenant(t, shard).WriteYAML(&exported))
-		require.NoError(t, checkConflicts(shard, strings.Replace(exported.String(), "host-2", "host-1", 1)))
+		exported := formatYAML(t, exportTenant(t, shard))
+		_, err := computePlan(shard, strings.Replace(exported, "host-2", "host-1", 1))
+		require.NoError(t, err)
 
 		applyText(t, shard, strings.Replace(sample, test.original, test.replacement, 1))
-		require.ErrorContains(t, checkConflicts(shard, exported.String()), test.expected)
-		if test.endsBinding {
-			require.ErrorContains(t, checkConflicts(shard, sample), test.expected)
+		plan, err := computePlan(shard, exported)
+		if test.keptPort == "" {
+			require.ErrorContains(t, err, test.expected)
 		} else {
-			require.NoError(t, checkConflicts(shard, sample))
+			require.NoError(t, err)
+			require.Len(t, plan.Operations, 1)
+			require.NotNil(t, plan.Operations[0].GetUpdateRule())
+			require.Equal(t, map[string]bool{test.keptPort: true}, plan.isPortKept)
 		}
+		if test.keptPort == "db" {
+			_, err = computePlan(shard, strings.Replace(exported, "[db]", "[edited]", 1))
+			require.ErrorContains(t, err, test.expected)
+		}
+		if _, err = computePlan(shard, sample); test.endsBinding {
+			require.ErrorContains(t, err, test.expected)
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
+
+// testdata/export-v1.yaml is what the second release exported after an apply of the sample.
+func TestTruncatedExportChangesNothing(t *testing.T) {
+	shard := catalog.NewShard(1)
+	version1, err := os.ReadFile("testdata/export-v1.yaml")
+	require.NoError(t, err)
+	applyText(t, shard, string(version1))
+	current := exportTenant(t, shard)
+	for _, exported := range []string{formatYAML(t, current), string(version1)} {
+		for length := range len(exported) {
+			file, err := Parse(strings.NewReader(exported[:length]))
+			if err != nil {
+				continue
+			}
+			if plan, err := ComputeSafePlan(current, file); err == nil {
+				require.Empty(t, plan.Differences, exported[:length])
+			}
+		}
+		edited := strings.NewReplacer("2200-2299", "2300", "host-2", "host-1").Replace(exported)
+		plan, err := ComputeSafePlan(current, mustParse(t, edited))
+		require.NoError(t, err)
+		require.Len(t, plan.Operations, 2)
 	}
 }
 
@@ -186,7 +221,7 @@ func TestExportRoundTrips(t *testing.T) {
 		for _, encoded := range []string{encodedYAML.String(), string(encodedJSON)} {
 			restored := catalog.NewShard(1)
 			applyText(t, restored, encoded)
-			require.Equal(t, exported, exportTenant(t, restored))
+			require.Equal(t, formatYAML(t, exported), formatYAML(t, exportTenant(t, restored)))
 		}
 	}
 }
@@ -211,7 +246,9 @@ func TestAmbiguousInputIsRefused(t *testing.T) {
 	for message, text := range map[string]string{
 		"the file is empty":                    "# nothing\n",
 		`tenant "": is required`:               "rules: []",
-		"format_version 2":                     "format_version: 2\n" + sample,
+		"end: is missing":                      "format_version: 2\n" + sample,
+		"the limit is 3000000":                 "tenant: acme\nports: [" + strings.Repeat("{},", 10_000_000) + "]",
+		"format_version 3":                     "format_version: 3\n" + sample,
 		"line 1 has a Markdown code fence":     "```yaml\n" + sample,
 		"line 3 has a tab":                     "tenant: acme\nrules:\n\t- name: r\n",
 		"line 1 has a no-break space":          "tenant:\u00a0acme\nrules: []\n",

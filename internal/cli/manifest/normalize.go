@@ -3,7 +3,6 @@ package manifest
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/model/input"
@@ -113,27 +112,28 @@ func convertEach[From, To any](elements []From, convert func(From) To) []To {
 
 // FromResources returns the manifest, with every section, of resources read from the API.
 func FromResources(
-	tenant string, subnets []*fathomv1.Subnet, ports []*fathomv1.Port, rules []*fathomv1.FirewallRule,
+	tenant *fathomv1.Tenant, subnets []*fathomv1.Subnet, ports []*fathomv1.Port, rules []*fathomv1.FirewallRule,
 	routes []*fathomv1.Route,
 ) *Manifest {
 	manifest := &Manifest{
-		portGenerations: map[string]uint32{},
-		isPortBound:     map[string]bool{},
-		FormatVersion:   FormatVersion,
-		Tenant:          tenant,
-		Subnets:         new(convertEach(subnets, convertSubnet)),
-		Ports:           new(convertEach(ports, convertPort)),
-		Rules:           new(convertEach(rules, convertRule)),
+		FormatVersion: FormatVersion,
+		Tenant:        tenant.Name,
+		Subnets:       new(convertEach(subnets, convertSubnet)),
+		Ports:         new(convertEach(ports, convertPort)),
+		Rules:         new(convertEach(rules, convertRule)),
 		Routes: new(convertEach(routes, func(r *fathomv1.Route) Route {
 			return Route{r.Name, r.Prefix, r.NextHop}
 		})),
+		Exported:     &Baseline{Version: tenant.Version},
+		End:          true,
+		tenantID:     tenant.Id,
+		portMessages: map[string]*fathomv1.Port{},
 	}
-	// A tenant's token sees no hosts, so for it every port that was ever bound counts as bound.
-	showsHosts := slices.ContainsFunc(ports, func(port *fathomv1.Port) bool { return port.Host != "" })
 	for _, port := range ports {
-		manifest.portGenerations[port.Name] = port.Generation
-		manifest.isPortBound[port.Name] = port.Host != "" || !showsHosts && port.Generation > 0
+		manifest.portMessages[port.Name] = port
 	}
-	manifest.Exported = manifest.computeFingerprints()
 	return manifest
 }
+
+// AddBaseline completes a result of FromResources as an export.
+func (m *Manifest) AddBaseline() { m.Exported = (&Plan{current: m}).Advance(m, m.tenantID, nil) }

@@ -14,7 +14,7 @@ import (
 
 // Difference describes the change to one resource.
 type Difference struct {
-	// Action is "create", "update" or "delete".
+	// Action is "create", "update" or "delete", or "keep" for a port that stays different from the file.
 	Action, Kind, Name string
 	// Details lists the fields that differ, as "field: old -> new".
 	Details string
@@ -24,6 +24,10 @@ type Difference struct {
 type Plan struct {
 	Operations  []*fathomv1.Operation
 	Differences []Difference
+
+	// current is the state that Operations start from.
+	current    *Manifest
+	isPortKept map[string]bool
 }
 
 // sectionDiff holds the resources of one section that differ.
@@ -41,10 +45,11 @@ func ComputePlan(current, desired *Manifest) (*Plan, error) {
 	isNewTenant := current == nil
 	if isNewTenant {
 		rules := []*fathomv1.FirewallRule{input.NewDefaultRule(feature.Latest)}
-		current = FromResources(desired.Tenant, nil, nil, rules, nil)
+		current = FromResources(&fathomv1.Tenant{Name: desired.Tenant}, nil, nil, rules, nil)
 		plan.add(&fathomv1.Operation{Kind: &fathomv1.Operation_CreateTenant{CreateTenant: &fathomv1.CreateTenant{}}})
 		plan.Differences = []Difference{{Action: "create", Kind: "tenant", Name: desired.Tenant}}
 	}
+	plan.current = current
 	if err := checkNextHops(desired); err != nil {
 		return nil, err
 	}
@@ -110,6 +115,9 @@ func compareSections[T resource[T]](
 		delete(remaining, element.getName())
 		if exists && complete != nil {
 			element = complete(existing, element)
+		}
+		if exists && reflect.DeepEqual(existing, element) {
+			continue
 		}
 		if !exists {
 			details := describeFields(existing, element, newValues)

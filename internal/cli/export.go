@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/cli/manifest"
+)
+
+const (
+	// maxConflictAttemptCount bounds the attempts of apply and export while others write to the tenant.
+	maxConflictAttemptCount = 5
+	maxConcurrentPortReads  = 32
+
+	ignoreWritesFlag = "ignore-concurrent-writes"
+	ignoreWritesHint = "repeat the command, or use --" + ignoreWritesFlag
+)
+
+// tenantReader reads whole tenants.
+type tenantReader struct {
+	writer
+	ignoresConcurrentWrites bool
+}
+
+func (r *tenantReader) addIgnoreWritesFlag() {
+	r.flags.BoolVar(
+		&r.ignoresConcurrentWrites, ignoreWritesFlag, false,
+		"proceed even if the tenant's version changes while it is read",
+	)
+}
+
+// portReader returns ports of the tenant in order of name.
+type portReader func(context.Context) ([]*fathomv1.Port, error)
+
+func (r *tenantReader) listPorts(ctx context.Context) ([]*fathomv1.Port, error) {
+	list, err := fetchAllPages(ctx, r.fetchPorts)
+	return list.(*fathomv1.ListPortsResponse).GetPorts(), err
+}
+
+// selectPorts returns a reader of those of the named ports that exist.
+func (r *tenantReader) selectPorts(names []string) portReader {
+	return func(ctx context.Context) ([]*fathomv1.Port, error) {
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentPortReads)
+		ports := make([]*fathomv1.Port, len(names))
+		for index, name := range slices.Sorted(slices.Values(names)) {
+			group.Go(func() (err error) {
+				ports[index], err = r.client.GetPort(ctx, &fathomv1.GetRequest{Tenant: r.tenant, Name: name})
+				if connect.CodeOf(err) == connect.CodeNotFound {
+					return nil
+				}
+				return err
+			})
+		}
+		err := group.Wait()
+		return slices.DeleteFunc(ports, func(port *fathomv1.Port) bool { return port == nil }), err
+	}
+}
+
+// readTenant returns the tenant, read first, and then its resources. Each port is as of some version during the call.
+// The other sections are read again until they are as of one version, or equal twice in succession.
+func (r *tenantReader) readTenant(ctx context.Context, readPorts portReader) (*fathomv1.Tenant, *manifest.Manifest, error) {
+	tenant, err := r.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: r.tenant})
+	if err != nil {
+		return nil, nil, err
+	}
+	ports, err := readPorts(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	var previous []pageResponse
+	previousVersion := tenant.Version
+	for range maxConflictAttemptCount {
+		lists := make([]pageResponse, 3)
+		for index, fetch := range []pageFunc{r.fetchSubnets, r.fetchRules, r.fetchRoutes} {
+			if lists[index], err = fetchAllPages(ctx, fetch); err != nil {
+				return nil, nil, err
+			}
+		}
+		latest, err := r.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: r.tenant})
+		if err != nil {
+			return nil, nil, err
+		}
+		if latest.Id != tenant.Id {
+			break
+		}
+		if r.ignoresConcurrentWrites || latest.Version == previousVersion ||
+			previous != nil && reflect.DeepEqual(buildManifest(tenant, nil, lists), buildManifest(tenant, nil, previous)) {
+			return tenant, buildManifest(tenant, ports, lists), nil
+		}
+		previous, previousVersion = lists, latest.Version
+	}
+	return nil, nil, fmt.Errorf("tenant %q changed during each read; %s", r.tenant, ignoreWritesHint)
+}
+
+// buildManifest takes the subnets, rules and routes from lists.
+func buildManifest(tenant *fathomv1.Tenant, ports []*fathomv1.Port, lists []pageResponse) *manifest.Manifest {
+	return manifest.FromResources(tenant, lists[0].(*fathomv1.ListSubnetsResponse).Subnets, ports,
+		lists[1].(*fathomv1.ListRulesResponse).Rules, lists[2].(*fathomv1.ListRoutesResponse).Routes)
+}
+
+func newTenantExportCommand() *cobra.Command {
+	r := &tenantReader{}
+	command := r.newCommand(
+		"export NAME",
+		"Print a tenant in the format of `fathom apply`",
+		func(ctx context.Context, arguments []string) error {
+			r.tenant = arguments[0]
+			_, content, err := r.readTenant(ctx, r.listPorts)
+			if err != nil {
+				return err
+			}
+			content.AddBaseline()
+			if r.format != "json" {
+				return content.WriteYAML(r.stdout)
+			}
+			values, err := content.ToMap()
+			if err != nil {
+				return err
+			}
+			return r.printObject(values)
+		},
+	)
+	r.addIgnoreWritesFlag()
+	command.ValidArgsFunction = r.completeNames("tenants", r.fetchTenants)
+	return command
+}

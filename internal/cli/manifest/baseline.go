@@ -1,0 +1,117 @@
+package manifest
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+)
+
+// Baseline describes the tenant as the author of a file last saw it, so that the author's edits can be told from
+// those of other writers.
+type Baseline struct {
+	TenantID uint64 `yaml:"tenant_id,omitempty"`
+	// Version makes the baselines of two exports differ if the tenant changed between them.
+	Version uint64 `yaml:"version,omitempty"`
+	// Subnets, Rules and Routes are fingerprints of whole sections. So is Ports, which only format version 1 has.
+	Subnets string `yaml:"subnets,omitempty"`
+	Rules   string `yaml:"rules,omitempty"`
+	Routes  string `yaml:"routes,omitempty"`
+	Ports   string `yaml:"ports,omitempty"`
+	// EachPort is set if TenantID is.
+	EachPort portFingerprints `yaml:"each_port,omitempty" json:",omitempty"`
+}
+
+// portFingerprints is indexed by port name. Its text form is NAME:FILE:STATE for each port, separated by spaces.
+type portFingerprints map[string]portFingerprint
+
+// portFingerprint identifies a port's entry in the file, and its state in the tenant.
+type portFingerprint struct{ file, state string }
+
+func (f portFingerprints) MarshalText() ([]byte, error) {
+	entries := convertEach(slices.Sorted(maps.Keys(f)), func(name string) string {
+		return name + ":" + f[name].file + ":" + f[name].state
+	})
+	return []byte(strings.Join(entries, " ")), nil
+}
+
+func (f *portFingerprints) UnmarshalText(text []byte) error {
+	*f = portFingerprints{}
+	for entry := range strings.FieldsSeq(string(text)) {
+		parts := strings.Split(entry, ":")
+		if len(parts) != 3 {
+			return errors.New("must be as exported")
+		}
+		(*f)[parts[0]] = portFingerprint{parts[1], parts[2]}
+	}
+	return nil
+}
+
+func computeDigest(value any) [sha256.Size]byte {
+	// A resource holds only strings, numbers and Booleans, so it always encodes.
+	encoded, _ := json.Marshal(value)
+	return sha256.Sum256(encoded)
+}
+
+func fingerprintSection[T resource[T]](section *[]T) string {
+	sorted := slices.SortedFunc(slices.Values(*section), func(a, b T) int {
+		return strings.Compare(a.getName(), b.getName())
+	})
+	return fmt.Sprintf("sha256-%.8x", computeDigest(sorted))
+}
+
+func fingerprintPortEntry(port Port) string { return fmt.Sprintf("%.4x", computeDigest(port)) }
+
+// describePortState omits the host, which a tenant's token cannot see. The generation stands for the binding.
+func describePortState(message *fathomv1.Port) []any {
+	port := convertPort(message)
+	port.Host = ""
+	return []any{port, message.Generation}
+}
+
+// fingerprintPortState returns "" for nil.
+func fingerprintPortState(port *fathomv1.Port) string {
+	if port == nil {
+		return ""
+	}
+	return fmt.Sprintf("%.4x", computeDigest(describePortState(port)))
+}
+
+// Advance returns the file's baseline once plan is saved with results, or nil if the file is not an export.
+func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.OperationResult) *Baseline {
+	if file.Exported == nil {
+		return nil
+	}
+	baseline := *file.Exported
+	if file.Subnets != nil {
+		baseline.Subnets = fingerprintSection(file.Subnets)
+	}
+	if file.Rules != nil {
+		baseline.Rules = fingerprintSection(file.Rules)
+	}
+	if file.Routes != nil {
+		baseline.Routes = fingerprintSection(file.Routes)
+	}
+	if file.Ports == nil {
+		return &baseline
+	}
+	written := map[string]*fathomv1.Port{}
+	for _, result := range results {
+		written[result.GetPort().GetName()] = result.GetPort()
+	}
+	baseline.TenantID, baseline.Ports, baseline.EachPort = tenantID, "", portFingerprints{}
+	for _, port := range *file.Ports {
+		state := fingerprintPortState(cmp.Or(written[port.Name], p.current.portMessages[port.Name]))
+		baseline.EachPort[port.Name] = portFingerprint{fingerprintPortEntry(port), state}
+		if p.isPortKept[port.Name] {
+			baseline.EachPort[port.Name] = file.Exported.EachPort[port.Name]
+		}
+	}
+	return &baseline
+}
