@@ -11,7 +11,7 @@ export ARCHITECTURE
 root=dist/root
 rm -rf dist
 
-CGO_ENABLED=0 go build -trimpath -ldflags=-w -o $root/usr/bin/ ./cmd/...
+CGO_ENABLED=0 go build -trimpath -ldflags="-w -X $(go list ./internal/model/feature).packageVersion=$VERSION" -o $root/usr/bin/ ./cmd/...
 mkdir -p $root/opt/cni/bin $root/usr/share/{bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d,fathom}
 ln -s ../../../usr/bin/fathom-cni $root/opt/cni/bin/fathom-cni
 install -D -m 644 -t $root/usr/lib/systemd/system deploy/systemd/*.service

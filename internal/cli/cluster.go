@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli/output"
 	"fathom.example/fathom/internal/controller/bootstrap"
 	"fathom.example/fathom/internal/model/input"
@@ -27,9 +28,9 @@ const (
 )
 
 func newClusterCommand() *cobra.Command {
-	return newGroupCommand("cluster", "Create, resize, back up and repair the controller cluster",
+	return newGroupCommand("cluster", "Create, resize, upgrade, back up and repair the controller cluster",
 		newClusterInitCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(),
-		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterRecoverCommand())
+		newClusterFinalizeCommand(), newClusterBackupCommand(), newClusterRestoreCommand(), newClusterRecoverCommand())
 }
 
 func parseControllers(specifications []string) ([]bootstrap.Controller, error) {
@@ -116,6 +117,15 @@ func newClusterInitCommand() *cobra.Command {
 	addDecimalFlag(s.flags, &tenantShardCount, "tenant-shards", "number of tenant shards; it cannot change later")
 	requireFlags(command, "dir", "controller")
 	return command
+}
+
+func newClusterFinalizeCommand() *cobra.Command {
+	s := &session{}
+	return s.newCommand("finalize", "End an upgrade: enable the new release's features, and rule out a rollback",
+		func(ctx context.Context, _ []string) error {
+			return s.printResponse(output.Table{Columns: "feature_version"})(
+				s.client.FinalizeUpgrade(ctx, &fathomv1.FinalizeUpgradeRequest{}))
+		})
 }
 
 func addUnderlayMTUFlag(flags *pflag.FlagSet, mtu *int) {

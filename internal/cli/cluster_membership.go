@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
@@ -68,10 +67,6 @@ func (a *controllerAddition) addController(ctx context.Context, specification, r
 // checkAuthority returns an error if the cluster could refuse the certificate that authority issues to a controller.
 func (a *controllerAddition) checkAuthority(ctx context.Context, authority *auth.Authority, name string) error {
 	status, err := a.client.GetCertificateStatus(ctx, &fathomv1.GetCertificateStatusRequest{})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		// A cluster with a controller of the first release has no certificate policy.
-		return nil
-	}
 	if err != nil || status.Version <= authority.GetPolicy().Version {
 		return err
 	}

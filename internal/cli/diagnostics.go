@@ -20,12 +20,12 @@ func newStatusCommand() *cobra.Command {
 		func(ctx context.Context, _ []string) error {
 			return s.printResponse(
 				output.Table{Columns: "cluster_id epoch controller host_count connected_host_count " +
-					"certificate_expire_time staleness_ms"},
+					"feature_version certificate_expire_time staleness_ms"},
 				output.Table{Title: "Problems", List: "problems"},
 				output.Table{
 					Title:   "Controllers",
 					List:    "controllers",
-					Columns: "name zone api_address reachable learner leaving impaired replica_count leader_count",
+					Columns: "name zone api_address reachable learner leaving impaired replica_count leader_count release",
 				},
 				output.Table{
 					Title: "Shards",
@@ -36,9 +36,14 @@ func newStatusCommand() *cobra.Command {
 				output.Table{
 					Title:   "Frontends",
 					List:    "frontends",
-					Columns: "name address state lag_entry_count session_count",
+					Columns: "name address state lag_entry_count session_count release",
 				},
-				output.Table{Title: "Gateways", List: "gateways", Columns: "name address state lag_entry_count load"},
+				output.Table{
+					Title:   "Gateways",
+					List:    "gateways",
+					Columns: "name address state lag_entry_count load release",
+				},
+				output.Table{Title: "Agents", List: "host_releases", Columns: "release host_count"},
 			)(s.client.GetStatus(ctx, &fathomv1.GetStatusRequest{}))
 		})
 }

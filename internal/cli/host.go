@@ -20,7 +20,7 @@ func newHostCommand() *cobra.Command {
 	requireFlags(update, "underlay-address")
 	return newGroupCommand("host", "Manage hosts (operators only)",
 		newHostEnrollCommand(), newHostGetCommand(), update, newHostDeleteCommand(),
-		lister.newListCommand("List hosts", output.Table{List: "hosts", Columns: hostColumns + " state"},
+		lister.newListCommand("List hosts", output.Table{List: "hosts", Columns: hostColumns + " state release"},
 			lister.fetchHosts),
 		newHostUpdateCommand("cordon", "Refuse new ports on a host", &fathomv1.UpdateHostRequest{Cordoned: new(true)}),
 		newHostUpdateCommand("uncordon", "Accept new ports on a host again",
@@ -46,7 +46,7 @@ func newHostGetCommand() *cobra.Command {
 				return err
 			}
 			return s.printObject(flattenField(output.FromMessage(response), "host"),
-				output.Table{Columns: hostColumns + " port_count state disk_error"},
+				output.Table{Columns: hostColumns + " port_count state release disk_error"},
 				output.Table{Columns: "connected frontend last_contact_age_ms packet_key_set_version staleness_ms"},
 				output.Table{
 					Title:   "Tenants",

@@ -2,9 +2,12 @@
 package cli
 
 import (
+	"runtime"
+
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/cli/daemons"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 // NewRootCommand returns the fathom command with all subcommands.
@@ -14,7 +17,7 @@ func NewRootCommand() *cobra.Command {
 		Short: "Private tenant networks: daemons, client commands and a local cluster",
 		Long: "Fathom runs private tenant networks. Client commands read the endpoints, CA and\n" +
 			"token from --config or $FATHOM_CONFIG.\n\n" + exitCodeHelp,
-		Version:       getBuildVersion(),
+		Version:       feature.GetRelease() + " (" + runtime.Version() + ")",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}

@@ -76,6 +76,7 @@ func Run(ctx context.Context, config Config) error {
 		FeedAddress:    config.FeedAddress,
 		Zone:           config.Zone,
 		FeatureVersion: feature.Latest,
+		Release:        feature.GetRelease(),
 	})
 	if err != nil {
 		return err

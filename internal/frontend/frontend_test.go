@@ -181,6 +181,11 @@ type testSession struct {
 }
 
 func (c *testController) connectHost(frontend testFrontend, hello *sessionv1.Hello) testSession {
+	hello.AcceptsPermissionSets = true
+	return c.sendHello(frontend, hello)
+}
+
+func (c *testController) sendHello(frontend testFrontend, hello *sessionv1.Hello) testSession {
 	credentials := authtest.IssueCredentials(c.t, c.authority, auth.RoleHost, strconv.FormatUint(c.hostID, 10))
 	protocol := wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
 	conn, err := wire.NewEndpoint(credentials, protocol, auth.RoleFrontend).Dial(c.t.Context(), frontend.Info.Address)
@@ -268,6 +273,17 @@ func TestVersionAndReportTravelAsDatagrams(t *testing.T) {
 		require.Equal(t, []uint64{c.hostID}, c.waitForVersion(frontend, result, testTimeout).ConfirmedHostIds)
 		return
 	}
+}
+
+// Such an agent ignores rate limits and certificate policies, so it must never count as having them.
+func TestAgentOfTheFirstReleaseIsRefused(t *testing.T) {
+	c := startController(t)
+	c.createPort("web", "host")
+	session := c.sendHello(c.startFrontend("frontend-1"), &sessionv1.Hello{})
+	message := session.readUntil(func(message *sessionv1.FrontendMessage) bool {
+		return message.Refusal != nil || hasPorts(message)
+	})
+	require.Contains(t, message.GetRefusal().GetDetail(), "older than release c72763b; upgrade it")
 }
 
 func TestNewerSessionEndsOlderOne(t *testing.T) {

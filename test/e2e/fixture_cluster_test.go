@@ -45,10 +45,17 @@ type cluster struct {
 	recording  *recording
 }
 
-// startCluster marks t as parallel and starts a cluster. The zero size is 3 controllers, 2 frontends,
-// 2 gateways and 2 tenant shards. The hosts are always divided between 2 simulators.
+// startCluster marks t as parallel and starts a cluster.
 func startCluster(t *testing.T, size devcluster.Size) *cluster {
 	t.Parallel()
+	processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), addSizeDefaults(size))
+	require.NoError(t, err)
+	return startCreatedCluster(t, processes)
+}
+
+// addSizeDefaults makes the zero size 3 controllers, 2 frontends, 2 gateways and 2 tenant shards.
+// The hosts are always divided between 2 simulators.
+func addSizeDefaults(size devcluster.Size) devcluster.Size {
 	size.Controllers = cmp.Or(size.Controllers, 3)
 	size.Frontends = cmp.Or(size.Frontends, 2)
 	size.Gateways = cmp.Or(size.Gateways, 2)
@@ -61,8 +68,10 @@ func startCluster(t *testing.T, size devcluster.Size) *cluster {
 		inventory.Frontend: slices.Concat(size.ExtraArguments[inventory.Frontend],
 			[]string{"--offload-threshold", strconv.Itoa(offloadThreshold)}),
 	}
-	processes, err := devcluster.Create(filepath.Join(t.ArtifactDir(), "cluster"), size)
-	require.NoError(t, err)
+	return size
+}
+
+func startCreatedCluster(t *testing.T, processes *devcluster.Cluster) *cluster {
 	c := &cluster{Cluster: processes, t: t, simulators: map[string]*simclient.Client{}}
 	t.Cleanup(c.killProcesses)
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)

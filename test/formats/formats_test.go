@@ -142,8 +142,10 @@ func TestClusterDirectoryReplaysToTheSameState(t *testing.T) {
 	c.requireRecordedOutputs("*")
 	c.requireOutput("apply -f acme.yaml", `{"changes": []}`)
 	c.requireEnforcement()
-	hasLatestFeatures := func() bool { return c.runCommand("status")["feature_version"] == json.Number("3") }
-	require.Eventually(t, hasLatestFeatures, time.Minute, 200*time.Millisecond)
+	require.Equal(t, json.Number("1"), c.runCommand("status")["feature_version"])
+	require.Equal(t, json.Number("3"), c.runCommand("cluster finalize")["feature_version"])
+	c.requireOutput("port delete added -t acme --wait --timeout 30s", `{"in_force": true}`)
+	c.requireOutput("status", `{"feature_version": 3}`)
 }
 
 func TestBackupRestoresTheSameResources(t *testing.T) {

@@ -1464,6 +1464,94 @@ func (*RemoveControllerResponse) Descriptor() ([]byte, []int) {
 	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{22}
 }
 
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FinalizeUpgradeRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+type FinalizeUpgradeResponse struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FeatureVersion uint32                 `protobuf:"varint,1,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FinalizeUpgradeResponse) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
 type ListAllAuditRecordsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// RFC 3339; empty starts at the oldest record.
@@ -1477,7 +1565,7 @@ type ListAllAuditRecordsRequest struct {
 
 func (x *ListAllAuditRecordsRequest) Reset() {
 	*x = ListAllAuditRecordsRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1577,7 @@ func (x *ListAllAuditRecordsRequest) String() string {
 func (*ListAllAuditRecordsRequest) ProtoMessage() {}
 
 func (x *ListAllAuditRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1590,7 @@ func (x *ListAllAuditRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAllAuditRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListAllAuditRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{23}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListAllAuditRecordsRequest) GetStartTime() string {
@@ -1534,7 +1622,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1634,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1647,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
 }
 
 type BackupResponse struct {
@@ -1571,7 +1659,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1671,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1684,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -1616,7 +1704,7 @@ type ListTenantUsageRequest struct {
 
 func (x *ListTenantUsageRequest) Reset() {
 	*x = ListTenantUsageRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1716,7 @@ func (x *ListTenantUsageRequest) String() string {
 func (*ListTenantUsageRequest) ProtoMessage() {}
 
 func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1729,7 @@ func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTenantUsageRequest) GetLimit() uint32 {
@@ -1663,7 +1751,7 @@ type ListTenantUsageResponse struct {
 
 func (x *ListTenantUsageResponse) Reset() {
 	*x = ListTenantUsageResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1763,7 @@ func (x *ListTenantUsageResponse) String() string {
 func (*ListTenantUsageResponse) ProtoMessage() {}
 
 func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1776,7 @@ func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{27}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTenantUsageResponse) GetTenants() []*TenantUsage {
@@ -1723,7 +1811,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1823,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1836,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{28}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TenantUsage) GetRole() string {
@@ -1805,7 +1893,7 @@ type ListHopLatenciesRequest struct {
 
 func (x *ListHopLatenciesRequest) Reset() {
 	*x = ListHopLatenciesRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1817,7 +1905,7 @@ func (x *ListHopLatenciesRequest) String() string {
 func (*ListHopLatenciesRequest) ProtoMessage() {}
 
 func (x *ListHopLatenciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1830,7 +1918,7 @@ func (x *ListHopLatenciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHopLatenciesRequest.ProtoReflect.Descriptor instead.
 func (*ListHopLatenciesRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{29}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListHopLatenciesRequest) GetTenantId() uint64 {
@@ -1859,7 +1947,7 @@ type ListHopLatenciesResponse struct {
 
 func (x *ListHopLatenciesResponse) Reset() {
 	*x = ListHopLatenciesResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1959,7 @@ func (x *ListHopLatenciesResponse) String() string {
 func (*ListHopLatenciesResponse) ProtoMessage() {}
 
 func (x *ListHopLatenciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1972,7 @@ func (x *ListHopLatenciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHopLatenciesResponse.ProtoReflect.Descriptor instead.
 func (*ListHopLatenciesResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{30}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListHopLatenciesResponse) GetHops() []*HopLatency {
@@ -1921,7 +2009,7 @@ type HopLatency struct {
 
 func (x *HopLatency) Reset() {
 	*x = HopLatency{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2021,7 @@ func (x *HopLatency) String() string {
 func (*HopLatency) ProtoMessage() {}
 
 func (x *HopLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2034,7 @@ func (x *HopLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopLatency.ProtoReflect.Descriptor instead.
 func (*HopLatency) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{31}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *HopLatency) GetOperation() string {
@@ -2117,7 +2205,12 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x15AddControllerResponse\"-\n" +
 	"\x17RemoveControllerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
-	"\x18RemoveControllerResponse\"w\n" +
+	"\x18RemoveControllerResponse\"7\n" +
+	"\x16FinalizeUpgradeRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\"B\n" +
+	"\x17FinalizeUpgradeResponse\x12'\n" +
+	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\"w\n" +
 	"\x1aListAllAuditRecordsRequest\x12\x1d\n" +
 	"\n" +
 	"start_time\x18\x01 \x01(\tR\tstartTime\x12\x1b\n" +
@@ -2155,8 +2248,7 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x06max_ms\x18\x06 \x01(\x01R\x05maxMs\x12'\n" +
 	"\x0fslowest_process\x18\a \x01(\tR\x0eslowestProcess\x12*\n" +
 	"\x11slowest_tenant_id\x18\b \x01(\x04R\x0fslowestTenantId\x12'\n" +
-	"\x0fslowest_version\x18\t \x01(\x04R\x0eslowestVersion2\xbc\n" +
-	"\n" +
+	"\x0fslowest_version\x18\t \x01(\x04R\x0eslowestVersion2\x9b\v\n" +
 	"\x0eClusterService\x12P\n" +
 	"\vCreateToken\x12\x1d.fathom.v1.CreateTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vRevokeToken\x12\x1d.fathom.v1.RevokeTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12N\n" +
@@ -2168,7 +2260,8 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x12GetPacketKeyStatus\x12$.fathom.v1.GetPacketKeyStatusRequest\x1a\x1a.fathom.v1.PacketKeyStatus\"\x03\x90\x02\x01\x12x\n" +
 	"\x18AdvancePacketKeyRotation\x12*.fathom.v1.AdvancePacketKeyRotationRequest\x1a+.fathom.v1.AdvancePacketKeyRotationResponse\"\x03\x90\x02\x02\x12W\n" +
 	"\rAddController\x12\x1f.fathom.v1.AddControllerRequest\x1a .fathom.v1.AddControllerResponse\"\x03\x90\x02\x02\x12`\n" +
-	"\x10RemoveController\x12\".fathom.v1.RemoveControllerRequest\x1a#.fathom.v1.RemoveControllerResponse\"\x03\x90\x02\x02\x12f\n" +
+	"\x10RemoveController\x12\".fathom.v1.RemoveControllerRequest\x1a#.fathom.v1.RemoveControllerResponse\"\x03\x90\x02\x02\x12]\n" +
+	"\x0fFinalizeUpgrade\x12!.fathom.v1.FinalizeUpgradeRequest\x1a\".fathom.v1.FinalizeUpgradeResponse\"\x03\x90\x02\x02\x12f\n" +
 	"\x13ListAllAuditRecords\x12%.fathom.v1.ListAllAuditRecordsRequest\x1a#.fathom.v1.ListAuditRecordsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x06Backup\x12\x18.fathom.v1.BackupRequest\x1a\x19.fathom.v1.BackupResponse0\x01\x12]\n" +
 	"\x0fListTenantUsage\x12!.fathom.v1.ListTenantUsageRequest\x1a\".fathom.v1.ListTenantUsageResponse\"\x03\x90\x02\x01\x12`\n" +
@@ -2188,7 +2281,7 @@ func file_fathom_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_cluster_service_proto_rawDescData
 }
 
-var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*Token)(nil),                            // 0: fathom.v1.Token
 	(*TokenTenant)(nil),                      // 1: fathom.v1.TokenTenant
@@ -2213,16 +2306,18 @@ var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*AddControllerResponse)(nil),            // 20: fathom.v1.AddControllerResponse
 	(*RemoveControllerRequest)(nil),          // 21: fathom.v1.RemoveControllerRequest
 	(*RemoveControllerResponse)(nil),         // 22: fathom.v1.RemoveControllerResponse
-	(*ListAllAuditRecordsRequest)(nil),       // 23: fathom.v1.ListAllAuditRecordsRequest
-	(*BackupRequest)(nil),                    // 24: fathom.v1.BackupRequest
-	(*BackupResponse)(nil),                   // 25: fathom.v1.BackupResponse
-	(*ListTenantUsageRequest)(nil),           // 26: fathom.v1.ListTenantUsageRequest
-	(*ListTenantUsageResponse)(nil),          // 27: fathom.v1.ListTenantUsageResponse
-	(*TenantUsage)(nil),                      // 28: fathom.v1.TenantUsage
-	(*ListHopLatenciesRequest)(nil),          // 29: fathom.v1.ListHopLatenciesRequest
-	(*ListHopLatenciesResponse)(nil),         // 30: fathom.v1.ListHopLatenciesResponse
-	(*HopLatency)(nil),                       // 31: fathom.v1.HopLatency
-	(*ListAuditRecordsResponse)(nil),         // 32: fathom.v1.ListAuditRecordsResponse
+	(*FinalizeUpgradeRequest)(nil),           // 23: fathom.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),          // 24: fathom.v1.FinalizeUpgradeResponse
+	(*ListAllAuditRecordsRequest)(nil),       // 25: fathom.v1.ListAllAuditRecordsRequest
+	(*BackupRequest)(nil),                    // 26: fathom.v1.BackupRequest
+	(*BackupResponse)(nil),                   // 27: fathom.v1.BackupResponse
+	(*ListTenantUsageRequest)(nil),           // 28: fathom.v1.ListTenantUsageRequest
+	(*ListTenantUsageResponse)(nil),          // 29: fathom.v1.ListTenantUsageResponse
+	(*TenantUsage)(nil),                      // 30: fathom.v1.TenantUsage
+	(*ListHopLatenciesRequest)(nil),          // 31: fathom.v1.ListHopLatenciesRequest
+	(*ListHopLatenciesResponse)(nil),         // 32: fathom.v1.ListHopLatenciesResponse
+	(*HopLatency)(nil),                       // 33: fathom.v1.HopLatency
+	(*ListAuditRecordsResponse)(nil),         // 34: fathom.v1.ListAuditRecordsResponse
 }
 var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	1,  // 0: fathom.v1.Token.tenants:type_name -> fathom.v1.TokenTenant
@@ -2230,8 +2325,8 @@ var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	0,  // 2: fathom.v1.ListTokensResponse.tokens:type_name -> fathom.v1.Token
 	12, // 3: fathom.v1.UpdateCertificatePolicyRequest.revoke:type_name -> fathom.v1.CertificateOwner
 	13, // 4: fathom.v1.UpdateCertificatePolicyRequest.api_names:type_name -> fathom.v1.DNSNames
-	28, // 5: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
-	31, // 6: fathom.v1.ListHopLatenciesResponse.hops:type_name -> fathom.v1.HopLatency
+	30, // 5: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
+	33, // 6: fathom.v1.ListHopLatenciesResponse.hops:type_name -> fathom.v1.HopLatency
 	2,  // 7: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
 	3,  // 8: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
 	5,  // 9: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
@@ -2242,26 +2337,28 @@ var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	17, // 14: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
 	19, // 15: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
 	21, // 16: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
-	23, // 17: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
-	24, // 18: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
-	26, // 19: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
-	29, // 20: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
-	4,  // 21: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
-	4,  // 22: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
-	6,  // 23: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
-	8,  // 24: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
-	10, // 25: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
-	14, // 26: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
-	16, // 27: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
-	18, // 28: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
-	20, // 29: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
-	22, // 30: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
-	32, // 31: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
-	25, // 32: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
-	27, // 33: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
-	30, // 34: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
-	21, // [21:35] is the sub-list for method output_type
-	7,  // [7:21] is the sub-list for method input_type
+	23, // 17: fathom.v1.ClusterService.FinalizeUpgrade:input_type -> fathom.v1.FinalizeUpgradeRequest
+	25, // 18: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
+	26, // 19: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
+	28, // 20: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
+	31, // 21: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
+	4,  // 22: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
+	4,  // 23: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
+	6,  // 24: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
+	8,  // 25: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
+	10, // 26: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
+	14, // 27: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
+	16, // 28: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
+	18, // 29: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
+	20, // 30: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
+	22, // 31: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
+	24, // 32: fathom.v1.ClusterService.FinalizeUpgrade:output_type -> fathom.v1.FinalizeUpgradeResponse
+	34, // 33: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
+	27, // 34: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
+	29, // 35: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
+	32, // 36: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
+	22, // [22:37] is the sub-list for method output_type
+	7,  // [7:22] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -2284,7 +2381,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_cluster_service_proto_rawDesc), len(file_fathom_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

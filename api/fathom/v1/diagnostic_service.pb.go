@@ -72,15 +72,17 @@ type GetStatusResponse struct {
 	Gateways    []*ReplicaStatus `protobuf:"bytes,8,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	HostCount   uint64           `protobuf:"varint,9,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
 	StalenessMs uint64           `protobuf:"varint,10,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	// Selects the semantics of writes. It rises when every controller, frontend and gateway supports a higher one.
+	// Selects the semantics of writes. Only FinalizeUpgrade raises it.
 	FeatureVersion uint32 `protobuf:"varint,11,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
 	// The MTU that the cluster expects of its underlay.
 	UnderlayMtu uint32 `protobuf:"varint,15,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
 	// RFC 3339: the earliest expiry of a certificate in use, as of the last minute.
 	CertificateExpireTime string `protobuf:"bytes,20,opt,name=certificate_expire_time,json=certificateExpireTime,proto3" json:"certificate_expire_time,omitempty"`
 	ConnectedHostCount    uint64 `protobuf:"varint,21,opt,name=connected_host_count,json=connectedHostCount,proto3" json:"connected_host_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The releases of the connected hosts' agents, sorted by name.
+	HostReleases  []*HostRelease `protobuf:"bytes,22,rep,name=host_releases,json=hostReleases,proto3" json:"host_releases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetStatusResponse) Reset() {
@@ -211,6 +213,66 @@ func (x *GetStatusResponse) GetConnectedHostCount() uint64 {
 	return 0
 }
 
+func (x *GetStatusResponse) GetHostReleases() []*HostRelease {
+	if x != nil {
+		return x.HostReleases
+	}
+	return nil
+}
+
+type HostRelease struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for hosts whose frontend runs c72763b.
+	Release       string `protobuf:"bytes,1,opt,name=release,proto3" json:"release,omitempty"`
+	HostCount     uint64 `protobuf:"varint,2,opt,name=host_count,json=hostCount,proto3" json:"host_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostRelease) Reset() {
+	*x = HostRelease{}
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostRelease) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostRelease) ProtoMessage() {}
+
+func (x *HostRelease) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostRelease.ProtoReflect.Descriptor instead.
+func (*HostRelease) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *HostRelease) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *HostRelease) GetHostCount() uint64 {
+	if x != nil {
+		return x.HostCount
+	}
+	return 0
+}
+
 type Controller struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -224,16 +286,18 @@ type Controller struct {
 	// Set while its replicas move away, after RemoveController.
 	Leaving bool `protobuf:"varint,8,opt,name=leaving,proto3" json:"leaving,omitempty"`
 	// Set if it has been slow or partly disconnected in the last seconds. It then leads no shard that another can lead.
-	Impaired      bool   `protobuf:"varint,9,opt,name=impaired,proto3" json:"impaired,omitempty"`
-	ReplicaCount  uint32 `protobuf:"varint,10,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	LeaderCount   uint32 `protobuf:"varint,11,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	Impaired     bool   `protobuf:"varint,9,opt,name=impaired,proto3" json:"impaired,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,10,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LeaderCount  uint32 `protobuf:"varint,11,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	// As of its last start.
+	Release       string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Controller) Reset() {
 	*x = Controller{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[2]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +309,7 @@ func (x *Controller) String() string {
 func (*Controller) ProtoMessage() {}
 
 func (x *Controller) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[2]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +322,7 @@ func (x *Controller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Controller.ProtoReflect.Descriptor instead.
 func (*Controller) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{2}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Controller) GetName() string {
@@ -338,6 +402,13 @@ func (x *Controller) GetLeaderCount() uint32 {
 	return 0
 }
 
+func (x *Controller) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 type ShardStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Shard 0 holds hosts, packet keys and tokens.
@@ -365,7 +436,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[3]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +448,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[3]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +461,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{3}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardStatus) GetIndex() uint32 {
@@ -504,13 +575,14 @@ type ReplicaStatus struct {
 	Load float64 `protobuf:"fixed64,5,opt,name=load,proto3" json:"load,omitempty"`
 	// Frontends only.
 	SessionCount  uint32 `protobuf:"varint,6,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
+	Release       string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[4]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +594,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[4]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +607,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{4}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaStatus) GetName() string {
@@ -580,6 +652,13 @@ func (x *ReplicaStatus) GetSessionCount() uint32 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
 type TraceRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
@@ -599,7 +678,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[5]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +690,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[5]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +703,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{5}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TraceRequest) GetTenant() string {
@@ -694,7 +773,7 @@ type TraceResponse struct {
 
 func (x *TraceResponse) Reset() {
 	*x = TraceResponse{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[6]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +785,7 @@ func (x *TraceResponse) String() string {
 func (*TraceResponse) ProtoMessage() {}
 
 func (x *TraceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[6]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +798,7 @@ func (x *TraceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceResponse.ProtoReflect.Descriptor instead.
 func (*TraceResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{6}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TraceResponse) GetVerdict() string {
@@ -818,7 +897,7 @@ type TraceEndpoint struct {
 
 func (x *TraceEndpoint) Reset() {
 	*x = TraceEndpoint{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[7]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +909,7 @@ func (x *TraceEndpoint) String() string {
 func (*TraceEndpoint) ProtoMessage() {}
 
 func (x *TraceEndpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[7]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +922,7 @@ func (x *TraceEndpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceEndpoint.ProtoReflect.Descriptor instead.
 func (*TraceEndpoint) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{7}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TraceEndpoint) GetPort() string {
@@ -902,7 +981,7 @@ type ListFlowsRequest struct {
 
 func (x *ListFlowsRequest) Reset() {
 	*x = ListFlowsRequest{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[8]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +993,7 @@ func (x *ListFlowsRequest) String() string {
 func (*ListFlowsRequest) ProtoMessage() {}
 
 func (x *ListFlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[8]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1006,7 @@ func (x *ListFlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFlowsRequest.ProtoReflect.Descriptor instead.
 func (*ListFlowsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{8}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListFlowsRequest) GetTenant() string {
@@ -975,7 +1054,7 @@ type ListFlowsResponse struct {
 
 func (x *ListFlowsResponse) Reset() {
 	*x = ListFlowsResponse{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[9]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1066,7 @@ func (x *ListFlowsResponse) String() string {
 func (*ListFlowsResponse) ProtoMessage() {}
 
 func (x *ListFlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[9]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1079,7 @@ func (x *ListFlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListFlowsResponse.ProtoReflect.Descriptor instead.
 func (*ListFlowsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{9}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListFlowsResponse) GetFlows() []*Flow {
@@ -1056,7 +1135,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[10]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1068,7 +1147,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[10]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1081,7 +1160,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{10}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Flow) GetTenant() string {
@@ -1157,7 +1236,7 @@ type ListDropCountersRequest struct {
 
 func (x *ListDropCountersRequest) Reset() {
 	*x = ListDropCountersRequest{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[11]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1248,7 @@ func (x *ListDropCountersRequest) String() string {
 func (*ListDropCountersRequest) ProtoMessage() {}
 
 func (x *ListDropCountersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[11]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1261,7 @@ func (x *ListDropCountersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropCountersRequest.ProtoReflect.Descriptor instead.
 func (*ListDropCountersRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{11}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListDropCountersRequest) GetTenant() string {
@@ -1207,7 +1286,7 @@ type ListDropCountersResponse struct {
 
 func (x *ListDropCountersResponse) Reset() {
 	*x = ListDropCountersResponse{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[12]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1298,7 @@ func (x *ListDropCountersResponse) String() string {
 func (*ListDropCountersResponse) ProtoMessage() {}
 
 func (x *ListDropCountersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[12]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1311,7 @@ func (x *ListDropCountersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDropCountersResponse.ProtoReflect.Descriptor instead.
 func (*ListDropCountersResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{12}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListDropCountersResponse) GetCounters() []*DropCounter {
@@ -1282,7 +1361,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[13]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1373,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[13]
+	mi := &file_fathom_v1_diagnostic_service_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1386,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{13}
+	return file_fathom_v1_diagnostic_service_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DropCounter) GetTenant() string {
@@ -1357,7 +1436,7 @@ var File_fathom_v1_diagnostic_service_proto protoreflect.FileDescriptor
 const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fathom/v1/diagnostic_service.proto\x12\tfathom.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\xd3\x04\n" +
+	"\x10GetStatusRequest\"\x90\x05\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1377,7 +1456,12 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\x0ffeature_version\x18\v \x01(\rR\x0efeatureVersion\x12!\n" +
 	"\funderlay_mtu\x18\x0f \x01(\rR\vunderlayMtu\x126\n" +
 	"\x17certificate_expire_time\x18\x14 \x01(\tR\x15certificateExpireTime\x120\n" +
-	"\x14connected_host_count\x18\x15 \x01(\x04R\x12connectedHostCount\"\xd1\x02\n" +
+	"\x14connected_host_count\x18\x15 \x01(\x04R\x12connectedHostCount\x12;\n" +
+	"\rhost_releases\x18\x16 \x03(\v2\x16.fathom.v1.HostReleaseR\fhostReleases\"F\n" +
+	"\vHostRelease\x12\x18\n" +
+	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1d\n" +
+	"\n" +
+	"host_count\x18\x02 \x01(\x04R\thostCount\"\xeb\x02\n" +
 	"\n" +
 	"Controller\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
@@ -1392,7 +1476,8 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\bimpaired\x18\t \x01(\bR\bimpaired\x12#\n" +
 	"\rreplica_count\x18\n" +
 	" \x01(\rR\freplicaCount\x12!\n" +
-	"\fleader_count\x18\v \x01(\rR\vleaderCount\"\xb2\x03\n" +
+	"\fleader_count\x18\v \x01(\rR\vleaderCount\x12\x18\n" +
+	"\arelease\x18\x14 \x01(\tR\arelease\"\xb2\x03\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x12\n" +
@@ -1412,14 +1497,15 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\vmove_source\x18\r \x01(\tR\n" +
 	"moveSource\x12\x1f\n" +
 	"\vmove_target\x18\x0e \x01(\tR\n" +
-	"moveTarget\"\xb4\x01\n" +
+	"moveTarget\"\xce\x01\n" +
 	"\rReplicaStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12&\n" +
 	"\x0flag_entry_count\x18\x04 \x01(\x04R\rlagEntryCount\x12\x12\n" +
 	"\x04load\x18\x05 \x01(\x01R\x04load\x12#\n" +
-	"\rsession_count\x18\x06 \x01(\rR\fsessionCount\"\xa1\x01\n" +
+	"\rsession_count\x18\x06 \x01(\rR\fsessionCount\x12\x18\n" +
+	"\arelease\x18\x14 \x01(\tR\arelease\"\xa1\x01\n" +
 	"\fTraceRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
@@ -1508,45 +1594,47 @@ func file_fathom_v1_diagnostic_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_diagnostic_service_proto_rawDescData
 }
 
-var file_fathom_v1_diagnostic_service_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fathom_v1_diagnostic_service_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fathom_v1_diagnostic_service_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),         // 0: fathom.v1.GetStatusRequest
 	(*GetStatusResponse)(nil),        // 1: fathom.v1.GetStatusResponse
-	(*Controller)(nil),               // 2: fathom.v1.Controller
-	(*ShardStatus)(nil),              // 3: fathom.v1.ShardStatus
-	(*ReplicaStatus)(nil),            // 4: fathom.v1.ReplicaStatus
-	(*TraceRequest)(nil),             // 5: fathom.v1.TraceRequest
-	(*TraceResponse)(nil),            // 6: fathom.v1.TraceResponse
-	(*TraceEndpoint)(nil),            // 7: fathom.v1.TraceEndpoint
-	(*ListFlowsRequest)(nil),         // 8: fathom.v1.ListFlowsRequest
-	(*ListFlowsResponse)(nil),        // 9: fathom.v1.ListFlowsResponse
-	(*Flow)(nil),                     // 10: fathom.v1.Flow
-	(*ListDropCountersRequest)(nil),  // 11: fathom.v1.ListDropCountersRequest
-	(*ListDropCountersResponse)(nil), // 12: fathom.v1.ListDropCountersResponse
-	(*DropCounter)(nil),              // 13: fathom.v1.DropCounter
+	(*HostRelease)(nil),              // 2: fathom.v1.HostRelease
+	(*Controller)(nil),               // 3: fathom.v1.Controller
+	(*ShardStatus)(nil),              // 4: fathom.v1.ShardStatus
+	(*ReplicaStatus)(nil),            // 5: fathom.v1.ReplicaStatus
+	(*TraceRequest)(nil),             // 6: fathom.v1.TraceRequest
+	(*TraceResponse)(nil),            // 7: fathom.v1.TraceResponse
+	(*TraceEndpoint)(nil),            // 8: fathom.v1.TraceEndpoint
+	(*ListFlowsRequest)(nil),         // 9: fathom.v1.ListFlowsRequest
+	(*ListFlowsResponse)(nil),        // 10: fathom.v1.ListFlowsResponse
+	(*Flow)(nil),                     // 11: fathom.v1.Flow
+	(*ListDropCountersRequest)(nil),  // 12: fathom.v1.ListDropCountersRequest
+	(*ListDropCountersResponse)(nil), // 13: fathom.v1.ListDropCountersResponse
+	(*DropCounter)(nil),              // 14: fathom.v1.DropCounter
 }
 var file_fathom_v1_diagnostic_service_proto_depIdxs = []int32{
-	2,  // 0: fathom.v1.GetStatusResponse.controllers:type_name -> fathom.v1.Controller
-	3,  // 1: fathom.v1.GetStatusResponse.shards:type_name -> fathom.v1.ShardStatus
-	4,  // 2: fathom.v1.GetStatusResponse.frontends:type_name -> fathom.v1.ReplicaStatus
-	4,  // 3: fathom.v1.GetStatusResponse.gateways:type_name -> fathom.v1.ReplicaStatus
-	7,  // 4: fathom.v1.TraceResponse.source:type_name -> fathom.v1.TraceEndpoint
-	7,  // 5: fathom.v1.TraceResponse.destination:type_name -> fathom.v1.TraceEndpoint
-	10, // 6: fathom.v1.ListFlowsResponse.flows:type_name -> fathom.v1.Flow
-	13, // 7: fathom.v1.ListDropCountersResponse.counters:type_name -> fathom.v1.DropCounter
-	0,  // 8: fathom.v1.DiagnosticService.GetStatus:input_type -> fathom.v1.GetStatusRequest
-	5,  // 9: fathom.v1.DiagnosticService.Trace:input_type -> fathom.v1.TraceRequest
-	8,  // 10: fathom.v1.DiagnosticService.ListFlows:input_type -> fathom.v1.ListFlowsRequest
-	11, // 11: fathom.v1.DiagnosticService.ListDropCounters:input_type -> fathom.v1.ListDropCountersRequest
-	1,  // 12: fathom.v1.DiagnosticService.GetStatus:output_type -> fathom.v1.GetStatusResponse
-	6,  // 13: fathom.v1.DiagnosticService.Trace:output_type -> fathom.v1.TraceResponse
-	9,  // 14: fathom.v1.DiagnosticService.ListFlows:output_type -> fathom.v1.ListFlowsResponse
-	12, // 15: fathom.v1.DiagnosticService.ListDropCounters:output_type -> fathom.v1.ListDropCountersResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 0: fathom.v1.GetStatusResponse.controllers:type_name -> fathom.v1.Controller
+	4,  // 1: fathom.v1.GetStatusResponse.shards:type_name -> fathom.v1.ShardStatus
+	5,  // 2: fathom.v1.GetStatusResponse.frontends:type_name -> fathom.v1.ReplicaStatus
+	5,  // 3: fathom.v1.GetStatusResponse.gateways:type_name -> fathom.v1.ReplicaStatus
+	2,  // 4: fathom.v1.GetStatusResponse.host_releases:type_name -> fathom.v1.HostRelease
+	8,  // 5: fathom.v1.TraceResponse.source:type_name -> fathom.v1.TraceEndpoint
+	8,  // 6: fathom.v1.TraceResponse.destination:type_name -> fathom.v1.TraceEndpoint
+	11, // 7: fathom.v1.ListFlowsResponse.flows:type_name -> fathom.v1.Flow
+	14, // 8: fathom.v1.ListDropCountersResponse.counters:type_name -> fathom.v1.DropCounter
+	0,  // 9: fathom.v1.DiagnosticService.GetStatus:input_type -> fathom.v1.GetStatusRequest
+	6,  // 10: fathom.v1.DiagnosticService.Trace:input_type -> fathom.v1.TraceRequest
+	9,  // 11: fathom.v1.DiagnosticService.ListFlows:input_type -> fathom.v1.ListFlowsRequest
+	12, // 12: fathom.v1.DiagnosticService.ListDropCounters:input_type -> fathom.v1.ListDropCountersRequest
+	1,  // 13: fathom.v1.DiagnosticService.GetStatus:output_type -> fathom.v1.GetStatusResponse
+	7,  // 14: fathom.v1.DiagnosticService.Trace:output_type -> fathom.v1.TraceResponse
+	10, // 15: fathom.v1.DiagnosticService.ListFlows:output_type -> fathom.v1.ListFlowsResponse
+	13, // 16: fathom.v1.DiagnosticService.ListDropCounters:output_type -> fathom.v1.ListDropCountersResponse
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fathom_v1_diagnostic_service_proto_init() }
@@ -1554,14 +1642,14 @@ func file_fathom_v1_diagnostic_service_proto_init() {
 	if File_fathom_v1_diagnostic_service_proto != nil {
 		return
 	}
-	file_fathom_v1_diagnostic_service_proto_msgTypes[7].OneofWrappers = []any{}
+	file_fathom_v1_diagnostic_service_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_diagnostic_service_proto_rawDesc), len(file_fathom_v1_diagnostic_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

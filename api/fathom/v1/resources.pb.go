@@ -683,7 +683,9 @@ type Host struct {
 	// Set by ListHosts and GetHost: "connected", "disconnected", "disk_failed", or "unknown" if a frontend did not answer.
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// Why the agent cannot save its state. Such a host forwards packets, but reports no version.
-	DiskError     string `protobuf:"bytes,7,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	DiskError string `protobuf:"bytes,7,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
+	// The agent's release; empty if the host is not connected, or its frontend runs c72763b.
+	Release       string `protobuf:"bytes,8,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +765,13 @@ func (x *Host) GetState() string {
 func (x *Host) GetDiskError() string {
 	if x != nil {
 		return x.DiskError
+	}
+	return ""
+}
+
+func (x *Host) GetRelease() string {
+	if x != nil {
+		return x.Release
 	}
 	return ""
 }
@@ -2029,7 +2038,7 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x19\n" +
 	"\bnext_hop\x18\x04 \x01(\tR\anextHop\x12(\n" +
-	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\"\xbe\x01\n" +
+	"\x10next_hop_deleted\x18\x05 \x01(\bR\x0enextHopDeleted\"\xd8\x01\n" +
 	"\x04Host\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -2038,7 +2047,8 @@ const file_fathom_v1_resources_proto_rawDesc = "" +
 	"\x06fenced\x18\x05 \x01(\bR\x06fenced\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\tR\x05state\x12\x1d\n" +
 	"\n" +
-	"disk_error\x18\a \x01(\tR\tdiskError\"\xfa\a\n" +
+	"disk_error\x18\a \x01(\tR\tdiskError\x12\x18\n" +
+	"\arelease\x18\b \x01(\tR\arelease\"\xfa\a\n" +
 	"\tOperation\x12>\n" +
 	"\rcreate_tenant\x18\x01 \x01(\v2\x17.fathom.v1.CreateTenantH\x00R\fcreateTenant\x12>\n" +
 	"\rupdate_tenant\x18\x02 \x01(\v2\x17.fathom.v1.UpdateTenantH\x00R\fupdateTenant\x12>\n" +

@@ -7,6 +7,7 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/session/sessioncodec"
@@ -176,6 +177,7 @@ func (s *synchronizer) StartSession() *sessionv1.Hello {
 	hello := &sessionv1.Hello{
 		Epoch: s.epoch, Indexes: slices.Clone(s.indexes),
 		Restarted: s.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
+		FeatureVersion: uint32(feature.Latest), Release: feature.GetRelease(),
 	}
 	s.permissionSets = nil
 	s.sequence = progress{}

@@ -169,6 +169,9 @@ func (s *System) execute(
 		return &commandv1.Result{PacketKey: response}, change, err
 	case *commandv1.SystemCommand_SetCertificatePolicy:
 		return s.setCertificatePolicy(kind.SetCertificatePolicy)
+	case *commandv1.SystemCommand_FinalizeUpgrade:
+		// beginCommand has raised the version.
+		return &commandv1.Result{}, nil, nil
 	case *commandv1.SystemCommand_CreateToken:
 		if s.GetFeatureVersion() >= feature.Version3 {
 			s.tokens.EvictInvalid(entry.Time)

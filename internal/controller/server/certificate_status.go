@@ -117,13 +117,15 @@ func (i *certificateInspector) inspectPeriodically(ctx context.Context) {
 func (i *certificateInspector) restoreLocalPolicy(ctx context.Context) {
 	replicated := i.issuer.adoptPolicy()
 	local := i.issuer.Authority.GetPolicy()
-	if local.GetVersion() <= replicated.GetVersion() || i.issuer.Shards.system.GetFeatureVersion() < feature.Version2 {
+	version := i.issuer.Shards.system.GetFeatureVersion()
+	if local.GetVersion() <= replicated.GetVersion() || version < feature.Version2 {
 		return
 	}
 	change := &commandv1.SetCertificatePolicy{Policy: local, BaseVersion: replicated.GetVersion()}
 	// A failure is retried at the next inspection.
 	_, _ = i.issuer.Shards.propose(ctx, model.SystemShard, mustMarshal(&commandv1.SystemCommand{
-		Kind: &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: change},
+		FeatureVersion: uint32(version),
+		Kind:           &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: change},
 	}))
 }
 
@@ -135,7 +137,7 @@ func (i *certificateInspector) addToStatus(response *fathomv1.GetStatusResponse)
 		response.Problems = append(
 			response.Problems,
 			fmt.Sprintf("%d certificates were not renewed in time, and the first expires at %s: %s",
-				count, response.CertificateExpireTime, strings.Join(latest.overdue[:min(count, maxNamesInError)], ", ")),
+				count, response.CertificateExpireTime, joinExamples(latest.overdue)),
 		)
 	}
 }

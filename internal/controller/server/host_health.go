@@ -10,6 +10,7 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -23,7 +24,8 @@ const (
 
 // hostHealth is what the frontends know about their hosts.
 type hostHealth struct {
-	connected  hostSet
+	// builds has every connected host. The value is zero if its frontend does not report builds.
+	builds     map[uint64]feature.Build
 	diskErrors map[uint64]string
 	// isIncomplete is set if a frontend did not answer.
 	isIncomplete bool
@@ -31,18 +33,28 @@ type hostHealth struct {
 
 // queryHostHealth asks about hostIDs, or about all hosts if there are none.
 func (q *memberQuerier) queryHostHealth(ctx context.Context, hostIDs []uint64) hostHealth {
-	health := hostHealth{connected: hostSet{}, diskErrors: map[uint64]string{}}
+	health := hostHealth{builds: map[uint64]feature.Build{}, diskErrors: map[uint64]string{}}
 	query := &queryv1.Request_HostHealth{HostHealth: &queryv1.HostHealthRequest{HostIds: hostIDs}}
 	for answer := range q.queryMembers(ctx, auth.RoleFrontend, &queryv1.Request{Query: query}) {
 		health.isIncomplete = health.isIncomplete || answer.response == nil
-		health.connected.add(answer.response.GetHostHealth().GetConnectedHostIds()...)
-		maps.Copy(health.diskErrors, answer.response.GetHostHealth().GetDiskErrors())
+		reported := answer.response.GetHostHealth()
+		for _, build := range reported.GetBuilds() {
+			for _, hostID := range build.HostIds {
+				health.builds[hostID] = feature.DecodeBuild(build.Release, build.FeatureVersion)
+			}
+		}
+		for _, hostID := range reported.GetConnectedHostIds() {
+			if _, isKnown := health.builds[hostID]; !isKnown {
+				health.builds[hostID] = feature.Build{}
+			}
+		}
+		maps.Copy(health.diskErrors, reported.GetDiskErrors())
 	}
 	return health
 }
 
 func (h hostHealth) getState(hostID uint64) string {
-	_, isConnected := h.connected[hostID]
+	_, isConnected := h.builds[hostID]
 	switch {
 	case h.diskErrors[hostID] != "":
 		return hostDiskFailed
@@ -55,7 +67,7 @@ func (h hostHealth) getState(hostID uint64) string {
 	}
 }
 
-// addHostStates sets the state and the disk error of hosts.
+// addHostStates sets the fields of hosts that only their frontends know.
 func (q *memberQuerier) addHostStates(ctx context.Context, hosts ...*fathomv1.Host) {
 	if len(hosts) == 0 {
 		// A query without IDs would list the whole fleet.
@@ -68,14 +80,25 @@ func (q *memberQuerier) addHostStates(ctx context.Context, hosts ...*fathomv1.Ho
 	health := q.queryHostHealth(ctx, hostIDs)
 	for _, host := range hosts {
 		host.State = health.getState(host.Id)
+		host.Release = health.builds[host.Id].Release
 		host.DiskError = health.diskErrors[host.Id]
 	}
 }
 
-// addHostProblems counts the connected hosts, and names those that are neither healthy nor fenced.
-func (s *diagnosticService) addHostProblems(ctx context.Context, response *fathomv1.GetStatusResponse) {
-	health := s.members.queryHostHealth(ctx, nil)
-	response.ConnectedHostCount = uint64(len(health.connected))
+// countByRelease returns the number of connected hosts for each release.
+func (h hostHealth) countByRelease() (releases []*fathomv1.HostRelease) {
+	hostCounts := map[string]uint64{}
+	for _, build := range h.builds {
+		hostCounts[build.Release]++
+	}
+	for _, release := range slices.Sorted(maps.Keys(hostCounts)) {
+		releases = append(releases, &fathomv1.HostRelease{Release: release, HostCount: hostCounts[release]})
+	}
+	return releases
+}
+
+// addHostProblems names the hosts that are neither healthy nor fenced.
+func (s *diagnosticService) addHostProblems(health hostHealth, response *fathomv1.GetStatusResponse) {
 	namesByState := map[string][]string{}
 	s.shards.system.Read(func(system machine.SystemState) {
 		for host := range system.Registry.Replica().Hosts() {
@@ -91,8 +114,12 @@ func (s *diagnosticService) addHostProblems(ctx context.Context, response *fatho
 	}
 	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
 		names := namesByState[state]
-		examples := strings.Join(names[:min(len(names), maxNamesInError)], ", ")
-		problem := fmt.Sprintf("%d hosts %s: %s", len(names), descriptions[state], examples)
+		problem := fmt.Sprintf("%d hosts %s: %s", len(names), descriptions[state], joinExamples(names))
 		response.Problems = append(response.Problems, problem)
 	}
+}
+
+// joinExamples lists the first of names.
+func joinExamples(names []string) string {
+	return strings.Join(names[:min(len(names), maxNamesInError)], ", ")
 }

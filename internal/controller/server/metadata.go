@@ -9,8 +9,9 @@ import (
 
 // Metadata is the encoding of raftnode.Member.Metadata.
 type Metadata struct {
-	// FeatureVersion is the highest version that the build supports; 0 stands for feature.Version1.
+	// FeatureVersion is the highest version that the build supports.
 	FeatureVersion feature.Version `json:"feature_version"`
+	Release        string          `json:"release,omitempty"`
 	APIAddress     string          `json:"api_address"`
 	FeedAddress    string          `json:"feed_address"`
 	Zone           string          `json:"zone,omitempty"`
@@ -20,6 +21,14 @@ type Metadata struct {
 func decodeMetadata(controller raftnode.Member) (metadata Metadata) {
 	_ = json.Unmarshal(controller.Metadata, &metadata)
 	return metadata
+}
+
+// getBuild returns the zero value for a controller that has never started.
+func (m Metadata) getBuild() feature.Build {
+	if m.APIAddress == "" {
+		return feature.Build{}
+	}
+	return feature.DecodeBuild(m.Release, uint32(m.FeatureVersion))
 }
 
 // ListFeedAddresses returns the feed address of each controller that has published one.

@@ -55,6 +55,7 @@ type clusterService struct {
 	writes    *writePipeline
 	issuer    *Issuer
 	inspector *certificateInspector
+	upgrader  *featureUpgrader
 	tokenKey  token.Key
 }
 
@@ -104,12 +105,12 @@ func New(config Config) *Server {
 		writes:    writes,
 		issuer:    config.Issuer,
 		inspector: inspector,
+		upgrader:  upgrader,
 		tokenKey:  config.TokenKey,
 	}
 	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader, inspector: inspector}
 	s.tasks = []func(context.Context){
 		shards.createInitialPacketKey,
-		upgrader.raiseFeatureVersion,
 		config.Issuer.maintainOwnCertificate,
 		inspector.inspectPeriodically,
 		writes.runProposers,

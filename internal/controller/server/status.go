@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"strings"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/geneve"
 )
@@ -48,12 +46,12 @@ func (s *diagnosticService) GetStatus(
 	response.Controllers = describeControllers(status, addProblem)
 	response.Shards = s.shards.describeShards(ctx, status, addProblem)
 	response.FeatureVersion = uint32(s.shards.system.GetFeatureVersion())
-	outdated := s.upgrader.listOutdatedProcesses()
-	if len(outdated) > 0 && s.shards.system.GetFeatureVersion() < feature.Latest {
-		addProblem("feature version %d waits for the upgrade of %s", feature.Latest, strings.Join(outdated, ", "))
-	}
+	health := s.members.queryHostHealth(ctx, nil)
+	response.ConnectedHostCount = uint64(len(health.builds))
+	response.HostReleases = health.countByRelease()
+	response.Problems = append(response.Problems, s.upgrader.listProblems(health)...)
 	s.inspector.addToStatus(response)
-	s.addHostProblems(ctx, response)
+	s.addHostProblems(health, response)
 	response.Frontends = s.describeReplicas(auth.RoleFrontend, addProblem)
 	response.Gateways = s.describeReplicas(auth.RoleGateway, addProblem)
 	return response, nil
@@ -68,6 +66,7 @@ func (s *diagnosticService) describeReplicas(
 			Name:         member.Identity.Name,
 			Address:      member.Info.GetAddress(),
 			State:        memberStateNames[member.State],
+			Release:      member.GetBuild().Release,
 			Load:         float64(member.Info.GetLoad()),
 			SessionCount: member.Info.GetSessionCount(),
 		}

@@ -19,6 +19,7 @@ func describeControllers(status raftnode.Status, addProblem func(string, ...any)
 		metadata := decodeMetadata(member.Member)
 		described := &fathomv1.Controller{
 			Name:        member.Name,
+			Release:     metadata.getBuild().Release,
 			Zone:        member.Zone,
 			ApiAddress:  metadata.APIAddress,
 			PeerAddress: member.PeerAddress,

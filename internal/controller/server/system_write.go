@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 // systemRequest is an API request that changes the system shard.
@@ -57,6 +58,8 @@ func (p *writePipeline) proposeToSystem(ctx context.Context, command *commandv1.
 	if err != nil {
 		return raftnode.Result{}, convertWriteError(newNotSavedError(err))
 	}
+	// Only the command that raises the version has one already.
+	version = max(version, feature.Version(command.FeatureVersion))
 	command.FeatureVersion = uint32(version)
 	getConnection(ctx).setEarliestSendTime(command.Header, p.shards.system.GetClockMs(), version)
 	encoded := mustMarshal(command)

@@ -23,8 +23,9 @@ const epochPollInterval = 250 * time.Millisecond
 func (v *versionWaiter) recordEpochProgress(ctx context.Context) {
 	request := &queryv1.Request{Query: &queryv1.Request_SettledHosts{SettledHosts: &queryv1.SettledHostsRequest{}}}
 	for notify.Sleep(ctx, epochPollInterval) == nil {
-		version := v.shards.system.GetFeatureVersion()
-		if !v.shards.node.ShardStatus(model.SystemShard).IsLeader || version < feature.Version2 {
+		// A restored backup of Version1 gets Version2, which the previous release supports too.
+		version := max(v.shards.system.GetFeatureVersion(), feature.Version2)
+		if !v.shards.node.ShardStatus(model.SystemShard).IsLeader {
 			continue
 		}
 		epoch, pendingIDs := v.shards.system.ListPreviousEpochHosts()

@@ -22,8 +22,9 @@ func FuzzHostMessage(f *testing.F) {
 	}
 	for _, message := range []*sessionv1.HostMessage{
 		{Report: report},
-		{Hello: &sessionv1.Hello{Restarted: true, Report: report}},
+		{Hello: &sessionv1.Hello{AcceptsPermissionSets: true, Restarted: true, Report: report}},
 		{Hello: &sessionv1.Hello{
+			AcceptsPermissionSets: true,
 			Ports: []*sessionv1.HeldPort{
 				{TenantId: 1 << 40, PortId: sample.web.Id, Generation: 1}, {PortId: 255},
 				{TenantId: sample.db.TenantId, PortId: sample.db.Id},

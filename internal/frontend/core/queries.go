@@ -8,6 +8,7 @@ import (
 	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
@@ -249,7 +250,13 @@ func (s DropSums) Encode() (counters []*queryv1.DropCounter) {
 	return counters
 }
 
-// GetHealth returns the session's host, whether it is connected, and the disk error that it last reported.
-func (s *Session) GetHealth() (hostID uint64, isConnected bool, diskError string) {
-	return s.hostID, s.phase != phaseClosed, s.diskError
+// HostHealth is what a connected host has said about itself.
+type HostHealth struct {
+	Build     feature.Build
+	DiskError string
+}
+
+// GetHealth returns false if the session is closed.
+func (s *Session) GetHealth() (health HostHealth, isConnected bool) {
+	return HostHealth{Build: s.build.Value(), DiskError: s.diskError}, s.phase != phaseClosed
 }

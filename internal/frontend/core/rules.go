@@ -130,7 +130,7 @@ func (d *directRules) handleFlowReport(session *Session, report *sessionv1.FlowR
 	switch {
 	case report.Kind == sessionv1.FlowReport_KIND_RULE || report.Kind == sessionv1.FlowReport_KIND_UNCOVERED:
 		d.observeFlow(session.findFlow(key), report)
-	case !port.isHeld || !session.acceptsRules || session.phase == phaseCatchingUp:
+	case !port.isHeld || session.phase == phaseCatchingUp:
 	case d.scheduler.countTasks(port.tenantID, classOffloads) >= maxQueuedFlowCount:
 		d.counters.RejectedFlowCount++
 	default:
@@ -200,7 +200,7 @@ func (d *directRules) adoptHeldFlows(session *Session, flows []*sessionv1.HeldFl
 	for _, flow := range flows {
 		key, err := sessioncodec.DecodeFlowKey(flow.Key)
 		port := session.ports.Get(key.PortID)
-		if err != nil || !session.acceptsRules || !port.isHeld || session.findFlow(key) != nil {
+		if err != nil || !port.isHeld || session.findFlow(key) != nil {
 			continue
 		}
 		entry := session.tenants.Get(port.tenantID)

@@ -3,10 +3,12 @@ package core
 import (
 	"net/netip"
 	"time"
+	"unique"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 const (
@@ -43,8 +45,6 @@ type Session struct {
 	phase         phase
 	// isQueued is true while the session has a task of no tenant.
 	isQueued bool
-	// acceptsRules is Hello.accepts_permission_sets.
-	acceptsRules bool
 
 	// What the next sequenced update must cover.
 	needsReplace  bool
@@ -83,6 +83,7 @@ type Session struct {
 	refusal         *sessionv1.Refusal
 	redirectAddress string
 	diskError       string
+	build           unique.Handle[feature.Build]
 	dropCounters    map[dropKey]uint64
 }
 
@@ -130,7 +131,7 @@ func (s *Session) isSynchronized() bool {
 
 // canServe reports whether the session's phase and unacknowledged updates allow an update of this class.
 func (s *Session) canServe(priority class) bool {
-	if s.phase != phaseActive && (s.phase != phaseAwaitingBarrier || !s.acceptsRules) {
+	if s.phase != phaseActive && s.phase != phaseAwaitingBarrier {
 		return false
 	}
 	unacknowledgedCount := s.sentSequence - s.acknowledgedSequence

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"time"
+	"unique"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/densemap"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 )
 
 const (
@@ -85,6 +87,11 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, transp
 		refusal = newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
 			"flows has %d elements: expected at most %d", len(hello.Flows), offload.MaxRulesPerHostLimit)
 	}
+	if !hello.AcceptsPermissionSets {
+		// Such an agent would report versions whose fields it ignores.
+		refusal = newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
+			"the agent of host %d is older than release c72763b; upgrade it", hostID)
+	}
 	now := t.loop.scheduler.now
 	session := &Session{
 		Transport: transport,
@@ -95,7 +102,7 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, transp
 			heartbeatAt:    now + catchUpTimeout + 2*TickInterval,
 		},
 		datagram:       datagramState{isAccepted: hello.AcceptsDatagrams},
-		acceptsRules:   hello.AcceptsPermissionSets,
+		build:          internBuild(hello),
 		dirtyParts:     allParts,
 		helloPositions: model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes},
 	}
@@ -141,12 +148,6 @@ func (t *sessionTable) handleBarrier() {
 	t.activateWaiting()
 }
 
-// hasPassedBarrier requires every shard for a host of the first release, which ignores Update.unread_shards.
-func (t *sessionTable) hasPassedBarrier(session *Session) bool {
-	return session.requiredBarrier <= t.frontend.completedBarrier &&
-		(session.acceptsRules || len(t.frontend.listUnreadShards(session)) == 0)
-}
-
 // takeUnreadShards returns the unread shards for the session's next replace.
 func (t *sessionTable) takeUnreadShards(session *Session) []uint32 {
 	shards := t.frontend.listUnreadShards(session)
@@ -162,7 +163,7 @@ func (t *sessionTable) tryActivateSession(session *Session) bool {
 	if session.phase == phaseCatchingUp {
 		t.checkPositions(session)
 	}
-	if session.phase == phaseAwaitingBarrier && t.hasPassedBarrier(session) {
+	if session.phase == phaseAwaitingBarrier && session.requiredBarrier <= t.frontend.completedBarrier {
 		session.phase = phaseActive
 		t.markWholeSlice(session)
 	}
@@ -288,4 +289,9 @@ func (t *sessionTable) forgetSession(session *Session) {
 	session.removedTenants = nil
 	session.dropCounters = nil
 	delete(t.byHost, session.hostID)
+}
+
+func internBuild(hello *sessionv1.Hello) unique.Handle[feature.Build] {
+	const maxReleaseLength = 64
+	return unique.Make(feature.DecodeBuild(fmt.Sprintf("%.*s", maxReleaseLength, hello.Release), hello.FeatureVersion))
 }

@@ -120,7 +120,7 @@ func (b *updateBuilder) startReplace(session *Session) {
 		b.loop.rules.withdrawStaleRules(session) // A restarted host starts at its slice versions, whatever the lag.
 	}
 	b.update.Replace = true
-	b.update.KeepsRules = session.acceptsRules
+	b.update.KeepsRules = true
 	b.update.Epoch = b.frontend.state.Positions.Epoch
 	b.update.UnreadShards = b.loop.sessions.takeUnreadShards(session)
 	session.needsReplace = false

@@ -23,7 +23,7 @@ type DisabledFieldError struct {
 
 func (e *DisabledFieldError) Error() string {
 	return fmt.Sprintf("%s: requires feature version %d; the cluster has version %d "+
-		"until all controllers, frontends and gateways are upgraded", e.Field, e.RequiredVersion, e.CurrentVersion)
+		"until 'fathom cluster finalize' ends the upgrade", e.Field, e.RequiredVersion, e.CurrentVersion)
 }
 
 // Schema lists the fields of a message type, indexed by field number. It checks

@@ -100,6 +100,7 @@ func (c *Client) Run(ctx context.Context) {
 func (c *Client) refreshInfo() {
 	info := c.config.GetInfo()
 	info.FeatureVersion = uint32(feature.Latest)
+	info.Release = feature.GetRelease()
 	if !info.EqualVT(c.info.Load()) {
 		c.info.Store(info)
 	}

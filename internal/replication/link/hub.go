@@ -13,6 +13,7 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/renewal"
 	"fathom.example/fathom/internal/network/wire"
@@ -35,6 +36,11 @@ func (m Member) IsResponsive() bool {
 	return m.State != feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE && m.State != feedv1.MemberState_MEMBER_STATE_STARTING
 }
 
+// GetBuild returns what the member has declared.
+func (m Member) GetBuild() feature.Build {
+	return feature.DecodeBuild(m.Info.GetRelease(), m.Info.GetFeatureVersion())
+}
+
 // HubConfig connects a Hub to its controller.
 type HubConfig struct {
 	Credentials *auth.Credentials
@@ -53,8 +59,6 @@ type Hub struct {
 	enforcedChanged notify.Signal
 	stableAdvanced  notify.Signal
 	status          atomic.Pointer[hubStatus]
-	// outdatedDialTimes holds the time.Time of the latest dial of each outdated member, by name.
-	outdatedDialTimes sync.Map
 
 	mutex              sync.Mutex
 	members            map[auth.Identity]*memberRecord
@@ -90,7 +94,6 @@ func (h *Hub) Run(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { _ = h.stableAdvanced.RunCoalesced(ctx, stableInterval, time.Hour, h.sendStable) })
 	endpoint := wire.NewEndpoint(h.config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway)
 	renewal.AddService(endpoint, h.config.Credentials, h.config.RenewCertificate)
-	endpoint.AddProtocol(outdatedProtocol, []auth.Role{auth.RoleFrontend, auth.RoleGateway}, h.refuseOutdatedMember)
 	return endpoint.Serve(ctx, listener, h.serveLink)
 }
 
@@ -200,6 +203,13 @@ func (h *Hub) listMembersLocked(role auth.Role) (members []Member) {
 	}
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Identity.Name, b.Identity.Name) })
 	return members
+}
+
+// IsWarm reports whether every running member has had the time to connect since the hub started.
+func (h *Hub) IsWarm() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.isWarm
 }
 
 // GetFrontendHistory returns the time for which ListMembers includes every frontend that had a link here.

@@ -403,6 +403,7 @@ type SystemCommand struct {
 	//	*SystemCommand_InitialPacketKey
 	//	*SystemCommand_PacketKeyStep
 	//	*SystemCommand_SetCertificatePolicy
+	//	*SystemCommand_FinalizeUpgrade
 	Kind          isSystemCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -552,6 +553,15 @@ func (x *SystemCommand) GetSetCertificatePolicy() *SetCertificatePolicy {
 	return nil
 }
 
+func (x *SystemCommand) GetFinalizeUpgrade() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*SystemCommand_FinalizeUpgrade); ok {
+			return x.FinalizeUpgrade
+		}
+	}
+	return 0
+}
+
 type isSystemCommand_Kind interface {
 	isSystemCommand_Kind()
 }
@@ -589,6 +599,11 @@ type SystemCommand_SetCertificatePolicy struct {
 	SetCertificatePolicy *SetCertificatePolicy `protobuf:"bytes,50,opt,name=set_certificate_policy,json=setCertificatePolicy,proto3,oneof"`
 }
 
+type SystemCommand_FinalizeUpgrade struct {
+	// Repeats feature_version for the audit log.
+	FinalizeUpgrade uint32 `protobuf:"varint,70,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
+}
+
 func (*SystemCommand_EnrollHosts) isSystemCommand_Kind() {}
 
 func (*SystemCommand_UpdateHost) isSystemCommand_Kind() {}
@@ -604,6 +619,8 @@ func (*SystemCommand_InitialPacketKey) isSystemCommand_Kind() {}
 func (*SystemCommand_PacketKeyStep) isSystemCommand_Kind() {}
 
 func (*SystemCommand_SetCertificatePolicy) isSystemCommand_Kind() {}
+
+func (*SystemCommand_FinalizeUpgrade) isSystemCommand_Kind() {}
 
 type EpochHosts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1518,7 +1535,7 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"M\n" +
 	"\vHostBarrier\x12%\n" +
 	"\x0eregistry_index\x18\x01 \x01(\x04R\rregistryIndex\x12\x17\n" +
-	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xbe\x06\n" +
+	"\ahost_id\x18\x02 \x01(\x04R\x06hostId\"\xeb\x06\n" +
 	"\rSystemCommand\x12'\n" +
 	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x121\n" +
 	"\x06header\x18\x02 \x01(\v2\x19.fathom.command.v1.HeaderR\x06header\x12A\n" +
@@ -1534,7 +1551,8 @@ const file_fathom_command_v1_command_proto_rawDesc = "" +
 	"\x11revoke_token_name\x18\a \x01(\tH\x00R\x0frevokeTokenName\x12.\n" +
 	"\x12initial_packet_key\x18\b \x01(\fH\x00R\x10initialPacketKey\x12J\n" +
 	"\x0fpacket_key_step\x18\t \x01(\v2 .fathom.command.v1.PacketKeyStepH\x00R\rpacketKeyStep\x12_\n" +
-	"\x16set_certificate_policy\x182 \x01(\v2'.fathom.command.v1.SetCertificatePolicyH\x00R\x14setCertificatePolicyB\x06\n" +
+	"\x16set_certificate_policy\x182 \x01(\v2'.fathom.command.v1.SetCertificatePolicyH\x00R\x14setCertificatePolicy\x12+\n" +
+	"\x10finalize_upgrade\x18F \x01(\rH\x00R\x0ffinalizeUpgradeB\x06\n" +
 	"\x04kind\"=\n" +
 	"\n" +
 	"EpochHosts\x12\x14\n" +
@@ -1716,6 +1734,7 @@ func file_fathom_command_v1_command_proto_init() {
 		(*SystemCommand_InitialPacketKey)(nil),
 		(*SystemCommand_PacketKeyStep)(nil),
 		(*SystemCommand_SetCertificatePolicy)(nil),
+		(*SystemCommand_FinalizeUpgrade)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -263,6 +263,15 @@ func (m *SystemCommand_SetCertificatePolicy) CloneVT() isSystemCommand_Kind {
 	return r
 }
 
+func (m *SystemCommand_FinalizeUpgrade) CloneVT() isSystemCommand_Kind {
+	if m == nil {
+		return (*SystemCommand_FinalizeUpgrade)(nil)
+	}
+	r := new(SystemCommand_FinalizeUpgrade)
+	r.FinalizeUpgrade = m.FinalizeUpgrade
+	return r
+}
+
 func (m *EpochHosts) CloneVT() *EpochHosts {
 	if m == nil {
 		return (*EpochHosts)(nil)
@@ -1028,6 +1037,23 @@ func (this *SystemCommand_SetCertificatePolicy) EqualVT(thatIface isSystemComman
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *SystemCommand_FinalizeUpgrade) EqualVT(thatIface isSystemCommand_Kind) bool {
+	that, ok := thatIface.(*SystemCommand_FinalizeUpgrade)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.FinalizeUpgrade != that.FinalizeUpgrade {
+		return false
 	}
 	return true
 }
@@ -2099,6 +2125,20 @@ func (m *SystemCommand_SetCertificatePolicy) MarshalToSizedBufferVT(dAtA []byte)
 		i--
 		dAtA[i] = 0x92
 	}
+	return len(dAtA) - i, nil
+}
+func (m *SystemCommand_FinalizeUpgrade) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SystemCommand_FinalizeUpgrade) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinalizeUpgrade))
+	i--
+	dAtA[i] = 0x4
+	i--
+	dAtA[i] = 0xb0
 	return len(dAtA) - i, nil
 }
 func (m *EpochHosts) MarshalVT() (dAtA []byte, err error) {
@@ -3294,6 +3334,15 @@ func (m *SystemCommand_SetCertificatePolicy) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *SystemCommand_FinalizeUpgrade) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.FinalizeUpgrade))
 	return n
 }
 func (m *EpochHosts) SizeVT() (n int) {
@@ -5088,6 +5137,26 @@ func (m *SystemCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Kind = &SystemCommand_SetCertificatePolicy{SetCertificatePolicy: v}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalizeUpgrade", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &SystemCommand_FinalizeUpgrade{FinalizeUpgrade: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

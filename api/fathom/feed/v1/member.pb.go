@@ -161,8 +161,10 @@ type MemberInfo struct {
 	LateUpdateShare float32 `protobuf:"fixed32,14,opt,name=late_update_share,json=lateUpdateShare,proto3" json:"late_update_share,omitempty"`
 	// The highest cluster feature version that the build supports; 0 stands for 1.
 	FeatureVersion uint32 `protobuf:"varint,15,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As `fathom --version` prints it; empty for c72763b.
+	Release       string `protobuf:"bytes,20,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberInfo) Reset() {
@@ -256,6 +258,13 @@ func (x *MemberInfo) GetFeatureVersion() uint32 {
 		return x.FeatureVersion
 	}
 	return 0
+}
+
+func (x *MemberInfo) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
 }
 
 type Member struct {
@@ -508,7 +517,7 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x1bfathom/feed/v1/member.proto\x12\x0efathom.feed.v1\";\n" +
 	"\tPositions\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xa7\x02\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xc1\x02\n" +
 	"\n" +
 	"MemberInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
@@ -520,7 +529,8 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\rsession_count\x18\x06 \x01(\rR\fsessionCount\x12\x12\n" +
 	"\x04zone\x18\a \x01(\tR\x04zone\x12*\n" +
 	"\x11late_update_share\x18\x0e \x01(\x02R\x0flateUpdateShare\x12'\n" +
-	"\x0ffeature_version\x18\x0f \x01(\rR\x0efeatureVersion\"\x7f\n" +
+	"\x0ffeature_version\x18\x0f \x01(\rR\x0efeatureVersion\x12\x18\n" +
+	"\arelease\x18\x14 \x01(\tR\arelease\"\x7f\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\x04info\x18\x02 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x121\n" +

@@ -106,7 +106,7 @@ func (x HopEvent_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HopEvent_Stage.Descriptor instead.
 func (HopEvent_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24, 0}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Request is one query. A gateway answers only drop_counters, tenant_usage and hop_events.
@@ -1697,7 +1697,9 @@ type HostHealthResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	ConnectedHostIds []uint64               `protobuf:"varint,1,rep,packed,name=connected_host_ids,json=connectedHostIds,proto3" json:"connected_host_ids,omitempty"`
 	// By host ID.
-	DiskErrors    map[uint64]string `protobuf:"bytes,2,rep,name=disk_errors,json=diskErrors,proto3" json:"disk_errors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	DiskErrors map[uint64]string `protobuf:"bytes,2,rep,name=disk_errors,json=diskErrors,proto3" json:"disk_errors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Each connected host is in one element.
+	Builds        []*HostBuild `protobuf:"bytes,3,rep,name=builds,proto3" json:"builds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,6 +1748,74 @@ func (x *HostHealthResponse) GetDiskErrors() map[uint64]string {
 	return nil
 }
 
+func (x *HostHealthResponse) GetBuilds() []*HostBuild {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
+// HostBuild lists the hosts whose agents have declared the same values in their Hello.
+type HostBuild struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FeatureVersion uint32                 `protobuf:"varint,1,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	Release        string                 `protobuf:"bytes,2,opt,name=release,proto3" json:"release,omitempty"`
+	HostIds        []uint64               `protobuf:"varint,3,rep,packed,name=host_ids,json=hostIds,proto3" json:"host_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HostBuild) Reset() {
+	*x = HostBuild{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostBuild) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostBuild) ProtoMessage() {}
+
+func (x *HostBuild) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostBuild.ProtoReflect.Descriptor instead.
+func (*HostBuild) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *HostBuild) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
+func (x *HostBuild) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *HostBuild) GetHostIds() []uint64 {
+	if x != nil {
+		return x.HostIds
+	}
+	return nil
+}
+
 // HopEventsRequest asks for a process's recent events of sampled changes and offloads.
 type HopEventsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1755,7 +1825,7 @@ type HopEventsRequest struct {
 
 func (x *HopEventsRequest) Reset() {
 	*x = HopEventsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1837,7 @@ func (x *HopEventsRequest) String() string {
 func (*HopEventsRequest) ProtoMessage() {}
 
 func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1850,7 @@ func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsRequest.ProtoReflect.Descriptor instead.
 func (*HopEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 // HopEventsResponse has them in no particular order.
@@ -1793,7 +1863,7 @@ type HopEventsResponse struct {
 
 func (x *HopEventsResponse) Reset() {
 	*x = HopEventsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1875,7 @@ func (x *HopEventsResponse) String() string {
 func (*HopEventsResponse) ProtoMessage() {}
 
 func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1888,7 @@ func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsResponse.ProtoReflect.Descriptor instead.
 func (*HopEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HopEventsResponse) GetEvents() []*HopEvent {
@@ -1842,7 +1912,7 @@ type HopEvent struct {
 
 func (x *HopEvent) Reset() {
 	*x = HopEvent{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +1924,7 @@ func (x *HopEvent) String() string {
 func (*HopEvent) ProtoMessage() {}
 
 func (x *HopEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +1937,7 @@ func (x *HopEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvent.ProtoReflect.Descriptor instead.
 func (*HopEvent) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HopEvent) GetTenantId() uint64 {
@@ -2013,14 +2083,19 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\tcpu_cores\x18\x02 \x01(\x01R\bcpuCores\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x01R\x0ebytesPerSecond\".\n" +
 	"\x11HostHealthRequest\x12\x19\n" +
-	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\"\xd7\x01\n" +
+	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\"\x8b\x02\n" +
 	"\x12HostHealthResponse\x12,\n" +
 	"\x12connected_host_ids\x18\x01 \x03(\x04R\x10connectedHostIds\x12T\n" +
 	"\vdisk_errors\x18\x02 \x03(\v23.fathom.query.v1.HostHealthResponse.DiskErrorsEntryR\n" +
-	"diskErrors\x1a=\n" +
+	"diskErrors\x122\n" +
+	"\x06builds\x18\x03 \x03(\v2\x1a.fathom.query.v1.HostBuildR\x06builds\x1a=\n" +
 	"\x0fDiskErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x12\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
+	"\tHostBuild\x12'\n" +
+	"\x0ffeature_version\x18\x01 \x01(\rR\x0efeatureVersion\x12\x18\n" +
+	"\arelease\x18\x02 \x01(\tR\arelease\x12\x19\n" +
+	"\bhost_ids\x18\x03 \x03(\x04R\ahostIds\"\x12\n" +
 	"\x10HopEventsRequest\"F\n" +
 	"\x11HopEventsResponse\x121\n" +
 	"\x06events\x18\x01 \x03(\v2\x19.fathom.query.v1.HopEventR\x06events\"\xa2\x04\n" +
@@ -2062,7 +2137,7 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_query_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(HopEvent_Stage)(0),          // 0: fathom.query.v1.HopEvent.Stage
 	(*Request)(nil),              // 1: fathom.query.v1.Request
@@ -2087,10 +2162,11 @@ var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*TenantUsage)(nil),          // 20: fathom.query.v1.TenantUsage
 	(*HostHealthRequest)(nil),    // 21: fathom.query.v1.HostHealthRequest
 	(*HostHealthResponse)(nil),   // 22: fathom.query.v1.HostHealthResponse
-	(*HopEventsRequest)(nil),     // 23: fathom.query.v1.HopEventsRequest
-	(*HopEventsResponse)(nil),    // 24: fathom.query.v1.HopEventsResponse
-	(*HopEvent)(nil),             // 25: fathom.query.v1.HopEvent
-	nil,                          // 26: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	(*HostBuild)(nil),            // 23: fathom.query.v1.HostBuild
+	(*HopEventsRequest)(nil),     // 24: fathom.query.v1.HopEventsRequest
+	(*HopEventsResponse)(nil),    // 25: fathom.query.v1.HopEventsResponse
+	(*HopEvent)(nil),             // 26: fathom.query.v1.HopEvent
+	nil,                          // 27: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
@@ -2100,7 +2176,7 @@ var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	15, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
 	5,  // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
 	18, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
-	23, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
+	24, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
 	21, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
 	4,  // 9: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
 	8,  // 10: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
@@ -2109,7 +2185,7 @@ var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	16, // 13: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
 	6,  // 14: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
 	19, // 15: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
-	24, // 16: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
+	25, // 16: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
 	22, // 17: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
 	9,  // 18: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
 	10, // 19: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
@@ -2117,14 +2193,15 @@ var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	10, // 21: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
 	17, // 22: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
 	20, // 23: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	26, // 24: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	25, // 25: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
-	0,  // 26: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	27, // 24: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	23, // 25: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
+	26, // 26: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 27: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -2160,7 +2237,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

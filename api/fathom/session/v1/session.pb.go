@@ -461,10 +461,14 @@ type Hello struct {
 	Report *Report `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
 	// True if Greeting had a datagram_key and the host will use it.
 	AcceptsDatagrams bool `protobuf:"varint,7,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
-	// True if the host knows Update.permission_sets and unread_shards. Otherwise it gets no direct rule.
+	// True if the host knows Update.permission_sets and unread_shards. Otherwise its release is too old, and it is refused.
 	AcceptsPermissionSets bool `protobuf:"varint,8,opt,name=accepts_permission_sets,json=acceptsPermissionSets,proto3" json:"accepts_permission_sets,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The highest cluster feature version that the agent supports; 0 stands for 2.
+	FeatureVersion uint32 `protobuf:"varint,20,opt,name=feature_version,json=featureVersion,proto3" json:"feature_version,omitempty"`
+	// As `fathom --version` prints it; empty for c72763b.
+	Release       string `protobuf:"bytes,21,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -551,6 +555,20 @@ func (x *Hello) GetAcceptsPermissionSets() bool {
 		return x.AcceptsPermissionSets
 	}
 	return false
+}
+
+func (x *Hello) GetFeatureVersion() uint32 {
+	if x != nil {
+		return x.FeatureVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
 }
 
 // HeldPort identifies a binding that the host holds.
@@ -1344,7 +1362,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rREASON_FENCED\x10\x03\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x04\x12\x13\n" +
 	"\x0fREASON_PROTOCOL\x10\x05\x12\x14\n" +
-	"\x10REASON_OVERSIZED\x10\x06\"\xd3\x02\n" +
+	"\x10REASON_OVERSIZED\x10\x06\"\x96\x03\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
@@ -1353,7 +1371,9 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x05flows\x18\x05 \x03(\v2\x1b.fathom.session.v1.HeldFlowR\x05flows\x121\n" +
 	"\x06report\x18\x06 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12+\n" +
 	"\x11accepts_datagrams\x18\a \x01(\bR\x10acceptsDatagrams\x126\n" +
-	"\x17accepts_permission_sets\x18\b \x01(\bR\x15acceptsPermissionSets\"`\n" +
+	"\x17accepts_permission_sets\x18\b \x01(\bR\x15acceptsPermissionSets\x12'\n" +
+	"\x0ffeature_version\x18\x14 \x01(\rR\x0efeatureVersion\x12\x18\n" +
+	"\arelease\x18\x15 \x01(\tR\arelease\"`\n" +
 	"\bHeldPort\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +

@@ -63,6 +63,9 @@ const (
 	// ClusterServiceRemoveControllerProcedure is the fully-qualified name of the ClusterService's
 	// RemoveController RPC.
 	ClusterServiceRemoveControllerProcedure = "/fathom.v1.ClusterService/RemoveController"
+	// ClusterServiceFinalizeUpgradeProcedure is the fully-qualified name of the ClusterService's
+	// FinalizeUpgrade RPC.
+	ClusterServiceFinalizeUpgradeProcedure = "/fathom.v1.ClusterService/FinalizeUpgrade"
 	// ClusterServiceListAllAuditRecordsProcedure is the fully-qualified name of the ClusterService's
 	// ListAllAuditRecords RPC.
 	ClusterServiceListAllAuditRecordsProcedure = "/fathom.v1.ClusterService/ListAllAuditRecords"
@@ -94,6 +97,9 @@ type ClusterServiceClient interface {
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
+	// Raises the feature version, after which no process can return to an earlier release. It is refused while a
+	// server is unreachable, or a server or connected agent runs an earlier release. Repeating it changes nothing.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
 	// Lists the changes of all tenants, deleted ones included, and of the cluster, by hour, tenant and version.
 	ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
@@ -185,6 +191,13 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		finalizeUpgrade: connect.NewClient[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse](
+			httpClient,
+			baseURL+ClusterServiceFinalizeUpgradeProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("FinalizeUpgrade")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		listAllAuditRecords: connect.NewClient[v1.ListAllAuditRecordsRequest, v1.ListAuditRecordsResponse](
 			httpClient,
 			baseURL+ClusterServiceListAllAuditRecordsProcedure,
@@ -227,6 +240,7 @@ type clusterServiceClient struct {
 	advancePacketKeyRotation *connect.Client[v1.AdvancePacketKeyRotationRequest, v1.AdvancePacketKeyRotationResponse]
 	addController            *connect.Client[v1.AddControllerRequest, v1.AddControllerResponse]
 	removeController         *connect.Client[v1.RemoveControllerRequest, v1.RemoveControllerResponse]
+	finalizeUpgrade          *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
 	listAllAuditRecords      *connect.Client[v1.ListAllAuditRecordsRequest, v1.ListAuditRecordsResponse]
 	backup                   *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	listTenantUsage          *connect.Client[v1.ListTenantUsageRequest, v1.ListTenantUsageResponse]
@@ -323,6 +337,15 @@ func (c *clusterServiceClient) RemoveController(ctx context.Context, req *v1.Rem
 	return nil, err
 }
 
+// FinalizeUpgrade calls fathom.v1.ClusterService.FinalizeUpgrade.
+func (c *clusterServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
+	response, err := c.finalizeUpgrade.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListAllAuditRecords calls fathom.v1.ClusterService.ListAllAuditRecords.
 func (c *clusterServiceClient) ListAllAuditRecords(ctx context.Context, req *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error) {
 	response, err := c.listAllAuditRecords.CallUnary(ctx, connect.NewRequest(req))
@@ -373,6 +396,9 @@ type ClusterServiceHandler interface {
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
+	// Raises the feature version, after which no process can return to an earlier release. It is refused while a
+	// server is unreachable, or a server or connected agent runs an earlier release. Repeating it changes nothing.
+	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
 	// Lists the changes of all tenants, deleted ones included, and of the cluster, by hour, tenant and version.
 	ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
@@ -460,6 +486,13 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceFinalizeUpgradeHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceFinalizeUpgradeProcedure,
+		svc.FinalizeUpgrade,
+		connect.WithSchema(clusterServiceMethods.ByName("FinalizeUpgrade")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceListAllAuditRecordsHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceListAllAuditRecordsProcedure,
 		svc.ListAllAuditRecords,
@@ -509,6 +542,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceAddControllerHandler.ServeHTTP(w, r)
 		case ClusterServiceRemoveControllerProcedure:
 			clusterServiceRemoveControllerHandler.ServeHTTP(w, r)
+		case ClusterServiceFinalizeUpgradeProcedure:
+			clusterServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
 		case ClusterServiceListAllAuditRecordsProcedure:
 			clusterServiceListAllAuditRecordsHandler.ServeHTTP(w, r)
 		case ClusterServiceBackupProcedure:
@@ -564,6 +599,10 @@ func (UnimplementedClusterServiceHandler) AddController(context.Context, *v1.Add
 
 func (UnimplementedClusterServiceHandler) RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.RemoveController is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.FinalizeUpgrade is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error) {

@@ -1,0 +1,234 @@
+package e2e
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/model/feature"
+)
+
+const (
+	previousRelease = "c72763b"
+	// maxChangePause bounds the time from a write's call until it is in force, while a process is replaced.
+	maxChangePause = 2 * time.Second
+)
+
+var upgradeOrder = []inventory.Role{inventory.Controller, inventory.Gateway, inventory.Frontend, inventory.Simhost}
+
+// upgrade is a cluster under load whose processes run either of two releases.
+type upgrade struct {
+	*load
+	previousCommand, currentCommand []string
+	// probes has a tenant for each simulator, by name, with all its ports in that simulator.
+	probes map[string]*tenant
+	// steadyTime is when the connections were last seen on their paths after an agent's restart.
+	steadyTime int64
+}
+
+// The rollback also starts with the controllers, so that each role meets each other one in both releases.
+func TestRollingUpgradeAndRollback(t *testing.T) {
+	u := startPreviousRelease(t)
+	stopWrites := u.startWrites()
+	for _, command := range [][]string{u.currentCommand, u.previousCommand} {
+		for _, role := range upgradeOrder {
+			u.replaceProcesses(role, command)
+		}
+		require.EqualValues(t, feature.Version2, u.getStatus(t, u.api).FeatureVersion)
+	}
+
+	u.replaceProcesses(inventory.Controller, u.currentCommand)
+	u.requireOutdated("2 gateways run the earlier release c72763b: gateway-1, gateway-2")
+	u.replaceProcesses(inventory.Gateway, u.currentCommand)
+	u.requireOutdated("2 frontends run the earlier release c72763b: frontend-1, frontend-2")
+	u.replaceProcesses(inventory.Frontend, u.currentCommand)
+	u.requireOutdated("24 hosts run the earlier release c72763b: host-")
+	require.Equal(t, previousRelease, u.getHost(t, 1).Host.Release)
+	u.replaceProcesses(inventory.Simhost, u.currentCommand)
+	require.Equal(t, feature.GetRelease(), u.getHost(t, 1).Host.Release)
+	u.waitUntil(func(t *assert.CollectT) {
+		require.Equal(t, []string{"the upgrade is not finalized; run 'fathom cluster finalize'"},
+			u.getStatus(t, u.api).Problems)
+	})
+
+	stopProbes := u.startProbes("finalize")
+	for range 2 {
+		require.EqualValues(t, float64(feature.Latest), u.runCommand(0, "cluster", "finalize")["feature_version"])
+	}
+	u.waitUntilHealthy()
+	u.requireNewVMsAnswer()
+	stopProbes()
+	stopWrites()
+	u.requireSteadyPaths(u.tenants...)
+	u.requireEnforcement()
+}
+
+// buildPreviousRelease returns a directory with the programs fathom and create_cluster.
+func buildPreviousRelease(t *testing.T) (binaryDirectory string) {
+	sourceDirectory := t.TempDir()
+	binaryDirectory = t.TempDir()
+	runProgram := func(directory, explanation string, arguments ...string) {
+		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+		command.Dir = directory
+		command.Env = append(command.Environ(), "CGO_ENABLED=0", "GOMAXPROCS=")
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s: %s", explanation, output)
+	}
+	archivePath := filepath.Join(t.TempDir(), "source.tar")
+	runProgram("../..", "this test needs the git history with commit "+previousRelease+"; run 'git fetch --unshallow'",
+		"git", "archive", "--output", archivePath, previousRelease)
+	runProgram(sourceDirectory, "extract the source", "tar", "--extract", "--file", archivePath)
+	require.NoError(t, os.CopyFS(filepath.Join(sourceDirectory, "cmd/create_cluster"), os.DirFS("testdata")))
+	// With -trimpath, the build cache does not depend on sourceDirectory.
+	runProgram(sourceDirectory, "build the previous release",
+		"go", "build", "-trimpath", "-buildvcs=false", "-o", binaryDirectory, "./cmd/fathom", "./cmd/create_cluster")
+	return binaryDirectory
+}
+
+func startPreviousRelease(t *testing.T) *upgrade {
+	// The build precedes the parallel tests, which it would starve.
+	binaryDirectory := buildPreviousRelease(t)
+	t.Parallel()
+	directory := filepath.Join(t.ArtifactDir(), "cluster")
+	size, err := json.Marshal(addSizeDefaults(devcluster.Size{}))
+	require.NoError(t, err)
+	output, err := exec.Command(filepath.Join(binaryDirectory, "create_cluster"), directory, string(size)).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	processes, err := devcluster.Open(directory)
+	require.NoError(t, err)
+	u := &upgrade{
+		previousCommand: []string{filepath.Join(binaryDirectory, "fathom")},
+		currentCommand:  processes.Command,
+		probes:          map[string]*tenant{},
+	}
+	processes.Command = u.previousCommand
+	u.load = startCreatedCluster(t, processes).startTraffic()
+	u.steadyTime = u.waitForPaths()
+	for _, simulator := range u.ListByRole(inventory.Simhost) {
+		host := uint32(simulator.FirstHost)
+		hosts := placement{packetPath: gatewayPath, clientHost: host, serverHost: host + 1, spareHost: host + 2}
+		u.probes[simulator.Name] = u.createTenant(simulator.Name, hosts)
+	}
+	return u
+}
+
+// replaceProcesses restarts the processes of role with command, one at a time, as soon as the last one is ready.
+func (u *upgrade) replaceProcesses(role inventory.Role, command []string) {
+	u.Command = command
+	u.t.Logf("restarting each %s as %s", role, command[0])
+	for _, name := range u.ListNames(role) {
+		stopProbes := u.startProbes(name)
+		u.terminate(name)()
+		if role == inventory.Simhost {
+			u.resumeConnections(name)
+			u.steadyTime = u.waitForPaths()
+		}
+		stopProbes()
+	}
+	u.requireSteadyPaths(u.tenants...)
+}
+
+// startProbes makes changes continually, except on the hosts of processName. stop requires that none was late.
+func (u *upgrade) startProbes(processName string) (stop func()) {
+	ctx, cancel := context.WithCancel(u.t.Context())
+	var probes errgroup.Group
+	for name, n := range u.probes {
+		if name == processName {
+			continue
+		}
+		probes.Go(func() error {
+			var longestPause time.Duration
+			for isLast := false; !isLast; {
+				isLast = notify.Sleep(ctx, writeInterval) != nil
+				pause, err := n.measureChange()
+				if err != nil {
+					return err
+				}
+				longestPause = max(longestPause, pause)
+			}
+			u.t.Logf("%s: the slowest change of tenant %s took %s", processName, name, longestPause)
+			assert.LessOrEqual(u.t, longestPause, maxChangePause, processName)
+			return nil
+		})
+	}
+	return func() {
+		cancel()
+		require.NoError(u.t, probes.Wait(), processName)
+	}
+}
+
+// measureChange boots and deletes a VM, and returns the longer time until one of the two writes was in force.
+func (n *tenant) measureChange() (longestPause time.Duration, err error) {
+	name := "vm-" + client.NewRequestID()
+	for _, operation := range []*fathomv1.Operation{newPortCreation(name, n.spareHost), newPortDeletion(name)} {
+		startTime := time.Now()
+		written, err := n.tryWrite(n.api, operation)
+		if err != nil {
+			return 0, err
+		}
+		response, err := n.api.WaitForVersion(n.t.Context(), &fathomv1.WaitForVersionRequest{
+			TenantId: n.id, Version: written.Version,
+			TimeoutMs: uint32(waitTimeout.Milliseconds()), WaitForUnreachableHosts: true,
+		})
+		if !response.GetInForce() {
+			return 0, fmt.Errorf("version %d of tenant %s is not in force: %v: %w", written.Version, n.name, response, err)
+		}
+		longestPause = max(longestPause, time.Since(startTime))
+	}
+	return longestPause, nil
+}
+
+// resumeConnections follows the restart of a simulator, which ends the flows of its VMs.
+func (u *upgrade) resumeConnections(simulatorName string) {
+	for index, n := range u.tenants {
+		if u.getSimulator(n.clientHost) == u.simulators[simulatorName] {
+			// The opener is silent, so only the entry that the other release saved can admit the server's packets.
+			replies := n.startReverseFlow(u.connections[index].definition, n.server)
+			defer func() {
+				replies.requireNoLoss(0, n.client)
+				replies.stop()
+				u.connections[index] = n.startFlow(n.newServerFlow(80))
+			}()
+		} else if n.isOneHost {
+			u.requireSteadyPaths(n)
+		}
+	}
+}
+
+// requireSteadyPaths requires that every packet of the tenants since steadyTime was delivered on its usual path.
+func (u *upgrade) requireSteadyPaths(tenants ...*tenant) {
+	for _, n := range tenants {
+		connection := u.connections[slices.Index(u.tenants, n)]
+		for _, packet := range connection.requireNoLoss(u.steadyTime, n.server) {
+			for _, delivery := range slices.Concat(packet.requests, packet.replies) {
+				require.Equal(u.t, n.path.String(), delivery.Path.String(), "tenant %s: packet sent at %v",
+					n.name, time.Unix(0, packet.sendTime).UTC())
+			}
+		}
+	}
+}
+
+// requireOutdated requires that the status names processes of the previous release, and that they prevent finalization.
+func (u *upgrade) requireOutdated(description string) {
+	u.waitUntil(func(t *assert.CollectT) {
+		require.Contains(t, fmt.Sprint(u.getStatus(t, u.api).Problems), description)
+	})
+	_, err := u.api.FinalizeUpgrade(u.t.Context(), &fathomv1.FinalizeUpgradeRequest{})
+	require.ErrorContains(u.t, err, description)
+	require.ErrorIs(u.t, err, client.ErrNotSaved)
+}
