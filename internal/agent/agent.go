@@ -24,6 +24,8 @@ type Config struct {
 	Addresses
 	Credentials   *auth.Credentials
 	DataDirectory string
+	// Rack is host.Config.Rack.
+	Rack string
 	// SocketPath is the Unix socket of the local API.
 	SocketPath string
 	Monitor    *daemon.Monitor
@@ -61,6 +63,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, a.runtime.Close()) }()
 	a.table.host, err = a.runtime.NewHost(host.Config{
 		Credentials: config.Credentials, UnderlayAddress: config.UnderlayAddress, Frontends: config.Frontends,
+		Rack:      config.Rack,
 		Limits:    core.Config{ReplyPort: config.UnderlayAddress.Port()},
 		Scheduler: a.table.scheduler,
 		Observer: host.Observer{

@@ -106,13 +106,16 @@ func Run(ctx context.Context, config Config) error {
 	defer auditStore.Close()
 	shards.SetAuditStore(auditStore)
 	issuer := &server.Issuer{Shards: shards, Authority: config.Authority, Credentials: config.Credentials}
+	claims := server.NewClaimTable()
 	hub := link.NewHub(link.HubConfig{
+		HandleSettlement: claims.ApplySettlement,
 		RenewCertificate: issuer.RenewCertificate,
 		Credentials:      config.Credentials,
 		Source:           source,
 		ListControllers:  func() []string { return server.ListFeedAddresses(node.Members()) },
 	})
 	api := server.New(server.Config{
+		Claims:      claims,
 		Credentials: config.Credentials,
 		Issuer:      issuer,
 		TokenKey:    config.Bootstrap.TokenKey,

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// pendingCallsPerLoop keeps a processor's handshakes busy while hosts wait for their probes.
-	pendingCallsPerLoop = 48
 	// maxPendingCallCount bounds the handshakes that are ahead of an urgent host.
 	maxPendingCallCount = 128
 	// maxUrgentWaitSize is the number of hosts up to which a wait's hosts are called before others.
@@ -42,8 +40,8 @@ func newHostCaller(s *server, registerer prometheus.Registerer) *hostCaller {
 			Address:         s.sessionAddress,
 			State:           s.follower.State,
 			HasSession:      func(hostID uint64) bool { return s.core.FindOpenSession(hostID) != nil },
-			IsCongested:     func() bool { return s.core.IsCongested() },
-			MaxPendingCount: min(pendingCallsPerLoop*len(s.loops), maxPendingCallCount),
+			IsCongested:     func() bool { return false },
+			MaxPendingCount: maxPendingCallCount,
 		}),
 		callCount: promauto.With(registerer).NewCounter(prometheus.CounterOpts{
 			Name: "fathom_frontend_calls_total",
@@ -113,7 +111,7 @@ func (c *hostCaller) sendCalls(writer *underlay.Writer) {
 		}
 	})
 	for _, call := range calls {
-		copy(writer.Allocate(c.server.loops[0].datagrams.socket, call.Destination, len(call.Data)), call.Data)
+		copy(writer.Allocate(c.server.loop.datagrams.socket, call.Destination, len(call.Data)), call.Data)
 	}
 	writer.Flush()
 	c.callCount.Add(float64(len(calls)))

@@ -13,8 +13,8 @@ import (
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/network/wire"
-	"fathom.example/fathom/internal/session/sessiondatagram"
 	"fathom.example/fathom/internal/session/sessionfailure"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 const (
@@ -23,13 +23,14 @@ const (
 	maxRetainedFrameBytes = 512
 )
 
-// hostConnection is the transport of one session. Its goroutine reads, and its loop writes everything after the
+// hostConnection is the transport of one session. Its goroutine reads, and the loop writes everything after the
 // Greeting.
 type hostConnection struct {
-	loop   *eventLoop
-	conn   *wire.Conn
-	codec  *sessiondatagram.Codec
-	hostID uint64
+	loop *eventLoop
+	conn *wire.Conn
+	// tickKey is empty if the frontend sends no ticks.
+	tickKey []byte
+	hostID  uint64
 
 	// The remaining fields belong to the loop.
 	session   *core.Session
@@ -83,11 +84,11 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 		slog.Warn("the certificate's name is not a host ID", "name", conn.Peer.Name)
 		return
 	}
-	c := &hostConnection{loop: s.getLoop(hostID), conn: conn, hostID: hostID}
+	c := &hostConnection{loop: s.loop, conn: conn, hostID: hostID}
 	hello, err := c.exchangeGreeting(ctx)
 	if err == nil {
 		c.loop.enqueueCall(func(now time.Duration) {
-			c.session = c.loop.core.OpenSession(now, hostID, hello, c)
+			c.session = c.loop.core.OpenSession(now, hostID, hello, c.tickKey, c)
 			if hello.Restarted {
 				notify.Wake(s.barrierRequests)
 			}
@@ -108,14 +109,10 @@ func (c *hostConnection) exchangeGreeting(ctx context.Context) (*sessionv1.Hello
 	if greeting.Refusal != nil {
 		return nil, errors.Join(sessionfailure.RefusalError{Refusal: greeting.Refusal}, c.conn.WriteMessage(greeting))
 	}
-	key := make([]byte, sessiondatagram.KeyLength)
-	rand.Read(key)
-	c.codec, err = sessiondatagram.NewCodec(key, c.hostID, sessiondatagram.Frontend)
-	if err != nil {
-		return nil, err
-	}
 	if c.loop.server.transport == TransportDatagram {
-		greeting.Greeting.DatagramKey = key
+		c.tickKey = make([]byte, sessiontick.KeyLength)
+		rand.Read(c.tickKey)
+		greeting.Greeting.TickKey = c.tickKey
 	}
 	if err := c.conn.WriteMessage(greeting); err != nil {
 		return nil, err

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxQueuedCallCount is the number of calls beyond which connections wait for their loop.
+	// maxQueuedCallCount is the number of calls beyond which connections wait for the loop.
 	maxQueuedCallCount = 256
 	// An iteration runs at most maxCallCount calls. Each lets a connection read another frame, which costs ten times as
 	// much as the call, so more would leave no processor time for answers.
@@ -18,13 +18,13 @@ const (
 	// An iteration ends at maxFrameCount frames or maxDatagramCount datagrams, which take about 0.5 ms to write.
 	maxFrameCount    = 24
 	maxDatagramCount = 64
-	// For reportPollDuration after a datagram, reports are read at one of these intervals.
-	reportPollDuration      = 200 * time.Millisecond
-	reportPollInterval      = 20 * time.Millisecond
-	awaitedReportPollPeriod = 2 * time.Millisecond
+	// For receiptPollDuration after a datagram, receipts are read at one of these intervals.
+	receiptPollDuration        = 200 * time.Millisecond
+	receiptPollInterval        = 20 * time.Millisecond
+	awaitedReceiptPollInterval = 2 * time.Millisecond
 )
 
-// eventLoop drives one core.Loop. Each iteration computes for under a millisecond with the replica's read lock, and
+// eventLoop drives the core.Loop. Each iteration computes for under a millisecond with the replica's read lock, and
 // then writes without it. Writes never block, so the core decides what goes first under overload.
 type eventLoop struct {
 	server    *server
@@ -67,32 +67,14 @@ func (l *eventLoop) enqueueCall(call func(now time.Duration)) {
 func callLoop[T any](
 	ctx context.Context, loop *eventLoop, start func(now time.Duration, complete func(T)),
 ) (result T, err error) {
-	results, err := callLoops(ctx, []*eventLoop{loop}, func(now time.Duration, _ *core.Loop, complete func(T)) {
-		start(now, complete)
-	})
-	if err != nil {
-		return result, err
+	completion := make(chan T, 1)
+	loop.enqueueCall(func(now time.Duration) { start(now, func(result T) { completion <- result }) })
+	select {
+	case result = <-completion:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
 	}
-	return results[0], nil
-}
-
-// callLoops is callLoop for several loops at once. The results are in no particular order.
-func callLoops[T any](
-	ctx context.Context, loops []*eventLoop, start func(now time.Duration, loop *core.Loop, complete func(T)),
-) (results []T, err error) {
-	completions := make(chan T, len(loops))
-	for _, loop := range loops {
-		loop.enqueueCall(func(now time.Duration) { start(now, loop.core, func(result T) { completions <- result }) })
-	}
-	for range loops {
-		select {
-		case result := <-completions:
-			results = append(results, result)
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-	}
-	return results, nil
 }
 
 // wakeIfDueEarlier is called with the write lock held, after a call of the core's Frontend.
@@ -134,15 +116,15 @@ func (l *eventLoop) runIteration() error {
 	l.server.follower.RLock()
 	defer l.server.follower.RUnlock()
 	startedAt := l.server.readClock()
-	isDrained, err := l.datagrams.receiveReports(startedAt, l.server.core, l.core)
+	isDrained, err := l.datagrams.receiveReceipts(startedAt, l.core)
 	now := l.runSteps(l.runCalls(startedAt))
 	l.server.metrics.iterationSeconds.Observe((now - startedAt).Seconds())
 
 	dueAt := l.core.GetNextPollTime()
-	if l.core.IsReportAwaited() {
-		dueAt = min(dueAt, now+awaitedReportPollPeriod)
-	} else if now-l.datagrams.lastSentAt < reportPollDuration {
-		dueAt = min(dueAt, now+reportPollInterval)
+	if l.core.IsReceiptAwaited() {
+		dueAt = min(dueAt, now+awaitedReceiptPollInterval)
+	} else if now-l.datagrams.lastSentAt < receiptPollDuration {
+		dueAt = min(dueAt, now+receiptPollInterval)
 	}
 	if dueAt <= now || !isDrained || len(l.calls) > 0 {
 		l.wakeAt = 0
@@ -175,14 +157,11 @@ func (l *eventLoop) runSteps(startedAt time.Duration) time.Duration {
 		switch {
 		case !hasRun:
 			return now
-		case output.IsDatagram:
-			datagramCount++
-			l.sentByteCount.Add(uint64(l.datagrams.queueUpdate(now, output)))
+		case len(output.Datagrams) > 0:
+			datagramCount += len(output.Datagrams)
+			l.sentByteCount.Add(uint64(l.datagrams.queueDatagrams(now, output.Datagrams)))
 		case output.Session != nil:
 			connection := output.Session.Transport.(*hostConnection)
-			if output.Retransmission != nil {
-				connection.queueFrame(output.Retransmission)
-			}
 			connection.queueFrame(output.Message)
 			l.unflushed = append(l.unflushed, connection)
 		}

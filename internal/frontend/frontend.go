@@ -2,8 +2,9 @@
 // feed, serves host sessions, and answers the controllers' queries. Package core
 // makes every decision; this package adds sockets, goroutines and the clock.
 //
-// Each processor has an event loop with its own share of the hosts. Loops hold the replica's read lock while they
-// compute. The feed and the ticker take its write lock, which makes every loop yield to them within one iteration.
+// One event loop serves all hosts, and holds the replica's read lock while it computes. The feed and the timers take the
+// write lock, which makes the loop yield to them within one iteration. Each connection has a goroutine for its handshake
+// and its reads.
 package frontend
 
 import (
@@ -11,9 +12,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/netip"
-	"runtime"
 	"sync"
 	"time"
 
@@ -39,12 +40,12 @@ const (
 	gatewayWaitTimeout = 5 * time.Second
 )
 
-// Transport selects how updates that only advance versions travel. Everything else
-// always uses the TLS connection. journal/session-transport.md compares the two.
+// Transport selects how versions that leave a host's slice alone travel. Everything else
+// always uses the TLS connection. journal/group-ticks.md compares the two.
 type Transport string
 
 const (
-	// TransportDatagram sends them, and receives their reports, as encrypted UDP datagrams.
+	// TransportDatagram sends them as ticks, which are authenticated UDP datagrams.
 	// It is the default.
 	TransportDatagram Transport = "datagram"
 	// TransportTLS sends them on the connection. It needs no UDP between frontends and
@@ -65,7 +66,7 @@ type Config struct {
 	Transport                   Transport
 	// Zone is the failure domain of this frontend. It may be empty.
 	Zone string
-	// Core holds the parameters of sessions and offload. Run sets its name, loop count and functions.
+	// Core holds the parameters of sessions and offload. Run sets its name, first tick number and functions.
 	Core core.Config
 }
 
@@ -74,7 +75,7 @@ type server struct {
 	// follower's lock also guards core.
 	follower   *follower.Follower
 	core       *core.Frontend
-	loops      []*eventLoop
+	loop       *eventLoop
 	listener   *admissionListener
 	metrics    *metrics
 	hostCaller *hostCaller
@@ -109,14 +110,12 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer feedListener.Close()
 	sessionAddress := netip.MustParseAddrPort(sessionListener.Addr().String())
-	datagramPorts, err := openDatagramPorts(sessionAddress, min(runtime.GOMAXPROCS(0), core.MaxLoopCount))
-	for _, port := range datagramPorts {
-		defer port.socket.Close()
-	}
+	datagrams, err := openDatagramPort(sessionAddress)
 	if err != nil {
 		return fmt.Errorf("session-address %q: %w", config.SessionAddress, err)
 	}
-	s := newServer(config, datagramPorts, sessionListener, feedListener)
+	defer datagrams.socket.Close()
+	s := newServer(config, datagrams, sessionListener, feedListener)
 
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -127,11 +126,9 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return endpoint.Serve(serveContext, s.listener, s.serveHost) })
 	group.Go(func() error { return s.follower.Run(serveContext) })
 	group.Go(func() error { return s.hostCaller.run(serveContext) })
-	group.Go(func() error { s.runTicker(serveContext); return nil })
+	group.Go(func() error { s.runTimers(serveContext); return nil })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
-	for _, loop := range s.loops {
-		group.Go(func() error { return loop.run(serveContext) })
-	}
+	group.Go(func() error { return s.loop.run(serveContext) })
 	select {
 	case <-ctx.Done():
 		s.drainSessions(serveContext)
@@ -152,7 +149,7 @@ func openListener(flagName, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func newServer(config Config, datagramPorts []*datagramPort, sessionListener, feedListener net.Listener) *server {
+func newServer(config Config, datagrams *datagramPort, sessionListener, feedListener net.Listener) *server {
 	s := &server{
 		hops:            config.Monitor.Hops,
 		startedAt:       time.Now(),
@@ -168,13 +165,11 @@ func newServer(config Config, datagramPorts []*datagramPort, sessionListener, fe
 		Observer: observer{s}, GetInfo: s.getMemberInfo, HandleQuery: queryHandler{s}.handleQuery,
 		FeedListener: feedListener, Monitor: config.Monitor,
 	})
-	config.Core.LoopCount = len(datagramPorts)
+	config.Core.FirstTickNumber = rand.Uint64() >> 1
 	config.Core.ReadStopwatch = s.readClock
 	config.Core.ChargeTenant = config.Monitor.Usage.Charge
 	s.core = core.New(config.Core, s.follower.State)
-	for index, loop := range s.core.ListLoops() {
-		s.loops = append(s.loops, newEventLoop(s, loop, datagramPorts[index]))
-	}
+	s.loop = newEventLoop(s, s.core.GetLoop(), datagrams)
 	s.listener = &admissionListener{
 		Listener: sessionListener, checkReadiness: s.checkAcceptsHosts,
 		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
@@ -205,32 +200,22 @@ func (s *server) newReadinessCheck() func() error {
 // readClock returns the core's time.
 func (s *server) readClock() time.Duration { return time.Since(s.startedAt) }
 
-func (s *server) getLoop(hostID uint64) *eventLoop { return s.loops[s.core.GetLoopIndex(hostID)] }
-
-// callExclusively runs call while neither the feed nor any loop runs.
+// callExclusively runs call while neither the feed nor the loop runs.
 func (s *server) callExclusively(call func()) {
 	s.follower.Lock()
 	defer s.follower.Unlock()
 	call()
-	s.wakeLoops()
+	s.wakeLoop()
 }
 
-// wakeLoops lets the loops take up the work that the holder of the write lock has given them.
-func (s *server) wakeLoops() {
-	now := s.readClock()
-	for _, loop := range s.loops {
-		loop.wakeIfDueEarlier(now)
-	}
-}
+// wakeLoop lets the loop take up the work that the holder of the write lock has given it.
+func (s *server) wakeLoop() { s.loop.wakeIfDueEarlier(s.readClock()) }
 
-func (s *server) runTicker(ctx context.Context) {
-	dueAt := s.readClock() + core.TickInterval
-	for notify.Sleep(ctx, core.TickInterval) == nil {
+func (s *server) runTimers(ctx context.Context) {
+	for notify.Sleep(ctx, core.TimerInterval) == nil {
 		s.callExclusively(func() {
-			now := s.readClock()
-			s.core.ObservePressure(now, core.Pressure{TickDelay: now - dueAt, FeedLag: s.getFeedLag()})
-			s.core.Tick(now, s.getStalenessForHosts())
-			dueAt = s.readClock() + core.TickInterval
+			s.core.RunTimers(s.readClock(), s.getStalenessForHosts())
+			s.follower.PublishSettlement(s.core.PublishSettlement(), s.core.DescribeSettlement)
 		})
 	}
 }
@@ -243,8 +228,6 @@ func (s *server) getMemberInfo() *feedv1.MemberInfo {
 	info.IsDraining = s.core.IsDraining()
 	info.SessionCount = uint32(s.core.GetSessionCount())
 	info.Zone = s.zone
-	info.LateUpdateShare = s.core.GetLateUpdateShare()
-	info.Load = s.core.GetLoad()
 	return info
 }
 
@@ -283,6 +266,6 @@ func (s *server) drainSessions(ctx context.Context) {
 			s.core.StartDrain()
 			isDrained = s.core.IsDrained()
 		})
-		_ = notify.Sleep(ctx, core.TickInterval)
+		_ = notify.Sleep(ctx, core.TimerInterval)
 	}
 }

@@ -26,7 +26,7 @@ import (
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/link"
 	"fathom.example/fathom/internal/replication/link/linktest"
-	"fathom.example/fathom/internal/session/sessiondatagram"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 const (
@@ -176,8 +176,8 @@ func (c *testController) waitForVersion(
 // testSession is the host's end of a session.
 type testSession struct {
 	*wire.Conn
-	t     *testing.T
-	codec *sessiondatagram.Codec
+	t       *testing.T
+	tickKey *sessiontick.Key
 }
 
 func (c *testController) connectHost(frontend testFrontend, hello *sessionv1.Hello) testSession {
@@ -194,8 +194,7 @@ func (c *testController) sendHello(frontend testFrontend, hello *sessionv1.Hello
 	require.NoError(c.t, conn.SetReadDeadline(time.Now().Add(testTimeout)))
 	session := testSession{Conn: conn, t: c.t}
 	greeting := session.readUntil(func(*sessionv1.FrontendMessage) bool { return true }).Greeting
-	session.codec, err = sessiondatagram.NewCodec(greeting.GetDatagramKey(), c.hostID, sessiondatagram.Host)
-	require.NoError(c.t, err)
+	session.tickKey = sessiontick.NewKey(greeting.GetTickKey())
 	require.NoError(c.t, conn.WriteMessage(&sessionv1.HostMessage{Hello: hello}))
 	return session
 }
@@ -240,11 +239,11 @@ func TestRestartedHostGetsPortAndIsConfirmedByItsReport(t *testing.T) {
 	)
 }
 
-func TestVersionAndReportTravelAsDatagrams(t *testing.T) {
+func TestTickAndReceiptTravelAsDatagrams(t *testing.T) {
 	c := startController(t)
 	c.createPort("web", "host")
 	frontend := c.startFrontend("frontend-1")
-	session := c.connectHost(frontend, &sessionv1.Hello{AcceptsDatagrams: true})
+	session := c.connectHost(frontend, &sessionv1.Hello{AcceptsTicks: true})
 	go func() {
 		// Acknowledges everything on the connection but reports no version there.
 		for message := (&sessionv1.FrontendMessage{}); session.ReadMessage(message) == nil; message.Reset() {
@@ -262,14 +261,14 @@ func TestVersionAndReportTravelAsDatagrams(t *testing.T) {
 		if err != nil {
 			continue
 		}
-		var update sessionv1.Update
-		require.NoError(t, session.codec.Open(buffer[:length], &update))
-		report := buildReport(&update)
-		datagram := make([]byte, report.SizeVT()+sessiondatagram.Overhead)
-		session.codec.Seal(datagram, report)
-		_, err = c.hostSocket.WriteToUDPAddrPort(datagram, source)
+		var tick sessiontick.Tick
+		require.True(t, session.tickKey.Open(buffer[:length], &tick))
+		_, err = c.hostSocket.WriteToUDPAddrPort(sessiontick.AppendReceipts(nil, tick.Number, tick.Receipt), source)
 		require.NoError(t, err)
-		result.Version = update.Versions[1]
+		if len(tick.Versions) == 0 {
+			continue
+		}
+		result.Version = tick.Versions[1]
 		require.Equal(t, []uint64{c.hostID}, c.waitForVersion(frontend, result, testTimeout).ConfirmedHostIds)
 		return
 	}

@@ -15,7 +15,7 @@ const (
 	collectionTimeout = 5 * time.Second
 )
 
-// metrics exports the frontend's statistics. It describes none in advance, because collecting needs running loops.
+// metrics exports the frontend's statistics. It describes none in advance, because collecting needs a running loop.
 type metrics struct {
 	server           *server
 	failures         *sessionfailure.Recorder
@@ -28,7 +28,7 @@ func registerMetrics(server *server, registry prometheus.Registerer) *metrics {
 		failures: sessionfailure.NewRecorder(metricPrefix + "refusals_total"),
 		iterationSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name:    metricPrefix + "iteration_seconds",
-			Help:    "Time for which an event loop held the replica's read lock.",
+			Help:    "Time for which the event loop held the replica's read lock.",
 			Buckets: prometheus.ExponentialBuckets(0.000_25, 2, 8),
 		}),
 	}
@@ -45,10 +45,11 @@ type loopStatistics struct {
 	maxEntryCount int
 }
 
-func (m *metrics) collectLoopStatistics() ([]loopStatistics, error) {
+func (m *metrics) collectLoopStatistics() (loopStatistics, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), collectionTimeout)
 	defer cancel()
-	return callLoops(ctx, m.server.loops, func(_ time.Duration, loop *core.Loop, complete func(loopStatistics)) {
+	loop := m.server.loop.core
+	return callLoop(ctx, m.server.loop, func(_ time.Duration, complete func(loopStatistics)) {
 		statistics := loopStatistics{Statistics: loop.GetStatistics()}
 		loop.VisitSessions(ctx, 0, func(session *core.Session) {
 			portCount, ruleCount := session.CountEntries()
@@ -59,22 +60,15 @@ func (m *metrics) collectLoopStatistics() ([]loopStatistics, error) {
 }
 
 func (m *metrics) Collect(collected chan<- prometheus.Metric) {
-	loops, err := m.collectLoopStatistics()
+	loop, err := m.collectLoopStatistics()
 	if err != nil {
 		collected <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
 	sums := metricSums{}
-	var maxEntryCount int
-	var versionInterval time.Duration
-	for _, loop := range loops {
-		sums.addLoop(loop)
-		maxEntryCount = max(maxEntryCount, loop.maxEntryCount)
-		versionInterval = max(versionInterval, loop.VersionInterval)
-	}
-	sums.addGauge("max_entries_per_host", "Largest number of ports and direct rules on one connected host.", maxEntryCount)
-	const intervalHelp = "Time for which versions that nobody awaits are coalesced."
-	sums[metricKey{"version_interval_seconds", intervalHelp, prometheus.GaugeValue}] = versionInterval.Seconds()
+	sums.addLoop(loop)
+	const intervalHelp = "Period of the ticks that carry versions to each group of hosts."
+	sums[metricKey{"version_interval_seconds", intervalHelp, prometheus.GaugeValue}] = loop.VersionInterval.Seconds()
 	sums.addServer(m.server)
 	for key, value := range sums {
 		description := prometheus.NewDesc(metricPrefix+key.name, key.help, nil, nil)
@@ -98,12 +92,10 @@ func (sums metricSums) addGauge(name, help string, value int) {
 }
 
 func (sums metricSums) addServer(s *server) {
-	for _, loop := range s.loops {
-		sums.addCounter("invalid_datagrams_total", "Received datagrams that belong to no open session.",
-			loop.datagrams.invalidCount.Load())
-		sums.addCounter("sent_bytes_total", "Bytes of updates sent to hosts, without TLS, TCP and UDP.",
-			loop.sentByteCount.Load())
-	}
+	sums.addCounter("invalid_datagrams_total", "Received datagrams without a valid, new receipt.",
+		s.loop.datagrams.invalidCount.Load())
+	sums.addCounter("sent_bytes_total", "Bytes of updates and ticks sent to hosts, without TLS, TCP and UDP.",
+		s.loop.sentByteCount.Load())
 	sums.addCounter("connections_rejected_total", "Connections closed before the TLS handshake.",
 		s.listener.rejectedCount.Load())
 	s.follower.RLock()
@@ -120,14 +112,12 @@ func (sums metricSums) addLoop(loop loopStatistics) {
 	sums.addCounter("hosts_reprogrammed_total", "Updates that changed a host's ports or direct rules.",
 		loop.SliceUpdateCount)
 	sums.addCounter("slice_replacements_total", "Updates that held a host's whole slice.", loop.ReplaceUpdateCount)
-	sums.addCounter("version_messages_total", "Coalesced updates that changed no port or direct rule.",
+	sums.addCounter("version_messages_total", "Updates on connections that changed no port or direct rule.",
 		loop.VersionUpdateCount)
-	sums.addCounter("late_messages_total", "Version messages and heartbeats that overload delayed by more than 100 ms.",
-		loop.LateMessageCount)
-	sums.addCounter("datagrams_total", "Version messages sent as datagrams.", loop.DatagramCount)
-	sums.addCounter("datagram_timeouts_total", "Datagrams that were not acknowledged in time.",
-		loop.DatagramTimeoutCount)
-	sums.addCounter("heartbeats_total", "Heartbeats sent to idle hosts.", loop.HeartbeatCount)
+	sums.addCounter("datagrams_total", "Datagrams with ticks, for a group or for one host.", loop.DatagramCount)
+	sums.addCounter("ticks_total", "Ticks, counted once for each host.", loop.TickCount)
+	sums.addCounter("datagram_timeouts_total", "Intervals in which a host returned no receipt.", loop.MissedTickCount)
+	sums.addCounter("heartbeats_total", "Unsequenced messages on connections.", loop.HeartbeatCount)
 	sums.addCounter("reprogramming_bytes_total", "Encoded size of the updates that hosts_reprogrammed_total counts.",
 		loop.SliceUpdateByteCount)
 	sums.addCounter("reports_total", "Reports received from hosts.", loop.ReportCount)
@@ -146,7 +136,10 @@ func (sums metricSums) addLoop(loop loopStatistics) {
 	sums.addCounter("rules_over_budget_total", "Direct rules withdrawn for their tenant's time or memory budget.",
 		loop.OverBudgetRuleCount)
 	sums.addCounter("rules_narrowed_total", "Direct rules sent for only the services in use.", loop.NarrowedRuleCount)
-	sums.addGauge("throttled_tenants", "Tenants whose work waits for their budget, summed over the loops.",
+	sums.addGauge("throttled_tenants", "Tenants whose work waits for their budget.",
 		loop.ThrottledTenantCount)
+	sums.addGauge("groups", "Groups of hosts that are ticked together.", loop.GroupCount)
+	sums.addGauge("max_entries_per_host", "Largest number of ports and direct rules on one connected host.",
+		loop.maxEntryCount)
 	sums.addGauge("ports", "Ports on connected hosts.", loop.portCount)
 }

@@ -32,10 +32,10 @@ func (o observer) HandleBatchEnd(shard int) {
 func (o observer) HandleStatus(status model.FeedStatus) {
 	o.core.HandleStatus(status)
 	o.hostCaller.handleMembership(status.Membership)
-	o.wakeLoops()
+	o.wakeLoop()
 }
 
 func (o observer) publishProgress() {
-	o.wakeLoops()
+	o.wakeLoop()
 	o.follower.Acknowledge(o.follower.State.Positions)
 }

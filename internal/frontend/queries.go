@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
@@ -18,7 +17,7 @@ const (
 	hostConfirmationTimeout = 300 * time.Millisecond
 )
 
-// queryHandler answers the controllers' queries. The loops collect their parts, and the query's goroutine merges them.
+// queryHandler answers the controllers' queries. The loop collects the data, and the query's goroutine encodes it.
 type queryHandler struct{ server *server }
 
 // handleQuery answers an encoded queryv1.Request.
@@ -79,29 +78,14 @@ func (h queryHandler) waitForVersion(ctx context.Context, request *queryv1.WaitR
 		return nil, fmt.Errorf("host_ids has %d elements: expected at most %d", len(request.HostIds), maxWaitHostCount)
 	}
 	h.server.hostCaller.handleWait(request.HostIds)
-	hostIDs := map[*core.Loop][]uint64{}
-	for _, hostID := range request.HostIds {
-		loop := h.server.core.GetLoop(hostID)
-		hostIDs[loop] = append(hostIDs[loop], hostID)
-	}
-	loops := slices.DeleteFunc(slices.Clone(h.server.loops), func(loop *eventLoop) bool {
-		return len(hostIDs) > 0 && hostIDs[loop.core] == nil
+	loop := h.server.loop
+	return callLoop(ctx, loop, func(now time.Duration, complete func(*queryv1.WaitResponse)) {
+		loop.core.StartWait(now, request, complete)
 	})
-	parts, err := callLoops(ctx, loops, func(now time.Duration, loop *core.Loop, complete func(*queryv1.WaitResponse)) {
-		loop.StartWait(now, &queryv1.WaitRequest{
-			TenantId: request.TenantId, Version: request.Version, HostIds: hostIDs[loop], TimeoutMs: request.TimeoutMs,
-		}, complete)
-	})
-	response := &queryv1.WaitResponse{}
-	for _, part := range parts {
-		response.ConfirmedHostIds = append(response.ConfirmedHostIds, part.ConfirmedHostIds...)
-		response.PendingHostIds = append(response.PendingHostIds, part.PendingHostIds...)
-	}
-	return response, err
 }
 
 func (h queryHandler) describeHost(ctx context.Context, hostID uint64) (*queryv1.HostResponse, error) {
-	loop := h.server.getLoop(hostID)
+	loop := h.server.loop
 	confirmationContext, cancel := context.WithTimeout(ctx, hostConfirmationTimeout)
 	defer cancel()
 	// A timeout only means that the host is not confirmed.
@@ -117,16 +101,26 @@ func (h queryHandler) describeHost(ctx context.Context, hostID uint64) (*queryv1
 	})
 }
 
-func (h queryHandler) listHosts(ctx context.Context, matches func(*core.Session) bool) ([]uint64, error) {
-	parts, err := callLoops(ctx, h.server.loops, func(_ time.Duration, loop *core.Loop, complete func([]uint64)) {
-		var hostIDs []uint64
-		loop.VisitSessions(ctx, 0, func(session *core.Session) {
-			if matches(session) {
-				hostIDs = append(hostIDs, session.HostID())
-			}
-		}, func() { complete(hostIDs) })
+// visitSessions returns when the loop has called visit for the sessions that hold a tenant, or for all if tenantID is 0.
+// After an error the loop may still be calling it.
+func (s *server) visitSessions(ctx context.Context, tenantID uint64, visit func(*core.Session)) error {
+	_, err := callLoop(ctx, s.loop, func(_ time.Duration, complete func(bool)) {
+		s.loop.core.VisitSessions(ctx, tenantID, visit, func() { complete(true) })
 	})
-	return slices.Concat(parts...), err
+	return err
+}
+
+func (h queryHandler) listHosts(ctx context.Context, matches func(*core.Session) bool) ([]uint64, error) {
+	var hostIDs []uint64
+	err := h.server.visitSessions(ctx, 0, func(session *core.Session) {
+		if matches(session) {
+			hostIDs = append(hostIDs, session.HostID())
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return hostIDs, nil
 }
 
 // listSettledHosts reads the positions first, because a host that is settled later is settled at them too.
@@ -139,26 +133,18 @@ func (h queryHandler) listSettledHosts(ctx context.Context) (*queryv1.SettledHos
 }
 
 func (h queryHandler) listFlows(ctx context.Context, request *queryv1.FlowsRequest) (*queryv1.FlowsResponse, error) {
-	parts, err := callLoops(ctx, h.server.loops, func(now time.Duration, loop *core.Loop, complete func(*core.FlowList)) {
-		flows := &core.FlowList{Request: request, Now: now}
-		loop.VisitSessions(ctx, request.TenantId, flows.AddSession, func() { complete(flows) })
-	})
-	flows := core.FlowList{Request: request}
-	for _, part := range parts {
-		flows.Merge(part)
+	flows := &core.FlowList{Request: request, Now: h.server.readClock()}
+	if err := h.server.visitSessions(ctx, request.TenantId, flows.AddSession); err != nil {
+		return nil, err
 	}
-	return flows.Encode(), err
+	return flows.Encode(), nil
 }
 
 func (h queryHandler) sumDropCounters(ctx context.Context, tenantID uint64) (*queryv1.DropCountersResponse, error) {
-	parts, err := callLoops(ctx, h.server.loops, func(_ time.Duration, loop *core.Loop, complete func(core.DropSums)) {
-		sums := core.DropSums{}
-		addSession := func(session *core.Session) { sums.AddSession(session, tenantID) }
-		loop.VisitSessions(ctx, tenantID, addSession, func() { complete(sums) })
-	})
 	sums := core.DropSums{}
-	for _, part := range parts {
-		sums.Merge(part)
+	addSession := func(session *core.Session) { sums.AddSession(session, tenantID) }
+	if err := h.server.visitSessions(ctx, tenantID, addSession); err != nil {
+		return nil, err
 	}
-	return &queryv1.DropCountersResponse{Counters: sums.Encode()}, err
+	return &queryv1.DropCountersResponse{Counters: sums.Encode()}, nil
 }

@@ -293,7 +293,7 @@ func (h *host) synchronize() {
 		}
 		slice.Departures = h.appendDeparture(slice.Departures, p)
 	}
-	h.machine.StartSession()
+	h.machine.StartSession(nil)
 	_, err := h.machine.ApplyUpdate(n.now, slice, h)
 	require.NoError(n.t, err)
 	h.disk = h.machine.BeginSave(new(agentcore.Saver))
@@ -334,4 +334,6 @@ func (h *host) DeliverPacket(portID uint64, _ agentcore.Delivery) {
 }
 
 // RecordPathChange implements the agent's Output.
+func (*host) SendSessionDatagram(netip.AddrPort, []byte) {}
+
 func (*host) RecordPathChange(agentcore.PathChange) {}

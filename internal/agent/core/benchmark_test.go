@@ -34,6 +34,8 @@ func (o *discardingOutput) AllocateDatagram(_ netip.AddrPort, length int) []byte
 
 func (o *discardingOutput) DeliverPacket(uint64, core.Delivery) { o.deliveryCount++ }
 
+func (*discardingOutput) SendSessionDatagram(netip.AddrPort, []byte) {}
+
 func (*discardingOutput) RecordPathChange(core.PathChange) {}
 
 // buildOperations returns the steady-state operations of a host by name, for packets with payloadLength bytes.

@@ -93,13 +93,15 @@ func (h *testHost) DeliverPacket(portID uint64, delivery core.Delivery) {
 	h.deliveries = append(h.deliveries, portDelivery{portID, delivery})
 }
 
+func (h *testHost) SendSessionDatagram(netip.AddrPort, []byte) {}
+
 func (h *testHost) RecordPathChange(change core.PathChange) {
 	h.pathChanges = append(h.pathChanges, change.Path)
 }
 
 func (h *testHost) startSession(slice *sessionv1.Update) *sessionv1.Hello {
 	h.sequence = 0
-	hello := h.StartSession()
+	hello := h.StartSession(nil)
 	h.apply(slice)
 	return hello
 }

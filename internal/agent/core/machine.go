@@ -68,7 +68,7 @@ func (m *Machine) NextDeadline() Time {
 	var earliest Time
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
-		m.selector.gateways.getDeadline(), m.selector.paths.deadline,
+		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.ticks.relay.flushAt,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -111,6 +111,9 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	}
 	if takeIfDue(&m.report.dropsDueAt, now) {
 		m.report.areDropsDue = true
+	}
+	if takeIfDue(&m.ticks.relay.flushAt, now) {
+		m.ticks.relay.flushReceipts(output)
 	}
 	if takeIfDue(&m.sweepAt, now) {
 		m.sweep(now)

@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/session/sessioncodec"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 const (
@@ -94,16 +95,37 @@ func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropRe
 	}
 }
 
-// HasReport returns true if TakeReport may have something to send. Attachments wait for an acknowledgement that is
+// HasReport returns true if FillOutbox may have something to send. Attachments wait for an acknowledgement that is
 // about to be sent, so that a boot causes one report.
 func (s *synchronizer) HasReport() bool {
 	r := &s.report
-	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 || len(r.failedGateways) > 0 ||
+	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 || len(r.failedGateways) > 0 || s.hasDueReceipt() ||
 		r.attachments.Len() > 0 && s.sequence.durable == s.sequence.applied
 }
 
+// Outbox is what a host tells its frontend at one time.
+type Outbox struct {
+	// Report has every version that the host reports now. It is sent on the connection if NeedsConnection is true.
+	// Otherwise Receipts stand for it.
+	Report          sessionv1.Report
+	NeedsConnection bool
+	// Receipts are passed to SendReceipts.
+	Receipts []PendingReceipt
+}
+
+// FillOutbox overwrites outbox, reusing its arrays, and returns false if there is nothing to send. The caller must send
+// it on the session that StartSession started last.
+func (s *synchronizer) FillOutbox(outbox *Outbox) bool {
+	report := &outbox.Report
+	hasReport := s.TakeReport(report)
+	outbox.Receipts = s.takeDueReceipts(outbox.Receipts[:0])
+	hasOnlyVersions := report.AcknowledgedSequence == 0 && countEvents(report) == 0
+	outbox.NeedsConnection = hasReport && (!hasOnlyVersions || len(outbox.Receipts) == 0)
+	return hasReport || len(outbox.Receipts) > 0
+}
+
 // TakeReport overwrites report with what changed since the last one, reusing its Versions array. It returns false if
-// report is empty. The caller must send it on the session that StartSession started last.
+// report is empty.
 func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 	*report = sessionv1.Report{Versions: report.Versions[:0]}
 	r := &s.report
@@ -138,6 +160,7 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 	if r.areDropsDue {
 		report.DropCounters = r.encodeDrops()
 	}
+	s.changes.reported = s.changes.durable
 	r.hasDurableProgress = false
 	r.areDropsDue = false
 	return report.AcknowledgedSequence != 0 || len(report.Versions)+countEvents(report) > 0
@@ -155,34 +178,21 @@ func (r *pendingReport) encodeDrops() (encoded []*sessionv1.DropCounter) {
 	return encoded
 }
 
-// CanSendAsDatagram returns true if report, the result of the last TakeReport, may be lost: it only acknowledges the
-// last update, which was a datagram, so the frontend repeats that update if the report does not arrive.
-func (s *synchronizer) CanSendAsDatagram(report *sessionv1.Report) bool {
-	return s.datagramSequence != 0 && s.datagramSequence == s.sequence.applied &&
-		report.AcknowledgedSequence == s.datagramSequence && countEvents(report) == 0
-}
-
-// repeatReport makes the next report hold the acknowledgement and all versions, and go on the connection.
-func (s *synchronizer) repeatReport() {
-	s.datagramSequence = 0
-	s.sequence.reported = 0
-	s.report.hasDurableProgress = true
-	for _, t := range s.tenants.All() {
-		t.version.reported = 0
-	}
-}
-
-// StartSession abandons the previous session and returns the first message of a new one.
-func (s *synchronizer) StartSession() *sessionv1.Hello {
+// StartSession abandons the previous session and returns the first message of a new one, whose Greeting had
+// tickKey.
+func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
+	s.ticks = tickState{key: sessiontick.NewKey(tickKey)}
 	hello := &sessionv1.Hello{
 		Epoch: s.epoch, Indexes: slices.Clone(s.indexes),
 		Restarted: s.needsBarrier(), Report: &sessionv1.Report{}, AcceptsPermissionSets: true,
 		FeatureVersion: uint32(feature.Latest), Release: feature.GetRelease(),
+		AcceptsTicks: s.ticks.key != nil,
 	}
 	s.permissionSets = nil
 	s.sequence = progress{}
-	s.connectionSequence = 0
-	s.repeatReport()
+	for _, t := range s.tenants.All() {
+		t.version.reported = 0
+	}
 	r := &s.report
 	r.flows = densemap.Map[pendingFlowKey, flowMeasurement]{}
 	r.attachments = densemap.Map[uint64, bool]{}

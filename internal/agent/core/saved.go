@@ -34,7 +34,9 @@ type Saver struct {
 }
 
 // NeedsSave returns true if the state has changed since the last BeginSave.
-func (s *synchronizer) NeedsSave() bool { return s.hasUnsavedVersions || s.hasUnsavedSlice }
+func (s *synchronizer) NeedsSave() bool {
+	return s.changes.saving < s.changes.applied || s.hasUnsavedSlice
+}
 
 // BeginSave returns the records that have changed, valid until saver is used again. A nil record is unchanged.
 // The caller must call FinishSave when they are durable, before the next BeginSave.
@@ -56,7 +58,7 @@ func (s *synchronizer) BeginSave(saver *Saver) SavedState {
 		saver.state.Slice = s.appendSlice(saver.state.Slice[:0])
 		changed.Slice = saver.state.Slice
 	}
-	s.hasUnsavedVersions = false
+	s.changes.saving = s.changes.applied
 	s.hasUnsavedSlice = false
 	return changed
 }
@@ -64,6 +66,7 @@ func (s *synchronizer) BeginSave(saver *Saver) SavedState {
 // FinishSave makes the versions and the sequence number of the last BeginSave reportable.
 func (s *synchronizer) FinishSave() {
 	s.sequence.durable = s.sequence.saving
+	s.changes.durable = s.changes.saving
 	for _, t := range s.tenants.All() {
 		t.version.durable = t.version.saving
 	}

@@ -64,7 +64,7 @@ func TestRestartedHostUsesGatewaysAndReportsNothingUntilSynchronized(t *testing.
 	require.Equal(t, []string{"a:1"}, host.GetFrontendList().GetAddresses())
 
 	host.save()
-	hello := host.StartSession()
+	hello := host.StartSession(nil)
 	require.True(t, hello.Restarted)
 	require.Equal(t, []uint64{7, 8}, hello.Indexes)
 	require.Empty(t, hello.Report.Versions)
@@ -79,7 +79,7 @@ func TestRestartedHostUsesGatewaysAndReportsNothingUntilSynchronized(t *testing.
 	host.startSession(agenttest.BuildSlice(50, gateways, client))
 	host.save()
 	require.Equal(t, []uint64{tenantID, 50}, host.takeReport().Versions)
-	require.False(t, host.StartSession().Restarted)
+	require.False(t, host.StartSession(nil).Restarted)
 }
 
 func TestRestartKeepsConnections(t *testing.T) {

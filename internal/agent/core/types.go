@@ -54,6 +54,8 @@ type Output interface {
 	// DeliverPacket passes a packet to the VM of portID. The packet is part of the datagram that the caller passed
 	// in, or memory that the Machine does not use again.
 	DeliverPacket(portID uint64, delivery Delivery)
+	// SendSessionDatagram sends a datagram of package sessiontick, which is valid only during the call.
+	SendSessionDatagram(destination netip.AddrPort, datagram []byte)
 	// RecordPathChange announces that an outbound flow changed its path.
 	RecordPathChange(change PathChange)
 }

@@ -39,13 +39,11 @@ type synchronizer struct {
 
 	// sequence is that of the session's last Update.
 	sequence progress
-	// connectionSequence is that of the last Update from the connection; those above it arrived as datagrams.
-	connectionSequence uint64
-	// datagramSequence is that of the last Update that arrived as a datagram and has not been repeated, or 0.
-	datagramSequence uint64
-	// hasUnsavedVersions and hasUnsavedSlice say which records the next save writes.
-	hasUnsavedVersions bool
-	hasUnsavedSlice    bool
+	// changes counts the sequenced updates, and the ticks that raised a version, since the host's start.
+	changes progress
+	ticks   tickState
+	// hasUnsavedSlice is true if the next save writes the slice record too.
+	hasUnsavedSlice bool
 }
 
 // SetAttached records whether a VM is attached to portID, which need not be bound to the host.
@@ -66,18 +64,6 @@ func (s *synchronizer) SetAttached(now Time, portID uint64, isAttached bool, out
 // the caller must end the session. The Machine retains the sub-messages of update, but not its arrays of numbers.
 // havePortsChanged is true if the result of ListPorts may have changed.
 func (s *synchronizer) ApplyUpdate(now Time, update *sessionv1.Update, output Output) (havePortsChanged bool, err error) {
-	if update.Sequence > s.connectionSequence && update.Sequence <= s.sequence.applied {
-		s.connectionSequence = update.Sequence
-		s.repeatReport()
-		return false, nil
-	}
-	if havePortsChanged, err = s.applyNextUpdate(now, update, output); err == nil && update.Sequence != 0 {
-		s.connectionSequence = update.Sequence
-	}
-	return havePortsChanged, err
-}
-
-func (s *synchronizer) applyNextUpdate(now Time, update *sessionv1.Update, output Output) (havePortsChanged bool, err error) {
 	if err := s.validateSequence(update); err != nil {
 		return false, err
 	}
@@ -86,9 +72,7 @@ func (s *synchronizer) applyNextUpdate(now Time, update *sessionv1.Update, outpu
 		return false, fmt.Errorf("update %d: %w", update.Sequence, err)
 	}
 	s.applyHostSettings(now, update, &decoded)
-	if update.StalenessMs == 0 {
-		s.selector.gateways.currentUntil = now + time.Duration(s.settings.GetSilenceTimeoutMs())*time.Millisecond
-	}
+	s.recordStaleness(now, update.StalenessMs)
 	if update.Sequence == 0 {
 		return false, nil
 	}
@@ -96,7 +80,7 @@ func (s *synchronizer) applyNextUpdate(now Time, update *sessionv1.Update, outpu
 	s.applySlice(now, update, &decoded, output)
 	s.sequence.applied = update.Sequence
 	s.isSynchronized = s.isSynchronized || update.Replace
-	s.hasUnsavedVersions = true
+	s.recordChange()
 	s.hasUnsavedSlice = s.hasUnsavedSlice || havePortsChanged
 	if havePortsChanged && s.receiver.holds.totalCount > 0 {
 		s.receiver.expireHolds(now, output)
@@ -104,20 +88,12 @@ func (s *synchronizer) applyNextUpdate(now Time, update *sessionv1.Update, outpu
 	return havePortsChanged, nil
 }
 
-// ApplyDatagramUpdate applies a version update that arrived as a datagram of the current session, and returns true.
-// It ignores one that is out of sequence or invalid, because the frontend repeats it on the connection.
-func (s *synchronizer) ApplyDatagramUpdate(now Time, update *sessionv1.Update, output Output) bool {
-	if update.Sequence == 0 {
-		return false
+func (s *synchronizer) recordChange() { s.changes.applied++ }
+
+func (s *synchronizer) recordStaleness(now Time, stalenessMs uint32) {
+	if stalenessMs == 0 {
+		s.selector.gateways.currentUntil = now + time.Duration(s.settings.GetSilenceTimeoutMs())*time.Millisecond
 	}
-	versionsOnly := sessionv1.Update{
-		Sequence: update.Sequence, Versions: update.Versions, Indexes: update.Indexes, StalenessMs: update.StalenessMs,
-	}
-	if _, err := s.applyNextUpdate(now, &versionsOnly, output); err != nil {
-		return false
-	}
-	s.datagramSequence = update.Sequence
-	return true
 }
 
 func (s *synchronizer) validateSequence(update *sessionv1.Update) error {
@@ -223,6 +199,7 @@ func (s *synchronizer) applyVersions(update *sessionv1.Update) {
 		}
 		t.sliceVersion = max(t.sliceVersion, versions.Slice)
 		t.version.applied = max(t.version.applied, versions.Applied)
+		t.version.reported = 0 // The frontend may have missed a receipt.
 	}
 }
 

@@ -39,6 +39,9 @@ type Config struct {
 	UnderlayAddress netip.AddrPort
 	// Frontends lists session addresses. The host also learns and saves the cluster's current list.
 	Frontends []string
+	// Rack names the hosts that are neighbors in the underlay. They prefer the same frontends, and pass ticks to each
+	// other. The default is the block of 64 addresses around UnderlayAddress.
+	Rack string
 	// Dial opens the TCP connection of a session. The default dials from the IP address of UnderlayAddress.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// AllowSessionDatagram, if not nil, is asked for each datagram of the session, which the UnderlayFilter does not

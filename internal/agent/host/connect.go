@@ -12,7 +12,6 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/network/wire"
-	"fathom.example/fathom/internal/session/sessiondatagram"
 	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
@@ -54,14 +53,12 @@ func (s *session) connect(ctx context.Context, plan *attempt) (*connection, erro
 	case message.Greeting == nil:
 		err = fmt.Errorf("first message from %s is not a Greeting", plan.address)
 	default:
-		greeted := &connection{
+		return &connection{
 			Conn:              conn,
 			address:           plan.address,
+			tickKey:           message.Greeting.TickKey,
 			greetingStaleness: time.Duration(message.Greeting.StalenessMs) * time.Millisecond,
-		}
-		// Without a valid key the session uses no datagrams.
-		greeted.codec, _ = sessiondatagram.NewCodec(message.Greeting.DatagramKey, host.id, sessiondatagram.Host)
-		return greeted, nil
+		}, nil
 	}
 	if conn != nil {
 		conn.Close()

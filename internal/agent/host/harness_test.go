@@ -22,7 +22,7 @@ import (
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/wire"
-	"fathom.example/fathom/internal/session/sessiondatagram"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 const (
@@ -35,7 +35,7 @@ var (
 	client = agenttest.Port{TenantID: tenantID, ID: 1, Generation: 1, Address: netip.MustParseAddr("10.0.0.10")}
 	server = agenttest.Port{TenantID: tenantID, ID: 2, Generation: 1, Address: netip.MustParseAddr("10.0.0.11")}
 
-	datagramKey     = make([]byte, sessiondatagram.KeyLength)
+	tickKey         = make([]byte, sessiontick.KeyLength)
 	anyLoopbackPort = netip.MustParseAddrPort("127.0.0.1:0")
 )
 
@@ -79,11 +79,7 @@ type testSession struct {
 }
 
 func newCluster(t testing.TB, frontendCount int) *testCluster {
-	return newClusterWithConfig(t, frontendCount, host.RuntimeConfig{})
-}
-
-func newClusterWithConfig(t testing.TB, frontendCount int, config host.RuntimeConfig) *testCluster {
-	config.DataDirectory, config.Logger = t.TempDir(), slog.New(slog.DiscardHandler)
+	config := host.RuntimeConfig{DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 	c := &testCluster{t: t, sessions: make(chan *testSession, 10000)}
 	var err error
 	c.authority, err = auth.NewAuthority()
@@ -122,7 +118,7 @@ func (c *testCluster) issueCredentials(role auth.Role, name string) *auth.Creden
 
 func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, conn *wire.Conn) {
 	greeting := &sessionv1.FrontendMessage{
-		Greeting: &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), DatagramKey: datagramKey},
+		Greeting: &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey},
 	}
 	frontend.greetings.Add(1)
 	var message sessionv1.HostMessage
@@ -136,6 +132,7 @@ func (c *testCluster) newHost(observer host.Observer) *host.Host {
 	c.hostCount++
 	config := host.Config{
 		Credentials: c.issueCredentials(auth.RoleHost, fmt.Sprint(c.hostCount<<8)), UnderlayAddress: anyLoopbackPort, Observer: observer,
+		Rack: fmt.Sprint(c.hostCount),
 	}
 	for _, frontend := range c.frontends {
 		config.Frontends = append(config.Frontends, frontend.address)

@@ -18,6 +18,7 @@ import (
 type Host struct {
 	runtime  *Runtime
 	id       uint64
+	rackKey  uint64
 	config   Config
 	poller   *poller
 	endpoint *wire.Endpoint

@@ -1,14 +1,12 @@
 package host
 
 import (
-	"net/netip"
 	"slices"
 	"strings"
 	"sync"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
-	"fathom.example/fathom/internal/session/sessiondatagram"
 )
 
 // claimWriter returns true if the caller has become the session's only writer, and must call writeReports or
@@ -32,12 +30,10 @@ func (s *session) scheduleReport() {
 // reportBuffer holds a report between the state machine and the network.
 type reportBuffer struct {
 	message  sessionv1.HostMessage
-	report   sessionv1.Report
+	outbox   core.Outbox
 	versions []core.TenantVersion
 	// conn is nil if the buffer holds no report.
 	conn *connection
-	// datagramDestination is valid if the report is to be sent as a datagram.
-	datagramDestination netip.AddrPort
 }
 
 var reportBuffers = sync.Pool{New: func() any { return new(reportBuffer) }}
@@ -56,14 +52,14 @@ func (s *session) writeReports(buffer *reportBuffer) {
 	}
 }
 
-// writeReportsWithoutBlocking sends the reports that are datagrams, and leaves all that could block to a new goroutine.
+// writeReportsWithoutBlocking sends receipts, and leaves all that could block to a new goroutine.
 func (s *session) writeReportsWithoutBlocking() {
 	buffer := reportBuffers.Get().(*reportBuffer)
 	for s.updateMutex.TryLock() {
 		if !s.takeReportAndUnlock(buffer) {
 			return
 		}
-		if !buffer.datagramDestination.IsValid() {
+		if buffer.outbox.NeedsConnection {
 			break
 		}
 		s.writeReport(buffer)
@@ -77,14 +73,9 @@ func (s *session) takeReportAndUnlock(buffer *reportBuffer) bool {
 	defer s.updateMutex.Unlock()
 	s.withLock(func() {
 		machine := s.instance.machine
-		s.isWriting = s.reportable != nil && machine.HasReport() && machine.TakeReport(&buffer.report)
-		if !s.isWriting {
-			return
-		}
-		buffer.conn = s.reportable
-		buffer.datagramDestination = netip.AddrPort{}
-		if machine.CanSendAsDatagram(&buffer.report) && buffer.report.SizeVT() <= sessiondatagram.MaxMessageSize {
-			buffer.datagramDestination = s.datagramSource
+		s.isWriting = s.reportable != nil && machine.HasReport() && machine.FillOutbox(&buffer.outbox)
+		if s.isWriting {
+			buffer.conn = s.reportable
 		}
 	})
 	if buffer.conn == nil {
@@ -92,24 +83,22 @@ func (s *session) takeReportAndUnlock(buffer *reportBuffer) bool {
 		s.goroutines.Done()
 		return false
 	}
-	buffer.versions = s.observeVersions(buffer.report.Versions, buffer.versions[:0])
+	buffer.versions = s.observeVersions(buffer.outbox.Report.Versions, buffer.versions[:0])
 	return true
 }
 
 func (s *session) writeReport(buffer *reportBuffer) {
 	conn := buffer.conn
 	buffer.conn = nil
-	buffer.message.Report = &buffer.report
-	switch {
-	case !buffer.datagramDestination.IsValid():
-		if conn.WriteMessage(&buffer.message) != nil {
-			conn.Close() // The reader then ends the session.
-		}
-	case s.allowDatagram(outbound):
+	outbox := &buffer.outbox
+	if len(outbox.Receipts) > 0 {
 		step := s.instance.beginStep() // It is not nil: an instance stops after its session.
-		length := buffer.report.SizeVT() + sessiondatagram.Overhead
-		conn.codec.Seal(step.AllocateDatagram(buffer.datagramDestination, length), &buffer.report)
+		step.machine.SendReceipts(step.now, outbox.Receipts, step)
 		step.end()
+	}
+	buffer.message.Report = &outbox.Report
+	if outbox.NeedsConnection && conn.WriteMessage(&buffer.message) != nil {
+		conn.Close() // The reader then ends the session.
 	}
 }
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"fathom.example/fathom/internal/agent/core"
@@ -19,7 +21,11 @@ import (
 	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
-const maxDefaultPollerCount = 4
+const (
+	maxDefaultPollerCount = 4
+	// rackAddressBitCount gives the size of an address block that stands for a rack.
+	rackAddressBitCount = 6
+)
 
 // Runtime owns the pollers, timers and store that its hosts share. It is safe for concurrent use.
 type Runtime struct {
@@ -94,11 +100,18 @@ func (r *Runtime) NewHost(config Config) (*Host, error) {
 	config.Limits.KeyRings = &r.keyRings
 	config.Limits.ConnectionStorage = r.connections.GetHost(hostID)
 	host := &Host{
-		runtime: r, id: hostID, config: config, poller: r.pollers[len(r.hosts)%len(r.pollers)],
+		runtime: r, id: hostID, rackKey: computeRackKey(&config), config: config,
+		poller:   r.pollers[len(r.hosts)%len(r.pollers)],
 		endpoint: wire.NewEndpoint(config.Credentials, sessionProtocol, auth.RoleFrontend),
 	}
 	r.hosts[hostID] = host
 	return host, nil
+}
+
+func computeRackKey(config *Config) uint64 {
+	address := config.UnderlayAddress.Addr()
+	block, _ := address.Prefix(address.BitLen() - rackAddressBitCount) // Every family is long enough.
+	return xxhash.Sum64String(cmp.Or(config.Rack, block.String()))
 }
 
 // CheckPollers returns an error while the hosts' sockets cannot be waited for.

@@ -239,7 +239,7 @@ func (s *session) orderFrontends() []string {
 	if s.current != nil {
 		avoidedAddress = s.current.address
 	}
-	return sessioncall.OrderFrontends(host.id, zoneByAddress, avoidedAddress)
+	return sessioncall.OrderFrontends(host.rackKey, zoneByAddress, avoidedAddress)
 }
 
 // beginDial returns false if the reason for plan has ended during its delay.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"sync"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/session/sessioncall"
-	"fathom.example/fathom/internal/session/sessiondatagram"
 	"fathom.example/fathom/internal/session/sessionfailure"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 var sessionProtocol = wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
@@ -29,8 +28,8 @@ const (
 type connection struct {
 	*wire.Conn
 	address string
-	// codec is nil if the frontend sends no datagrams.
-	codec             *sessiondatagram.Codec
+	// tickKey is empty if the frontend sends no ticks.
+	tickKey           []byte
 	greetingStaleness time.Duration
 	// hasSlice is true once the frontend has sent a sequenced update. It belongs to the session's goroutine.
 	hasSlice bool
@@ -56,11 +55,9 @@ type session struct {
 	// current is the connection from which updates are read; reportable is set to it once Hello is written.
 	current, reportable *connection
 	isWriting           bool
-	// datagramSource is the address from which the last update datagram came.
-	datagramSource netip.AddrPort
-	health         connectionHealth
-	watchdog       *time.Timer
-	search         searchState
+	health              connectionHealth
+	watchdog            *time.Timer
+	search              searchState
 }
 
 // connectionHealth is what the current connection's last frame said.
@@ -186,8 +183,8 @@ func (s *session) sendHello(conn *connection) error {
 			s.health = connectionHealth{lastFrameAt: s.instance.host.runtime.getTime()}
 			s.health.stalenessFactor = 1 + (maxStalenessFactor-1)*rand.Float64()
 			s.watchdog.Reset(s.getSilenceTimeout())
-			hello = s.instance.machine.StartSession()
-			hello.AcceptsDatagrams = conn.codec != nil
+			hello = s.instance.machine.StartSession(conn.tickKey)
+			hello.RackKey = s.instance.host.rackKey
 		}
 	})
 	s.observeVersions(hello.GetReport().GetVersions(), nil)
@@ -283,7 +280,7 @@ func (s *session) checkSilence() {
 }
 
 func isSessionDatagram(data []byte) bool {
-	_, isValid := sessiondatagram.ParseHeader(data, sessiondatagram.Frontend)
+	_, isValid := sessiontick.GetKind(data)
 	return isValid || sessioncall.IsCall(data)
 }
 
@@ -298,7 +295,7 @@ func (s *session) allowDatagram(isInbound bool) bool {
 	return allow == nil || allow(isInbound)
 }
 
-// receiveDatagram applies a call or a version update from the underlay socket. The packets that were queued before it
+// receiveDatagram applies a call or a datagram of package sessiontick from the underlay socket. The packets that were queued before it
 // have been processed, so the socket needs no draining.
 func (s *session) receiveDatagram(step *step, datagram *packet.Datagram) {
 	if !s.allowDatagram(inbound) {
@@ -308,13 +305,7 @@ func (s *session) receiveDatagram(step *step, datagram *packet.Datagram) {
 		s.receiveCall(datagram.Data)
 		return
 	}
-	update := &step.update
-	*update = sessionv1.Update{Versions: update.Versions[:0], Indexes: update.Indexes[:0]}
-	if s.current == nil || s.current.codec == nil || s.current.codec.Open(datagram.Data, update) != nil {
-		return
-	}
-	if step.machine.ApplyDatagramUpdate(step.now, update, step) {
-		s.datagramSource = datagram.Source
-		s.recordFrame(step.now, update)
+	if s.current != nil && step.machine.ReceiveSessionDatagram(step.now, *datagram, &step.tick, step) {
+		s.recordFrame(step.now, &sessionv1.Update{StalenessMs: step.tick.StalenessMs})
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"fathom.example/fathom/internal/agent/host"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/session/sessioncall"
-	"fathom.example/fathom/internal/session/sessiondatagram"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 func TestHostMovesToAnotherFrontend(t *testing.T) {
@@ -123,33 +123,32 @@ func TestAllHostsReconnectAndSpreadOverFrontends(t *testing.T) {
 	}
 }
 
-func TestVersionUpdateAndReportTravelAsDatagrams(t *testing.T) {
+// sendTick sends a version of tenantID from the gateway's socket, and returns the receipt that the host must answer with.
+func (c *testCluster) sendTick(host *host.Host, header sessiontick.Header, sequence, version uint64) []byte {
+	var sealer sessiontick.Sealer
+	sealer.Start(&header)
+	part := sessiontick.Part{Sequence: sequence, Versions: []uint64{tenantID, version}}
+	token, _ := sealer.Add(host.UnderlayAddress(), sessiontick.NewKey(tickKey), part)
+	_, err := c.gateway.WriteToUDPAddrPort(sealer.Finish(nil, 0, nil), host.UnderlayAddress())
+	require.NoError(c.t, err)
+	return sessiontick.AppendReceipts(nil, header.Number, sessiontick.Receipt{Token: token})
+}
+
+func TestTickAndReceiptTravelAsDatagrams(t *testing.T) {
 	cluster := newCluster(t, 1)
 	host := cluster.newHost(host.Observer{})
 	session := cluster.startHost(host, client)
-	require.True(t, session.hello.AcceptsDatagrams)
-	codec, err := sessiondatagram.NewCodec(datagramKey, host.ID(), sessiondatagram.Frontend)
+	require.True(t, session.hello.AcceptsTicks)
+	cluster.sendTick(host, sessiontick.Header{Number: 1, Interval: time.Hour}, 2, 99)
+	expected := cluster.sendTick(host, sessiontick.Header{Number: 2, Interval: time.Hour}, 1, 11)
+	buffer := make([]byte, 1500)
+	require.NoError(t, cluster.gateway.SetReadDeadline(time.Now().Add(eventTimeout)))
+	length, err := cluster.gateway.Read(buffer)
 	require.NoError(t, err)
-	socket := cluster.gateway
-	for _, update := range []*sessionv1.Update{
-		{Sequence: 3, Versions: []uint64{tenantID, 99, 0}}, {Sequence: 2, Versions: []uint64{tenantID, 11, 0}},
-	} {
-		datagram := make([]byte, update.SizeVT()+sessiondatagram.Overhead)
-		codec.Seal(datagram, update)
-		_, err = socket.WriteToUDPAddrPort(datagram, host.UnderlayAddress())
-		require.NoError(t, err)
-	}
-	buffer := make([]byte, sessiondatagram.MaxMessageSize)
-	require.NoError(t, socket.SetReadDeadline(time.Now().Add(eventTimeout)))
-	length, err := socket.Read(buffer)
-	require.NoError(t, err)
-	var report sessionv1.Report
-	require.NoError(t, codec.Open(buffer[:length], &report))
-	expected := &sessionv1.Report{AcknowledgedSequence: 2, Versions: []uint64{tenantID, 11}}
-	require.True(t, expected.EqualVT(&report), "actual: %v", &report)
+	require.Equal(t, expected, buffer[:length])
 
 	repeated := session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}})
-	require.True(t, expected.EqualVT(repeated), "a repeated update is answered on the connection; actual: %v", repeated)
+	require.Equal(t, []uint64{tenantID, 11}, repeated.Versions, "the frontend may have missed the receipt")
 }
 
 func TestShortSessionsIncreaseRetryDelay(t *testing.T) {

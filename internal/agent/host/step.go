@@ -5,12 +5,12 @@ import (
 	"slices"
 	"sync"
 
-	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/worker"
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 // step is exclusive access to a host's state machine, and the core.Output that collects the effects. end releases the
@@ -22,8 +22,8 @@ type step struct {
 	now      core.Time
 	filter   UnderlayFilter
 
-	// update is the memory into which session datagrams are decoded.
-	update sessionv1.Update
+	// tick is the memory into which ticks are decoded.
+	tick sessiontick.Tick
 
 	// turn orders the step's datagrams and deliveries after those of earlier batches.
 	turn          worker.Turn
@@ -97,6 +97,13 @@ func (s *step) AllocateDatagram(destination netip.AddrPort, length int) []byte {
 	data := slices.Clip(s.arena[start:])
 	s.datagrams = append(s.datagrams, outgoingDatagram{destination, data})
 	return data
+}
+
+// SendSessionDatagram implements core.Output.
+func (s *step) SendSessionDatagram(destination netip.AddrPort, datagram []byte) {
+	if s.instance.session.allowDatagram(outbound) {
+		copy(s.AllocateDatagram(destination, len(datagram)), datagram)
+	}
 }
 
 // DeliverPacket implements core.Output.

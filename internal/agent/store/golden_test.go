@@ -57,7 +57,7 @@ func TestFormat1Opens(t *testing.T) {
 			Routers:   []netip.Addr{netip.MustParseAddr("fd00::1")},
 		}, status.Ports[1].Port)
 		require.Equal(t, []string{"192.0.2.200:7100"}, machine.GetFrontendList().GetAddresses())
-		hello := machine.StartSession()
+		hello := machine.StartSession(nil)
 		require.EqualValues(t, 2, hello.Epoch)
 		require.Equal(t, []uint64{7, 8}, hello.Indexes)
 

@@ -32,6 +32,8 @@ func NewAgentCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the host's saved state")
 	flags.StringSliceVar(&config.Frontends, "frontends", nil, "session addresses of frontends"+enrolledDefault)
+	flags.StringVar(&config.Rack, "rack", "",
+		"name shared by hosts that are neighbors in the underlay (default: the block of 64 underlay addresses)")
 	flags.TextVar(
 		&config.UnderlayAddress, "underlay-address", netip.AddrPort{},
 		"UDP `IP:PORT` of the Geneve socket"+enrolledDefault,

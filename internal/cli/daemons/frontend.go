@@ -38,10 +38,10 @@ func newFrontendCommand() *cobra.Command {
 	flags.StringVar(&config.SessionAddress, "session-address", "", "IP:PORT on which hosts connect")
 	flags.StringVar(&config.FeedAddress, "feed-address", "", "IP:PORT on which peers read the feed")
 	flags.DurationVar(&config.Core.VersionInterval, "version-interval", config.Core.VersionInterval,
-		"longest time for which versions that nobody awaits are coalesced")
+		"period at which each group of hosts is sent its versions")
 	flags.StringVar(
 		(*string)(&config.Transport), "version-transport", string(frontend.TransportDatagram),
-		"how those messages travel: datagram (encrypted UDP) or tls",
+		"how those versions travel: datagram (authenticated UDP) or tls",
 	)
 	flags.IntVar(
 		&config.Core.MaxSessionCount, "max-sessions", config.Core.MaxSessionCount,

@@ -45,6 +45,8 @@ func newSimhostCommand() *cobra.Command {
 	flags.StringVar(
 		&underlayAddress, "underlay-address", "", "IP:PORT of the first host; each further host uses the next UDP port",
 	)
+	flags.Uint32Var(&config.RackCount, "rack-count", 0,
+		"number of racks over which all simulators with this flag spread their hosts (default: racks of neighboring hosts)")
 	flags.StringVar(&config.ControlAddress, "control-address", "", "IP:PORT of the control API")
 	cliflag.MarkRequired(command, "data-dir", "frontends", "underlay-address", "control-address")
 	return command

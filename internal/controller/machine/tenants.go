@@ -51,7 +51,8 @@ type TenantState struct {
 	Catalog  *catalog.Shard
 	Position raftnode.Position
 	// RegistryIndex is the index of the system shard that has every host that Catalog names.
-	RegistryIndex uint64
+	RegistryIndex  uint64
+	RecentVersions *RecentVersions
 }
 
 // TenantSummary is what admission control needs to know about a tenant.
@@ -78,6 +79,7 @@ type Tenants struct {
 	// OnWrite, if set before the first Apply, is told of each write. It must not block.
 	OnWrite func(AppliedWrite)
 
+	recentVersions        RecentVersions
 	catalog               *catalog.Shard
 	requiredRegistryIndex uint64
 	barrierRegistryIndex  uint64
@@ -108,7 +110,9 @@ func NewTenants(shardIndex, shardCount int, publisher Publisher) *Tenants {
 func (t *Tenants) Read(read func(TenantState)) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	read(TenantState{Catalog: t.catalog, Position: t.position, RegistryIndex: t.requiredRegistryIndex})
+	read(TenantState{
+		Catalog: t.catalog, Position: t.position, RegistryIndex: t.requiredRegistryIndex, RecentVersions: &t.recentVersions,
+	})
 }
 
 // FindSummary returns the summary of the tenant with this normalized name. It never waits for Apply.
@@ -264,6 +268,7 @@ func (t *Tenants) executeWrite(
 			t.summaries.Load().Store(request.GetTenant(), summarizeTenant(t.catalog, result.TenantID))
 		}
 	}
+	t.recentVersions.add(result.TenantID, result.Version, entry.Index)
 	t.Departures.add(result.TenantID, entry.Index, result.LeftHostIDs...)
 	if result.Change.GetDeleteTenant() {
 		t.summaries.Load().Delete(request.GetTenant())
@@ -320,6 +325,7 @@ func (t *Tenants) StartEpoch(position raftnode.Position) {
 	// Indexes of the previous epoch say nothing about this one.
 	t.requiredRegistryIndex = 0
 	t.barrierRegistryIndex = 0
+	t.recentVersions = RecentVersions{}
 	t.Departures.replace(t.Departures.capture(), position.Index)
 	t.resetPosition(position)
 }
@@ -361,6 +367,7 @@ func (t *Tenants) Restore(position raftnode.Position, snapshot io.Reader) error 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.catalog = restored
+	t.recentVersions = RecentVersions{}
 	t.Departures.replace(decodeDepartures(loaded.GetDepartures()), position.Index)
 	t.requiredRegistryIndex = loaded.GetHeader().GetRequiredRegistryIndex()
 	t.barrierRegistryIndex = loaded.GetHeader().GetBarrierRegistryIndex()

@@ -35,6 +35,13 @@ type queryAnswer struct {
 func (q *memberQuerier) queryMembers(
 	ctx context.Context, role auth.Role, request *queryv1.Request,
 ) iter.Seq[queryAnswer] {
+	return q.queryListedMembers(ctx, q.hub.ListMembers(role), request)
+}
+
+// queryListedMembers is queryMembers for members.
+func (q *memberQuerier) queryListedMembers(
+	ctx context.Context, members []link.Member, request *queryv1.Request,
+) iter.Seq[queryAnswer] {
 	return func(yield func(queryAnswer) bool) {
 		ctx, cancel := context.WithTimeout(ctx,
 			queryTimeout+time.Duration(request.GetWait().GetTimeoutMs())*time.Millisecond)
@@ -42,7 +49,6 @@ func (q *memberQuerier) queryMembers(
 		defer queries.Wait()
 		defer cancel()
 		encoded := mustMarshal(request)
-		members := q.hub.ListMembers(role)
 		answers := make(chan queryAnswer, len(members))
 		for _, member := range members {
 			queries.Go(func() {
@@ -101,6 +107,11 @@ func (h hostSet) add(hostIDs ...uint64) {
 	for _, hostID := range hostIDs {
 		h[hostID] = struct{}{}
 	}
+}
+
+func (h hostSet) contains(hostID uint64) bool {
+	_, isFound := h[hostID]
+	return isFound
 }
 
 func (h hostSet) remove(hostIDs ...uint64) {

@@ -23,8 +23,10 @@ type Config struct {
 	Issuer      *Issuer
 	TokenKey    token.Key
 	// Shards must be open, and its node must not be running yet.
-	Shards     *Shards
-	Hub        *link.Hub
+	Shards *Shards
+	Hub    *link.Hub
+	// Claims must receive the settlements of Hub.
+	Claims     *ClaimTable
 	Usage      *usage.Meter
 	Registerer prometheus.Registerer
 }
@@ -88,7 +90,9 @@ func New(config Config) *Server {
 	s := &Server{config: config, metrics: newMetrics(config.Registerer, shards)}
 	writes := newWritePipeline(shards, members, s.metrics, config.Usage)
 	s.reads = &readAdmitter{shards: shards, members: members, admission: &writes.admission, usage: config.Usage}
-	waiter := &versionWaiter{shards: shards, members: members}
+	waiter := &versionWaiter{
+		shards: shards, members: members, claims: config.Claims, tenantWatches: map[versionTarget]*hostWatch{},
+	}
 	inspector := &certificateInspector{issuer: config.Issuer, members: members}
 	upgrader := &featureUpgrader{shards: shards, members: members}
 	s.authenticator = &authenticator{
@@ -115,6 +119,7 @@ func New(config Config) *Server {
 		inspector.inspectPeriodically,
 		writes.runProposers,
 		writes.watchLoad,
+		config.Claims.wakeWatchers,
 		waiter.pruneDepartures,
 		waiter.recordEpochProgress,
 		s.network.watchLeaders,

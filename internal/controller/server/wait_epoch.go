@@ -8,11 +8,9 @@ import (
 	"connectrpc.com/connect"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
-	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
-	"fathom.example/fathom/internal/network/auth"
 )
 
 // epochPollInterval is the period of checks while some host lacks a slice of the current epoch.
@@ -21,7 +19,6 @@ const epochPollInterval = 250 * time.Millisecond
 // recordEpochProgress saves which hosts have a slice of the current epoch, until ctx ends. Only the
 // log can keep that: a host that goes offline later must not become pending when the frontends restart.
 func (v *versionWaiter) recordEpochProgress(ctx context.Context) {
-	request := &queryv1.Request{Query: &queryv1.Request_SettledHosts{SettledHosts: &queryv1.SettledHostsRequest{}}}
 	for notify.Sleep(ctx, epochPollInterval) == nil {
 		// A restored backup of Version1 gets Version2, which the previous release supports too.
 		version := max(v.shards.system.GetFeatureVersion(), feature.Version2)
@@ -32,13 +29,11 @@ func (v *versionWaiter) recordEpochProgress(ctx context.Context) {
 		if len(pendingIDs) == 0 {
 			continue
 		}
+		isSettled := v.newSettlementCheck(ctx)
 		synchronized := &commandv1.EpochHosts{Epoch: epoch}
-		for answer := range v.members.queryMembers(ctx, auth.RoleFrontend, request) {
-			listed := answer.response.GetSettledHosts()
-			for _, hostID := range listed.GetHostIds() {
-				if _, isPending := slices.BinarySearch(pendingIDs, hostID); isPending && listed.GetEpoch() == epoch {
-					synchronized.HostIds = append(synchronized.HostIds, hostID)
-				}
+		for _, hostID := range pendingIDs {
+			if isSettled(hostID, model.SystemShard, epoch, 0) {
+				synchronized.HostIds = append(synchronized.HostIds, hostID)
 			}
 		}
 		if len(synchronized.HostIds) > 0 {
@@ -57,14 +52,13 @@ func (v *versionWaiter) waitForEpoch(
 	lastProgressAt := time.Now()
 	for {
 		epoch, hostIDs := v.shards.system.ListPreviousEpochHosts()
-		if epoch != wait.position.Epoch {
+		if epoch != wait.epoch {
 			return nil, newError(connect.CodeUnavailable, "the cluster is starting a new epoch")
 		}
 		// No previous epoch knows a tenant that was created in this one.
-		mayBeOnAnyHost := wait.isWholeTenant && model.CounterOfID(wait.tenantID) < epoch
+		mayBeOnAnyHost := wait.isWholeTenant() && model.CounterOfID(wait.tenantID) < epoch
 		hostIDs = slices.DeleteFunc(hostIDs, func(hostID uint64) bool {
-			_, isAwaited := wait.pending[hostID]
-			return !isAwaited && !mayBeOnAnyHost
+			return !wait.portHostIDs.contains(hostID) && !mayBeOnAnyHost
 		})
 		if len(hostIDs) < len(pendingIDs) {
 			lastProgressAt = time.Now()

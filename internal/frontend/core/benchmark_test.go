@@ -119,15 +119,20 @@ func BenchmarkChange(b *testing.B) {
 	}
 }
 
-// BenchmarkVersionMessage measures the core's time per coalesced message and its acknowledgement.
-func BenchmarkVersionMessage(b *testing.B) {
-	c, tenantID := newBenchmarkCluster(b, 5000, 8, 0)
-	var delta model.Delta
-	var messageCount int
-	for iteration := 0; b.Loop(); iteration++ {
-		c.now += minTimerResolution
-		c.applyMutation(tenantID, newRuleMutation(iteration), &delta)
-		messageCount += c.acknowledgeDueMessages()
+// BenchmarkTick measures the core's time to build one host's tick.
+func BenchmarkTick(b *testing.B) {
+	c := newTickedCluster(b, 5000)
+	c.writeUnrelatedChange()
+	previousCount := c.loop.counters.TickCount
+	for b.Loop() {
+		c.loop.advanceTime(c.loop.groups.getNextTickTime())
+		due := c.loop.groups.takeDueGroup()
+		for _, session := range due.members {
+			session.member.isAwaitingReceipt = false
+			session.times.connectionCheckAt = never
+		}
+		c.loop.ticks.tickGroup(due)
+		c.loop.ticks.forgetOldTicks()
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(messageCount), "ns/message")
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(c.loop.counters.TickCount-previousCount), "ns/host")
 }

@@ -13,7 +13,7 @@ func (b *tokenBucket) charge(now, cost time.Duration) { b.fullAt = max(b.fullAt,
 // getReadyTime returns the time from which a bucket of size burst is not empty.
 func (b *tokenBucket) getReadyTime(burst time.Duration) time.Duration { return b.fullAt - burst }
 
-// The budgets of one loop. journal/frontend-loops.md has the measurements behind them.
+// The budgets of the loop. journal/frontend-loops.md has the measurements behind them.
 const (
 	// MaxStepDuration is the time after which a step starts no further unit of work.
 	MaxStepDuration = 300 * time.Microsecond
@@ -27,8 +27,8 @@ const (
 	tenantBurst     = 150 * time.Millisecond
 	tenantIdleBurst = 30 * time.Millisecond
 
-	// A resolution cannot be divided, and the feed waits for it, and all loops for the feed. Beyond maxBriefSweepRangeCount
-	// port ranges, its time therefore counts longSweepShareDivisor times for each loop. The ranges stand for the time,
+	// A resolution cannot be divided, and the feed waits for it. Beyond maxBriefSweepRangeCount
+	// port ranges, its time therefore counts longSweepShareDivisor times. The ranges stand for the time,
 	// so that no tenant pays this for a preemption.
 	maxBriefSweepRangeCount = 32_000
 	sweptRangeCost          = 20 * time.Nanosecond
@@ -36,8 +36,8 @@ const (
 	// maxLongSweepCost keeps the tenant's own boots within their promise.
 	maxLongSweepCost = 600 * time.Millisecond
 
-	// A tenant that invalidates the same expensive rules in every repetitionInterval would keep the feed waiting for
-	// one loop or another all the time. Such work gets 1/repeatedShareDivisor of one core in all loops together.
+	// A tenant that invalidates the same expensive rules in every repetitionInterval would keep the feed waiting all
+	// the time. Such work gets 1/repeatedShareDivisor of the loop.
 	maxFreeRepetitionCount = 3
 	repetitionInterval     = 3 * time.Second
 	maxCheapResolution     = 100 * time.Microsecond
@@ -49,35 +49,20 @@ const (
 	// byteCost limits a tenant to 33 MB/s.
 	byteCost = 10 * time.Nanosecond
 
-	// Versions that nobody awaits cause one message per sharedVersionPeriod, which takes an eighth of a core, and
-	// those of small tenants one more per promptVersionPeriod.
-	sharedVersionPeriod = 125 * time.Microsecond
+	// The versions of small tenants cause at most one message per promptVersionPeriod.
 	promptVersionPeriod = 200 * time.Microsecond
 	promptVersionBurst  = 200 * time.Millisecond
 )
 
 // computeLongSweepCost returns what a step that swept rangeCount port ranges costs beyond its duration.
-func computeLongSweepCost(rangeCount, loopCount int) time.Duration {
+func computeLongSweepCost(rangeCount int) time.Duration {
 	duration := time.Duration(max(0, rangeCount-maxBriefSweepRangeCount)) * sweptRangeCost
-	return min(duration*longSweepShareDivisor*time.Duration(loopCount), maxLongSweepCost)
+	return min(duration*longSweepShareDivisor, maxLongSweepCost)
 }
 
-// The limits of all loops together. A burst fits in a network device's queue.
+// The pacer spreads the messages that become due together, such as the slices after a snapshot. It allows one per
+// pacerPeriod, and a burst that fits in a network device's queue.
 const (
-	minMessageRate        = 32_000
-	minMessageRatePerLoop = 12_500
-	maxBurstMessageCount  = 600
+	pacerPeriod = time.Second / 32_000
+	pacerBurst  = 599 * pacerPeriod
 )
-
-// pacer spreads the messages that become due together: the backlog after a stall, the slices after a snapshot, or a
-// version of a large tenant.
-type pacer struct {
-	tokenBucket
-	messageCost time.Duration
-	burst       time.Duration
-}
-
-func newPacer(loopCount int) pacer {
-	messageCost := time.Second / time.Duration(max(minMessageRatePerLoop, minMessageRate/loopCount))
-	return pacer{messageCost: messageCost, burst: messageCost * time.Duration(maxBurstMessageCount/loopCount-1)}
-}

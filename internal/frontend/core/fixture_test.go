@@ -1,6 +1,7 @@
 package core
 
 import (
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -20,11 +21,13 @@ import (
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/session/sessioncodec"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 const (
 	testShardCount = 3
 	testTenant     = "acme"
+	firstHostPort  = 1000
 )
 
 // testCluster is a controller's catalog, one frontend with its replica, and hosts,
@@ -59,12 +62,12 @@ func newTestCluster(t testing.TB, hostCount int) *testCluster {
 		return c.stopwatch
 	}
 	c.frontend = New(config, c.state)
-	c.loop = c.frontend.loops[0]
+	c.loop = c.frontend.loop
 	c.applyRegistryChange(c.registry.AddPacketKey(make([]byte, catalog.PacketKeyLength)))
 	for index := range hostCount {
 		name := formatHostName(index)
 		change, err := c.registry.EnrollHosts([]*fathomv1.Host{
-			{Name: name, UnderlayAddress: fmt.Sprintf("192.0.2.1:%d", 1000+index)},
+			{Name: name, UnderlayAddress: fmt.Sprintf("192.0.2.1:%d", firstHostPort+index)},
 		})
 		c.applyRegistryChange(change, err)
 		c.hosts = append(c.hosts, newTestHost(c, change.PutHosts[0].Id))
@@ -139,6 +142,9 @@ func (c *testCluster) deliverMessages() {
 			require.Greater(c.t, c.loop.GetNextPollTime(), c.now)
 			return
 		}
+		for _, datagram := range output.Datagrams {
+			c.deliverDatagram(datagram)
+		}
 		if output.Session == nil {
 			continue
 		}
@@ -146,24 +152,17 @@ func (c *testCluster) deliverMessages() {
 		if host.session != output.Session {
 			continue
 		}
-		if output.Retransmission != nil {
-			host.receiveMessage(output.Retransmission.CloneVT())
-		}
-		if output.IsDatagram {
-			host.receiveDatagram(output.Message.CloneVT())
-		} else {
-			host.receiveMessage(output.Message.CloneVT())
-		}
+		host.receiveMessage(output.Message.CloneVT())
 	}
 }
 
 func (c *testCluster) advanceTime(duration time.Duration) {
 	c.deliverMessages()
 	for end := c.now + duration; c.now < end; c.deliverMessages() {
-		nextTick := c.now.Truncate(TickInterval) + TickInterval
+		nextTick := c.now.Truncate(TimerInterval) + TimerInterval
 		c.now = min(end, nextTick, c.loop.GetNextPollTime())
 		if c.now == nextTick {
-			c.frontend.Tick(c.now, 0)
+			c.frontend.RunTimers(c.now, 0)
 		}
 	}
 }
@@ -190,11 +189,10 @@ type testHost struct {
 	id      uint64
 	session *Session
 	// isSilent suppresses acknowledgements.
-	isSilent, isRestarted bool
-	// losesUpdates and losesReports apply to datagrams.
-	acceptsDatagrams, losesUpdates, losesReports bool
-	// lostSequence is that of the last lost datagram, whose retransmission may be older than the replica.
-	lostSequence uint64
+	isSilent, isRestarted                                 bool
+	acceptsTicks, losesTicks, losesReceipts, failsAsRelay bool
+	tickKey                                               *sessiontick.Key
+	tickCount                                             int
 
 	positions       model.Positions
 	sequence        uint64
@@ -229,12 +227,14 @@ func (h *testHost) restart() {
 
 func (h *testHost) connect() {
 	h.sequence = 0
-	h.lostSequence = 0
+	secret := binary.BigEndian.AppendUint64(make([]byte, sessiontick.KeyLength-8), h.id)
+	h.tickKey = sessiontick.NewKey(secret)
 	h.refusal = nil
 	h.sets = map[uint64]*policy.Permissions{}
 	hello := &sessionv1.Hello{
 		Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted,
-		AcceptsDatagrams: h.acceptsDatagrams, AcceptsPermissionSets: true, Report: h.buildReport(),
+		RackKey:      1 + (model.CounterOfID(h.id)-1)/sessiontick.MaxMemberCount,
+		AcceptsTicks: h.acceptsTicks, AcceptsPermissionSets: true, Report: h.buildReport(),
 	}
 	for _, portID := range sortKeys(h.ports) {
 		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{
@@ -249,7 +249,7 @@ func (h *testHost) connect() {
 	slices.SortFunc(hello.Flows, func(a, b *sessionv1.HeldFlow) int {
 		return slices.Compare(encodeKeyBytes(a.Key), encodeKeyBytes(b.Key))
 	})
-	h.session = h.cluster.loop.OpenSession(h.cluster.now, h.id, hello, h)
+	h.session = h.cluster.loop.OpenSession(h.cluster.now, h.id, hello, secret, h)
 }
 
 func encodeKeyBytes(key *sessionv1.FlowKey) []byte {
@@ -281,21 +281,6 @@ func (h *testHost) reportFlow(kind sessionv1.FlowReport_Kind, key offload.Key, p
 	h.cluster.deliverMessages()
 }
 
-func (h *testHost) receiveDatagram(message *sessionv1.FrontendMessage) {
-	update := message.Update
-	require.True(
-		h.cluster.t,
-		update.EqualVT(&sessionv1.Update{Sequence: h.sequence + 1, Versions: update.Versions, Indexes: update.Indexes}),
-	)
-	if h.losesUpdates {
-		h.lostSequence = update.Sequence
-		return
-	}
-	defer func(isSilent bool) { h.isSilent = isSilent }(h.isSilent)
-	h.isSilent = h.isSilent || h.losesReports
-	h.receiveMessage(message)
-}
-
 func (h *testHost) receiveMessage(message *sessionv1.FrontendMessage) {
 	if message.Refusal != nil {
 		h.refusal = message.Refusal
@@ -308,20 +293,18 @@ func (h *testHost) receiveMessage(message *sessionv1.FrontendMessage) {
 		require.Empty(h.cluster.t, update.Versions)
 		return
 	}
-	if isRepeated := h.acceptsDatagrams && update.Sequence == h.sequence; !isRepeated {
-		require.Equal(h.cluster.t, h.sequence+1, update.Sequence)
-		require.True(h.cluster.t, update.Replace || update.Sequence > 1 || h.isRestarted)
-		h.sequence = update.Sequence
-		h.applyRules(update)
-		if h.isRestarted && !update.Replace {
-			require.Zero(h.cluster.t, len(update.Ports)+len(update.Versions)+len(update.Indexes))
-		} else {
-			h.applyUpdate(update)
-		}
-		if update.Sequence != h.lostSequence && !h.isRestarted {
-			h.checkPorts()
-			h.checkRulesOfCurrentTenants()
-		}
+	require.Equal(h.cluster.t, h.sequence+1, update.Sequence)
+	require.True(h.cluster.t, update.Replace || update.Sequence > 1 || h.isRestarted)
+	h.sequence = update.Sequence
+	h.applyRules(update)
+	if h.isRestarted && !update.Replace {
+		require.Zero(h.cluster.t, len(update.Ports)+len(update.Versions)+len(update.Indexes))
+	} else {
+		h.applyUpdate(update)
+	}
+	if !h.isRestarted {
+		h.checkPorts()
+		h.checkRulesOfCurrentTenants()
 	}
 	if !h.isSilent {
 		h.sendReport(h.buildReport())
@@ -370,9 +353,7 @@ func (h *testHost) applyUpdate(update *sessionv1.Update) {
 	for triple := range slices.Chunk(update.Versions, 3) {
 		tenantID := triple[0]
 		version := triple[1]
-		if update.Sequence != h.lostSequence {
-			require.Equal(t, h.cluster.state.GetTenant(tenantID).Version(), version)
-		}
+		require.Equal(t, h.cluster.state.GetTenant(tenantID).Version(), version)
 		if _, isHeld := h.appliedVersions[tenantID]; isHeld && !h.isRestarted {
 			version -= triple[2]
 		}

@@ -1,8 +1,8 @@
 // Package core is the frontend's state machine: it turns a replica and the messages of hosts into each host's updates.
 //
-// A Frontend follows the replica, and divides the hosts among Loops. A method of Frontend needs exclusive access to the
-// replica and to all loops, unless it only reads. A method of Loop needs exclusive access to that loop and shared
-// access to the rest, so loops run in parallel.
+// A Frontend follows the replica, and its Loop serves the hosts. A method of Frontend needs exclusive access to the
+// replica and to the loop, unless it only reads. A method of Loop needs exclusive access to the loop and shared access
+// to the rest.
 //
 // The package has no goroutines or I/O, and its output does not depend on map order, so a seeded simulation can drive
 // it. Times are durations since any fixed instant of a monotonic clock.
@@ -23,18 +23,14 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
-const (
-	// TickInterval is the period at which the caller calls Tick.
-	TickInterval = 50 * time.Millisecond
-	// MaxLoopCount bounds the work per change, which visits every loop. That many serve a full frontend with ease.
-	MaxLoopCount = 16
-)
+// TimerInterval is the period at which the caller calls RunTimers.
+const TimerInterval = 50 * time.Millisecond
 
 // Config holds the parameters of a Frontend.
 type Config struct {
 	// Name is this frontend's name in the membership.
 	Name string
-	// VersionInterval is the longest time for which a host's versions are coalesced.
+	// VersionInterval is the period of each group's ticks.
 	VersionInterval time.Duration
 	// MaxSessionCount is the number of connected hosts beyond which others are refused.
 	MaxSessionCount int
@@ -42,22 +38,21 @@ type Config struct {
 	// RefreshBurst is the CPU time that a tenant may spend at once on changes to services that its direct rules do not
 	// carry, before those are narrowed.
 	RefreshBurst time.Duration
-	// LoopCount is from 1 to MaxLoopCount.
-	LoopCount int
+	// FirstTickNumber must differ widely between frontends, so that a relay does not confuse their receipts.
+	FirstTickNumber uint64
 	// ReadStopwatch returns the time by which steps are measured.
 	ReadStopwatch func() time.Duration
-	// ChargeTenant receives the cost of each step that a tenant caused. Loops call it concurrently.
+	// ChargeTenant receives the cost of each step that a tenant caused.
 	ChargeTenant func(tenantID uint64, cpuTime time.Duration, byteCount int)
 }
 
-// DefaultConfig returns the default parameters, without a name, for one loop whose steps take no time.
+// DefaultConfig returns the default parameters, without a name, for a loop whose steps take no time.
 func DefaultConfig() Config {
 	return Config{
-		VersionInterval: 700 * time.Millisecond,
+		VersionInterval: 150 * time.Millisecond,
 		MaxSessionCount: 19_000,
 		Offload:         offload.DefaultConfig(),
 		RefreshBurst:    30 * time.Millisecond,
-		LoopCount:       1,
 		ReadStopwatch:   func() time.Duration { return 0 },
 		ChargeTenant:    func(uint64, time.Duration, int) {},
 	}
@@ -74,12 +69,12 @@ func (c Config) Validate() error {
 	return c.Offload.Validate()
 }
 
-// Frontend holds what all loops share. Its Handle methods make it a model.Observer.
+// Frontend holds what follows from the replica. Its Handle methods make it a model.Observer.
 type Frontend struct {
 	config Config
 	state  *model.State
-	loops  []*Loop
-	// now is the time of the last Tick, and lastBatchAt its value when the replica last advanced.
+	loop   *Loop
+	// now is the time of the last RunTimers, and lastBatchAt its value when the replica last advanced.
 	now         time.Duration
 	lastBatchAt time.Duration
 	staleness   time.Duration
@@ -92,11 +87,7 @@ type Frontend struct {
 	stable     stableTracker
 	thresholds *offload.Thresholds
 	membership membership
-	governor   governor
 	balancer   balancer
-
-	// advancedTenantIDs is the buffer of advanceStableVersions.
-	advancedTenantIDs []uint64
 
 	changeCount  uint64
 	sessionCount atomic.Int64
@@ -106,28 +97,17 @@ type Frontend struct {
 func New(config Config, state *model.State) *Frontend {
 	f := &Frontend{config: config, state: state, thresholds: offload.NewThresholds(config.Offload)}
 	f.balancer.frontend = f
-	f.governor = governor{slowdown: 1, heartbeatInterval: heartbeatInterval}
 	f.stable.reset(state.Positions)
-	for range config.LoopCount {
-		f.loops = append(f.loops, newLoop(f))
-	}
+	f.loop = newLoop(f)
 	return f
 }
 
-// ListLoops returns the loops, which never change.
-func (f *Frontend) ListLoops() []*Loop { return f.loops }
+// GetLoop returns the loop, which never changes.
+func (f *Frontend) GetLoop() *Loop { return f.loop }
 
-// GetLoopIndex returns the index of the loop that serves a host. It needs no lock.
-func (f *Frontend) GetLoopIndex(hostID uint64) int {
-	return int(uint32(model.CounterOfID(hostID)) % uint32(len(f.loops)))
-}
-
-// GetLoop returns the loop that serves a host.
-func (f *Frontend) GetLoop(hostID uint64) *Loop { return f.loops[f.GetLoopIndex(hostID)] }
-
-// FindOpenSession returns the host's open session, or nil. It needs access to the host's loop.
+// FindOpenSession returns the host's open session, or nil. It needs access to the loop.
 func (f *Frontend) FindOpenSession(hostID uint64) *Session {
-	if session := f.GetLoop(hostID).sessions.byHost[hostID]; session != nil && session.phase != phaseClosed {
+	if session := f.loop.sessions.byHost[hostID]; session != nil && session.phase != phaseClosed {
 		return session
 	}
 	return nil
@@ -145,13 +125,12 @@ func (f *Frontend) FindHostAddress(hostID uint64) netip.AddrPort {
 // HandleSnapshot is called after the replica's whole state has been replaced.
 func (f *Frontend) HandleSnapshot() {
 	f.stable.reset(f.state.Positions)
-	for _, loop := range f.loops {
-		loop.sessions.handleSnapshot()
-		for _, tenantID := range sortKeys(loop.tenants) {
-			loop.rules.invalidator.invalidateTenant(loop.tenants[tenantID], 0)
-		}
-		loop.waits.handleSnapshot()
+	loop := f.loop
+	loop.sessions.handleSnapshot()
+	for _, tenantID := range sortKeys(loop.tenants.byID) {
+		loop.rules.invalidator.invalidateTenant(loop.tenants.byID[tenantID], 0)
 	}
+	loop.waits.handleSnapshot()
 	f.advanceStableVersions()
 }
 
@@ -165,9 +144,7 @@ func (f *Frontend) HandleChange(shard int, index uint64, delta *model.Delta) {
 		}
 		f.markPort(change.After, 0)
 	}
-	for _, loop := range f.loops {
-		loop.handleChange(delta)
-	}
+	f.loop.handleChange(delta)
 }
 
 // markPort sends port to its host. departureVersion is the version that ended that binding, or 0.
@@ -176,7 +153,7 @@ func (f *Frontend) markPort(port model.Port, departureVersion uint64) {
 		return
 	}
 	if session := f.FindOpenSession(port.HostID()); session != nil && session.phase == phaseActive {
-		loop := f.GetLoop(session.hostID)
+		loop := f.loop
 		loop.counters.SliceChangeCount++
 		entry := loop.tenants.ensureEntry(session, port.TenantID())
 		entry.markPort(port.ID(), departureVersion)
@@ -187,15 +164,13 @@ func (f *Frontend) markPort(port model.Port, departureVersion uint64) {
 // HandleRegistryChange is called after the replica has applied change.
 func (f *Frontend) HandleRegistryChange(change *statev1.RegistryChange) {
 	for _, host := range change.PutHosts {
-		f.GetLoop(host.Id).sessions.handleHostChange(host.Id)
+		f.loop.sessions.handleHostChange(host.Id)
 		for port := range iteratePortsOnHost(f.state, host.Id) {
-			for _, loop := range f.loops {
-				loop.rules.invalidator.invalidatePort(port.ID(), noVersionLimit)
-			}
+			f.loop.rules.invalidator.invalidatePort(port.ID(), noVersionLimit)
 		}
 	}
 	for _, hostID := range change.DeleteHostIds {
-		f.GetLoop(hostID).sessions.handleHostChange(hostID)
+		f.loop.sessions.handleHostChange(hostID)
 	}
 	if change.PacketKeys != nil {
 		f.broadcast(partPacketKeys)
@@ -206,10 +181,8 @@ func (f *Frontend) HandleRegistryChange(change *statev1.RegistryChange) {
 func (f *Frontend) HandleBatchEnd(int) {
 	f.lastBatchAt = f.now
 	f.advanceStableVersions()
-	for _, loop := range f.loops {
-		if len(loop.sessions.waiting) <= maxWaitingSessionsPerBatch {
-			loop.sessions.activateWaiting()
-		}
+	if len(f.loop.sessions.waiting) <= maxWaitingSessionsPerBatch {
+		f.loop.sessions.activateWaiting()
 	}
 }
 
@@ -221,19 +194,21 @@ func (f *Frontend) HandleStatus(status model.FeedStatus) {
 	f.monitorGateways()
 }
 
-// advanceStableVersions marks the hosts of every tenant whose stable version has risen.
+// advanceStableVersions brings the tenants' stable versions, and the cut that describes them, up to date.
 func (f *Frontend) advanceStableVersions() {
-	f.advancedTenantIDs = f.advancedTenantIDs[:0]
-	hasBecomeKnown := f.stable.advance(f.state.Positions, func(tenantID uint64) {
-		f.advancedTenantIDs = append(f.advancedTenantIDs, tenantID)
-	})
-	for _, loop := range f.loops {
-		if hasBecomeKnown {
-			loop.handleAdvance(sortKeys(loop.tenants))
-		} else {
-			loop.handleAdvance(f.advancedTenantIDs)
+	tenants := f.loop.tenants.byID
+	affectsAllTenants := f.stable.advance(f.state.Positions, func(tenantID uint64) {
+		if tenant := tenants[tenantID]; tenant != nil {
+			f.loop.versions.refreshStableVersion(tenant)
 		}
+	})
+	if affectsAllTenants {
+		for _, tenantID := range sortKeys(tenants) {
+			f.loop.versions.refreshStableVersion(tenants[tenantID])
+		}
+		f.loop.settlement.restartCuts()
 	}
+	f.loop.settlement.advanceCut(f.state.Positions, &f.stable)
 }
 
 // broadcast sends parts to every connected host.
@@ -241,33 +216,28 @@ func (f *Frontend) broadcast(parts partSet) {
 	if parts == 0 {
 		return
 	}
-	for _, loop := range f.loops {
-		for _, session := range loop.sessions.open {
-			loop.markParts(session, parts)
-		}
+	for _, session := range f.loop.sessions.open {
+		f.loop.markParts(session, parts)
 	}
 }
 
-// Tick runs the timers that concern all loops. staleness is the time since the replica was last known to be current
+// RunTimers does the periodic work. staleness is the time since the replica was last known to be current
 // with a quorum.
-func (f *Frontend) Tick(now, staleness time.Duration) {
+func (f *Frontend) RunTimers(now, staleness time.Duration) {
 	f.now = max(f.now, now)
 	f.staleness = staleness
-	for _, loop := range f.loops {
-		loop.tick(now)
-	}
+	f.loop.runTimers(now)
 	if f.thresholds.ObserveGatewayLoad(f.now, f.membership.gatewayLoad) {
 		f.broadcast(partSettings)
 	}
-	f.balancer.tick(f.now)
+	f.balancer.runTimers(f.now)
 	f.monitorGateways()
 }
 
 // StartBarrier returns 0 unless a session awaits a linearizable read that has not started. The caller then starts
 // one, waits for the replica to reach its positions, and passes the result of this call to CompleteBarrier.
 func (f *Frontend) StartBarrier() (sequence uint64) {
-	isRequired := func(loop *Loop) bool { return loop.sessions.requiredBarrier > f.startedBarrier }
-	if len(f.lastReadBarriers) == 0 && !slices.ContainsFunc(f.loops, isRequired) {
+	if len(f.lastReadBarriers) == 0 && f.loop.sessions.requiredBarrier <= f.startedBarrier {
 		return 0
 	}
 	f.startedBarrier++
@@ -287,9 +257,7 @@ func (f *Frontend) CompleteBarrier(sequence uint64, unreadShards ...int) {
 	}
 	f.lastReadBarriers = lastReadBarriers
 	f.completedBarrier = max(f.completedBarrier, sequence)
-	for _, loop := range f.loops {
-		loop.sessions.handleBarrier()
-	}
+	f.loop.sessions.handleBarrier()
 }
 
 // listUnreadShards returns the shards that no barrier has read since the session's host restarted.
@@ -314,11 +282,3 @@ func (f *Frontend) IsDraining() bool { return f.balancer.isDraining }
 
 // IsDrained reports whether no host is connected, or no other frontend could take one.
 func (f *Frontend) IsDrained() bool { return f.GetSessionCount() == 0 || len(f.membership.peers) == 0 }
-
-// GetLoad returns the load to report in the membership: 1 while peers must send no hosts here, otherwise 0.
-func (f *Frontend) GetLoad() float32 {
-	if f.balancer.isOverloaded(f.now) {
-		return 1
-	}
-	return 0
-}

@@ -53,18 +53,16 @@ type gatewayMonitor struct {
 // GetGatewaySuspicionCount returns how often the frontend has named a gateway to its hosts as suspected.
 func (f *Frontend) GetGatewaySuspicionCount() uint64 { return f.membership.monitor.suspicionCount }
 
-// monitorGateways takes the reports of all loops, and tells the hosts what follows from them.
+// monitorGateways takes the hosts' reports, and tells the hosts what follows from them.
 func (f *Frontend) monitorGateways() {
 	monitor := &f.membership.monitor
 	hasChanged := monitor.advanceTime(f.now, f.membership.gateways, f.GetSessionCount())
-	for _, loop := range f.loops {
-		for _, report := range loop.gatewayReports {
-			if monitor.addReport(report, f.membership.gateways, f.GetSessionCount()) {
-				hasChanged = true
-			}
+	for _, report := range f.loop.gatewayReports {
+		if monitor.addReport(report, f.membership.gateways, f.GetSessionCount()) {
+			hasChanged = true
 		}
-		loop.gatewayReports = nil
 	}
+	f.loop.gatewayReports = nil
 	if hasChanged {
 		f.broadcast(partGateways)
 	}

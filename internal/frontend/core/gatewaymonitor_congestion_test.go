@@ -16,7 +16,7 @@ func TestContinualReportsCauseFewSuspicions(t *testing.T) {
 	// One gateway is suspected at 0, 1, 3, 7 and 15 s. Of nine, only the first four are, once.
 	for reportedCount, expectedCount := range map[int]uint64{1: 5, 9: 4} {
 		var monitor gatewayMonitor
-		for now := TickInterval; now < 30*time.Second; now += TickInterval {
+		for now := TimerInterval; now < 30*time.Second; now += TimerInterval {
 			monitor.advanceTime(now, gateways, sessionCount)
 			for _, reported := range gateways[:reportedCount] {
 				monitor.addReport(gatewayReport{gatewayHash: reported.hash, hostID: uint64(now)}, gateways, sessionCount)

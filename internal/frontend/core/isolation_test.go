@@ -61,7 +61,6 @@ func newWideDenials(ruleCount int) (operations []*fathomv1.Operation) {
 func TestLongSweepThrottlesItsTenant(t *testing.T) {
 	for ruleCount, expectedThrottledCount := range map[int]int{100: 0, 1900: 1} {
 		h := newHeavyTenant(t, 1)
-		h.loop.frontend.config.LoopCount = 8
 		for operations := range slices.Chunk(newWideDenials(ruleCount), 950) {
 			h.advanceTime(time.Second)
 			h.write(testTenant, operations...)
@@ -131,7 +130,7 @@ func TestOverdueRulesAreWithdrawnOnlyWhileGatewaysHaveCapacity(t *testing.T) {
 		h.setMembership(&feedv1.Membership{Gateways: gateways})
 		h.stopwatchIncrement = time.Millisecond
 		result := h.write(testTenant, newTCPDenial("client-port", "40000"))
-		h.advanceTime(maxRuleStaleness + 2*TickInterval)
+		h.advanceTime(maxRuleStaleness + 2*TimerInterval)
 		hasCapacity := gatewayLoad < offload.LowGatewayLoad
 		require.Equal(t, hasCapacity, h.countCurrentHosts(result) == 2)
 		require.Equal(t, hasCapacity, len(h.hosts[0].rules) < flowCount)
@@ -149,7 +148,7 @@ func TestRulesBeyondMemoryBudgetUseGateways(t *testing.T) {
 	}
 	require.NotEmpty(t, h.hosts[0].rules)
 	require.Less(t, len(h.hosts[0].rules), 20)
-	require.Less(t, h.loop.tenants[result.TenantID].rules.sets.byteCount, 700)
+	require.Less(t, h.loop.tenants.byID[result.TenantID].rules.sets.byteCount, 700)
 }
 
 func TestRuleChurnNarrowsRulesUntilAnotherServiceIsUsed(t *testing.T) {

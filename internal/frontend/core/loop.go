@@ -9,38 +9,35 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
-// lateMessageDelay is the delay beyond which a timed message is counted as late.
-const lateMessageDelay = 100 * time.Millisecond
-
-// maxImmediateAdvanceCount tenants take about as long to mark as a loop takes to wake up.
-const maxImmediateAdvanceCount = 64
-
-// Loop serves a fixed share of the hosts. After any call of its methods or the Frontend's, the caller calls Poll no
+// Loop serves the hosts. After any call of its methods or the Frontend's, the caller calls Poll no
 // later than GetNextPollTime.
 type Loop struct {
-	frontend  *Frontend
-	scheduler *scheduler
-	tenants   tenantTable
-	sessions  sessionTable
-	rules     directRules
-	versions  versionScheduler
-	builder   updateBuilder
-	waits     waitTable
-	counters  Counters
-	lateness  latenessMeter
-	// gatewayReports holds those since the last tick.
+	frontend   *Frontend
+	scheduler  *scheduler
+	tenants    tenantTable
+	sessions   sessionTable
+	rules      directRules
+	versions   versionScheduler
+	groups     groupTable
+	ticks      tickSender
+	settlement settlementTracker
+	builder    updateBuilder
+	waits      waitTable
+	counters   Counters
+	// gatewayReports holds those since the last RunTimers.
 	gatewayReports []gatewayReport
-	// advancedTenantIDs lists the tenants whose stable version has risen, and whose hosts the next Poll marks.
-	advancedTenantIDs []uint64
+	// wasLastStepTick makes ticks and tasks take turns, so that neither starves the other in an overload.
+	wasLastStepTick bool
 }
 
 func newLoop(f *Frontend) *Loop {
-	l := &Loop{frontend: f, scheduler: newScheduler(f.config), tenants: tenantTable{}}
+	l := &Loop{frontend: f, scheduler: newScheduler(f.config), tenants: tenantTable{f, map[uint64]*tenantIndex{}}}
 	l.sessions = sessionTable{frontend: f, loop: l, byHost: map[uint64]*Session{}}
 	l.rules = newDirectRules(f, l.scheduler, &l.counters)
-	l.versions = versionScheduler{
-		state: f.state, stable: &f.stable, scheduler: l.scheduler, maxInterval: f.config.VersionInterval,
-	}
+	l.versions = versionScheduler{tenants: l.tenants, scheduler: l.scheduler}
+	l.groups = newGroupTable(f.config.VersionInterval, l.scheduler)
+	l.ticks = tickSender{loop: l, firstNumber: f.config.FirstTickNumber}
+	l.settlement = settlementTracker{loop: l}
 	l.builder = updateBuilder{frontend: f, loop: l}
 	l.waits = waitTable{state: f.state, loop: l, byMissingTenant: map[uint64][]*wait{}}
 	return l
@@ -58,10 +55,12 @@ func (l *Loop) Greet(hostID uint64) *sessionv1.FrontendMessage {
 }
 
 // OpenSession starts the session of a greeted host, and ends its previous one. Poll returns the session's messages, a
-// Refusal included.
-func (l *Loop) OpenSession(now time.Duration, hostID uint64, hello *sessionv1.Hello, transport any) *Session {
+// Refusal included. tickKey is that of the Greeting.
+func (l *Loop) OpenSession(
+	now time.Duration, hostID uint64, hello *sessionv1.Hello, tickKey []byte, transport any,
+) *Session {
 	l.advanceTime(now)
-	session := l.sessions.openSession(hostID, hello, transport)
+	session := l.sessions.openSession(hostID, hello, tickKey, transport)
 	if hello.Report != nil {
 		l.HandleReport(now, session, hello.Report)
 	}
@@ -82,7 +81,7 @@ func (l *Loop) handleChange(delta *model.Delta) {
 	if !affectsAllPorts && l.rules.invalidator.ruleCountByTenant[delta.TenantID] == 0 {
 		return
 	}
-	tenant := l.tenants[delta.TenantID]
+	tenant := l.tenants.byID[delta.TenantID]
 	if tenant == nil {
 		return
 	}
@@ -98,39 +97,18 @@ func (l *Loop) handleChange(delta *model.Delta) {
 	}
 }
 
-// handleAdvance takes the tenants whose stable version has risen. A few are marked at once, which usually saves
-// waking the loop. Many are left to Poll, where the loops share the work and do not delay the feed.
-func (l *Loop) handleAdvance(tenantIDs []uint64) {
-	l.advancedTenantIDs = append(l.advancedTenantIDs, tenantIDs...)
-	if len(l.advancedTenantIDs) <= maxImmediateAdvanceCount {
-		l.markAdvancedTenants()
-	}
-}
-
-func (l *Loop) markAdvancedTenants() {
-	for _, tenantID := range l.advancedTenantIDs {
-		if tenant := l.tenants[tenantID]; tenant != nil {
-			l.versions.markAdvance(tenant)
-		}
-	}
-	l.advancedTenantIDs = l.advancedTenantIDs[:0]
-}
-
 func (l *Loop) markParts(session *Session, parts partSet) {
 	session.dirtyParts |= parts
-	l.versions.advanceTimer(session)
+	if parts&urgentParts != 0 {
+		l.scheduler.enqueueUpkeep(session)
+	}
 }
 
-func (l *Loop) tick(now time.Duration) {
+func (l *Loop) runTimers(now time.Duration) {
 	l.advanceTime(now)
-	l.versions.setSessionCounts(len(l.sessions.open), l.frontend.GetSessionCount())
-	governor := &l.frontend.governor
-	l.versions.interval = governor.scaleDuration(l.versions.interval)
-	l.versions.isStarved = governor.isStarved()
-	l.scheduler.pacer.messageCost = governor.newPacer(len(l.frontend.loops), len(l.sessions.open)).messageCost
+	l.ticks.forgetOldTicks()
 	l.sessions.activateWaiting()
 	l.sessions.forgetOldSessions()
-	l.lateness.tick(now, l.counters)
 	l.scheduler.deleteIdleQueues()
 	l.scheduler.overdueBefore = 0
 	l.scheduler.promotedBefore = 0
@@ -140,16 +118,14 @@ func (l *Loop) tick(now time.Duration) {
 	}
 }
 
-// Output is what one step sends to a host. Its messages are valid until the next call of any method of the Loop, or
-// change to the replica.
+// Output is what one step sends. Its content is valid until the next call of any method of the Loop, or change to the
+// replica.
 type Output struct {
+	// Message is for the connection of Session. Both are nil if the step made no message.
 	Session *Session
-	// Retransmission, if set, precedes Message on the connection.
-	Retransmission *sessionv1.FrontendMessage
-	Message        *sessionv1.FrontendMessage
-	// IsDatagram is true if Message.Update is to be sent as a datagram, which may be lost, repeated or late. It is
-	// only set if the host's Hello accepts datagrams.
-	IsDatagram bool
+	Message *sessionv1.FrontendMessage
+	// Datagrams may be lost, repeated or late.
+	Datagrams []Datagram
 	// Hops lists the stages that the step has completed, also if it made no message.
 	Hops []Hop
 }
@@ -160,21 +136,25 @@ type Hop struct {
 	At time.Duration
 }
 
-// Poll runs one step, and returns false if none is due. The output's Session is nil if the step made no message. The
-// caller writes a session's messages to its connection in order, and closes that after a Refusal.
+// Poll runs one step, and returns false if none is due. The caller writes a session's messages to its connection in
+// order, and closes that after a Refusal.
 func (l *Loop) Poll(now time.Duration) (output Output, hasRun bool) {
 	l.advanceTime(now)
-	l.markAdvancedTenants()
 	l.versions.startDueRounds()
 	l.waits.expireWaits()
+	now = l.scheduler.now
+	l.wasLastStepTick = l.groups.getNextTickTime() <= now && (!l.wasLastStepTick || l.scheduler.getTaskTime() > now)
+	if l.wasLastStepTick {
+		return Output{Datagrams: l.ticks.tickGroup(l.groups.takeDueGroup())}, true
+	}
 	queue, next := l.scheduler.startStep()
 	switch {
 	case queue == nil:
-		return Output{}, false
+		return Output{}, l.groups.getNextTickTime() <= now
 	case next.job != nil:
 		next.job()
-	case queue.id == timerQueueID:
-		output = l.serveTimer(next.session, next.queuedAt)
+	case next.entry == nil && next.class == classVersions:
+		output = l.serveUpkeep(next)
 	default:
 		output = l.serveTask(next)
 	}
@@ -208,14 +188,14 @@ func (l *Loop) chargeStep(queue *workQueue, output Output) {
 		l.counters.SliceUpdateByteCount += uint64(byteCount)
 	}
 	sendCost := time.Duration(byteCount) * byteCost
-	if output.IsDatagram {
+	if len(output.Datagrams) > 0 {
 		sendCost += datagramCost
 	} else if output.Session != nil {
 		sendCost += frameCost
 	}
 	rangeCount := l.rules.resolver.compiler.TakeSweptRangeCount()
 	if rangeCount > 0 && queue.id > operatorQueueID {
-		queue.budget.charge(l.scheduler.now, computeLongSweepCost(rangeCount, l.frontend.config.LoopCount))
+		queue.budget.charge(l.scheduler.now, computeLongSweepCost(rangeCount))
 	}
 	cost := l.scheduler.finishStep(queue, sendCost)
 	if queue.id > operatorQueueID {
@@ -223,28 +203,27 @@ func (l *Loop) chargeStep(queue *workQueue, output Output) {
 	}
 }
 
-func (l *Loop) serveTimer(session *Session, dueAt time.Duration) Output {
-	if l.scheduler.now-dueAt > lateMessageDelay {
-		l.counters.LateMessageCount++
-	}
-	l.sessions.checkAcknowledgementTimeout(session)
-	if session.phase == phaseClosed {
+func (l *Loop) serveUpkeep(next task) Output {
+	next.session.isUpkeepQueued = false
+	if next.session.phase == phaseClosed {
 		return Output{}
 	}
-	return l.builder.buildOutput(task{session: session})
+	return l.builder.buildOutput(next)
 }
 
 func (l *Loop) serveTask(next task) Output {
 	session := next.session
 	if session.phase != phaseClosed && !session.canServe(next.class) {
 		session.blockedTasks = append(session.blockedTasks, next)
-		l.versions.expectReport(session)
 		return Output{}
 	}
 	if next.entry != nil {
 		next.entry.isQueued[next.class] = false
 	} else {
 		session.isQueued = false
+	}
+	if next.class == classVersions && session.usesTicks() {
+		return Output{Datagrams: l.ticks.tickHost(next.entry)}
 	}
 	if session.phase != phaseClosed {
 		return l.builder.buildOutput(next)
@@ -274,15 +253,9 @@ func (l *Loop) unblockTasks(session *Session) {
 // GetNextPollTime returns the earliest time at which Poll may run a step, unless another call comes first. A time in
 // the past means at once.
 func (l *Loop) GetNextPollTime() time.Duration {
-	if len(l.advancedTenantIDs) > 0 {
-		return l.scheduler.now
-	}
-	// Timers are rounded up, so that one wake-up serves many sessions.
-	resolution := l.versions.getTimerResolution()
-	timerAt := min(l.scheduler.getTimerTime(), l.scheduler.now+heartbeatInterval)
-	return min((timerAt + resolution - 1).Truncate(resolution), l.scheduler.getTaskTime(),
-		l.versions.rounds.getMinKey(), l.waits.deadlines.getMinKey())
+	return min(l.groups.getNextTickTime(), l.scheduler.getTaskTime(), l.versions.rounds.getMinKey(),
+		l.waits.deadlines.getMinKey(), l.scheduler.now+heartbeatInterval)
 }
 
-// IsReportAwaited reports whether the caller should read the hosts' datagrams promptly, because work waits for one.
-func (l *Loop) IsReportAwaited() bool { return l.versions.isReportAwaited() }
+// IsReceiptAwaited reports whether the caller should read the hosts' datagrams promptly, because a wait is running.
+func (l *Loop) IsReceiptAwaited() bool { return len(l.waits.deadlines.entries) > 0 }

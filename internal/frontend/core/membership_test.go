@@ -46,7 +46,7 @@ func TestGatewayPoolSpreadsHostsAndPutsLaggingLast(t *testing.T) {
 	gateways := newServingMembers("gateway", servingCount+2)
 	gateways[0].State, gateways[1].State = feedv1.MemberState_MEMBER_STATE_LAGGING, feedv1.MemberState_MEMBER_STATE_STARTING
 	c.setMembership(&feedv1.Membership{Gateways: gateways})
-	c.advanceTime(minVersionInterval)
+	c.advanceTime(DefaultConfig().VersionInterval)
 
 	firstChoiceCounts := map[string]int{}
 	for _, update := range c.takeUpdates(hasGateways) {
@@ -71,7 +71,7 @@ func TestLaggingGatewayIsAnnouncedFirstToItsOwnHosts(t *testing.T) {
 	const hostCount, gatewayCount = 200, 12
 	c := newTestCluster(t, hostCount)
 	c.setMembership(&feedv1.Membership{Gateways: newServingMembers("gateway", gatewayCount)})
-	c.advanceTime(minVersionInterval)
+	c.advanceTime(DefaultConfig().VersionInterval)
 	var expectedCount int
 	for _, update := range c.takeUpdates(hasGateways) {
 		for _, address := range update.Gateways.Addresses[:leadingGatewayCount] {
@@ -85,7 +85,7 @@ func TestLaggingGatewayIsAnnouncedFirstToItsOwnHosts(t *testing.T) {
 	gateways := newServingMembers("gateway", gatewayCount)
 	gateways[0].State = feedv1.MemberState_MEMBER_STATE_LAGGING
 	c.setMembership(&feedv1.Membership{Gateways: gateways})
-	c.advanceTime(minVersionInterval)
+	c.advanceTime(DefaultConfig().VersionInterval)
 	require.Len(t, c.takeUpdates(hasGateways), expectedCount)
 	c.advanceTime(heartbeatInterval)
 	require.Len(t, c.takeUpdates(hasGateways), hostCount-expectedCount)
@@ -123,7 +123,7 @@ func TestDrainRedirectsEveryHostAndKeepsServingIt(t *testing.T) {
 	c := newTestCluster(t, 2*drainBatchSize)
 	c.setMembership(&feedv1.Membership{Frontends: newServingMembers("frontend", 2)})
 	c.frontend.StartDrain()
-	c.advanceTime(2*TickInterval + minVersionInterval)
+	c.advanceTime(2*TimerInterval + DefaultConfig().VersionInterval)
 	require.Len(t, c.takeUpdates(hasRedirect), len(c.hosts))
 	require.Equal(t, sessionv1.Refusal_REASON_UNAVAILABLE, c.loop.Greet(c.hosts[0].id).Refusal.Reason)
 	port := c.createPort("web", 0, "10.0.0.10")
@@ -136,26 +136,13 @@ func TestDrainRedirectsEveryHostAndKeepsServingIt(t *testing.T) {
 	require.True(t, c.frontend.IsDrained())
 }
 
-func TestOverloadedFrontendShedsToPeersNearMean(t *testing.T) {
-	c := newTestCluster(t, 300)
-	frontends := newServingMembers("frontend", 21)
-	for _, frontend := range frontends[1:] {
-		frontend.Info.SessionCount = 90
-	}
-	c.setMembership(&feedv1.Membership{Frontends: frontends})
-	c.advanceTime(minPeerServingTime)
-	require.Empty(t, c.takeUpdates(hasRedirect), "the peers have only just started serving")
-	c.advanceTime(time.Second)
-	require.Len(t, c.takeUpdates(hasRedirect), 100)
-}
-
 func TestLaggingGatewayIsPreferredToAnUnresponsiveOne(t *testing.T) {
 	c := newTestCluster(t, 1)
 	gateways := newServingMembers("gateway", 2)
 	gateways[0].State = feedv1.MemberState_MEMBER_STATE_LAGGING
 	gateways[1].State = feedv1.MemberState_MEMBER_STATE_UNRESPONSIVE
 	c.setMembership(&feedv1.Membership{Gateways: gateways})
-	c.advanceTime(minVersionInterval)
+	c.advanceTime(DefaultConfig().VersionInterval)
 	updates := c.takeUpdates(hasGateways)
 	require.Len(t, updates, 1)
 	require.EqualValues(t, 1, updates[0].Gateways.PreferredCount)

@@ -10,7 +10,10 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 )
 
-const pacedHostCount = 2000
+const (
+	pacedHostCount = 2000
+	pacedSlot      = 2 * time.Millisecond
+)
 
 // takeMessageCount returns the number of updates since the last call.
 func (c *testCluster) takeMessageCount() int {
@@ -18,7 +21,7 @@ func (c *testCluster) takeMessageCount() int {
 }
 
 func TestMessagesToAllHostsArePaced(t *testing.T) {
-	const messagesPerSlot = int(minMessageRate * minTimerResolution / time.Second)
+	const messagesPerSlot = int(pacedSlot / pacerPeriod)
 	c := newSpreadCluster(t, pacedHostCount)
 	for _, event := range []struct {
 		name    string
@@ -29,32 +32,31 @@ func TestMessagesToAllHostsArePaced(t *testing.T) {
 		{"stall", func() { c.now += heartbeatInterval }},
 		{"snapshot", c.frontend.HandleSnapshot},
 	} {
-		c.advanceTime(heartbeatInterval / 2)
+		c.advanceTime(heartbeatInterval * 2 / 3)
 		c.takeMessageCount()
 		event.trigger()
 		c.deliverMessages()
 		totalCount := c.takeMessageCount()
-		require.LessOrEqual(t, totalCount, maxBurstMessageCount, event.name)
-		for range minVersionInterval / minTimerResolution {
-			c.advanceTime(minTimerResolution)
-			messageCount := c.takeMessageCount()
-			require.LessOrEqual(t, messageCount, messagesPerSlot, event.name)
-			totalCount += messageCount
+		require.LessOrEqual(t, totalCount, int(pacerBurst/pacerPeriod)+1, event.name)
+		for slot := range int(170 * time.Millisecond / pacedSlot) {
+			c.advanceTime(pacedSlot)
+			totalCount += c.takeMessageCount()
+			require.LessOrEqual(t, totalCount, int(pacerBurst/pacerPeriod)+1+(slot+1)*messagesPerSlot, event.name)
 		}
 		require.GreaterOrEqual(t, totalCount, pacedHostCount, event.name)
 	}
 }
 
 func TestSlicesBeyondRateLimitDoNotStopVersions(t *testing.T) {
-	c := newSpreadCluster(t, pacedHostCount)
+	c := newTickedCluster(t, pacedHostCount)
 	overloadFor := func(duration time.Duration) {
-		for end := c.now + duration; c.now < end; c.advanceTime(4 * minTimerResolution) {
+		for end := c.now + duration; c.now < end; c.advanceTime(4 * pacedSlot) {
 			for _, host := range c.hosts[:pacedHostCount/2] {
 				c.loop.sessions.markWholeSlice(host.session)
 			}
 		}
 	}
-	overloadFor(TickInterval)
+	overloadFor(TimerInterval)
 	result := c.writeUnrelatedChange()
 	overloadFor(200 * time.Millisecond)
 	require.Equal(t, pacedHostCount, c.countCurrentHosts(result))

@@ -52,7 +52,7 @@ func (l *Loop) listSessions(tenantID uint64) (sessions []*Session) {
 	if tenantID == 0 {
 		return slices.Concat(l.sessions.open, l.sessions.closed)
 	}
-	if tenant := l.tenants[tenantID]; tenant != nil {
+	if tenant := l.tenants.byID[tenantID]; tenant != nil {
 		for _, entry := range tenant.hosts {
 			sessions = append(sessions, entry.session)
 		}
@@ -182,16 +182,6 @@ func (l *FlowList) insertFlow(message *queryv1.Flow) {
 	l.heaviest.setKey(&listedFlow{message: message}, time.Duration(message.BytesPerSecond))
 }
 
-// Merge adds the rules of other.
-func (l *FlowList) Merge(other *FlowList) {
-	l.totalCount += other.totalCount
-	for _, entry := range other.heaviest.entries {
-		if l.reserveEntry(entry.element.message.BytesPerSecond) {
-			l.insertFlow(entry.element.message)
-		}
-	}
-}
-
 // Encode returns the rules, heaviest first.
 func (l *FlowList) Encode() *queryv1.FlowsResponse {
 	response := &queryv1.FlowsResponse{TotalCount: l.totalCount}
@@ -211,13 +201,6 @@ func (s DropSums) AddSession(session *Session, tenantID uint64) {
 		if session.phase != phaseClosed && matchesFilter(tenantID, key.tenantID) {
 			s[key] += packetCount
 		}
-	}
-}
-
-// Merge adds the sums of other.
-func (s DropSums) Merge(other DropSums) {
-	for key, packetCount := range other {
-		s[key] += packetCount
 	}
 }
 

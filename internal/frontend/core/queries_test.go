@@ -46,11 +46,9 @@ func (c *testCluster) listHosts(matches func(*Session) bool) (hostIDs []uint64) 
 }
 
 func (c *testCluster) listFlows(request *queryv1.FlowsRequest) *queryv1.FlowsResponse {
-	part := &FlowList{Request: request, Now: c.now}
-	c.visitSessions(request.TenantId, part.AddSession)
-	merged := FlowList{Request: request}
-	merged.Merge(part)
-	return merged.Encode()
+	flows := &FlowList{Request: request, Now: c.now}
+	c.visitSessions(request.TenantId, flows.AddSession)
+	return flows.Encode()
 }
 
 func TestWaitCountsHostUntilItAcknowledgesLossOfLastPort(t *testing.T) {

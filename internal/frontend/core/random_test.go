@@ -125,8 +125,8 @@ func (r randomHistory) performStep() {
 	case choice < 71:
 		r.advanceTime(time.Duration(r.random.IntN(300)) * time.Millisecond)
 	case choice < 73:
-		host.losesUpdates = r.random.IntN(3) == 0
-		host.losesReports = r.random.IntN(3) == 0
+		host.losesTicks = r.random.IntN(3) == 0
+		host.losesReceipts = r.random.IntN(3) == 0
 	case choice < 80:
 		r.advanceStablePosition()
 	case choice < 83:
@@ -136,7 +136,7 @@ func (r randomHistory) performStep() {
 	case choice < 87:
 		host.disconnect()
 	case choice < 91:
-		host.acceptsDatagrams = r.random.IntN(4) > 0
+		host.acceptsTicks = r.random.IntN(4) > 0
 		if r.random.IntN(3) == 0 {
 			host.restart()
 		} else {
@@ -196,7 +196,7 @@ func TestRandomHistoriesConverge(t *testing.T) {
 				require.LessOrEqual(t, len(host.sets), 2*len(host.rules))
 				require.Empty(t, host.session.waits)
 			}
-			for _, tenant := range c.loop.tenants {
+			for _, tenant := range c.loop.tenants.byID {
 				entryCount -= len(tenant.hosts)
 			}
 			require.Zero(t, entryCount)

@@ -63,13 +63,10 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 	}
 	// The acknowledgement comes last, because a round trip relies on the flows that were reported with it.
 	if report.AcknowledgedSequence > session.acknowledgedSequence {
-		if session.sentSequence == session.acknowledgedSequence+1 && !session.datagram.isOutstanding() {
-			l.versions.roundTrips.addSample(l.scheduler.now - session.times.lastProgressAt)
-		}
 		session.recordAcknowledgement(l.scheduler.now, report.AcknowledgedSequence)
 		l.tenants.deleteRemovedEntries(session)
 		l.unblockTasks(session)
-		l.scheduler.timers.setKey(session, l.versions.computeTimer(session))
+		session.settleByAcknowledgement()
 	}
 	l.waits.handleProgress(session)
 }

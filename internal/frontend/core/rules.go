@@ -57,7 +57,7 @@ type sessionRules struct {
 	expiryCheckAt time.Duration
 }
 
-// tenantRules holds the direct rules of one tenant in one loop.
+// tenantRules holds the direct rules of one tenant.
 type tenantRules struct {
 	all indexedList[*directRule]
 	// pendingScans holds the changes that have not been compared with all rules yet, oldest first.
@@ -92,7 +92,7 @@ func (s *Session) findFlow(key offload.Key) *offload.Flow[*directRule] {
 	return s.rules.table.Find(key)
 }
 
-// directRules installs, refreshes and withdraws the direct rules of one loop. They are a cache: a change only marks
+// directRules installs, refreshes and withdraws the direct rules. They are a cache: a change only marks
 // them stale, and a stale rule limits its tenant's version on its host until it is resolved again or withdrawn.
 type directRules struct {
 	scheduler   *scheduler
@@ -101,10 +101,8 @@ type directRules struct {
 	resolver    ruleResolver
 	invalidator ruleInvalidator
 	// hops collects those of the current step.
-	hops []Hop
-	// maxTenantSetBytes is this loop's part of maxSetBytesPerTenant.
+	hops              []Hop
 	maxTenantSetBytes int
-	loopCount         int
 	refreshBurst      time.Duration
 	count             int
 }
@@ -117,8 +115,7 @@ func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters) direc
 		resolver:          ruleResolver{state: f.state},
 		invalidator:       newRuleInvalidator(scheduler),
 		refreshBurst:      f.config.RefreshBurst * refreshShareDivisor,
-		loopCount:         f.config.LoopCount,
-		maxTenantSetBytes: maxSetBytesPerTenant / f.config.LoopCount,
+		maxTenantSetBytes: maxSetBytesPerTenant,
 	}
 }
 
@@ -424,7 +421,7 @@ func (d *directRules) chargeResolution(rule *directRule, duration time.Duration)
 			rule.repetitionCount = 0
 		}
 		if rule.repetitionCount > maxFreeRepetitionCount && duration > maxCheapResolution {
-			cost := (duration - maxCheapResolution) * repeatedShareDivisor * time.Duration(d.loopCount)
+			cost := (duration - maxCheapResolution) * repeatedShareDivisor
 			d.scheduler.queues[tenant.id].budget.charge(now, min(cost, tenantBurst))
 		}
 		rule.repeatedUntil = now + repetitionInterval

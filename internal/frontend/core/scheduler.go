@@ -27,10 +27,9 @@ const (
 
 // Work that belongs to no tenant is queued under these IDs, which no tenant has.
 const (
-	// sessionQueueID holds whole slices, refusals and round trips. It has no budget.
+	// sessionQueueID holds whole slices, refusals, round trips, and at classVersions the messages that keep a connection
+	// current. It has no budget.
 	sessionQueueID = iota
-	// timerQueueID stands for the sessions whose timer is due. It has no budget.
-	timerQueueID
 	// operatorQueueID holds the queries about all tenants.
 	operatorQueueID
 )
@@ -91,10 +90,7 @@ type scheduler struct {
 	throttled   keyedHeap[*workQueue]
 	virtualTime time.Duration
 
-	// timers holds each open session's next heartbeat, retransmission or coalesced version.
-	timers     keyedHeap[*Session]
-	timerQueue workQueue
-	pacer      pacer
+	pacer tokenBucket
 
 	readStopwatch func() time.Duration
 	stepStartedAt time.Duration
@@ -103,8 +99,6 @@ type scheduler struct {
 func newScheduler(config Config) *scheduler {
 	return &scheduler{
 		queues:        map[uint64]*workQueue{},
-		timerQueue:    workQueue{id: timerQueueID},
-		pacer:         newPacer(config.LoopCount),
 		readStopwatch: config.ReadStopwatch,
 	}
 }
@@ -139,6 +133,14 @@ func (s *scheduler) enqueueSession(session *Session) {
 	if !session.isQueued {
 		session.isQueued = true
 		s.enqueueTask(sessionQueueID, task{class: classPorts, session: session})
+	}
+}
+
+// enqueueUpkeep sends session what is due on its connection, after all other work of no tenant.
+func (s *scheduler) enqueueUpkeep(session *Session) {
+	if !session.isUpkeepQueued {
+		session.isUpkeepQueued = true
+		s.enqueueTask(sessionQueueID, task{class: classVersions, session: session})
 	}
 }
 
@@ -178,20 +180,12 @@ func (s *scheduler) startStep() (*workQueue, task) {
 	for s.throttled.getMinKey() <= s.now {
 		s.updateQueue(s.throttled.getMin())
 	}
-	if s.getTimerTime() > s.now {
-		s.runnable.remove(&s.timerQueue)
-	} else if s.timerQueue.position == 0 {
-		s.makeRunnable(&s.timerQueue, classQueries)
-	}
-	if s.runnable.getMinKey() == never || s.pacer.getReadyTime(s.pacer.burst) > s.now {
+	if s.runnable.getMinKey() == never || s.pacer.getReadyTime(pacerBurst) > s.now {
 		return nil, task{}
 	}
 	queue := s.runnable.getMin()
 	s.virtualTime = max(s.virtualTime, queue.virtualTime)
 	s.stepStartedAt = s.readStopwatch()
-	if queue == &s.timerQueue {
-		return queue, task{session: s.timers.getMin(), queuedAt: s.timers.getMinKey()}
-	}
 	selected, _ := queue.selectClass(s.promotedBefore)
 	next := queue.tasks[selected][0]
 	queue.tasks[selected][0] = task{}
@@ -207,7 +201,7 @@ func (s *scheduler) isStepOver() bool { return s.readStopwatch()-s.stepStartedAt
 func (s *scheduler) finishStep(queue *workQueue, sendCost time.Duration) time.Duration {
 	cost := max(s.readStopwatch()-s.stepStartedAt, time.Microsecond) + sendCost
 	if sendCost > 0 {
-		s.pacer.charge(s.now, s.pacer.messageCost)
+		s.pacer.charge(s.now, pacerPeriod)
 	}
 	if queue.id >= operatorQueueID {
 		queue.budget.charge(s.now, min(cost, sendCost+maxChargedStepDuration)*tenantShareDivisor)
@@ -221,18 +215,9 @@ func (s *scheduler) finishStep(queue *workQueue, sendCost time.Duration) time.Du
 	return cost
 }
 
-// getTimerTime returns the time of the next timer. Until it is late, it leaves half of the pacer's burst to tasks.
-func (s *scheduler) getTimerTime() time.Duration {
-	dueAt := s.timers.getMinKey()
-	if readyAt := s.pacer.getReadyTime(s.pacer.burst / 2); readyAt > dueAt {
-		return max(min(readyAt, dueAt+lateMessageDelay), s.pacer.getReadyTime(s.pacer.burst))
-	}
-	return dueAt
-}
-
 // getTaskTime returns the time at which a task can run, or never.
 func (s *scheduler) getTaskTime() time.Duration {
-	readyAt := s.pacer.getReadyTime(s.pacer.burst)
+	readyAt := s.pacer.getReadyTime(pacerBurst)
 	if s.runnable.getMinKey() == never {
 		return max(readyAt, s.throttled.getMinKey())
 	}

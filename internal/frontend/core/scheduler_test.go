@@ -16,7 +16,6 @@ func TestManyBusyTenantsDoNotStarveHeartbeatsOrSessionStarts(t *testing.T) {
 		return stopwatch
 	}
 	s := newScheduler(config)
-	s.timers.setKey(&Session{}, 0)
 	s.enqueueJob(sessionQueueID, classPorts, nil)
 	for index := range uint64(tenantCount) {
 		s.enqueueJob(256+index, classFlows, nil)
@@ -25,12 +24,9 @@ func TestManyBusyTenantsDoNotStarveHeartbeatsOrSessionStarts(t *testing.T) {
 	for range stepCount {
 		queue, next := s.startStep()
 		stepCounts[queue.id]++
-		if queue.id != timerQueueID {
-			s.enqueueTask(queue.id, next)
-		}
+		s.enqueueTask(queue.id, next)
 		s.finishStep(queue, 0)
 	}
-	require.Greater(t, stepCounts[timerQueueID], stepCount/5)
 	require.Greater(t, stepCounts[sessionQueueID], stepCount/5)
-	require.Len(t, stepCounts, tenantCount+2)
+	require.Len(t, stepCounts, tenantCount+1)
 }

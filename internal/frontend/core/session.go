@@ -36,15 +36,16 @@ type Session struct {
 	// Transport belongs to the caller, which finds the connection through it.
 	Transport any
 
-	hostID        uint64
-	address       netip.AddrPort
-	listIndex     int
-	timerPosition heapPosition
-	times         sessionTimes
-	datagram      datagramState
-	phase         phase
-	// isQueued is true while the session has a task of no tenant.
-	isQueued bool
+	hostID     uint64
+	address    netip.AddrPort
+	listIndex  int
+	times      sessionTimes
+	member     groupMember
+	settlement sessionSettlement
+	phase      phase
+	// isQueued and isUpkeepQueued are true while the session has a task of enqueueSession or enqueueUpkeep.
+	isQueued       bool
+	isUpkeepQueued bool
 
 	// What the next sequenced update must cover.
 	needsReplace  bool
@@ -88,14 +89,12 @@ type Session struct {
 }
 
 type sessionTimes struct {
-	// heartbeatAt is the latest time of the next message.
+	// While ticks do not reach the host, heartbeatAt is the latest time of the next message, and versionAt the earliest
+	// time of one that only has versions which are not prompt.
 	heartbeatAt time.Duration
-	// heartbeatInterval is the one that the host's silence timeout allows, or 0 before the first Settings.
-	heartbeatInterval time.Duration
-	// versionAt is the earliest time of the next message that only has versions which nobody awaits.
-	versionAt time.Duration
-	// awaitedVersionAt is the time to which a coalesced round lowers versionAt.
-	awaitedVersionAt time.Duration
+	versionAt   time.Duration
+	// connectionCheckAt is the latest time of the next sequenced update, so that ticks do not hide a dead connection.
+	connectionCheckAt time.Duration
 	// phaseChangedAt is the time of opening or of closing.
 	phaseChangedAt time.Duration
 	lastContactAt  time.Duration
@@ -117,16 +116,16 @@ type roundTrip struct {
 // HostID returns the ID of the session's host.
 func (s *Session) HostID() uint64 { return s.hostID }
 
-// GetAddress returns the underlay address of the host of an active session.
-func (s *Session) GetAddress() netip.AddrPort { return s.address }
-
 func (s *Session) getListIndex() *int { return &s.listIndex }
-
-func (s *Session) getHeapPosition() *heapPosition { return &s.timerPosition }
 
 // isSynchronized reports whether the host has acknowledged a whole slice of the current replica.
 func (s *Session) isSynchronized() bool {
 	return s.phase == phaseActive && !s.needsReplace && s.acknowledgedSequence >= s.replaceSequence
+}
+
+// isIdle reports whether the host is sent its slice, and has acknowledged every update.
+func (s *Session) isIdle() bool {
+	return s.phase == phaseActive && s.acknowledgedSequence == s.sentSequence
 }
 
 // canServe reports whether the session's phase and unacknowledged updates allow an update of this class.
@@ -139,24 +138,11 @@ func (s *Session) canServe(priority class) bool {
 	case classPorts:
 		return unacknowledgedCount < sliceWindow
 	case classVersions:
-		// Sending earlier would need the connection, whose cost delays acknowledgements further.
-		return unacknowledgedCount == 0
+		// More messages on the connection would delay its acknowledgements further.
+		return unacknowledgedCount == 0 || s.usesTicks()
 	default:
 		return unacknowledgedCount < ruleWindow
 	}
-}
-
-// getCoalescedWorkTime returns the time at which the session's versions and parts are due, or never.
-func (s *Session) getCoalescedWorkTime() time.Duration {
-	switch {
-	case s.phase != phaseActive || !s.canServe(classVersions):
-		return never
-	case s.dirtyParts&urgentParts != 0:
-		return 0
-	case len(s.dirtyTenants) > 0:
-		return s.times.versionAt
-	}
-	return never
 }
 
 // startRoundTrip calls complete once the host has acknowledged an update that is sent after this call. That update
@@ -183,9 +169,6 @@ func (s *Session) recordSentUpdate(now time.Duration, sequence uint64) {
 func (s *Session) recordAcknowledgement(now time.Duration, sequence uint64) {
 	s.acknowledgedSequence = sequence
 	s.times.lastProgressAt = now
-	if sequence == s.sentSequence {
-		s.datagram.recordAcknowledgement()
-	}
 	if sequence >= s.keySetSequence {
 		s.acknowledgedKeySetVersion = s.sentKeySetVersion
 	}

@@ -71,7 +71,7 @@ func TestFrontendBehindHostSendsNothing(t *testing.T) {
 	host.positions.Indexes[0]++
 	host.updates = nil
 	host.connect()
-	c.advanceTime(catchUpTimeout + TickInterval)
+	c.advanceTime(catchUpTimeout + TimerInterval)
 	require.Empty(t, host.updates)
 	require.Equal(t, sessionv1.Refusal_REASON_BEHIND, host.refusal.Reason)
 
@@ -204,9 +204,9 @@ func TestClosedSessionIsForgottenAfterRetention(t *testing.T) {
 	c := newTestCluster(t, 1)
 	port := c.createPort("web", 0, "10.0.0.10")
 	c.hosts[0].disconnect()
-	c.frontend.Tick(c.now+closedSessionRetention, 0)
+	c.frontend.RunTimers(c.now+closedSessionRetention, 0)
 	response := <-c.startWait(&queryv1.WaitRequest{TenantId: port.TenantId, Version: port.BoundVersion})
 	require.Empty(t, response.ConfirmedHostIds)
 	require.Empty(t, c.loop.sessions.byHost)
-	require.Empty(t, c.loop.tenants)
+	require.Empty(t, c.loop.tenants.byID)
 }

@@ -18,7 +18,7 @@ const (
 	// waits up to maxCatchUpDuration, because a refusal costs another handshake.
 	catchUpTimeout     = time.Second
 	maxCatchUpDuration = 10 * time.Second
-	// maxWaitingSessionsPerBatch is the number of waiting sessions beyond which only Tick checks them, so that they do
+	// maxWaitingSessionsPerBatch is the number of waiting sessions beyond which only RunTimers checks them, so that they do
 	// not slow the replica for which they wait.
 	maxWaitingSessionsPerBatch = 32
 	// acknowledgementTimeout ends the session of a host that makes no progress.
@@ -27,11 +27,11 @@ const (
 	// the frontend has about maxClosedSessionCount newer ones.
 	closedSessionRetention = time.Hour
 	maxClosedSessionCount  = 20_000
-	// maxForgottenSessionsPerTick bounds the duration of a tick.
-	maxForgottenSessionsPerTick = 200
+	// maxForgottenSessionCount bounds the duration of RunTimers.
+	maxForgottenSessionCount = 200
 )
 
-// sessionTable takes a loop's sessions through their phases.
+// sessionTable takes the sessions through their phases.
 type sessionTable struct {
 	frontend *Frontend
 	loop     *Loop
@@ -77,7 +77,7 @@ func (t *sessionTable) checkAdmission(hostID uint64) *sessionv1.Refusal {
 	return nil
 }
 
-func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, transport any) *Session {
+func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, tickKey []byte, transport any) *Session {
 	if previous := t.byHost[hostID]; previous != nil {
 		t.refuseSession(previous, newRefusal(sessionv1.Refusal_REASON_SUPERSEDED, "host %d opened another session", hostID))
 		t.forgetSession(previous)
@@ -99,9 +99,8 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, transp
 		times: sessionTimes{
 			phaseChangedAt: now,
 			lastContactAt:  now,
-			heartbeatAt:    now + catchUpTimeout + 2*TickInterval,
+			heartbeatAt:    now + catchUpTimeout + 2*TimerInterval + t.loop.groups.interval,
 		},
-		datagram:       datagramState{isAccepted: hello.AcceptsDatagrams},
 		build:          internBuild(hello),
 		dirtyParts:     allParts,
 		helloPositions: model.Positions{Epoch: hello.Epoch, Indexes: hello.Indexes},
@@ -114,6 +113,7 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, transp
 	t.frontend.sessionCount.Add(1)
 	t.byHost[hostID] = session
 	t.open.add(session)
+	t.loop.groups.addMember(session, hello, tickKey)
 	t.loop.tenants.loadHeldPorts(session, hello.Ports)
 	if refusal != nil {
 		t.refuseSession(session, refusal)
@@ -122,7 +122,6 @@ func (t *sessionTable) openSession(hostID uint64, hello *sessionv1.Hello, transp
 	t.loop.rules.adoptHeldFlows(session, hello.Flows)
 	if !t.tryActivateSession(session) {
 		t.waiting = append(t.waiting, session)
-		t.loop.versions.advanceTimer(session)
 	}
 	return session
 }
@@ -169,7 +168,9 @@ func (t *sessionTable) tryActivateSession(session *Session) bool {
 	}
 	if session.phase != previousPhase {
 		t.loop.unblockTasks(session)
-		t.loop.versions.advanceTimer(session)
+	}
+	if session.phase != previousPhase && session.phase == phaseAwaitingBarrier {
+		t.loop.scheduler.enqueueUpkeep(session)
 	}
 	return session.phase >= phaseActive
 }
@@ -236,8 +237,8 @@ func (t *sessionTable) closeSession(session *Session) {
 	session.dirtyTenants = nil
 	session.blockedTasks = nil
 	session.roundTrips = nil
-	session.datagram = datagramState{}
-	t.loop.scheduler.timers.remove(session)
+	t.loop.groups.removeMember(session)
+	t.loop.settlement.recordClosing(session)
 	t.open.remove(session)
 	t.closed = append(t.closed, session)
 	t.frontend.sessionCount.Add(-1)
@@ -254,19 +255,17 @@ func (t *sessionTable) refuseSession(session *Session, refusal *sessionv1.Refusa
 }
 
 func (t *sessionTable) checkAcknowledgementTimeout(session *Session) {
-	timeout := t.frontend.governor.scaleDuration(acknowledgementTimeout)
-	hasTimedOut := t.loop.scheduler.now-session.times.lastProgressAt >= timeout
+	hasTimedOut := t.loop.scheduler.now-session.times.lastProgressAt >= acknowledgementTimeout
 	if hasTimedOut && session.acknowledgedSequence < session.sentSequence {
 		t.refuseSession(session, newRefusal(sessionv1.Refusal_REASON_PROTOCOL,
-			"update %d was not acknowledged within %v", session.acknowledgedSequence+1, timeout))
+			"update %d was not acknowledged within %v", session.acknowledgedSequence+1, acknowledgementTimeout))
 	}
 }
 
 func (t *sessionTable) forgetOldSessions() {
-	maxCount := maxClosedSessionCount / t.frontend.config.LoopCount
-	for range min(len(t.closed), maxForgottenSessionsPerTick) {
+	for range min(len(t.closed), maxForgottenSessionCount) {
 		oldest := t.closed[0]
-		if len(t.closed) <= maxCount && t.loop.scheduler.now-oldest.times.phaseChangedAt < closedSessionRetention {
+		if len(t.closed) <= maxClosedSessionCount && t.loop.scheduler.now-oldest.times.phaseChangedAt < closedSessionRetention {
 			return
 		}
 		t.forgetSession(oldest)

@@ -29,12 +29,15 @@ type stableTracker struct {
 	// and every stable version counts as 0.
 	floor   model.Positions
 	isKnown bool
+	// wasReset is true from a reset until the next advance.
+	wasReset bool
 }
 
 // reset discards the history before floor.
 func (t *stableTracker) reset(floor model.Positions) {
 	t.floor = floor.Clone()
 	t.isKnown = false
+	t.wasReset = true
 	t.queues = make([][]unstableChange, len(floor.Indexes))
 	t.tenants = map[uint64]unstableTenant{}
 }
@@ -76,18 +79,20 @@ func (t *stableTracker) advanceShard(shard int, visit func(tenantID uint64)) {
 }
 
 // advance calls visit with the tenant of each change that has become stable. current is the replica's position. If
-// hasBecomeKnown is true, the stable version of every tenant has risen.
-func (t *stableTracker) advance(current model.Positions, visit func(tenantID uint64)) (hasBecomeKnown bool) {
+// affectsAllTenants is true, the stable version of any tenant may have risen, or returned to 0.
+func (t *stableTracker) advance(current model.Positions, visit func(tenantID uint64)) (affectsAllTenants bool) {
 	if slices.ContainsFunc(t.queues, func(queue []unstableChange) bool { return len(queue) > maxUnstableChangeCount }) {
 		t.reset(current)
 	}
+	affectsAllTenants = t.wasReset
+	t.wasReset = false
 	if len(t.floor.Indexes) == 0 || t.positions.Epoch != t.floor.Epoch || !t.positions.Covers(t.floor) {
-		return false
+		return affectsAllTenants
 	}
-	hasBecomeKnown = !t.isKnown
+	affectsAllTenants = !t.isKnown
 	t.isKnown = true
 	for shard := range t.queues {
 		t.advanceShard(shard, visit)
 	}
-	return hasBecomeKnown
+	return affectsAllTenants
 }

@@ -2,7 +2,7 @@ package core
 
 import "time"
 
-// Counters count a loop's events since its start.
+// Counters count the loop's events since its start.
 type Counters struct {
 	// SliceChangeCount counts the ports and direct rules of connected hosts that changes altered.
 	SliceChangeCount uint64
@@ -11,12 +11,9 @@ type Counters struct {
 	ReplaceUpdateCount, SliceUpdateCount, VersionUpdateCount, HeartbeatCount uint64
 	SliceUpdateByteCount, ReportCount                                        uint64
 
-	// DatagramCount counts the version updates sent as datagrams, and
-	// DatagramTimeoutCount those that were not acknowledged in time.
-	DatagramCount, DatagramTimeoutCount uint64
-
-	// LateMessageCount counts the version messages and heartbeats that overload delayed.
-	LateMessageCount uint64
+	// DatagramCount counts the bundles and single ticks that were sent, TickCount their members, and MissedTickCount the
+	// members from which no receipt came for a whole interval.
+	DatagramCount, TickCount, MissedTickCount uint64
 
 	OpenedSessionCount, RedirectCount uint64
 
@@ -28,14 +25,14 @@ type Counters struct {
 	NarrowedRuleCount   uint64
 }
 
-// Statistics describes a loop's present state.
+// Statistics describes the loop's present state.
 type Statistics struct {
 	Counters
 	SessionCount, WaitingSessionCount int
-	RuleCount                         int
+	RuleCount, GroupCount             int
 	// ThrottledTenantCount counts the tenants whose work waits for their budget.
 	ThrottledTenantCount int
-	// VersionInterval is the time for which versions that nobody awaits are coalesced.
+	// VersionInterval is the period of each group's ticks.
 	VersionInterval time.Duration
 }
 
@@ -46,8 +43,9 @@ func (l *Loop) GetStatistics() Statistics {
 		SessionCount:         len(l.sessions.open),
 		WaitingSessionCount:  len(l.sessions.waiting),
 		RuleCount:            l.rules.count,
+		GroupCount:           len(l.groups.schedule.entries),
 		ThrottledTenantCount: len(l.scheduler.throttled.entries),
-		VersionInterval:      l.versions.interval,
+		VersionInterval:      l.groups.interval,
 	}
 }
 

@@ -9,14 +9,13 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
-// tenantIndex lists what a loop's sessions hold of one tenant.
+// tenantIndex lists what the sessions hold of one tenant.
 type tenantIndex struct {
-	id    uint64
-	hosts indexedList[*hostTenant]
-	// currentHosts have been sent the tenant's stable version; the others are marked already. A version advance visits
-	// only these, so each visit is paid for by one earlier message, and a change costs the same in a tenant of any size.
-	currentHosts indexedList[*currentHost]
-	round        versionRound
+	id uint64
+	// stableVersion is the tenant's version at the stable position, or 0 while that is unknown.
+	stableVersion uint64
+	hosts         indexedList[*hostTenant]
+	round         versionRound
 	// While isListingSentPorts is true, hostsWithSentPorts has every host whose ports are not all marked, so that a
 	// tenant that changes a subnet continually costs no more than the messages that its budget allows.
 	isListingSentPorts bool
@@ -49,15 +48,17 @@ func (t *tenantIndex) recordSentPorts(entry *hostTenant) {
 // hostTenant is the state of one tenant on one host. It exists from the moment a port of the tenant is bound to the
 // host until the host acknowledges its removal.
 type hostTenant struct {
+	tenant          *tenantIndex
+	reportedVersion uint64
+	// rules is nil until the host has a direct rule of the tenant.
+	rules *hostTenantRules
+
 	session   *Session
-	tenant    *tenantIndex
 	listIndex int
-	// currentIndex is the index in tenant.currentHosts, if isCurrent.
-	currentIndex int
 	// portCount counts the ports that the host has been sent.
 	portCount int32
-	isCurrent bool
-	// isSliceChanged makes the next update list the tenant, even if its applied version stays.
+	// isSliceChanged is true while the host lacks a change of the tenant's ports, or the next update must list the
+	// tenant for a direct rule. The entry is then in session.dirtyTenants.
 	isSliceChanged bool
 	// areAllPortsDirty makes the next update cover all the tenant's ports on the host.
 	areAllPortsDirty bool
@@ -65,72 +66,57 @@ type hostTenant struct {
 	// removalSequence is that of the update that removed the tenant, or 0.
 	removalSequence uint64
 
-	sentSliceVersion   uint64
+	sentSliceVersion uint64
+	// sentAppliedVersion keeps a prompt version from being sent twice. Only reportedVersion shows that it arrived.
 	sentAppliedVersion uint64
-	reportedVersion    uint64
 	// awaitedVersion is the highest version of a wait that names this host.
 	awaitedVersion uint64
-	// rules is nil until the host has a direct rule of the tenant.
-	rules *hostTenantRules
 }
 
 func (h *hostTenant) getListIndex() *int { return &h.listIndex }
 
-// currentHost is a hostTenant as an element of tenantIndex.currentHosts.
-type currentHost hostTenant
-
-func (h *currentHost) getListIndex() *int { return &h.currentIndex }
-
-func (h *hostTenant) addToCurrentHosts() {
-	h.isCurrent = true
-	h.tenant.currentHosts.add((*currentHost)(h))
-}
-
-func (h *hostTenant) removeFromCurrentHosts() {
-	if h.isCurrent {
-		h.isCurrent = false
-		h.tenant.currentHosts.remove((*currentHost)(h))
-	}
-}
-
 // markSliceChange makes the session's next update list the tenant.
 func (h *hostTenant) markSliceChange() {
-	if h.isCurrent || h.removalSequence != 0 {
-		h.removeFromCurrentHosts()
+	if !h.isSliceChanged {
 		h.session.dirtyTenants = append(h.session.dirtyTenants, h)
 	}
 	h.isSliceChanged = true
 	h.removalSequence = 0
 }
 
-// tenantTable holds the tenants that have a host in one loop, by ID.
-type tenantTable map[uint64]*tenantIndex
+// tenantTable holds the tenants that have a host here.
+type tenantTable struct {
+	frontend *Frontend
+	byID     map[uint64]*tenantIndex
+}
+
+func (t tenantTable) computeStableVersion(tenantID uint64) uint64 {
+	return t.frontend.stable.getStableVersion(tenantID, getTenantVersion(t.frontend.state, tenantID))
+}
 
 // ensureEntry returns the session's entry for a tenant, which it creates if necessary.
 func (t tenantTable) ensureEntry(session *Session, tenantID uint64) *hostTenant {
 	if entry := session.tenants.Get(tenantID); entry != nil {
 		return entry
 	}
-	tenant := t[tenantID]
+	tenant := t.byID[tenantID]
 	if tenant == nil {
-		tenant = &tenantIndex{id: tenantID}
-		t[tenantID] = tenant
+		tenant = &tenantIndex{id: tenantID, stableVersion: t.computeStableVersion(tenantID)}
+		t.byID[tenantID] = tenant
 	}
 	entry := &hostTenant{session: session, tenant: tenant}
 	tenant.hosts.add(entry)
 	tenant.recordSentPorts(entry)
-	entry.addToCurrentHosts()
 	session.tenants.Set(tenantID, entry)
 	return entry
 }
 
 func (t tenantTable) deleteEntry(entry *hostTenant) {
 	tenant := entry.tenant
-	entry.removeFromCurrentHosts()
 	tenant.hosts.remove(entry)
 	entry.session.tenants.Delete(tenant.id)
 	if len(tenant.hosts) == 0 {
-		delete(t, tenant.id)
+		delete(t.byID, tenant.id)
 	}
 }
 

@@ -11,6 +11,11 @@ import (
 const (
 	// heartbeatInterval is the longest time between two messages to a host.
 	heartbeatInterval = time.Second
+	// connectionVersionInterval is the period of versions for a host that ticks do not reach. It is a fixed budget, so
+	// that a loss of ticks cannot multiply an overload.
+	connectionVersionInterval = 600 * time.Millisecond
+	// connectionCheckInterval is the longest time without a sequenced update. Each host uses between half and all of it.
+	connectionCheckInterval = time.Minute
 	// livenessInterval is the silence after which a heartbeat asks for an acknowledgement.
 	livenessInterval = 5 * time.Second
 	// silenceTimeout is the silence after which a host looks for another frontend.
@@ -35,52 +40,51 @@ const (
 
 	allParts = partGateways | partFrontends | partPacketKeys | partSettings
 	// urgentParts cause a message; the others wait for the next one on the connection.
-	urgentParts = partGateways | partPacketKeys | partSettings | partRedirect
+	urgentParts          = urgentHeartbeatParts | partPacketKeys
+	urgentHeartbeatParts = partGateways | partSettings | partRedirect
 )
 
-// updateBuilder assembles a loop's updates, in storage that each one reuses.
+// updateBuilder assembles the updates, in storage that each one reuses.
 type updateBuilder struct {
 	frontend *Frontend
 	loop     *Loop
 
-	message               sessionv1.FrontendMessage
-	update                sessionv1.Update
-	retransmissionMessage sessionv1.FrontendMessage
-	retransmission        sessionv1.Update
+	message sessionv1.FrontendMessage
+	update  sessionv1.Update
 }
 
-// buildOutput returns what is due for the open session of next, if anything, and sets the session's timer.
-func (b *updateBuilder) buildOutput(next task) (output Output) {
+// buildOutput returns what is due on the connection of the open session of next, if anything.
+func (b *updateBuilder) buildOutput(next task) Output {
 	session := next.session
-	now := b.loop.scheduler.now
-	b.loop.rules.checkExpiry(session)
 	b.update = sessionv1.Update{Versions: b.update.Versions[:0], StalenessMs: encodeStaleness(b.frontend.staleness)}
 	b.message.Update = &b.update
+	b.deferStandbyGateways(session)
 	switch {
-	case b.appendSliceChange(next):
-		output = Output{Session: session, Retransmission: b.takeRetransmission(session), Message: &b.message}
-		b.finishOnConnection(session)
-	case b.appendCoalescedWork(next):
-		output = Output{Session: session, Message: &b.message, IsDatagram: b.finishAsDatagram(session)}
-		if !output.IsDatagram {
-			b.finishOnConnection(session)
-		}
-	case session.datagram.isOutstanding() && now >= session.datagram.retransmitAt:
-		b.loop.counters.DatagramTimeoutCount++
-		session.datagram.suspend(now)
-		output = Output{Session: session, Message: b.takeRetransmission(session)}
-	case now >= session.times.heartbeatAt:
+	case b.appendSliceChange(next) || b.appendCoalescedWork(next):
+		b.finishSequencedUpdate(session)
+	case b.isHeartbeatDue(session) || session.phase != phaseCatchingUp && session.dirtyParts&urgentHeartbeatParts != 0:
 		if session.phase != phaseCatchingUp {
 			b.appendUnsequencedParts(session)
 		}
 		b.loop.counters.HeartbeatCount++
-		output = Output{Session: session, Message: &b.message}
+	default:
+		return Output{}
 	}
-	if output.Session != nil {
-		session.times.heartbeatAt = now + max(heartbeatInterval, session.times.heartbeatInterval)
-	}
-	b.loop.scheduler.timers.setKey(session, b.loop.versions.computeTimer(session))
-	return output
+	session.times.heartbeatAt = b.loop.scheduler.now + heartbeatInterval
+	return Output{Session: session, Message: &b.message}
+}
+
+// isHeartbeatDue is true from the last tick of the session's group before the heartbeat would be late.
+func (b *updateBuilder) isHeartbeatDue(session *Session) bool {
+	return !session.usesTicks() && b.loop.scheduler.now+b.loop.groups.interval > session.times.heartbeatAt
+}
+
+// needsUpkeep reports whether a message is due on the connection, for lack of ticks or as a check.
+func (b *updateBuilder) needsUpkeep(session *Session, lacksVersion bool) bool {
+	now := b.loop.scheduler.now
+	isUpdateDue := now >= session.times.connectionCheckAt || session.dirtyParts&urgentParts != 0 ||
+		lacksVersion && now >= session.times.versionAt
+	return isUpdateDue && session.isIdle() || b.isHeartbeatDue(session)
 }
 
 // appendSliceChange starts a sequenced update and returns true if ports, direct rules or a round trip call for one.
@@ -133,24 +137,19 @@ func (b *updateBuilder) startReplace(session *Session) {
 	}
 }
 
-// appendCoalescedWork starts a sequenced update and returns true if versions, parts or a liveness check are due.
+// appendCoalescedWork starts a sequenced update and returns true if versions, packet keys or a check are due.
 func (b *updateBuilder) appendCoalescedWork(next task) bool {
 	session := next.session
-	if session.phase != phaseActive || !session.canServe(classVersions) {
+	if !session.isIdle() || next.entry != nil && !next.entry.needsPromptVersion() {
 		return false
 	}
 	now := b.loop.scheduler.now
-	isHeartbeatDue := now >= session.times.heartbeatAt
-	isPrompt := next.class == classVersions && next.entry.needsPromptVersion()
-	if !isPrompt && !isHeartbeatDue && now < session.getCoalescedWorkTime() {
-		return false
-	}
-	b.deferStandbyGateways(session)
-	if len(session.dirtyTenants) > 0 {
+	if next.entry != nil || now >= session.times.versionAt && !session.member.areVersionsInTick {
 		b.loop.versions.appendVersions(session, &b.update)
 	}
-	isLivenessDue := isHeartbeatDue && now-session.times.lastContactAt >= livenessInterval
-	if len(b.update.Versions) == 0 && session.dirtyParts&urgentParts == 0 && !isLivenessDue {
+	isCheckDue := now >= session.times.connectionCheckAt ||
+		b.isHeartbeatDue(session) && now-session.times.lastContactAt >= livenessInterval
+	if len(b.update.Versions) == 0 && session.dirtyParts&partPacketKeys == 0 && !isCheckDue {
 		return false
 	}
 	b.assignSequence(session)
@@ -165,49 +164,22 @@ func (b *updateBuilder) assignSequence(session *Session) {
 	}
 }
 
-// finishAsDatagram records the sequenced update as sent and returns true, if it can be a datagram.
-func (b *updateBuilder) finishAsDatagram(session *Session) bool {
-	now := b.loop.scheduler.now
-	if session.dirtyParts&urgentParts != 0 || b.needsSettings(session) || !session.datagram.canSend(now, &b.update) {
-		return false
-	}
-	b.loop.counters.DatagramCount++
-	session.datagram.recordDatagram(now, b.frontend.governor.scaleDuration(retransmissionTimeout), &b.update)
-	session.recordSentUpdate(now, b.update.Sequence)
-	b.loop.lateness.recordUpdate(now, session)
-	if len(session.waits) > 0 {
-		b.loop.versions.expectReport(session)
-	}
-	return true
-}
-
-// finishOnConnection adds the marked parts to the sequenced update, and records it as sent.
-func (b *updateBuilder) finishOnConnection(session *Session) {
+// finishSequencedUpdate adds the marked parts to the update, and records it as sent.
+func (b *updateBuilder) finishSequencedUpdate(session *Session) {
 	now := b.loop.scheduler.now
 	b.appendUnsequencedParts(session)
 	if session.phase == phaseActive && session.dirtyParts&partPacketKeys != 0 {
 		b.appendPacketKeys(session)
 	}
-	session.datagram.recordStreamUpdate(now, mixHash(session.hostID, b.update.Sequence))
+	if len(b.update.Versions) > 0 {
+		session.times.versionAt = now + connectionVersionInterval
+	}
+	jitter := time.Duration(mixHash(session.hostID, b.update.Sequence) % uint64(connectionCheckInterval/2))
+	session.times.connectionCheckAt = now + connectionCheckInterval - jitter
 	session.recordSentUpdate(now, b.update.Sequence)
-	b.loop.lateness.recordUpdate(now, session)
-}
-
-// takeRetransmission returns the session's outstanding datagram as a message for the connection, or nil.
-func (b *updateBuilder) takeRetransmission(session *Session) *sessionv1.FrontendMessage {
-	datagram := &session.datagram
-	if !datagram.isOutstanding() {
-		return nil
+	if session.phase == phaseActive && !session.member.areVersionsInTick {
+		b.loop.settlement.proposeByUpdate(session)
 	}
-	datagram.retransmitAt = 0
-	b.retransmission = sessionv1.Update{
-		Sequence:    session.sentSequence,
-		Versions:    datagram.versions,
-		Indexes:     datagram.indexes,
-		StalenessMs: b.update.StalenessMs,
-	}
-	b.retransmissionMessage.Update = &b.retransmission
-	return &b.retransmissionMessage
 }
 
 // deferStandbyGateways takes the urgency from a change to the pool that does not affect the host's traffic.
@@ -219,10 +191,6 @@ func (b *updateBuilder) deferStandbyGateways(session *Session) {
 	if leadingHash == session.leadingGatewaysHash {
 		session.dirtyParts = session.dirtyParts&^partGateways | partStandbyGateways
 	}
-}
-
-func (b *updateBuilder) needsSettings(session *Session) bool {
-	return session.dirtyParts&partSettings != 0 || session.times.heartbeatInterval != b.frontend.governor.heartbeatInterval
 }
 
 // appendUnsequencedParts adds the marked parts that a heartbeat may carry.
@@ -237,10 +205,9 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 	if session.dirtyParts&partRedirect != 0 {
 		update.RedirectAddress = session.redirectAddress
 	}
-	if b.needsSettings(session) {
-		session.times.heartbeatInterval = b.frontend.governor.heartbeatInterval
+	if session.dirtyParts&partSettings != 0 {
 		update.Settings = &sessionv1.Settings{
-			SilenceTimeoutMs:     encodeMilliseconds(session.times.heartbeatInterval / heartbeatInterval * silenceTimeout),
+			SilenceTimeoutMs:     encodeMilliseconds(silenceTimeout),
 			MaxStalenessMs:       encodeMilliseconds(maxStaleness),
 			ReportBytesPerSecond: b.frontend.thresholds.OffloadRate(),
 			ReportBurstBytes:     b.frontend.thresholds.BurstBytes(),

@@ -53,40 +53,6 @@ func TestAppliedVersionFollowsStablePosition(t *testing.T) {
 	require.Equal(t, first.Version, c.hosts[0].appliedVersions[first.TenantID])
 }
 
-func TestVersionsAreCoalescedAndStaggered(t *testing.T) {
-	const hostCount, intervalCount, changesPerInterval = 400, 10, 20
-	c := newSpreadCluster(t, hostCount)
-	interval := c.loop.versions.interval
-	var versions []uint64
-	var messageCount uint64
-	for step := range intervalCount * changesPerInterval {
-		counters := c.measureCounters(func() {
-			result := c.writeUnrelatedChange()
-			versions = append(versions, result.Version)
-			c.advanceTime(interval / changesPerInterval)
-			for _, host := range c.hosts {
-				require.GreaterOrEqual(t, host.appliedVersions[result.TenantID], versions[max(0, step-changesPerInterval-1)])
-			}
-		})
-		require.Zero(t, counters.SliceUpdateCount)
-		messageCount += counters.VersionUpdateCount
-		if step > intervalCount*changesPerInterval/2 {
-			require.Less(t, counters.VersionUpdateCount, uint64(hostCount/3))
-		}
-	}
-	require.LessOrEqual(t, messageCount, uint64(hostCount*(intervalCount+2)))
-}
-
-func TestIntervalFollowsSessionsPerLoop(t *testing.T) {
-	versions := versionScheduler{maxInterval: DefaultConfig().VersionInterval}
-	for _, layout := range []struct{ sessionCount, loopCount, expectedMs int }{
-		{100, 4, 25}, {4400, 4, 170}, {11_200, 2, 700}, {19_000, 1, 700},
-	} {
-		versions.setSessionCounts(layout.sessionCount/layout.loopCount, layout.sessionCount)
-		require.EqualValues(t, layout.expectedMs, versions.interval.Milliseconds())
-	}
-}
-
 func (c *testCluster) countCurrentHosts(result catalog.Result) (count int) {
 	for _, host := range c.hosts {
 		if host.appliedVersions[result.TenantID] >= result.Version {
@@ -96,16 +62,8 @@ func (c *testCluster) countCurrentHosts(result catalog.Result) (count int) {
 	return count
 }
 
-// newBusyCluster returns a cluster whose hosts have all just been sent a version of the large testTenant.
-func newBusyCluster(t *testing.T) *testCluster {
-	c := newSpreadCluster(t, maxSmallTenantPortCount+1)
-	c.writeUnrelatedChange()
-	c.advanceTime(5 * time.Millisecond)
-	return c
-}
-
 func TestSmallTenantIsToldAtOnceOnBusyHosts(t *testing.T) {
-	c := newBusyCluster(t)
+	c := newTickedCluster(t, tickedHostCount)
 	c.write("small", newCreateTenant(), parseOperation(`create_port: {name: "web", host: "host-0"}`))
 	c.advanceTime(time.Millisecond)
 	require.Equal(t, 1, c.countCurrentHosts(c.write("small", parseOperation(`create_port: {name: "unbound"}`))))
@@ -113,7 +71,7 @@ func TestSmallTenantIsToldAtOnceOnBusyHosts(t *testing.T) {
 }
 
 func TestAwaitedVersionGoesOnlyToAwaitedHosts(t *testing.T) {
-	c := newBusyCluster(t)
+	c := newTickedCluster(t, tickedHostCount)
 	c.isStableFrozen = true
 	result := c.writeUnrelatedChange()
 	request := &queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version, TimeoutMs: 1000}
@@ -125,24 +83,11 @@ func TestAwaitedVersionGoesOnlyToAwaitedHosts(t *testing.T) {
 	require.Equal(t, 1, c.countCurrentHosts(result))
 
 	request.HostIds = nil
-	require.Len(t, c.startWait(request), 1)
-	require.Equal(t, len(c.hosts), c.countCurrentHosts(result))
-}
-
-func TestContinualWaitsShareRounds(t *testing.T) {
-	const waitCount = 50
-	c := newBusyCluster(t)
-	var responses <-chan *queryv1.WaitResponse
-	counters := c.measureCounters(func() {
-		for range waitCount {
-			result := c.writeUnrelatedChange()
-			responses = c.startWait(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version, TimeoutMs: 1000})
-			c.advanceTime(time.Millisecond / 2)
-		}
-		c.advanceTime(30 * time.Millisecond)
-	})
+	responses = c.startWait(request)
+	require.Equal(t, 1, c.countCurrentHosts(result))
+	c.advanceTime(c.loop.groups.interval)
 	require.Len(t, responses, 1)
-	require.Less(t, counters.VersionUpdateCount, uint64(len(c.hosts)*waitCount/5))
+	require.Equal(t, len(c.hosts), c.countCurrentHosts(result))
 }
 
 func TestSliceChangePrecedesOverdueVersions(t *testing.T) {
@@ -152,6 +97,7 @@ func TestSliceChangePrecedesOverdueVersions(t *testing.T) {
 	c.now += time.Minute
 	_, err = c.tryWrite(testTenant, newCreatePort(&fathomv1.CreatePort{Name: "web", Host: formatHostName(25)}))
 	require.NoError(t, err)
+	c.loop.Poll(c.now) // A group's tick comes first.
 	output, _ := c.loop.Poll(c.now)
 	require.Equal(t, c.hosts[25].id, output.Session.HostID())
 	require.Len(t, output.Message.Update.Ports, 1)
@@ -165,7 +111,7 @@ func TestIdleHostGetsHeartbeatsWithStaleness(t *testing.T) {
 	require.Len(t, host.updates, 3)
 
 	c.now += heartbeatInterval
-	c.frontend.Tick(c.now, 7*time.Second)
+	c.frontend.RunTimers(c.now, 7*time.Second)
 	c.deliverMessages()
 	require.EqualValues(t, 7000, host.getLastUpdate().StalenessMs)
 }
@@ -186,36 +132,4 @@ func TestUnstableHistoryIsBounded(t *testing.T) {
 	c.advanceStablePosition()
 	c.deliverMessages()
 	require.Equal(t, result.Version, c.hosts[0].appliedVersions[result.TenantID])
-}
-
-func TestManyChangesThatBecomeStableTogetherReachTheHosts(t *testing.T) {
-	c := newSpreadCluster(t, 2)
-	c.isStableFrozen = true
-	var last catalog.Result
-	for range maxImmediateAdvanceCount + 1 {
-		last = c.writeUnrelatedChange()
-	}
-	c.advanceTime(time.Second)
-	c.frontend.stable.positions = c.state.Positions.Clone()
-	c.frontend.HandleBatchEnd(1)
-	require.LessOrEqual(t, c.loop.GetNextPollTime(), c.now)
-	c.deliverMessages()
-	for _, host := range c.hosts {
-		require.Equal(t, last.Version, host.appliedVersions[last.TenantID])
-	}
-}
-
-func TestAwaitedVersionsBeyondBudgetOnlyShortenIntervals(t *testing.T) {
-	c := newSpreadCluster(t, 700)
-	c.loop.versions.roundTrips.congestionFactor = maxCongestionFactor
-	c.advanceTime(TickInterval)
-	c.writeUnrelatedChange()
-	c.advanceTime(TickInterval)
-	c.loop.versions.awaitedBudget.charge(c.now, time.Minute)
-	result := c.writeUnrelatedChange()
-	responses := c.startWait(&queryv1.WaitRequest{TenantId: result.TenantID, Version: result.Version, TimeoutMs: 1000})
-	c.advanceTime(TickInterval)
-	require.Zero(t, c.countCurrentHosts(result))
-	c.advanceTime(awaitedVersionInterval - TickInterval)
-	require.Len(t, responses, 1)
 }

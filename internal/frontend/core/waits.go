@@ -8,7 +8,7 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
-// wait is one loop's part of a queryv1.WaitRequest.
+// wait is a running queryv1.WaitRequest.
 type wait struct {
 	request *queryv1.WaitRequest
 	// complete is nil once it has been called.
@@ -31,7 +31,7 @@ type waitTable struct {
 	byMissingTenant map[uint64][]*wait
 }
 
-// StartWait calls complete from a later Poll, when the replica has the version and none of the loop's connected hosts
+// StartWait calls complete from a later Poll, when the replica has the version and no connected host
 // is pending, or at the timeout. It retains request.
 func (l *Loop) StartWait(now time.Duration, request *queryv1.WaitRequest, complete func(*queryv1.WaitResponse)) {
 	l.advanceTime(now)
@@ -75,7 +75,7 @@ func (t *waitTable) evaluate(request *queryv1.WaitRequest) (response *queryv1.Wa
 			addPending(session)
 		}
 	}
-	if tenant := t.loop.tenants[request.TenantId]; tenant != nil && len(request.HostIds) == 0 {
+	if tenant := t.loop.tenants.byID[request.TenantId]; tenant != nil && len(request.HostIds) == 0 {
 		for _, entry := range tenant.hosts {
 			if entry.reportedVersion >= request.Version {
 				response.ConfirmedHostIds = append(response.ConfirmedHostIds, entry.session.hostID)
@@ -103,13 +103,9 @@ func (t *waitTable) checkWait(w *wait) {
 		t.finishWait(w, response)
 		return
 	}
-	if len(request.HostIds) == 0 {
-		t.loop.versions.awaitOnAllHosts(t.loop.tenants[request.TenantId], request.Version)
-	} else {
-		for _, session := range pending {
-			if entry := session.tenants.Get(request.TenantId); entry != nil {
-				t.loop.versions.awaitOnHost(entry, request.Version)
-			}
+	for _, session := range pending {
+		if entry := session.tenants.Get(request.TenantId); entry != nil && len(request.HostIds) > 0 {
+			t.loop.versions.awaitOnHost(entry, request.Version)
 		}
 	}
 	w.pending = pending
@@ -133,7 +129,6 @@ func (t *waitTable) advanceWait(w *wait) {
 		session := w.pending[len(w.pending)-1]
 		if session.phase != phaseClosed && !t.isConfirmed(session, w.request) {
 			session.waits = append(session.waits, w)
-			t.loop.versions.expectReport(session)
 			return
 		}
 		w.pending = w.pending[:len(w.pending)-1]

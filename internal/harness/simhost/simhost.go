@@ -27,6 +27,7 @@ import (
 	"fathom.example/fathom/internal/harness/history"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 const (
@@ -37,6 +38,7 @@ const (
 	maxSpreadingHostCount = 256
 
 	hostConcurrency   = 32
+	minRackCount      = 16
 	readHeaderTimeout = 10 * time.Second
 	// connectTimeout is how long a restarted process waits for one more session before it is ready without it.
 	connectTimeout = 3 * time.Second
@@ -54,6 +56,8 @@ type Config struct {
 	FirstHost, HostCount uint32
 	// UnderlayAddress is that of the first host; each further host uses the next UDP port.
 	UnderlayAddress netip.AddrPort
+	// RackCount, if not 0, puts host number N into rack N modulo RackCount, so that racks span simulators.
+	RackCount uint32
 	// ControlAddress is the IP:PORT of the control API.
 	ControlAddress string
 	Monitor        *daemon.Monitor
@@ -67,6 +71,15 @@ func (c *Config) validate() error {
 		checkRange("first-host", c.FirstHost, 1, math.MaxInt32),
 		checkRange("host-count", c.HostCount, 1, MaxHostCount),
 		checkRange("port of underlay-address", int(c.UnderlayAddress.Port()), 1, math.MaxUint16+1-int(c.HostCount)))
+}
+
+// getRack returns a host's rack. A small simulator has small racks, so that its hosts still spread over the frontends.
+func (c *Config) getRack(hostNumber uint32) string {
+	if c.RackCount != 0 {
+		return fmt.Sprint(hostNumber % c.RackCount)
+	}
+	rackSize := min(1+c.HostCount/minRackCount, sessiontick.MaxMemberCount)
+	return fmt.Sprint(c.FirstHost, "/", (hostNumber-c.FirstHost)/rackSize)
 }
 
 // simulator holds the hosts of the process, and what they share.
@@ -162,6 +175,7 @@ func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enro
 		Credentials:          h.credentials,
 		UnderlayAddress:      entry.UnderlayAddress,
 		Frontends:            config.Frontends,
+		Rack:                 config.getRack(entry.Number),
 		Limits:               limits,
 		Observer:             h.newObserver(),
 		AllowSessionDatagram: h.faults.control.allowDatagram,

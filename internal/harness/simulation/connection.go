@@ -7,7 +7,7 @@ import (
 	"fathom.example/fathom/internal/frontend/core"
 )
 
-// connection is the transport of one session: an ordered stream and unreliable datagrams each way.
+// connection is the ordered stream of one session.
 type connection struct {
 	*simulation
 	host     *host
@@ -23,19 +23,6 @@ type connection struct {
 func (c *connection) scheduleInOrder(lastArrivalAt *time.Duration, action func()) {
 	*lastArrivalAt = max(*lastArrivalAt, c.now+c.drawDuration(c.host.maxSessionDelay), c.host.cutOffUntil)
 	c.scheduleAt(*lastArrivalAt, action)
-}
-
-// scheduleDatagram runs action once as a rule, but sometimes never, twice or late.
-func (c *connection) scheduleDatagram(action func()) {
-	if c.now < c.host.cutOffUntil {
-		return
-	}
-	if c.drawChance(0.9) {
-		c.scheduleAfter(c.drawDuration(c.host.maxSessionDelay), action)
-	}
-	if c.drawChance(0.1) {
-		c.scheduleAfter(c.drawDuration(time.Second), action)
-	}
 }
 
 // runOnHost runs action if the host still uses this connection.
@@ -62,36 +49,19 @@ func (c *connection) sendToFrontend(action func()) {
 	c.scheduleInOrder(&c.toFrontendAt, func() { c.runOnFrontend(action) })
 }
 
-func (c *connection) sendHello(hello *sessionv1.Hello) {
-	c.sendToFrontend(func() { c.session = c.core.GetLoop(c.host.id).OpenSession(c.now, c.host.id, hello, c) })
+func (c *connection) sendHello(hello *sessionv1.Hello, tickKey []byte) {
+	c.sendToFrontend(func() { c.session = c.core.GetLoop().OpenSession(c.now, c.host.id, hello, tickKey, c) })
 }
 
 func (c *connection) close() {
-	c.sendToFrontend(func() { c.core.GetLoop(c.host.id).CloseSession(c.now, c.session) })
+	c.sendToFrontend(func() { c.core.GetLoop().CloseSession(c.now, c.session) })
 }
 
-func (c *connection) sendReport(report *sessionv1.Report, isDatagram bool) {
-	receiveReport := func() { c.core.GetLoop(c.host.id).HandleReport(c.now, c.session, report) }
-	if isDatagram {
-		c.scheduleDatagram(func() {
-			if c.core.FindOpenSession(c.host.id) == c.session {
-				c.runOnFrontend(receiveReport)
-			}
-		})
-	} else {
-		c.sendToFrontend(receiveReport)
-	}
+func (c *connection) sendReport(report *sessionv1.Report) {
+	c.sendToFrontend(func() { c.core.GetLoop().HandleReport(c.now, c.session, report) })
 }
 
-func (c *connection) sendOutput(output core.Output) {
-	if output.Retransmission != nil {
-		c.sendOutput(core.Output{Message: output.Retransmission})
-	}
-	message := output.Message.CloneVT()
-	receiveMessage := func() { c.host.receiveMessage(message, output.IsDatagram) }
-	if output.IsDatagram {
-		c.scheduleDatagram(func() { c.runOnHost(receiveMessage) })
-	} else {
-		c.sendToHost(receiveMessage)
-	}
+func (c *connection) sendMessage(message *sessionv1.FrontendMessage) {
+	message = message.CloneVT()
+	c.sendToHost(func() { c.host.receiveMessage(message) })
 }

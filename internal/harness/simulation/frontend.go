@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"net/netip"
 	"time"
 
 	"fathom.example/fathom/internal/frontend/core"
@@ -12,7 +13,10 @@ import (
 // frontend drives one frontend core.
 type frontend struct {
 	*subscriber
-	config core.Config
+	config  core.Config
+	address netip.AddrPort
+	// coveredHosts holds those to which the shared claim applies.
+	coveredHosts map[uint64]bool
 	// core is nil while the process is down.
 	core   *core.Frontend
 	pollAt time.Duration
@@ -25,7 +29,6 @@ type frontend struct {
 func (s *simulation) drawFrontendConfig() core.Config {
 	config := core.DefaultConfig()
 	config.VersionInterval = drawElement(s, 0, 20*time.Millisecond, config.VersionInterval)
-	config.LoopCount = drawElement(s, 1, 2)
 	config.RefreshBurst = drawElement(s, -time.Hour, 0, config.RefreshBurst) // A negative burst narrows every rule.
 	// With slow steps, tenants exceed their budgets, and direct rules stay stale across other events.
 	var stopwatch time.Duration
@@ -45,17 +48,19 @@ func (s *simulation) drawFrontendConfig() core.Config {
 
 func newFrontend(s *simulation, index int, config core.Config) *frontend {
 	config.Name = fmt.Sprintf("frontend-%d", index)
-	f := &frontend{config: config}
+	f := &frontend{config: config, address: netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(1+index))}
 	f.subscriber = newSubscriber(s, config.Name, f.poll)
 	f.start()
-	f.tick()
+	f.runTimers()
 	return f
 }
 
 func (f *frontend) start() {
 	f.state = f.buildSnapshot(maxSnapshotLag)
+	f.config.FirstTickNumber = f.random.Uint64() >> 1
 	f.core = core.New(f.config, f.state)
 	f.observer = f.core
+	f.coveredHosts = map[uint64]bool{}
 	f.barrierSequence = 0
 	f.receiveStatus()
 }
@@ -70,12 +75,13 @@ func (f *frontend) crash() {
 	}
 }
 
-func (f *frontend) tick() {
+func (f *frontend) runTimers() {
 	if f.isRunning() {
-		f.core.Tick(f.now, 0)
+		f.core.RunTimers(f.now, 0)
+		f.verifySettlement(f.core.PublishSettlement())
 		f.poll()
 	}
-	f.scheduleAfter(core.TickInterval, f.tick)
+	f.scheduleAfter(core.TimerInterval, f.runTimers)
 }
 
 func (f *frontend) receiveStatus() {
@@ -91,14 +97,16 @@ func (f *frontend) poll() {
 		return
 	}
 	f.advanceBarrier()
-	for _, loop := range f.core.ListLoops() {
-		for output, hasRun := loop.Poll(f.now); hasRun; output, hasRun = loop.Poll(f.now) {
-			if output.Session != nil {
-				output.Session.Transport.(*connection).sendOutput(output)
-			}
+	loop := f.core.GetLoop()
+	for output, hasRun := loop.Poll(f.now); hasRun; output, hasRun = loop.Poll(f.now) {
+		if output.Session != nil {
+			output.Session.Transport.(*connection).sendMessage(output.Message)
 		}
-		f.armTimer(&f.pollAt, loop.GetNextPollTime(), f.poll)
+		for _, datagram := range output.Datagrams {
+			f.sendSessionDatagram(f.address, datagram.Destination, datagram.Data)
+		}
 	}
+	f.armTimer(&f.pollAt, loop.GetNextPollTime(), f.poll)
 }
 
 func (f *frontend) advanceBarrier() {

@@ -144,26 +144,25 @@ func (h *host) reconnect() {
 		case !target.isRunning():
 			h.reconnect()
 		default:
-			hello := h.machine.StartSession()
-			hello.AcceptsDatagrams = h.drawChance(0.5)
+			tickKey := h.drawTickKey()
+			hello := h.machine.StartSession(tickKey)
+			hello.RackKey = drawElement[uint64](h.simulation, 1, 1, 1, 2)
 			h.tracef("%s greets %s: %v", h.name, target.name, hello)
 			h.oracle.verifyReport(h, hello.Report.Versions)
 			h.connection = &connection{simulation: h.simulation, host: h, frontend: target, core: target.core}
-			h.connection.sendHello(hello)
+			h.connection.sendHello(hello, tickKey)
 		}
 	})
 }
 
-func (h *host) receiveMessage(message *sessionv1.FrontendMessage, isDatagram bool) {
-	h.tracef("%s receives (datagram: %t): %v", h.name, isDatagram, message)
+func (h *host) receiveMessage(message *sessionv1.FrontendMessage) {
+	h.tracef("%s receives: %v", h.name, message)
 	switch {
 	case message.Refusal != nil:
 		if message.Refusal.Reason == sessionv1.Refusal_REASON_PROTOCOL {
 			h.recordViolation("protocol", "%s was refused: %s", h.name, message.Refusal.Detail)
 		}
 		h.reconnect()
-	case isDatagram:
-		h.machine.ApplyDatagramUpdate(h.now, message.Update, h)
 	default:
 		h.applyUpdate(message.Update)
 	}
@@ -213,18 +212,21 @@ func (h *host) finishStep() {
 		h.network.sendDatagram(h.address, datagram.destination, datagram.data)
 	}
 	h.outbox = h.outbox[:0]
-	if deadline := h.machine.NextDeadline(); deadline != 0 {
-		h.armTimer(&h.timerAt, deadline, h.handleTimers)
-	}
 	if h.pendingImage == nil && h.machine.NeedsSave() {
 		h.scheduleSave()
 	}
 	for h.connection != nil && h.machine.HasReport() {
-		if report := new(sessionv1.Report); h.machine.TakeReport(report) {
-			h.tracef("%s reports: %v", h.name, report)
-			h.oracle.verifyReport(h, report.Versions)
-			h.connection.sendReport(report, h.machine.CanSendAsDatagram(report))
+		if outbox := new(core.Outbox); h.machine.FillOutbox(outbox) {
+			h.tracef("%s reports (connection: %t): %v", h.name, outbox.NeedsConnection, &outbox.Report)
+			h.oracle.verifyReport(h, outbox.Report.Versions)
+			h.machine.SendReceipts(h.now, outbox.Receipts, h)
+			if outbox.NeedsConnection {
+				h.connection.sendReport(&outbox.Report)
+			}
 		}
+	}
+	if deadline := h.machine.NextDeadline(); deadline != 0 {
+		h.armTimer(&h.timerAt, deadline, h.handleTimers)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	gatewaycore "fathom.example/fathom/internal/gateway/core"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/geneve"
 )
 
@@ -73,6 +74,7 @@ func (o *oracle) recordWrite(tenantID uint64, operations []*fathomv1.Operation, 
 	}
 	next := o.getLatestVersion(tenantID).applyWrite(operations, results)
 	next.committedAt = o.now
+	next.logIndex = uint64(len(o.controller.logs[model.ShardOfID(tenantID)]) + 1)
 	o.tenants[tenantID] = append(o.tenants[tenantID], next)
 }
 

@@ -15,6 +15,7 @@ import (
 // it. It is built from the API's results, and shares no code with the packages model and policy.
 // A deleted tenant has a last version without resources.
 type tenantVersion struct {
+	logIndex    uint64
 	committedAt time.Duration
 	isDeleted   bool
 	ports       map[uint64]*referencePort

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
@@ -49,6 +50,8 @@ type HubConfig struct {
 	ListControllers func() []string
 	// RenewCertificate serves the members and their hosts.
 	RenewCertificate renewal.RenewFunc
+	// HandleSettlement receives each frontend's publications in order. It must not call the Hub.
+	HandleSettlement func(frontend auth.Identity, settlement *queryv1.Settlement)
 }
 
 // Hub is a controller's end of the links. Its methods are safe for concurrent use.
@@ -176,6 +179,11 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 		return
 	}
 	record.LastContact = time.Now()
+	for _, settlement := range request.Settlements {
+		if identity.Role == auth.RoleFrontend && h.config.HandleSettlement != nil {
+			h.config.HandleSettlement(identity, settlement)
+		}
+	}
 	if request.Info != nil {
 		record.Info = request.Info
 	}
@@ -193,6 +201,18 @@ func (h *Hub) ListMembers(role auth.Role) []Member {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.listMembersLocked(role)
+}
+
+// HasResponsiveMember reports whether a member with role is responsive.
+func (h *Hub) HasResponsiveMember(role auth.Role) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for identity, record := range h.members {
+		if identity.Role == role && record.IsResponsive() {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *Hub) listMembersLocked(role auth.Role) (members []Member) {

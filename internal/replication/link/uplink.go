@@ -32,6 +32,7 @@ type uplink struct {
 	mutex            sync.Mutex
 	sentAcknowledged *model.Positions
 	sentInfo         *feedv1.MemberInfo
+	settlements      settlementQueue
 	isPrompt         bool
 	awaited          model.Positions
 }
@@ -81,6 +82,8 @@ func (u *uplink) addReport(request *feedv1.Request) {
 		request.Acknowledged = acknowledged.Encode()
 		u.sentAcknowledged = acknowledged
 	}
+	request.Settlements = u.settlements.unsent
+	u.settlements.unsent = nil
 	if info := u.client.info.Load(); info != u.sentInfo {
 		request.Info = info
 		u.sentInfo = info

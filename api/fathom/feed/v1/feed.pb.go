@@ -13,6 +13,7 @@
 package feedv1
 
 import (
+	v1 "fathom.example/fathom/api/fathom/query/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -146,6 +147,8 @@ type Request struct {
 	Answer       *Answer     `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	// While true, the controller sends the membership, and a frontend gets stable positions without delay.
 	IsStatusSource *bool `protobuf:"varint,6,opt,name=is_status_source,json=isStatusSource,proto3,oneof" json:"is_status_source,omitempty"`
+	// A frontend's publications since its previous Request.
+	Settlements []*v1.Settlement `protobuf:"bytes,30,rep,name=settlements,proto3" json:"settlements,omitempty"`
 	// The member's monotonic clock when it sent the request, or 0. It is also sent to other members.
 	SendTimeUs    uint64 `protobuf:"varint,7,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -222,6 +225,13 @@ func (x *Request) GetIsStatusSource() bool {
 		return *x.IsStatusSource
 	}
 	return false
+}
+
+func (x *Request) GetSettlements() []*v1.Settlement {
+	if x != nil {
+		return x.Settlements
+	}
+	return nil
 }
 
 func (x *Request) GetSendTimeUs() uint64 {
@@ -1056,17 +1066,18 @@ var File_fathom_feed_v1_feed_proto protoreflect.FileDescriptor
 
 const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\"O\n" +
+	"\x19fathom/feed/v1/feed.proto\x12\x0efathom.feed.v1\x1a\x1bfathom/feed/v1/member.proto\x1a\x1bfathom/query/v1/query.proto\"O\n" +
 	"\x05Hello\x12#\n" +
 	"\rtunnel_target\x18\x02 \x01(\tR\ftunnelTarget\x12\x1b\n" +
-	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\x87\x03\n" +
+	"\thop_count\x18\x03 \x01(\rR\bhopCountJ\x04\b\x01\x10\x02\"\xc6\x03\n" +
 	"\aRequest\x12B\n" +
 	"\rsubscriptions\x18\x01 \x03(\v2\x1c.fathom.feed.v1.SubscriptionR\rsubscriptions\x123\n" +
 	"\bbarriers\x18\x02 \x03(\v2\x17.fathom.feed.v1.BarrierR\bbarriers\x12=\n" +
 	"\facknowledged\x18\x03 \x01(\v2\x19.fathom.feed.v1.PositionsR\facknowledged\x12.\n" +
 	"\x04info\x18\x04 \x01(\v2\x1a.fathom.feed.v1.MemberInfoR\x04info\x12.\n" +
 	"\x06answer\x18\x05 \x01(\v2\x16.fathom.feed.v1.AnswerR\x06answer\x12-\n" +
-	"\x10is_status_source\x18\x06 \x01(\bH\x00R\x0eisStatusSource\x88\x01\x01\x12 \n" +
+	"\x10is_status_source\x18\x06 \x01(\bH\x00R\x0eisStatusSource\x88\x01\x01\x12=\n" +
+	"\vsettlements\x18\x1e \x03(\v2\x1b.fathom.query.v1.SettlementR\vsettlements\x12 \n" +
 	"\fsend_time_us\x18\a \x01(\x04R\n" +
 	"sendTimeUsB\x13\n" +
 	"\x11_is_status_source\"\x98\x02\n" +
@@ -1179,8 +1190,9 @@ var file_fathom_feed_v1_feed_proto_goTypes = []any{
 	(*Positions)(nil),      // 14: fathom.feed.v1.Positions
 	(*MemberInfo)(nil),     // 15: fathom.feed.v1.MemberInfo
 	(*Answer)(nil),         // 16: fathom.feed.v1.Answer
-	(*Membership)(nil),     // 17: fathom.feed.v1.Membership
-	(*Query)(nil),          // 18: fathom.feed.v1.Query
+	(*v1.Settlement)(nil),  // 17: fathom.query.v1.Settlement
+	(*Membership)(nil),     // 18: fathom.feed.v1.Membership
+	(*Query)(nil),          // 19: fathom.feed.v1.Query
 }
 var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	3,  // 0: fathom.feed.v1.Request.subscriptions:type_name -> fathom.feed.v1.Subscription
@@ -1188,25 +1200,26 @@ var file_fathom_feed_v1_feed_proto_depIdxs = []int32{
 	14, // 2: fathom.feed.v1.Request.acknowledged:type_name -> fathom.feed.v1.Positions
 	15, // 3: fathom.feed.v1.Request.info:type_name -> fathom.feed.v1.MemberInfo
 	16, // 4: fathom.feed.v1.Request.answer:type_name -> fathom.feed.v1.Answer
-	0,  // 5: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
-	4,  // 6: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
-	7,  // 7: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
-	10, // 8: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
-	9,  // 9: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
-	12, // 10: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
-	5,  // 11: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
-	14, // 12: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
-	17, // 13: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
-	14, // 14: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
-	18, // 15: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
-	8,  // 16: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
-	11, // 17: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
-	13, // 18: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 5: fathom.feed.v1.Request.settlements:type_name -> fathom.query.v1.Settlement
+	0,  // 6: fathom.feed.v1.Subscription.kind:type_name -> fathom.feed.v1.Subscription.Kind
+	4,  // 7: fathom.feed.v1.Subscription.last_record:type_name -> fathom.feed.v1.RecordDigest
+	7,  // 8: fathom.feed.v1.Frame.rejections:type_name -> fathom.feed.v1.Rejection
+	10, // 9: fathom.feed.v1.Frame.snapshot_chunks:type_name -> fathom.feed.v1.SnapshotChunk
+	9,  // 10: fathom.feed.v1.Frame.batches:type_name -> fathom.feed.v1.Batch
+	12, // 11: fathom.feed.v1.Frame.heartbeat:type_name -> fathom.feed.v1.Heartbeat
+	5,  // 12: fathom.feed.v1.Frame.barrier_results:type_name -> fathom.feed.v1.Barrier
+	14, // 13: fathom.feed.v1.Frame.stable:type_name -> fathom.feed.v1.Positions
+	18, // 14: fathom.feed.v1.Frame.membership:type_name -> fathom.feed.v1.Membership
+	14, // 15: fathom.feed.v1.Frame.awaited:type_name -> fathom.feed.v1.Positions
+	19, // 16: fathom.feed.v1.Frame.queries:type_name -> fathom.feed.v1.Query
+	8,  // 17: fathom.feed.v1.Batch.records:type_name -> fathom.feed.v1.Record
+	11, // 18: fathom.feed.v1.SnapshotChunk.start:type_name -> fathom.feed.v1.SnapshotStart
+	13, // 19: fathom.feed.v1.Heartbeat.offers:type_name -> fathom.feed.v1.ShardOffer
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fathom_feed_v1_feed_proto_init() }

@@ -6,6 +6,7 @@ package feedv1
 
 import (
 	binary "encoding/binary"
+	v1 "fathom.example/fathom/api/fathom/query/v1"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -64,6 +65,17 @@ func (m *Request) CloneVT() *Request {
 	if rhs := m.IsStatusSource; rhs != nil {
 		tmpVal := *rhs
 		r.IsStatusSource = &tmpVal
+	}
+	if rhs := m.Settlements; rhs != nil {
+		tmpContainer := make([]*v1.Settlement, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.Settlement }); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.Settlement)
+			}
+		}
+		r.Settlements = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -431,6 +443,27 @@ func (this *Request) EqualVT(that *Request) bool {
 	}
 	if this.SendTimeUs != that.SendTimeUs {
 		return false
+	}
+	if len(this.Settlements) != len(that.Settlements) {
+		return false
+	}
+	for i, vx := range this.Settlements {
+		vy := that.Settlements[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.Settlement{}
+			}
+			if q == nil {
+				q = &v1.Settlement{}
+			}
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.Settlement) bool }); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -940,6 +973,32 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Settlements) > 0 {
+		for iNdEx := len(m.Settlements) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.Settlements[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.Settlements[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xf2
+		}
 	}
 	if m.SendTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeUs))
@@ -1780,6 +1839,18 @@ func (m *Request) SizeVT() (n int) {
 	if m.SendTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeUs))
 	}
+	if len(m.Settlements) > 0 {
+		for _, e := range m.Settlements {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2437,6 +2508,48 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Settlements", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Settlements = append(m.Settlements, &v1.Settlement{})
+			if unmarshal, ok := interface{}(m.Settlements[len(m.Settlements)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Settlements[len(m.Settlements)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

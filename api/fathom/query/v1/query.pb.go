@@ -106,7 +106,7 @@ func (x HopEvent_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HopEvent_Stage.Descriptor instead.
 func (HopEvent_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25, 0}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // Request is one query. A gateway answers only drop_counters, tenant_usage and hop_events.
@@ -516,14 +516,7 @@ func (*Response_HostHealth) isResponse_Result() {}
 // acknowledged a slice that, at that version or a later one, has no port of the
 // tenant. One frontend's confirmation is final, whatever the others say.
 //
-// To wait for a whole tenant, the controller:
-//  1. asks with no host_ids and a short timeout;
-//  2. takes as pending: the hosts that have a port of the tenant in its own
-//     state, the hosts that it saw lose their last one recently, and every
-//     pending_host_ids, less every confirmed_host_ids;
-//  3. while some are pending and time remains, asks again with those as
-//     host_ids and a short timeout (a host may be changing frontends), at most
-//     every 50 ms.
+// A controller learns the same from Settlement, and asks by name only so that a small wait is prompt.
 type WaitRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
@@ -649,7 +642,249 @@ func (x *WaitResponse) GetPendingHostIds() []uint64 {
 	return nil
 }
 
-// SettledHostsRequest asks which hosts hold no tenant that has left them.
+// Settlement is what a frontend publishes on its links without being asked: how far its hosts have come. Each claim
+// stays true, so one frontend's claim confirms a host whatever the others say.
+type Settlement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// True if this describes all the frontend's hosts, and false if only those that differ from the previous Settlement.
+	IsComplete bool `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The claim for every covered host. It takes effect together with the changes to that set. Absent while none is covered.
+	Shared *Claim `protobuf:"bytes,2,opt,name=shared,proto3" json:"shared,omitempty"`
+	// The hosts that join the covered ones. They are connected.
+	CoveredHostIds []uint64 `protobuf:"varint,3,rep,packed,name=covered_host_ids,json=coveredHostIds,proto3" json:"covered_host_ids,omitempty"`
+	// The hosts that are not covered, by claim.
+	Others        []*HostClaims `protobuf:"bytes,4,rep,name=others,proto3" json:"others,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settlement) Reset() {
+	*x = Settlement{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settlement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settlement) ProtoMessage() {}
+
+func (x *Settlement) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settlement.ProtoReflect.Descriptor instead.
+func (*Settlement) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Settlement) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *Settlement) GetShared() *Claim {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+func (x *Settlement) GetCoveredHostIds() []uint64 {
+	if x != nil {
+		return x.CoveredHostIds
+	}
+	return nil
+}
+
+func (x *Settlement) GetOthers() []*HostClaims {
+	if x != nil {
+		return x.Others
+	}
+	return nil
+}
+
+// Claim says that a host has saved every change of its ports up to these positions, departures included, and has
+// reported each tenant's version at them. It has no indexes for a host that has not come that far in its session.
+type Claim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Indexes       []uint64               `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Claim) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Claim) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type HostClaims struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         *Claim                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
+	Hosts         []*HostClaim           `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostClaims) Reset() {
+	*x = HostClaims{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostClaims) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostClaims) ProtoMessage() {}
+
+func (x *HostClaims) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostClaims.ProtoReflect.Descriptor instead.
+func (*HostClaims) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HostClaims) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *HostClaims) GetHosts() []*HostClaim {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+type HostClaim struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	HostId         uint64                 `protobuf:"varint,1,opt,name=host_id,json=hostId,proto3" json:"host_id,omitempty"`
+	IsDisconnected bool                   `protobuf:"varint,2,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`
+	// Pairs (tenant ID, version) of the tenants of which the host has reported less than the claim says.
+	Exceptions    []uint64 `protobuf:"varint,3,rep,packed,name=exceptions,proto3" json:"exceptions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostClaim) Reset() {
+	*x = HostClaim{}
+	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostClaim) ProtoMessage() {}
+
+func (x *HostClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostClaim.ProtoReflect.Descriptor instead.
+func (*HostClaim) Descriptor() ([]byte, []int) {
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HostClaim) GetHostId() uint64 {
+	if x != nil {
+		return x.HostId
+	}
+	return 0
+}
+
+func (x *HostClaim) GetIsDisconnected() bool {
+	if x != nil {
+		return x.IsDisconnected
+	}
+	return false
+}
+
+func (x *HostClaim) GetExceptions() []uint64 {
+	if x != nil {
+		return x.Exceptions
+	}
+	return nil
+}
+
+// SettledHostsRequest asks which hosts hold no tenant that has left them. It is for a peer of feature version 2, which
+// has no Settlement.
 type SettledHostsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -658,7 +893,7 @@ type SettledHostsRequest struct {
 
 func (x *SettledHostsRequest) Reset() {
 	*x = SettledHostsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[4]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +905,7 @@ func (x *SettledHostsRequest) String() string {
 func (*SettledHostsRequest) ProtoMessage() {}
 
 func (x *SettledHostsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[4]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +918,7 @@ func (x *SettledHostsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledHostsRequest.ProtoReflect.Descriptor instead.
 func (*SettledHostsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{4}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{8}
 }
 
 // SettledHostsResponse lists the connected hosts that have acknowledged the removal
@@ -699,7 +934,7 @@ type SettledHostsResponse struct {
 
 func (x *SettledHostsResponse) Reset() {
 	*x = SettledHostsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -711,7 +946,7 @@ func (x *SettledHostsResponse) String() string {
 func (*SettledHostsResponse) ProtoMessage() {}
 
 func (x *SettledHostsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[5]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -724,7 +959,7 @@ func (x *SettledHostsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettledHostsResponse.ProtoReflect.Descriptor instead.
 func (*SettledHostsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{5}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SettledHostsResponse) GetEpoch() uint64 {
@@ -758,7 +993,7 @@ type HostRequest struct {
 
 func (x *HostRequest) Reset() {
 	*x = HostRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +1005,7 @@ func (x *HostRequest) String() string {
 func (*HostRequest) ProtoMessage() {}
 
 func (x *HostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[6]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +1018,7 @@ func (x *HostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostRequest.ProtoReflect.Descriptor instead.
 func (*HostRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{6}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HostRequest) GetHostId() uint64 {
@@ -820,7 +1055,7 @@ type HostResponse struct {
 
 func (x *HostResponse) Reset() {
 	*x = HostResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +1067,7 @@ func (x *HostResponse) String() string {
 func (*HostResponse) ProtoMessage() {}
 
 func (x *HostResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[7]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +1080,7 @@ func (x *HostResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostResponse.ProtoReflect.Descriptor instead.
 func (*HostResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{7}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HostResponse) GetKnown() bool {
@@ -939,7 +1174,7 @@ type TenantVersions struct {
 
 func (x *TenantVersions) Reset() {
 	*x = TenantVersions{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1186,7 @@ func (x *TenantVersions) String() string {
 func (*TenantVersions) ProtoMessage() {}
 
 func (x *TenantVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[8]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1199,7 @@ func (x *TenantVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantVersions.ProtoReflect.Descriptor instead.
 func (*TenantVersions) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{8}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TenantVersions) GetTenantId() uint64 {
@@ -1009,7 +1244,7 @@ type Flow struct {
 
 func (x *Flow) Reset() {
 	*x = Flow{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1256,7 @@ func (x *Flow) String() string {
 func (*Flow) ProtoMessage() {}
 
 func (x *Flow) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[9]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1269,7 @@ func (x *Flow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Flow.ProtoReflect.Descriptor instead.
 func (*Flow) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{9}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Flow) GetTenantId() uint64 {
@@ -1124,7 +1359,7 @@ type FlowsRequest struct {
 
 func (x *FlowsRequest) Reset() {
 	*x = FlowsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1371,7 @@ func (x *FlowsRequest) String() string {
 func (*FlowsRequest) ProtoMessage() {}
 
 func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[10]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1384,7 @@ func (x *FlowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsRequest.ProtoReflect.Descriptor instead.
 func (*FlowsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{10}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FlowsRequest) GetTenantId() uint64 {
@@ -1199,7 +1434,7 @@ type FlowsResponse struct {
 
 func (x *FlowsResponse) Reset() {
 	*x = FlowsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1446,7 @@ func (x *FlowsResponse) String() string {
 func (*FlowsResponse) ProtoMessage() {}
 
 func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[11]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1459,7 @@ func (x *FlowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FlowsResponse.ProtoReflect.Descriptor instead.
 func (*FlowsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{11}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FlowsResponse) GetFlows() []*Flow {
@@ -1252,7 +1487,7 @@ type PacketKeyRequest struct {
 
 func (x *PacketKeyRequest) Reset() {
 	*x = PacketKeyRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1499,7 @@ func (x *PacketKeyRequest) String() string {
 func (*PacketKeyRequest) ProtoMessage() {}
 
 func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[12]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1512,7 @@ func (x *PacketKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyRequest.ProtoReflect.Descriptor instead.
 func (*PacketKeyRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{12}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PacketKeyRequest) GetKeySetVersion() uint64 {
@@ -1298,7 +1533,7 @@ type PacketKeyResponse struct {
 
 func (x *PacketKeyResponse) Reset() {
 	*x = PacketKeyResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1545,7 @@ func (x *PacketKeyResponse) String() string {
 func (*PacketKeyResponse) ProtoMessage() {}
 
 func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[13]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1558,7 @@ func (x *PacketKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PacketKeyResponse.ProtoReflect.Descriptor instead.
 func (*PacketKeyResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{13}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PacketKeyResponse) GetAcknowledgedHostIds() []uint64 {
@@ -1344,7 +1579,7 @@ type DropCountersRequest struct {
 
 func (x *DropCountersRequest) Reset() {
 	*x = DropCountersRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1591,7 @@ func (x *DropCountersRequest) String() string {
 func (*DropCountersRequest) ProtoMessage() {}
 
 func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[14]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1604,7 @@ func (x *DropCountersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersRequest.ProtoReflect.Descriptor instead.
 func (*DropCountersRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{14}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DropCountersRequest) GetTenantId() uint64 {
@@ -1391,7 +1626,7 @@ type DropCountersResponse struct {
 
 func (x *DropCountersResponse) Reset() {
 	*x = DropCountersResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1638,7 @@ func (x *DropCountersResponse) String() string {
 func (*DropCountersResponse) ProtoMessage() {}
 
 func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[15]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1651,7 @@ func (x *DropCountersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCountersResponse.ProtoReflect.Descriptor instead.
 func (*DropCountersResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{15}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DropCountersResponse) GetCounters() []*DropCounter {
@@ -1444,7 +1679,7 @@ type DropCounter struct {
 
 func (x *DropCounter) Reset() {
 	*x = DropCounter{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1691,7 @@ func (x *DropCounter) String() string {
 func (*DropCounter) ProtoMessage() {}
 
 func (x *DropCounter) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[16]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1704,7 @@ func (x *DropCounter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCounter.ProtoReflect.Descriptor instead.
 func (*DropCounter) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{16}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DropCounter) GetTenantId() uint64 {
@@ -1515,7 +1750,7 @@ type TenantUsageRequest struct {
 
 func (x *TenantUsageRequest) Reset() {
 	*x = TenantUsageRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1762,7 @@ func (x *TenantUsageRequest) String() string {
 func (*TenantUsageRequest) ProtoMessage() {}
 
 func (x *TenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[17]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1775,7 @@ func (x *TenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*TenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{17}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{21}
 }
 
 // TenantUsageResponse has the 100 tenants that have recently cost the responder the most CPU time.
@@ -1553,7 +1788,7 @@ type TenantUsageResponse struct {
 
 func (x *TenantUsageResponse) Reset() {
 	*x = TenantUsageResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1800,7 @@ func (x *TenantUsageResponse) String() string {
 func (*TenantUsageResponse) ProtoMessage() {}
 
 func (x *TenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[18]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1813,7 @@ func (x *TenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*TenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{18}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TenantUsageResponse) GetTenants() []*TenantUsage {
@@ -1599,7 +1834,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1846,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[19]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1859,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{19}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TenantUsage) GetTenantId() uint64 {
@@ -1658,7 +1893,7 @@ type HostHealthRequest struct {
 
 func (x *HostHealthRequest) Reset() {
 	*x = HostHealthRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1905,7 @@ func (x *HostHealthRequest) String() string {
 func (*HostHealthRequest) ProtoMessage() {}
 
 func (x *HostHealthRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[20]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1918,7 @@ func (x *HostHealthRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHealthRequest.ProtoReflect.Descriptor instead.
 func (*HostHealthRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{20}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HostHealthRequest) GetHostIds() []uint64 {
@@ -1706,7 +1941,7 @@ type HostHealthResponse struct {
 
 func (x *HostHealthResponse) Reset() {
 	*x = HostHealthResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1718,7 +1953,7 @@ func (x *HostHealthResponse) String() string {
 func (*HostHealthResponse) ProtoMessage() {}
 
 func (x *HostHealthResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[21]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1731,7 +1966,7 @@ func (x *HostHealthResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostHealthResponse.ProtoReflect.Descriptor instead.
 func (*HostHealthResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{21}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *HostHealthResponse) GetConnectedHostIds() []uint64 {
@@ -1767,7 +2002,7 @@ type HostBuild struct {
 
 func (x *HostBuild) Reset() {
 	*x = HostBuild{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +2014,7 @@ func (x *HostBuild) String() string {
 func (*HostBuild) ProtoMessage() {}
 
 func (x *HostBuild) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[22]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +2027,7 @@ func (x *HostBuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostBuild.ProtoReflect.Descriptor instead.
 func (*HostBuild) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{22}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HostBuild) GetFeatureVersion() uint32 {
@@ -1825,7 +2060,7 @@ type HopEventsRequest struct {
 
 func (x *HopEventsRequest) Reset() {
 	*x = HopEventsRequest{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +2072,7 @@ func (x *HopEventsRequest) String() string {
 func (*HopEventsRequest) ProtoMessage() {}
 
 func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[23]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +2085,7 @@ func (x *HopEventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsRequest.ProtoReflect.Descriptor instead.
 func (*HopEventsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{23}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{27}
 }
 
 // HopEventsResponse has them in no particular order.
@@ -1863,7 +2098,7 @@ type HopEventsResponse struct {
 
 func (x *HopEventsResponse) Reset() {
 	*x = HopEventsResponse{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2110,7 @@ func (x *HopEventsResponse) String() string {
 func (*HopEventsResponse) ProtoMessage() {}
 
 func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[24]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2123,7 @@ func (x *HopEventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEventsResponse.ProtoReflect.Descriptor instead.
 func (*HopEventsResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{24}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *HopEventsResponse) GetEvents() []*HopEvent {
@@ -1912,7 +2147,7 @@ type HopEvent struct {
 
 func (x *HopEvent) Reset() {
 	*x = HopEvent{}
-	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2159,7 @@ func (x *HopEvent) String() string {
 func (*HopEvent) ProtoMessage() {}
 
 func (x *HopEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_query_v1_query_proto_msgTypes[25]
+	mi := &file_fathom_query_v1_query_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2172,7 @@ func (x *HopEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopEvent.ProtoReflect.Descriptor instead.
 func (*HopEvent) Descriptor() ([]byte, []int) {
-	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{25}
+	return file_fathom_query_v1_query_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HopEvent) GetTenantId() uint64 {
@@ -2010,7 +2245,27 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"f\n" +
 	"\fWaitResponse\x12,\n" +
 	"\x12confirmed_host_ids\x18\x01 \x03(\x04R\x10confirmedHostIds\x12(\n" +
-	"\x10pending_host_ids\x18\x02 \x03(\x04R\x0ependingHostIds\"\x15\n" +
+	"\x10pending_host_ids\x18\x02 \x03(\x04R\x0ependingHostIds\"\xbc\x01\n" +
+	"\n" +
+	"Settlement\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete\x12.\n" +
+	"\x06shared\x18\x02 \x01(\v2\x16.fathom.query.v1.ClaimR\x06shared\x12(\n" +
+	"\x10covered_host_ids\x18\x03 \x03(\x04R\x0ecoveredHostIds\x123\n" +
+	"\x06others\x18\x04 \x03(\v2\x1b.fathom.query.v1.HostClaimsR\x06others\"7\n" +
+	"\x05Claim\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"l\n" +
+	"\n" +
+	"HostClaims\x12,\n" +
+	"\x05claim\x18\x01 \x01(\v2\x16.fathom.query.v1.ClaimR\x05claim\x120\n" +
+	"\x05hosts\x18\x02 \x03(\v2\x1a.fathom.query.v1.HostClaimR\x05hosts\"m\n" +
+	"\tHostClaim\x12\x17\n" +
+	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12'\n" +
+	"\x0fis_disconnected\x18\x02 \x01(\bR\x0eisDisconnected\x12\x1e\n" +
+	"\n" +
+	"exceptions\x18\x03 \x03(\x04R\n" +
+	"exceptions\"\x15\n" +
 	"\x13SettledHostsRequest\"a\n" +
 	"\x14SettledHostsResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -2137,71 +2392,79 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_query_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(HopEvent_Stage)(0),          // 0: fathom.query.v1.HopEvent.Stage
 	(*Request)(nil),              // 1: fathom.query.v1.Request
 	(*Response)(nil),             // 2: fathom.query.v1.Response
 	(*WaitRequest)(nil),          // 3: fathom.query.v1.WaitRequest
 	(*WaitResponse)(nil),         // 4: fathom.query.v1.WaitResponse
-	(*SettledHostsRequest)(nil),  // 5: fathom.query.v1.SettledHostsRequest
-	(*SettledHostsResponse)(nil), // 6: fathom.query.v1.SettledHostsResponse
-	(*HostRequest)(nil),          // 7: fathom.query.v1.HostRequest
-	(*HostResponse)(nil),         // 8: fathom.query.v1.HostResponse
-	(*TenantVersions)(nil),       // 9: fathom.query.v1.TenantVersions
-	(*Flow)(nil),                 // 10: fathom.query.v1.Flow
-	(*FlowsRequest)(nil),         // 11: fathom.query.v1.FlowsRequest
-	(*FlowsResponse)(nil),        // 12: fathom.query.v1.FlowsResponse
-	(*PacketKeyRequest)(nil),     // 13: fathom.query.v1.PacketKeyRequest
-	(*PacketKeyResponse)(nil),    // 14: fathom.query.v1.PacketKeyResponse
-	(*DropCountersRequest)(nil),  // 15: fathom.query.v1.DropCountersRequest
-	(*DropCountersResponse)(nil), // 16: fathom.query.v1.DropCountersResponse
-	(*DropCounter)(nil),          // 17: fathom.query.v1.DropCounter
-	(*TenantUsageRequest)(nil),   // 18: fathom.query.v1.TenantUsageRequest
-	(*TenantUsageResponse)(nil),  // 19: fathom.query.v1.TenantUsageResponse
-	(*TenantUsage)(nil),          // 20: fathom.query.v1.TenantUsage
-	(*HostHealthRequest)(nil),    // 21: fathom.query.v1.HostHealthRequest
-	(*HostHealthResponse)(nil),   // 22: fathom.query.v1.HostHealthResponse
-	(*HostBuild)(nil),            // 23: fathom.query.v1.HostBuild
-	(*HopEventsRequest)(nil),     // 24: fathom.query.v1.HopEventsRequest
-	(*HopEventsResponse)(nil),    // 25: fathom.query.v1.HopEventsResponse
-	(*HopEvent)(nil),             // 26: fathom.query.v1.HopEvent
-	nil,                          // 27: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	(*Settlement)(nil),           // 5: fathom.query.v1.Settlement
+	(*Claim)(nil),                // 6: fathom.query.v1.Claim
+	(*HostClaims)(nil),           // 7: fathom.query.v1.HostClaims
+	(*HostClaim)(nil),            // 8: fathom.query.v1.HostClaim
+	(*SettledHostsRequest)(nil),  // 9: fathom.query.v1.SettledHostsRequest
+	(*SettledHostsResponse)(nil), // 10: fathom.query.v1.SettledHostsResponse
+	(*HostRequest)(nil),          // 11: fathom.query.v1.HostRequest
+	(*HostResponse)(nil),         // 12: fathom.query.v1.HostResponse
+	(*TenantVersions)(nil),       // 13: fathom.query.v1.TenantVersions
+	(*Flow)(nil),                 // 14: fathom.query.v1.Flow
+	(*FlowsRequest)(nil),         // 15: fathom.query.v1.FlowsRequest
+	(*FlowsResponse)(nil),        // 16: fathom.query.v1.FlowsResponse
+	(*PacketKeyRequest)(nil),     // 17: fathom.query.v1.PacketKeyRequest
+	(*PacketKeyResponse)(nil),    // 18: fathom.query.v1.PacketKeyResponse
+	(*DropCountersRequest)(nil),  // 19: fathom.query.v1.DropCountersRequest
+	(*DropCountersResponse)(nil), // 20: fathom.query.v1.DropCountersResponse
+	(*DropCounter)(nil),          // 21: fathom.query.v1.DropCounter
+	(*TenantUsageRequest)(nil),   // 22: fathom.query.v1.TenantUsageRequest
+	(*TenantUsageResponse)(nil),  // 23: fathom.query.v1.TenantUsageResponse
+	(*TenantUsage)(nil),          // 24: fathom.query.v1.TenantUsage
+	(*HostHealthRequest)(nil),    // 25: fathom.query.v1.HostHealthRequest
+	(*HostHealthResponse)(nil),   // 26: fathom.query.v1.HostHealthResponse
+	(*HostBuild)(nil),            // 27: fathom.query.v1.HostBuild
+	(*HopEventsRequest)(nil),     // 28: fathom.query.v1.HopEventsRequest
+	(*HopEventsResponse)(nil),    // 29: fathom.query.v1.HopEventsResponse
+	(*HopEvent)(nil),             // 30: fathom.query.v1.HopEvent
+	nil,                          // 31: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
-	7,  // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
-	11, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
-	13, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
-	15, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
-	5,  // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
-	18, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
-	24, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
-	21, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
+	11, // 1: fathom.query.v1.Request.host:type_name -> fathom.query.v1.HostRequest
+	15, // 2: fathom.query.v1.Request.flows:type_name -> fathom.query.v1.FlowsRequest
+	17, // 3: fathom.query.v1.Request.packet_key:type_name -> fathom.query.v1.PacketKeyRequest
+	19, // 4: fathom.query.v1.Request.drop_counters:type_name -> fathom.query.v1.DropCountersRequest
+	9,  // 5: fathom.query.v1.Request.settled_hosts:type_name -> fathom.query.v1.SettledHostsRequest
+	22, // 6: fathom.query.v1.Request.tenant_usage:type_name -> fathom.query.v1.TenantUsageRequest
+	28, // 7: fathom.query.v1.Request.hop_events:type_name -> fathom.query.v1.HopEventsRequest
+	25, // 8: fathom.query.v1.Request.host_health:type_name -> fathom.query.v1.HostHealthRequest
 	4,  // 9: fathom.query.v1.Response.wait:type_name -> fathom.query.v1.WaitResponse
-	8,  // 10: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
-	12, // 11: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
-	14, // 12: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
-	16, // 13: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
-	6,  // 14: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
-	19, // 15: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
-	25, // 16: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
-	22, // 17: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
-	9,  // 18: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
-	10, // 19: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
-	17, // 20: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
-	10, // 21: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
-	17, // 22: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
-	20, // 23: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
-	27, // 24: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
-	23, // 25: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
-	26, // 26: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
-	0,  // 27: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	12, // 10: fathom.query.v1.Response.host:type_name -> fathom.query.v1.HostResponse
+	16, // 11: fathom.query.v1.Response.flows:type_name -> fathom.query.v1.FlowsResponse
+	18, // 12: fathom.query.v1.Response.packet_key:type_name -> fathom.query.v1.PacketKeyResponse
+	20, // 13: fathom.query.v1.Response.drop_counters:type_name -> fathom.query.v1.DropCountersResponse
+	10, // 14: fathom.query.v1.Response.settled_hosts:type_name -> fathom.query.v1.SettledHostsResponse
+	23, // 15: fathom.query.v1.Response.tenant_usage:type_name -> fathom.query.v1.TenantUsageResponse
+	29, // 16: fathom.query.v1.Response.hop_events:type_name -> fathom.query.v1.HopEventsResponse
+	26, // 17: fathom.query.v1.Response.host_health:type_name -> fathom.query.v1.HostHealthResponse
+	6,  // 18: fathom.query.v1.Settlement.shared:type_name -> fathom.query.v1.Claim
+	7,  // 19: fathom.query.v1.Settlement.others:type_name -> fathom.query.v1.HostClaims
+	6,  // 20: fathom.query.v1.HostClaims.claim:type_name -> fathom.query.v1.Claim
+	8,  // 21: fathom.query.v1.HostClaims.hosts:type_name -> fathom.query.v1.HostClaim
+	13, // 22: fathom.query.v1.HostResponse.tenants:type_name -> fathom.query.v1.TenantVersions
+	14, // 23: fathom.query.v1.HostResponse.flows:type_name -> fathom.query.v1.Flow
+	21, // 24: fathom.query.v1.HostResponse.drop_counters:type_name -> fathom.query.v1.DropCounter
+	14, // 25: fathom.query.v1.FlowsResponse.flows:type_name -> fathom.query.v1.Flow
+	21, // 26: fathom.query.v1.DropCountersResponse.counters:type_name -> fathom.query.v1.DropCounter
+	24, // 27: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
+	31, // 28: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	27, // 29: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
+	30, // 30: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 31: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -2237,7 +2500,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -16,22 +16,16 @@
 // keeps using it, reads the new Greeting, and only if that is acceptable closes
 // the old session and then sends Hello. It never applies two sessions at once.
 //
-// A host selects a frontend by rendezvous hash of (host ID, address) over the
+// A host selects a frontend by rendezvous hash of (rack, address) over the
 // frontends that it knows, and tries the next one after a failure.
 //
-// Datagrams. If Greeting has a datagram_key and Hello sets accepts_datagrams, an
-// Update with only fields 1 to 4 and a nonzero sequence may arrive as a UDP datagram
-// (package sessiondatagram) at the host's underlay address instead. It shares the
-// connection's sequence numbers. The frontend repeats an unacknowledged datagram on
-// the connection before any later Update, so nothing depends on its arrival.
-//  - The host applies a datagram only if its sequence is the next one, and
-//    otherwise ignores it.
-//  - It does not apply an Update from the connection whose sequence it has applied
-//    already. Its next Report then repeats acknowledged_sequence and all versions,
-//    on the connection.
-//  - Otherwise, if the last applied Update was a datagram, a Report that has a
-//    nonzero acknowledged_sequence, versions and nothing else is sent as a datagram
-//    to that datagram's source, if it fits. It is never retransmitted.
+// Ticks. If Greeting has a tick_key and Hello sets accepts_ticks, versions that leave the slice alone arrive as
+// UDP datagrams (package sessiontick) at the host's underlay address. The frontend sends one bundle per interval to a
+// group of hosts of one rack. One of them, the relay, passes each member its tick and returns their receipts.
+//  - A tick lists the tenants whose version the frontend has not seen the host report, so the next one covers a loss.
+//  - The host applies a tick only if it has applied the Update with the tick's sequence. It returns the receipt once
+//    all that is durable, and only if it may report every listed version. A receipt counts as that report.
+//  - A host that misses several receipts in a row gets its versions in Updates, until it returns one again.
 //
 // All addresses are in netip's MarshalBinary form: 4 or 16 bytes for an Addr,
 // followed by 1 byte of length for a Prefix or 2 bytes of port for an AddrPort.
@@ -333,8 +327,8 @@ type Greeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As Update.staleness_ms.
 	StalenessMs uint32 `protobuf:"varint,1,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
-	// The key of this session's datagrams; empty if the frontend sends none.
-	DatagramKey   []byte `protobuf:"bytes,2,opt,name=datagram_key,json=datagramKey,proto3" json:"datagram_key,omitempty"`
+	// The key of this session's ticks; empty if the frontend sends none.
+	TickKey       []byte `protobuf:"bytes,3,opt,name=tick_key,json=tickKey,proto3" json:"tick_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -376,9 +370,9 @@ func (x *Greeting) GetStalenessMs() uint32 {
 	return 0
 }
 
-func (x *Greeting) GetDatagramKey() []byte {
+func (x *Greeting) GetTickKey() []byte {
 	if x != nil {
-		return x.DatagramKey
+		return x.TickKey
 	}
 	return nil
 }
@@ -459,8 +453,10 @@ type Hello struct {
 	// restarted), attachments and drop counters. Its
 	// acknowledged_sequence is 0.
 	Report *Report `protobuf:"bytes,6,opt,name=report,proto3" json:"report,omitempty"`
-	// True if Greeting had a datagram_key and the host will use it.
-	AcceptsDatagrams bool `protobuf:"varint,7,opt,name=accepts_datagrams,json=acceptsDatagrams,proto3" json:"accepts_datagrams,omitempty"`
+	// True if Greeting had a tick_key and the host will use it.
+	AcceptsTicks bool `protobuf:"varint,40,opt,name=accepts_ticks,json=acceptsTicks,proto3" json:"accepts_ticks,omitempty"`
+	// A hash that the host shares with its neighbors in the underlay.
+	RackKey uint64 `protobuf:"fixed64,41,opt,name=rack_key,json=rackKey,proto3" json:"rack_key,omitempty"`
 	// True if the host knows Update.permission_sets and unread_shards. Otherwise its release is too old, and it is refused.
 	AcceptsPermissionSets bool `protobuf:"varint,8,opt,name=accepts_permission_sets,json=acceptsPermissionSets,proto3" json:"accepts_permission_sets,omitempty"`
 	// The highest cluster feature version that the agent supports; 0 stands for 2.
@@ -543,11 +539,18 @@ func (x *Hello) GetReport() *Report {
 	return nil
 }
 
-func (x *Hello) GetAcceptsDatagrams() bool {
+func (x *Hello) GetAcceptsTicks() bool {
 	if x != nil {
-		return x.AcceptsDatagrams
+		return x.AcceptsTicks
 	}
 	return false
+}
+
+func (x *Hello) GetRackKey() uint64 {
+	if x != nil {
+		return x.RackKey
+	}
+	return 0
 }
 
 func (x *Hello) GetAcceptsPermissionSets() bool {
@@ -1030,7 +1033,7 @@ type Report struct {
 	// The highest Update.sequence that is applied and durable, with everything
 	// before it. 0 acknowledges nothing.
 	AcknowledgedSequence uint64 `protobuf:"varint,1,opt,name=acknowledged_sequence,json=acknowledgedSequence,proto3" json:"acknowledged_sequence,omitempty"`
-	// Pairs (tenant ID, applied_version), sent once they are durable.
+	// Pairs (tenant ID, applied_version), sent once they are durable, and again after each Update that lists the tenant.
 	Versions []uint64 `protobuf:"varint,2,rep,packed,name=versions,proto3" json:"versions,omitempty"`
 	// At most 4,096 per Report. They do not wait for the disk.
 	Flows []*FlowReport `protobuf:"bytes,3,rep,name=flows,proto3" json:"flows,omitempty"`
@@ -1348,10 +1351,10 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\vHostMessage\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x18.fathom.session.v1.HelloR\x05hello\x12\x19\n" +
-	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"P\n" +
+	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"N\n" +
 	"\bGreeting\x12!\n" +
-	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\x12!\n" +
-	"\fdatagram_key\x18\x02 \x01(\fR\vdatagramKey\"\xff\x01\n" +
+	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\x12\x19\n" +
+	"\btick_key\x18\x03 \x01(\fR\atickKeyJ\x04\b\x02\x10\x03\"\xff\x01\n" +
 	"\aRefusal\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.fathom.session.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xa0\x01\n" +
@@ -1362,18 +1365,19 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rREASON_FENCED\x10\x03\x12\x15\n" +
 	"\x11REASON_SUPERSEDED\x10\x04\x12\x13\n" +
 	"\x0fREASON_PROTOCOL\x10\x05\x12\x14\n" +
-	"\x10REASON_OVERSIZED\x10\x06\"\x96\x03\n" +
+	"\x10REASON_OVERSIZED\x10\x06\"\xaf\x03\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x1c\n" +
 	"\trestarted\x18\x03 \x01(\bR\trestarted\x121\n" +
 	"\x05ports\x18\x04 \x03(\v2\x1b.fathom.session.v1.HeldPortR\x05ports\x121\n" +
 	"\x05flows\x18\x05 \x03(\v2\x1b.fathom.session.v1.HeldFlowR\x05flows\x121\n" +
-	"\x06report\x18\x06 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12+\n" +
-	"\x11accepts_datagrams\x18\a \x01(\bR\x10acceptsDatagrams\x126\n" +
+	"\x06report\x18\x06 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12#\n" +
+	"\raccepts_ticks\x18( \x01(\bR\facceptsTicks\x12\x19\n" +
+	"\brack_key\x18) \x01(\x06R\arackKey\x126\n" +
 	"\x17accepts_permission_sets\x18\b \x01(\bR\x15acceptsPermissionSets\x12'\n" +
 	"\x0ffeature_version\x18\x14 \x01(\rR\x0efeatureVersion\x12\x18\n" +
-	"\arelease\x18\x15 \x01(\tR\arelease\"`\n" +
+	"\arelease\x18\x15 \x01(\tR\areleaseJ\x04\b\a\x10\b\"`\n" +
 	"\bHeldPort\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +

@@ -5,6 +5,7 @@
 package sessionv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -64,10 +65,10 @@ func (m *Greeting) CloneVT() *Greeting {
 	}
 	r := new(Greeting)
 	r.StalenessMs = m.StalenessMs
-	if rhs := m.DatagramKey; rhs != nil {
+	if rhs := m.TickKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
-		r.DatagramKey = tmpBytes
+		r.TickKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -106,7 +107,8 @@ func (m *Hello) CloneVT() *Hello {
 	r.Epoch = m.Epoch
 	r.Restarted = m.Restarted
 	r.Report = m.Report.CloneVT()
-	r.AcceptsDatagrams = m.AcceptsDatagrams
+	r.AcceptsTicks = m.AcceptsTicks
+	r.RackKey = m.RackKey
 	r.AcceptsPermissionSets = m.AcceptsPermissionSets
 	r.FeatureVersion = m.FeatureVersion
 	r.Release = m.Release
@@ -462,7 +464,7 @@ func (this *Greeting) EqualVT(that *Greeting) bool {
 	if this.StalenessMs != that.StalenessMs {
 		return false
 	}
-	if string(this.DatagramKey) != string(that.DatagramKey) {
+	if string(this.TickKey) != string(that.TickKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -555,9 +557,6 @@ func (this *Hello) EqualVT(that *Hello) bool {
 	if !this.Report.EqualVT(that.Report) {
 		return false
 	}
-	if this.AcceptsDatagrams != that.AcceptsDatagrams {
-		return false
-	}
 	if this.AcceptsPermissionSets != that.AcceptsPermissionSets {
 		return false
 	}
@@ -565,6 +564,12 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.Release != that.Release {
+		return false
+	}
+	if this.AcceptsTicks != that.AcceptsTicks {
+		return false
+	}
+	if this.RackKey != that.RackKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1172,12 +1177,12 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.DatagramKey) > 0 {
-		i -= len(m.DatagramKey)
-		copy(dAtA[i:], m.DatagramKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DatagramKey)))
+	if len(m.TickKey) > 0 {
+		i -= len(m.TickKey)
+		copy(dAtA[i:], m.TickKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TickKey)))
 		i--
-		dAtA[i] = 0x12
+		dAtA[i] = 0x1a
 	}
 	if m.StalenessMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalenessMs))
@@ -1262,6 +1267,26 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RackKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RackKey))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.AcceptsTicks {
+		i--
+		if m.AcceptsTicks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.Release) > 0 {
 		i -= len(m.Release)
 		copy(dAtA[i:], m.Release)
@@ -1287,16 +1312,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x40
-	}
-	if m.AcceptsDatagrams {
-		i--
-		if m.AcceptsDatagrams {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.Report != nil {
 		size, err := m.Report.MarshalToSizedBufferVT(dAtA[:i])
@@ -2152,7 +2167,7 @@ func (m *Greeting) SizeVT() (n int) {
 	if m.StalenessMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StalenessMs))
 	}
-	l = len(m.DatagramKey)
+	l = len(m.TickKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -2212,9 +2227,6 @@ func (m *Hello) SizeVT() (n int) {
 		l = m.Report.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AcceptsDatagrams {
-		n += 2
-	}
 	if m.AcceptsPermissionSets {
 		n += 2
 	}
@@ -2224,6 +2236,12 @@ func (m *Hello) SizeVT() (n int) {
 	l = len(m.Release)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptsTicks {
+		n += 3
+	}
+	if m.RackKey != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2910,9 +2928,9 @@ func (m *Greeting) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 2:
+		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DatagramKey", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TickKey", wireType)
 			}
 			var byteLen int
 			for shift := uint(0); ; shift += 7 {
@@ -2939,9 +2957,9 @@ func (m *Greeting) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.DatagramKey = append(m.DatagramKey[:0], dAtA[iNdEx:postIndex]...)
-			if m.DatagramKey == nil {
-				m.DatagramKey = []byte{}
+			m.TickKey = append(m.TickKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.TickKey == nil {
+				m.TickKey = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -3332,26 +3350,6 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDatagrams", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AcceptsDatagrams = bool(v != 0)
 		case 8:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPermissionSets", wireType)
@@ -3423,6 +3421,36 @@ func (m *Hello) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Release = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsTicks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsTicks = bool(v != 0)
+		case 41:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RackKey", wireType)
+			}
+			m.RackKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RackKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -110,7 +110,7 @@ func addUsage(sample *record.ResourceSample, use, previous *usage) {
 		MaxEntriesPerHost:  use.metrics["fathom_frontend_max_entries_per_host"],
 		ReprogrammedHosts:  getIncrease("fathom_frontend_hosts_reprogrammed_total"),
 		ReprogrammingBytes: getIncrease("fathom_frontend_reprogramming_bytes_total"),
-		VersionMessages:    getIncrease("fathom_frontend_version_messages_total"),
+		VersionMessages:    getIncrease("fathom_frontend_version_messages_total") + getIncrease("fathom_frontend_ticks_total"),
 		SentBytes:          getIncrease("fathom_frontend_sent_bytes_total"),
 	})
 }

@@ -1,0 +1,126 @@
+package core
+
+import (
+	"net/netip"
+	"slices"
+
+	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/session/sessiontick"
+)
+
+// maxPendingReceiptCount bounds the receipts that wait for a slow disk. The frontend repeats what the others would report.
+const maxPendingReceiptCount = 4
+
+// PendingReceipt is the answer to a tick.
+type PendingReceipt struct {
+	destination netip.AddrPort
+	number      uint64
+	receipt     sessiontick.Receipt
+	// changeCount is the value that synchronizer.changes must have durably before the receipt is sent.
+	changeCount uint64
+}
+
+// tickState is the state of the current session's ticks.
+type tickState struct {
+	// key is nil if the session has none.
+	key        *sessiontick.Key
+	lastNumber uint64
+	pending    []PendingReceipt
+	relay      tickRelay
+}
+
+// ReceiveSessionDatagram takes a datagram for which sessiontick.GetKind succeeds. It returns true if that held a tick for
+// this host which is newer than all before and was applied. tick, whose arrays are reused, then has its content.
+func (s *synchronizer) ReceiveSessionDatagram(
+	now Time, datagram packet.Datagram, tick *sessiontick.Tick, output Output,
+) (isHeartbeat bool) {
+	state := &s.ticks
+	switch kind, _ := sessiontick.GetKind(datagram.Data); {
+	case state.key == nil:
+	case kind == sessiontick.KindReceipts:
+		number, receipts := sessiontick.ParseReceipts(datagram.Data)
+		for receipt := range receipts {
+			state.relay.addReceipt(now, number, receipt, output)
+		}
+	case kind == sessiontick.KindTick:
+		return state.key.Open(datagram.Data, tick) && s.applyTick(now, tick, datagram.Source, output)
+	default:
+		bundle, isAuthentic := state.key.OpenBundle(datagram.Data)
+		return isAuthentic && state.relay.forwardBundle(bundle, datagram.Source, output, func(ownTick []byte) bool {
+			return state.key.Open(ownTick, tick) && s.applyTick(now, tick, netip.AddrPort{}, output)
+		})
+	}
+	return false
+}
+
+// applyTick raises the versions, and has the receipt sent to replyAddress, or to this host's own relay if that is zero.
+// A repeated or late tick is harmless, because later updates only make the slice exact at later versions.
+func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, replyAddress netip.AddrPort, output Output) (isNew bool) {
+	if tick.Sequence > s.sequence.applied || !s.isSynchronized {
+		return false
+	}
+	isReportable := true
+	hasChanged := false
+	for pair := range slices.Chunk(tick.Versions, 2) {
+		t := s.tenants.Find(pair[0])
+		if t == nil {
+			continue
+		}
+		hasChanged = hasChanged || pair[1] > t.version.applied
+		t.sliceVersion = max(t.sliceVersion, pair[1])
+		t.version.applied = max(t.version.applied, pair[1])
+		isReportable = isReportable && t.version.applied >= t.minReportedVersion
+	}
+	if hasChanged {
+		s.recordChange()
+		s.advanceIndexes(tick)
+	}
+	state := &s.ticks
+	pending := PendingReceipt{replyAddress, tick.Number, tick.Receipt, s.changes.applied}
+	switch {
+	case !isReportable:
+	case len(tick.Versions) == 0 && s.changes.reported == s.changes.applied:
+		s.SendReceipts(now, []PendingReceipt{pending}, output)
+	case len(state.pending) < maxPendingReceiptCount:
+		state.pending = append(state.pending, pending)
+	}
+	isNew = tick.Number > state.lastNumber
+	if isNew {
+		state.lastNumber = tick.Number
+		s.recordStaleness(now, tick.StalenessMs)
+	}
+	return isNew
+}
+
+// advanceIndexes keeps a frontend that lacks the tick's versions from updating this host. A later update has done so.
+func (s *synchronizer) advanceIndexes(tick *sessiontick.Tick) {
+	if tick.Sequence == s.sequence.applied && len(tick.Indexes) == len(s.indexes) {
+		for shard, index := range tick.Indexes {
+			s.indexes[shard] = max(s.indexes[shard], index)
+		}
+	}
+}
+
+func (s *synchronizer) hasDueReceipt() bool {
+	return len(s.ticks.pending) > 0 && s.ticks.pending[0].changeCount <= s.changes.durable
+}
+
+// takeDueReceipts appends the receipts whose ticks are durable to receipts.
+func (s *synchronizer) takeDueReceipts(receipts []PendingReceipt) []PendingReceipt {
+	for s.hasDueReceipt() {
+		receipts = append(receipts, s.ticks.pending[0])
+		s.ticks.pending = slices.Delete(s.ticks.pending, 0, 1)
+	}
+	return receipts
+}
+
+// SendReceipts sends the receipts of an Outbox.
+func (s *synchronizer) SendReceipts(now Time, receipts []PendingReceipt, output Output) {
+	for _, pending := range receipts {
+		if pending.destination.IsValid() {
+			output.SendSessionDatagram(pending.destination, sessiontick.AppendReceipts(nil, pending.number, pending.receipt))
+		} else {
+			s.ticks.relay.addReceipt(now, pending.number, pending.receipt, output)
+		}
+	}
+}

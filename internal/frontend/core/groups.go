@@ -1,0 +1,141 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/session/sessiontick"
+)
+
+const (
+	// tickSlot is the time between the ticks of different groups. Those of one slot share a wake-up.
+	tickSlot = 10 * time.Millisecond
+	// After maxMissedTickCount intervals without a receipt, a host gets versions on its connection, and only every
+	// tickRetryPeriod-th tick. So a host whose answers do not arrive finds its frontend silent.
+	maxMissedTickCount = 3
+	tickRetryPeriod    = 8
+)
+
+// group holds open sessions of one rack, which are ticked together. It is soft state.
+type group struct {
+	rackKey   uint64
+	members   indexedList[*memberSession]
+	position  heapPosition
+	listIndex int
+	tickCount uint64
+}
+
+func (g *group) getHeapPosition() *heapPosition { return &g.position }
+
+func (g *group) getListIndex() *int { return &g.listIndex }
+
+// memberSession is a Session as an element of group.members.
+type memberSession Session
+
+func (s *memberSession) getListIndex() *int { return &s.member.index }
+
+// groupMember is the state of one session's ticks.
+type groupMember struct {
+	// key is nil if the host accepts no ticks.
+	key     *sessiontick.Key
+	group   *group
+	index   int
+	rackKey uint64
+	// missedCount counts the consecutive intervals without a receipt, and relayFailureCount all those that the host
+	// missed as a relay.
+	missedCount       uint32
+	relayFailureCount uint32
+	isAwaitingReceipt bool
+	isRelay           bool
+	// areVersionsInTick is true if the group's last tick had room for all the host's versions, and is expected to arrive.
+	areVersionsInTick bool
+}
+
+// canTick reports whether a tick can follow the updates that the host has been sent.
+func (s *Session) canTick() bool {
+	return s.member.key != nil && s.phase == phaseActive && !s.needsReplace
+}
+
+// usesTicks reports whether ticks are the host's heartbeat.
+func (s *Session) usesTicks() bool { return s.canTick() && s.member.missedCount < maxMissedTickCount }
+
+// compareAsRelays prefers a host that answers, and then one that has never failed as a relay.
+func compareAsRelays(a, b *groupMember) int {
+	return cmp.Or(cmp.Compare(a.missedCount, b.missedCount), cmp.Compare(a.relayFailureCount, b.relayFailureCount))
+}
+
+// groupTable puts every open session into a group, and spreads the groups' ticks over the interval.
+type groupTable struct {
+	scheduler *scheduler
+	interval  time.Duration
+	all       indexedList[*group]
+	byRack    map[uint64][]*group
+	// schedule is keyed by the time of the next tick.
+	schedule     keyedHeap[*group]
+	createdCount int
+}
+
+func newGroupTable(interval time.Duration, scheduler *scheduler) groupTable {
+	return groupTable{scheduler: scheduler, interval: max(interval, tickSlot), byRack: map[uint64][]*group{}}
+}
+
+func (t *groupTable) addMember(session *Session, hello *sessionv1.Hello, tickKey []byte) {
+	member := &session.member
+	if hello.AcceptsTicks {
+		member.key = sessiontick.NewKey(tickKey)
+	}
+	member.rackKey = cmp.Or(hello.RackKey, session.hostID)
+	member.group = t.ensureGroup(hello.RackKey)
+	member.group.members.add((*memberSession)(session))
+}
+
+// ensureGroup returns a group of the rack that has room for a member.
+func (t *groupTable) ensureGroup(rackKey uint64) *group {
+	for _, existing := range t.byRack[rackKey] {
+		if len(existing.members) < sessiontick.MaxMemberCount {
+			return existing
+		}
+	}
+	added := &group{rackKey: rackKey}
+	t.all.add(added)
+	t.byRack[rackKey] = append(t.byRack[rackKey], added)
+	t.createdCount++
+	t.scheduleTick(added, time.Duration(t.createdCount)*tickSlot%t.interval)
+	return added
+}
+
+// scheduleTick sets the group's next tick to the first future time that differs from offset by whole intervals.
+func (t *groupTable) scheduleTick(scheduled *group, offset time.Duration) {
+	dueAt := t.scheduler.now.Truncate(t.interval) + offset%t.interval
+	if dueAt <= t.scheduler.now {
+		dueAt += t.interval
+	}
+	t.schedule.setKey(scheduled, dueAt)
+}
+
+func (t *groupTable) removeMember(session *Session) {
+	left := session.member.group
+	left.members.remove((*memberSession)(session))
+	session.member = groupMember{}
+	if len(left.members) > 0 {
+		return
+	}
+	t.all.remove(left)
+	t.schedule.remove(left)
+	t.byRack[left.rackKey] = slices.DeleteFunc(t.byRack[left.rackKey], func(listed *group) bool { return listed == left })
+	if len(t.byRack[left.rackKey]) == 0 {
+		delete(t.byRack, left.rackKey)
+	}
+}
+
+func (t *groupTable) getNextTickTime() time.Duration { return t.schedule.getMinKey() }
+
+// takeDueGroup returns the group whose tick is due first, and schedules its next one.
+func (t *groupTable) takeDueGroup() *group {
+	due := t.schedule.getMin()
+	due.tickCount++
+	t.scheduleTick(due, t.schedule.getMinKey())
+	return due
+}

@@ -1,0 +1,300 @@
+package core
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"fathom.example/fathom/internal/session/sessiontick"
+)
+
+// tickRetention is how long a late receipt still counts.
+const tickRetention = 1500 * time.Millisecond
+
+// Datagram is a message for a host's underlay socket.
+type Datagram struct {
+	Destination netip.AddrPort
+	Data        []byte
+}
+
+// versionTarget is a version that a host has been told or should have.
+type versionTarget struct {
+	entry   *hostTenant
+	version uint64
+}
+
+// sentTick is a bundle whose receipts may still arrive.
+type sentTick struct {
+	sentAt  time.Duration
+	cut     *cut
+	members []sentMember
+	// versions holds those of all members.
+	versions     []versionTarget
+	receiptCount int
+}
+
+type sentMember struct {
+	// session is nil once the receipt has arrived.
+	session *Session
+	token   sessiontick.Token
+	// versionEnd is the index in sentTick.versions after the member's last version.
+	versionEnd int32
+	// If isSettling is true, the receipt settles the host at the tick's cut, but for the tenants in heldBack.
+	isSettling bool
+	heldBack   []versionTarget
+}
+
+// tickSender builds ticks, and credits their receipts. Its cost per host and interval does not depend on the change rate.
+type tickSender struct {
+	loop   *Loop
+	sealer sessiontick.Sealer
+	// sent holds the ticks from firstNumber on. An element is nil once all its receipts have arrived.
+	sent        []*sentTick
+	firstNumber uint64
+	// current is the bundle that is being built, or nil.
+	current *sentTick
+
+	// The remaining fields are storage that each step reuses.
+	unusedTicks []*sentTick
+	sessions    []*memberSession
+	versions    []versionTarget
+	pairs       []uint64
+	datagrams   []Datagram
+	encoded     []byte
+}
+
+// tickGroup does the periodic work of the group's sessions, and returns their bundles.
+func (t *tickSender) tickGroup(due *group) []Datagram {
+	l := t.loop
+	t.startStep()
+	t.sessions = append(t.sessions[:0], due.members...)
+	for _, listed := range t.sessions {
+		session := (*Session)(listed)
+		l.sessions.checkAcknowledgementTimeout(session)
+		if session.phase == phaseClosed {
+			continue
+		}
+		l.rules.checkExpiry(session)
+		t.countMissedTick(&session.member)
+		lacksVersion := t.tickMember(session, session.usesTicks() || due.tickCount%tickRetryPeriod == 0)
+		if l.builder.needsUpkeep(session, lacksVersion) {
+			l.scheduler.enqueueUpkeep(session)
+		}
+	}
+	t.finishBundle()
+	return t.datagrams
+}
+
+// tickMember adds the session to the group's bundle, if isIncluded is true and it can be ticked. It reports whether the
+// host needs its connection for a version, or to become settled.
+func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion bool) {
+	sent := t.collectVersions(session)
+	lacksVersion = len(t.versions) > 0
+	if !lacksVersion && sent.isSettling && session.isIdle() {
+		session.settle(t.loop.settlement.getCut(), sent.heldBack)
+	}
+	member := &session.member
+	member.areVersionsInTick = session.usesTicks() && len(t.versions) <= sessiontick.MaxVersionCount
+	if isIncluded && session.canTick() {
+		t.addMember(sent)
+		member.isAwaitingReceipt = true
+	}
+	if session.usesTicks() && !member.areVersionsInTick {
+		session.times.versionAt = 0
+	}
+	return lacksVersion && !member.areVersionsInTick
+}
+
+func (t *tickSender) countMissedTick(member *groupMember) {
+	if member.isAwaitingReceipt {
+		t.loop.counters.MissedTickCount++
+		member.missedCount = min(member.missedCount+1, maxMissedTickCount)
+		if member.isRelay {
+			member.relayFailureCount++
+		}
+	}
+	member.isAwaitingReceipt = false
+	member.isRelay = false
+}
+
+// tickHost returns a tick that goes straight to the host of entry, if that lacks a prompt version and may have it.
+func (t *tickSender) tickHost(entry *hostTenant) []Datagram {
+	if !entry.needsPromptVersion() || entry.getEnforcedVersion() <= max(entry.sentAppliedVersion, entry.reportedVersion) {
+		return nil
+	}
+	t.startStep()
+	sent := t.collectVersions(entry.session)
+	if len(t.versions) > sessiontick.MaxVersionCount {
+		t.versions = append(t.versions[:0], versionTarget{entry, entry.getEnforcedVersion()})
+		sent.isSettling = false
+	}
+	t.addMember(sent)
+	t.finishBundle()
+	return t.datagrams
+}
+
+func (t *tickSender) startStep() {
+	t.datagrams = t.datagrams[:0]
+	t.encoded = t.encoded[:0]
+}
+
+// collectVersions sets t.versions to those that the host may be told and has not reported.
+func (t *tickSender) collectVersions(session *Session) sentMember {
+	t.versions = t.versions[:0]
+	sent := sentMember{session: session, isSettling: session.phase == phaseActive && !session.hasPortChange}
+	if session.phase != phaseActive {
+		return sent
+	}
+	for _, element := range session.tenants.Entries() {
+		entry := element.Value
+		if !entry.lacksStableVersion() {
+			continue
+		}
+		version := entry.getEnforcedVersion()
+		if version > entry.reportedVersion {
+			t.versions = append(t.versions, versionTarget{entry, version})
+		}
+		if version < entry.tenant.stableVersion {
+			sent.heldBack = append(sent.heldBack, versionTarget{entry, entry.tenant.stableVersion})
+		}
+	}
+	return sent
+}
+
+// addMember adds a session with t.versions to the current bundle, or to a new one if that is full.
+func (t *tickSender) addMember(sent sentMember) {
+	if len(t.versions) > sessiontick.MaxVersionCount {
+		t.versions = t.versions[:0]
+		sent.isSettling = false
+	}
+	t.pairs = t.pairs[:0]
+	for _, target := range t.versions {
+		entry := target.entry
+		t.pairs = append(t.pairs, entry.tenant.id, target.version)
+		entry.sentAppliedVersion = max(entry.sentAppliedVersion, target.version)
+	}
+	session := sent.session
+	part := sessiontick.Part{Sequence: session.sentSequence, Versions: t.pairs}
+	for isAdded := false; !isAdded; {
+		if t.current == nil {
+			t.startBundle()
+		}
+		if sent.token, isAdded = t.sealer.Add(session.address, session.member.key, part); !isAdded {
+			t.finishBundle()
+		}
+	}
+	t.current.versions = append(t.current.versions, t.versions...)
+	sent.versionEnd = int32(len(t.current.versions))
+	t.current.members = append(t.current.members, sent)
+}
+
+func (t *tickSender) startBundle() {
+	l := t.loop
+	if lastIndex := len(t.unusedTicks) - 1; lastIndex >= 0 {
+		t.current = t.unusedTicks[lastIndex]
+		t.unusedTicks = t.unusedTicks[:lastIndex]
+	} else {
+		t.current = &sentTick{}
+	}
+	t.current.sentAt = l.scheduler.now
+	t.current.cut = l.settlement.getCut()
+	t.sealer.Start(&sessiontick.Header{
+		Number:      t.firstNumber + uint64(len(t.sent)),
+		Interval:    l.groups.interval,
+		StalenessMs: encodeStaleness(l.frontend.staleness),
+		Indexes:     l.frontend.state.Positions.Indexes,
+	})
+}
+
+func (t *tickSender) finishBundle() {
+	if t.current == nil {
+		return
+	}
+	members := t.current.members
+	relayIndex := 0
+	for index := range members {
+		if compareAsRelays(&members[index].session.member, &members[relayIndex].session.member) < 0 {
+			relayIndex = index
+		}
+	}
+	relay := members[relayIndex].session
+	relay.member.isRelay = relay.member.isRelay || len(members) > 1
+	start := len(t.encoded)
+	t.encoded = t.sealer.Finish(t.encoded, relayIndex, relay.member.key)
+	t.datagrams = append(t.datagrams, Datagram{relay.address, slices.Clip(t.encoded[start:])})
+	t.loop.counters.DatagramCount++
+	t.loop.counters.TickCount += uint64(len(members))
+	t.sent = append(t.sent, t.current)
+	t.current = nil
+}
+
+// HandleDatagram applies the receipts in a datagram from a host. It returns false if none of them is valid and new.
+func (l *Loop) HandleDatagram(now time.Duration, datagram []byte) (isValid bool) {
+	l.advanceTime(now)
+	if kind, _ := sessiontick.GetKind(datagram); kind != sessiontick.KindReceipts {
+		return false
+	}
+	number, receipts := sessiontick.ParseReceipts(datagram)
+	t := &l.ticks
+	tickIndex := number - t.firstNumber
+	if tickIndex >= uint64(len(t.sent)) || t.sent[tickIndex] == nil {
+		return false
+	}
+	tick := t.sent[tickIndex]
+	for receipt := range receipts {
+		index := int(receipt.Index)
+		if index < len(tick.members) && tick.members[index].session != nil && tick.members[index].token == receipt.Token {
+			t.creditReceipt(tick, index)
+			isValid = true
+		}
+	}
+	if tick.receiptCount == len(tick.members) {
+		t.releaseTick(int(tickIndex))
+	}
+	return isValid
+}
+
+func (t *tickSender) creditReceipt(tick *sentTick, index int) {
+	sent := &tick.members[index]
+	session := sent.session
+	sent.session = nil
+	tick.receiptCount++
+	if session.phase == phaseClosed {
+		return
+	}
+	var versionStart int32
+	if index > 0 {
+		versionStart = tick.members[index-1].versionEnd
+	}
+	for _, target := range tick.versions[versionStart:sent.versionEnd] {
+		target.entry.reportedVersion = max(target.entry.reportedVersion, target.version)
+	}
+	session.times.lastContactAt = t.loop.scheduler.now
+	session.member.missedCount = 0
+	session.member.isAwaitingReceipt = false
+	if sent.isSettling {
+		session.settle(tick.cut, sent.heldBack)
+	}
+	if len(session.waits) > 0 {
+		t.loop.waits.handleProgress(session)
+	}
+}
+
+func (t *tickSender) releaseTick(index int) {
+	tick := t.sent[index]
+	t.sent[index] = nil
+	clear(tick.members)
+	clear(tick.versions)
+	*tick = sentTick{members: tick.members[:0], versions: tick.versions[:0]}
+	t.unusedTicks = append(t.unusedTicks, tick)
+}
+
+func (t *tickSender) forgetOldTicks() {
+	for len(t.sent) > 0 && (t.sent[0] == nil || t.loop.scheduler.now-t.sent[0].sentAt > tickRetention) {
+		if t.sent[0] != nil {
+			t.releaseTick(0)
+		}
+		t.sent = t.sent[1:]
+		t.firstNumber++
+	}
+}

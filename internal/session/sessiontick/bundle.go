@@ -1,0 +1,100 @@
+package sessiontick
+
+import (
+	"crypto/hmac"
+	"encoding/binary"
+	"net/netip"
+)
+
+// maxBundleLength keeps a bundle of several members within an IPv6 packet of 1,500 bytes, with room for a tunnel.
+const maxBundleLength = 1400
+
+// Sealer encodes one bundle at a time, in storage that each one reuses.
+type Sealer struct {
+	header      []byte
+	part        []byte
+	bundle      []byte
+	memberCount int
+}
+
+// Start begins a bundle without members.
+func (s *Sealer) Start(header *Header) {
+	s.header = header.appendTo(s.header[:0])
+	s.bundle = append(s.bundle[:0], make([]byte, prefixLength)...)
+	s.bundle = append(appendNumbers(s.bundle, uint64(len(s.header))), s.header...)
+	s.memberCount = 0
+}
+
+// Add appends a member, and returns the token of its receipt. It returns false if the bundle is full.
+func (s *Sealer) Add(address netip.AddrPort, key *Key, part Part) (token Token, isAdded bool) {
+	s.part = part.appendTo(s.part[:0])
+	start := len(s.bundle)
+	s.bundle, _ = address.AppendBinary(append(s.bundle, 0)) // It cannot fail.
+	s.bundle[start] = byte(len(s.bundle) - start - 1)
+	length := len(s.bundle) + tagLength + binary.MaxVarintLen16 + len(s.part)
+	if s.memberCount == MaxMemberCount || s.memberCount > 0 && length > maxBundleLength {
+		s.bundle = s.bundle[:start]
+		return 0, false
+	}
+	tag, token := key.authenticate(KindTick, s.header, s.part)
+	s.bundle = append(appendNumbers(append(s.bundle, tag...), uint64(len(s.part))), s.part...)
+	s.memberCount++
+	return token, true
+}
+
+// Finish appends the datagram for the member at relayIndex to buffer. That is a plain tick if it is the only member.
+func (s *Sealer) Finish(buffer []byte, relayIndex int, relayKey *Key) []byte {
+	if s.memberCount == 1 {
+		tag := s.bundle[len(s.bundle)-len(s.part)-len(appendNumbers(nil, uint64(len(s.part))))-tagLength:][:tagLength]
+		return appendTick(buffer, tag, 0, s.header, s.part)
+	}
+	s.bundle[0] = byte(KindBundle)
+	s.bundle[prefixLength-1] = byte(relayIndex)
+	tag, _ := relayKey.authenticate(KindBundle, s.bundle[prefixLength-1:], nil)
+	copy(s.bundle[1:], tag)
+	return append(buffer, s.bundle...)
+}
+
+func appendTick(buffer, tag []byte, index int, header, part []byte) []byte {
+	buffer = append(append(buffer, byte(KindTick)), tag...)
+	return append(append(append(buffer, byte(index)), header...), part...)
+}
+
+// Bundle is an authenticated bundle. It refers to its datagram.
+type Bundle struct {
+	Number     uint64
+	RelayIndex int
+	header     []byte
+	members    []byte
+}
+
+// OpenBundle returns false unless the frontend sealed datagram, of KindBundle, for the relay with k.
+func (k *Key) OpenBundle(datagram []byte) (Bundle, bool) {
+	tag, _ := k.authenticate(KindBundle, datagram[prefixLength-1:], nil)
+	input := reader{rest: datagram[prefixLength:]}
+	header := input.readBytes(input.readNumber())
+	if !hmac.Equal(tag, datagram[1:1+tagLength]) || len(header) < numberLength {
+		return Bundle{}, false
+	}
+	return Bundle{
+		Number: binary.LittleEndian.Uint64(header), RelayIndex: int(datagram[prefixLength-1]),
+		header: header, members: input.rest,
+	}, true
+}
+
+// VisitTicks calls visit with each member's datagram of KindTick, which is valid only during the call.
+func (b Bundle) VisitTicks(visit func(index int, address netip.AddrPort, tick []byte)) {
+	tick := make([]byte, 0, 2*len(b.header)+prefixLength)
+	input := reader{rest: b.members}
+	for index := 0; len(input.rest) > 0 && index < MaxMemberCount; index++ {
+		var address netip.AddrPort
+		err := address.UnmarshalBinary(input.readBytes(input.readNumber()))
+		tag := input.readBytes(tagLength)
+		part := input.readBytes(input.readNumber())
+		if err != nil || input.hasFailed {
+			return
+		}
+		tick = appendTick(tick[:0], tag, index, b.header, part)
+		visit(index, address, tick)
+	}
+}

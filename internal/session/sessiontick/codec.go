@@ -1,0 +1,180 @@
+// Package sessiontick encodes and authenticates the datagrams that carry versions from a frontend to a group of hosts.
+// session.proto says how they are used. The first byte of each is not a valid first byte of Geneve, so they share a
+// host's underlay socket. Numbers without a stated length are unsigned varints.
+//
+//	bundle, frontend to relay:   0xf4, tag (12), relay's index (1), length of header, header, members
+//	  member:                    length of address (1), address and port, tag (12), length of part, part
+//	tick, to a member:           0xf5, tag (12), member's index (1), header, part
+//	  header:                    number (8), interval in ms, staleness in ms, count, Raft indexes
+//	  part:                      sequence, pairs of tenant ID and version
+//	receipts, to the sender:     0xf6, number (8), pairs of a member's index (1) and its token (8)
+//
+// A member's tag and token are disjoint parts of one HMAC-SHA256 of the header and its part, under the key of its
+// session. A relay can therefore forge neither. A bundle's tag is under the relay's key, so nobody else can make it send.
+package sessiontick
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"time"
+)
+
+// Kind is the first byte of a datagram.
+type Kind byte
+
+// The kinds of datagrams.
+const (
+	KindBundle   Kind = 0xf4
+	KindTick     Kind = 0xf5
+	KindReceipts Kind = 0xf6
+)
+
+const (
+	// KeyLength is the length of a session's key.
+	KeyLength = 32
+	// MaxMemberCount is the number of members of a bundle at most.
+	MaxMemberCount = 64
+	// MaxVersionCount is the number of tenants in a part at most.
+	MaxVersionCount = 32
+
+	tagLength    = 12
+	numberLength = 8
+	// prefixLength covers the kind, the tag and the index.
+	prefixLength = 1 + tagLength + 1
+)
+
+// GetKind returns the unauthenticated kind of datagram, and whether it belongs to this package.
+func GetKind(datagram []byte) (Kind, bool) {
+	if len(datagram) <= prefixLength {
+		return 0, false
+	}
+	kind := Kind(datagram[0])
+	return kind, kind >= KindBundle && kind <= KindReceipts
+}
+
+// Token proves that a member has authenticated a tick.
+type Token uint64
+
+// Key authenticates the datagrams of one session. It is not safe for concurrent use.
+type Key struct {
+	mac    hash.Hash
+	digest [sha256.Size]byte
+}
+
+// NewKey returns nil unless secret has KeyLength bytes.
+func NewKey(secret []byte) *Key {
+	if len(secret) != KeyLength {
+		return nil
+	}
+	return &Key{mac: hmac.New(sha256.New, secret)}
+}
+
+// authenticate returns the tag, which is valid until the next call, and the token of the concatenation of its arguments.
+func (k *Key) authenticate(kind Kind, first, second []byte) (tag []byte, token Token) {
+	k.mac.Reset()
+	k.digest[0] = byte(kind)
+	k.mac.Write(k.digest[:1])
+	k.mac.Write(first)
+	k.mac.Write(second)
+	digest := k.mac.Sum(k.digest[:0])
+	return digest[:tagLength], Token(binary.LittleEndian.Uint64(digest[tagLength:]))
+}
+
+// Header is what all members of a bundle are told.
+type Header struct {
+	// Number increases with each bundle or single tick of a frontend.
+	Number uint64
+	// Interval is the period of the member's ticks.
+	Interval time.Duration
+	// StalenessMs and Indexes are those of a sessionv1.Update.
+	StalenessMs uint32
+	Indexes     []uint64
+}
+
+func (h *Header) appendTo(buffer []byte) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, h.Number)
+	buffer = appendNumbers(buffer, uint64(h.Interval.Milliseconds()), uint64(h.StalenessMs), uint64(len(h.Indexes)))
+	return appendNumbers(buffer, h.Indexes...)
+}
+
+// Part is what one member is told.
+type Part struct {
+	// Sequence is that of the Update which the member must have applied.
+	Sequence uint64
+	// Versions holds pairs of a tenant ID and an applied version.
+	Versions []uint64
+}
+
+func (p Part) appendTo(buffer []byte) []byte {
+	return appendNumbers(binary.AppendUvarint(buffer, p.Sequence), p.Versions...)
+}
+
+func appendNumbers(buffer []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		buffer = binary.AppendUvarint(buffer, number)
+	}
+	return buffer
+}
+
+// Tick is an authenticated tick.
+type Tick struct {
+	Header
+	Part
+	Receipt Receipt
+}
+
+// Open decodes a datagram of KindTick into tick, whose arrays it reuses. It returns false unless the frontend sealed the
+// datagram with k.
+func (k *Key) Open(datagram []byte, tick *Tick) bool {
+	if len(datagram) < prefixLength+numberLength {
+		return false
+	}
+	content := datagram[prefixLength:]
+	tag, token := k.authenticate(KindTick, content, nil)
+	if !hmac.Equal(tag, datagram[1:1+tagLength]) {
+		return false
+	}
+	tick.Number = binary.LittleEndian.Uint64(content)
+	tick.Receipt = Receipt{Index: datagram[prefixLength-1], Token: token}
+	input := reader{rest: content[numberLength:]}
+	tick.Interval = time.Duration(input.readNumber()) * time.Millisecond
+	tick.StalenessMs = uint32(input.readNumber())
+	tick.Indexes = tick.Indexes[:0]
+	for count := input.readNumber(); count > 0 && !input.hasFailed; count-- {
+		tick.Indexes = append(tick.Indexes, input.readNumber())
+	}
+	tick.Sequence = input.readNumber()
+	tick.Versions = tick.Versions[:0]
+	for len(input.rest) > 0 {
+		tick.Versions = append(tick.Versions, input.readNumber(), input.readNumber())
+	}
+	return !input.hasFailed
+}
+
+// reader consumes a buffer. After the first error it is empty.
+type reader struct {
+	rest      []byte
+	hasFailed bool
+}
+
+func (r *reader) readNumber() uint64 {
+	number, length := binary.Uvarint(r.rest)
+	if length <= 0 {
+		*r = reader{hasFailed: true}
+		return 0
+	}
+	r.rest = r.rest[length:]
+	return number
+}
+
+func (r *reader) readBytes(length uint64) []byte {
+	if length > uint64(len(r.rest)) {
+		*r = reader{hasFailed: true}
+		return nil
+	}
+	content := r.rest[:length]
+	r.rest = r.rest[length:]
+	return content
+}
