@@ -42,7 +42,7 @@ func (a attributes) getStrings(name string) (elements []string) {
 // isKnown is also false for a collection with an unknown element.
 func (a attributes) isKnown(name string) bool {
 	elements, isCollection := a[name].(collection)
-	return !a[name].IsUnknown() && !(isCollection && slices.ContainsFunc(elements.Elements(), attr.Value.IsUnknown))
+	return !a[name].IsUnknown() && (!isCollection || !slices.ContainsFunc(elements.Elements(), attr.Value.IsUnknown))
 }
 
 // replaceUnknown replaces each unknown attribute with its value in source, or else with null.

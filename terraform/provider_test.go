@@ -262,7 +262,7 @@ func TestPlanShowsEveryEffect(t *testing.T) {
 			depends_on = [fathom_port.web]
 		}` + strings.Replace(denyRule, `"acme"`, "fathom_tenant.acme.name", 1)
 	w.applyConfiguration(configuration)
-	edit := func(old, new string) string { return strings.Replace(configuration, old, new, 1) }
+	edit := func(old, replacement string) string { return strings.Replace(configuration, old, replacement, 1) }
 
 	t.Run("an allocated address survives an edit and drift of the others", func(t *testing.T) {
 		w := &workspace{t, w.directory}

@@ -1,13 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/containernetworking/cni/pkg/types"
+	current "github.com/containernetworking/cni/pkg/types/100"
+	"github.com/containernetworking/cni/pkg/version"
 )
 
 // networkConfig is the plugin's entry in a CNI network configuration. Runtimes add keys of their
@@ -22,11 +26,45 @@ type networkConfig struct {
 	// ClientConfig is the path of client.yaml, and Socket that of the agent's local API.
 	ClientConfig string `json:"config"`
 	Socket       string `json:"socket"`
-	// RuntimeConfig holds the values of the capabilities "ips" and "mac".
+	// RuntimeConfig holds the values of the capabilities "ips", "mac" and "bandwidth".
 	RuntimeConfig struct {
-		IPs []string `json:"ips"`
-		MAC string   `json:"mac"`
+		addressRequest
+		// Bandwidth is in bits per second.
+		Bandwidth struct {
+			IngressRate uint64 `json:"ingressRate"`
+			EgressRate  uint64 `json:"egressRate"`
+		} `json:"bandwidth"`
 	} `json:"runtimeConfig"`
+	Arguments struct {
+		CNI addressRequest `json:"cni"`
+	} `json:"args"`
+}
+
+type addressRequest struct {
+	IPs []string `json:"ips"`
+	MAC string   `json:"mac"`
+}
+
+// selectAddresses takes each field from the first source that has it: a capability, args, or environmentArguments,
+// which is the value of CNI_ARGS.
+func (c *networkConfig) selectAddresses(environmentArguments string) (selected addressRequest, err error) {
+	for pair := range strings.SplitSeq(environmentArguments, ";") {
+		switch key, value, hasValue := strings.Cut(pair, "="); {
+		case pair != "" && !hasValue:
+			return selected, fmt.Errorf("CNI_ARGS %.100q: expected KEY=VALUE", pair)
+		case key == "IP" && value != "":
+			selected.IPs = append(selected.IPs, strings.Split(value, ",")...)
+		case key == "MAC":
+			selected.MAC = value
+		}
+	}
+	for _, source := range []addressRequest{c.Arguments.CNI, c.RuntimeConfig.addressRequest} {
+		selected.MAC = cmp.Or(source.MAC, selected.MAC)
+		if len(source.IPs) > 0 {
+			selected.IPs = source.IPs
+		}
+	}
+	return selected, nil
 }
 
 func parseConfig(data []byte) (*networkConfig, error) {
@@ -42,6 +80,17 @@ func parseConfig(data []byte) (*networkConfig, error) {
 		config.Host, err = os.Hostname()
 	}
 	return config, err
+}
+
+// parsePreviousResult returns an empty result if the runtime passed none.
+func (c *networkConfig) parsePreviousResult() (*current.Result, error) {
+	if err := version.ParsePrevResult(&c.NetConf); err != nil {
+		return nil, types.NewError(types.ErrDecodingFailure, "invalid prevResult", err.Error())
+	}
+	if c.PrevResult == nil {
+		return &current.Result{CNIVersion: current.ImplementedSpecVersion}, nil
+	}
+	return current.NewResultFromResult(c.PrevResult)
 }
 
 // getPortNamePrefix returns the start of the name of every port of this network on this host.

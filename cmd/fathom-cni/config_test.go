@@ -27,3 +27,23 @@ func TestPortNameIsValidAndSpecificToItsAttachment(t *testing.T) {
 	config.Name = "storage"
 	require.False(t, strings.HasPrefix(name, config.getPortNamePrefix()))
 }
+
+func TestCapabilitiesPrecedeArgumentsAndTheEnvironment(t *testing.T) {
+	const environment = "IgnoreUnknown=1;K8S_POD_NAME=web;IP=10.0.0.2,fd00::2;MAC=02:00:00:00:00:02"
+	const arguments = `, "args": {"cni": {"ips": ["10.0.0.3"]}}`
+	for keys, expected := range map[string]addressRequest{
+		"":        {[]string{"10.0.0.2", "fd00::2"}, "02:00:00:00:00:02"},
+		arguments: {[]string{"10.0.0.3"}, "02:00:00:00:00:02"},
+		arguments + `, "runtimeConfig": {"ips": ["10.0.0.4"], "mac": "02:00:00:00:00:04"}`: {
+			[]string{"10.0.0.4"}, "02:00:00:00:00:04",
+		},
+	} {
+		config, err := parseConfig([]byte(`{"tenant": "acme"` + keys + "}"))
+		require.NoError(t, err)
+		selected, err := config.selectAddresses(environment)
+		require.NoError(t, err)
+		require.Equal(t, expected, selected)
+		_, err = config.selectAddresses("IP:10.0.0.2")
+		require.ErrorContains(t, err, "expected KEY=VALUE")
+	}
+}

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 
@@ -10,70 +12,110 @@ import (
 	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netns"
 	"golang.org/x/sys/unix"
-
-	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
 )
 
-// buildResult describes an attached port to the container runtime.
-func buildResult(port *agentv1.Port) (*current.Result, error) {
-	const containerInterfaceIndex = 1
-	result := &current.Result{
-		CNIVersion: current.ImplementedSpecVersion,
-		Interfaces: []*current.Interface{
-			{Name: port.Device},
-			{Name: port.Interface, Mac: port.Mac, Mtu: int(port.Mtu), Sandbox: port.Netns},
-		},
+// runOnInterface calls action with the container's interface, which is nil if the namespace lacks it.
+func (p *plugin) runOnInterface(action func(*netlink.Handle, netlink.Link) error) error {
+	namespace, err := netns.GetFromPath(p.arguments.Netns)
+	var handle *netlink.Handle
+	if err == nil {
+		defer namespace.Close()
+		handle, err = netlink.NewHandleAt(namespace, unix.NETLINK_ROUTE)
 	}
-	hasDefaultRoute := map[int]bool{}
-	for _, configuration := range port.AddressConfigurations {
-		address, err := types.ParseCIDR(configuration.Prefix)
-		if err != nil {
-			return nil, fmt.Errorf("address of port %d: %w", port.PortId, err)
-		}
-		result.DNS.Nameservers = append(result.DNS.Nameservers, configuration.DnsServers...)
-		if domain := configuration.SearchDomain; domain != "" && !slices.Contains(result.DNS.Search, domain) {
-			result.DNS.Search = append(result.DNS.Search, domain)
-		}
-		router := net.ParseIP(configuration.Router)
-		result.IPs = append(result.IPs, &current.IPConfig{
-			Interface: current.Int(containerInterfaceIndex),
-			Address:   *address,
-			Gateway:   router,
-		})
-		addressLength := len(address.Mask)
-		if !hasDefaultRoute[addressLength] {
-			hasDefaultRoute[addressLength] = true
-			destination := net.IPNet{IP: make(net.IP, addressLength), Mask: make(net.IPMask, addressLength)}
-			result.Routes = append(result.Routes, &types.Route{Dst: destination, GW: router})
-		}
-	}
-	return result, nil
-}
-
-// checkAddresses returns an error unless the interface in the namespace has each of the expected addresses.
-func checkAddresses(namespacePath, interfaceName string, expected []string) error {
-	namespace, err := netns.GetFromPath(namespacePath)
 	if err != nil {
-		return fmt.Errorf("network namespace %q: %w", namespacePath, err)
-	}
-	defer namespace.Close()
-	handle, err := netlink.NewHandleAt(namespace, unix.NETLINK_ROUTE)
-	if err != nil {
-		return fmt.Errorf("network namespace %q: %w", namespacePath, err)
+		return types.NewError(types.ErrInvalidNetNS, fmt.Sprintf("invalid CNI_NETNS %q", p.arguments.Netns), err.Error())
 	}
 	defer handle.Close()
-	link, err := handle.LinkByName(interfaceName)
-	if err != nil {
-		return fmt.Errorf("interface %q: %w", interfaceName, err)
+	link, err := handle.LinkByName(p.arguments.IfName)
+	if err == nil || errors.As(err, new(netlink.LinkNotFoundError)) {
+		err = action(handle, link)
 	}
-	actual, err := handle.AddrList(link, netlink.FAMILY_ALL)
 	if err != nil {
-		return fmt.Errorf("interface %q: %w", interfaceName, err)
+		return fmt.Errorf("interface %q: %w", p.arguments.IfName, err)
 	}
-	for _, address := range expected {
-		if !slices.ContainsFunc(actual, func(entry netlink.Addr) bool { return entry.IP.String() == address }) {
-			return fmt.Errorf("interface %q lacks the address %s", interfaceName, address)
+	return nil
+}
+
+func requireNoInterface(_ *netlink.Handle, link netlink.Link) error {
+	if link != nil {
+		return errors.New("already exists")
+	}
+	return nil
+}
+
+var errNoInterface = errors.New("does not exist")
+
+// markInterface sets the alias by which deleteInterface knows the interface without the agent or a controller.
+func (p *plugin) markInterface(handle *netlink.Handle, link netlink.Link) error {
+	if link == nil {
+		return errNoInterface
+	}
+	return handle.LinkSetAlias(link, p.portName)
+}
+
+// deleteInterface spares another network's interface, because a runtime also calls DEL after ADD found the name in use.
+func (p *plugin) deleteInterface() error {
+	err := p.runOnInterface(func(handle *netlink.Handle, link netlink.Link) error {
+		if link == nil || link.Attrs().Alias != p.portName {
+			return nil
+		}
+		return handle.LinkDel(link)
+	})
+	if failure, ok := errors.AsType[*types.Error](err); ok && failure.Code == types.ErrInvalidNetNS {
+		return nil // The interface ended with its namespace.
+	}
+	return err
+}
+
+// checkInterface returns an error unless link is up with the addresses of expected, and with those of its routes
+// that listedRoutes has too. Later plugins may have removed the others.
+func checkInterface(handle *netlink.Handle, link netlink.Link, expected *current.Result, listedRoutes []*types.Route) error {
+	if link == nil {
+		return errNoInterface
+	}
+	if link.Attrs().Flags&net.FlagUp == 0 {
+		return errors.New("is down")
+	}
+	addresses, addressErr := handle.AddrList(link, netlink.FAMILY_ALL)
+	routes, routeErr := handle.RouteListFiltered(netlink.FAMILY_ALL, &netlink.Route{LinkIndex: link.Attrs().Index},
+		netlink.RT_FILTER_OIF|netlink.RT_FILTER_TABLE)
+	if err := errors.Join(addressErr, routeErr); err != nil {
+		return err
+	}
+	for _, ip := range expected.IPs {
+		if !slices.ContainsFunc(addresses, func(actual netlink.Addr) bool { return actual.IP.Equal(ip.Address.IP) }) {
+			return fmt.Errorf("lacks the address %s", ip.Address.IP)
+		}
+	}
+	for _, route := range expected.Routes {
+		isListed := slices.ContainsFunc(listedRoutes, func(listed *types.Route) bool {
+			return listed.GW.Equal(route.GW) && listed.Dst.String() == route.Dst.String()
+		})
+		if isListed && !slices.ContainsFunc(routes, func(actual netlink.Route) bool {
+			return actual.Gw.Equal(route.GW) && actual.Dst.String() == route.Dst.String()
+		}) {
+			return fmt.Errorf("lacks the route to %s via %s", &route.Dst, route.GW)
 		}
 	}
 	return nil
+}
+
+// limitIngress shapes what the agent sends on the host's end of the interface. A bitsPerSecond of 0 is no limit.
+func limitIngress(device string, bitsPerSecond uint64) error {
+	if bitsPerSecond == 0 {
+		return nil
+	}
+	link, err := netlink.LinkByName(device)
+	if err != nil {
+		return err
+	}
+	// The burst and the queue each hold 100 ms of traffic, and at least a jumbo frame.
+	bytesPerSecond := max(bitsPerSecond/8, 1)
+	burstBytes := uint32(min(max(bytesPerSecond/10, 10_000), math.MaxUint32))
+	return netlink.QdiscAdd(&netlink.Tbf{
+		QdiscAttrs: netlink.QdiscAttrs{LinkIndex: link.Attrs().Index, Parent: netlink.HANDLE_ROOT},
+		Rate:       bytesPerSecond,
+		Buffer:     netlink.Xmittime(bytesPerSecond, burstBytes),
+		Limit:      burstBytes,
+	})
 }

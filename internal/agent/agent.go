@@ -35,6 +35,7 @@ type Config struct {
 type hostAgent struct {
 	runtime *host.Runtime
 	table   portTable
+	trust   *auth.Trust
 	// frontend is the address of the session's frontend, or "".
 	frontend atomic.Pointer[string]
 }
@@ -47,7 +48,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer listener.Close()
 	identity := config.Credentials.Identity()
-	a := &hostAgent{table: portTable{
+	a := &hostAgent{trust: config.Credentials.Trust(), table: portTable{
 		scheduler:   worker.NewScheduler(runtime.GOMAXPROCS(0)),
 		owner:       xxhash.Sum64String(identity.ClusterID + "/" + identity.Name),
 		ports:       map[uint64]*core.Port{},

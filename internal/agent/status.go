@@ -22,7 +22,9 @@ const (
 
 // GetStatus implements AgentService.
 func (a *hostAgent) GetStatus(context.Context, *agentv1.GetStatusRequest) (*agentv1.Status, error) {
-	return a.buildStatus(), nil
+	status := a.buildStatus()
+	status.CaCertificate = string(a.trust.EncodePEM())
+	return status, nil
 }
 
 func (a *hostAgent) buildStatus() *agentv1.Status {

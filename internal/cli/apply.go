@@ -152,6 +152,10 @@ func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest,
 		if err != nil {
 			return explainOperationIndex(err, plan.Operations)
 		}
+		if count := plan.CountKeptPorts(); count > 0 {
+			slog.Warn("ports that other writers changed stay different from the file; --force overwrites them",
+				"port_count", count)
+		}
 		if !r.isDryRun {
 			if err := record.saveBaseline(plan.Advance(desired, response.TenantId, response.Results)); err != nil {
 				slog.Warn("the next edit of this file needs a new export", "error", err)

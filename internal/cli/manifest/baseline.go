@@ -16,7 +16,8 @@ import (
 // Baseline describes the tenant as the author of a file last saw it, so that the author's edits can be told from
 // those of other writers.
 type Baseline struct {
-	TenantID uint64 `yaml:"tenant_id,omitempty"`
+	// TenantID is decimal. As a JSON number it could exceed 2^53.
+	TenantID string `yaml:"tenant_id,omitempty"`
 	// Version makes the baselines of two exports differ if the tenant changed between them.
 	Version uint64 `yaml:"version,omitempty"`
 	// Subnets, Rules and Routes are fingerprints of whole sections. So is Ports, which only format version 1 has.
@@ -105,7 +106,7 @@ func (p *Plan) Advance(file *Manifest, tenantID uint64, results []*fathomv1.Oper
 	for _, result := range results {
 		written[result.GetPort().GetName()] = result.GetPort()
 	}
-	baseline.TenantID, baseline.Ports, baseline.EachPort = tenantID, "", portFingerprints{}
+	baseline.TenantID, baseline.Ports, baseline.EachPort = fmt.Sprint(tenantID), "", portFingerprints{}
 	for _, port := range *file.Ports {
 		state := fingerprintPortState(cmp.Or(written[port.Name], p.current.portMessages[port.Name]))
 		baseline.EachPort[port.Name] = portFingerprint{fingerprintPortEntry(port), state}

@@ -34,7 +34,7 @@ func ComputeSafePlan(current, file *Manifest) (*Plan, error) {
 
 // keepPortsOfOthers returns file with the current state of the ports that only other writers have changed.
 func keepPortsOfOthers(current, file *Manifest) (_ *Manifest, kept []Difference) {
-	if file.Ports == nil || file.Exported == nil || file.Exported.TenantID != current.tenantID {
+	if file.Ports == nil || file.Exported == nil || file.Exported.TenantID != fmt.Sprint(current.tenantID) {
 		return file, nil
 	}
 	keep := func(name, reason string) {
@@ -90,7 +90,7 @@ func (p *Plan) checkConflicts(file *Manifest) error {
 		case difference.Kind == "route" && difference.Action != "create" && file.mayBeTruncated():
 			return fmt.Errorf("the file would %s: %w", description, errMayBeTruncated)
 		case difference.Kind != "port" || baseline.Ports != "":
-		case baseline.TenantID != 0:
+		case baseline.TenantID != "":
 			if baseline.EachPort[difference.Name].state != fingerprintPortState(port) {
 				outdated = append(outdated, description)
 			}
@@ -122,6 +122,9 @@ func (p *Plan) endsBinding(portName string) bool {
 	}
 	return false
 }
+
+// CountKeptPorts returns the number of ports that stay different from the file.
+func (p *Plan) CountKeptPorts() int { return len(p.isPortKept) }
 
 // ListChangedPorts returns the names of the ports that the plan creates, updates or deletes.
 func (p *Plan) ListChangedPorts() (names []string) {

@@ -6,12 +6,16 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/containernetworking/cni/pkg/types"
 	current "github.com/containernetworking/cni/pkg/types/100"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	agentv1 "fathom.example/fathom/api/fathom/agent/v1"
 )
 
 // cniRuntime runs fathom-cni through cnitool, with one network for each host of a cluster.
@@ -27,16 +31,48 @@ func newCNIRuntime(c *cluster) *cniRuntime {
 	output, err := build.CombinedOutput()
 	require.NoError(c.t, err, "%s", output)
 	for _, h := range c.hosts {
+		c.runFathom("token create %[1]s --host %[1]s --tenant acme --write-config %s", h.Name, r.getConfigPath(h.Name))
 		r.writeNetwork(h.Name, h.Name, h)
 	}
 	return r
 }
 
+func (r *cniRuntime) getConfigPath(hostName string) string {
+	return filepath.Join(r.directory, hostName+".yaml")
+}
+
+// invokePlugin runs one command for the network of h without a runtime. keys are added to the configuration.
+// It returns the CNI error code, or 0, and the output.
+func (r *cniRuntime) invokePlugin(command string, h *host, container namespace, keys string) (uint, string) {
+	r.t.Helper()
+	config := fmt.Sprintf(`{"cniVersion": "1.1.0", "name": %[1]q, "type": "fathom-cni", "tenant": "acme", "host": %[1]q,
+		"config": %q, "socket": %q%s}`, h.Name, r.getConfigPath(h.Name), h.socketPath, keys)
+	output, err := r.try("echo '%s' | CNI_COMMAND=%s CNI_CONTAINERID=%[3]s CNI_NETNS=/run/netns/%[3]s CNI_IFNAME=eth0 "+
+		"CNI_PATH=%[4]s %[4]s/fathom-cni", config, command, container.name, r.directory)
+	var failure types.Error
+	if err != nil {
+		require.NoError(r.t, json.Unmarshal([]byte(output), &failure), output)
+	}
+	return failure.Code, output
+}
+
+func (r *cniRuntime) requireCode(expected uint, command string, h *host, container namespace, keys string) string {
+	r.t.Helper()
+	code, output := r.invokePlugin(command, h, container, keys)
+	require.Equal(r.t, expected, code, "%s: %s", command, output)
+	return output
+}
+
+func (c *cluster) requirePortCount(expected int) {
+	c.t.Helper()
+	require.EqualValues(c.t, expected, c.runFathom("tenant get acme")["port_count"])
+}
+
 // writeNetwork defines a network whose ports are bound to hostName, and attached through the agent of local.
 func (r *cniRuntime) writeNetwork(name, hostName string, local *host) {
 	config := fmt.Sprintf(`{"cniVersion": "1.1.0", "name": %q, "plugins": [{"type": "fathom-cni", "tenant": "acme",
-		"host": %q, "tags": ["pod"], "config": %q, "socket": %q, "capabilities": {"ips": true}}]}`,
-		name, hostName, local.cluster.GetClientConfigPath(), local.socketPath)
+		"host": %q, "tags": ["pod"], "config": %q, "socket": %q, "capabilities": {"ips": true, "bandwidth": true}}]}`,
+		name, hostName, r.getConfigPath(hostName), local.socketPath)
 	require.NoError(r.t, os.WriteFile(filepath.Join(r.directory, name+".conflist"), []byte(config), 0o644))
 }
 
@@ -65,10 +101,7 @@ func TestCNIPluginConnectsContainers(t *testing.T) {
 	serverNetwork := c.hosts[1].Name
 	client := createNamespace(t)
 	server := createNamespace(t)
-	requirePortCount := func(expected int) {
-		t.Helper()
-		require.EqualValues(t, expected, c.runFathom("tenant get acme")["port_count"])
-	}
+	requirePortCount := c.requirePortCount
 
 	r.runAction("status", clientNetwork, client)
 	r.runAction("add", clientNetwork, client)
@@ -82,6 +115,8 @@ func TestCNIPluginConnectsContainers(t *testing.T) {
 	client.run("ping -c 1 -W 20 10.0.1.7 && ping -c 1 -W 20 fd00::7")
 
 	r.runAction("check", serverNetwork, server)
+	server.run("ip route delete default")
+	r.requireFailure("check", serverNetwork, server, "lacks the route to 0.0.0.0/0")
 	server.run("ip address flush dev eth0")
 	r.requireFailure("check", serverNetwork, server, "lacks the address 10.0.1.7")
 	r.requireFailure("add", clientNetwork, client, "already")
@@ -96,10 +131,104 @@ func TestCNIPluginConnectsContainers(t *testing.T) {
 	r.requireFailure("add", "wrong-host", server, "not bound")
 	requirePortCount(1)
 
-	// Without its cache the runtime does not know the container, so only the plugin can find its port.
-	require.NoError(t, os.RemoveAll(filepath.Join(r.directory, "cni")))
-	r.runAction("gc", clientNetwork, client)
-	requirePortCount(0)
+	output = r.run(`CNI_ARGS='IP=10.0.1.8;MAC=02:00:00:00:01:08' %s`, r.buildCommandLine("add", serverNetwork, server))
+	require.Contains(t, output, "10.0.1.8/24")
+	require.Contains(t, server.run("ip link show eth0"), "02:00:00:00:01:08")
+
+	t.Log("the DEL that follows a refused ADD spares the interface of another network")
+	r.requireFailure("add", clientNetwork, server, "already exists")
+	r.runAction("del", clientNetwork, server)
+	r.runAction("check", serverNetwork, server)
+	requirePortCount(2)
+}
+
+func TestCNIPluginCollectsOnlyGarbage(t *testing.T) {
+	c := startCluster(t, "")
+	r, h := newCNIRuntime(c), c.hosts[0]
+	listed, unlisted, dead := createNamespace(t), createNamespace(t), createNamespace(t)
+	for _, container := range []namespace{listed, unlisted, dead} {
+		r.requireCode(0, "ADD", h, container, "")
+	}
+	dead.run("ip link delete eth0")
+	waitUntil(t, "the agent notices the deletion", func() bool {
+		return slices.ContainsFunc(h.getStatus().Ports, func(port *agentv1.Port) bool { return port.Device == "" })
+	})
+	r.requireCode(0, "GC", h, listed, "")
+	c.requirePortCount(2)
+	r.requireCode(0, "GC", h, listed, fmt.Sprintf(`, "cni.dev/valid-attachments": [{"containerID": %q, "ifname": "eth0"}]`,
+		listed.name))
+	c.requirePortCount(1)
+	r.requireCode(0, "CHECK", h, listed, "")
+
+	t.Log("DEL after the port was deleted")
+	port := c.runFathom("port list --tenant acme")["ports"].([]any)[0].(map[string]any)
+	c.runFathom("port delete %s --tenant acme --wait", port["name"])
+	r.requireCode(types.ErrInternal, "CHECK", h, listed, "")
+	r.requireCode(0, "DEL", h, listed, "")
+	listed.run("! ip link show eth0")
+}
+
+func TestCNIPluginWithoutItsAgent(t *testing.T) {
+	c := startCluster(t, "")
+	r, h := newCNIRuntime(c), c.hosts[0]
+	running, added := createNamespace(t), createNamespace(t)
+	r.requireCode(0, "ADD", h, running, "")
+	require.NoError(t, c.Stop(h.Name))
+	r.requireCode(types.ErrTryAgainLater, "ADD", h, added, "")
+	c.requirePortCount(1)
+	r.requireCode(51, "STATUS", h, added, "")
+	r.requireCode(types.ErrTryAgainLater, "GC", h, added, "")
+	r.requireCode(0, "DEL", h, running, "")
+	running.run("! ip link show eth0")
+	c.requirePortCount(0)
+	c.startProcesses(h.Name)
+	r.requireCode(0, "ADD", h, added, "")
+}
+
+func TestCNIPluginWithoutAQuorum(t *testing.T) {
+	c := startCluster(t, "")
+	r, h := newCNIRuntime(c), c.hosts[0]
+	r.run("sed -i 's/^timeout:.*/timeout: 2s/' %s", r.getConfigPath(h.Name))
+	container := createNamespace(t)
+	r.requireCode(0, "ADD", h, container, "")
+	require.NoError(t, c.Stop("controller-1"))
+	r.requireCode(50, "STATUS", h, container, "")
+	r.requireCode(0, "CHECK", h, container, "")
+	r.requireCode(types.ErrTryAgainLater, "DEL", h, container, "")
+	container.run("! ip link show eth0")
+	r.requireCode(types.ErrTryAgainLater, "ADD", h, container, "")
+	c.startProcesses("controller-1")
+
+	t.Log("ADD replaces the port that the failed DEL left")
+	waitUntil(t, "the plugin is ready", func() bool {
+		code, _ := r.invokePlugin("STATUS", h, container, "")
+		return code == 0
+	})
+	r.requireCode(0, "ADD", h, container, "")
+	c.requirePortCount(1)
+}
+
+func TestCNIPluginInAChain(t *testing.T) {
+	c := startCluster(t, "")
+	r, h := newCNIRuntime(c), c.hosts[0]
+	output := r.requireCode(0, "ADD", h, createNamespace(t), `, "prevResult": {"cniVersion": "1.1.0", "interfaces": [{"name": "lo"}]},
+		"runtimeConfig": {"bandwidth": {"ingressRate": 8000000, "egressRate": 4000000}}`)
+	var result current.Result
+	require.NoError(t, json.Unmarshal([]byte(output), &result))
+	require.Equal(t, "lo", result.Interfaces[0].Name)
+	require.Equal(t, "eth0", result.Interfaces[*result.IPs[0].Interface].Name)
+	require.Contains(t, r.run("tc qdisc show dev %s", result.Interfaces[1].Name), "rate 8Mbit")
+	port := c.runFathom("port list --tenant acme")["ports"].([]any)[0].(map[string]any)
+	require.EqualValues(t, 4_000_000, port["max_bits_per_second"])
+}
+
+func TestCNIPluginFollowsAReplacedCA(t *testing.T) {
+	c := startCluster(t, "")
+	r := newCNIRuntime(c)
+	for _, step := range []string{"add", "activate", "retire"} {
+		c.runFathom("certificate ca %s --timeout 2m", step)
+	}
+	r.requireCode(0, "ADD", c.hosts[0], createNamespace(t), "")
 }
 
 func BenchmarkCNI(b *testing.B) {

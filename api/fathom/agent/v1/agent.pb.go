@@ -197,7 +197,9 @@ type Status struct {
 	DirectRules  []*DirectRule `protobuf:"bytes,7,rep,name=direct_rules,json=directRules,proto3" json:"direct_rules,omitempty"`
 	Gateways     []*Gateway    `protobuf:"bytes,8,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// Nonzero totals since the agent started.
-	Counters      []*Counter `protobuf:"bytes,9,rep,name=counters,proto3" json:"counters,omitempty"`
+	Counters []*Counter `protobuf:"bytes,9,rep,name=counters,proto3" json:"counters,omitempty"`
+	// The authorities that the agent trusts, in PEM form. They follow a replacement of the CA.
+	CaCertificate string `protobuf:"bytes,10,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *Status) GetCounters() []*Counter {
 		return x.Counters
 	}
 	return nil
+}
+
+func (x *Status) GetCaCertificate() string {
+	if x != nil {
+		return x.CaCertificate
+	}
+	return ""
 }
 
 type Tenant struct {
@@ -805,7 +814,7 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\fno_configure\x18\x05 \x01(\bR\vnoConfigure\",\n" +
 	"\x11DetachPortRequest\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\"\x12\n" +
-	"\x10GetStatusRequest\"\x98\x03\n" +
+	"\x10GetStatusRequest\"\xbf\x03\n" +
 	"\x06Status\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12)\n" +
 	"\x10underlay_address\x18\x02 \x01(\tR\x0funderlayAddress\x12\x1a\n" +
@@ -815,7 +824,9 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\x05ports\x18\x06 \x03(\v2\x15.fathom.agent.v1.PortR\x05ports\x12>\n" +
 	"\fdirect_rules\x18\a \x03(\v2\x1b.fathom.agent.v1.DirectRuleR\vdirectRules\x124\n" +
 	"\bgateways\x18\b \x03(\v2\x18.fathom.agent.v1.GatewayR\bgateways\x124\n" +
-	"\bcounters\x18\t \x03(\v2\x18.fathom.agent.v1.CounterR\bcounters\"s\n" +
+	"\bcounters\x18\t \x03(\v2\x18.fathom.agent.v1.CounterR\bcounters\x12%\n" +
+	"\x0eca_certificate\x18\n" +
+	" \x01(\tR\rcaCertificate\"s\n" +
 	"\x06Tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
 	"\rslice_version\x18\x02 \x01(\x04R\fsliceVersion\x12'\n" +
