@@ -74,3 +74,17 @@ inferred from the times; a test with that sequence reproduced the wrong delivery
 
 The answering host now marks a reply that it sends within a second of the opener's last packet, and a marked reply never changes the opener. A longer
 silence would only have moved the hole, and would delay a peer that the rules now permit to open.
+
+## The file moved to a tmpfs
+
+With the data directory frozen by `fsfreeze`, the first store to the mapping blocked with the host's lock held, and no packet moved.
+Writeback and journal commits can block it in the same way.
+
+| Option | Why not |
+|---|---|
+| Anonymous memory, and a goroutine that writes the file | A kill loses the newest connections, whose first packets were already passed on. |
+| A file in the unit's runtime directory | systemd deletes it at each restart unless the unit says otherwise, and c72763b would not find it after a rollback. |
+| **A file in `/dev/shm`, and a link to it under the old name** | Chosen. Both releases open the same path. A graceful stop copies it back, so it survives a container's replacement. |
+
+A power loss now loses the table, with the VMs that it described. Simulators keep the file on disk: tests kill them and delete their
+directories, which would leak the memory.

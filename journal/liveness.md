@@ -148,3 +148,9 @@ The oracle now counts those as lost. It also became stricter: a lost relayed mes
 With a zone silent, sparse flows lost packets after more than 1.5 s. One cause was found by reading. A host that was told that its last working gateway was suspected
 fell back to the gateway that had answered last, which was that one, and probed for another only with its next packet. That packet was lost, however late it came. One
 earlier false suspicion suffices to leave an idle host with a single gateway. The host now probes at once; a unit test went from 32 lost packets to none. The full fleet was not run again.
+
+## Packets for a binding that the host has not learned
+
+A host held such a packet twice for 1 s, and then dropped it. A move during a stall of all frontends therefore lost packets between healthy
+hosts. A longer single hold would strand the packets of a move that is abandoned, because the host may never learn either step. So the host
+keeps returning the packet, every 4 s, until the hop count ends it after about 30 s. The number of held packets is bounded as before.

@@ -55,7 +55,9 @@ func Run(ctx context.Context, config Config) (err error) {
 		attachments: map[uint64]*attachment{},
 	}}
 	a.frontend.Store(new(""))
-	a.runtime, err = host.NewRuntime(host.RuntimeConfig{DataDirectory: config.DataDirectory, PollerCount: 1})
+	a.runtime, err = host.NewRuntime(host.RuntimeConfig{
+		DataDirectory: config.DataDirectory, MemoryDirectory: "/dev/shm", PollerCount: 1,
+	})
 	if err != nil {
 		return err
 	}

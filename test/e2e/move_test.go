@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
+	"fathom.example/fathom/internal/harness/devcluster"
+	"fathom.example/fathom/internal/harness/devcluster/inventory"
 	"fathom.example/fathom/internal/harness/history"
 )
 
@@ -76,4 +79,21 @@ func TestPortMovesAwayFromAFailedHost(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMoveDuringAStallOfEveryFrontendLosesNoPacket(t *testing.T) {
+	const stallDuration = 6 * time.Second
+	c := startCluster(t, devcluster.Size{})
+	n := c.createTenant("acme", c.newPlacement(0, gatewayPath))
+	definition := n.newServerFlow(80)
+	definition.Echo = false
+	oneWay := n.startFlow(definition)
+	oneWay.waitForPath(n.server, n.path)
+
+	resume := c.pause(c.ListNames(inventory.Frontend)...)
+	move := n.write(newPortMove("server", n.spareHost))
+	time.Sleep(stallDuration)
+	resume()
+	n.waitUntilInForce(move)
+	oneWay.requireNoLoss(0, n.server)
 }

@@ -29,6 +29,8 @@ type fragmentedDatagram struct {
 	// traffic is the classification of the first fragment, valid if hasFirstFragment is true.
 	traffic          classification
 	hasFirstFragment bool
+	// isRateLimited is set if the port's rate limit has dropped a fragment.
+	isRateLimited bool
 	// heldFragments were sent before the first fragment.
 	heldFragments [][]byte
 	// seenLength and totalLength count payload bytes; totalLength is 0 before the last fragment.

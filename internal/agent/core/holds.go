@@ -12,8 +12,13 @@ import (
 
 const (
 	// holdTimeout is how long a payload waits for its binding, or for the VM of a new binding. A packet is then
-	// returned to a gateway once, so it can wait twice.
+	// returned to a gateway, which knows whether the binding is still on this host.
 	holdTimeout = time.Second
+	// repeatedHoldTimeout applies to a packet that a gateway has sent back after a hold. The host is then behind the
+	// gateways, so the packet is held and returned for as long as its hop count permits.
+	repeatedHoldTimeout = 4 * time.Second
+	// hopsPerReturn counts the host and the gateway.
+	hopsPerReturn = 2
 	// holdExpiryGranularity limits how often the held payloads are scanned for expiry.
 	holdExpiryGranularity = 20 * time.Millisecond
 	// maxHeldPayloads is the limit per host. A tenant may hold as many payloads as there are free slots, so one
@@ -42,9 +47,12 @@ func (r *receiver) holdPayload(now Time, source netip.AddrPort, header *geneve.H
 		return
 	}
 	held := heldPayload{source, *header, bytes.Clone(payload), now + holdTimeout}
+	if header.Flags&geneve.FlagHeld != 0 {
+		held.expiresAt = now + repeatedHoldTimeout
+	}
 	r.holds.byTenant.Set(header.TenantID, append(queue, held))
 	r.holds.totalCount++
-	r.holds.expiresAt = getEarlier(r.holds.expiresAt, now+holdTimeout)
+	r.holds.expiresAt = getEarlier(r.holds.expiresAt, held.expiresAt)
 	r.counters.events[counterHeld]++
 }
 
@@ -62,7 +70,9 @@ func (r *receiver) expireHolds(now Time, output Output) {
 		if r.dispatchHolds(now, queue, output) {
 			return true
 		}
-		r.holds.expiresAt = getEarlier(r.holds.expiresAt, max((*queue)[0].expiresAt, now+holdExpiryGranularity))
+		for index := range *queue {
+			r.holds.expiresAt = getEarlier(r.holds.expiresAt, max((*queue)[index].expiresAt, now+holdExpiryGranularity))
+		}
 		return false
 	})
 }
@@ -78,7 +88,7 @@ func (r *receiver) dispatchHolds(now Time, queue *[]heldPayload, output Output) 
 			remaining = append(remaining, *held)
 		case held.header.Control != geneve.ControlNone:
 			// A handoff is repeated until it is acknowledged.
-		case held.header.Flags&geneve.FlagHeld == 0:
+		case held.header.HopCount+hopsPerReturn <= geneve.MaxHopCount:
 			held.header.Flags |= geneve.FlagHeld
 			r.returnPacket(now, &held.header, held.payload, output)
 		default:

@@ -121,11 +121,16 @@ func TestTombstoneOutlivesTenant(t *testing.T) {
 	host.advance(2 * time.Second)
 	toGateways := exchange(host)
 	require.Len(t, toGateways, 1)
-	returned := toGateways[0].header
-	returned.Flags |= geneve.FlagDecided
-	host.receive(returned, request)
-	host.advance(2 * time.Second)
-	require.Empty(t, host.takeDatagrams(), "a packet is returned after a hold only once")
+	returnCount := 0
+	for ; len(toGateways) > 0; toGateways = exchange(host) {
+		returnCount++
+		returned := toGateways[0].header
+		returned.Flags |= geneve.FlagDecided
+		require.True(t, returned.AddHop())
+		host.receive(returned, request)
+		host.advance(5 * time.Second)
+	}
+	require.InDelta(t, geneve.MaxHopCount/2, returnCount, 1)
 	require.EqualValues(t, 1, host.getCounter("dropped_hold_timeout"))
 	require.Empty(t, host.takeDeliveries())
 }

@@ -68,10 +68,7 @@ func TestPortSendsAtItsRateLimit(t *testing.T) {
 	data := client.BuildUDP(1, server, 2, 972)
 	for _, limits := range [][2]uint64{{8_000_000, 0}, {0, 1000}, {8_000_000, 5000}, {80_000_000, 1000}} {
 		host := newHost(t, clientHostAddress, client)
-		limited := client.BuildMessage()
-		limited.MaxBitsPerSecond = limits[0]
-		limited.MaxPacketsPerSecond = limits[1]
-		host.apply(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}, Ports: []*sessionv1.Port{limited}})
+		host.setRateLimit(11, limits[0], limits[1])
 		for range 1000 {
 			host.advance(10 * time.Millisecond)
 			host.send(client, slices.Repeat([][]byte{data}, 30)...)
@@ -80,4 +77,65 @@ func TestPortSendsAtItsRateLimit(t *testing.T) {
 		require.InDelta(t, 10_250, sentCount, 20, "10 s and the burst at the limits %v", limits)
 		require.Equal(t, 30_000-sentCount, host.getCounter("dropped_rate_limit"))
 	}
+}
+
+func (h *testHost) setRateLimit(version, bitsPerSecond, packetsPerSecond uint64) {
+	limited := client.BuildMessage()
+	limited.MaxBitsPerSecond = bitsPerSecond
+	limited.MaxPacketsPerSecond = packetsPerSecond
+	h.apply(&sessionv1.Update{Versions: []uint64{tenantID, version, 0}, Ports: []*sessionv1.Port{limited}})
+}
+
+func TestChangedRateLimitAppliesAtOnce(t *testing.T) {
+	data := client.BuildUDP(1, server, 2, 972)
+	for _, limits := range [][4]uint64{{100e6, 0, 800e3, 0}, {0, 10_000, 0, 100}, {100, 0, 800e3, 0}} {
+		host := newHost(t, clientHostAddress, client)
+		host.setRateLimit(11, limits[0], limits[1])
+		host.send(client, slices.Repeat([][]byte{data}, 5000)...)
+		initialCount := host.getCounter("sent_gateway_packets")
+		host.setRateLimit(12, limits[2], limits[3])
+		for range 100 {
+			host.advance(10 * time.Millisecond)
+			host.send(client, data, data)
+		}
+		require.InDelta(t, 112, host.getCounter("sent_gateway_packets")-initialCount, 13, "1 s at the limits %v", limits)
+	}
+}
+
+func TestRateLimitAdmitsWholeDatagrams(t *testing.T) {
+	const datagramLength, fragmentCount = 8000, 7
+	for _, isReversed := range []bool{false, true} {
+		// Each limit permits about 100 datagrams per second.
+		for _, limits := range [][2]uint64{{100 * 8 * datagramLength, 0}, {0, 100 * fragmentCount}} {
+			host := newHost(t, clientHostAddress, client)
+			host.setRateLimit(11, limits[0], limits[1])
+			fragmentCounts := map[uint32]int{}
+			for id := range uint16(2000) {
+				host.advance(5 * time.Millisecond)
+				fragments := splitDatagram(t, buildFragmentable(id, 53, datagramLength), 1280)
+				require.Len(t, fragments, fragmentCount)
+				if isReversed {
+					slices.Reverse(fragments)
+				}
+				host.send(client, fragments...)
+				for _, sent := range exchange(host) {
+					fragmentCounts[parsePacket(t, sent.getPayload()).FragmentID]++
+				}
+			}
+			require.InDelta(t, 1015, len(fragmentCounts), 15)
+			for id, count := range fragmentCounts {
+				require.Equal(t, fragmentCount, count, "datagram %d", id)
+			}
+			require.EqualValues(t, (2000-len(fragmentCounts))*fragmentCount, host.getCounter("dropped_rate_limit"))
+		}
+	}
+}
+
+func TestEndlessDatagramDoesNotEvadeTheRateLimit(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	host.setRateLimit(11, 800e3, 0)
+	fragments := splitDatagram(t, buildFragmentable(1, 53, 8000), 1280)
+	host.send(client, fragments[0])
+	host.send(client, slices.Repeat(fragments[1:2], 10_000)...)
+	require.Less(t, host.getCounter("sent_gateway_packets"), uint64(250))
 }

@@ -37,8 +37,11 @@ func (s *sender) SendPackets(now Time, portID uint64, packets [][]byte, output O
 		}
 		run := measureRun(packets, &info, p.MTU)
 		packets = packets[len(run):]
-		admitted := p.limiter.admit(now, p.Message, run)
-		s.countPortDrops(now, p, packet.DropRateLimit, len(run)-len(admitted))
+		admitted := run
+		if hasRateLimit(p.Message) {
+			admitted = s.applyRateLimit(now, p, run, &info)
+			s.countPortDrops(now, p, packet.DropRateLimit, len(run)-len(admitted))
+		}
 		if len(admitted) > 0 {
 			s.countPortDrops(now, p, s.sendRun(now, p, admitted, &info, output), len(admitted))
 		}

@@ -30,6 +30,7 @@ const (
 // Runtime owns the pollers, timers and store that its hosts share. It is safe for concurrent use.
 type Runtime struct {
 	logger          *slog.Logger
+	dataDirectory   string
 	sessionFailures *sessionfailure.Recorder
 	store           *store.Store
 	connections     *store.ConnectionFile
@@ -56,7 +57,13 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.MemoryDirectory != "" {
+		if err := store.MoveConnectionsToMemory(config.DataDirectory, config.MemoryDirectory); err != nil {
+			config.Logger.Error("tracked connections stay on the disk, which can delay packets", "error", err)
+		}
+	}
 	r := &Runtime{
+		dataDirectory:   config.DataDirectory,
 		sessionFailures: sessionfailure.NewRecorder("fathom_agent_session_failures_total"),
 		logger:          config.Logger,
 		store:           savedStates,
@@ -142,7 +149,11 @@ func (r *Runtime) Close() error {
 	for _, running := range r.pollers {
 		errs = append(errs, running.close())
 	}
-	return errors.Join(append(errs, r.connections.Close(), r.store.Close())...)
+	errs = append(errs, r.connections.Close())
+	if err := store.MoveConnectionsToDisk(r.dataDirectory); err != nil {
+		r.logger.Warn("tracked connections stay in shared memory", "error", err)
+	}
+	return errors.Join(append(errs, r.store.Close())...)
 }
 
 // GetSessionFailures returns the metric of the sessions that were refused, invalid or oversized.

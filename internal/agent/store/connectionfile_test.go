@@ -80,3 +80,33 @@ func TestUnusableConnectionFileStopsNoProcess(t *testing.T) {
 	absent := openConnectionFile(t, filepath.Join(directory, "absent")).GetHost(1)
 	require.Zero(t, writeConnection(absent, 1).Slot)
 }
+
+// OpenConnectionFile alone is what the previous release does, so it stands for both sides of an upgrade.
+func TestConnectionsSurviveMovesBetweenDiskAndMemory(t *testing.T) {
+	directory := t.TempDir()
+	memoryDirectory := t.TempDir()
+	expected := map[uint64]bool{}
+	requireConnections := func(event string, memoryFileCount int) {
+		connections := openConnectionFile(t, directory).GetHost(1)
+		require.Equal(t, expected, listPortIDs(connections), event)
+		expected[writeConnection(connections, uint64(len(expected))).Owner.PortID] = true
+		entries, err := os.ReadDir(memoryDirectory)
+		require.NoError(t, err)
+		require.Len(t, entries, memoryFileCount, event)
+	}
+	requireConnections("first start", 0)
+	for _, event := range []string{"upgrade", "restart after a kill"} {
+		require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory))
+		requireConnections(event, 1)
+	}
+	requireConnections("rollback after a kill", 1)
+	require.NoError(t, store.MoveConnectionsToDisk(directory))
+	requireConnections("rollback after a stop", 0)
+
+	require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory))
+	require.NoError(t, os.RemoveAll(memoryDirectory))
+	require.NoError(t, os.Mkdir(memoryDirectory, 0o700))
+	clear(expected)
+	require.NoError(t, store.MoveConnectionsToMemory(directory, memoryDirectory))
+	requireConnections("reboot", 1)
+}

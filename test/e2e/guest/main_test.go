@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(isolatedVariable) != "" {
 		os.Exit(m.Run())
 	}
-	const script = `mount -t tmpfs tmpfs /run && ip link set lo up && exec "$0" "$@"`
+	const script = `mount -t tmpfs tmpfs /run && mount -t tmpfs tmpfs /dev/shm && ip link set lo up && exec "$0" "$@"`
 	command := exec.Command("sh", append([]string{"-c", script}, os.Args...)...)
 	command.Env = append(os.Environ(), isolatedVariable+"=1")
 	command.Stdout = os.Stdout
