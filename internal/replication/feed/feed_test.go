@@ -247,3 +247,18 @@ func TestSnapshotIsNotInstalledIfItsEncodingFails(t *testing.T) {
 		c.requireCurrent()
 	})
 }
+
+func TestSubscriberDoesNotReturnToADelayedController(t *testing.T) {
+	runWithCluster(t, 3, func(c *testCluster) {
+		c.advanceTime(3 * time.Second)
+		preferred := c.findSource(1)
+		preferred.delay = 200 * time.Millisecond
+		c.commitRecord(1)
+		c.advanceTime(time.Second)
+		for range 100 {
+			c.commitRecord(1)
+			c.advanceTime(100 * time.Millisecond)
+			require.NotSame(c.t, preferred, c.findSource(1))
+		}
+	})
+}

@@ -20,12 +20,9 @@ const (
 	snapshotChunkTimeout   = 5 * time.Second
 )
 
-var (
-	// deliveryTimeouts is the time in which a source must deliver what any upstream has offered. It doubles
-	// while moving does not help, as when the subscriber's own network is slow.
-	deliveryTimeouts = backoff.Exponential{Min: 60 * time.Millisecond, Max: 2 * time.Second}
-	rejectionDelays  = backoff.Exponential{Min: HeartbeatInterval, Max: 2 * time.Second}
-)
+// deliveryTimeouts is the time in which a source must deliver what another upstream has offered, and the delay
+// after a rejection. It doubles while moving does not help, as when the subscriber's own network is slow.
+var deliveryTimeouts = backoff.Exponential{Min: 60 * time.Millisecond, Max: 2 * time.Second}
 
 // assignment says from where a subscriber takes one shard.
 type assignment struct {
@@ -83,14 +80,15 @@ func (s *selector) removeUpstream(removed *Upstream) {
 }
 
 // receiveFrame passes to the applier those parts of frame that belong to a current subscription.
-func (s *selector) receiveFrame(now time.Duration, upstream *Upstream, frame *feedv1.Frame) {
+// It returns the size of the frame's records.
+func (s *selector) receiveFrame(now time.Duration, upstream *Upstream, frame *feedv1.Frame) (byteCount int) {
 	for _, rejection := range frame.Rejections {
 		if assigned := s.findAssignment(rejection.Shard, rejection.SubscriptionId); assigned != nil {
 			slog.Warn("feed subscription ended", "source", upstream.Address, "shard", rejection.Shard,
 				"reason", rejection.Reason)
 			upstream.startAvoidance(now)
 			assigned.source = nil
-			assigned.retryAt = now + rejectionDelays.GetDelay(assigned.failureCount)
+			assigned.retryAt = now + deliveryTimeouts.GetDelay(assigned.failureCount)
 			assigned.failureCount++
 		}
 	}
@@ -100,7 +98,6 @@ func (s *selector) receiveFrame(now time.Duration, upstream *Upstream, frame *fe
 			s.applier.receiveChunk(chunk)
 		}
 	}
-	var byteCount int
 	for _, batch := range frame.Batches {
 		byteCount += getRecordBytes(batch)
 		if frame.Epoch != s.applier.epoch || int(batch.Shard) >= len(s.assignments) {
@@ -110,9 +107,13 @@ func (s *selector) receiveFrame(now time.Duration, upstream *Upstream, frame *fe
 			s.applier.receiveBatch(batch)
 		}
 	}
-	// A source that sends a backlog is limited by the subscriber. Another would only repeat what is in flight.
+	return byteCount
+}
+
+// recordBacklog notes that upstream sends as fast as the subscriber reads. Another would only repeat what is in flight.
+func (s *selector) recordBacklog(now time.Duration, upstream *Upstream) {
 	for shard := range s.assignments {
-		if byteCount >= maxShardBytesPerFrame && s.assignments[shard].source == upstream {
+		if s.assignments[shard].source == upstream {
 			s.assignments[shard].expectedSince = now
 		}
 	}
@@ -167,11 +168,19 @@ func (s *selector) selectSource(now time.Duration, shard int) {
 	case s.hasSourceFailed(now, shard):
 		s.replaceFailedSource(now, shard)
 	default:
-		best := s.findBestUpstream(now, shard, 0)
-		if best != assigned.source && best != nil && best.IsController && best.isSteady(now) {
-			if offer := best.getOffer(s.applier.epoch, shard); isFresh(offer) && s.canResume(offer) {
-				s.subscribe(now, best, shard)
-			}
+		s.returnToPreferredSource(now, shard)
+	}
+}
+
+// returnToPreferredSource moves shard to the first controller that is known to be fresh, unless a working source precedes it.
+func (s *selector) returnToPreferredSource(now time.Duration, shard int) {
+	for _, controller := range s.listFreshControllers(now, shard) {
+		if controller == s.assignments[shard].source {
+			return
+		}
+		if !controller.isAvoided(now) && s.canResume(controller.getOffer(s.applier.epoch, shard)) {
+			s.subscribe(now, controller, shard)
+			return
 		}
 	}
 }

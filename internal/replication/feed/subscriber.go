@@ -13,8 +13,12 @@ import (
 	"fathom.example/fathom/internal/model"
 )
 
-// tickInterval is the period at which a subscriber judges its sources.
-const tickInterval = 20 * time.Millisecond
+const (
+	// tickInterval is the period at which a subscriber judges its sources.
+	tickInterval = 20 * time.Millisecond
+	// minBacklogFrameCount frames that waited for the sink together show that the subscriber is behind its link.
+	minBacklogFrameCount = 16
+)
 
 // SubscriberConfig configures a Subscriber.
 type SubscriberConfig struct {
@@ -93,7 +97,7 @@ func (s *Subscriber) AddUpstream(upstream *Upstream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	upstream.lastFrameAt = s.clock
-	upstream.responsiveSince = s.clock
+	upstream.startAvoidance(s.clock)
 	s.selector.upstreams = append(s.selector.upstreams, upstream)
 }
 
@@ -131,15 +135,21 @@ func (s *Subscriber) HandleFrames(upstream *Upstream, frames ...*feedv1.Frame) {
 	defer s.mutex.Unlock()
 	startedAt := time.Now()
 	var heartbeatSentAt time.Time
+	var byteCount int
 	for _, frame := range frames {
 		upstream.recordFrame(s.clock, frame)
-		s.selector.receiveFrame(s.clock, upstream, frame)
+		byteCount += s.selector.receiveFrame(s.clock, upstream, frame)
 		if addresses := frame.Membership.GetControllerFeedAddresses(); len(addresses) > 0 && !upstream.IsController {
 			s.relayedMembership.Store(frame.Membership)
 		}
 		if frame.Heartbeat != nil {
 			heartbeatSentAt = s.getSendTime(frame, receivedAt)
 		}
+	}
+	if len(frames) >= minBacklogFrameCount || byteCount >= maxShardBytesPerFrame {
+		s.selector.recordBacklog(s.clock, upstream)
+	} else if !heartbeatSentAt.IsZero() && receivedAt.Sub(heartbeatSentAt) > silenceTimeout {
+		upstream.startAvoidance(s.clock)
 	}
 	s.applier.applyReceived()
 	if upstream.IsController {

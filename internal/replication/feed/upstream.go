@@ -4,18 +4,16 @@ import (
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/base/backoff"
 )
 
 const (
 	// silenceTimeout is the time without a frame after which an upstream's offers no longer count.
 	silenceTimeout = 3 * HeartbeatInterval
+	// avoidanceTime is how long an upstream ranks below the others after it was silent or late.
+	avoidanceTime = 2 * time.Second
 	// FreshnessLimit is the staleness up to which a shard counts as current.
 	FreshnessLimit = 300 * time.Millisecond
 )
-
-// avoidanceTimes doubles, so that a source that keeps stalling seldom gets its subscribers back.
-var avoidanceTimes = backoff.Exponential{Min: 2 * time.Second, Max: 30 * time.Second}
 
 // Upstream is a subscriber's link to a controller or to another member.
 type Upstream struct {
@@ -31,34 +29,17 @@ type Upstream struct {
 	offers                []*feedv1.ShardOffer
 	responsiveMemberCount uint32
 	lastFrameAt           time.Duration
-	// responsiveSince is the end of the last silence.
-	responsiveSince time.Duration
-	avoidedUntil    time.Duration
-	avoidanceTime   time.Duration
+	avoidedUntil          time.Duration
 }
 
 func (u *Upstream) isSilent(now time.Duration) bool  { return now-u.lastFrameAt > silenceTimeout }
 func (u *Upstream) isAvoided(now time.Duration) bool { return now < u.avoidedUntil }
 
-// isSteady reports whether the upstream has worked for long enough to replace another that works.
-func (u *Upstream) isSteady(now time.Duration) bool {
-	return !u.isAvoided(now) && now-u.responsiveSince >= avoidanceTimes.Min
-}
-
-func (u *Upstream) startAvoidance(now time.Duration) {
-	if u.isAvoided(now) {
-		return
-	}
-	if now-u.avoidedUntil > avoidanceTimes.Max {
-		u.avoidanceTime = 0
-	}
-	u.avoidanceTime = avoidanceTimes.GetNextDelay(u.avoidanceTime)
-	u.avoidedUntil = now + u.avoidanceTime
-}
+func (u *Upstream) startAvoidance(now time.Duration) { u.avoidedUntil = now + avoidanceTime }
 
 func (u *Upstream) recordFrame(now time.Duration, frame *feedv1.Frame) {
 	if u.isSilent(now) {
-		u.responsiveSince = now
+		u.startAvoidance(now)
 	}
 	u.lastFrameAt = now
 	heartbeat := frame.Heartbeat

@@ -44,7 +44,9 @@ type Client struct {
 	info         atomic.Pointer[feedv1.MemberInfo]
 	tasks        sync.WaitGroup
 	openedCount  atomic.Uint64
-	tolerance    stallTolerance
+	// tickCount counts the heartbeat intervals in which this process ran, and ticked fires after each.
+	tickCount atomic.Int64
+	ticked    notify.Signal
 
 	mutex   sync.Mutex
 	uplinks []*uplink
@@ -106,21 +108,36 @@ func (c *Client) refreshInfo() {
 	}
 }
 
+// readClock returns the time by which links are judged. It stands still while
+// this process is stalled or short of CPU time, because no link is to blame for that.
+func (c *Client) readClock() time.Duration {
+	return time.Duration(c.tickCount.Load()) * feed.HeartbeatInterval
+}
+
 func (c *Client) sendHeartbeats(ctx context.Context) {
-	for sleptAt := time.Now(); notify.Sleep(ctx, feed.HeartbeatInterval) == nil; sleptAt = time.Now() {
-		if time.Since(sleptAt) > 2*feed.HeartbeatInterval {
-			c.tolerance.recordStall()
-		}
-		maxSilence := c.tolerance.scaleTimeout(2 * feed.HeartbeatInterval)
+	for notify.Sleep(ctx, feed.HeartbeatInterval) == nil {
+		c.tickCount.Add(1)
+		c.ticked.Broadcast()
+		now := c.readClock()
+		isReceiving := func(current *uplink) bool { return current.frameTimer.getElapsed(now) <= cutOffTimeout }
 		c.mutex.Lock()
-		for _, current := range c.uplinks {
-			// A member that receives nothing would otherwise look healthy until its TCP window is full.
-			if !current.frameTimer.hasExceeded(maxSilence) {
+		// A member that receives nothing would otherwise look healthy until its TCP windows are full.
+		if slices.ContainsFunc(c.uplinks, isReceiving) {
+			for _, current := range c.uplinks {
 				current.requests.wake()
 			}
 		}
 		c.mutex.Unlock()
 	}
+}
+
+// isCutOff reports whether no direct link to a controller works.
+func (c *Client) isCutOff() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !slices.ContainsFunc(c.uplinks, func(current *uplink) bool {
+		return current.IsController && current.relayAddress == "" && current.isWorking(cutOffTimeout)
+	})
 }
 
 // updateRoutes starts a route to each known controller, and stops those to controllers that are gone.

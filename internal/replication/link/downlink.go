@@ -21,14 +21,20 @@ type downlink struct {
 	// handleRequest and completeFrame let a Hub add its part of the protocol. They are nil on a member.
 	handleRequest func(*feedv1.Request)
 	completeFrame func(*feedv1.Frame)
-	// readTimer measures the wait for the next request.
+	// readTimer measures the wait for the next request, by the time since openTime.
+	openTime  time.Time
 	readTimer readTimer
 	// buffer belongs to the writing goroutine.
 	buffer []byte
 }
 
 func newDownlink(conn *wire.Conn) *downlink {
-	return &downlink{conn: conn, frames: newOutbox[feedv1.Frame](), buffer: make([]byte, wire.LengthSize)}
+	return &downlink{
+		conn:     conn,
+		frames:   newOutbox[feedv1.Frame](),
+		openTime: time.Now(),
+		buffer:   make([]byte, wire.LengthSize),
+	}
 }
 
 // serve sends the feed of source until the link fails or ctx ends.
@@ -47,7 +53,7 @@ func (d *downlink) serve(ctx context.Context, source *feed.Source) error {
 func (d *downlink) readRequests(ctx context.Context, stream *feed.Stream) error {
 	for {
 		var request feedv1.Request
-		d.readTimer.start()
+		d.readTimer.start(time.Since(d.openTime))
 		if err := d.conn.ReadMessageWithTimeout(&request, linkTimeout); err != nil {
 			return err
 		}

@@ -137,7 +137,7 @@ func (l *memberLink) needsPromptStable() bool {
 func (l *memberLink) addStatus(frame *feedv1.Frame, status *hubStatus) {
 	if frame.Heartbeat != nil {
 		frame.ResponsiveMemberCount = status.responsiveMemberCount
-		frame.IsRequestOverdue = l.readTimer.hasExceeded(2 * feed.HeartbeatInterval)
+		frame.IsRequestOverdue = l.readTimer.getElapsed(time.Since(l.openTime)) >= 2*feed.HeartbeatInterval
 	}
 	if (frame.Heartbeat != nil || l.needsPromptStable()) && !l.sent.Stable.Covers(status.Stable) {
 		frame.Stable = status.Stable.Encode()

@@ -64,7 +64,7 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 		}
 	}
 	h.tracker.recordHead(now, head)
-	var gateways, frontends []*memberRecord
+	var gateways []*memberRecord
 	for identity, record := range h.members {
 		hasLeft := record.link == nil && record.Info.GetIsDraining()
 		if hasLeft || now.Sub(record.LastContact) > forgetAfter {
@@ -78,12 +78,10 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 			if record.recordLag(now, record.Lag > frontendLagThreshold) {
 				record.State = feedv1.MemberState_MEMBER_STATE_LAGGING
 			}
-			frontends = append(frontends, record)
 		} else if record.IsResponsive() {
 			gateways = append(gateways, record)
 		}
 	}
-	markImpairedFrontends(now, frontends)
 	h.responsiveGateways = gateways
 	h.tracker.gateways = selectGateways(now, gateways)
 	for _, record := range h.members {

@@ -103,7 +103,7 @@ func (c *Client) serveTunnel(ctx context.Context, conn *wire.Conn, hello *feedv1
 		current = known.current.Load()
 	}
 	c.mutex.Unlock()
-	if !current.isWorking(rerouteTimeout - feed.HeartbeatInterval/2) {
+	if !current.isWorking(cutOffTimeout - feed.HeartbeatInterval) {
 		return errors.New("this member has no working link to the controller")
 	}
 	if hello.HopCount >= maxTunnelHops {

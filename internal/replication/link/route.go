@@ -22,11 +22,11 @@ const (
 	redialDelay = 200 * time.Millisecond
 	// dialTimeout is below the kernel's first SYN retransmission, so a new attempt notices a healed partition.
 	dialTimeout = 900 * time.Millisecond
-	// rerouteTimeout is the silence after which a member looks for another path to a controller.
-	rerouteTimeout = 3 * feed.HeartbeatInterval
-	// replaceTimeout applies instead where a false alarm costs more than it could gain: to a new link along
-	// the same path, and while the first snapshots arrive. Replacing a link ends its queries and snapshots.
-	replaceTimeout = 1500 * time.Millisecond
+	// silenceTimeout is the silence after which a link is replaced, which ends its queries and snapshots.
+	// It outlasts TCP's retransmissions and a busy controller's stalls. The other links serve meanwhile.
+	silenceTimeout = 1500 * time.Millisecond
+	// cutOffTimeout is the silence of all direct links after which a member tries tunnels, since it has nothing to lose.
+	cutOffTimeout = 3 * feed.HeartbeatInterval
 	// maxTunnelDelay bounds the time between two rounds of tunnel attempts.
 	maxTunnelDelay = 2 * time.Second
 )
@@ -37,10 +37,8 @@ type route struct {
 	address string
 	stop    context.CancelFunc
 	// current is nil before the first link. adoptionMutex is held while it is replaced.
-	current       atomic.Pointer[uplink]
-	adoptionMutex sync.Mutex
-	// reroutedAt is the last time at which a tunnel replaced an open link.
-	reroutedAt        time.Time
+	current           atomic.Pointer[uplink]
+	adoptionMutex     sync.Mutex
 	handshakeWarnings rate.Sometimes
 }
 
@@ -58,10 +56,10 @@ func (r *route) needsLink(relayAddress string) bool {
 	switch {
 	case current == nil, relayAddress == "" && current.relayAddress != "":
 		return true
-	case relayAddress == current.relayAddress, r.client.config.Subscriber.CheckReadiness() != nil:
-		return !current.isWorking(r.client.tolerance.scaleTimeout(replaceTimeout))
+	case relayAddress != current.relayAddress && r.client.isCutOff():
+		return !current.isWorking(cutOffTimeout)
 	default:
-		return !current.isWorking(r.client.tolerance.scaleTimeout(rerouteTimeout))
+		return !current.isWorking(silenceTimeout)
 	}
 }
 
@@ -83,22 +81,27 @@ func (r *route) maintainTunnel(ctx context.Context) {
 		Multiplier:          2,
 		RandomizationFactor: 0.25,
 	}
-	for delay := rerouteTimeout; notify.Sleep(ctx, delay) == nil; {
-		if r.current.Load().isWorking(r.client.tolerance.scaleTimeout(rerouteTimeout)) {
-			delays.Reset()
-			delay = feed.HeartbeatInterval
-			continue
+	for delay := cutOffTimeout; notify.Sleep(ctx, delay) == nil; delay = delays.NextBackOff() {
+		err := r.client.ticked.WaitUntil(ctx, func() bool {
+			current := r.current.Load()
+			isNeeded := !current.isWorking(silenceTimeout) || !current.isWorking(cutOffTimeout) && r.client.isCutOff()
+			if !isNeeded {
+				delays.Reset()
+			}
+			return isNeeded
+		})
+		if err != nil {
+			return
 		}
 		for _, relayAddress := range r.client.drawPeers() {
 			r.client.tasks.Go(func() { r.connect(ctx, relayAddress) })
 		}
-		delay = delays.NextBackOff()
 	}
 }
 
 // connect opens a link through relayAddress, or a direct one for "", and adopts it if it is still needed.
 func (r *route) connect(ctx context.Context, relayAddress string) {
-	dialContext, cancel := context.WithTimeout(ctx, r.client.tolerance.scaleTimeout(connectTimeout))
+	dialContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	socket, err := r.client.dialController(dialContext, &feedv1.Hello{TunnelTarget: r.address}, relayAddress)
 	if err != nil {
@@ -118,12 +121,6 @@ func (r *route) connect(ctx context.Context, relayAddress string) {
 	if !r.needsLink(relayAddress) {
 		conn.Close()
 		return
-	}
-	if relayAddress == "" && time.Since(r.reroutedAt) < replaceTimeout {
-		// The direct path has worked all along.
-		r.client.tolerance.recordStall()
-	} else if relayAddress != "" && r.current.Load().isWorking(replaceTimeout) {
-		r.reroutedAt = time.Now()
 	}
 	// The controller closes the previous link, so it never sees this member without one.
 	adopted := r.client.newUplink(conn, r.address, relayAddress)

@@ -32,7 +32,6 @@ const (
 
 type memberRecord struct {
 	Member
-	impairment impairment
 	// link is nil while the member is disconnected.
 	link          *memberLink
 	previousState feedv1.MemberState

@@ -26,8 +26,8 @@ type uplink struct {
 	// frameTimer is stopped while a frame is being applied, so that a slow sink does not count as silence.
 	frameTimer readTimer
 	// requestTimer runs while the controller's heartbeats say that it receives no requests.
-	requestTimer readTimer
-	isClosed     atomic.Bool
+	requestTimer               readTimer
+	hasReceivedFrame, isClosed atomic.Bool
 
 	mutex            sync.Mutex
 	sentAcknowledged *model.Positions
@@ -49,7 +49,12 @@ func (u *uplink) isWorking(maxSilence time.Duration) bool {
 	if u == nil || u.isClosed.Load() {
 		return false
 	}
-	return !u.frameTimer.hasExceeded(maxSilence) && !u.requestTimer.hasExceeded(maxSilence)
+	if !u.hasReceivedFrame.Load() {
+		// The first frame takes a round trip, which may be long.
+		maxSilence = max(maxSilence, silenceTimeout)
+	}
+	now := u.client.readClock()
+	return max(u.frameTimer.getElapsed(now), u.requestTimer.getElapsed(now)) <= maxSilence
 }
 
 // run serves the link until it fails or ctx ends.
@@ -116,17 +121,18 @@ func (u *uplink) readFrames(ctx context.Context) error {
 	defer close(queue)
 	for {
 		frame := &feedv1.Frame{}
-		u.frameTimer.start()
+		u.frameTimer.start(u.client.readClock())
 		if err := u.conn.ReadMessageWithTimeout(frame, linkTimeout); err != nil {
 			return err
 		}
 		u.frameTimer.stop()
+		u.hasReceivedFrame.Store(true)
 		switch {
 		case len(queue) == maxQueuedFrameCount:
 			// The heartbeat that would stop the timer cannot be read until the sink has made progress.
 			u.requestTimer.stop()
 		case frame.IsRequestOverdue:
-			u.requestTimer.start()
+			u.requestTimer.start(u.client.readClock())
 		case frame.Heartbeat != nil:
 			u.requestTimer.stop()
 		}
