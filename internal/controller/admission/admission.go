@@ -23,14 +23,16 @@ const (
 	Write Class = iota
 	// Wait covers waits for a version.
 	Wait
-	// Read covers every other call.
+	// Read covers the other calls that change nothing.
 	Read
+	// Administration covers the calls that change anything but a tenant.
+	Administration
 	// Decoding covers the bytes of requests, whether or not they are valid and admitted.
 	Decoding
 )
 
 const (
-	// maxShare is the cost per second of a tenant's writes under the default quota, and of its waits.
+	// maxShare is the cost per second of a tenant's writes under the default quota, and of each other class.
 	maxShare = time.Second
 	// Reads and decoding may have the same burst, but decay this many times more slowly.
 	readDecaySeconds = 4
@@ -39,6 +41,8 @@ const (
 	minLongWriteCost      = 100 * time.Millisecond
 	longWriteDecaySeconds = 15
 	maxLongWriteUsage     = 5 * time.Second
+	// maxSmallWriteCost bounds the writes that Charge may ignore.
+	maxSmallWriteCost = time.Millisecond
 	// maxConcurrentLists keeps one tenant's burst of lists from occupying every core.
 	maxConcurrentLists = 2
 	// burstSeconds is the size of a tenant's token bucket of writes, in seconds of its quota.
@@ -76,15 +80,13 @@ type accountKey struct {
 // account holds costs in seconds. Sums that decay with a time constant of one second estimate rates per second.
 type account struct {
 	updateTime time.Time
-	// usage is the decaying sum of finished calls, and demand that of all calls, refused ones included.
-	usage, demand  float64
+	// usage is the decaying sum of finished calls.
+	usage          float64
 	longWriteUsage float64
 	class          Class
 	// pending is the estimated cost of the calls in progress.
 	pending time.Duration
-	// admissionCredit accumulates the fraction of the tenant's writes that an overload admits.
-	admissionCredit float64
-	writes          *rate.Limiter
+	writes  *rate.Limiter
 	// listSlots has an element for each list that is being produced. Only the class Read has it.
 	listSlots chan struct{}
 }
@@ -99,7 +101,6 @@ func (a *account) decay(now time.Time) {
 			a.longWriteUsage *= math.Exp(-elapsed.Seconds() / longWriteDecaySeconds)
 		}
 		a.usage *= factor
-		a.demand *= factor
 		a.updateTime = now
 	}
 }
@@ -115,7 +116,7 @@ func (a *account) addUsage(cost time.Duration) {
 func (a *account) isIdle(now time.Time) bool {
 	a.decay(now)
 	hasFullBucket := a.writes == nil || a.writes.TokensAt(now) >= float64(a.writes.Burst())
-	return a.pending == 0 && max(a.usage, a.demand) < callCost.Seconds() && hasFullBucket &&
+	return a.pending == 0 && a.usage < callCost.Seconds() && hasFullBucket &&
 		a.longWriteUsage < minLongWriteCost.Seconds()
 }
 
@@ -123,10 +124,10 @@ func (a *account) isIdle(now time.Time) bool {
 type Controller struct {
 	mutex    sync.Mutex
 	accounts map[accountKey]*account
-	overload overloadControl
+	limiter  writeLimiter
 }
 
-// Ticket stands for an admitted call. Finish must be called once.
+// Ticket stands for an admitted call. Finish or Abort must be called once.
 type Ticket struct {
 	controller *Controller
 	account    *account
@@ -140,7 +141,8 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	account := c.getAccount(request, now)
-	if account.usage+account.pending.Seconds() > maxShare.Seconds()*request.GetWeight() ||
+	recentCost := (account.usage + account.pending.Seconds()) / request.GetWeight()
+	if recentCost > maxShare.Seconds() ||
 		request.Cost > minLongWriteCost && account.longWriteUsage > maxLongWriteUsage.Seconds()*request.GetWeight() {
 		return Ticket{}, ErrShareExceeded
 	}
@@ -149,10 +151,9 @@ func (c *Controller) Admit(request Request, now time.Time) (Ticket, error) {
 			return Ticket{}, fmt.Errorf("tenant %q: exceeds its limit of %d writes per second",
 				request.Tenant, request.WritesPerSecond)
 		}
-		if !c.overload.admitWrite(account, request, now) {
+		if !c.limiter.admitWrite(request.Cost, recentCost, now) {
 			return Ticket{}, ErrOverloaded
 		}
-		c.overload.startWrite(request.Cost)
 	}
 	account.pending += request.Cost
 	return Ticket{c, account, request, now}, nil
@@ -168,26 +169,33 @@ func (t Ticket) AcquireListSlot(ctx context.Context) error {
 	}
 	t.controller.mutex.Lock()
 	defer t.controller.mutex.Unlock()
+	err := ctx.Err()
 	if t.account.usage > maxShare.Seconds() {
-		t.ReleaseListSlot()
-		return ErrShareExceeded
+		err = ErrShareExceeded
 	}
-	return nil
+	if err != nil {
+		t.ReleaseListSlot()
+	}
+	return err
 }
 
 // ReleaseListSlot lets the tenant's next list start.
 func (t Ticket) ReleaseListSlot() { <-t.account.listSlots }
 
 // Finish replaces the estimate by the real cost.
-func (t Ticket) Finish(cost time.Duration, now time.Time) {
+func (t Ticket) Finish(cost time.Duration, now time.Time) { t.release(cost, now, true) }
+
+// Abort is Finish for a write that failed without a result from its shard.
+func (t Ticket) Abort(cost time.Duration, now time.Time) { t.release(cost, now, false) }
+
+func (t Ticket) release(cost time.Duration, now time.Time, hasResult bool) {
 	t.controller.mutex.Lock()
 	defer t.controller.mutex.Unlock()
 	t.account.decay(now)
 	t.account.pending -= t.request.Cost
 	t.account.addUsage(cost)
 	if t.request.Class == Write {
-		t.account.demand = max(0, t.account.demand+(cost-t.request.Cost).Seconds())
-		t.controller.overload.finishWrite(t.request.Cost, now.Sub(t.startTime))
+		t.controller.limiter.finishWrite(t.request.Cost, now.Sub(t.startTime), hasResult)
 	}
 }
 
@@ -203,38 +211,31 @@ func (c *Controller) Charge(request Request, now time.Time) {
 	account := c.getAccount(request, now)
 	account.writes.ReserveN(now, 1)
 	account.addUsage(request.Cost)
-	account.demand += request.Cost.Seconds()
 }
 
-// SetReplicaLag sets the delay with which frontends and gateways apply changes.
-func (c *Controller) SetReplicaLag(lag time.Duration) {
+// Load is what a Controller cannot measure by itself.
+type Load struct {
+	// ReplicaLag is the delay with which frontends and gateways apply changes.
+	ReplicaLag time.Duration
+	// NetworkDelay is the part of a write's latency that the distance between the controllers causes.
+	NetworkDelay time.Duration
+}
+
+// UpdateLimit recomputes the limit on all tenants' writes. Call it about every 50 ms, with increasing times.
+func (c *Controller) UpdateLimit(load Load, now time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.overload.replicaLag = lag
+	c.limiter.updateLimit(load, now)
 }
 
-// RecordCPUUtilization takes the fraction of the controller's cores that it used in about the last 50 ms.
-func (c *Controller) RecordCPUUtilization(utilization float64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.overload.cpuUtilization = (c.overload.cpuUtilization + utilization) / 2
-}
-
-// GetCPUUtilization returns the moving average of the recorded values.
-func (c *Controller) GetCPUUtilization() float64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.overload.cpuUtilization
-}
-
-// GetWriteShare returns the cost per second above which a tenant's writes were refused at the last write.
+// GetWriteShare returns the cost per second above which a tenant's writes are refused.
 func (c *Controller) GetWriteShare() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !c.overload.isShedding {
+	if !c.limiter.isLimiting {
 		return maxShare
 	}
-	return time.Duration(min(c.overload.share, maxShare.Seconds()) * float64(time.Second))
+	return min(time.Duration(c.limiter.tokens*float64(time.Second)), maxShare)
 }
 
 func (c *Controller) getAccount(request Request, now time.Time) *account {

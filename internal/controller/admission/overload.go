@@ -2,235 +2,141 @@ package admission
 
 import (
 	"math"
+	"sort"
 	"time"
 )
 
-// See journal/admission-control.md.
+// See journal/write-limit.md.
 const (
-	measurementInterval = 50 * time.Millisecond
-	// maxSmallWriteCost bounds the writes whose latency is measured. A larger one is slow by itself.
-	maxSmallWriteCost = time.Millisecond
-
-	// A slow period lasts while the latency is slowLatencyExcess above its usual value. Shedding starts when the
-	// excess has been above toleratedLatencyExcess for sustainedDuration of it, which outlasts an election or a stall.
-	// It starts after surgeDuration if the load has just risen by surgeFactor, and exceeds what is saved by as much.
-	slowLatencyExcess      = 30 * time.Millisecond
-	toleratedLatencyExcess = 100 * time.Millisecond
-	sustainedDuration      = 1500 * time.Millisecond
-	surgeFactor            = 1.5
-	surgeDuration          = 150 * time.Millisecond
-	// A controller above saturatedUtilization reads no faster than it saves, so its backlog grows unseen in its clients.
-	saturatedUtilization = 0.85
-	// toleratedLag is the lag of frontends and gateways that does not count as latency.
-	toleratedLag = 100 * time.Millisecond
-	// recoveryDuration without a refusal ends the shedding.
-	recoveryDuration = time.Second
-
-	// Shedding aims at an excess of toleratedLatencyExcess up to idleUtilization, where refusals save no CPU time that
-	// others wait for. The excess falls linearly to latencyExcess at busyUtilization.
-	latencyExcess   = 5 * time.Millisecond
-	idleUtilization = 0.5
-	busyUtilization = 0.7
-	// maxBacklogDuration bounds the waiting writes of a tenant above its share, as a time at that share.
-	maxBacklogDuration = 20 * time.Millisecond
-	// In each interval the budget changes by one of these factors.
-	budgetIncrease = 1.05
-	budgetDecrease = 0.9
-	// usualWeight is the weight of one interval in the usual latency and load.
-	usualWeight = 0.01
-
-	// These costs per second, about 2,500 and 10 small writes, are admitted in total
-	// and for each tenant at any latency, which may have another cause than load.
-	minBudget = 50 * time.Millisecond
-	minShare  = 200 * time.Microsecond
-	// demandBucketCount buckets, two for each doubling, cover the demands from minShare to 13 s per second.
-	demandBucketCount = 32
+	// Writes are limited while their latency, or the lag of frontends and gateways, exceeds its target.
+	targetLatency    = 250 * time.Millisecond
+	targetReplicaLag = 500 * time.Millisecond
+	// minLimit is a cost per second, about 500 small writes. It is admitted at any lag, which may have another cause than load.
+	minLimit = 10 * time.Millisecond
+	// minThroughputFraction is admitted while a backlog drains, so that light tenants need not wait for that.
+	minThroughputFraction = 0.25
+	// throughputDecay is the time constant of a stage's measured throughput.
+	throughputDecay = 500 * time.Millisecond
+	// For overloadDuration after a limit, the backlog alone restores it, because a lag shows a new backlog only late.
+	overloadDuration = time.Second
+	// maxCountedCost is the most that one write counts for in the total. A higher cost is mostly a penalty for its size.
+	maxCountedCost = 50 * time.Millisecond
+	// maxHistoryLength samples cover the longest lag that replicas report.
+	maxHistoryLength = 512
 )
 
-// intervalStatistics holds costs and latencies in seconds.
-type intervalStatistics struct {
-	startTime                 time.Time
-	offeredCost, finishedCost float64
-	// offeredCostByDemand divides offeredCost by the demand of each write's tenant.
-	offeredCostByDemand [demandBucketCount]float64
-	logLatencySum       float64
+// stage is a queue that every write passes: this controller, or the slowest replicas that count. Costs are in seconds.
+type stage struct {
+	// completedCost is the sum over the writes that have left the stage, and throughput its average increase per second.
+	completedCost, throughput float64
+	// overloadedUntil is overloadDuration after the stage last had a limit.
+	overloadedUntil time.Time
+}
+
+func (s *stage) recordProgress(completedCost float64, elapsed time.Duration) {
+	rate := max(0, completedCost-s.completedCost) / elapsed.Seconds()
+	s.throughput += (1 - math.Exp(-float64(elapsed)/float64(throughputDecay))) * (rate - s.throughput)
+	s.completedCost = max(s.completedCost, completedCost)
+}
+
+// updateLimit returns the cost per second at which backlogCost converges to what the stage completes in targetLag.
+// There is no limit before lag exceeds targetLag, and none below half of that backlog, so a limited stage is never idle.
+func (s *stage) updateLimit(backlogCost float64, lag, targetLag time.Duration, now time.Time) float64 {
+	isOverloaded := lag > targetLag || now.Before(s.overloadedUntil)
+	if !isOverloaded || backlogCost <= s.throughput*targetLag.Seconds()/2 {
+		return math.Inf(1)
+	}
+	s.overloadedUntil = now.Add(overloadDuration)
+	return max(minLimit.Seconds(), minThroughputFraction*s.throughput, 2*s.throughput-backlogCost/targetLag.Seconds())
+}
+
+type savedSample struct {
+	time      time.Time
+	savedCost float64
+}
+
+// writeLimiter is a token bucket for the writes of all tenants. A tenant may take tokens only while more remain than it
+// has recently used. The level of the bucket thus settles at the max-min fair share, and the heaviest are refused first.
+type writeLimiter struct {
+	controller, replicas stage
+	// pendingCost covers the admitted writes without a result, and savedCost all that had one.
+	pendingCost time.Duration
+	savedCost   float64
+	history     []savedSample
+	// latency is the mean of the latest interval in which writes had results. The next one's is being summed.
+	latency, latencySum time.Duration
 	latencyCount        int
+
+	// limit, a cost per second, and tokens are valid while isLimiting is true.
+	isLimiting    bool
+	limit, tokens float64
+	refillTime    time.Time
 }
 
-// slowPeriod sums the latest consecutive intervals of high latency.
-type slowPeriod struct {
-	// intolerableDuration is the time above toleratedLatencyExcess, less the later time below it.
-	intolerableDuration       time.Duration
-	duration                  time.Duration
-	offeredCost, finishedCost float64
-}
-
-// overloadControl finds the cost per second that the cluster can save promptly, and divides
-// it by max-min fairness: a tenant whose demand is below the share is never refused.
-type overloadControl struct {
-	interval   intervalStatistics
-	replicaLag time.Duration
-	// cpuUtilization is the recently used fraction of the controller's cores.
-	cpuUtilization float64
-	// usualLatency, in seconds, and usualLoad, a cost per second, are averages outside overloads.
-	usualLatency, usualLoad float64
-	lastLatency             float64
-
-	slow slowPeriod
-	// pendingSmallWriteCount counts the admitted writes below maxSmallWriteCost that have not finished.
-	pendingSmallWriteCount int
-
-	isShedding      bool
-	lastRefusalTime time.Time
-	// budget and share are costs per second, for all tenants and for each.
-	budget, share float64
-	// initialBudget is half of the capacity that was measured when the shedding started.
-	initialBudget float64
-}
-
-func getBucketDemand(bucket int) float64 { return minShare.Seconds() * math.Exp2(float64(bucket)/2) }
-
-func (o *overloadControl) admitWrite(tenant *account, request Request, now time.Time) bool {
-	if now.Sub(o.interval.startTime) >= measurementInterval {
-		o.finishInterval(now)
-	}
-	demand := tenant.demand / request.GetWeight()
-	cost := request.Cost.Seconds()
-	tenant.demand += cost
-	bucket := math.Round(2 * math.Log2(max(1, demand/minShare.Seconds())))
-	o.interval.offeredCostByDemand[min(int(bucket), demandBucketCount-1)] += cost
-	o.interval.offeredCost += cost
-	if !o.isShedding || demand <= o.share {
-		return true
-	}
-	// By Little's law, more than this is in progress only during a stall, which further writes would prolong.
-	if tenant.pending.Seconds() <= o.share*request.GetWeight()*(o.usualLatency+maxBacklogDuration.Seconds()) {
-		tenant.admissionCredit += o.share / demand
-	}
-	if tenant.admissionCredit >= 1 {
-		tenant.admissionCredit--
-		return true
-	}
-	o.lastRefusalTime = now
-	return false
-}
-
-func (o *overloadControl) startWrite(estimatedCost time.Duration) {
-	if estimatedCost < maxSmallWriteCost {
-		o.pendingSmallWriteCount++
-	}
-}
-
-func (o *overloadControl) finishWrite(estimatedCost, latency time.Duration) {
-	o.interval.finishedCost += estimatedCost.Seconds()
-	if estimatedCost < maxSmallWriteCost {
-		o.interval.logLatencySum += math.Log(max(latency, time.Microsecond).Seconds())
-		o.interval.latencyCount++
-		o.pendingSmallWriteCount--
-	}
-}
-
-func (o *overloadControl) finishInterval(now time.Time) {
-	duration := min(now.Sub(o.interval.startTime), 2*measurementInterval)
-	load := o.interval.offeredCost / now.Sub(o.interval.startTime).Seconds()
-	o.isShedding = o.isShedding && now.Sub(o.lastRefusalTime) < recoveryDuration
-	if o.interval.latencyCount > 0 || o.replicaLag > toleratedLag {
-		latency := max(0, o.replicaLag-toleratedLag).Seconds()
-		if o.interval.latencyCount > 0 {
-			// The geometric mean disregards the few writes that waited for one shard's election.
-			latency += math.Exp(o.interval.logLatencySum / float64(o.interval.latencyCount))
+// admitWrite takes tokens for a write of a tenant whose writes of about the last second cost recentCost.
+func (l *writeLimiter) admitWrite(cost time.Duration, recentCost float64, now time.Time) bool {
+	cost = min(cost, maxCountedCost)
+	if l.isLimiting {
+		l.refillTokens(now)
+		if recentCost+cost.Seconds() > l.tokens {
+			return false
 		}
-		if o.isShedding {
-			o.adjustBudget(latency)
-		} else if o.detectOverload(latency, load, duration) {
-			o.startShedding(now)
-		}
-		o.lastLatency = latency
-	} else if o.isShedding && o.pendingSmallWriteCount == 0 {
-		// The remaining writes are large, and delay no small one.
-		o.budget *= budgetIncrease
+		l.tokens -= cost.Seconds()
 	}
-	if o.isShedding {
-		o.share = o.interval.computeShare(o.budget / load)
-	}
-	o.interval = intervalStatistics{startTime: now}
+	l.pendingCost += cost
+	return true
 }
 
-func (o *overloadControl) detectOverload(latency, load float64, duration time.Duration) bool {
-	isSurge := load > surgeFactor*o.usualLoad
-	o.usualLoad += usualWeight * (load - o.usualLoad)
-	if latency < o.usualLatency+slowLatencyExcess.Seconds() {
-		o.updateUsualLatency(latency)
-		o.slow = slowPeriod{}
-		return false
+// refillTokens lets the bucket reach one second of the limit, so that a single tenant can use all of it.
+func (l *writeLimiter) refillTokens(now time.Time) {
+	if elapsed := now.Sub(l.refillTime); elapsed > 0 {
+		l.tokens = min(l.tokens+l.limit*elapsed.Seconds(), max(l.limit, 2*maxCountedCost.Seconds()))
+		l.refillTime = now
 	}
-	o.slow.duration += duration
-	isSaturated := o.cpuUtilization > saturatedUtilization
-	if isSaturated || latency > o.usualLatency+toleratedLatencyExcess.Seconds() {
-		o.slow.intolerableDuration += duration
+}
+
+// finishWrite takes the cost that admitWrite got. A write without a result shows neither throughput nor latency.
+func (l *writeLimiter) finishWrite(cost, latency time.Duration, hasResult bool) {
+	cost = min(cost, maxCountedCost)
+	l.pendingCost -= cost
+	if hasResult {
+		l.savedCost += cost.Seconds()
+		l.latencySum += latency
+		l.latencyCount++
+	}
+}
+
+func (l *writeLimiter) updateLimit(load Load, now time.Time) {
+	if l.latencyCount > 0 {
+		l.latency = l.latencySum / time.Duration(l.latencyCount)
+	} else if l.pendingCost == 0 {
+		l.latency = 0
+	}
+	l.latencySum = 0
+	l.latencyCount = 0
+
+	l.history = append(l.history[max(0, len(l.history)+1-maxHistoryLength):], savedSample{now, l.savedCost})
+	if len(l.history) == 1 {
+		return
+	}
+	// The replicas have applied what was saved ReplicaLag ago.
+	appliedUntil := now.Add(-load.ReplicaLag)
+	index := sort.Search(len(l.history)-1, func(index int) bool { return !l.history[index].time.Before(appliedUntil) })
+	appliedCost := l.history[index].savedCost
+	elapsed := now.Sub(l.history[len(l.history)-2].time)
+	l.controller.recordProgress(l.savedCost, elapsed)
+	l.replicas.recordProgress(appliedCost, elapsed)
+	limit := min(
+		l.controller.updateLimit(l.pendingCost.Seconds(), l.latency, targetLatency+load.NetworkDelay, now),
+		l.replicas.updateLimit(l.savedCost-appliedCost, load.ReplicaLag, targetReplicaLag, now),
+	)
+
+	if l.isLimiting {
+		l.refillTokens(now)
 	} else {
-		o.slow.intolerableDuration = max(0, o.slow.intolerableDuration-duration)
+		l.tokens = limit * elapsed.Seconds()
+		l.refillTime = now
 	}
-	o.slow.offeredCost += o.interval.offeredCost
-	o.slow.finishedCost += o.interval.finishedCost
-	hasLoad := o.slow.offeredCost/o.slow.duration.Seconds() > minBudget.Seconds()
-	isBacklogGrowing := isSaturated || o.slow.offeredCost > surgeFactor*o.slow.finishedCost
-	return hasLoad && (o.slow.intolerableDuration >= sustainedDuration ||
-		isSurge && isBacklogGrowing && o.slow.duration >= surgeDuration)
-}
-
-func (o *overloadControl) updateUsualLatency(latency float64) {
-	// The first intervals of an overload must not pass for the usual latency.
-	latency = min(latency, 2*o.usualLatency+latencyExcess.Seconds())
-	if o.usualLatency == 0 {
-		o.usualLatency = latency
-	}
-	o.usualLatency += usualWeight * (latency - o.usualLatency)
-}
-
-// startShedding begins at half of the measured capacity, so that the backlog drains.
-func (o *overloadControl) startShedding(now time.Time) {
-	o.isShedding = true
-	o.lastRefusalTime = now
-	o.budget = max(minBudget.Seconds(), o.slow.finishedCost/o.slow.duration.Seconds()/2)
-	o.initialBudget = o.budget
-	o.slow = slowPeriod{}
-}
-
-func (o *overloadControl) adjustBudget(latency float64) {
-	idleFraction := min(1, (busyUtilization-o.cpuUtilization)/(busyUtilization-idleUtilization))
-	targetLatency := o.usualLatency + max(latencyExcess.Seconds(), idleFraction*toleratedLatencyExcess.Seconds())
-	// A tolerable latency is not worth more than half of the throughput.
-	lowestBudget := o.initialBudget
-	if latency > o.usualLatency+toleratedLatencyExcess.Seconds() {
-		lowestBudget = minBudget.Seconds()
-	}
-	switch {
-	case latency <= targetLatency:
-		o.budget *= budgetIncrease
-	case latency < budgetDecrease*o.lastLatency:
-		// The backlog is draining already.
-	case o.budget > lowestBudget:
-		o.budget = max(lowestBudget, o.budget*budgetDecrease)
-	default:
-		// Load is not the cause, so this latency becomes the usual one.
-		o.updateUsualLatency(latency)
-	}
-}
-
-// computeShare returns the highest share at which at most this fraction of the offered cost is admitted.
-func (s *intervalStatistics) computeShare(admittedFraction float64) float64 {
-	remainingCost := admittedFraction * s.offeredCost
-	for first := range demandBucketCount {
-		// Each tenant above the share is admitted share/demand of its cost.
-		var costPerShare float64
-		for bucket := first; bucket < demandBucketCount; bucket++ {
-			costPerShare += s.offeredCostByDemand[bucket] / getBucketDemand(bucket)
-		}
-		if remainingCost < costPerShare*getBucketDemand(first) {
-			return max(minShare.Seconds(), remainingCost/costPerShare)
-		}
-		remainingCost -= s.offeredCostByDemand[first]
-	}
-	return math.Inf(1)
+	l.isLimiting = !math.IsInf(limit, 1)
+	l.limit = limit
 }

@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -9,13 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/controller/admission"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/replication/link"
 )
 
 const lagCheckInterval = 50 * time.Millisecond
 
-// watchLoad tells admission the replicas' lag and this process's CPU utilization until ctx ends.
+// watchLoad updates the limit on writes and this process's CPU utilization until ctx ends.
 func (p *writePipeline) watchLoad(ctx context.Context) {
 	for {
 		startTime := time.Now()
@@ -24,9 +28,17 @@ func (p *writePipeline) watchLoad(ctx context.Context) {
 			return
 		}
 		usedCores := float64(getProcessCPUTime()-startCPUTime) / float64(time.Since(startTime))
-		p.admission.RecordCPUUtilization(usedCores / float64(runtime.GOMAXPROCS(0)))
-		p.admission.SetReplicaLag(p.getReplicaLag())
+		p.cpuUtilizationBits.Store(math.Float64bits((p.getCPUUtilization() + usedCores/float64(runtime.GOMAXPROCS(0))) / 2))
+		p.admission.UpdateLimit(admission.Load{
+			ReplicaLag:   p.getReplicaLag(),
+			NetworkDelay: p.shards.node.ShardStatus(model.SystemShard).ConfirmationDelay,
+		}, time.Now())
 	}
+}
+
+// getCPUUtilization returns the recently used fraction of the controller's cores.
+func (p *writePipeline) getCPUUtilization() float64 {
+	return math.Float64frombits(p.cpuUtilizationBits.Load())
 }
 
 func getProcessCPUTime() time.Duration {
@@ -36,27 +48,35 @@ func getProcessCPUTime() time.Duration {
 	return time.Duration(cpuTime.Nano())
 }
 
-// getReplicaLag returns the lag that most frontends, or most gateways, have reached.
+// getReplicaLag returns the lag of the slowest frontend or gateway that the cluster needs.
 func (p *writePipeline) getReplicaLag() time.Duration {
 	now := time.Now()
 	return max(
-		computeMajorityLag(p.members.hub.ListMembers(auth.RoleFrontend), now),
-		computeMajorityLag(p.members.hub.ListMembers(auth.RoleGateway), now),
+		computePoolLag(p.members.hub.ListMembers(auth.RoleFrontend), now),
+		computePoolLag(p.members.hub.ListMembers(auth.RoleGateway), now),
 	)
 }
 
-// computeMajorityLag uses each responsive member's lag at its last report, because
-// refusing writes does not help a member that is silent.
-func computeMajorityLag(members []link.Member, now time.Time) time.Duration {
+// computePoolLag returns the highest lag outside the worst zone or, without zones, outside the worst third. It uses
+// each responsive member's lag at its last report, because refusing writes does not help a member that is silent.
+func computePoolLag(members []link.Member, now time.Time) time.Duration {
 	var lags []time.Duration
+	lagByZone := map[string]time.Duration{}
 	for _, listed := range members {
 		if listed.IsResponsive() {
-			lags = append(lags, max(0, listed.Lag-now.Sub(listed.LastContact)))
+			lag := max(0, listed.Lag-now.Sub(listed.LastContact))
+			lags = append(lags, lag)
+			lagByZone[listed.Info.GetZone()] = max(lagByZone[listed.Info.GetZone()], lag)
 		}
 	}
 	if len(lags) == 0 {
 		return 0
 	}
+	ignoredCount := (len(lags) + 1) / 3
+	if len(lagByZone) > 1 {
+		lags = slices.Collect(maps.Values(lagByZone))
+		ignoredCount = 1
+	}
 	slices.Sort(lags)
-	return lags[(len(lags)-1)/2]
+	return lags[len(lags)-1-ignoredCount]
 }

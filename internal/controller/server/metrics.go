@@ -94,7 +94,7 @@ func newMetrics(registerer prometheus.Registerer, s *Shards) *metrics {
 func (m *metrics) addWriteGauges(writes *writePipeline) {
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "replica_lag_seconds",
-		Help: "Lag of most frontends or most gateways.",
+		Help: "Lag of the slowest frontend or gateway outside the worst zone.",
 	},
 		func() float64 { return writes.getReplicaLag().Seconds() })
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{

@@ -135,7 +135,7 @@ func (p *writePipeline) runProposers(ctx context.Context) {
 		case <-ctx.Done():
 		}
 		if wasConcurrent || p.pendingWriteCount.Load() > 1 {
-			time.Sleep(time.Until(roundTime.Add(computeProposalInterval(p.admission.GetCPUUtilization()))))
+			time.Sleep(time.Until(roundTime.Add(computeProposalInterval(p.getCPUUtilization()))))
 		}
 	}
 	for _, proposer := range p.proposers[1:] {

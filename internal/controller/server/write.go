@@ -45,6 +45,8 @@ type writePipeline struct {
 	hasQueuedWrites notify.Signal
 	// pendingWriteCount counts the admitted writes without an answer.
 	pendingWriteCount atomic.Int64
+	// cpuUtilizationBits holds a float64.
+	cpuUtilizationBits atomic.Uint64
 }
 
 func newWritePipeline(shards *Shards, members *memberQuerier, metrics *metrics, meter *usage.Meter) *writePipeline {
@@ -192,7 +194,9 @@ func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
 
 // fail answers an admitted write that the state machine has not answered.
 func (w *pendingWrite) fail(failure *fathomv1.WriteError) {
-	w.finish(&commandv1.Result{Error: failure}, admission.ComputeMessageCost(len(w.command.GetRequest())))
+	w.pipeline.pendingWriteCount.Add(-1)
+	w.ticket.Abort(admission.ComputeMessageCost(len(w.command.GetRequest())), time.Now())
+	w.answer(&commandv1.Result{Error: failure})
 }
 
 // encodeWrite performs the checks that need no state, normalizes the tenant name and request ID, and encodes request.
