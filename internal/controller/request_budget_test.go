@@ -6,7 +6,10 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
@@ -14,6 +17,8 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/network/apicodec"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -87,4 +92,30 @@ func testRequestBudget(t *testing.T, c *testCluster) {
 		require.Nil(t, response.Results[0].Error)
 	}
 	require.NoError(t, stream.CloseRequest())
+}
+
+func TestOperatorCallsWithoutATenantHaveAShare(t *testing.T) {
+	c := startCluster(t, 1, 0)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	operator := c.newClient(t, func(*client.Config) {})
+	// The deadline is too near for a retry, and the estimate of 500 full pages exceeds the share.
+	waitUntil(t, func(collect *assert.CollectT) {
+		var refusalCount atomic.Int64
+		var exports sync.WaitGroup
+		for range 500 {
+			exports.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, 250*time.Millisecond)
+				defer cancel()
+				_, err := operator.ListAllAuditRecords(ctx, &fathomv1.ListAllAuditRecordsRequest{PageSize: input.MaxPageSize})
+				if connect.CodeOf(err) == connect.CodeResourceExhausted {
+					refusalCount.Add(1)
+				}
+			})
+		}
+		exports.Wait()
+		require.Positive(collect, refusalCount.Load())
+	})
+	_, err := operator.GetStatus(ctx, &fathomv1.GetStatusRequest{})
+	require.NoError(t, err)
 }

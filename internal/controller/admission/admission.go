@@ -53,7 +53,7 @@ const (
 
 // Errors of Admit, besides that for an exceeded write quota.
 var (
-	ErrShareExceeded = errors.New("the tenant's recent calls have used its share of the controller; retry later")
+	ErrShareExceeded = errors.New("the recent calls of this tenant or token have used its share of the controller; retry later")
 	ErrOverloaded    = errors.New("the cluster is overloaded, and the tenant exceeds an equal share; retry later")
 )
 

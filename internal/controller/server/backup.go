@@ -10,7 +10,11 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 )
 
-const backupChunkSize = 1 << 20
+const (
+	backupChunkSize = 1 << 20
+	// maxConcurrentBackups applies to each controller. A backup encodes the whole state.
+	maxConcurrentBackups = 4
+)
 
 // backupWriter sends each write as messages of at most backupChunkSize.
 type backupWriter struct {
@@ -31,6 +35,11 @@ func (w backupWriter) Write(data []byte) (written int, err error) {
 func (s *clusterService) Backup(
 	ctx context.Context, request *fathomv1.BackupRequest, stream *connect.ServerStream[fathomv1.BackupResponse],
 ) error {
+	if !s.backupSlots.TryAcquire(1) {
+		return newError(connect.CodeResourceExhausted, "the limit of %d concurrent backups is reached; retry later",
+			maxConcurrentBackups)
+	}
+	defer s.backupSlots.Release(1)
 	output := bufio.NewWriterSize(backupWriter{stream}, backupChunkSize)
 	if err := s.shards.node.Backup(ctx, output); err != nil {
 		return machine.ConvertError(err)

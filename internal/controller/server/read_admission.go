@@ -32,7 +32,7 @@ const (
 	auditChangeCost = 10 * time.Microsecond
 )
 
-// readAdmitter charges a tenant for its reads, waits and diagnostics, and refuses them beyond its share.
+// readAdmitter charges every call but a write to its tenant, or else to its token, and refuses it beyond that share.
 type readAdmitter struct {
 	shards    *Shards
 	members   *memberQuerier
@@ -42,15 +42,24 @@ type readAdmitter struct {
 
 func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		if request.Spec().IdempotencyLevel != connect.IdempotencyNoSideEffects {
+		if _, isWrite := request.Any().(*fathomv1.WriteRequest); isWrite {
 			return next(ctx, request)
 		}
-		tenantID := cmp.Or(getCaller(ctx).GetTenantId(), r.findTenantID(request.Any()))
-		if tenantID == 0 || !getCaller(ctx).reachesTenant(tenantID) {
-			return next(ctx, request)
+		tenantID := getCaller(ctx).GetTenantId()
+		class := admission.Administration
+		if request.Spec().IdempotencyLevel == connect.IdempotencyNoSideEffects {
+			tenantID = cmp.Or(tenantID, r.findTenantID(request.Any()))
+			class = admission.Read
+		}
+		if !getCaller(ctx).reachesTenant(tenantID) {
+			tenantID = 0
 		}
 		cost := readCost + r.estimateQueryCost(tenantID, request.Any())
-		admitted := admission.Request{Tenant: formatName("", tenantID), Class: admission.Read, Cost: cost}
+		admitted := admission.Request{Tenant: formatName("", tenantID), Class: class, Cost: cost}
+		if tenantID == 0 {
+			// Each procedure has its own share, so that an operator's exports do not refuse its status calls.
+			admitted.Tenant = formatName("", getCaller(ctx).GetId()) + request.Spec().Procedure
+		}
 		page, isList := request.Any().(pageRequest)
 		if isList {
 			itemCount := min(cmp.Or(page.GetPageSize(), input.DefaultPageSize), input.MaxPageSize)
@@ -67,7 +76,9 @@ func (r *readAdmitter) interceptUnary(next connect.UnaryFunc) connect.UnaryFunc 
 		finish := func(byteCount int) {
 			cost += admission.ComputeMessageCost(byteCount)
 			ticket.Finish(cost, time.Now())
-			r.usage.Charge(tenantID, cost, byteCount)
+			if tenantID != 0 {
+				r.usage.Charge(tenantID, cost, byteCount)
+			}
 		}
 		if isWait {
 			// A wait is idle for most of its time, so it does not count as work in progress.
@@ -122,9 +133,11 @@ func (r *readAdmitter) estimateQueryCost(tenantID uint64, request any) time.Dura
 			}
 		})
 		scanCost = time.Duration(portCount) * awaitedPortCost
-	case *fathomv1.ListFlowsRequest, *fathomv1.ListDropCountersRequest:
+	case *fathomv1.ListFlowsRequest, *fathomv1.ListDropCountersRequest, *fathomv1.GetStatusRequest,
+		*fathomv1.GetPacketKeyStatusRequest, *fathomv1.GetCertificateStatusRequest:
 		scanCost = time.Duration(r.shards.countHosts()) * hostVisitCost
-	case *fathomv1.TraceRequest:
+	case *fathomv1.TraceRequest, *fathomv1.GetHostRequest, *fathomv1.ListTenantUsageRequest,
+		*fathomv1.ListHopLatenciesRequest:
 	default:
 		return 0
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/base/usage"
@@ -51,14 +52,15 @@ type hostService struct {
 
 // clusterService implements fathomv1connect.ClusterServiceHandler.
 type clusterService struct {
-	hops      *hoptrace.Recorder
-	shards    *Shards
-	members   *memberQuerier
-	writes    *writePipeline
-	issuer    *Issuer
-	inspector *certificateInspector
-	upgrader  *featureUpgrader
-	tokenKey  token.Key
+	hops        *hoptrace.Recorder
+	shards      *Shards
+	members     *memberQuerier
+	writes      *writePipeline
+	issuer      *Issuer
+	inspector   *certificateInspector
+	tokenKey    token.Key
+	upgrader    *featureUpgrader
+	backupSlots *semaphore.Weighted
 }
 
 // diagnosticService implements fathomv1connect.DiagnosticServiceHandler.
@@ -103,14 +105,15 @@ func New(config Config) *Server {
 	s.hosts = &hostService{shards: shards, members: members, writes: writes, authority: config.Issuer.Authority}
 	shards.usage = config.Usage
 	s.cluster = &clusterService{
-		hops:      &writes.hops,
-		shards:    shards,
-		members:   members,
-		writes:    writes,
-		issuer:    config.Issuer,
-		inspector: inspector,
-		upgrader:  upgrader,
-		tokenKey:  config.TokenKey,
+		hops:        &writes.hops,
+		shards:      shards,
+		members:     members,
+		writes:      writes,
+		issuer:      config.Issuer,
+		inspector:   inspector,
+		tokenKey:    config.TokenKey,
+		upgrader:    upgrader,
+		backupSlots: semaphore.NewWeighted(maxConcurrentBackups),
 	}
 	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader, inspector: inspector}
 	s.tasks = []func(context.Context){

@@ -88,6 +88,9 @@ func (s *callStream) makeCall(ctx context.Context) (err error) {
 		_, err = s.api.ListRules(ctx, list)
 	case workload.CallListAuditRecords:
 		_, err = s.api.ListAuditRecords(ctx, list)
+	case workload.CallExportAuditRecords:
+		request := &fathomv1.ListAllAuditRecordsRequest{PageSize: input.MaxPageSize}
+		_, err = s.driver.target.FloodClient.ListAllAuditRecords(ctx, request)
 	case workload.CallListFlows:
 		_, err = s.api.ListFlows(ctx, &fathomv1.ListFlowsRequest{Tenant: name, Limit: input.MaxPageSize})
 	case workload.CallListDropCounters:

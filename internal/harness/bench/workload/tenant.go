@@ -70,6 +70,8 @@ const (
 	CallListFlows        Keyword = "list_flows"
 	CallListDropCounters Keyword = "list_drop_counters"
 	CallListAuditRecords Keyword = "list_audit_records"
+	// CallExportAuditRecords reads the first page of all tenants' records, with the operator's token.
+	CallExportAuditRecords Keyword = "export_audit_records"
 	// CallUpdateRule is a write in which each operation changes the priority of the same rule.
 	CallUpdateRule Keyword = "update_rule"
 	// CallDryRun is CallUpdateRule as a dry run.
@@ -79,7 +81,7 @@ const (
 // CallKinds lists every kind of Calls.
 var CallKinds = []Keyword{
 	CallWait, CallListPorts, CallListRules, CallListFlows, CallListDropCounters, CallListAuditRecords,
-	CallUpdateRule, CallDryRun,
+	CallExportAuditRecords, CallUpdateRule, CallDryRun,
 }
 
 // Calls is a stream of API calls that a tenant makes with its own token. They are load, not samples.
