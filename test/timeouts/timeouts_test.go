@@ -33,7 +33,7 @@ var relations = []struct{ shorter, longer, reason string }{
 		"one lagging gateway is left out sooner than a lagging pool"},
 	{"replication/feed.silenceTimeout", "replication/feed.FreshnessLimit",
 		"a subscriber leaves a silent source before its state counts as stale"},
-	{"replication/link.cutOffTimeout", "replication/link.frontendSilenceTimeout",
+	{"replication/link.pathTimeout", "replication/link.frontendSilenceTimeout",
 		"a frontend tries a relay before the controllers declare it silent"},
 	{"200ms + replication/feed.HeartbeatInterval", "replication/link.frontendSilenceTimeout",
 		"a stall of 200 ms must not start a failover"},

@@ -117,26 +117,25 @@ func (c *Client) readClock() time.Duration {
 func (c *Client) sendHeartbeats(ctx context.Context) {
 	for notify.Sleep(ctx, feed.HeartbeatInterval) == nil {
 		c.tickCount.Add(1)
-		c.ticked.Broadcast()
-		now := c.readClock()
-		isReceiving := func(current *uplink) bool { return current.frameTimer.getElapsed(now) <= cutOffTimeout }
 		c.mutex.Lock()
-		// A member that receives nothing would otherwise look healthy until its TCP windows are full.
-		if slices.ContainsFunc(c.uplinks, isReceiving) {
-			for _, current := range c.uplinks {
+		for _, current := range c.uplinks {
+			current.path.poll(current.conn.NetConn())
+			// A member that receives nothing would otherwise look healthy until its TCP window is full.
+			if !current.path.isDown() {
 				current.requests.wake()
 			}
 		}
 		c.mutex.Unlock()
+		c.ticked.Broadcast()
 	}
 }
 
-// isCutOff reports whether no direct link to a controller works.
+// isCutOff reports whether the path of every direct link to a controller is down.
 func (c *Client) isCutOff() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return !slices.ContainsFunc(c.uplinks, func(current *uplink) bool {
-		return current.IsController && current.relayAddress == "" && current.isWorking(cutOffTimeout)
+		return current.IsController && current.relayAddress == "" && !current.path.isDown()
 	})
 }
 

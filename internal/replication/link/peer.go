@@ -29,7 +29,7 @@ const (
 // maintainPeerLink tries one member after another, for as long as the subscriber needs them.
 func (c *Client) maintainPeerLink(ctx context.Context) {
 	for notify.Sleep(ctx, redialDelay) == nil {
-		if c.config.Subscriber.IsBehindSources() || !c.config.Subscriber.NeedsMemberSources() {
+		if !c.needsPeerFeed() {
 			continue
 		}
 		if addresses := c.drawPeers(); len(addresses) > 0 {
@@ -38,6 +38,13 @@ func (c *Client) maintainPeerLink(ctx context.Context) {
 			slog.Debug("link ended", "member", address, "error", err)
 		}
 	}
+}
+
+// needsPeerFeed reports whether a member may be ahead of this one. Controllers that are merely slow are so for all members.
+func (c *Client) needsPeerFeed() bool {
+	subscriber := c.config.Subscriber
+	isStale := c.isCutOff() || subscriber.CheckReadiness() != nil || subscriber.GetStaleness() > silenceTimeout
+	return isStale && !subscriber.IsBehindSources() && subscriber.NeedsMemberSources()
 }
 
 func (c *Client) runPeerLink(ctx context.Context, address string) error {
@@ -103,7 +110,7 @@ func (c *Client) serveTunnel(ctx context.Context, conn *wire.Conn, hello *feedv1
 		current = known.current.Load()
 	}
 	c.mutex.Unlock()
-	if !current.isWorking(cutOffTimeout - feed.HeartbeatInterval) {
+	if !current.isWorking(pathTimeout) || current.path.isDown() {
 		return errors.New("this member has no working link to the controller")
 	}
 	if hello.HopCount >= maxTunnelHops {

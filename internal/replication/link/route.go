@@ -25,8 +25,6 @@ const (
 	// silenceTimeout is the silence after which a link is replaced, which ends its queries and snapshots.
 	// It outlasts TCP's retransmissions and a busy controller's stalls. The other links serve meanwhile.
 	silenceTimeout = 1500 * time.Millisecond
-	// cutOffTimeout is the silence of all direct links after which a member tries tunnels, since it has nothing to lose.
-	cutOffTimeout = 3 * feed.HeartbeatInterval
 	// maxTunnelDelay bounds the time between two rounds of tunnel attempts.
 	maxTunnelDelay = 2 * time.Second
 )
@@ -50,22 +48,22 @@ func (c *Client) startRoute(ctx context.Context, address string) *route {
 	return r
 }
 
-// needsLink reports whether a link through relayAddress, or a direct one for "", would improve on the current one.
-func (r *route) needsLink(relayAddress string) bool {
+// needsLink reports whether a tunnel, or else a direct link, would improve on the current one.
+func (r *route) needsLink(isTunnel bool) bool {
 	current := r.current.Load()
-	switch {
-	case current == nil, relayAddress == "" && current.relayAddress != "":
+	if !current.isWorking(silenceTimeout) {
 		return true
-	case relayAddress != current.relayAddress && r.client.isCutOff():
-		return !current.isWorking(cutOffTimeout)
-	default:
-		return !current.isWorking(silenceTimeout)
 	}
+	if !isTunnel {
+		return current.relayAddress != ""
+	}
+	// A member that is cut from all controllers has nothing to lose, so it does not wait for silenceTimeout.
+	return current.path.isDown() && r.client.isCutOff()
 }
 
 func (r *route) maintainDirectLink(ctx context.Context) {
 	for {
-		if r.needsLink("") {
+		if r.needsLink(false) {
 			r.connect(ctx, "")
 		}
 		if notify.Sleep(ctx, redialDelay/2+rand.N(redialDelay/2)) != nil {
@@ -81,10 +79,9 @@ func (r *route) maintainTunnel(ctx context.Context) {
 		Multiplier:          2,
 		RandomizationFactor: 0.25,
 	}
-	for delay := cutOffTimeout; notify.Sleep(ctx, delay) == nil; delay = delays.NextBackOff() {
+	for delay := pathTimeout; notify.Sleep(ctx, delay) == nil; delay = delays.NextBackOff() {
 		err := r.client.ticked.WaitUntil(ctx, func() bool {
-			current := r.current.Load()
-			isNeeded := !current.isWorking(silenceTimeout) || !current.isWorking(cutOffTimeout) && r.client.isCutOff()
+			isNeeded := r.needsLink(true)
 			if !isNeeded {
 				delays.Reset()
 			}
@@ -118,7 +115,7 @@ func (r *route) connect(ctx context.Context, relayAddress string) {
 	}
 	r.adoptionMutex.Lock()
 	defer r.adoptionMutex.Unlock()
-	if !r.needsLink(relayAddress) {
+	if !r.needsLink(relayAddress != "") {
 		conn.Close()
 		return
 	}

@@ -45,19 +45,17 @@ func (c stallingConn) Write(buffer []byte) (int, error) {
 	return c.Conn.Write(buffer)
 }
 
-func TestStallOfOneLinkReplacesNoLink(t *testing.T) {
+func TestStalledControllerCostsNoLink(t *testing.T) {
 	openListener := func() net.Listener {
 		listener, err := wire.Listen("127.0.0.1:0")
 		require.NoError(t, err)
 		return listener
 	}
 	authority := authtest.NewAuthority(t)
-	sourceConfig := feed.SourceConfig{CaptureShard: captureEmptyShard}
-	healthy := linktest.StartController(t, authority, 2, sourceConfig)
-	template := linktest.StartController(t, authority, 2, sourceConfig)
+	template := linktest.StartController(t, authority, 2, feed.SourceConfig{CaptureShard: captureEmptyShard})
 	template.Stop()
 	hubListener := &stallingListener{Listener: openListener(), stalledAddress: netip.MustParseAddr("127.0.4.1")}
-	controllers := []string{healthy.Address, hubListener.Addr().String()}
+	controllers := []string{hubListener.Addr().String()}
 	hub := link.NewHub(link.HubConfig{
 		Credentials:     authtest.IssueCredentials(t, authority, auth.RoleController, "controller"),
 		Source:          template.Source,
@@ -66,7 +64,7 @@ func TestStallOfOneLinkReplacesNoLink(t *testing.T) {
 	linktest.StartTask(t, func(ctx context.Context) { assert.NoError(t, hub.Run(ctx, hubListener)) })
 	relayListener := openListener()
 	startGateway := func(name string, localAddress netip.Addr, peers ...string) *link.Client {
-		config := healthy.NewGatewayConfig(t, name, linktest.NopSink{})
+		config := template.NewGatewayConfig(t, name, linktest.NopSink{})
 		config.Controllers = controllers
 		config.Peers = peers
 		config.LocalAddress = localAddress
@@ -84,7 +82,6 @@ func TestStallOfOneLinkReplacesNoLink(t *testing.T) {
 
 	openedCount := client.CountOpenedLinks()
 	hubListener.stall.Lock()
-	// This is as long as two retransmissions of a lost segment.
 	time.Sleep(600 * time.Millisecond)
 	hubListener.stall.Unlock()
 	require.Equal(t, openedCount, client.CountOpenedLinks())

@@ -26,8 +26,9 @@ type uplink struct {
 	// frameTimer is stopped while a frame is being applied, so that a slow sink does not count as silence.
 	frameTimer readTimer
 	// requestTimer runs while the controller's heartbeats say that it receives no requests.
-	requestTimer               readTimer
-	hasReceivedFrame, isClosed atomic.Bool
+	requestTimer readTimer
+	path         pathMonitor
+	isClosed     atomic.Bool
 
 	mutex            sync.Mutex
 	sentAcknowledged *model.Positions
@@ -48,10 +49,6 @@ func (c *Client) newUplink(conn *wire.Conn, address, relayAddress string) *uplin
 func (u *uplink) isWorking(maxSilence time.Duration) bool {
 	if u == nil || u.isClosed.Load() {
 		return false
-	}
-	if !u.hasReceivedFrame.Load() {
-		// The first frame takes a round trip, which may be long.
-		maxSilence = max(maxSilence, silenceTimeout)
 	}
 	now := u.client.readClock()
 	return max(u.frameTimer.getElapsed(now), u.requestTimer.getElapsed(now)) <= maxSilence
@@ -126,7 +123,6 @@ func (u *uplink) readFrames(ctx context.Context) error {
 			return err
 		}
 		u.frameTimer.stop()
-		u.hasReceivedFrame.Store(true)
 		switch {
 		case len(queue) == maxQueuedFrameCount:
 			// The heartbeat that would stop the timer cannot be read until the sink has made progress.
