@@ -277,3 +277,13 @@ func TestWriteThatTimedOutUnsentIsNeverSent(t *testing.T) {
 	require.Empty(t, stream.takeBatch())
 	require.Empty(t, stream.pending)
 }
+
+func TestWriteThatWaitedTooLongIsRefusedInsteadOfSent(t *testing.T) {
+	stream := newWriteStream()
+	write := &pendingWrite{queueTime: time.Now().Add(-2 * maxQueueDelay), done: make(chan struct{})}
+	require.Nil(t, stream.enqueueWrite(write))
+	require.Empty(t, stream.takeBatch())
+	<-write.done
+	requireSentinels(t, write.failure, ErrNotSaved)
+	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(write.failure))
+}

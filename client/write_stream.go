@@ -28,6 +28,8 @@ const (
 	sendQuantum = 256
 	// maxSendDelay is the age of a tenant's oldest unsent write at which a stream refuses its new ones.
 	maxSendDelay = 250 * time.Millisecond
+	// maxQueueDelay is the age at which an unsent write is refused. It bounds the queue if many tenants have one write each.
+	maxQueueDelay = 2 * maxSendDelay
 )
 
 var errStreamReplaced = errors.New("the stream was replaced")
@@ -143,16 +145,20 @@ func (s *writeStream) enqueueWrite(write *pendingWrite) *WriteError {
 	}
 	tenant := write.message.GetRequest().GetTenant()
 	if oldest, ok := s.queue.PeekOldest(tenant); ok && write.queueTime.Sub(oldest.queueTime) > maxSendDelay {
-		return &WriteError{
-			Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED,
-			Cause:   connect.NewError(connect.CodeResourceExhausted, errSendBacklog),
-		}
+		return newBacklogError()
 	}
 	s.lastSequence++
 	write.message.Sequence = s.lastSequence
 	s.pending[s.lastSequence] = write
 	s.queue.Push(tenant, write.size, write)
 	return nil
+}
+
+func newBacklogError() *WriteError {
+	return &WriteError{
+		Outcome: fathomv1.Outcome_OUTCOME_NOT_SAVED,
+		Cause:   connect.NewError(connect.CodeResourceExhausted, errSendBacklog),
+	}
 }
 
 // newFailure returns the failure of a write that got no result.
@@ -212,14 +218,16 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var batch []*fathomv1.StreamedWrite
+	now := time.Now()
 	for size := 0; s.queue.Len() > 0; {
 		for write := range s.queue.PopRound(sendQuantum) {
 			if s.pending[write.message.GetSequence()] == nil {
 				continue
 			}
-			isSent := write.state.CompareAndSwap(stateUnsent, stateSent)
-			if !isSent {
+			if now.Sub(write.queueTime) > maxQueueDelay || !write.state.CompareAndSwap(stateUnsent, stateSent) {
 				delete(s.pending, write.message.GetSequence())
+				write.failure = newBacklogError()
+				close(write.done)
 				continue
 			}
 			size += write.size
