@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Checks rejoin.pml and placement.pml with spin: the protocol has no violation, each mutation has
+# Checks the models in this directory with spin: the protocol has no violation, each mutation has
 # one, and both ways to rejoin are reachable. Needs spin and a C compiler.
 #
 # usage: spec/check.sh [--full]     --full adds larger bounds: about 10 minutes and 7 GB
@@ -18,9 +18,9 @@ check_model() {
   spin -o2 -a "${@/#/-D}" "$spec_directory/$model"
   cc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=16000 -o pan pan.c
   ./pan -E -n -m100000 -w24 >output.txt || true
-  if grep -Eq 'assertion violated.*(committedLog|termsWithLeader|commitIndex)' output.txt; then
+  if grep -Eq 'assertion violated.*(committedLog|termsWithLeader|commitIndex|requiredVersion)' output.txt; then
     actual=violation
-  elif grep -Eq 'assertion violated.*(grantTerm|wereAllSilent|recordedVersion)' output.txt; then
+  elif grep -Eq 'assertion violated.*(grantTerm|wereAllSilent|recordedVersion|witnessSet)' output.txt; then
     actual=reachable
   elif grep -q 'errors: 0' output.txt && ! grep -Eq 'not completed|depth too small' output.txt; then
     actual=safe
@@ -39,15 +39,24 @@ check_model safe INTACT=0 MAX_RESTARTS=1
 check_model reachable INTACT=0 MAX_RESTARTS=0 WITNESS_MOVES
 check_model violation INTACT=60 MAX_RESTARTS=3 MUTATION_NO_PLACEMENT_READ
 check_model violation INTACT=0 MAX_RESTARTS=0 MUTATION_DELETE_BEFORE_RECORD
-# The system shard is safe unless a majority of one former configuration returns with old disks.
-check_model violation SYSTEM_SHARD INTACT=60 MAX_RESTARTS=3
+# Here a majority of the first configuration of the system shard returns with old disks.
+check_model violation SYSTEM_SHARD INTACT=60 MAX_RESTARTS=3 MUTATION_NO_WITNESSES
+check_model violation SYSTEM_SHARD INTACT=60 MAX_RESTARTS=3 MUTATION_PROMOTE_UNWITNESSED
+check_model safe SYSTEM_SHARD INTACT=60 MAX_RESTARTS=3
 if [[ ${1:-} == --full ]]; then
   check_model safe INTACT=60 MAX_RESTARTS=3
   check_model safe INTACT=0 MAX_RESTARTS=2
-  for intact in 54 45 27; do
+  for intact in 56 54 45 27; do
     check_model safe SYSTEM_SHARD "INTACT=$intact" MAX_RESTARTS=3
   done
 fi
+
+model=witnesses.pml
+check_model safe MAX_VERSION=3 MAX_ERASURES=1
+check_model reachable MAX_VERSION=3 MAX_ERASURES=0 WITNESS_REPLACED
+for mutation in CHANGE_UNCONFIRMED REPLACE_AT_ONCE EMPTY_ANSWER_COUNTS NO_INCARNATION OWN_WITNESSES_ONLY; do
+  check_model violation MAX_VERSION=3 MAX_ERASURES=1 "MUTATION_$mutation"
+done
 
 model=rejoin.pml
 # CANDIDATES is the number of nodes that campaign. DAMAGEABLE is the bit set of

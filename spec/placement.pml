@@ -7,14 +7,18 @@
  *   voters  012  0123  123  1234  234  2345  345
  *
  * Any replica may restart. One placed replica may have lost data at a time, and so may every
- * replica whose removal is recorded. With SYSTEM_SHARD there is no placement to read, and removed
- * replicas keep their data; the replicas in the set INTACT then never lose any.
+ * replica whose removal is recorded. The replicas in the set INTACT never lose any.
+ *
+ * With SYSTEM_SHARD there is no placement to read, and removed replicas keep their data. A replica
+ * reads the witnesses' record instead, which witnesses.pml shows to behave as one register.
  *
  * Asserted: a candidate that can win an election holds every committed entry.
  */
 
 #define NODES 6
+#ifndef LAST_INDEX
 #define LAST_INDEX 7
+#endif
 
 #define SILENT 0
 #define CONFIRMED 1
@@ -37,13 +41,19 @@ byte floor[NODES];
 byte phase[NODES];
 byte commitIndex;
 byte recordedVersion;
+/* The witnesses' record names VOTERS(witnessedVersion), which has both ends of a move. */
+byte witnessedVersion;
+/* The members that a silent replica has read from that record, or 0 before the read. */
+byte witnessedMembers[NODES];
 /* The replicas that have lost data and not reached their floor since. */
 byte damaged;
 byte restartCount;
 
 hidden byte k, set, version, highestIndex;
 
-inline restart() { restartCount++; phase[i] = SILENT; floor[i] = 0 }
+inline restart() { restartCount++; phase[i] = SILENT; floor[i] = 0; witnessedMembers[i] = 0 }
+
+inline rejoin(index) { floor[i] = index; phase[i] = REJOINED; witnessedMembers[i] = 0; clearIfCaughtUp(i) }
 
 inline clearIfCaughtUp(n) {
 	if
@@ -69,13 +79,30 @@ inline clearIfCaughtUp(n) {
 #define MAY_DELETE (IS_REMOVED(i) && phase[i] != DELETED)
 #endif
 
+#define MAY_REPORT(node) (!HAS(witnessedMembers[i], node) || phase[node] != SILENT)
+#if defined(SYSTEM_SHARD) && !defined(MUTATION_NO_WITNESSES)
+#define USES_WITNESSES true
+#define HAVE_WITNESSED_MEMBERS_REPORTED (witnessedMembers[i] != 0 && \
+	MAY_REPORT(0) && MAY_REPORT(1) && MAY_REPORT(2) && MAY_REPORT(3) && MAY_REPORT(4) && MAY_REPORT(5))
+#else
+#define USES_WITNESSES false
+#define HAVE_WITNESSED_MEMBERS_REPORTED true
+#endif
+
+/* The entry after an even version promotes a learner. */
+#ifdef MUTATION_PROMOTE_UNWITNESSED
+#define MAY_COMMIT true
+#else
+#define MAY_COMMIT (!USES_WITNESSES || commitIndex == 0 || VERSION(commitIndex) % 2 == 1 || witnessedVersion > VERSION(commitIndex))
+#endif
+
 #define MAY_LOSE_DATA (restartCount < MAX_RESTARTS && !HAS(INTACT, i) && \
 	(IS_REMOVED(i) || IS_PLACED(i) && ((damaged & ~(1 << i)) >> (recordedVersion / 2)) == 0))
 
 proctype replica(byte i) {
 end:	do
 	/* Commit the next entry without this replica. A move starts when the last one is recorded. */
-	:: d_step { HAS(VOTERS(VERSION(commitIndex)), i) && commitIndex < LAST_INDEX && VERSION(commitIndex) < recordedVersion + 2 ->
+	:: d_step { HAS(VOTERS(VERSION(commitIndex)), i) && commitIndex < LAST_INDEX && VERSION(commitIndex) < recordedVersion + 2 && MAY_COMMIT ->
 		set = 0;
 		for (k : 0 .. NODES - 1) { set = set | ((phase[k] == REJOINED && k != i) << k) };
 		set = set & VOTERS(VERSION(commitIndex));
@@ -90,6 +117,9 @@ end:	do
 		lastIndex[i] = commitIndex; clearIfCaughtUp(i) }
 	/* Record a completed move. */
 	:: d_step { i == 0 && VERSION(commitIndex) == recordedVersion + 2 -> recordedVersion = recordedVersion + 2 }
+	/* Store the recorded voters at the witnesses, or those with the target of the next move. */
+	:: d_step { USES_WITNESSES && i == 0 && witnessedVersion <= recordedVersion && witnessedVersion < VERSION(LAST_INDEX) ->
+		witnessedVersion++ }
 	:: d_step { MAY_DELETE ->
 		lastIndex[i] = 0; floor[i] = 0;
 #ifndef MUTATION_DELETE_BEFORE_RECORD
@@ -105,18 +135,24 @@ end:	do
 
 	/* Read the placement linearizably. Only a confirmed replica reports. */
 	:: d_step { phase[i] == SILENT && MAY_CONFIRM -> phase[i] = CONFIRMED }
+	/* Read the witnesses' record. Any time may pass before it is used. */
+	:: d_step { USES_WITNESSES && phase[i] == CONFIRMED && witnessedMembers[i] == 0 -> witnessedMembers[i] = VOTERS(witnessedVersion) }
 	/* Rejoin with a grant, which a quorum of the current voters must commit. */
 	:: d_step { phase[i] == CONFIRMED && IS_PLACED(i) ->
 		set = 0;
 		for (k : 0 .. NODES - 1) { set = set | ((phase[k] == REJOINED) << k) };
 		if
-		:: IS_QUORUM(set, VERSION(commitIndex)) -> floor[i] = commitIndex; phase[i] = REJOINED; clearIfCaughtUp(i)
+		:: IS_QUORUM(set, VERSION(commitIndex)) -> rejoin(commitIndex)
 		:: else
 		fi; skip }
-	/* Rejoin with reports. Only voters are heard, and each later configuration that they name adds its own. */
+	/* Rejoin with reports. Only voters and witnessed members are heard, and each later configuration that they name adds its own. */
 	:: d_step { phase[i] == CONFIRMED ->
 		highestIndex = lastIndex[i];
-		version = MAX(KNOWN_VERSION, VERSION(highestIndex));
+		version = VERSION(highestIndex);
+		for (k : 0 .. NODES - 1) {
+			version = (HAS(witnessedMembers[i], k) -> MAX(version, VERSION(lastIndex[k])) : version)
+		};
+		version = MAX(KNOWN_VERSION, version);
 		do
 		:: true ->
 			set = 0;
@@ -133,7 +169,7 @@ end:	do
 			fi
 		od;
 		if
-		:: set == VOTERS(version) -> floor[i] = highestIndex; phase[i] = REJOINED; clearIfCaughtUp(i)
+		:: set == VOTERS(version) && HAVE_WITNESSED_MEMBERS_REPORTED -> rejoin(highestIndex)
 		:: else
 		fi; skip }
 	/* Campaign in the configuration of the own log. */

@@ -30,7 +30,8 @@ const (
 func newClusterCommand() *cobra.Command {
 	return newGroupCommand("cluster", "Create, resize, upgrade, back up and repair the controller cluster",
 		newClusterInitCommand(), newClusterAddCommand(), newClusterRemoveCommand(), newClusterReplaceCommand(),
-		newClusterFinalizeCommand(), newClusterBackupCommand(), newClusterRestoreCommand(), newClusterRecoverCommand())
+		newClusterFinalizeCommand(), newClusterConfirmCommand(),
+		newClusterBackupCommand(), newClusterRestoreCommand(), newClusterRecoverCommand())
 }
 
 func parseControllers(specifications []string) ([]bootstrap.Controller, error) {

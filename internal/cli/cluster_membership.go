@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -126,6 +127,28 @@ func newClusterReplaceCommand() *cobra.Command {
 		},
 	)
 	addition.addFlags(command)
+	return command
+}
+
+func newClusterConfirmCommand() *cobra.Command {
+	s := &session{}
+	request := &fathomv1.ConfirmControllersRequest{}
+	command := s.newCommand(
+		"confirm",
+		"Confirm the current controllers when most witnesses will not return",
+		func(ctx context.Context, _ []string) error {
+			if _, err := s.client.ConfirmControllers(ctx, request); err != nil {
+				return err
+			}
+			confirmed := strings.Join(request.Names, ",")
+			return s.printObject(output.Object{"confirmed": confirmed}, output.Table{Columns: "confirmed"})
+		},
+	)
+	command.Long = command.Short + ".\n\n" +
+		"Use it when 'fathom status' asks for it, and only if no controller runs from an old disk image.\n" +
+		"The controllers then start without those witnesses, and choose new ones."
+	s.flags.StringSliceVar(&request.Names, "controllers", nil, "`names` of all current controllers")
+	requireFlags(command, "controllers")
 	return command
 }
 

@@ -27,6 +27,7 @@ import (
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/link"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 const startupPollInterval = 20 * time.Millisecond
@@ -84,6 +85,13 @@ func Run(ctx context.Context, config Config) error {
 
 	shards := &server.Shards{InitialUnderlayMTU: config.Bootstrap.UnderlayMTU}
 	source := feed.NewSource(shards.NewSourceConfig())
+	var hub *link.Hub
+	witnesses := &raftnode.WitnessConfig{
+		Key:           config.Bootstrap.TokenKey,
+		Store:         witness.OpenStore(config.Credentials),
+		IsEnabled:     shards.SupportsWitnesses,
+		ListWitnesses: func() []witness.Witness { return hub.ListWitnesses() },
+	}
 	node, err := shards.Open(raftnode.Config{
 		Credentials:   config.Credentials,
 		DataDirectory: config.DataDirectory,
@@ -91,6 +99,7 @@ func Run(ctx context.Context, config Config) error {
 		Zone:          config.Zone,
 		Bootstrap:     config.Bootstrap.Bootstrap,
 		HasServed:     hasServed,
+		Witnesses:     witnesses,
 		Listener:      peerListener,
 		Registerer:    config.Monitor.Registry,
 		FS:            config.FS,
@@ -107,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 	shards.SetAuditStore(auditStore)
 	issuer := &server.Issuer{Shards: shards, Authority: config.Authority, Credentials: config.Credentials}
 	claims := server.NewClaimTable()
-	hub := link.NewHub(link.HubConfig{
+	hub = link.NewHub(link.HubConfig{
 		HandleSettlement: claims.ApplySettlement,
 		RenewCertificate: issuer.RenewCertificate,
 		Credentials:      config.Credentials,

@@ -1384,6 +1384,87 @@ func (*AddControllerResponse) Descriptor() ([]byte, []int) {
 	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{20}
 }
 
+type ConfirmControllersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The names of all current controllers. A controller that knows other members refuses the call.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmControllersRequest) Reset() {
+	*x = ConfirmControllersRequest{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmControllersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmControllersRequest) ProtoMessage() {}
+
+func (x *ConfirmControllersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmControllersRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmControllersRequest) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ConfirmControllersRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type ConfirmControllersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmControllersResponse) Reset() {
+	*x = ConfirmControllersResponse{}
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmControllersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmControllersResponse) ProtoMessage() {}
+
+func (x *ConfirmControllersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmControllersResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmControllersResponse) Descriptor() ([]byte, []int) {
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{22}
+}
+
 type RemoveControllerRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1393,7 +1474,7 @@ type RemoveControllerRequest struct {
 
 func (x *RemoveControllerRequest) Reset() {
 	*x = RemoveControllerRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1486,7 @@ func (x *RemoveControllerRequest) String() string {
 func (*RemoveControllerRequest) ProtoMessage() {}
 
 func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[21]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1499,7 @@ func (x *RemoveControllerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerRequest.ProtoReflect.Descriptor instead.
 func (*RemoveControllerRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{21}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RemoveControllerRequest) GetName() string {
@@ -1436,7 +1517,7 @@ type RemoveControllerResponse struct {
 
 func (x *RemoveControllerResponse) Reset() {
 	*x = RemoveControllerResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1529,7 @@ func (x *RemoveControllerResponse) String() string {
 func (*RemoveControllerResponse) ProtoMessage() {}
 
 func (x *RemoveControllerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[22]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1542,7 @@ func (x *RemoveControllerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveControllerResponse.ProtoReflect.Descriptor instead.
 func (*RemoveControllerResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{22}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
 }
 
 type FinalizeUpgradeRequest struct {
@@ -1473,7 +1554,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1566,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[23]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1579,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{23}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FinalizeUpgradeRequest) GetRequestId() string {
@@ -1517,7 +1598,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1610,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[24]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1623,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{24}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *FinalizeUpgradeResponse) GetFeatureVersion() uint32 {
@@ -1565,7 +1646,7 @@ type ListAllAuditRecordsRequest struct {
 
 func (x *ListAllAuditRecordsRequest) Reset() {
 	*x = ListAllAuditRecordsRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1658,7 @@ func (x *ListAllAuditRecordsRequest) String() string {
 func (*ListAllAuditRecordsRequest) ProtoMessage() {}
 
 func (x *ListAllAuditRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[25]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1671,7 @@ func (x *ListAllAuditRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAllAuditRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListAllAuditRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{25}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAllAuditRecordsRequest) GetStartTime() string {
@@ -1622,7 +1703,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1715,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[26]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1728,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{26}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{28}
 }
 
 type BackupResponse struct {
@@ -1659,7 +1740,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1752,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[27]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1765,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{27}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackupResponse) GetData() []byte {
@@ -1704,7 +1785,7 @@ type ListTenantUsageRequest struct {
 
 func (x *ListTenantUsageRequest) Reset() {
 	*x = ListTenantUsageRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1797,7 @@ func (x *ListTenantUsageRequest) String() string {
 func (*ListTenantUsageRequest) ProtoMessage() {}
 
 func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[28]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1810,7 @@ func (x *ListTenantUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageRequest.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{28}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListTenantUsageRequest) GetLimit() uint32 {
@@ -1751,7 +1832,7 @@ type ListTenantUsageResponse struct {
 
 func (x *ListTenantUsageResponse) Reset() {
 	*x = ListTenantUsageResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1844,7 @@ func (x *ListTenantUsageResponse) String() string {
 func (*ListTenantUsageResponse) ProtoMessage() {}
 
 func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[29]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1857,7 @@ func (x *ListTenantUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTenantUsageResponse.ProtoReflect.Descriptor instead.
 func (*ListTenantUsageResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{29}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTenantUsageResponse) GetTenants() []*TenantUsage {
@@ -1811,7 +1892,7 @@ type TenantUsage struct {
 
 func (x *TenantUsage) Reset() {
 	*x = TenantUsage{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1904,7 @@ func (x *TenantUsage) String() string {
 func (*TenantUsage) ProtoMessage() {}
 
 func (x *TenantUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[30]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1917,7 @@ func (x *TenantUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantUsage.ProtoReflect.Descriptor instead.
 func (*TenantUsage) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{30}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TenantUsage) GetRole() string {
@@ -1893,7 +1974,7 @@ type ListHopLatenciesRequest struct {
 
 func (x *ListHopLatenciesRequest) Reset() {
 	*x = ListHopLatenciesRequest{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1986,7 @@ func (x *ListHopLatenciesRequest) String() string {
 func (*ListHopLatenciesRequest) ProtoMessage() {}
 
 func (x *ListHopLatenciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[31]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1999,7 @@ func (x *ListHopLatenciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHopLatenciesRequest.ProtoReflect.Descriptor instead.
 func (*ListHopLatenciesRequest) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{31}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListHopLatenciesRequest) GetTenantId() uint64 {
@@ -1947,7 +2028,7 @@ type ListHopLatenciesResponse struct {
 
 func (x *ListHopLatenciesResponse) Reset() {
 	*x = ListHopLatenciesResponse{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2040,7 @@ func (x *ListHopLatenciesResponse) String() string {
 func (*ListHopLatenciesResponse) ProtoMessage() {}
 
 func (x *ListHopLatenciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[32]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2053,7 @@ func (x *ListHopLatenciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHopLatenciesResponse.ProtoReflect.Descriptor instead.
 func (*ListHopLatenciesResponse) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{32}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListHopLatenciesResponse) GetHops() []*HopLatency {
@@ -2009,7 +2090,7 @@ type HopLatency struct {
 
 func (x *HopLatency) Reset() {
 	*x = HopLatency{}
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2102,7 @@ func (x *HopLatency) String() string {
 func (*HopLatency) ProtoMessage() {}
 
 func (x *HopLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_v1_cluster_service_proto_msgTypes[33]
+	mi := &file_fathom_v1_cluster_service_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2115,7 @@ func (x *HopLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopLatency.ProtoReflect.Descriptor instead.
 func (*HopLatency) Descriptor() ([]byte, []int) {
-	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{33}
+	return file_fathom_v1_cluster_service_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *HopLatency) GetOperation() string {
@@ -2202,7 +2283,10 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x14AddControllerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fpeer_address\x18\x02 \x01(\tR\vpeerAddress\"\x17\n" +
-	"\x15AddControllerResponse\"-\n" +
+	"\x15AddControllerResponse\"1\n" +
+	"\x19ConfirmControllersRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"\x1c\n" +
+	"\x1aConfirmControllersResponse\"-\n" +
 	"\x17RemoveControllerRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x1a\n" +
 	"\x18RemoveControllerResponse\"7\n" +
@@ -2248,7 +2332,7 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x06max_ms\x18\x06 \x01(\x01R\x05maxMs\x12'\n" +
 	"\x0fslowest_process\x18\a \x01(\tR\x0eslowestProcess\x12*\n" +
 	"\x11slowest_tenant_id\x18\b \x01(\x04R\x0fslowestTenantId\x12'\n" +
-	"\x0fslowest_version\x18\t \x01(\x04R\x0eslowestVersion2\x9b\v\n" +
+	"\x0fslowest_version\x18\t \x01(\x04R\x0eslowestVersion2\x83\f\n" +
 	"\x0eClusterService\x12P\n" +
 	"\vCreateToken\x12\x1d.fathom.v1.CreateTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12P\n" +
 	"\vRevokeToken\x12\x1d.fathom.v1.RevokeTokenRequest\x1a\x1d.fathom.v1.TokenWriteResponse\"\x03\x90\x02\x02\x12N\n" +
@@ -2262,6 +2346,7 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\rAddController\x12\x1f.fathom.v1.AddControllerRequest\x1a .fathom.v1.AddControllerResponse\"\x03\x90\x02\x02\x12`\n" +
 	"\x10RemoveController\x12\".fathom.v1.RemoveControllerRequest\x1a#.fathom.v1.RemoveControllerResponse\"\x03\x90\x02\x02\x12]\n" +
 	"\x0fFinalizeUpgrade\x12!.fathom.v1.FinalizeUpgradeRequest\x1a\".fathom.v1.FinalizeUpgradeResponse\"\x03\x90\x02\x02\x12f\n" +
+	"\x12ConfirmControllers\x12$.fathom.v1.ConfirmControllersRequest\x1a%.fathom.v1.ConfirmControllersResponse\"\x03\x90\x02\x02\x12f\n" +
 	"\x13ListAllAuditRecords\x12%.fathom.v1.ListAllAuditRecordsRequest\x1a#.fathom.v1.ListAuditRecordsResponse\"\x03\x90\x02\x01\x12?\n" +
 	"\x06Backup\x12\x18.fathom.v1.BackupRequest\x1a\x19.fathom.v1.BackupResponse0\x01\x12]\n" +
 	"\x0fListTenantUsage\x12!.fathom.v1.ListTenantUsageRequest\x1a\".fathom.v1.ListTenantUsageResponse\"\x03\x90\x02\x01\x12`\n" +
@@ -2281,7 +2366,7 @@ func file_fathom_v1_cluster_service_proto_rawDescGZIP() []byte {
 	return file_fathom_v1_cluster_service_proto_rawDescData
 }
 
-var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_fathom_v1_cluster_service_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*Token)(nil),                            // 0: fathom.v1.Token
 	(*TokenTenant)(nil),                      // 1: fathom.v1.TokenTenant
@@ -2304,20 +2389,22 @@ var file_fathom_v1_cluster_service_proto_goTypes = []any{
 	(*AdvancePacketKeyRotationResponse)(nil), // 18: fathom.v1.AdvancePacketKeyRotationResponse
 	(*AddControllerRequest)(nil),             // 19: fathom.v1.AddControllerRequest
 	(*AddControllerResponse)(nil),            // 20: fathom.v1.AddControllerResponse
-	(*RemoveControllerRequest)(nil),          // 21: fathom.v1.RemoveControllerRequest
-	(*RemoveControllerResponse)(nil),         // 22: fathom.v1.RemoveControllerResponse
-	(*FinalizeUpgradeRequest)(nil),           // 23: fathom.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),          // 24: fathom.v1.FinalizeUpgradeResponse
-	(*ListAllAuditRecordsRequest)(nil),       // 25: fathom.v1.ListAllAuditRecordsRequest
-	(*BackupRequest)(nil),                    // 26: fathom.v1.BackupRequest
-	(*BackupResponse)(nil),                   // 27: fathom.v1.BackupResponse
-	(*ListTenantUsageRequest)(nil),           // 28: fathom.v1.ListTenantUsageRequest
-	(*ListTenantUsageResponse)(nil),          // 29: fathom.v1.ListTenantUsageResponse
-	(*TenantUsage)(nil),                      // 30: fathom.v1.TenantUsage
-	(*ListHopLatenciesRequest)(nil),          // 31: fathom.v1.ListHopLatenciesRequest
-	(*ListHopLatenciesResponse)(nil),         // 32: fathom.v1.ListHopLatenciesResponse
-	(*HopLatency)(nil),                       // 33: fathom.v1.HopLatency
-	(*ListAuditRecordsResponse)(nil),         // 34: fathom.v1.ListAuditRecordsResponse
+	(*ConfirmControllersRequest)(nil),        // 21: fathom.v1.ConfirmControllersRequest
+	(*ConfirmControllersResponse)(nil),       // 22: fathom.v1.ConfirmControllersResponse
+	(*RemoveControllerRequest)(nil),          // 23: fathom.v1.RemoveControllerRequest
+	(*RemoveControllerResponse)(nil),         // 24: fathom.v1.RemoveControllerResponse
+	(*FinalizeUpgradeRequest)(nil),           // 25: fathom.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),          // 26: fathom.v1.FinalizeUpgradeResponse
+	(*ListAllAuditRecordsRequest)(nil),       // 27: fathom.v1.ListAllAuditRecordsRequest
+	(*BackupRequest)(nil),                    // 28: fathom.v1.BackupRequest
+	(*BackupResponse)(nil),                   // 29: fathom.v1.BackupResponse
+	(*ListTenantUsageRequest)(nil),           // 30: fathom.v1.ListTenantUsageRequest
+	(*ListTenantUsageResponse)(nil),          // 31: fathom.v1.ListTenantUsageResponse
+	(*TenantUsage)(nil),                      // 32: fathom.v1.TenantUsage
+	(*ListHopLatenciesRequest)(nil),          // 33: fathom.v1.ListHopLatenciesRequest
+	(*ListHopLatenciesResponse)(nil),         // 34: fathom.v1.ListHopLatenciesResponse
+	(*HopLatency)(nil),                       // 35: fathom.v1.HopLatency
+	(*ListAuditRecordsResponse)(nil),         // 36: fathom.v1.ListAuditRecordsResponse
 }
 var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	1,  // 0: fathom.v1.Token.tenants:type_name -> fathom.v1.TokenTenant
@@ -2325,8 +2412,8 @@ var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	0,  // 2: fathom.v1.ListTokensResponse.tokens:type_name -> fathom.v1.Token
 	12, // 3: fathom.v1.UpdateCertificatePolicyRequest.revoke:type_name -> fathom.v1.CertificateOwner
 	13, // 4: fathom.v1.UpdateCertificatePolicyRequest.api_names:type_name -> fathom.v1.DNSNames
-	30, // 5: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
-	33, // 6: fathom.v1.ListHopLatenciesResponse.hops:type_name -> fathom.v1.HopLatency
+	32, // 5: fathom.v1.ListTenantUsageResponse.tenants:type_name -> fathom.v1.TenantUsage
+	35, // 6: fathom.v1.ListHopLatenciesResponse.hops:type_name -> fathom.v1.HopLatency
 	2,  // 7: fathom.v1.ClusterService.CreateToken:input_type -> fathom.v1.CreateTokenRequest
 	3,  // 8: fathom.v1.ClusterService.RevokeToken:input_type -> fathom.v1.RevokeTokenRequest
 	5,  // 9: fathom.v1.ClusterService.ListTokens:input_type -> fathom.v1.ListTokensRequest
@@ -2336,29 +2423,31 @@ var file_fathom_v1_cluster_service_proto_depIdxs = []int32{
 	15, // 13: fathom.v1.ClusterService.GetPacketKeyStatus:input_type -> fathom.v1.GetPacketKeyStatusRequest
 	17, // 14: fathom.v1.ClusterService.AdvancePacketKeyRotation:input_type -> fathom.v1.AdvancePacketKeyRotationRequest
 	19, // 15: fathom.v1.ClusterService.AddController:input_type -> fathom.v1.AddControllerRequest
-	21, // 16: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
-	23, // 17: fathom.v1.ClusterService.FinalizeUpgrade:input_type -> fathom.v1.FinalizeUpgradeRequest
-	25, // 18: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
-	26, // 19: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
-	28, // 20: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
-	31, // 21: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
-	4,  // 22: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
-	4,  // 23: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
-	6,  // 24: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
-	8,  // 25: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
-	10, // 26: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
-	14, // 27: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
-	16, // 28: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
-	18, // 29: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
-	20, // 30: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
-	22, // 31: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
-	24, // 32: fathom.v1.ClusterService.FinalizeUpgrade:output_type -> fathom.v1.FinalizeUpgradeResponse
-	34, // 33: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
-	27, // 34: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
-	29, // 35: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
-	32, // 36: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
-	22, // [22:37] is the sub-list for method output_type
-	7,  // [7:22] is the sub-list for method input_type
+	23, // 16: fathom.v1.ClusterService.RemoveController:input_type -> fathom.v1.RemoveControllerRequest
+	25, // 17: fathom.v1.ClusterService.FinalizeUpgrade:input_type -> fathom.v1.FinalizeUpgradeRequest
+	21, // 18: fathom.v1.ClusterService.ConfirmControllers:input_type -> fathom.v1.ConfirmControllersRequest
+	27, // 19: fathom.v1.ClusterService.ListAllAuditRecords:input_type -> fathom.v1.ListAllAuditRecordsRequest
+	28, // 20: fathom.v1.ClusterService.Backup:input_type -> fathom.v1.BackupRequest
+	30, // 21: fathom.v1.ClusterService.ListTenantUsage:input_type -> fathom.v1.ListTenantUsageRequest
+	33, // 22: fathom.v1.ClusterService.ListHopLatencies:input_type -> fathom.v1.ListHopLatenciesRequest
+	4,  // 23: fathom.v1.ClusterService.CreateToken:output_type -> fathom.v1.TokenWriteResponse
+	4,  // 24: fathom.v1.ClusterService.RevokeToken:output_type -> fathom.v1.TokenWriteResponse
+	6,  // 25: fathom.v1.ClusterService.ListTokens:output_type -> fathom.v1.ListTokensResponse
+	8,  // 26: fathom.v1.ClusterService.IssueCertificate:output_type -> fathom.v1.IssueCertificateResponse
+	10, // 27: fathom.v1.ClusterService.GetCertificateStatus:output_type -> fathom.v1.CertificateStatus
+	14, // 28: fathom.v1.ClusterService.UpdateCertificatePolicy:output_type -> fathom.v1.UpdateCertificatePolicyResponse
+	16, // 29: fathom.v1.ClusterService.GetPacketKeyStatus:output_type -> fathom.v1.PacketKeyStatus
+	18, // 30: fathom.v1.ClusterService.AdvancePacketKeyRotation:output_type -> fathom.v1.AdvancePacketKeyRotationResponse
+	20, // 31: fathom.v1.ClusterService.AddController:output_type -> fathom.v1.AddControllerResponse
+	24, // 32: fathom.v1.ClusterService.RemoveController:output_type -> fathom.v1.RemoveControllerResponse
+	26, // 33: fathom.v1.ClusterService.FinalizeUpgrade:output_type -> fathom.v1.FinalizeUpgradeResponse
+	22, // 34: fathom.v1.ClusterService.ConfirmControllers:output_type -> fathom.v1.ConfirmControllersResponse
+	36, // 35: fathom.v1.ClusterService.ListAllAuditRecords:output_type -> fathom.v1.ListAuditRecordsResponse
+	29, // 36: fathom.v1.ClusterService.Backup:output_type -> fathom.v1.BackupResponse
+	31, // 37: fathom.v1.ClusterService.ListTenantUsage:output_type -> fathom.v1.ListTenantUsageResponse
+	34, // 38: fathom.v1.ClusterService.ListHopLatencies:output_type -> fathom.v1.ListHopLatenciesResponse
+	23, // [23:39] is the sub-list for method output_type
+	7,  // [7:23] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -2381,7 +2470,7 @@ func file_fathom_v1_cluster_service_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_v1_cluster_service_proto_rawDesc), len(file_fathom_v1_cluster_service_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

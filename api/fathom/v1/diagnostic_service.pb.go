@@ -80,7 +80,9 @@ type GetStatusResponse struct {
 	CertificateExpireTime string `protobuf:"bytes,20,opt,name=certificate_expire_time,json=certificateExpireTime,proto3" json:"certificate_expire_time,omitempty"`
 	ConnectedHostCount    uint64 `protobuf:"varint,21,opt,name=connected_host_count,json=connectedHostCount,proto3" json:"connected_host_count,omitempty"`
 	// The releases of the connected hosts' agents, sorted by name.
-	HostReleases  []*HostRelease `protobuf:"bytes,22,rep,name=host_releases,json=hostReleases,proto3" json:"host_releases,omitempty"`
+	HostReleases []*HostRelease `protobuf:"bytes,22,rep,name=host_releases,json=hostReleases,proto3" json:"host_releases,omitempty"`
+	// ROLE/NAME of the frontends and gateways of which a majority must run when all controllers restart.
+	Witnesses     []string `protobuf:"bytes,30,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -216,6 +218,13 @@ func (x *GetStatusResponse) GetConnectedHostCount() uint64 {
 func (x *GetStatusResponse) GetHostReleases() []*HostRelease {
 	if x != nil {
 		return x.HostReleases
+	}
+	return nil
+}
+
+func (x *GetStatusResponse) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
 	}
 	return nil
 }
@@ -1436,7 +1445,7 @@ var File_fathom_v1_diagnostic_service_proto protoreflect.FileDescriptor
 const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\n" +
 	"\"fathom/v1/diagnostic_service.proto\x12\tfathom.v1\"\x12\n" +
-	"\x10GetStatusRequest\"\x90\x05\n" +
+	"\x10GetStatusRequest\"\xae\x05\n" +
 	"\x11GetStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -1457,7 +1466,8 @@ const file_fathom_v1_diagnostic_service_proto_rawDesc = "" +
 	"\funderlay_mtu\x18\x0f \x01(\rR\vunderlayMtu\x126\n" +
 	"\x17certificate_expire_time\x18\x14 \x01(\tR\x15certificateExpireTime\x120\n" +
 	"\x14connected_host_count\x18\x15 \x01(\x04R\x12connectedHostCount\x12;\n" +
-	"\rhost_releases\x18\x16 \x03(\v2\x16.fathom.v1.HostReleaseR\fhostReleases\"F\n" +
+	"\rhost_releases\x18\x16 \x03(\v2\x16.fathom.v1.HostReleaseR\fhostReleases\x12\x1c\n" +
+	"\twitnesses\x18\x1e \x03(\tR\twitnesses\"F\n" +
 	"\vHostRelease\x12\x18\n" +
 	"\arelease\x18\x01 \x01(\tR\arelease\x12\x1d\n" +
 	"\n" +

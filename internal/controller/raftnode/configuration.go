@@ -74,7 +74,7 @@ func (g *group) chooseConfigurationChange() *raftpb.ConfChange {
 		if slices.Contains(current.VoterIds, id) {
 			continue
 		}
-		if !g.isCaughtUp(id) {
+		if !g.isCaughtUp(id) || g.index == systemShard && !isWitnessed(g.membership) {
 			return nil
 		}
 		return newConfChange(raftpb.ConfChangeAddNode, id)

@@ -142,6 +142,9 @@ func (e *engine) openGroups() (err error) {
 	e.followMembership()
 	e.tasks.Go(e.runLogWriter)
 	e.tasks.Go(e.maintainMembership)
+	if e.node.config.Witnesses != nil {
+		e.tasks.Go(e.watchWitnesses)
+	}
 	return nil
 }
 

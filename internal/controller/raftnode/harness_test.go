@@ -39,6 +39,8 @@ type clusterOptions struct {
 	shardCount        int
 	snapshotThreshold uint64
 	electionTimeout   time.Duration
+	// witnessCount, if not 0, enables witnesses and starts that many.
+	witnessCount int
 	// configure, if set, has the last word on each node's configuration.
 	configure func(*testNode, *Config)
 }
@@ -54,6 +56,7 @@ type testCluster struct {
 	network   *testNetwork
 	ledger    *ledger
 	nodes     []*testNode
+	witnesses testWitnesses
 }
 
 type testNode struct {
@@ -62,6 +65,8 @@ type testNode struct {
 	address     netip.Addr
 	credentials *auth.Credentials
 	disk        *vfs.MemFS
+	// recordFile is outside disk. It is nil without witnesses.
+	recordFile *recordFile
 	// diskFault, if set, returns the error of a file system operation.
 	diskFault atomic.Pointer[func(errorfs.Op) error]
 	// process is nil while the node is stopped.
@@ -85,6 +90,9 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 	}
 	for range cmp.Or(options.memberCount, 3) {
 		c.bootstrap.Members = append(c.bootstrap.Members, c.addNode().member)
+	}
+	for range options.witnessCount {
+		c.addWitness()
 	}
 	t.Cleanup(func() { c.crash(c.nodes...) })
 	return c
@@ -113,6 +121,9 @@ func (c *testCluster) addNode() *testNode {
 	var err error
 	node.credentials, err = c.authority.IssueCredentials(auth.RoleController, node.member.Name)
 	require.NoError(c.t, err)
+	if c.options.witnessCount > 0 {
+		node.recordFile = c.newRecordFile()
+	}
 	c.nodes = append(c.nodes, node)
 	return node
 }
@@ -141,6 +152,12 @@ func (n *testNode) newConfig() (Config, []*listStateMachine) {
 	for shardIndex := range c.bootstrap.ShardCount {
 		stateMachines = append(stateMachines, &listStateMachine{ledger: c.ledger, shardIndex: shardIndex})
 		config.StateMachines = append(config.StateMachines, stateMachines[shardIndex])
+	}
+	if n.recordFile != nil {
+		config.Witnesses = &WitnessConfig{
+			Key: []byte("key"), Store: n.recordFile.openStore(),
+			IsEnabled: func() bool { return true }, ListWitnesses: c.witnesses.listReachable,
+		}
 	}
 	if c.options.configure != nil {
 		c.options.configure(n, &config)

@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,10 @@ func (n *Node) AddMember(ctx context.Context, member Member) error {
 			return nil
 		}
 		makePlacementsExplicit(membership, len(n.replicas))
-		return appendMember(membership, member)
+		if err := appendMember(membership, member); err != nil {
+			return err
+		}
+		return n.checkWitnessesReachable(membership)
 	})
 }
 
@@ -54,7 +58,7 @@ func (n *Node) markLeaving(ctx context.Context, name string) (id uint64, err err
 		}
 		makePlacementsExplicit(membership, len(n.replicas))
 		member.IsLeaving = true
-		return n.checkQuorumReachable(membership, name)
+		return cmp.Or(n.checkQuorumReachable(membership, name), n.checkWitnessesReachable(membership))
 	})
 	return id, err
 }
@@ -110,6 +114,9 @@ func (n *Node) updateMembership(ctx context.Context, edit func(*shardv1.Membersh
 			return nil
 		}
 		next.Version++
+		if next.Witnesses != nil && (current.Witnesses == nil || !newWitnessRecord(next).EqualVT(newWitnessRecord(current))) {
+			next.Witnesses.Version = next.Version
+		}
 		result, err := n.proposeAndWait(ctx, systemShard, kindMembership, mustEncode(next.MarshalVT()))
 		if isApplied, _ := result.Value.(bool); err != nil || isApplied {
 			return err
@@ -152,12 +159,17 @@ func (e *engine) maintainMembership() {
 	}
 }
 
-// correctMembership publishes this node's metadata in membership. The leader of the system shard also balances it.
+// correctMembership publishes this node's metadata in membership. The leader of the system shard also balances it,
+// and chooses its witnesses.
 func (e *engine) correctMembership(membership *shardv1.Membership) {
 	config := &e.node.config
 	if self := findMemberByID(membership, e.selfID); self != nil {
 		self.Metadata = config.Metadata
 		self.Zone = config.Zone
+	}
+	if config.Witnesses != nil && config.Witnesses.IsEnabled() && e.node.ShardStatus(systemShard).IsLeader {
+		membership.Witnesses = cmp.Or(membership.Witnesses, &shardv1.Witnesses{})
+		e.node.witnessView.Load().updateWitnesses(membership)
 	}
 	view := e.node.view.Load()
 	// A member that sends no reports may run a build that expects every shard on every member.

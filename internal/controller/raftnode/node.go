@@ -44,7 +44,10 @@ type Node struct {
 	// cluster is the most recent record. Its target is immutable.
 	cluster        atomic.Pointer[shardv1.Cluster]
 	view           atomic.Pointer[clusterView]
+	witnessView    atomic.Pointer[witnessView]
 	leadersChanged notify.Signal
+	// confirmationCount is the number of running ConfirmMembership calls.
+	confirmationCount atomic.Int32
 }
 
 // New validates config. It performs no I/O.
@@ -70,6 +73,11 @@ func New(config Config) (*Node, error) {
 	}
 	placeInitially(cluster.Membership, config.Bootstrap.ShardCount, config.Bootstrap.ReplicaCount, 0)
 	node.cluster.Store(cluster)
+	view := &witnessView{}
+	if witnesses := config.Witnesses; witnesses != nil && witnesses.isAuthentic(witnesses.Store.GetState().Record) {
+		view.latest = witnesses.Store.GetState().Record
+	}
+	node.witnessView.Store(view)
 	node.publishStopped("starting")
 	node.metrics, err = newMetrics(node)
 	return node, err
@@ -165,6 +173,9 @@ func (n *Node) runEngine(ctx context.Context, directory *storage.Directory) erro
 	switch {
 	case errors.As(err, &change):
 		return n.adoptCluster(directory, manifest.Cluster, change.cluster)
+	case errors.Is(err, errSuperseded):
+		n.logger.Error("stopped serving", "reason", err)
+		return nil
 	case errors.Is(err, storage.ErrCorrupt):
 		manifest = &shardv1.Manifest{MemberName: n.name, Cluster: n.cluster.Load(), HasDiscardedData: true}
 		if writeErr := directory.WriteManifest(manifest); writeErr != nil {

@@ -17,6 +17,7 @@ package raftnode
 //     holds it rejects any candidacy that a forgotten vote supports.
 //   - Reports from all other voters, whatever their phase. The floor is their highest
 //     term and their most recent log. This needs no leader, so it ends a cold start.
+//     In the system shard, witnesses must show that those are the current voters.
 
 import (
 	"cmp"
@@ -99,6 +100,8 @@ func (g *group) newRejoinReport(request *shardv1.RejoinRequest) *shardv1.RejoinR
 		LastIndex:     g.lastEntry.index,
 		Configuration: g.state.Configuration,
 		HasHistory:    g.hasHistory(),
+
+		IsConfirmedByOperator: g.engine.node.confirmationCount.Load() > 0,
 	}
 }
 
@@ -162,9 +165,10 @@ func (g *group) grantRejoin(marker entryData, id entryID) {
 }
 
 func (g *group) handleRejoinGrant(grant *shardv1.RejoinGrant) {
-	if g.raft == nil && grant.Incarnation == g.incarnation {
+	floor := entryID{grant.Term, grant.Index}
+	if g.raft == nil && grant.Incarnation == g.incarnation && !g.isRefutedByWitnesses(floor) {
 		g.rejoin.isGranted = true
-		g.endSilence(grant.Term, entryID{grant.Term, grant.Index})
+		g.endSilence(grant.Term, floor)
 	}
 }
 
@@ -187,7 +191,6 @@ type reportSummary struct {
 	hasLostQuorum bool
 	// hasLostAllReplicas is set if no voter has the data that a restore or recovery started the epoch with.
 	hasLostAllReplicas bool
-	voterCount         int
 }
 
 // summarizeReports takes the voters from the most recent configuration in reports, because the replica's own may have
@@ -217,8 +220,7 @@ func summarizeReports(reports map[uint64]*shardv1.RejoinReport, configuration *s
 			emptyCount++
 		}
 	}
-	summary.voterCount = len(configuration.GetVoterIds())
-	summary.hasLostQuorum = hasHistory && emptyCount >= getQuorumSize(summary.voterCount)
+	summary.hasLostQuorum = hasHistory && emptyCount >= getQuorumSize(len(configuration.GetVoterIds()))
 	return summary
 }
 
@@ -231,11 +233,8 @@ func (g *group) summarizeRound() reportSummary {
 
 func (g *group) evaluateReports() {
 	summary := g.summarizeRound()
-	// If the bootstrap file lists one member, and its disk is empty, it cannot know whether members
-	// were added later. It therefore waits one election timeout for such members to connect.
-	mayHaveUnknownPeers := summary.voterCount == 1 && summary.floor.index == 0 && g.engine.tickCount <= electionTicks
 	switch {
-	case len(summary.missingIDs) > 0 || summary.hasLostQuorum || summary.hasLostAllReplicas || mayHaveUnknownPeers:
+	case g.describeMissingProof(summary) != "":
 	case g.raft == nil:
 		g.endSilence(summary.term, summary.floor)
 	case summary.floor.isBefore(g.rejoin.floor):
@@ -271,20 +270,28 @@ func (g *group) describeRejoinWait() string {
 	if g.raft != nil {
 		return fmt.Sprintf("rejoining: the log ends at %s, and must reach %s", g.lastEntry, g.rejoin.floor)
 	}
-	summary := g.summarizeRound()
-	if summary.hasLostQuorum {
+	return cmp.Or(g.describeMissingProof(g.summarizeRound()), "rejoining")
+}
+
+// describeMissingProof returns "" if summary yields a floor.
+func (g *group) describeMissingProof(summary reportSummary) string {
+	switch {
+	case summary.hasLostQuorum:
 		return "cannot prove safety: a majority of the members lost their data, and acknowledged writes may be lost with it; " +
 			"restore their disks or a backup, or accept the loss with `fathom cluster recover`"
-	}
-	if summary.hasLostAllReplicas {
+	case summary.hasLostAllReplicas:
 		return "no member has a replica; run `fathom cluster restore`, or `fathom cluster recover` with --backup"
+	case len(summary.missingIDs) > 0:
+		return g.describeMissingReports(summary.missingIDs)
+	default:
+		return g.describeWitnessWait(summary.floor)
 	}
+}
+
+func (g *group) describeMissingReports(replicaIDs []uint64) string {
 	var missing []string
-	for _, id := range summary.missingIDs {
+	for _, id := range replicaIDs {
 		missing = append(missing, g.engine.describePeer(getMemberID(id)))
-	}
-	if len(missing) == 0 {
-		return "rejoining: waiting for members that may have been added to connect"
 	}
 	return "cannot prove yet that this disk is current: that needs a leader with a quorum of other members, " +
 		"or an answer from " + strings.Join(missing, " and ")

@@ -196,7 +196,7 @@ func TestSummarizeReportsUsesTheLatestConfiguration(t *testing.T) {
 	}
 	require.Equal(
 		t,
-		reportSummary{term: 7, floor: entryID{5, 8}, missingIDs: []uint64{4}, voterCount: 4},
+		reportSummary{term: 7, floor: entryID{5, 8}, missingIDs: []uint64{4}},
 		summarizeReports(reports, nil),
 	)
 }

@@ -70,6 +70,9 @@ type Status struct {
 	Members    []MemberStatus
 	Shards     []ReplicaStatus
 	Placements []ShardPlacement
+	// WitnessProblem is empty while a majority of WitnessNames is reachable.
+	WitnessNames   []string
+	WitnessProblem string
 }
 
 // ShardStatus returns the status of one shard without waiting for I/O. It
@@ -82,7 +85,12 @@ func (n *Node) LeadersChanged() *notify.Signal { return &n.leadersChanged }
 // Status works without a quorum.
 func (n *Node) Status() Status {
 	cluster := n.cluster.Load()
-	status := Status{ClusterID: cluster.ClusterId, Epoch: cluster.Membership.Epoch}
+	status := Status{
+		ClusterID:      cluster.ClusterId,
+		Epoch:          cluster.Membership.Epoch,
+		WitnessNames:   cluster.Membership.Witnesses.GetNames(),
+		WitnessProblem: n.describeWitnessProblem(cluster.Membership),
+	}
 	view := n.view.Load()
 	isVoter := map[string]bool{}
 	isTarget := map[string]bool{}
@@ -143,6 +151,9 @@ func (n *Node) Members() (members []Member) {
 	}
 	return members
 }
+
+// IsMember reports whether the membership that this node knows includes it.
+func (n *Node) IsMember() bool { return findMemberByName(n.cluster.Load().Membership, n.name) != nil }
 
 // publishStopped marks every shard as not serving.
 func (n *Node) publishStopped(reason string) {

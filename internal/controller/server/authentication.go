@@ -129,14 +129,15 @@ func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
 }
 
 // prepareTokens returns nil once the local token table has every revocation that was acknowledged before the call.
-// The exception is a diagnostic procedure on a controller that reaches no quorum, which uses the table as it is.
+// The exception is a diagnosis or confirmation on a controller that reaches no quorum, which uses the table as it is.
 func (s *Shards) prepareTokens(ctx context.Context, procedure string) error {
 	if s.getStaleness(model.SystemShard) < tokenLease {
 		return s.checkServing(model.SystemShard)
 	}
 	var err error
 	switch {
-	case procedure == fathomv1connect.DiagnosticServiceGetStatusProcedure:
+	case procedure == fathomv1connect.DiagnosticServiceGetStatusProcedure,
+		procedure == fathomv1connect.ClusterServiceConfirmControllersProcedure:
 		err = s.checkTokensLoaded()
 	case hasService(procedure, fathomv1connect.DiagnosticServiceName),
 		procedure == fathomv1connect.HostServiceGetHostProcedure:
@@ -152,9 +153,10 @@ func (s *Shards) prepareTokens(ctx context.Context, procedure string) error {
 }
 
 // checkTokensLoaded returns an error until the local token table has every revocation that this controller has stored.
+// It also refuses a removed controller, whose view of the cluster no longer changes.
 func (s *Shards) checkTokensLoaded() error {
 	status := s.node.ShardStatus(model.SystemShard)
-	if s.hasPacketKey() && status.Applied.Index >= status.CommitIndex {
+	if s.node.IsMember() && s.hasPacketKey() && status.Applied.Index >= status.CommitIndex {
 		return nil
 	}
 	return s.checkServing(model.SystemShard)

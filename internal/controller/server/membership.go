@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/netip"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -11,6 +12,9 @@ import (
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model/input"
 )
+
+// confirmationTimeout bounds the wait of ConfirmControllers for shard 0 to start, so that the caller learns why it did not.
+const confirmationTimeout = 2 * time.Second
 
 // AddController implements ClusterService.
 func (s *clusterService) AddController(
@@ -45,4 +49,25 @@ func (s *clusterService) RemoveController(
 	}
 	logAuditEvent(ctx, request, "target", name)
 	return &fathomv1.RemoveControllerResponse{}, nil
+}
+
+// ConfirmControllers implements ClusterService.
+func (s *clusterService) ConfirmControllers(
+	ctx context.Context, request *fathomv1.ConfirmControllersRequest,
+) (*fathomv1.ConfirmControllersResponse, error) {
+	var names []string
+	for _, value := range request.GetNames() {
+		name, err := input.NormalizeName("names", value)
+		if err != nil {
+			return nil, err
+		}
+		names = append(names, name)
+	}
+	confirmContext, cancel := context.WithTimeout(ctx, confirmationTimeout)
+	defer cancel()
+	if err := s.shards.node.ConfirmMembership(confirmContext, names); err != nil {
+		return nil, convertWriteError(newProposalError(err))
+	}
+	logAuditEvent(ctx, request, "target", strings.Join(names, ","))
+	return &fathomv1.ConfirmControllersResponse{}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/replication/feed"
 )
@@ -52,6 +53,9 @@ func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node
 	s.node, err = raftnode.New(config)
 	return s.node, err
 }
+
+// SupportsWitnesses reports whether the cluster's feature version has witness records.
+func (s *Shards) SupportsWitnesses() bool { return s.system.GetFeatureVersion() >= feature.Version3 }
 
 // CaptureShard returns the state that frontends and gateways load.
 func (s *Shards) CaptureShard(shardIndex int) (feed.ShardSnapshot, error) {

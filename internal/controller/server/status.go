@@ -43,6 +43,10 @@ func (s *diagnosticService) GetStatus(
 	if status.WaitReason != "" {
 		addProblem("controller %s is not serving: %s", response.GetController(), status.WaitReason)
 	}
+	response.Witnesses = status.WitnessNames
+	if status.WitnessProblem != "" && status.WaitReason == "" {
+		addProblem("%s", status.WitnessProblem)
+	}
 	response.Controllers = describeControllers(status, addProblem)
 	response.Shards = s.shards.describeShards(ctx, status, addProblem)
 	response.FeatureVersion = uint32(s.shards.system.GetFeatureVersion())

@@ -139,8 +139,9 @@ func (c *Cluster) ListNames(roles ...inventory.Role) (names []string) {
 
 // Up starts every process that is not running, and returns when all are ready.
 func (c *Cluster) Up(ctx context.Context) error {
+	// Controllers that restart together wait for their witnesses, which are frontends and gateways.
 	for _, roles := range [][]inventory.Role{
-		{inventory.Controller}, {inventory.Frontend, inventory.Gateway}, {inventory.Simhost},
+		{inventory.Controller, inventory.Frontend, inventory.Gateway}, {inventory.Simhost},
 	} {
 		names := c.ListNames(roles...)
 		if err := errors.Join(c.Start(names...), c.Resume(names...)); err != nil {

@@ -117,6 +117,9 @@ func (c *Credentials) ReplaceCertificate(der []byte) error {
 // Identity returns the identity in the certificate.
 func (c *Credentials) Identity() Identity { return c.identity }
 
+// Directory returns the directory from which c was loaded, or "".
+func (c *Credentials) Directory() string { return c.directory }
+
 // Trust returns the cluster's trust.
 func (c *Credentials) Trust() *Trust { return c.trust }
 

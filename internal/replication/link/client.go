@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/network/renewal"
 	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
+	"fathom.example/fathom/internal/replication/witness"
 )
 
 const infoInterval = 100 * time.Millisecond
@@ -39,6 +40,7 @@ type ClientConfig struct {
 type Client struct {
 	config                           ClientConfig
 	controllerEndpoint, peerEndpoint *wire.Endpoint
+	witnessStore                     *witness.Store
 	// acknowledged and info are immutable, and replaced only when their content changes.
 	acknowledged atomic.Pointer[model.Positions]
 	info         atomic.Pointer[feedv1.MemberInfo]
@@ -60,6 +62,7 @@ func NewClient(config ClientConfig) *Client {
 		config:             config,
 		controllerEndpoint: wire.NewEndpoint(config.Credentials, Protocol, auth.RoleController),
 		peerEndpoint:       wire.NewEndpoint(config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway),
+		witnessStore:       witness.OpenStore(config.Credentials),
 		routes:             map[string]*route{},
 	}
 	c.peerEndpoint.LocalAddress = config.LocalAddress

@@ -12,6 +12,7 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
+	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
@@ -107,6 +108,8 @@ type memberLink struct {
 	isStatusSource atomic.Bool
 	// isAdopted and isPrompt are guarded by Hub.mutex. isPrompt is the last needs_prompt_acknowledgements.
 	isAdopted, isPrompt bool
+	// witnessState is guarded by Hub.mutex. It is nil if the member has reported none.
+	witnessState *witnessv1.State
 	// sent belongs to the writing goroutine.
 	sent model.FeedStatus
 }
@@ -184,6 +187,7 @@ func (h *Hub) handleRequest(current *memberLink, request *feedv1.Request) {
 			h.config.HandleSettlement(identity, settlement)
 		}
 	}
+	current.witnessState = cmp.Or(request.WitnessState, current.witnessState)
 	if request.Info != nil {
 		record.Info = request.Info
 	}

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	witnessv1 "fathom.example/fathom/api/fathom/witness/v1"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/wire"
@@ -34,6 +35,7 @@ type uplink struct {
 	sentAcknowledged *model.Positions
 	sentInfo         *feedv1.MemberInfo
 	settlements      settlementQueue
+	sentWitnessState *witnessv1.State
 	isPrompt         bool
 	awaited          model.Positions
 }
@@ -89,6 +91,10 @@ func (u *uplink) addReport(request *feedv1.Request) {
 	if info := u.client.info.Load(); info != u.sentInfo {
 		request.Info = info
 		u.sentInfo = info
+	}
+	if state := u.client.witnessStore.GetState(); state != u.sentWitnessState {
+		request.WitnessState = state
+		u.sentWitnessState = state
 	}
 }
 
@@ -148,6 +154,9 @@ func (u *uplink) handleFrames(ctx context.Context, queue <-chan *feedv1.Frame) {
 			continue
 		}
 		for _, frame := range frames {
+			if update := frame.WitnessUpdate; update != nil {
+				u.client.tasks.Go(func() { u.client.witnessStore.ApplyUpdate(update) })
+			}
 			for _, query := range frame.Queries {
 				queries.receiveQuery(ctx, query)
 			}

@@ -6,7 +6,8 @@ package feedv1
 
 import (
 	binary "encoding/binary"
-	v1 "fathom.example/fathom/api/fathom/query/v1"
+	v11 "fathom.example/fathom/api/fathom/query/v1"
+	v1 "fathom.example/fathom/api/fathom/witness/v1"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -62,17 +63,24 @@ func (m *Request) CloneVT() *Request {
 		}
 		r.Barriers = tmpContainer
 	}
+	if rhs := m.WitnessState; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.State }); ok {
+			r.WitnessState = vtpb.CloneVT()
+		} else {
+			r.WitnessState = proto.Clone(rhs).(*v1.State)
+		}
+	}
 	if rhs := m.IsStatusSource; rhs != nil {
 		tmpVal := *rhs
 		r.IsStatusSource = &tmpVal
 	}
 	if rhs := m.Settlements; rhs != nil {
-		tmpContainer := make([]*v1.Settlement, len(rhs))
+		tmpContainer := make([]*v11.Settlement, len(rhs))
 		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.Settlement }); ok {
+			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v11.Settlement }); ok {
 				tmpContainer[k] = vtpb.CloneVT()
 			} else {
-				tmpContainer[k] = proto.Clone(v).(*v1.Settlement)
+				tmpContainer[k] = proto.Clone(v).(*v11.Settlement)
 			}
 		}
 		r.Settlements = tmpContainer
@@ -199,6 +207,13 @@ func (m *Frame) CloneVT() *Frame {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Queries = tmpContainer
+	}
+	if rhs := m.WitnessUpdate; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.State }); ok {
+			r.WitnessUpdate = vtpb.CloneVT()
+		} else {
+			r.WitnessUpdate = proto.Clone(rhs).(*v1.State)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -444,6 +459,13 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.SendTimeUs != that.SendTimeUs {
 		return false
 	}
+	if equal, ok := interface{}(this.WitnessState).(interface{ EqualVT(*v1.State) bool }); ok {
+		if !equal.EqualVT(that.WitnessState) {
+			return false
+		}
+	} else if !proto.Equal(this.WitnessState, that.WitnessState) {
+		return false
+	}
 	if len(this.Settlements) != len(that.Settlements) {
 		return false
 	}
@@ -451,12 +473,12 @@ func (this *Request) EqualVT(that *Request) bool {
 		vy := that.Settlements[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &v1.Settlement{}
+				p = &v11.Settlement{}
 			}
 			if q == nil {
-				q = &v1.Settlement{}
+				q = &v11.Settlement{}
 			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.Settlement) bool }); ok {
+			if equal, ok := interface{}(p).(interface{ EqualVT(*v11.Settlement) bool }); ok {
 				if !equal.EqualVT(q) {
 					return false
 				}
@@ -675,6 +697,13 @@ func (this *Frame) EqualVT(that *Frame) bool {
 		return false
 	}
 	if this.MinSendTimeUs != that.MinSendTimeUs {
+		return false
+	}
+	if equal, ok := interface{}(this.WitnessUpdate).(interface{ EqualVT(*v1.State) bool }); ok {
+		if !equal.EqualVT(that.WitnessUpdate) {
+			return false
+		}
+	} else if !proto.Equal(this.WitnessUpdate, that.WitnessUpdate) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1000,6 +1029,28 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.WitnessState != nil {
+		if vtmsg, ok := interface{}(m.WitnessState).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.WitnessState)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.SendTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTimeUs))
 		i--
@@ -1266,6 +1317,30 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WitnessUpdate != nil {
+		if vtmsg, ok := interface{}(m.WitnessUpdate).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.WitnessUpdate)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.MinSendTimeUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinSendTimeUs))
@@ -1839,6 +1914,16 @@ func (m *Request) SizeVT() (n int) {
 	if m.SendTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTimeUs))
 	}
+	if m.WitnessState != nil {
+		if size, ok := interface{}(m.WitnessState).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.WitnessState)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if len(m.Settlements) > 0 {
 		for _, e := range m.Settlements {
 			if size, ok := interface{}(e).(interface {
@@ -1988,6 +2073,16 @@ func (m *Frame) SizeVT() (n int) {
 	}
 	if m.MinSendTimeUs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinSendTimeUs))
+	}
+	if m.WitnessUpdate != nil {
+		if size, ok := interface{}(m.WitnessUpdate).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.WitnessUpdate)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2508,6 +2603,50 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessState", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessState == nil {
+				m.WitnessState = &v1.State{}
+			}
+			if unmarshal, ok := interface{}(m.WitnessState).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.WitnessState); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settlements", wireType)
@@ -2537,7 +2676,7 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Settlements = append(m.Settlements, &v1.Settlement{})
+			m.Settlements = append(m.Settlements, &v11.Settlement{})
 			if unmarshal, ok := interface{}(m.Settlements[len(m.Settlements)-1]).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
@@ -3434,6 +3573,50 @@ func (m *Frame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessUpdate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WitnessUpdate == nil {
+				m.WitnessUpdate = &v1.State{}
+			}
+			if unmarshal, ok := interface{}(m.WitnessUpdate).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.WitnessUpdate); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -901,9 +901,11 @@ type RejoinReport struct {
 	// Set if the replica knows that the shard has committed entries in this epoch.
 	HasHistory bool `protobuf:"varint,6,opt,name=has_history,json=hasHistory,proto3" json:"has_history,omitempty"`
 	// The sender's replica ID. 0 stands for its member ID.
-	ReplicaId     uint64 `protobuf:"varint,7,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaId uint64 `protobuf:"varint,7,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// Set while the sender runs an operator's confirmation, which stands in for the witnesses.
+	IsConfirmedByOperator bool `protobuf:"varint,8,opt,name=is_confirmed_by_operator,json=isConfirmedByOperator,proto3" json:"is_confirmed_by_operator,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RejoinReport) Reset() {
@@ -983,6 +985,13 @@ func (x *RejoinReport) GetReplicaId() uint64 {
 		return x.ReplicaId
 	}
 	return 0
+}
+
+func (x *RejoinReport) GetIsConfirmedByOperator() bool {
+	if x != nil {
+		return x.IsConfirmedByOperator
+	}
+	return false
 }
 
 // RejoinGrant says that a quorum has committed a marker entry, which was
@@ -1119,7 +1128,7 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tis_silent\x18\x03 \x01(\bR\bisSilent\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x04 \x01(\x04R\treplicaId\"\x9e\x02\n" +
+	"replica_id\x18\x04 \x01(\x04R\treplicaId\"\xd7\x02\n" +
 	"\fRejoinReport\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.fathom.shard.v1.RejoinRequestR\arequest\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1130,7 +1139,8 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\vhas_history\x18\x06 \x01(\bR\n" +
 	"hasHistory\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\a \x01(\x04R\treplicaId\"Y\n" +
+	"replica_id\x18\a \x01(\x04R\treplicaId\x127\n" +
+	"\x18is_confirmed_by_operator\x18\b \x01(\bR\x15isConfirmedByOperator\"Y\n" +
 	"\vRejoinGrant\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

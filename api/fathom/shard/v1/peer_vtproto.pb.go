@@ -375,6 +375,7 @@ func (m *RejoinReport) CloneVT() *RejoinReport {
 	r.Configuration = m.Configuration.CloneVT()
 	r.HasHistory = m.HasHistory
 	r.ReplicaId = m.ReplicaId
+	r.IsConfirmedByOperator = m.IsConfirmedByOperator
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -987,6 +988,9 @@ func (this *RejoinReport) EqualVT(that *RejoinReport) bool {
 		return false
 	}
 	if this.ReplicaId != that.ReplicaId {
+		return false
+	}
+	if this.IsConfirmedByOperator != that.IsConfirmedByOperator {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1898,6 +1902,16 @@ func (m *RejoinReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsConfirmedByOperator {
+		i--
+		if m.IsConfirmedByOperator {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaId))
 		i--
@@ -2395,6 +2409,9 @@ func (m *RejoinReport) SizeVT() (n int) {
 	}
 	if m.ReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
+	}
+	if m.IsConfirmedByOperator {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4562,6 +4579,26 @@ func (m *RejoinReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConfirmedByOperator", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConfirmedByOperator = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -119,7 +119,9 @@ type Membership struct {
 	NextMemberId uint64    `protobuf:"varint,3,opt,name=next_member_id,json=nextMemberId,proto3" json:"next_member_id,omitempty"`
 	Members      []*Member `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty"`
 	// By shard index. If it is empty, every member has a replica of every shard.
-	Placements    []*Placement `protobuf:"bytes,5,rep,name=placements,proto3" json:"placements,omitempty"`
+	Placements []*Placement `protobuf:"bytes,5,rep,name=placements,proto3" json:"placements,omitempty"`
+	// Absent until the cluster has feature version 3, and at the start of each epoch.
+	Witnesses     *Witnesses `protobuf:"bytes,6,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,6 +191,76 @@ func (x *Membership) GetPlacements() []*Placement {
 	return nil
 }
 
+func (x *Membership) GetWitnesses() *Witnesses {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// Witnesses are the frontends and gateways that store the membership's fathom.witness.v1.Record.
+type Witnesses struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Names []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// The membership version that last changed the record.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The last value of version that a majority of the witnesses had stored.
+	StoredVersion uint64 `protobuf:"varint,3,opt,name=stored_version,json=storedVersion,proto3" json:"stored_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witnesses) Reset() {
+	*x = Witnesses{}
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witnesses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witnesses) ProtoMessage() {}
+
+func (x *Witnesses) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witnesses.ProtoReflect.Descriptor instead.
+func (*Witnesses) Descriptor() ([]byte, []int) {
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Witnesses) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Witnesses) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Witnesses) GetStoredVersion() uint64 {
+	if x != nil {
+		return x.StoredVersion
+	}
+	return 0
+}
+
 // Placement is the replicas that one shard should have. The shard's leader moves its Configuration toward it.
 type Placement struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -207,7 +279,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +291,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[2]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +304,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{2}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Placement) GetReplicaIds() []uint64 {
@@ -286,7 +358,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +370,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[3]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +383,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{3}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Configuration) GetEpoch() uint64 {
@@ -369,7 +441,7 @@ type Cluster struct {
 
 func (x *Cluster) Reset() {
 	*x = Cluster{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +453,7 @@ func (x *Cluster) String() string {
 func (*Cluster) ProtoMessage() {}
 
 func (x *Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[4]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +466,7 @@ func (x *Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cluster.ProtoReflect.Descriptor instead.
 func (*Cluster) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{4}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Cluster) GetClusterId() string {
@@ -456,7 +528,7 @@ type EpochPayloads struct {
 
 func (x *EpochPayloads) Reset() {
 	*x = EpochPayloads{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +540,7 @@ func (x *EpochPayloads) String() string {
 func (*EpochPayloads) ProtoMessage() {}
 
 func (x *EpochPayloads) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[5]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +553,7 @@ func (x *EpochPayloads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochPayloads.ProtoReflect.Descriptor instead.
 func (*EpochPayloads) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{5}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EpochPayloads) GetPayloads() [][]byte {
@@ -505,7 +577,7 @@ type Manifest struct {
 
 func (x *Manifest) Reset() {
 	*x = Manifest{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -517,7 +589,7 @@ func (x *Manifest) String() string {
 func (*Manifest) ProtoMessage() {}
 
 func (x *Manifest) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[6]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -530,7 +602,7 @@ func (x *Manifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Manifest.ProtoReflect.Descriptor instead.
 func (*Manifest) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{6}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Manifest) GetMemberName() string {
@@ -568,7 +640,7 @@ type ShardState struct {
 
 func (x *ShardState) Reset() {
 	*x = ShardState{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +652,7 @@ func (x *ShardState) String() string {
 func (*ShardState) ProtoMessage() {}
 
 func (x *ShardState) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[7]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +665,7 @@ func (x *ShardState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
 func (*ShardState) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{7}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardState) GetEpoch() uint64 {
@@ -631,7 +703,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +715,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[8]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +728,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{8}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -693,7 +765,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +777,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[9]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +790,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{9}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Snapshot) GetIndex() uint64 {
@@ -763,7 +835,7 @@ type BackupHeader struct {
 
 func (x *BackupHeader) Reset() {
 	*x = BackupHeader{}
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +847,7 @@ func (x *BackupHeader) String() string {
 func (*BackupHeader) ProtoMessage() {}
 
 func (x *BackupHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_fathom_shard_v1_storage_proto_msgTypes[10]
+	mi := &file_fathom_shard_v1_storage_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +860,7 @@ func (x *BackupHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupHeader.ProtoReflect.Descriptor instead.
 func (*BackupHeader) Descriptor() ([]byte, []int) {
-	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{10}
+	return file_fathom_shard_v1_storage_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupHeader) GetFormatVersion() uint32 {
@@ -824,7 +896,7 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x01(\fR\bmetadata\x12\x1d\n" +
 	"\n" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\x12\x12\n" +
-	"\x04zone\x18\x06 \x01(\tR\x04zone\"\xd1\x01\n" +
+	"\x04zone\x18\x06 \x01(\tR\x04zone\"\x8b\x02\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -833,7 +905,12 @@ const file_fathom_shard_v1_storage_proto_rawDesc = "" +
 	"\amembers\x18\x04 \x03(\v2\x17.fathom.shard.v1.MemberR\amembers\x12:\n" +
 	"\n" +
 	"placements\x18\x05 \x03(\v2\x1a.fathom.shard.v1.PlacementR\n" +
-	"placements\"\xca\x01\n" +
+	"placements\x128\n" +
+	"\twitnesses\x18\x06 \x01(\v2\x1a.fathom.shard.v1.WitnessesR\twitnesses\"b\n" +
+	"\tWitnesses\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
+	"\x0estored_version\x18\x03 \x01(\x04R\rstoredVersion\"\xca\x01\n" +
 	"\tPlacement\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12\x1f\n" +
@@ -904,37 +981,39 @@ func file_fathom_shard_v1_storage_proto_rawDescGZIP() []byte {
 	return file_fathom_shard_v1_storage_proto_rawDescData
 }
 
-var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fathom_shard_v1_storage_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fathom_shard_v1_storage_proto_goTypes = []any{
 	(*Member)(nil),        // 0: fathom.shard.v1.Member
 	(*Membership)(nil),    // 1: fathom.shard.v1.Membership
-	(*Placement)(nil),     // 2: fathom.shard.v1.Placement
-	(*Configuration)(nil), // 3: fathom.shard.v1.Configuration
-	(*Cluster)(nil),       // 4: fathom.shard.v1.Cluster
-	(*EpochPayloads)(nil), // 5: fathom.shard.v1.EpochPayloads
-	(*Manifest)(nil),      // 6: fathom.shard.v1.Manifest
-	(*ShardState)(nil),    // 7: fathom.shard.v1.ShardState
-	(*SnapshotFile)(nil),  // 8: fathom.shard.v1.SnapshotFile
-	(*Snapshot)(nil),      // 9: fathom.shard.v1.Snapshot
-	(*BackupHeader)(nil),  // 10: fathom.shard.v1.BackupHeader
+	(*Witnesses)(nil),     // 2: fathom.shard.v1.Witnesses
+	(*Placement)(nil),     // 3: fathom.shard.v1.Placement
+	(*Configuration)(nil), // 4: fathom.shard.v1.Configuration
+	(*Cluster)(nil),       // 5: fathom.shard.v1.Cluster
+	(*EpochPayloads)(nil), // 6: fathom.shard.v1.EpochPayloads
+	(*Manifest)(nil),      // 7: fathom.shard.v1.Manifest
+	(*ShardState)(nil),    // 8: fathom.shard.v1.ShardState
+	(*SnapshotFile)(nil),  // 9: fathom.shard.v1.SnapshotFile
+	(*Snapshot)(nil),      // 10: fathom.shard.v1.Snapshot
+	(*BackupHeader)(nil),  // 11: fathom.shard.v1.BackupHeader
 }
 var file_fathom_shard_v1_storage_proto_depIdxs = []int32{
 	0,  // 0: fathom.shard.v1.Membership.members:type_name -> fathom.shard.v1.Member
-	2,  // 1: fathom.shard.v1.Membership.placements:type_name -> fathom.shard.v1.Placement
-	3,  // 2: fathom.shard.v1.Placement.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 3: fathom.shard.v1.Cluster.initial_membership:type_name -> fathom.shard.v1.Membership
-	1,  // 4: fathom.shard.v1.Cluster.membership:type_name -> fathom.shard.v1.Membership
-	5,  // 5: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
-	4,  // 6: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
-	3,  // 7: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
-	1,  // 8: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
-	7,  // 9: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
-	8,  // 10: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 1: fathom.shard.v1.Membership.placements:type_name -> fathom.shard.v1.Placement
+	2,  // 2: fathom.shard.v1.Membership.witnesses:type_name -> fathom.shard.v1.Witnesses
+	4,  // 3: fathom.shard.v1.Placement.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 4: fathom.shard.v1.Cluster.initial_membership:type_name -> fathom.shard.v1.Membership
+	1,  // 5: fathom.shard.v1.Cluster.membership:type_name -> fathom.shard.v1.Membership
+	6,  // 6: fathom.shard.v1.Cluster.epoch_payloads:type_name -> fathom.shard.v1.EpochPayloads
+	5,  // 7: fathom.shard.v1.Manifest.cluster:type_name -> fathom.shard.v1.Cluster
+	4,  // 8: fathom.shard.v1.ShardState.configuration:type_name -> fathom.shard.v1.Configuration
+	1,  // 9: fathom.shard.v1.ShardState.membership:type_name -> fathom.shard.v1.Membership
+	8,  // 10: fathom.shard.v1.Snapshot.state:type_name -> fathom.shard.v1.ShardState
+	9,  // 11: fathom.shard.v1.Snapshot.file:type_name -> fathom.shard.v1.SnapshotFile
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_fathom_shard_v1_storage_proto_init() }
@@ -948,7 +1027,7 @@ func file_fathom_shard_v1_storage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_shard_v1_storage_proto_rawDesc), len(file_fathom_shard_v1_storage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,6 +66,9 @@ const (
 	// ClusterServiceFinalizeUpgradeProcedure is the fully-qualified name of the ClusterService's
 	// FinalizeUpgrade RPC.
 	ClusterServiceFinalizeUpgradeProcedure = "/fathom.v1.ClusterService/FinalizeUpgrade"
+	// ClusterServiceConfirmControllersProcedure is the fully-qualified name of the ClusterService's
+	// ConfirmControllers RPC.
+	ClusterServiceConfirmControllersProcedure = "/fathom.v1.ClusterService/ConfirmControllers"
 	// ClusterServiceListAllAuditRecordsProcedure is the fully-qualified name of the ClusterService's
 	// ListAllAuditRecords RPC.
 	ClusterServiceListAllAuditRecordsProcedure = "/fathom.v1.ClusterService/ListAllAuditRecords"
@@ -100,6 +103,8 @@ type ClusterServiceClient interface {
 	// Raises the feature version, after which no process can return to an earlier release. It is refused while a
 	// server is unreachable, or a server or connected agent runs an earlier release. Repeating it changes nothing.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
+	// Replaces witnesses of which a majority will not return. It works while the controllers wait for them.
+	ConfirmControllers(context.Context, *v1.ConfirmControllersRequest) (*v1.ConfirmControllersResponse, error)
 	// Lists the changes of all tenants, deleted ones included, and of the cluster, by hour, tenant and version.
 	ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
@@ -198,6 +203,13 @@ func NewClusterServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithIdempotency(connect.IdempotencyIdempotent),
 			connect.WithClientOptions(opts...),
 		),
+		confirmControllers: connect.NewClient[v1.ConfirmControllersRequest, v1.ConfirmControllersResponse](
+			httpClient,
+			baseURL+ClusterServiceConfirmControllersProcedure,
+			connect.WithSchema(clusterServiceMethods.ByName("ConfirmControllers")),
+			connect.WithIdempotency(connect.IdempotencyIdempotent),
+			connect.WithClientOptions(opts...),
+		),
 		listAllAuditRecords: connect.NewClient[v1.ListAllAuditRecordsRequest, v1.ListAuditRecordsResponse](
 			httpClient,
 			baseURL+ClusterServiceListAllAuditRecordsProcedure,
@@ -241,6 +253,7 @@ type clusterServiceClient struct {
 	addController            *connect.Client[v1.AddControllerRequest, v1.AddControllerResponse]
 	removeController         *connect.Client[v1.RemoveControllerRequest, v1.RemoveControllerResponse]
 	finalizeUpgrade          *connect.Client[v1.FinalizeUpgradeRequest, v1.FinalizeUpgradeResponse]
+	confirmControllers       *connect.Client[v1.ConfirmControllersRequest, v1.ConfirmControllersResponse]
 	listAllAuditRecords      *connect.Client[v1.ListAllAuditRecordsRequest, v1.ListAuditRecordsResponse]
 	backup                   *connect.Client[v1.BackupRequest, v1.BackupResponse]
 	listTenantUsage          *connect.Client[v1.ListTenantUsageRequest, v1.ListTenantUsageResponse]
@@ -346,6 +359,15 @@ func (c *clusterServiceClient) FinalizeUpgrade(ctx context.Context, req *v1.Fina
 	return nil, err
 }
 
+// ConfirmControllers calls fathom.v1.ClusterService.ConfirmControllers.
+func (c *clusterServiceClient) ConfirmControllers(ctx context.Context, req *v1.ConfirmControllersRequest) (*v1.ConfirmControllersResponse, error) {
+	response, err := c.confirmControllers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListAllAuditRecords calls fathom.v1.ClusterService.ListAllAuditRecords.
 func (c *clusterServiceClient) ListAllAuditRecords(ctx context.Context, req *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error) {
 	response, err := c.listAllAuditRecords.CallUnary(ctx, connect.NewRequest(req))
@@ -399,6 +421,8 @@ type ClusterServiceHandler interface {
 	// Raises the feature version, after which no process can return to an earlier release. It is refused while a
 	// server is unreachable, or a server or connected agent runs an earlier release. Repeating it changes nothing.
 	FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error)
+	// Replaces witnesses of which a majority will not return. It works while the controllers wait for them.
+	ConfirmControllers(context.Context, *v1.ConfirmControllersRequest) (*v1.ConfirmControllersResponse, error)
 	// Lists the changes of all tenants, deleted ones included, and of the cluster, by hour, tenant and version.
 	ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error)
 	// Streams a backup that holds every write acknowledged before the call.
@@ -493,6 +517,13 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 		connect.WithIdempotency(connect.IdempotencyIdempotent),
 		connect.WithHandlerOptions(opts...),
 	)
+	clusterServiceConfirmControllersHandler := connect.NewUnaryHandlerSimple(
+		ClusterServiceConfirmControllersProcedure,
+		svc.ConfirmControllers,
+		connect.WithSchema(clusterServiceMethods.ByName("ConfirmControllers")),
+		connect.WithIdempotency(connect.IdempotencyIdempotent),
+		connect.WithHandlerOptions(opts...),
+	)
 	clusterServiceListAllAuditRecordsHandler := connect.NewUnaryHandlerSimple(
 		ClusterServiceListAllAuditRecordsProcedure,
 		svc.ListAllAuditRecords,
@@ -544,6 +575,8 @@ func NewClusterServiceHandler(svc ClusterServiceHandler, opts ...connect.Handler
 			clusterServiceRemoveControllerHandler.ServeHTTP(w, r)
 		case ClusterServiceFinalizeUpgradeProcedure:
 			clusterServiceFinalizeUpgradeHandler.ServeHTTP(w, r)
+		case ClusterServiceConfirmControllersProcedure:
+			clusterServiceConfirmControllersHandler.ServeHTTP(w, r)
 		case ClusterServiceListAllAuditRecordsProcedure:
 			clusterServiceListAllAuditRecordsHandler.ServeHTTP(w, r)
 		case ClusterServiceBackupProcedure:
@@ -603,6 +636,10 @@ func (UnimplementedClusterServiceHandler) RemoveController(context.Context, *v1.
 
 func (UnimplementedClusterServiceHandler) FinalizeUpgrade(context.Context, *v1.FinalizeUpgradeRequest) (*v1.FinalizeUpgradeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.FinalizeUpgrade is not implemented"))
+}
+
+func (UnimplementedClusterServiceHandler) ConfirmControllers(context.Context, *v1.ConfirmControllersRequest) (*v1.ConfirmControllersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("fathom.v1.ClusterService.ConfirmControllers is not implemented"))
 }
 
 func (UnimplementedClusterServiceHandler) ListAllAuditRecords(context.Context, *v1.ListAllAuditRecordsRequest) (*v1.ListAuditRecordsResponse, error) {
