@@ -11,12 +11,21 @@ export ARCHITECTURE
 root=dist/root
 rm -rf dist
 
-CGO_ENABLED=0 go build -trimpath -ldflags="-w -X $(go list ./internal/model/feature).packageVersion=$VERSION" -o $root/usr/bin/ ./cmd/...
+CGO_ENABLED=0 go build -trimpath -ldflags="-s -w -X $(go list ./internal/model/feature).packageVersion=$VERSION" -o $root/usr/bin/ ./cmd/...
 mkdir -p $root/opt/cni/bin $root/usr/share/{bash-completion/completions,zsh/vendor-completions,fish/vendor_completions.d,fathom}
-ln -s ../../../usr/bin/fathom-cni $root/opt/cni/bin/fathom-cni
+ln -s /usr/bin/fathom-cni $root/opt/cni/bin/fathom-cni
 install -D -m 644 -t $root/usr/lib/systemd/system deploy/systemd/*.service
 install -D -m 644 deploy/systemd/fathom.sysusers $root/usr/lib/sysusers.d/fathom.conf
 install -D -m 644 -t $root/usr/share/doc/fathom README.md CHANGELOG.md
+install -m 644 deploy/copyright $root/usr/share/doc/fathom/
+install -D -m 644 deploy/lintian-overrides $root/usr/share/lintian/overrides/fathom
+gzip -9 --no-name >$root/usr/share/doc/fathom/changelog.gz <<END
+fathom ($VERSION) unstable; urgency=medium
+
+  * See CHANGELOG.md.
+
+ -- $(sed -n 's/^maintainer: //p' deploy/nfpm.yaml)  $(git log -1 --format=%cD 2>/dev/null || date --rfc-email)
+END
 cp -r docs $root/usr/share/doc/fathom/
 cp -r deploy/prometheus deploy/grafana $root/usr/share/fathom/
 

@@ -73,11 +73,11 @@ groups:
         annotations:
           summary: "Frontend {{ $labels.instance }} delays versions by up to {{ $value | humanizeDuration }}. Add frontends or cores."
       - alert: FathomHostsDisconnected
-        expr: sum(fathom_frontend_sessions) < 0.99 * max(fathom_controller_hosts)
+        expr: sum(fathom_frontend_sessions) < 0.99 * max(fathom_controller_hosts - fathom_controller_fenced_hosts)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "More than 1% of the enrolled hosts have no session, and apply no changes."
+          summary: "More than 1% of the hosts that are not fenced have no session, and apply no changes."
       - alert: FathomGatewayBusy
         expr: fathom_gateway_load_ratio > 0.8
         for: 5m

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"regexp"
 	"strconv"
@@ -153,16 +152,17 @@ func (r *applier) applyManifest(ctx context.Context, desired *manifest.Manifest,
 			return explainOperationIndex(err, plan.Operations)
 		}
 		if count := plan.CountKeptPorts(); count > 0 {
-			slog.Warn("ports that other writers changed stay different from the file; --force overwrites them",
-				"port_count", count)
+			r.printWarning("%d ports that other writers changed differ from the file; --force overwrites them", count)
 		}
 		if !r.isDryRun {
 			if err := record.saveBaseline(plan.Advance(desired, response.TenantId, response.Results)); err != nil {
-				slog.Warn("the next edit of this file needs a new export", "error", err)
+				r.printWarning("the next edit of this file needs a new export: %v", err)
 			}
 		}
 		wait := &fathomv1.WaitForVersionRequest{TenantId: response.TenantId, Version: response.Version}
-		return r.finishWrite(ctx, wait, object, output.Table{List: "changes", Columns: "action kind name details"})
+		err = r.finishWrite(ctx, wait, object, output.Table{List: "changes", Columns: "action kind name details"})
+		r.warnAboutUnusedTags(ctx, plan.Operations)
+		return err
 	}
 	return errPlanOutdated
 }

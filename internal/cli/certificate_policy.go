@@ -27,7 +27,12 @@ func newCertificateStatusCommand() *cobra.Command {
 
 func (s *session) updateCertificatePolicy(ctx context.Context, request *fathomv1.UpdateCertificatePolicyRequest) error {
 	request.RequestId = s.requestID
-	return s.printResponse(output.Table{Columns: "version"})(s.client.UpdateCertificatePolicy(ctx, request))
+	response, err := s.client.UpdateCertificatePolicy(ctx, request)
+	if response.GetUnknownName() {
+		s.printWarning("name %q: no running %s has it, so check its spelling; the revocation is saved",
+			request.GetRevoke().GetName(), request.GetRevoke().GetRole())
+	}
+	return s.printResponse(output.Table{Columns: "version"})(response, err)
 }
 
 func newCertificateRevokeCommand() *cobra.Command {

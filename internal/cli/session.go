@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -27,6 +28,7 @@ type session struct {
 	flags  *pflag.FlagSet
 	stdin  io.Reader
 	stdout io.Writer
+	stderr io.Writer
 
 	configPath string
 	format     cliflag.OutputFormat
@@ -97,6 +99,7 @@ func (s *session) makeRunner(run runFunc) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		s.stdin = command.InOrStdin()
 		s.stdout = command.OutOrStdout()
+		s.stderr = command.ErrOrStderr()
 		if err := s.checkFlags(); err != nil {
 			return err
 		}
@@ -202,4 +205,8 @@ func getOptional[T any](s *session, flag string, value T) *T {
 		return nil
 	}
 	return &value
+}
+
+func (s *session) printWarning(format string, arguments ...any) {
+	fmt.Fprintf(s.stderr, "fathom: warning: "+format+"\n", arguments...)
 }

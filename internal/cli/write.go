@@ -60,17 +60,19 @@ func (w *writer) newWriteCommand(
 		if w.waitsForPort {
 			wait.Ports = arguments
 		}
-		return w.finishWrite(ctx, wait, object, output.Table{Columns: columns})
+		err = w.finishWrite(ctx, wait, object, output.Table{Columns: columns})
+		w.warnAboutUnusedTags(ctx, request.Operations)
+		return err
 	})
 	w.addWriteFlags()
 	return command
 }
 
-// getOneofField returns the name and value of the field that is set in a message that is one oneof of messages.
+// getOneofField returns the name and value of the one message field that is set in message.
 func getOneofField(message proto.Message) (string, output.Object) {
 	for name, value := range output.FromMessage(message) {
-		if value != nil {
-			return name, value.(output.Object)
+		if fields, isMessage := value.(output.Object); isMessage {
+			return name, fields
 		}
 	}
 	return "", output.Object{}

@@ -1,6 +1,7 @@
 package controller_test
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
@@ -268,6 +269,15 @@ func testProtocols(t *testing.T, c *testCluster) {
 	status, err := health.CallUnary(t.Context(), connect.NewRequest(&emptypb.Empty{}))
 	require.NoError(t, err)
 	require.EqualValues(t, 1, status.Msg.GetValue())
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	changes, err := connect.NewClient[emptypb.Empty, wrapperspb.Int32Value](
+		newHTTPClient(true), baseURL+"/grpc.health.v1.Health/Watch", connect.WithGRPC(),
+	).CallServerStream(ctx, connect.NewRequest(&emptypb.Empty{}))
+	require.NoError(t, err)
+	require.True(t, changes.Receive(), changes.Err())
+	require.EqualValues(t, 1, changes.Msg().GetValue())
 }
 
 func testTrace(t *testing.T, c *testCluster) {

@@ -1023,7 +1023,9 @@ func (x *DNSNames) GetNames() []string {
 type UpdateCertificatePolicyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the certificate policy.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Set if the revoked name is that of no process that the controller knows. The revocation is saved regardless.
+	UnknownName   bool `protobuf:"varint,2,opt,name=unknown_name,json=unknownName,proto3" json:"unknown_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1065,13 @@ func (x *UpdateCertificatePolicyResponse) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *UpdateCertificatePolicyResponse) GetUnknownName() bool {
+	if x != nil {
+		return x.UnknownName
+	}
+	return false
 }
 
 type GetPacketKeyStatusRequest struct {
@@ -2262,9 +2271,10 @@ const file_fathom_v1_cluster_service_proto_rawDesc = "" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\" \n" +
 	"\bDNSNames\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\";\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"^\n" +
 	"\x1fUpdateCertificatePolicyResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x1b\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12!\n" +
+	"\funknown_name\x18\x02 \x01(\bR\vunknownName\"\x1b\n" +
 	"\x19GetPacketKeyStatusRequest\"\x8b\x02\n" +
 	"\x0fPacketKeyStatus\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x17\n" +

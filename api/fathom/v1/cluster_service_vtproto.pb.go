@@ -385,6 +385,7 @@ func (m *UpdateCertificatePolicyResponse) CloneVT() *UpdateCertificatePolicyResp
 	}
 	r := new(UpdateCertificatePolicyResponse)
 	r.Version = m.Version
+	r.UnknownName = m.UnknownName
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1344,6 +1345,9 @@ func (this *UpdateCertificatePolicyResponse) EqualVT(that *UpdateCertificatePoli
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if this.UnknownName != that.UnknownName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2806,6 +2810,16 @@ func (m *UpdateCertificatePolicyResponse) MarshalToSizedBufferVT(dAtA []byte) (i
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnknownName {
+		i--
+		if m.UnknownName {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -4197,6 +4211,9 @@ func (m *UpdateCertificatePolicyResponse) SizeVT() (n int) {
 	_ = l
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	if m.UnknownName {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7035,6 +7052,26 @@ func (m *UpdateCertificatePolicyResponse) unmarshalVTDepth(dAtA []byte, dEpTh in
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnknownName", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UnknownName = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,7 +1,9 @@
 package server
 
 import (
+	"cmp"
 	"context"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -57,14 +59,15 @@ func (s *clusterService) UpdateCertificatePolicy(
 		change.Policy.Version = max(base.Version, state.Registry.Replica().Version()) + 1
 	})
 	var refusal error
+	isNameUnknown := false
 	switch kind := request.GetChange().(type) {
 	case *fathomv1.UpdateCertificatePolicyRequest_Revoke:
-		refusal = s.addRevocation(ctx, change.Policy, kind.Revoke)
+		isNameUnknown, refusal = s.addRevocation(ctx, change.Policy, kind.Revoke)
 	case *fathomv1.UpdateCertificatePolicyRequest_AuthorityStep:
 		refusal = s.advanceAuthority(ctx, change, kind.AuthorityStep)
 	case *fathomv1.UpdateCertificatePolicyRequest_ApiNames:
 		change.Policy.ApiNames, refusal = input.ParseList("api_names", kind.ApiNames.GetNames(), maxAPINameCount,
-			input.ParseDomain)
+			parseAPIName)
 	default:
 		refusal = newError(connect.CodeInvalidArgument, "one of revoke, authority_step and api_names is required")
 	}
@@ -76,19 +79,35 @@ func (s *clusterService) UpdateCertificatePolicy(
 	}
 	command := &commandv1.SystemCommand{Kind: &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: change}}
 	result, err := s.writes.writeSystem(ctx, request, request.String(), command, refusal)
-	return result.GetCertificatePolicy(), err
+	if err != nil {
+		return nil, err
+	}
+	response := result.GetCertificatePolicy()
+	response.UnknownName = isNameUnknown
+	return response, nil
+}
+
+// parseAPIName refuses an IP address, which clients do not compare with the DNS names of a certificate.
+func parseAPIName(field, value string) (string, error) {
+	name, err := input.ParseDomain(field, value)
+	if _, addressErr := netip.ParseAddr(cmp.Or(name, input.Trim(value))); addressErr == nil {
+		return "", input.NewInvalidError(field, value,
+			"must be a DNS name; each controller's certificate already has its own IP addresses")
+	}
+	return name, err
 }
 
 func (s *clusterService) addRevocation(
 	ctx context.Context, policy *certificatev1.Policy, target *fathomv1.CertificateOwner,
-) error {
+) (isNameUnknown bool, err error) {
 	identity, err := s.resolveIdentity(ctx,
 		&fathomv1.IssueCertificateRequest{Role: target.GetRole(), Name: target.GetName()})
 	if err != nil {
-		return err
+		return false, err
 	}
-	if _, isMember := s.inspector.listServers()[identity.String()]; isMember && identity.Role == auth.RoleController {
-		return newError(
+	_, isMember := s.inspector.listServers()[identity.String()]
+	if isMember && identity.Role == auth.RoleController {
+		return false, newError(
 			connect.CodeFailedPrecondition, "name %q: remove the controller from the cluster first", identity.Name,
 		)
 	}
@@ -97,14 +116,15 @@ func (s *clusterService) addRevocation(
 		return entry.Identity == identity.String() || now.Sub(time.Unix(entry.Time, 0)) > revocationRetention
 	})
 	if len(policy.Revocations) >= maxRevocationCount {
-		return newError(
+		return false, newError(
 			connect.CodeResourceExhausted, "name %q: the limit of %d revocations is reached", target.GetName(),
 			maxRevocationCount,
 		)
 	}
 	revocation := &certificatev1.Revocation{Identity: identity.String(), Version: policy.Version, Time: now.Unix()}
 	policy.Revocations = append(policy.Revocations, revocation)
-	return nil
+	// Issued certificates are not recorded, so the name may still be that of a stopped process.
+	return !isMember && identity.Role != auth.RoleHost, nil
 }
 
 // advanceAuthority makes change the next step of replacing the authority.

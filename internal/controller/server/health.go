@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"connectrpc.com/grpchealth"
@@ -14,7 +15,10 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
+	"fathom.example/fathom/internal/base/notify"
 )
+
+const healthPollInterval = time.Second
 
 var serviceNames = []string{
 	fathomv1connect.NetworkServiceName,
@@ -38,6 +42,17 @@ func (h healthChecker) Check(_ context.Context, request *grpchealth.CheckRequest
 		status = grpchealth.StatusNotServing
 	}
 	return &grpchealth.CheckResponse{Status: status}, nil
+}
+
+// Watch implements grpchealth.Watcher. It polls, because readiness also ends without an event, when state gets stale.
+func (h healthChecker) Watch(_ context.Context, _ *grpchealth.CheckRequest, onChange func()) (stop func(), err error) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for notify.Sleep(ctx, healthPollInterval) == nil {
+			onChange()
+		}
+	}()
+	return stop, nil
 }
 
 // newReflector describes the API and the health service. Package grpchealth

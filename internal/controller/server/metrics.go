@@ -39,6 +39,7 @@ func newMetrics(registerer prometheus.Registerer, s *Shards) *metrics {
 		)
 	}
 	addGauge("hosts", "Enrolled hosts.", nil, s.countHosts)
+	addGauge("fenced_hosts", "Enrolled hosts that are fenced.", nil, s.countFencedHosts)
 	factory.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "staleness_seconds", Help: "Time since every shard was known to be current."},
 		func() float64 { return s.GetClusterStaleness().Seconds() },

@@ -185,6 +185,17 @@ func (s *Shards) countHosts() (hostCount int) {
 	return hostCount
 }
 
+func (s *Shards) countFencedHosts() (hostCount int) {
+	s.system.Read(func(state machine.SystemState) {
+		for host := range state.Registry.Replica().Hosts() {
+			if host.Fenced {
+				hostCount++
+			}
+		}
+	})
+	return hostCount
+}
+
 func (t *tenantShard) countResources() (tenantCount, portCount int) {
 	t.Read(func(state machine.TenantState) {
 		tenantCount = state.Catalog.Replica().TenantCount()
