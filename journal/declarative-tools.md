@@ -40,6 +40,8 @@ Ports have a fingerprint each, because a scheduler changes some port all the tim
 keep the changes of others, with a warning. Rules do not merge: exit 0 with a firewall that differs from the file would be a wrong answer.
 
 The write was conditional on the version at which a read of all ports began. It now reads again only what it changes.
+With 40,000 ports and two port creations a second, an export takes 2.3 s and an apply 1.5 s (one run each, on shared cores). The old export
+succeeded in that run, but fails in the test with 20,000 ports and 20 writes a second.
 
 ## Large files
 

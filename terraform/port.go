@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 
@@ -92,8 +93,14 @@ func completePortPlan(ctx context.Context, fathom *client.Client, plan *resource
 	if len(plan.prior) == 0 {
 		return nil
 	}
-	plan.planned[allocatedAttribute] = types.ListUnknown(types.StringType)
-	if plan.planned.isKnown("addresses") {
+	switch {
+	case plan.planned["addresses"].Equal(plan.prior["addresses"]):
+		plan.planned[allocatedAttribute] = plan.prior[allocatedAttribute]
+	case plan.prior[allocatedAttribute].IsNull():
+		return errors.New("addresses: the state lacks " + allocatedAttribute + "; plan without -refresh=false")
+	case !plan.planned.isKnown("addresses"):
+		plan.planned[allocatedAttribute] = types.ListUnknown(types.StringType)
+	default:
 		plan.planned[allocatedAttribute] = excludeAddresses(plan.prior.getStrings(allocatedAttribute),
 			plan.planned.getStrings("addresses"))
 	}

@@ -138,9 +138,9 @@ func testTokenLifecycle(t *testing.T, c *testCluster) {
 
 func testAudit(t *testing.T, c *testCluster) {
 	c.mustWrite(t, "audited", newTenantCreation("10.0.0.0/24"), newPortCreation("web", ""))
-	require.NoError(
-		t, getError(c.newTenantClient(t, "audited").Write(t.Context(), newWrite("audited", newPortDeletion("web")))),
-	)
+	deletion := newPortDeletion("web")
+	deletion.ExpectedId = c.listPorts(t, "audited")[0].Id
+	require.NoError(t, getError(c.newTenantClient(t, "audited").Write(t.Context(), newWrite("audited", deletion))))
 	request := &fathomv1.ListRequest{Tenant: "audited", PageSize: 1}
 	for _, expected := range []*fathomv1.AuditRecord{
 		{Version: 2, TokenName: "audited", Operation: "delete_port", OperationCount: 1},
@@ -155,7 +155,7 @@ func testAudit(t *testing.T, c *testCluster) {
 		require.Equal(t, expected.TokenName, record.TokenName)
 		require.Equal(t, expected.Operation, record.Operation)
 		require.Len(t, record.Changes, int(expected.OperationCount))
-		require.Contains(t, record.Changes[len(record.Changes)-1], `_port":{"name":"web"}}`)
+		require.Contains(t, record.Changes[len(record.Changes)-1], `_port":{"name":"web"}`)
 		request.PageToken = page.NextPageToken
 	}
 	require.Empty(t, request.PageToken)

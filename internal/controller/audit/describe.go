@@ -71,7 +71,7 @@ func RemoveHostNames(entry *commandv1.AuditEntry) (err error) {
 	return err
 }
 
-// addChanges describes at least one message that has exactly one field set.
+// addChanges describes at least one message that has exactly one field set, besides expected_id.
 func addChanges[M proto.Message](record *fathomv1.AuditRecord, changes ...M) error {
 	for _, change := range changes {
 		encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(change)
@@ -88,7 +88,7 @@ func addChanges[M proto.Message](record *fathomv1.AuditRecord, changes ...M) err
 	record.OperationCount = uint32(len(changes))
 	changes[0].ProtoReflect().Range(func(field protoreflect.FieldDescriptor, _ protoreflect.Value) bool {
 		record.Operation = string(field.Name())
-		return false
+		return field.Name() == "expected_id"
 	})
 	record.Summary = fmt.Sprintf("%.*s", maxSummaryLength, record.Changes[0])
 	if len(changes) > 1 || record.Summary != record.Changes[0] {
