@@ -88,8 +88,9 @@ func newFaultSchedule(records []recordedFault, sources *sourceSet, topology *sim
 // leavesGatewayIntact reports whether a fault of gateways affects only their traffic with one of their two sources of
 // changes, the controllers and the frontends.
 func (r recordedFault) leavesGatewayIntact() bool {
-	return len(r.PeerRoles) > 0 && r.getPlane() == simv1.Plane_PLANE_CONTROL &&
-		!(slices.Contains(r.PeerRoles, simv1.Role_ROLE_CONTROLLER) && slices.Contains(r.PeerRoles, simv1.Role_ROLE_FRONTEND))
+	losesBothSources := slices.Contains(r.PeerRoles, simv1.Role_ROLE_CONTROLLER) &&
+		slices.Contains(r.PeerRoles, simv1.Role_ROLE_FRONTEND)
+	return len(r.PeerRoles) > 0 && r.getPlane() == simv1.Plane_PLANE_CONTROL && !losesBothSources
 }
 
 // getPlane returns the traffic that the fault affects. Only hosts and gateways exchange tenants' packets.
