@@ -51,3 +51,17 @@ check removed from the agent's receive path.
 
 Left as it is: light flows start within one second but send every 1.7 s, so the gateway load oscillates by about 40% for the first 10 s. That
 makes the run harder, and changing it would break the comparison with the baseline.
+
+## Two events that stay unexplained
+
+Their histories were not kept. The report now prints what would have explained them: the faults nearest to each lost packet, and for an infinite probe the times of its write, last packet and last delivery.
+
+- **One lost packet** in `faults.yaml --scale 0.02 --duration 120s --seed 217436853`. Two more runs of c72763b with that seed lost none; both were invalid. It was a violation of `autonomy`, as are the
+  losses of [idle hosts](liveness.md#an-idle-host-without-a-gateway), but nothing else links them.
+- **A revocation that timed out** without a violation, in each of two full-size runs without faults. A run of c72763b at scale 0.02 had none in 2,500, and reading the plan and the probe found no cause. One
+  in a fault run was the product's: its write returned after 8 ms, and the flow stayed direct for 2.46 s, from just after a frontend was cut off. That is no violation while neither host has reported the version.
+
+## The underlay's share
+
+Counting Fathom's datagrams for each pair of machines was not built. In the daemons it costs a lookup per datagram. A kernel filter needs root on every machine, and counts a segmented
+batch as one packet. Plain UDP echoes, 50 a second from each machine, show a machine that loses a few percent for seconds, but not a single lost packet.

@@ -147,7 +147,17 @@ The oracle now counts those as lost. It also became stricter: a lost relayed mes
 
 With a zone silent, sparse flows lost packets after more than 1.5 s. One cause was found by reading. A host that was told that its last working gateway was suspected
 fell back to the gateway that had answered last, which was that one, and probed for another only with its next packet. That packet was lost, however late it came. One
-earlier false suspicion suffices to leave an idle host with a single gateway. The host now probes at once; a unit test went from 32 lost packets to none. The full fleet was not run again.
+earlier false suspicion suffices to leave an idle host with a single gateway. The host now probes at once; a unit test went from 32 lost packets to none.
+
+That is not the main cause, which is **open**. It appears on one machine if `minGatewayCheckInterval` is raised to the full fleet's 25 s. `sparse-zone-loss.yaml` (seed 5511) then
+lost 1 packet without an exemption at c72763b, and 13, 14 and 34 in three runs with the fix, 1.5 to 2.1 s after the second or third cut. All runs were invalid (3%, and 7 to 10%, of packets late), so
+they do not show whether later code is worse. In the last run 20 losses were matched with their host's state. For 16, the host had heard nothing from its frontend, and had had no call or notice since the
+cut. The other four hosts had no gateway that they knew to work.
+
+| Option | Result |
+|---|---|
+| Controllers declare a gateway unresponsive after 300 ms instead of 1 s | A wrong guess: 25 losses. |
+| A host probes its gateways when its frontend falls silent | Not built. The silence timeout is above 1.5 s. A shorter one needs pacing, because 66,000 hosts would probe nine gateways at once. |
 
 ## Packets for a binding that the host has not learned
 
