@@ -10,11 +10,14 @@ tenants:
   named: [{name: largest, ports: 800, hosts: 600, change_share: 0.1, firewall_rules: 200, routes: 50, subnet: 10.0.0.0/16}]
   sizes: {kind: pareto, alpha: 1.1, min: 2, max: 400}
 # With immediate reuse each boot waits for a deletion, and those chains would throttle the load in the harness.
+policy: {allow_list_share: 0.5}
 addresses: {reuse: last}
 changes: {rate: 4000, timeout: 2s, zipf_exponent: 0.5}
 bursts: []
 traffic:
   - {name: light, pattern: random_pairs, flows: 1000, packets_per_second: 0.6, packet_bytes: 200, replies: true}
+  - {name: connections, pattern: random_pairs, protocol: tcp, flows: 10, packets_per_second: 0.2, server_packets_per_second: 0.5,
+     packet_bytes: 200}
 probes: {boots: 600, revocations: 0, offloads: 0, minimum_samples: 100}
 
 faults:
