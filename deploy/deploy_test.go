@@ -57,6 +57,10 @@ func (d deployment) startUnit(role string) string {
 	variables := map[string]string{"IP": d.ip, "METRICS_IP": d.ip, "CONTROLLERS": d.ip + ":7442"}
 	line := os.Expand(match[1], func(name string) string { return variables[name] })
 	command := d.newCommand(line)
+	if role == "agent" {
+		// A killed agent would leave its connections in shared memory.
+		command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	}
 	require.NoError(d.t, command.Start())
 	d.t.Cleanup(func() { _ = command.Wait() })
 

@@ -102,6 +102,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Hosts drop packets with the reason {{ $labels.reason }}."
+      - alert: FathomUnderlayFault
+        expr: fathom_agent_underlay_fault == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Host {{ $labels.instance }} has the underlay fault {{ $labels.fault }}."
       - alert: FathomAgentWithoutGateway
         expr: fathom_agent_working_gateways == 0
         for: 1m

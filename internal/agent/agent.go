@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"runtime"
 	"sync/atomic"
 
@@ -17,6 +18,7 @@ import (
 	"fathom.example/fathom/internal/base/daemon"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/renewal"
+	"fathom.example/fathom/internal/network/underlay"
 )
 
 // Config configures Run.
@@ -66,8 +68,13 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer func() { err = errors.Join(err, a.runtime.Close()) }()
 	a.table.host, err = a.runtime.NewHost(host.Config{
 		Credentials: config.Credentials, UnderlayAddress: config.UnderlayAddress, Frontends: config.Frontends,
-		Rack:      config.Rack,
-		Limits:    core.Config{ReplyPort: config.UnderlayAddress.Port()},
+		Rack: config.Rack,
+		Limits: core.Config{
+			ReplyPort: config.UnderlayAddress.Port(),
+			FitsPathMTU: func(destination netip.AddrPort, length int) bool {
+				return underlay.FitsPathMTU(config.UnderlayAddress.Addr(), destination, length)
+			},
+		},
 		Scheduler: a.table.scheduler,
 		Observer: host.Observer{
 			PortAdded:   func(port core.Port) { a.table.setPort(port.ID, &port) },

@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"fathom.example/fathom/internal/agent/core"
@@ -25,6 +27,7 @@ var (
 	connectionsMetric = describeMetric("connections", "Tracked connections of all ports.")
 	rulesMetric       = describeMetric("direct_rules", "Installed direct rules.")
 	gatewaysMetric    = describeMetric("working_gateways", "Known gateways that have not failed.")
+	underlayMetric    = describeMetric("underlay_fault", "1 with the name of the underlay's fault, or 0 with none.", "fault")
 	sessionMetric     = describeMetric("session_up", "1 while the agent has a session with a frontend.")
 )
 
@@ -73,5 +76,6 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	addGauge(connectionsMetric, connectionCount)
 	addGauge(rulesMetric, len(status.DirectRules))
 	addGauge(gatewaysMetric, gatewayCount)
+	addGauge(underlayMetric, min(len(status.UnderlayFault), 1), cmp.Or(status.UnderlayFault, "none"))
 	addGauge(sessionMetric, min(len(status.Frontend), 1))
 }

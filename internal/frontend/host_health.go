@@ -15,7 +15,7 @@ func (h queryHandler) describeHostHealth(
 ) (*queryv1.HostHealthResponse, error) {
 	slices.Sort(request.HostIds)
 	var mutex sync.Mutex
-	response := &queryv1.HostHealthResponse{DiskErrors: map[uint64]string{}}
+	response := &queryv1.HostHealthResponse{DiskErrors: map[uint64]string{}, UnderlayFaults: map[uint64]string{}}
 	hostIDsByBuild := map[feature.Build][]uint64{}
 	connectedHostIDs, err := h.listHosts(ctx, func(session *core.Session) bool {
 		hostID := session.HostID()
@@ -28,6 +28,9 @@ func (h queryHandler) describeHostHealth(
 		mutex.Lock()
 		defer mutex.Unlock()
 		hostIDsByBuild[health.Build] = append(hostIDsByBuild[health.Build], hostID)
+		if health.UnderlayFault != "" {
+			response.UnderlayFaults[hostID] = health.UnderlayFault
+		}
 		if health.DiskError != "" {
 			response.DiskErrors[hostID] = health.DiskError
 		}

@@ -760,7 +760,7 @@ func (x *TraceRequest) GetPort() uint32 {
 type TraceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "deliver", "drop", "one_way" if the replies would be dropped, or "unknown" if
-	// the rules permit the packet, but one of its hosts does not answer.
+	// the rules permit the packet, but one of its hosts does not answer or has an underlay fault.
 	Verdict string `protobuf:"bytes,1,opt,name=verdict,proto3" json:"verdict,omitempty"`
 	// Why the verdict is not "deliver", such as "no_route" or "ingress_denied".
 	Reason string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`

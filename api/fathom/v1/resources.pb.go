@@ -681,6 +681,7 @@ type Host struct {
 	// A fenced host's certificate is refused. Fencing is permanent and implies cordoned.
 	Fenced bool `protobuf:"varint,5,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	// Set by ListHosts and GetHost: "connected", "disconnected", "disk_failed", or "unknown" if a frontend did not answer.
+	// A connected host with an underlay fault has "no_gateway", "address_unreachable" or "mtu_too_small".
 	State string `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// Why the agent cannot save its state. Such a host forwards packets, but reports no version.
 	DiskError string `protobuf:"bytes,7,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"net/netip"
 	"time"
 
 	"fathom.example/fathom/internal/agent/conntrack"
@@ -24,6 +25,8 @@ type Config struct {
 	ReplyPort uint16
 	// ConnectionStorage keeps the tracked connections for the next Restore. The default is a conntrack.MemoryStorage.
 	ConnectionStorage conntrack.Storage
+	// FitsPathMTU, if not nil, reports whether the kernel would send a UDP payload of length to destination unfragmented.
+	FitsPathMTU func(destination netip.AddrPort, length int) bool
 	// KeyRings, if not nil, lets the hosts of one process share their expanded packet keys.
 	KeyRings *geneve.KeyRingCache
 }
@@ -35,6 +38,7 @@ type Machine struct {
 	tracker   connectionTracker
 	selector  pathSelector
 	offloader offloader
+	underlayChecker
 	sender
 	receiver
 	synchronizer
@@ -55,10 +59,12 @@ func NewMachine(config Config) *Machine {
 	m.tracker = connectionTracker{hostTables: tables}
 	m.selector = pathSelector{hostTables: tables}
 	m.offloader = offloader{hostTables: tables, selector: &m.selector}
+	m.underlayChecker = underlayChecker{hostTables: tables, selector: &m.selector}
 	m.sender = sender{hostTables: tables, tracker: &m.tracker, selector: &m.selector, offloader: &m.offloader}
-	m.receiver = receiver{hostTables: tables, tracker: &m.tracker, selector: &m.selector}
+	m.receiver = receiver{hostTables: tables, tracker: &m.tracker, selector: &m.selector, checker: &m.underlayChecker}
 	m.synchronizer = synchronizer{
 		hostTables: tables, tracker: &m.tracker, selector: &m.selector, offloader: &m.offloader, receiver: &m.receiver,
+		checker: &m.underlayChecker,
 	}
 	return m
 }
@@ -68,7 +74,7 @@ func (m *Machine) NextDeadline() Time {
 	var earliest Time
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
-		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.ticks.relay.flushAt,
+		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.underlayChecker.dueAt, m.ticks.relay.flushAt,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -105,6 +111,9 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	}
 	if takeIfDue(&m.selector.paths.deadline, now) {
 		m.selector.handlePathDeadlines(now, output)
+	}
+	if takeIfDue(&m.underlayChecker.dueAt, now) {
+		m.advanceCheck(now, output)
 	}
 	if takeIfDue(&m.offloader.ruleReportAt, now) {
 		m.offloader.reportRules(now)

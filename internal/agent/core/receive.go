@@ -31,6 +31,7 @@ type receiver struct {
 	*hostTables
 	tracker  *connectionTracker
 	selector *pathSelector
+	checker  *underlayChecker
 
 	codec         geneve.Codec
 	holds         holdQueue
@@ -110,6 +111,10 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	}
 	if header.Control == geneve.ControlNone && !packet.DecapsulateECN(payload, datagram.ECN) {
 		r.dropOnHost(now, header.TenantID, packet.DropCongestionMark)
+		return
+	}
+	if isCheckAnswer(&header) {
+		r.checker.receiveCheckAnswer(&header, len(payload))
 		return
 	}
 	switch header.Control {

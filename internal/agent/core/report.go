@@ -48,8 +48,10 @@ type pendingReport struct {
 	hasDurableProgress bool
 	// failedGateways holds encoded addresses.
 	failedGateways [][]byte
-	flows          densemap.Map[pendingFlowKey, flowMeasurement]
-	attachments    densemap.Map[uint64, bool]
+	// underlayFault is nil unless it has changed.
+	underlayFault *string
+	flows         densemap.Map[pendingFlowKey, flowMeasurement]
+	attachments   densemap.Map[uint64, bool]
 
 	drops       packet.DropCounters
 	dropsDueAt  Time
@@ -100,7 +102,7 @@ func (r *pendingReport) addDrops(now Time, tenantID uint64, reason packet.DropRe
 func (s *synchronizer) HasReport() bool {
 	r := &s.report
 	return r.hasDurableProgress || r.areDropsDue || r.flows.Len() > 0 || len(r.failedGateways) > 0 || s.hasDueReceipt() ||
-		r.attachments.Len() > 0 && s.sequence.durable == s.sequence.applied
+		r.underlayFault != nil || r.attachments.Len() > 0 && s.sequence.durable == s.sequence.applied
 }
 
 // Outbox is what a host tells its frontend at one time.
@@ -157,6 +159,8 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 	})
 	report.FailedGateways = r.failedGateways
 	r.failedGateways = nil
+	report.UnderlayFault = r.underlayFault
+	r.underlayFault = nil
 	if r.areDropsDue {
 		report.DropCounters = r.encodeDrops()
 	}
@@ -168,7 +172,11 @@ func (s *synchronizer) TakeReport(report *sessionv1.Report) bool {
 
 // countEvents returns the number of the elements of report that no later report repeats.
 func countEvents(report *sessionv1.Report) int {
-	return len(report.Flows) + len(report.Attachments) + len(report.DropCounters) + len(report.FailedGateways)
+	count := len(report.Flows) + len(report.Attachments) + len(report.DropCounters) + len(report.FailedGateways)
+	if report.UnderlayFault != nil {
+		count++
+	}
+	return count
 }
 
 func (r *pendingReport) encodeDrops() (encoded []*sessionv1.DropCounter) {
@@ -198,6 +206,9 @@ func (s *synchronizer) StartSession(tickKey []byte) *sessionv1.Hello {
 	r.attachments = densemap.Map[uint64, bool]{}
 	r.areDropsDue = true
 	r.failedGateways = nil
+	if s.checker.fault != "" {
+		r.underlayFault = new(s.checker.fault)
+	}
 	for _, entry := range s.ports.Entries() {
 		p := entry.Value
 		hello.Ports = append(hello.Ports, &sessionv1.HeldPort{TenantId: p.TenantID, PortId: p.ID, Generation: p.Generation})

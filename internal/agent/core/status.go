@@ -9,11 +9,12 @@ import (
 // Status is a copy of a host's tables and counters.
 type Status struct {
 	// Synchronized is false from a start until a frontend has sent a linearizable slice.
-	Synchronized bool
-	Tenants      []TenantStatus
-	Ports        []PortStatus
-	DirectRules  []DirectRuleStatus
-	Gateways     []GatewayStatus
+	Synchronized  bool
+	UnderlayFault string
+	Tenants       []TenantStatus
+	Ports         []PortStatus
+	DirectRules   []DirectRuleStatus
+	Gateways      []GatewayStatus
 	// Counters holds the host-wide counters, including those of removed ports.
 	Counters *Counters
 }
@@ -72,7 +73,7 @@ func (m *Machine) DirectRuleCount() int { return m.offloader.ruleCount }
 
 // Status returns a copy of the host's tables and counters, with tenants and ports in the order of their IDs.
 func (m *Machine) Status() Status {
-	status := Status{Synchronized: m.isSynchronized}
+	status := Status{UnderlayFault: m.GetUnderlayFault(), Synchronized: m.isSynchronized}
 	for _, entry := range m.tenants.Entries() {
 		status.Tenants = append(status.Tenants, TenantStatus{entry.Key, entry.Value.sliceVersion, entry.Value.version.applied})
 	}

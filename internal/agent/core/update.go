@@ -22,6 +22,7 @@ type synchronizer struct {
 	selector  *pathSelector
 	offloader *offloader
 	receiver  *receiver
+	checker   *underlayChecker
 
 	// These are the parts of the slice that no packet reads.
 	epoch       uint64
@@ -115,6 +116,7 @@ func (s *synchronizer) validateSequence(update *sessionv1.Update) error {
 func (s *synchronizer) applyHostSettings(now Time, update *sessionv1.Update, decoded *decodedUpdate) {
 	if update.Settings != nil {
 		s.settings = update.Settings
+		s.checker.configureChecks(now, update.Settings)
 	}
 	if len(decoded.gateways) > 0 {
 		s.selector.gateways.replacePool(now, decoded.gateways, update.Gateways, s.selector.newLiveness())

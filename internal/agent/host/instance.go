@@ -41,6 +41,7 @@ type instance struct {
 	// hasStaleConnections is true until the migrated core.SavedState.Connections have been erased from the store.
 	hasStaleConnections bool
 	socketStatistics    underlay.Statistics
+	loggedUnderlayFault string
 }
 
 // startInstance makes machine the running state of h.
@@ -143,9 +144,25 @@ func (i *instance) scheduleWork(now core.Time) {
 		i.isSaveQueued = true
 		i.host.runtime.store.Enqueue(i)
 	}
+	if fault := i.machine.GetUnderlayFault(); fault != i.loggedUnderlayFault {
+		i.loggedUnderlayFault = fault
+		go i.host.logUnderlayFault(fault)
+	}
 	if i.machine.HasReport() {
 		i.session.scheduleReport()
 	}
+}
+
+func (h *Host) logUnderlayFault(fault string) {
+	// The limit matters only to a simulator, all of whose hosts can have a fault at once.
+	h.runtime.underlayLog.Do(func() {
+		logger := h.runtime.logger.With("host_id", h.id, "underlay_address", h.config.UnderlayAddress)
+		if fault == "" {
+			logger.Info("the underlay works again")
+		} else {
+			logger.Error("the underlay has a fault; see 'Underlay faults' in docs/operations.md", "fault", fault)
+		}
+	})
 }
 
 func (i *instance) handleTimers() {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/agent/store"
@@ -37,6 +38,7 @@ type Runtime struct {
 	keyRings        geneve.KeyRingCache
 	pollers         []*poller
 	startedAt       time.Time
+	underlayLog     rate.Sometimes
 
 	mutex sync.Mutex
 	hosts map[uint64]*Host
@@ -63,6 +65,7 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		}
 	}
 	r := &Runtime{
+		underlayLog:     rate.Sometimes{First: 100, Interval: 100 * time.Millisecond},
 		dataDirectory:   config.DataDirectory,
 		sessionFailures: sessionfailure.NewRecorder("fathom_agent_session_failures_total"),
 		logger:          config.Logger,

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -12,9 +13,10 @@ import (
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
-// Values of fathomv1.Host.State.
+// Values of fathomv1.Host.State, besides the underlay faults.
 const (
 	hostConnected    = "connected"
 	hostDisconnected = "disconnected"
@@ -25,15 +27,17 @@ const (
 // hostHealth is what the frontends know about their hosts.
 type hostHealth struct {
 	// builds has every connected host. The value is zero if its frontend does not report builds.
-	builds     map[uint64]feature.Build
-	diskErrors map[uint64]string
+	builds                     map[uint64]feature.Build
+	diskErrors, underlayFaults map[uint64]string
 	// isIncomplete is set if a frontend did not answer.
 	isIncomplete bool
 }
 
 // queryHostHealth asks about hostIDs, or about all hosts if there are none.
 func (q *memberQuerier) queryHostHealth(ctx context.Context, hostIDs []uint64) hostHealth {
-	health := hostHealth{builds: map[uint64]feature.Build{}, diskErrors: map[uint64]string{}}
+	health := hostHealth{
+		builds: map[uint64]feature.Build{}, diskErrors: map[uint64]string{}, underlayFaults: map[uint64]string{},
+	}
 	query := &queryv1.Request_HostHealth{HostHealth: &queryv1.HostHealthRequest{HostIds: hostIDs}}
 	for answer := range q.queryMembers(ctx, auth.RoleFrontend, &queryv1.Request{Query: query}) {
 		health.isIncomplete = health.isIncomplete || answer.response == nil
@@ -48,6 +52,7 @@ func (q *memberQuerier) queryHostHealth(ctx context.Context, hostIDs []uint64) h
 				health.builds[hostID] = feature.Build{}
 			}
 		}
+		maps.Copy(health.underlayFaults, reported.GetUnderlayFaults())
 		maps.Copy(health.diskErrors, reported.GetDiskErrors())
 	}
 	return health
@@ -56,6 +61,8 @@ func (q *memberQuerier) queryHostHealth(ctx context.Context, hostIDs []uint64) h
 func (h hostHealth) getState(hostID uint64) string {
 	_, isConnected := h.builds[hostID]
 	switch {
+	case h.underlayFaults[hostID] != "":
+		return h.underlayFaults[hostID]
 	case h.diskErrors[hostID] != "":
 		return hostDiskFailed
 	case isConnected:
@@ -111,10 +118,14 @@ func (s *diagnosticService) addHostProblems(health hostHealth, response *fathomv
 		hostDisconnected: "are disconnected",
 		hostDiskFailed:   "cannot write their disk",
 		hostStateUnknown: "are not connected to a frontend that answers",
+
+		sessioncodec.UnderlayNoGateway:          "get no answer from any gateway",
+		sessioncodec.UnderlayAddressUnreachable: "cannot be reached by gateways at their enrolled underlay address",
+		sessioncodec.UnderlayMTUTooSmall:        fmt.Sprint("have a path whose MTU is below ", response.UnderlayMtu),
 	}
 	for _, state := range slices.Sorted(maps.Keys(namesByState)) {
 		names := namesByState[state]
-		problem := fmt.Sprintf("%d hosts %s: %s", len(names), descriptions[state], joinExamples(names))
+		problem := fmt.Sprintf("%d hosts %s: %s", len(names), cmp.Or(descriptions[state], state), joinExamples(names))
 		response.Problems = append(response.Problems, problem)
 	}
 }

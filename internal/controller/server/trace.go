@@ -189,7 +189,7 @@ func (p *tracedPacket) evaluate(state *catalog.Shard, tenant *model.Tenant) *fat
 	return response
 }
 
-// limitVerdictToHost keeps the verdict "deliver" only if the host at that end answers, and has a VM on the port.
+// limitVerdictToHost keeps the verdict "deliver" only if the host at that end is healthy, and has a VM on the port.
 func limitVerdictToHost(response *fathomv1.TraceResponse, end string, portID uint64, session *queryv1.HostResponse) {
 	switch {
 	case response.Verdict != "deliver":
@@ -200,6 +200,10 @@ func limitVerdictToHost(response *fathomv1.TraceResponse, end string, portID uin
 	case !slices.Contains(session.AttachedPortIds, portID):
 		response.Verdict = "drop"
 		response.Reason = end + "_detached"
+	case session.UnderlayFault != "":
+		// The packet may still arrive if it is short, or has a direct path.
+		response.Verdict = "unknown"
+		response.Reason = end + "_host_" + session.UnderlayFault
 	}
 }
 

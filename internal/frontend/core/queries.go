@@ -93,6 +93,7 @@ func (l *Loop) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostRespo
 	flows := FlowList{Request: &queryv1.FlowsRequest{Limit: maxFlowLimit}, Now: now}
 	flows.AddSession(session)
 	response := &queryv1.HostResponse{
+		UnderlayFault:       session.underlayFault,
 		Known:               true,
 		Connected:           session.phase != phaseClosed,
 		HistoryMs:           historyMs,
@@ -235,11 +236,13 @@ func (s DropSums) Encode() (counters []*queryv1.DropCounter) {
 
 // HostHealth is what a connected host has said about itself.
 type HostHealth struct {
-	Build     feature.Build
-	DiskError string
+	Build         feature.Build
+	DiskError     string
+	UnderlayFault string
 }
 
 // GetHealth returns false if the session is closed.
 func (s *Session) GetHealth() (health HostHealth, isConnected bool) {
-	return HostHealth{Build: s.build.Value(), DiskError: s.diskError}, s.phase != phaseClosed
+	health = HostHealth{Build: s.build.Value(), DiskError: s.diskError, UnderlayFault: s.underlayFault}
+	return health, s.phase != phaseClosed
 }

@@ -13,7 +13,7 @@ import (
 
 // Limits of a host's reports.
 const (
-	maxDiskErrorLength  = 200
+	maxFaultLength      = 200
 	maxDropReasonLength = 64
 )
 
@@ -46,8 +46,11 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 			port.isAttached = attachment.Attached
 		}
 	}
+	if report.UnderlayFault != nil {
+		session.underlayFault = fmt.Sprintf("%.*s", maxFaultLength, report.GetUnderlayFault())
+	}
 	if report.DiskError != nil {
-		session.diskError = fmt.Sprintf("%.*s", maxDiskErrorLength, report.GetDiskError())
+		session.diskError = fmt.Sprintf("%.*s", maxFaultLength, report.GetDiskError())
 	}
 	if len(report.DropCounters) == sessioncodec.MaxDropCounters {
 		clear(session.dropCounters)

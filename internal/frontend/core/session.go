@@ -83,6 +83,7 @@ type Session struct {
 	// refusal is the last message of a closed session, until Poll returns it.
 	refusal         *sessionv1.Refusal
 	redirectAddress string
+	underlayFault   string
 	diskError       string
 	build           unique.Handle[feature.Build]
 	dropCounters    map[dropKey]uint64

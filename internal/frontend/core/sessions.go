@@ -217,7 +217,10 @@ func (t *sessionTable) handleHostChange(hostID uint64) {
 	if session == nil {
 		return
 	}
-	session.address = t.frontend.FindHostAddress(hostID)
+	if address := t.frontend.FindHostAddress(hostID); address != session.address {
+		session.address = address
+		t.loop.markParts(session, partSettings)
+	}
 	if refusal := t.checkFencing(hostID); refusal != nil {
 		t.refuseSession(session, refusal)
 	}

@@ -6,6 +6,8 @@ import (
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/network/netipcodec"
 )
 
 const (
@@ -212,6 +214,10 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 			ReportBytesPerSecond: b.frontend.thresholds.OffloadRate(),
 			ReportBurstBytes:     b.frontend.thresholds.BurstBytes(),
 			FlowReportIntervalMs: encodeMilliseconds(offload.ReportInterval),
+		}
+		if session.build.Value().Version >= feature.Version3 {
+			update.Settings.UnderlayAddress = netipcodec.Encode(b.frontend.FindHostAddress(session.hostID))
+			update.Settings.UnderlayMtu = b.frontend.state.Registry.PacketKeys().GetUnderlayMtu()
 		}
 	}
 	session.dirtyParts &= partPacketKeys

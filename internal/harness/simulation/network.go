@@ -106,7 +106,9 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 	if n.now < n.delayUntil && n.drawChance(0.2) {
 		delay = n.drawDuration(time.Second)
 	}
-	if header.Control == geneve.ControlRelay && delay > n.maxDelay {
+	// A host's check of its own underlay has no tenant, and affects no failover.
+	isPeerProbe := header.Control == geneve.ControlRelay && header.TenantID != 0
+	if isPeerProbe && delay > n.maxDelay {
 		n.postponeFailovers(source, destination, datagram)
 	}
 	isDirect := header.Flags&geneve.FlagDirect != 0
@@ -119,7 +121,7 @@ func (n *network) sendDatagram(source, destination netip.AddrPort, datagram []by
 		isCut := cut != nil && n.now < cut.end && cut.workingSubpaths>>header.SubpathIndex&1 == 0
 		isLost := isCut || n.now < n.lossUntil && n.drawChance(0.2) ||
 			!n.deliverDatagram(source, destination, datagram, carried)
-		if header.Control == geneve.ControlRelay && (isLost || n.lacksPacketKey(destination)) {
+		if isPeerProbe && (isLost || n.lacksPacketKey(destination)) {
 			n.postponeFailovers(source, destination, datagram)
 		}
 		if isLost && carried != nil {

@@ -200,6 +200,8 @@ type Status struct {
 	Counters []*Counter `protobuf:"bytes,9,rep,name=counters,proto3" json:"counters,omitempty"`
 	// The authorities that the agent trusts, in PEM form. They follow a replacement of the CA.
 	CaCertificate string `protobuf:"bytes,10,opt,name=ca_certificate,json=caCertificate,proto3" json:"ca_certificate,omitempty"`
+	// "no_gateway", "address_unreachable", "mtu_too_small", or empty.
+	UnderlayFault string `protobuf:"bytes,11,opt,name=underlay_fault,json=underlayFault,proto3" json:"underlay_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *Status) GetCounters() []*Counter {
 func (x *Status) GetCaCertificate() string {
 	if x != nil {
 		return x.CaCertificate
+	}
+	return ""
+}
+
+func (x *Status) GetUnderlayFault() string {
+	if x != nil {
+		return x.UnderlayFault
 	}
 	return ""
 }
@@ -814,7 +823,7 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\fno_configure\x18\x05 \x01(\bR\vnoConfigure\",\n" +
 	"\x11DetachPortRequest\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\"\x12\n" +
-	"\x10GetStatusRequest\"\xbf\x03\n" +
+	"\x10GetStatusRequest\"\xe6\x03\n" +
 	"\x06Status\x12\x17\n" +
 	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\x12)\n" +
 	"\x10underlay_address\x18\x02 \x01(\tR\x0funderlayAddress\x12\x1a\n" +
@@ -826,7 +835,8 @@ const file_fathom_agent_v1_agent_proto_rawDesc = "" +
 	"\bgateways\x18\b \x03(\v2\x18.fathom.agent.v1.GatewayR\bgateways\x124\n" +
 	"\bcounters\x18\t \x03(\v2\x18.fathom.agent.v1.CounterR\bcounters\x12%\n" +
 	"\x0eca_certificate\x18\n" +
-	" \x01(\tR\rcaCertificate\"s\n" +
+	" \x01(\tR\rcaCertificate\x12%\n" +
+	"\x0eunderlay_fault\x18\v \x01(\tR\runderlayFault\"s\n" +
 	"\x06Tenant\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
 	"\rslice_version\x18\x02 \x01(\x04R\fsliceVersion\x12'\n" +

@@ -1048,7 +1048,9 @@ type HostResponse struct {
 	// True if the host acknowledged an Update that this session sent after the request arrived.
 	IsConfirmed bool `protobuf:"varint,10,opt,name=is_confirmed,json=isConfirmed,proto3" json:"is_confirmed,omitempty"`
 	// The frontend remembers every session that was open within this time.
-	HistoryMs     uint64 `protobuf:"varint,11,opt,name=history_ms,json=historyMs,proto3" json:"history_ms,omitempty"`
+	HistoryMs uint64 `protobuf:"varint,11,opt,name=history_ms,json=historyMs,proto3" json:"history_ms,omitempty"`
+	// As fathom.session.v1.Report.underlay_fault.
+	UnderlayFault string `protobuf:"bytes,20,opt,name=underlay_fault,json=underlayFault,proto3" json:"underlay_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1158,6 +1160,13 @@ func (x *HostResponse) GetHistoryMs() uint64 {
 		return x.HistoryMs
 	}
 	return 0
+}
+
+func (x *HostResponse) GetUnderlayFault() string {
+	if x != nil {
+		return x.UnderlayFault
+	}
+	return ""
 }
 
 // TenantVersions are a host's version numbers for one tenant.
@@ -1934,9 +1943,11 @@ type HostHealthResponse struct {
 	// By host ID.
 	DiskErrors map[uint64]string `protobuf:"bytes,2,rep,name=disk_errors,json=diskErrors,proto3" json:"disk_errors,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Each connected host is in one element.
-	Builds        []*HostBuild `protobuf:"bytes,3,rep,name=builds,proto3" json:"builds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Builds []*HostBuild `protobuf:"bytes,3,rep,name=builds,proto3" json:"builds,omitempty"`
+	// By host ID.
+	UnderlayFaults map[uint64]string `protobuf:"bytes,4,rep,name=underlay_faults,json=underlayFaults,proto3" json:"underlay_faults,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HostHealthResponse) Reset() {
@@ -1986,6 +1997,13 @@ func (x *HostHealthResponse) GetDiskErrors() map[uint64]string {
 func (x *HostHealthResponse) GetBuilds() []*HostBuild {
 	if x != nil {
 		return x.Builds
+	}
+	return nil
+}
+
+func (x *HostHealthResponse) GetUnderlayFaults() map[uint64]string {
+	if x != nil {
+		return x.UnderlayFaults
 	}
 	return nil
 }
@@ -2272,7 +2290,7 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\aindexes\x18\x02 \x03(\x04R\aindexes\x12\x19\n" +
 	"\bhost_ids\x18\x03 \x03(\x04R\ahostIds\"&\n" +
 	"\vHostRequest\x12\x17\n" +
-	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\"\xde\x03\n" +
+	"\ahost_id\x18\x01 \x01(\x04R\x06hostId\"\x85\x04\n" +
 	"\fHostResponse\x12\x14\n" +
 	"\x05known\x18\x01 \x01(\bR\x05known\x12\x1c\n" +
 	"\tconnected\x18\x02 \x01(\bR\tconnected\x12-\n" +
@@ -2287,7 +2305,8 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\fis_confirmed\x18\n" +
 	" \x01(\bR\visConfirmed\x12\x1d\n" +
 	"\n" +
-	"history_ms\x18\v \x01(\x04R\thistoryMs\"{\n" +
+	"history_ms\x18\v \x01(\x04R\thistoryMs\x12%\n" +
+	"\x0eunderlay_fault\x18\x14 \x01(\tR\runderlayFault\"{\n" +
 	"\x0eTenantVersions\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12#\n" +
 	"\rslice_version\x18\x02 \x01(\x04R\fsliceVersion\x12'\n" +
@@ -2338,13 +2357,17 @@ const file_fathom_query_v1_query_proto_rawDesc = "" +
 	"\tcpu_cores\x18\x02 \x01(\x01R\bcpuCores\x12(\n" +
 	"\x10bytes_per_second\x18\x03 \x01(\x01R\x0ebytesPerSecond\".\n" +
 	"\x11HostHealthRequest\x12\x19\n" +
-	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\"\x8b\x02\n" +
+	"\bhost_ids\x18\x01 \x03(\x04R\ahostIds\"\xb0\x03\n" +
 	"\x12HostHealthResponse\x12,\n" +
 	"\x12connected_host_ids\x18\x01 \x03(\x04R\x10connectedHostIds\x12T\n" +
 	"\vdisk_errors\x18\x02 \x03(\v23.fathom.query.v1.HostHealthResponse.DiskErrorsEntryR\n" +
 	"diskErrors\x122\n" +
-	"\x06builds\x18\x03 \x03(\v2\x1a.fathom.query.v1.HostBuildR\x06builds\x1a=\n" +
+	"\x06builds\x18\x03 \x03(\v2\x1a.fathom.query.v1.HostBuildR\x06builds\x12`\n" +
+	"\x0funderlay_faults\x18\x04 \x03(\v27.fathom.query.v1.HostHealthResponse.UnderlayFaultsEntryR\x0eunderlayFaults\x1a=\n" +
 	"\x0fDiskErrorsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
+	"\x13UnderlayFaultsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"i\n" +
 	"\tHostBuild\x12'\n" +
@@ -2392,7 +2415,7 @@ func file_fathom_query_v1_query_proto_rawDescGZIP() []byte {
 }
 
 var file_fathom_query_v1_query_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_fathom_query_v1_query_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_fathom_query_v1_query_proto_goTypes = []any{
 	(HopEvent_Stage)(0),          // 0: fathom.query.v1.HopEvent.Stage
 	(*Request)(nil),              // 1: fathom.query.v1.Request
@@ -2426,6 +2449,7 @@ var file_fathom_query_v1_query_proto_goTypes = []any{
 	(*HopEventsResponse)(nil),    // 29: fathom.query.v1.HopEventsResponse
 	(*HopEvent)(nil),             // 30: fathom.query.v1.HopEvent
 	nil,                          // 31: fathom.query.v1.HostHealthResponse.DiskErrorsEntry
+	nil,                          // 32: fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
 }
 var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	3,  // 0: fathom.query.v1.Request.wait:type_name -> fathom.query.v1.WaitRequest
@@ -2458,13 +2482,14 @@ var file_fathom_query_v1_query_proto_depIdxs = []int32{
 	24, // 27: fathom.query.v1.TenantUsageResponse.tenants:type_name -> fathom.query.v1.TenantUsage
 	31, // 28: fathom.query.v1.HostHealthResponse.disk_errors:type_name -> fathom.query.v1.HostHealthResponse.DiskErrorsEntry
 	27, // 29: fathom.query.v1.HostHealthResponse.builds:type_name -> fathom.query.v1.HostBuild
-	30, // 30: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
-	0,  // 31: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	32, // 30: fathom.query.v1.HostHealthResponse.underlay_faults:type_name -> fathom.query.v1.HostHealthResponse.UnderlayFaultsEntry
+	30, // 31: fathom.query.v1.HopEventsResponse.events:type_name -> fathom.query.v1.HopEvent
+	0,  // 32: fathom.query.v1.HopEvent.stage:type_name -> fathom.query.v1.HopEvent.Stage
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fathom_query_v1_query_proto_init() }
@@ -2500,7 +2525,7 @@ func file_fathom_query_v1_query_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_query_v1_query_proto_rawDesc), len(file_fathom_query_v1_query_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -958,8 +958,12 @@ type Settings struct {
 	// The period of the later reports of such a flow, for as long as it stays
 	// above the rate, and of the reports of direct rules in use.
 	FlowReportIntervalMs uint32 `protobuf:"varint,5,opt,name=flow_report_interval_ms,json=flowReportIntervalMs,proto3" json:"flow_report_interval_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// AddrPort: where gateways send this host's packets. The host checks that they arrive at the full underlay_mtu
+	// (0 means 1,500). Both are sent only to agents of feature version 3.
+	UnderlayAddress []byte `protobuf:"bytes,20,opt,name=underlay_address,json=underlayAddress,proto3" json:"underlay_address,omitempty"`
+	UnderlayMtu     uint32 `protobuf:"varint,21,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -1027,6 +1031,20 @@ func (x *Settings) GetFlowReportIntervalMs() uint32 {
 	return 0
 }
 
+func (x *Settings) GetUnderlayAddress() []byte {
+	if x != nil {
+		return x.UnderlayAddress
+	}
+	return nil
+}
+
+func (x *Settings) GetUnderlayMtu() uint32 {
+	if x != nil {
+		return x.UnderlayMtu
+	}
+	return 0
+}
+
 // Report carries whatever changed on the host since the previous Report.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1045,7 +1063,9 @@ type Report struct {
 	// AddrPort each: the gateways that have just timed out while another one answered.
 	FailedGateways [][]byte `protobuf:"bytes,12,rep,name=failed_gateways,json=failedGateways,proto3" json:"failed_gateways,omitempty"`
 	// Present when it changes: why the host cannot save its state, or empty if it can again.
-	DiskError     *string `protobuf:"bytes,20,opt,name=disk_error,json=diskError,proto3,oneof" json:"disk_error,omitempty"`
+	DiskError *string `protobuf:"bytes,20,opt,name=disk_error,json=diskError,proto3,oneof" json:"disk_error,omitempty"`
+	// Present when it changes, and in Hello unless it is empty: an Underlay constant of package sessioncodec.
+	UnderlayFault *string `protobuf:"bytes,21,opt,name=underlay_fault,json=underlayFault,proto3,oneof" json:"underlay_fault,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,6 +1145,13 @@ func (x *Report) GetFailedGateways() [][]byte {
 func (x *Report) GetDiskError() string {
 	if x != nil && x.DiskError != nil {
 		return *x.DiskError
+	}
+	return ""
+}
+
+func (x *Report) GetUnderlayFault() string {
+	if x != nil && x.UnderlayFault != nil {
+		return *x.UnderlayFault
 	}
 	return ""
 }
@@ -1414,13 +1441,15 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x1aremoved_permission_set_ids\x18\x12 \x03(\x04R\x17removedPermissionSetIds\x12\x1f\n" +
 	"\vkeeps_rules\x18\x13 \x01(\bR\n" +
 	"keepsRules\x12#\n" +
-	"\runread_shards\x18\x1e \x03(\rR\funreadShards\"\xfe\x01\n" +
+	"\runread_shards\x18\x1e \x03(\rR\funreadShards\"\xcc\x02\n" +
 	"\bSettings\x12,\n" +
 	"\x12silence_timeout_ms\x18\x01 \x01(\rR\x10silenceTimeoutMs\x12(\n" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x125\n" +
 	"\x17report_bytes_per_second\x18\x03 \x01(\x04R\x14reportBytesPerSecond\x12,\n" +
 	"\x12report_burst_bytes\x18\x04 \x01(\x04R\x10reportBurstBytes\x125\n" +
-	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\"\xf0\x02\n" +
+	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\x12)\n" +
+	"\x10underlay_address\x18\x14 \x01(\fR\x0funderlayAddress\x12!\n" +
+	"\funderlay_mtu\x18\x15 \x01(\rR\vunderlayMtu\"\xaf\x03\n" +
 	"\x06Report\x123\n" +
 	"\x15acknowledged_sequence\x18\x01 \x01(\x04R\x14acknowledgedSequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x123\n" +
@@ -1429,8 +1458,10 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\rdrop_counters\x18\x05 \x03(\v2\x1e.fathom.session.v1.DropCounterR\fdropCounters\x12'\n" +
 	"\x0ffailed_gateways\x18\f \x03(\fR\x0efailedGateways\x12\"\n" +
 	"\n" +
-	"disk_error\x18\x14 \x01(\tH\x00R\tdiskError\x88\x01\x01B\r\n" +
-	"\v_disk_error\"\xee\x02\n" +
+	"disk_error\x18\x14 \x01(\tH\x00R\tdiskError\x88\x01\x01\x12*\n" +
+	"\x0eunderlay_fault\x18\x15 \x01(\tH\x01R\runderlayFault\x88\x01\x01B\r\n" +
+	"\v_disk_errorB\x11\n" +
+	"\x0f_underlay_fault\"\xee\x02\n" +
 	"\n" +
 	"FlowReport\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".fathom.session.v1.FlowReport.KindR\x04kind\x12,\n" +

@@ -276,6 +276,12 @@ func (m *Settings) CloneVT() *Settings {
 	r.ReportBytesPerSecond = m.ReportBytesPerSecond
 	r.ReportBurstBytes = m.ReportBurstBytes
 	r.FlowReportIntervalMs = m.FlowReportIntervalMs
+	r.UnderlayMtu = m.UnderlayMtu
+	if rhs := m.UnderlayAddress; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UnderlayAddress = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -331,6 +337,10 @@ func (m *Report) CloneVT() *Report {
 	if rhs := m.DiskError; rhs != nil {
 		tmpVal := *rhs
 		r.DiskError = &tmpVal
+	}
+	if rhs := m.UnderlayFault; rhs != nil {
+		tmpVal := *rhs
+		r.UnderlayFault = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -829,6 +839,12 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	if this.FlowReportIntervalMs != that.FlowReportIntervalMs {
 		return false
 	}
+	if string(this.UnderlayAddress) != string(that.UnderlayAddress) {
+		return false
+	}
+	if this.UnderlayMtu != that.UnderlayMtu {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -918,6 +934,9 @@ func (this *Report) EqualVT(that *Report) bool {
 		}
 	}
 	if p, q := this.DiskError, that.DiskError; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.UnderlayFault, that.UnderlayFault; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1806,6 +1825,22 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnderlayMtu != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderlayMtu))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if len(m.UnderlayAddress) > 0 {
+		i -= len(m.UnderlayAddress)
+		copy(dAtA[i:], m.UnderlayAddress)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnderlayAddress)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.FlowReportIntervalMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlowReportIntervalMs))
 		i--
@@ -1863,6 +1898,15 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnderlayFault != nil {
+		i -= len(*m.UnderlayFault)
+		copy(dAtA[i:], *m.UnderlayFault)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(*m.UnderlayFault)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
 	}
 	if m.DiskError != nil {
 		i -= len(*m.DiskError)
@@ -2417,6 +2461,13 @@ func (m *Settings) SizeVT() (n int) {
 	if m.FlowReportIntervalMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FlowReportIntervalMs))
 	}
+	l = len(m.UnderlayAddress)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnderlayMtu != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnderlayMtu))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2463,6 +2514,10 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.DiskError != nil {
 		l = len(*m.DiskError)
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.UnderlayFault != nil {
+		l = len(*m.UnderlayFault)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4737,6 +4792,59 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderlayAddress", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnderlayAddress = append(m.UnderlayAddress[:0], dAtA[iNdEx:postIndex]...)
+			if m.UnderlayAddress == nil {
+				m.UnderlayAddress = []byte{}
+			}
+			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderlayMtu", wireType)
+			}
+			m.UnderlayMtu = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnderlayMtu |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5057,6 +5165,39 @@ func (m *Report) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			s := string(dAtA[iNdEx:postIndex])
 			m.DiskError = &s
+			iNdEx = postIndex
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnderlayFault", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			s := string(dAtA[iNdEx:postIndex])
+			m.UnderlayFault = &s
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
