@@ -76,6 +76,7 @@ func answerDHCPv4(r *request) ([]byte, packet.DropReason) {
 		server = r.info.Destination // A client accepts a NAK only from the server of its lease.
 	}
 	reply.UpdateOption(dhcpv4.OptServerIdentifier(server.AsSlice()))
+	fitDHCPv4Reply(reply, message, r.port.MTU)
 	return packet.AppendUDP(nil, netip.AddrPortFrom(server, dhcpv4.ServerPort),
 		netip.AddrPortFrom(destination, dhcpv4.ClientPort), reply.ToBytes()), packet.DropNone
 }
@@ -99,6 +100,24 @@ func addDHCPv4Configuration(reply, message *dhcpv4.DHCPv4, port *core.Port, inde
 		reply.UpdateOption(dhcpv4.OptIPAddressLeaseTime(leaseTime))
 		reply.UpdateOption(dhcpv4.OptRenewTimeValue(renewalTime))
 		reply.UpdateOption(dhcpv4.OptRebindingTimeValue(rebindingTime))
+	}
+}
+
+// fitDHCPv4Reply removes the options that hold domains while the reply is longer than its client accepts. All others
+// always fit. A resolver searches the domain name if there is no search list, so that one stays longer.
+func fitDHCPv4Reply(reply, message *dhcpv4.DHCPv4, mtu int) {
+	// Every client accepts an IP packet of this length (RFC 2131, section 2).
+	const minPacketLimit = 576
+	declaredLimit, _ := message.MaxMessageSize() // It is 0 if the option is absent.
+	maxLength := min(max(int(declaredLimit), minPacketLimit), mtu) - packet.IPv4HeaderLength - packet.UDPHeaderLength
+	removable := []dhcpv4.OptionCode{dhcpv4.OptionDNSDomainSearchList, dhcpv4.OptionDomainName}
+	if !message.IsOptionRequested(dhcpv4.OptionDomainName) {
+		slices.Reverse(removable)
+	}
+	for _, code := range removable {
+		if len(reply.ToBytes()) > maxLength {
+			reply.DeleteOption(code)
+		}
 	}
 }
 

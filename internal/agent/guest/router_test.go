@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/gopacket/gopacket/layers"
@@ -188,6 +189,38 @@ func TestDHCPv4(t *testing.T) {
 	}
 	require.Nil(t, getReply(t, buildDHCPv4Frame(dhcpv4.MessageTypeRelease)))
 	require.Nil(t, getReply(t, buildDHCPv4Frame(dhcpv4.MessageTypeRequest, dhcpv4.WithOption(dhcpv4.OptServerIdentifier(other)))))
+}
+
+func TestDHCPv4ReplyFitsTheClientsLimit(t *testing.T) {
+	const domainName, searchList = dhcpv4.OptionDomainName, dhcpv4.OptionDNSDomainSearchList
+	for _, test := range []struct {
+		domainLength, maxMessageSize int
+		requested, expected          []dhcpv4.OptionCode
+	}{
+		{60, 0, nil, []dhcpv4.OptionCode{domainName, searchList}},
+		{190, 1500, nil, []dhcpv4.OptionCode{domainName, searchList}},
+		{190, 576, []dhcpv4.OptionCode{domainName, searchList}, []dhcpv4.OptionCode{domainName}},
+		{190, 0, []dhcpv4.OptionCode{searchList}, []dhcpv4.OptionCode{searchList}},
+		{253, 100, []dhcpv4.OptionCode{domainName}, nil},
+	} {
+		port := buildPort("10.0.0.10/24")
+		port.Message.Addresses[0].SearchDomain = strings.Repeat("abcdefghij.", 24)[:test.domainLength-1] + "z"
+		port.Message.Addresses[0].DnsServers = [][]byte{{10, 0, 0, 53}, {10, 0, 0, 54}, {10, 0, 0, 55}}
+		var link Link
+		link.SetPort(port)
+		modifiers := []dhcpv4.Modifier{dhcpv4.WithRequestedOptions(test.requested...)}
+		if test.maxMessageSize != 0 {
+			modifiers = append(modifiers, dhcpv4.WithOption(dhcpv4.OptMaxMessageSize(uint16(test.maxMessageSize))))
+		}
+		frame := getReplyOnLink(t, &link, buildDHCPv4Frame(dhcpv4.MessageTypeDiscover, modifiers...))
+		require.LessOrEqual(t, len(frame.LinkLayer().LayerPayload()), max(test.maxMessageSize, 576), test)
+		reply, err := dhcpv4.FromBytes(frame.TransportLayer().LayerPayload())
+		require.NoError(t, err)
+		require.Len(t, reply.DNS(), 3)
+		for _, code := range []dhcpv4.OptionCode{domainName, searchList} {
+			require.Equal(t, slices.Contains(test.expected, code), reply.Options.Has(code), "%v: %v", test, code)
+		}
+	}
 }
 
 func buildDHCPv6Frame(messageType dhcpv6.MessageType, heldAddress string) []byte {

@@ -36,7 +36,7 @@ func newGatewayCommand() *cobra.Command {
 	)
 	flags.StringVar(
 		&config.XDPInterface, "xdp-interface", "",
-		"network interface on which to use AF_XDP, which is faster for light flows; needs root and IPv4",
+		"network interface on which to use AF_XDP, which is faster for light flows; needs IPv4",
 	)
 	flags.DurationVar(
 		&config.DrainTimeout, "drain-timeout", gateway.DefaultDrainTimeout,

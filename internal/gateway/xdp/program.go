@@ -7,6 +7,7 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"github.com/cilium/ebpf/link"
+	"golang.org/x/sys/unix"
 
 	"fathom.example/fathom/internal/network/packet"
 )
@@ -30,19 +31,33 @@ func (d *Device) attachProgram() error {
 			return err
 		}
 	}
-	program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
-		Name: "fathom_gateway", Type: ebpf.XDP, Instructions: d.buildProgram(sockets),
-	})
+	specification := &ebpf.ProgramSpec{Name: "fathom_gateway", Type: ebpf.XDP, Instructions: d.buildProgram(sockets)}
+	if d.link.MTU > maxReceivedFrameLength {
+		// A driver splits a jumbo frame into several buffers, and refuses a program that does not declare support for that.
+		specification.Flags = unix.BPF_F_XDP_HAS_FRAGS
+		specification.Instructions = append(buildSplitFrameCheck(), specification.Instructions...)
+	}
+	program, err := ebpf.NewProgram(specification)
 	if err != nil {
 		return err
 	}
 	d.resources = append(d.resources, program)
 	attachment, err := link.AttachXDP(link.XDPOptions{Program: program, Interface: d.link.Index})
 	if err != nil {
-		return fmt.Errorf("attach XDP program: %w", err)
+		return fmt.Errorf("attach XDP program at MTU %d: %w", d.link.MTU, err)
 	}
 	d.resources = append(d.resources, attachment)
 	return nil
+}
+
+// buildSplitFrameCheck precedes buildProgram, which sees only the first buffer, and passes a longer frame. It needs Linux 5.18.
+func buildSplitFrameCheck() asm.Instructions {
+	return asm.Instructions{
+		asm.Mov.Reg(asm.R6, asm.R1),
+		asm.FnXdpGetBuffLen.Call(),
+		asm.Mov.Reg(asm.R1, asm.R6),
+		asm.JGT.Imm(asm.R0, maxReceivedFrameLength, "pass"),
+	}
 }
 
 // buildProgram redirects unfragmented UDP packets without IP options for the Device's address that fit

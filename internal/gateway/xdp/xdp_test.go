@@ -7,7 +7,9 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,7 +39,7 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture { return newFixtureWithMTU(t, geneve.DefaultUnderlayMTU) }
 
 // newFixtureWithMTU leaves the test's thread in the gateway's namespace.
-func newFixtureWithMTU(t *testing.T, mtu int) *fixture {
+func newFixtureWithMTU(t *testing.T, mtu int, beforeOpen ...func(*testing.T)) *fixture {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces and AF_XDP need root")
 	}
@@ -61,6 +63,9 @@ func newFixtureWithMTU(t *testing.T, mtu int) *fixture {
 		ip route add default via 192.0.2.1; ip route add blackhole 203.0.113.0/24`)
 	f.gateway = f.listen(gatewayAddress.String())
 	f.otherService = f.listen("192.0.2.2:6082")
+	for _, prepare := range beforeOpen {
+		prepare(t)
+	}
 	if f.device, err = Open("gateway", gatewayAddress); errors.Is(err, unix.EAFNOSUPPORT) {
 		t.Skip("the kernel has no AF_XDP")
 	}
@@ -157,12 +162,39 @@ func TestOtherPortsAndFragmentsReachTheKernel(t *testing.T) {
 }
 
 func TestDatagramsLongerThanAFrameReachTheKernel(t *testing.T) {
-	f := newFixtureWithMTU(t, 3000)
+	f := newFixtureWithMTU(t, geneve.MaxUnderlayMTU)
 	const longestLength = maxReceivedFrameLength - headersLength
 	f.send(f.host, f.gateway, make([]byte, longestLength))
 	require.Len(t, f.receive(nil)[0].Data, longestLength)
-	f.send(f.host, f.gateway, make([]byte, longestLength+1))
-	require.Len(t, f.receive(f.gateway)[0].Data, longestLength+1)
+	for _, length := range []int{longestLength + 1, 3000, 5000, geneve.MaxDatagramLength} {
+		f.send(f.host, f.gateway, make([]byte, length))
+		require.Len(t, f.receive(f.gateway)[0].Data, length)
+	}
+}
+
+// restrictCapabilities leaves the test's thread only the capabilities that the gateway's unit grants.
+func restrictCapabilities(t *testing.T) {
+	unit, err := os.ReadFile("../../../deploy/systemd/fathom-gateway.service")
+	require.NoError(t, err)
+	granted := regexp.MustCompile(`(?m)^AmbientCapabilities=(.*)`).FindSubmatch(unit)
+	numbers := map[string]int{
+		"CAP_NET_ADMIN": unix.CAP_NET_ADMIN, "CAP_NET_RAW": unix.CAP_NET_RAW,
+		"CAP_BPF": unix.CAP_BPF, "CAP_IPC_LOCK": unix.CAP_IPC_LOCK,
+	}
+	var sets [2]unix.CapUserData
+	for name := range strings.FieldsSeq(string(granted[1])) {
+		require.Contains(t, numbers, name)
+		set := &sets[numbers[name]/32]
+		set.Permitted |= 1 << (numbers[name] % 32)
+		set.Effective = set.Permitted
+	}
+	require.NoError(t, unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &sets[0]))
+}
+
+func TestCapabilitiesOfTheUnitAreEnough(t *testing.T) {
+	f := newFixtureWithMTU(t, geneve.MaxUnderlayMTU, restrictCapabilities)
+	f.send(f.host, f.gateway, []byte{1})
+	require.NotEmpty(t, f.receive(nil))
 }
 
 func TestOuterHeadersFollowTheDatagram(t *testing.T) {

@@ -70,6 +70,17 @@ func TestDHCPClientsGetDNSSettingsAndLoseRemovedAddresses(t *testing.T) {
 	vm.waitForSuccess("! ip -6 route | grep -E 'default|fd00::/64'")
 }
 
+func TestLongSearchDomainLeavesTheLeaseIntact(t *testing.T) {
+	c := startCluster(t, "")
+	vm := c.hosts[0].createGuest("acme", 0, 10)
+	vm.attachTAP(allTAPOffloads)
+	domain := strings.Repeat("abcdefghi.", 19) + "example"
+	c.runFathom("subnet update subnet-1 --tenant acme --dns-server 10.0.0.53 --search-domain %s --wait", domain)
+	logPath := filepath.Join(t.TempDir(), "events")
+	vm.run("udhcpc -i eth0 -f -q -n -O search -s %s", writeEventScript(t, logPath))
+	vm.run("grep 'bound 10.0.0.10 10.0.0.53 %s' %s", domain, logPath)
+}
+
 func TestNamespaceKeepsDefaultRouteWhenItForwards(t *testing.T) {
 	c := startCluster(t, "")
 	for number := 10; number < 15; number++ {
