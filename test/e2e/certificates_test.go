@@ -69,6 +69,8 @@ func TestAuthorityIsReplacedWithoutLosingAPacket(t *testing.T) {
 	for _, role := range inventory.Roles {
 		restarts = append(restarts, l.kill(l.ListNames(role)...))
 	}
+	// The controllers wait for their witnesses.
+	require.NoError(t, l.Start(l.ListNames(inventory.Frontend, inventory.Gateway)...))
 	for _, restart := range restarts {
 		restart()
 	}
