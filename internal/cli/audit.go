@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -39,8 +40,11 @@ func (s *session) exportAuditRecords(ctx context.Context, request *fathomv1.List
 		if err != nil {
 			return err
 		}
-		if page.GetIncomplete() {
-			incompleteErr = errors.New("a controller did not answer, so records that only it has are missing")
+		if missingBefore := page.GetMissingBeforeTime(); missingBefore != "" {
+			incompleteErr = fmt.Errorf("records may be missing: no controller has all from before %s; "+
+				"--since with that time exports the complete part", missingBefore)
+		} else if page.GetIncomplete() {
+			incompleteErr = errors.New("records may be missing: a controller did not answer, or a shard has no quorum")
 		}
 		for _, record := range page.GetRecords() {
 			changes := make([]json.RawMessage, len(record.GetChanges()))

@@ -4,6 +4,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -133,7 +134,7 @@ func Run(ctx context.Context, config Config) error {
 		Registerer:  config.Monitor.Registry,
 		Usage:       config.Monitor.Usage,
 	})
-	config.Monitor.SetReadinessCheck(shards.CheckReadiness)
+	config.Monitor.SetReadinessCheck(func() error { return cmp.Or(shards.CheckReadiness(), shards.CheckAuditRecords()) })
 
 	group, ctx := errgroup.WithContext(ctx)
 	// The node stops after the API, so that the writes in progress get their results.

@@ -1334,10 +1334,12 @@ type ListAuditRecordsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Records       []*AuditRecord         `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	NextPageToken string                 `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
-	// True if a controller that may have further records did not answer.
-	Incomplete    bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// True if records may be missing: a controller did not answer, a shard has no quorum, or see missing_before_time.
+	Incomplete bool `protobuf:"varint,3,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// RFC 3339; set with incomplete if no controller has all records from before this time.
+	MissingBeforeTime string `protobuf:"bytes,4,opt,name=missing_before_time,json=missingBeforeTime,proto3" json:"missing_before_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListAuditRecordsResponse) Reset() {
@@ -1389,6 +1391,13 @@ func (x *ListAuditRecordsResponse) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *ListAuditRecordsResponse) GetMissingBeforeTime() string {
+	if x != nil {
+		return x.MissingBeforeTime
+	}
+	return ""
 }
 
 var File_fathom_v1_network_service_proto protoreflect.FileDescriptor
@@ -1492,13 +1501,14 @@ const file_fathom_v1_network_service_proto_rawDesc = "" +
 	"request_id\x18\t \x01(\tR\trequestId\x12\x18\n" +
 	"\achanges\x18\n" +
 	" \x03(\tR\achanges\x12\x18\n" +
-	"\asummary\x18\v \x01(\tR\asummary\"\x94\x01\n" +
+	"\asummary\x18\v \x01(\tR\asummary\"\xc4\x01\n" +
 	"\x18ListAuditRecordsResponse\x120\n" +
 	"\arecords\x18\x01 \x03(\v2\x16.fathom.v1.AuditRecordR\arecords\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\tR\rnextPageToken\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x03 \x01(\bR\n" +
-	"incomplete*c\n" +
+	"incomplete\x12.\n" +
+	"\x13missing_before_time\x18\x04 \x01(\tR\x11missingBeforeTime*c\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_SAVED\x10\x01\x12\x13\n" +

@@ -473,6 +473,7 @@ func (m *ListAuditRecordsResponse) CloneVT() *ListAuditRecordsResponse {
 	r := new(ListAuditRecordsResponse)
 	r.NextPageToken = m.NextPageToken
 	r.Incomplete = m.Incomplete
+	r.MissingBeforeTime = m.MissingBeforeTime
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*AuditRecord, len(rhs))
 		for k, v := range rhs {
@@ -1176,6 +1177,9 @@ func (this *ListAuditRecordsResponse) EqualVT(that *ListAuditRecordsResponse) bo
 		return false
 	}
 	if this.Incomplete != that.Incomplete {
+		return false
+	}
+	if this.MissingBeforeTime != that.MissingBeforeTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2340,6 +2344,13 @@ func (m *ListAuditRecordsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MissingBeforeTime) > 0 {
+		i -= len(m.MissingBeforeTime)
+		copy(dAtA[i:], m.MissingBeforeTime)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MissingBeforeTime)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Incomplete {
 		i--
 		if m.Incomplete {
@@ -2844,6 +2855,10 @@ func (m *ListAuditRecordsResponse) SizeVT() (n int) {
 	}
 	if m.Incomplete {
 		n += 2
+	}
+	l = len(m.MissingBeforeTime)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5877,6 +5892,38 @@ func (m *ListAuditRecordsResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) erro
 				}
 			}
 			m.Incomplete = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissingBeforeTime", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissingBeforeTime = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

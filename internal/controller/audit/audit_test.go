@@ -78,9 +78,9 @@ func TestFullStoreLosesItsOldestHour(t *testing.T) {
 	store := openStore(t, vfs.NewMem())
 	appendVersions(store, 1, 1, 61)
 	require.NoError(t, store.Sync())
-	require.NoError(t, expireOldestHour(store.database, maxSize))
+	require.NoError(t, store.expireOldestHour(maxSize))
 	require.Len(t, listVersions(t, 1, store), 61)
-	require.NoError(t, expireOldestHour(store.database, 0))
+	require.NoError(t, store.expireOldestHour(0))
 	require.Equal(t, []uint64{61, 60}, listVersions(t, 1, store))
 }
 

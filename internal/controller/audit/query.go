@@ -11,12 +11,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/model"
 )
 
-// A page ends once it has maxPageBytes, or has skipped maxSeekCount times over other tenants' entries.
+// A page ends once it has maxPageBytes, has skipped maxSeekCount times over other tenants' entries, or has left out
+// maxFilteredCount entries for their time.
 const (
-	maxPageBytes = 512 << 10
-	maxSeekCount = 2000
+	maxPageBytes     = 512 << 10
+	maxSeekCount     = 2000
+	maxFilteredCount = 50_000
 )
 
 // NewStartCursor returns the cursor of a query for all tenants that begins with the hour of startTime.
@@ -26,19 +29,22 @@ func NewStartCursor(startTime time.Time) []byte {
 
 // ReadPage answers query from this controller's entries.
 func (s *Store) ReadPage(query *commandv1.AuditQuery) (*commandv1.AuditPage, error) {
-	if err := s.commitPending(pebble.NoSync); err != nil {
-		return nil, err
+	reader := pageReader{query: query, page: &commandv1.AuditPage{Coverage: s.GetCoverage()}}
+	if err := s.commitPending(pebble.NoSync); err != nil || query.GetLimit() == 0 {
+		return reader.page, err
 	}
-	reader := pageReader{query: query, page: &commandv1.AuditPage{}}
 	err := s.useDatabase(func(database *pebble.DB) (err error) {
-		reader.iterator, err = database.NewIter(nil)
+		reader.iterator, err = database.NewIter(&pebble.IterOptions{LowerBound: firstEntryKey})
 		if err != nil {
 			return err
 		}
-		if query.GetTenantId() == 0 {
-			err = reader.readAll()
-		} else {
+		switch {
+		case query.GetTenantId() != 0:
 			err = reader.readTenant()
+		case query.ShardIndex != nil:
+			err = reader.readShard()
+		default:
+			err = reader.readAll()
 		}
 		return errors.Join(err, reader.iterator.Close())
 	})
@@ -69,6 +75,36 @@ func (r *pageReader) readAll() error {
 		if err := r.addEntry(); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (r *pageReader) readShard() error {
+	var seekCount, filteredCount int
+	entry := &commandv1.AuditEntry{}
+	r.iterator.SeekGE(append(slices.Clone(r.query.GetCursor()), 0))
+	for r.iterator.Valid() && r.page.NextCursor == nil {
+		hour := binary.BigEndian.Uint32(r.iterator.Key())
+		tenantID := binary.BigEndian.Uint64(r.iterator.Key()[hourSize:])
+		if model.ShardOfID(tenantID) != int(r.query.GetShardIndex()) {
+			end := encodeKey(hour, tenantID, math.MaxUint64)
+			r.iterator.SeekGE(end)
+			if seekCount++; seekCount == maxSeekCount {
+				r.page.NextCursor = end
+			}
+			continue
+		}
+		if err := entry.UnmarshalVT(r.iterator.Value()); err != nil {
+			return err
+		}
+		if entry.UnixMs >= r.query.GetStartMs() {
+			if err := r.addEntry(); err != nil {
+				return err
+			}
+		} else if filteredCount++; filteredCount == maxFilteredCount {
+			r.page.NextCursor = slices.Clone(r.iterator.Key())
+		}
+		r.iterator.Next()
 	}
 	return nil
 }

@@ -1,8 +1,10 @@
 // Package audit stores who made each change, and what it was. Every controller
-// keeps the changes that it applies on its own disk, apart from the replicated state.
+// keeps the changes that it applies on its own disk, apart from the replicated state,
+// and copies from the others those that a snapshot made it skip.
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -18,6 +20,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	"fathom.example/fathom/internal/base/durable/pebblefs"
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/model"
 )
 
 const (
@@ -25,7 +28,7 @@ const (
 	maxSize     = 64 << 30
 	diskDivisor = 4
 
-	// maxUnsyncedSize bounds the entries that wait for a failed disk. Later ones are lost on this controller.
+	// maxUnsyncedSize bounds the entries that wait for a failed disk. Later ones are copied from other controllers.
 	maxUnsyncedSize = 128 << 20
 	memTableSize    = 16 << 20
 
@@ -63,6 +66,16 @@ type Store struct {
 
 	mutex   sync.Mutex
 	pending *pebble.Batch
+	// unsyncedSize is the size of unsynced in bytes.
+	unsyncedSize int
+	// coverage includes the pending entries. Its gaps and positions are immutable.
+	coverage *commandv1.AuditCoverage
+	// isCoverageEnabled is set once coverage is stored, and isInherited if entries from before that exist.
+	isCoverageEnabled, isCoverageChanged, isInherited bool
+	// hasDroppedEntry is set for a shard if Append has dropped an entry of the log entry that is being applied.
+	hasDroppedEntry [model.MaxTenantShardCount + 1]bool
+	// discardCount is the number of corrupt databases that were moved aside.
+	discardCount int
 }
 
 // Open creates the store if necessary.
@@ -72,15 +85,33 @@ func Open(fileSystem vfs.FS, directory string) (*Store, error) {
 		directory:  directory,
 		unsynced:   &pebble.Batch{},
 		pending:    &pebble.Batch{},
+		coverage:   &commandv1.AuditCoverage{},
 	}
 	err := s.reopenDatabase(nil)
+	if err == nil {
+		err = s.loadCoverage(s.database)
+	}
 	if pebble.IsCorruptionError(err) {
 		err = s.reopenDatabase(err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open the audit store %q: %w", directory, err)
+		return nil, errors.Join(fmt.Errorf("open the audit store %q: %w", directory, err), s.closeDatabase())
 	}
 	return s, nil
+}
+
+func (s *Store) loadCoverage(database *pebble.DB) error {
+	iterator, err := database.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	hasKeys := iterator.First()
+	s.isCoverageEnabled = hasKeys && bytes.Equal(iterator.Key(), coverageKey)
+	s.isInherited = hasKeys && !s.isCoverageEnabled
+	if s.isCoverageEnabled {
+		err = s.coverage.UnmarshalVT(iterator.Value())
+	}
+	return errors.Join(err, iterator.Close())
 }
 
 // reopenDatabase moves the database aside if cause is a corruption, because other controllers have its entries.
@@ -101,6 +132,7 @@ func (s *Store) reopenDatabase(cause error) (err error) {
 		if err := s.fileSystem.Rename(s.directory, newPath); err != nil {
 			return err
 		}
+		s.discardCoverage()
 	}
 	failStop := pebblefs.NewFailStopFS(s.fileSystem, func(error) {})
 	s.failStop = failStop
@@ -152,20 +184,30 @@ func (s *Store) useDatabase(use func(*pebble.DB) error) error {
 
 // Append adds a copy of entry without waiting for the disk. Repeating it, as a replay of the log does, has no effect.
 func (s *Store) Append(entry *commandv1.AuditEntry) {
-	if s == nil {
-		return
+	if s != nil && !s.appendEntry(entry) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.hasDroppedEntry[model.ShardOfID(entry.GetTenantId())] = true
 	}
+}
+
+// appendEntry returns false, and does nothing, while maxUnsyncedSize bytes wait for the disk.
+func (s *Store) appendEntry(entry *commandv1.AuditEntry) bool {
 	key := getKey(entry)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.pending.Len()+s.unsyncedSize >= maxUnsyncedSize {
+		return false
+	}
 	operation := s.pending.SetDeferred(len(key), entry.SizeVT())
 	copy(operation.Key, key)
 	// Neither call can fail: the buffer has the exact size, and the batch has no index.
 	_, _ = entry.MarshalToSizedBufferVT(operation.Value)
 	_ = operation.Finish()
+	return true
 }
 
-// Sync makes the appended entries durable. It must precede the truncation of the log that they came from.
+// Sync makes the appended entries durable. Otherwise, after a truncation of their log and a crash, they must be copied.
 func (s *Store) Sync() error {
 	if s == nil {
 		return nil
@@ -176,25 +218,45 @@ func (s *Store) Sync() error {
 func (s *Store) commitPending(options *pebble.WriteOptions) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	s.mutex.Lock()
-	batch := s.pending
-	s.pending = &pebble.Batch{}
-	s.mutex.Unlock()
-	if s.unsynced.Len() < maxUnsyncedSize {
-		if err := s.unsynced.Apply(batch, nil); err != nil {
-			return err
-		}
+	batch, coverage := s.takePending()
+	if err := s.unsynced.Apply(batch, nil); err != nil {
+		return err
 	}
 	err := s.useDatabase(func(database *pebble.DB) error {
-		if s.unsynced.Empty() {
+		if coverage != nil {
+			encoded, err := coverage.MarshalVT()
+			if err := errors.Join(err, batch.Set(coverageKey, encoded, nil)); err != nil {
+				return err
+			}
+		}
+		if batch.Empty() && s.unsynced.Empty() {
 			return nil
 		}
 		return errors.Join(database.Apply(batch, pebble.NoSync), database.LogData(nil, options))
 	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if err == nil && options.Sync {
 		s.unsynced.Reset()
+		s.unsyncedSize = 0
+	} else if coverage != nil {
+		s.isCoverageChanged = true
 	}
 	return err
+}
+
+// takePending returns the pending entries, and the coverage that includes them if it must be written.
+func (s *Store) takePending() (batch *pebble.Batch, coverage *commandv1.AuditCoverage) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	batch = s.pending
+	s.pending = &pebble.Batch{}
+	s.unsyncedSize += batch.Len() - s.pending.Len()
+	if s.isCoverageEnabled && s.isCoverageChanged {
+		s.isCoverageChanged = false
+		coverage = s.coverage.CloneVT()
+	}
+	return batch, coverage
 }
 
 // recoverDatabase reopens the database after the failure cause, and queues the entries that it may have lost.
@@ -207,6 +269,7 @@ func (s *Store) recoverDatabase(cause error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer s.unsynced.Reset()
+	s.unsyncedSize = 0
 	return s.pending.Apply(s.unsynced, nil)
 }
 
@@ -222,7 +285,7 @@ func (s *Store) Run(ctx context.Context) error {
 			err = s.Sync()
 		}
 		if err == nil && elapsed%sizeCheckInterval == 0 {
-			err = s.useDatabase(func(database *pebble.DB) error { return expireOldestHour(database, s.getSizeLimit()) })
+			err = s.expireOldestHour(s.getSizeLimit())
 		}
 	}
 	return ctx.Err()
@@ -237,21 +300,31 @@ func (s *Store) getSizeLimit() uint64 {
 }
 
 // expireOldestHour does nothing while the database has at most sizeLimit bytes.
-func expireOldestHour(database *pebble.DB, sizeLimit uint64) error {
-	if database.Metrics().DiskSpaceUsage() <= sizeLimit {
-		return nil
-	}
-	iterator, err := database.NewIter(nil)
-	if err != nil {
+func (s *Store) expireOldestHour(sizeLimit uint64) error {
+	var endHour uint32
+	err := s.useDatabase(func(database *pebble.DB) error {
+		iterator, err := database.NewIter(nil)
+		if err != nil {
+			return err
+		}
+		if database.Metrics().DiskSpaceUsage() > sizeLimit && iterator.SeekGE(firstEntryKey) {
+			endHour = binary.BigEndian.Uint32(iterator.Key()) + 1
+		}
+		return iterator.Close()
+	})
+	if err != nil || endHour == 0 {
 		return err
 	}
-	if !iterator.First() {
-		return iterator.Close()
+	endTime := time.Unix(0, 0).Add(time.Duration(endHour) * time.Hour).UTC()
+	slog.Warn("the audit store is full; deleting its oldest records", "before", endTime, "limit_bytes", sizeLimit)
+	s.mutex.Lock()
+	s.coverage.ExpiredBeforeMs = max(s.coverage.ExpiredBeforeMs, endTime.UnixMilli())
+	s.isCoverageChanged = true
+	s.mutex.Unlock()
+	if err := s.Sync(); err != nil {
+		return err
 	}
-	endHour := binary.BigEndian.Uint32(iterator.Key()) + 1
-	slog.Warn("the audit store is full; deleting its oldest records",
-		"before", time.Unix(0, 0).Add(time.Duration(endHour)*time.Hour).UTC(), "limit_bytes", sizeLimit)
-	start := encodeKey(0, 0, 0)
-	end := encodeKey(endHour, 0, 0)
-	return errors.Join(iterator.Close(), database.DeleteRange(start, end, pebble.NoSync), database.Flush())
+	return s.useDatabase(func(database *pebble.DB) error {
+		return errors.Join(database.DeleteRange(firstEntryKey, encodeKey(endHour, 0, 0), pebble.NoSync), database.Flush())
+	})
 }

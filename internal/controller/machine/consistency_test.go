@@ -14,6 +14,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/raftnode"
 )
 
@@ -92,4 +93,14 @@ func TestStateReportsRevealADifferentReplica(t *testing.T) {
 func TestOnlyKnownErrorsAreTemporary(t *testing.T) {
 	require.Equal(t, connect.CodeInternal, ConvertError(errors.New("defect")).Code())
 	require.Equal(t, connect.CodeUnavailable, ConvertError(raftnode.ErrUnavailable).Code())
+}
+
+func TestSnapshotOutlastsAFailedAuditStore(t *testing.T) {
+	m := newTestTenants(t)
+	var err error
+	m.Audit, err = audit.Open(nil, t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, m.Audit.Close())
+	require.Error(t, m.Audit.Sync())
+	require.NotEmpty(t, encodeSnapshot(t, m))
 }

@@ -83,6 +83,7 @@ func (b *base) restoreBase(position raftnode.Position, header *commandv1.Snapsho
 	b.requests = requests
 	b.clockMs.Store(requests.GetClockMs())
 	b.featureVersion.Store(header.GetFeatureVersion())
+	b.Audit.RecordSkipped(b.getAuditProgress(position))
 	b.resetPosition(position)
 	b.hash.reset(header.GetStateHash())
 }
@@ -90,6 +91,7 @@ func (b *base) restoreBase(position raftnode.Position, header *commandv1.Snapsho
 // resetPosition declares a position that does not continue the published changes.
 func (b *base) resetPosition(position raftnode.Position) {
 	b.position = position
+	b.Audit.RecordApplied(b.getAuditProgress(position))
 	b.hash.reset(0)
 	b.publisher.Reset(b.shardIndex, b.shardCount, position.Epoch, position.Index)
 }
@@ -101,7 +103,18 @@ func (b *base) advancePosition(index uint64, records []*feed.Record) {
 	}
 	b.hash.finishEntry(index)
 	b.position.Index = index
+	b.Audit.RecordApplied(b.getAuditProgress(b.position))
 	b.publisher.Publish(b.shardIndex, index, records)
+}
+
+func (b *base) getAuditProgress(position raftnode.Position) audit.Progress {
+	return audit.Progress{
+		ShardIndex:     b.shardIndex,
+		Epoch:          position.Epoch,
+		Index:          position.Index,
+		Time:           b.requests.GetLastEntryTime(),
+		FeatureVersion: b.GetFeatureVersion(),
+	}
 }
 
 // GetRequestLogSize returns the size of the retained results in bytes.

@@ -123,6 +123,8 @@ type Config struct {
 	// HasServed says that this member has served before, so that empty data
 	// directories mean lost data and not a new cluster.
 	HasServed bool
+	// IsCopying, if set, reports whether a replica still fetches data that its snapshots lack. A move waits for that.
+	IsCopying func(shardIndex int) bool
 	// Witnesses, if set, protects the system shard against the return of former voters. See witnesses.go.
 	Witnesses *WitnessConfig
 	// Listener is a plain TCP listener on the member's PeerAddress. Run closes it.

@@ -59,6 +59,8 @@ type MemberStatus struct {
 	// IsImpaired is set if the member has recently been slow or partly disconnected.
 	IsImpaired bool
 	IsLeaving  bool
+	// IsLoading is set while a replica with which the member votes is not serving, or is still copying data.
+	IsLoading bool
 }
 
 // Status is this node's view of the cluster.
@@ -115,6 +117,9 @@ func (n *Node) Status() Status {
 			IsLeaving:   member.IsLeaving,
 		}
 		described.IsLearner = !isVoter[member.Name] || isTarget[member.Name]
+		described.IsLoading = slices.ContainsFunc(view.members[member.Id].loadingShards, func(shardIndex uint32) bool {
+			return slices.Contains(status.Placements[shardIndex].Voters, member.Name)
+		})
 		status.Members = append(status.Members, described)
 	}
 	return status

@@ -30,6 +30,8 @@ type memberView struct {
 	isAvailable bool
 	isImpaired  bool
 	isLost      bool
+	// loadingShards is that of the last report.
+	loadingShards []uint32
 }
 
 type shardView struct {
@@ -59,10 +61,10 @@ func (g *group) updateLoad(now time.Time) {
 	meter.updateTime = now
 }
 
-// reportShards returns the shards that this node leads, and those of its replicas that are not serving yet.
+// reportShards returns the shards that this node leads, and those of its replicas that are not serving or complete yet.
 func (e *engine) reportShards() (led []*shardv1.ShardReport, loading []uint32) {
 	for g := range e.listGroups() {
-		if !g.isServing() {
+		if isCopying := e.node.config.IsCopying; !g.isServing() || isCopying != nil && isCopying(g.index) {
 			loading = append(loading, uint32(g.index))
 		}
 		if !g.isLeader() {
@@ -93,22 +95,24 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 		view.shards[shardIndex] = previous
 	}
 	view.members[e.selfID] = memberView{
-		isConnected:  true,
-		hasReported:  true,
-		isResponsive: true,
-		isAvailable:  e.isReady.Load(),
-		isImpaired:   ownReport.IsImpaired,
+		isConnected:   true,
+		hasReported:   true,
+		isResponsive:  true,
+		isAvailable:   e.isReady.Load(),
+		isImpaired:    ownReport.IsImpaired,
+		loadingShards: ownReport.LoadingShards,
 	}
 	view.addLedShards(e.selfID, ownReport, now)
 	for id, p := range e.peers {
 		isResponsive := e.isResponsive(p, now)
 		view.members[id] = memberView{
-			isConnected:  p.stream != nil,
-			hasReported:  p.health.report != nil,
-			isResponsive: isResponsive,
-			isAvailable:  isResponsive && p.hasBeenReady(now),
-			isImpaired:   now.Sub(p.health.impairedTime) < impairmentHoldTime,
-			isLost:       now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout,
+			isConnected:   p.stream != nil,
+			hasReported:   p.health.report != nil,
+			isResponsive:  isResponsive,
+			isAvailable:   isResponsive && p.hasBeenReady(now),
+			isImpaired:    now.Sub(p.health.impairedTime) < impairmentHoldTime,
+			loadingShards: p.health.report.GetLoadingShards(),
+			isLost:        now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout,
 		}
 		if isResponsive {
 			view.addLedShards(id, p.health.report, now)

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"encoding/hex"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/audit"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -45,9 +47,15 @@ func (s *networkService) ListAuditRecords(
 	}
 	page, err := s.shards.system.Audit.ReadPage(query)
 	if err == nil && audit.IsWithoutGaps(query, page, version) {
-		return s.shards.describeAuditPages(ctx, query, []*commandv1.AuditPage{page}, time.Time{})
+		return s.shards.describeAuditPage(ctx, page, time.Time{})
 	}
-	return s.shards.describeAuditPages(ctx, query, s.shards.fetchAuditPages(ctx, query), time.Time{})
+	pages := s.shards.fetchAuditPages(ctx, query)
+	page = audit.MergePages(query, pages)
+	response, err := s.shards.describeAuditPage(ctx, page, time.Time{})
+	if err == nil && !audit.IsWithoutGaps(query, page, version) {
+		markIncomplete(response, pages, []int{model.ShardOfID(query.TenantId)}, time.Time{})
+	}
+	return response, err
 }
 
 // ListAllAuditRecords implements ClusterService.
@@ -67,7 +75,88 @@ func (s *clusterService) ListAllAuditRecords(
 	if len(query.Cursor) == 0 {
 		query.Cursor = audit.NewStartCursor(startTime)
 	}
-	return s.shards.describeAuditPages(ctx, query, s.shards.fetchAuditPages(ctx, query), startTime)
+	pages := s.shards.fetchAuditPages(ctx, query)
+	response, err := s.shards.describeAuditPage(ctx, audit.MergePages(query, pages), startTime)
+	if err != nil {
+		return nil, err
+	}
+	var shardIndexes []int
+	for shardIndex := range s.shards.tenantShards {
+		shardIndexes = append(shardIndexes, shardIndex)
+	}
+	markIncomplete(response, pages, shardIndexes, startTime)
+	return response, nil
+}
+
+// markIncomplete sets the fields of response that say so unless pages hold every record of the shards from startTime on.
+func markIncomplete(
+	response *fathomv1.ListAuditRecordsResponse, pages []*commandv1.AuditPage, shardIndexes []int, startTime time.Time,
+) {
+	response.Incomplete = slices.Contains(pages, nil)
+	// Before feature version 3, stores do not know what they lack.
+	if response.Incomplete || !slices.ContainsFunc(pages, func(page *commandv1.AuditPage) bool { return page.Coverage != nil }) {
+		return
+	}
+	var missingBeforeMs int64
+	for _, shardIndex := range shardIndexes {
+		unixMs, found := audit.FindMissingBefore(pages, shardIndex)
+		response.Incomplete = response.Incomplete || !found
+		missingBeforeMs = max(missingBeforeMs, unixMs)
+	}
+	if missingBeforeMs > max(0, startTime.UnixMilli()) {
+		response.Incomplete = true
+		response.MissingBeforeTime = time.UnixMilli(missingBeforeMs).UTC().Format(time.RFC3339Nano)
+	}
+}
+
+// readAuditPage answers query from the local store, and says of which shards that follows a current replica.
+func (s *Shards) readAuditPage(query *commandv1.AuditQuery) (*commandv1.AuditPage, error) {
+	var currentShards, loadingShards []uint32
+	for shardIndex := range s.tenantShards {
+		if s.checkQuorumContact(shardIndex) == nil {
+			currentShards = append(currentShards, uint32(shardIndex))
+		} else if status := s.node.ShardStatus(shardIndex); !status.IsServing && status.Placement != raftnode.NotPlaced {
+			loadingShards = append(loadingShards, uint32(shardIndex))
+		}
+	}
+	page, err := s.system.Audit.ReadPage(query)
+	if err != nil {
+		return nil, err
+	}
+	page.CurrentShards = currentShards
+	page.LoadingShards = loadingShards
+	return page, nil
+}
+
+// repairAuditGaps copies the audit records that this controller lacks, until ctx ends.
+func (s *Shards) repairAuditGaps(ctx context.Context) {
+	// Until shard 0 serves, the list of controllers may be outdated.
+	for s.checkServing(model.SystemShard) != nil {
+		if notify.Sleep(ctx, quorumCheckInterval) != nil {
+			return
+		}
+	}
+	s.system.Audit.RepairGaps(ctx, func() (peers []audit.Peer) {
+		for _, member := range s.node.Status().Members {
+			readPage := func(ctx context.Context, query *commandv1.AuditQuery) (*commandv1.AuditPage, error) {
+				return s.fetchAuditPage(ctx, member.Member, query)
+			}
+			if member.Name != s.controllerName {
+				peers = append(peers, audit.Peer{IsLeaving: member.IsLeaving, ReadPage: readPage})
+			}
+		}
+		return peers
+	})
+}
+
+// CheckAuditRecords returns an error while this controller is copying audit records of a shard that is placed on it.
+func (s *Shards) CheckAuditRecords() error {
+	for shardIndex := range s.listPlacedShards() {
+		if s.system.Audit.IsCopying(shardIndex) {
+			return fmt.Errorf("%s is copying the audit records of shard %d", s.controllerName, shardIndex)
+		}
+	}
+	return nil
 }
 
 func parseAuditQuery(request pageRequest) (*commandv1.AuditQuery, error) {
@@ -91,7 +180,7 @@ func (s *Shards) fetchAuditPage(
 	ctx context.Context, member raftnode.Member, query *commandv1.AuditQuery,
 ) (*commandv1.AuditPage, error) {
 	if member.Name == s.controllerName {
-		return s.system.Audit.ReadPage(query)
+		return s.readAuditPage(query)
 	}
 	encoded, err := s.node.CallMember(ctx, member, mustMarshal(&commandv1.ShardQuery{Audit: query}))
 	if err != nil {
@@ -101,20 +190,16 @@ func (s *Shards) fetchAuditPage(
 	return page, page.UnmarshalVT(encoded)
 }
 
-// describeAuditPages merges pages, and leaves out the entries before startTime.
-func (s *Shards) describeAuditPages(
-	ctx context.Context, query *commandv1.AuditQuery, pages []*commandv1.AuditPage, startTime time.Time,
+// describeAuditPage leaves out the entries before startTime.
+func (s *Shards) describeAuditPage(
+	ctx context.Context, page *commandv1.AuditPage, startTime time.Time,
 ) (*fathomv1.ListAuditRecordsResponse, error) {
 	// The token table must have every token that the entries name.
 	if err := s.waitForShard(ctx, model.SystemShard); err != nil {
 		return nil, err
 	}
-	merged := audit.MergePages(query, pages)
-	response := &fathomv1.ListAuditRecordsResponse{
-		NextPageToken: hex.EncodeToString(merged.GetNextCursor()),
-		Incomplete:    slices.Contains(pages, nil),
-	}
-	for _, entry := range merged.GetEntries() {
+	response := &fathomv1.ListAuditRecordsResponse{NextPageToken: hex.EncodeToString(page.GetNextCursor())}
+	for _, entry := range page.GetEntries() {
 		if entry.GetUnixMs() < startTime.UnixMilli() {
 			continue
 		}

@@ -118,6 +118,7 @@ func New(config Config) *Server {
 	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader, inspector: inspector}
 	s.tasks = []func(context.Context){
 		shards.createInitialPacketKey,
+		shards.repairAuditGaps,
 		config.Issuer.maintainOwnCertificate,
 		inspector.inspectPeriodically,
 		writes.runProposers,

@@ -60,7 +60,7 @@ func (s *Shards) handleCall(ctx context.Context, shardIndex int, request []byte)
 		return nil, err
 	}
 	if query.Audit != nil {
-		page, err := s.system.Audit.ReadPage(query.Audit)
+		page, err := s.readAuditPage(query.Audit)
 		return mustMarshal(page), err
 	}
 	answer, err := s.answerQuery(ctx, shardIndex, query)

@@ -50,6 +50,7 @@ func (s *Shards) Open(config raftnode.Config, publisher machine.Publisher) (node
 		s.tenantShards[index] = &tenantShard{Tenants: tenants, index: index}
 	}
 	config.HandleCall = s.handleCall
+	config.IsCopying = func(shardIndex int) bool { return s.system.Audit.IsCopying(shardIndex) }
 	s.node, err = raftnode.New(config)
 	return s.node, err
 }

@@ -123,8 +123,12 @@ type AuditQuery struct {
 	// Selects one tenant's entries, newest first. 0 selects all entries, oldest hour first.
 	TenantId uint64 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	// The next_cursor of the previous page.
-	Cursor        []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// 0 asks for no entries.
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// With tenant_id 0: selects only this shard's entries from the Unix millisecond start_ms on.
+	ShardIndex    *uint32 `protobuf:"varint,4,opt,name=shard_index,json=shardIndex,proto3,oneof" json:"shard_index,omitempty"`
+	StartMs       int64   `protobuf:"varint,5,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -180,11 +184,30 @@ func (x *AuditQuery) GetLimit() uint32 {
 	return 0
 }
 
+func (x *AuditQuery) GetShardIndex() uint32 {
+	if x != nil && x.ShardIndex != nil {
+		return *x.ShardIndex
+	}
+	return 0
+}
+
+func (x *AuditQuery) GetStartMs() int64 {
+	if x != nil {
+		return x.StartMs
+	}
+	return 0
+}
+
 type AuditPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*AuditEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Empty on the last page.
-	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	NextCursor []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	// What the store held when it read the entries. Absent until the cluster has feature version 3.
+	Coverage *AuditCoverage `protobuf:"bytes,3,opt,name=coverage,proto3" json:"coverage,omitempty"`
+	// The shards of which the controller has a replica that is in contact with a quorum, and one that is not serving.
+	CurrentShards []uint32 `protobuf:"varint,4,rep,packed,name=current_shards,json=currentShards,proto3" json:"current_shards,omitempty"`
+	LoadingShards []uint32 `protobuf:"varint,5,rep,packed,name=loading_shards,json=loadingShards,proto3" json:"loading_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -233,6 +256,276 @@ func (x *AuditPage) GetNextCursor() []byte {
 	return nil
 }
 
+func (x *AuditPage) GetCoverage() *AuditCoverage {
+	if x != nil {
+		return x.Coverage
+	}
+	return nil
+}
+
+func (x *AuditPage) GetCurrentShards() []uint32 {
+	if x != nil {
+		return x.CurrentShards
+	}
+	return nil
+}
+
+func (x *AuditPage) GetLoadingShards() []uint32 {
+	if x != nil {
+		return x.LoadingShards
+	}
+	return nil
+}
+
+// AuditCoverage says which entries a store holds.
+type AuditCoverage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By shard index. Later shards are absent if the store has nothing of them.
+	Shards []*ShardCoverage `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The entries before this Unix millisecond were deleted to bound the store's size.
+	ExpiredBeforeMs int64 `protobuf:"varint,2,opt,name=expired_before_ms,json=expiredBeforeMs,proto3" json:"expired_before_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *AuditCoverage) Reset() {
+	*x = AuditCoverage{}
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditCoverage) ProtoMessage() {}
+
+func (x *AuditCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditCoverage.ProtoReflect.Descriptor instead.
+func (*AuditCoverage) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AuditCoverage) GetShards() []*ShardCoverage {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *AuditCoverage) GetExpiredBeforeMs() int64 {
+	if x != nil {
+		return x.ExpiredBeforeMs
+	}
+	return 0
+}
+
+// ShardCoverage says that a store has the entries of a shard's log up to last, except for gap.
+type ShardCoverage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Last  *AuditPosition         `protobuf:"bytes,1,opt,name=last,proto3" json:"last,omitempty"`
+	Gap   *AuditGap              `protobuf:"bytes,2,opt,name=gap,proto3" json:"gap,omitempty"`
+	// No controller had all entries before this Unix millisecond.
+	LostBeforeMs int64 `protobuf:"varint,3,opt,name=lost_before_ms,json=lostBeforeMs,proto3" json:"lost_before_ms,omitempty"`
+	// The last log entry whose time is far before that of its predecessor.
+	ClockRewind   *AuditPosition `protobuf:"bytes,4,opt,name=clock_rewind,json=clockRewind,proto3" json:"clock_rewind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardCoverage) Reset() {
+	*x = ShardCoverage{}
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardCoverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardCoverage) ProtoMessage() {}
+
+func (x *ShardCoverage) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardCoverage.ProtoReflect.Descriptor instead.
+func (*ShardCoverage) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ShardCoverage) GetLast() *AuditPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *ShardCoverage) GetGap() *AuditGap {
+	if x != nil {
+		return x.Gap
+	}
+	return nil
+}
+
+func (x *ShardCoverage) GetLostBeforeMs() int64 {
+	if x != nil {
+		return x.LostBeforeMs
+	}
+	return 0
+}
+
+func (x *ShardCoverage) GetClockRewind() *AuditPosition {
+	if x != nil {
+		return x.ClockRewind
+	}
+	return nil
+}
+
+// AuditGap is a range of log entries whose audit entries a store has yet to copy from the others.
+type AuditGap struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	After   *AuditPosition         `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Through *AuditPosition         `protobuf:"bytes,2,opt,name=through,proto3" json:"through,omitempty"`
+	// Set if the range predates the store's coverage. The stores together are then taken to be complete.
+	IsInherited   bool `protobuf:"varint,3,opt,name=is_inherited,json=isInherited,proto3" json:"is_inherited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditGap) Reset() {
+	*x = AuditGap{}
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditGap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditGap) ProtoMessage() {}
+
+func (x *AuditGap) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditGap.ProtoReflect.Descriptor instead.
+func (*AuditGap) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AuditGap) GetAfter() *AuditPosition {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *AuditGap) GetThrough() *AuditPosition {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *AuditGap) GetIsInherited() bool {
+	if x != nil {
+		return x.IsInherited
+	}
+	return false
+}
+
+// AuditPosition is a position in a shard's log, with the time of the last command up to it.
+type AuditPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditPosition) Reset() {
+	*x = AuditPosition{}
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditPosition) ProtoMessage() {}
+
+func (x *AuditPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_fathom_command_v1_audit_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditPosition.ProtoReflect.Descriptor instead.
+func (*AuditPosition) Descriptor() ([]byte, []int) {
+	return file_fathom_command_v1_audit_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AuditPosition) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *AuditPosition) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AuditPosition) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 var File_fathom_command_v1_audit_proto protoreflect.FileDescriptor
 
 const file_fathom_command_v1_audit_proto_rawDesc = "" +
@@ -246,16 +539,39 @@ const file_fathom_command_v1_audit_proto_rawDesc = "" +
 	"\btoken_id\x18\x04 \x01(\x04R\atokenId\x12\x18\n" +
 	"\acontent\x18\x05 \x01(\fR\acontent\x12'\n" +
 	"\x0foperation_field\x18\x06 \x01(\rR\x0eoperationField\x12'\n" +
-	"\x0foperation_count\x18\a \x01(\rR\x0eoperationCount\"W\n" +
+	"\x0foperation_count\x18\a \x01(\rR\x0eoperationCount\"\xa8\x01\n" +
 	"\n" +
 	"AuditQuery\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"e\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12$\n" +
+	"\vshard_index\x18\x04 \x01(\rH\x00R\n" +
+	"shardIndex\x88\x01\x01\x12\x19\n" +
+	"\bstart_ms\x18\x05 \x01(\x03R\astartMsB\x0e\n" +
+	"\f_shard_index\"\xf1\x01\n" +
 	"\tAuditPage\x127\n" +
 	"\aentries\x18\x01 \x03(\v2\x1d.fathom.command.v1.AuditEntryR\aentries\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursorB\xc0\x01\n" +
+	"nextCursor\x12<\n" +
+	"\bcoverage\x18\x03 \x01(\v2 .fathom.command.v1.AuditCoverageR\bcoverage\x12%\n" +
+	"\x0ecurrent_shards\x18\x04 \x03(\rR\rcurrentShards\x12%\n" +
+	"\x0eloading_shards\x18\x05 \x03(\rR\rloadingShards\"u\n" +
+	"\rAuditCoverage\x128\n" +
+	"\x06shards\x18\x01 \x03(\v2 .fathom.command.v1.ShardCoverageR\x06shards\x12*\n" +
+	"\x11expired_before_ms\x18\x02 \x01(\x03R\x0fexpiredBeforeMs\"\xdf\x01\n" +
+	"\rShardCoverage\x124\n" +
+	"\x04last\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x04last\x12-\n" +
+	"\x03gap\x18\x02 \x01(\v2\x1b.fathom.command.v1.AuditGapR\x03gap\x12$\n" +
+	"\x0elost_before_ms\x18\x03 \x01(\x03R\flostBeforeMs\x12C\n" +
+	"\fclock_rewind\x18\x04 \x01(\v2 .fathom.command.v1.AuditPositionR\vclockRewind\"\xa1\x01\n" +
+	"\bAuditGap\x126\n" +
+	"\x05after\x18\x01 \x01(\v2 .fathom.command.v1.AuditPositionR\x05after\x12:\n" +
+	"\athrough\x18\x02 \x01(\v2 .fathom.command.v1.AuditPositionR\athrough\x12!\n" +
+	"\fis_inherited\x18\x03 \x01(\bR\visInherited\"T\n" +
+	"\rAuditPosition\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +
+	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMsB\xc0\x01\n" +
 	"\x15com.fathom.command.v1B\n" +
 	"AuditProtoP\x01Z5fathom.example/fathom/api/fathom/command/v1;commandv1\xa2\x02\x03FCX\xaa\x02\x11Fathom.Command.V1\xca\x02\x11Fathom\\Command\\V1\xe2\x02\x1dFathom\\Command\\V1\\GPBMetadata\xea\x02\x13Fathom::Command::V1b\x06proto3"
 
@@ -271,19 +587,30 @@ func file_fathom_command_v1_audit_proto_rawDescGZIP() []byte {
 	return file_fathom_command_v1_audit_proto_rawDescData
 }
 
-var file_fathom_command_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_fathom_command_v1_audit_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fathom_command_v1_audit_proto_goTypes = []any{
-	(*AuditEntry)(nil), // 0: fathom.command.v1.AuditEntry
-	(*AuditQuery)(nil), // 1: fathom.command.v1.AuditQuery
-	(*AuditPage)(nil),  // 2: fathom.command.v1.AuditPage
+	(*AuditEntry)(nil),    // 0: fathom.command.v1.AuditEntry
+	(*AuditQuery)(nil),    // 1: fathom.command.v1.AuditQuery
+	(*AuditPage)(nil),     // 2: fathom.command.v1.AuditPage
+	(*AuditCoverage)(nil), // 3: fathom.command.v1.AuditCoverage
+	(*ShardCoverage)(nil), // 4: fathom.command.v1.ShardCoverage
+	(*AuditGap)(nil),      // 5: fathom.command.v1.AuditGap
+	(*AuditPosition)(nil), // 6: fathom.command.v1.AuditPosition
 }
 var file_fathom_command_v1_audit_proto_depIdxs = []int32{
 	0, // 0: fathom.command.v1.AuditPage.entries:type_name -> fathom.command.v1.AuditEntry
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: fathom.command.v1.AuditPage.coverage:type_name -> fathom.command.v1.AuditCoverage
+	4, // 2: fathom.command.v1.AuditCoverage.shards:type_name -> fathom.command.v1.ShardCoverage
+	6, // 3: fathom.command.v1.ShardCoverage.last:type_name -> fathom.command.v1.AuditPosition
+	5, // 4: fathom.command.v1.ShardCoverage.gap:type_name -> fathom.command.v1.AuditGap
+	6, // 5: fathom.command.v1.ShardCoverage.clock_rewind:type_name -> fathom.command.v1.AuditPosition
+	6, // 6: fathom.command.v1.AuditGap.after:type_name -> fathom.command.v1.AuditPosition
+	6, // 7: fathom.command.v1.AuditGap.through:type_name -> fathom.command.v1.AuditPosition
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fathom_command_v1_audit_proto_init() }
@@ -291,13 +618,14 @@ func file_fathom_command_v1_audit_proto_init() {
 	if File_fathom_command_v1_audit_proto != nil {
 		return
 	}
+	file_fathom_command_v1_audit_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fathom_command_v1_audit_proto_rawDesc), len(file_fathom_command_v1_audit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
