@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"errors"
 	"net"
 	"sync/atomic"
 
@@ -29,10 +28,7 @@ func (l *admissionListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		buffering, err := newBufferingSocket(conn)
-		if err != nil {
-			return nil, errors.Join(err, conn.Close())
-		}
+		buffering := newBufferingSocket(conn)
 		if l.checkReadiness() != nil || l.connectionCount.Load() >= l.maxConnectionCount || hasPeerClosed(buffering) {
 			l.rejectedCount.Add(1)
 			conn.Close()
@@ -47,9 +43,11 @@ func (l *admissionListener) Accept() (net.Conn, error) {
 func hasPeerClosed(socket *bufferingSocket) bool {
 	var readyCount int
 	// If the check fails, the handshake finds the error.
-	_ = socket.raw.Control(func(descriptor uintptr) {
-		readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
-	})
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(descriptor uintptr) {
+			readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLRDHUP}}, 0)
+		})
+	}
 	return readyCount > 0
 }
 

@@ -1,11 +1,11 @@
 package frontend
 
 import (
-	"errors"
 	"fmt"
 	"net"
 	"sync"
-	"syscall"
+
+	"fathom.example/fathom/internal/network/wire"
 )
 
 // maxBacklogSize bounds the unsent bytes of one socket. The core's flow control
@@ -16,8 +16,7 @@ const maxBacklogSize = 32 << 20
 // goroutine that exists only while there is a backlog. So a host that does not read
 // delays no other, and an idle one needs no writing goroutine.
 type bufferingSocket struct {
-	net.Conn
-	raw syscall.RawConn
+	*wire.Socket
 
 	mutex      sync.Mutex
 	backlog    []byte
@@ -25,9 +24,8 @@ type bufferingSocket struct {
 }
 
 // newBufferingSocket wraps a TCP connection so that its writes never block.
-func newBufferingSocket(conn net.Conn) (*bufferingSocket, error) {
-	raw, err := conn.(*net.TCPConn).SyscallConn()
-	return &bufferingSocket{Conn: conn, raw: raw}, err
+func newBufferingSocket(conn net.Conn) *bufferingSocket {
+	return &bufferingSocket{Socket: wire.NewSocket(conn.(*net.TCPConn))}
 }
 
 func (s *bufferingSocket) Write(data []byte) (int, error) {
@@ -35,20 +33,9 @@ func (s *bufferingSocket) Write(data []byte) (int, error) {
 	defer s.mutex.Unlock()
 	var writtenCount int
 	if !s.isDraining {
-		var writeErr error
-		err := s.raw.Write(func(descriptor uintptr) bool {
-			writtenCount, writeErr = syscall.Write(int(descriptor), data)
-			return true
-		})
-		if errors.Is(writeErr, syscall.EAGAIN) || errors.Is(writeErr, syscall.EINTR) {
-			writtenCount = 0
-			writeErr = nil
-		}
-		if err := errors.Join(err, writeErr); err != nil {
-			return 0, err
-		}
-		if writtenCount == len(data) {
-			return writtenCount, nil
+		var err error
+		if writtenCount, err = s.WriteAvailable(data); err != nil || writtenCount == len(data) {
+			return writtenCount, err
 		}
 		s.isDraining = true
 		go s.drainBacklog()
@@ -70,7 +57,7 @@ func (s *bufferingSocket) drainBacklog() {
 		if len(backlog) == 0 {
 			return
 		}
-		if _, err := s.Conn.Write(backlog); err != nil {
+		if _, err := s.Socket.Write(backlog); err != nil {
 			s.Close()
 		}
 	}

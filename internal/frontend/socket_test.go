@@ -20,8 +20,7 @@ func connectSockets(t *testing.T) (buffering, peer net.Conn) {
 	require.NoError(t, err)
 	accepted, err := listener.Accept()
 	require.NoError(t, err)
-	buffering, err = newBufferingSocket(accepted)
-	require.NoError(t, err)
+	buffering = newBufferingSocket(accepted)
 	t.Cleanup(func() { buffering.Close(); peer.Close() })
 	return buffering, peer
 }

@@ -46,6 +46,7 @@ type Conn struct {
 	// Peer is the verified identity of the other end.
 	Peer auth.Identity
 
+	socket       net.Conn
 	stream       *tls.Conn
 	registration *auth.Peer
 	maxFrameSize int
@@ -140,8 +141,8 @@ func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.stream.SetRe
 // SetWriteDeadline sets the time at which writes fail. A timed-out write ends the connection.
 func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.stream.SetWriteDeadline(deadline) }
 
-// NetConn returns the connection below TLS.
-func (c *Conn) NetConn() net.Conn { return c.stream.NetConn() }
+// NetConn returns the socket as it was dialed or accepted.
+func (c *Conn) NetConn() net.Conn { return c.socket }
 
 // Stream returns the encrypted connection as a byte stream, for use in place of frames.
 func (c *Conn) Stream() net.Conn { return byteStream{Conn: c.stream, owner: c} }
@@ -157,5 +158,5 @@ func (s byteStream) Close() error { return s.owner.Close() }
 // Close closes the socket without a TLS alert, so it never blocks on a silent peer.
 func (c *Conn) Close() error {
 	c.registration.Unregister()
-	return c.stream.NetConn().Close()
+	return c.socket.Close()
 }

@@ -105,23 +105,23 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 
 // StartClient runs the client handshake on socket, and closes socket if it fails.
 func (e *Endpoint) StartClient(ctx context.Context, socket net.Conn) (*Conn, error) {
-	return e.completeHandshake(ctx, tls.Client(socket, e.config))
+	return e.completeHandshake(ctx, socket, tls.Client(wrapSocket(socket), e.config))
 }
 
 // StartServer runs the server handshake on socket, and closes socket if it fails.
 func (e *Endpoint) StartServer(ctx context.Context, socket net.Conn) (*Conn, error) {
-	return e.completeHandshake(ctx, tls.Server(socket, e.config))
+	return e.completeHandshake(ctx, socket, tls.Server(wrapSocket(socket), e.config))
 }
 
-func (e *Endpoint) completeHandshake(ctx context.Context, stream *tls.Conn) (*Conn, error) {
+func (e *Endpoint) completeHandshake(ctx context.Context, socket net.Conn, stream *tls.Conn) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	conn := &Conn{stream: stream, maxFrameSize: e.protocol.MaxFrameSize}
+	conn := &Conn{socket: socket, stream: stream, maxFrameSize: e.protocol.MaxFrameSize}
 	err := stream.HandshakeContext(ctx)
 	if err == nil {
 		certificate := stream.ConnectionState().PeerCertificates[0]
 		conn.Peer, err = auth.ParseIdentity(certificate)
-		conn.registration = e.credentials.RegisterPeer(conn.Peer, certificate, stream.NetConn())
+		conn.registration = e.credentials.RegisterPeer(conn.Peer, certificate, socket)
 	}
 	if err != nil {
 		conn.Close()
@@ -156,8 +156,8 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 		// The handshake has its own goroutine so that handle does not inherit its large stack.
 		handlers.Go(func() {
 			handshakeContext, finishHandshake := limiter.startHandshake(ctx)
-			limited := &limitedSocket{Conn: socket, processors: limiter.processors}
-			conn, err := e.StartServer(handshakeContext, limited)
+			limited := &limitedSocket{Conn: wrapSocket(socket), processors: limiter.processors}
+			conn, err := e.completeHandshake(handshakeContext, socket, tls.Server(limited, e.config))
 			limited.finishHandshake()
 			finishHandshake()
 			if err != nil {

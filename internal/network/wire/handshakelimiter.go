@@ -3,10 +3,8 @@ package wire
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"net"
 	"runtime"
-	"syscall"
 	"time"
 )
 
@@ -117,12 +115,4 @@ func (s *limitedSocket) Read(buffer []byte) (int, error) {
 func (s *limitedSocket) Write(data []byte) (int, error) {
 	s.releaseProcessor()
 	return s.Conn.Write(data)
-}
-
-// SyscallConn implements syscall.Conn.
-func (s *limitedSocket) SyscallConn() (syscall.RawConn, error) {
-	if socket, ok := s.Conn.(syscall.Conn); ok {
-		return socket.SyscallConn()
-	}
-	return nil, errors.ErrUnsupported
 }
