@@ -77,3 +77,10 @@ Writes stayed fast in both, and the old commit did not recover after the moves, 
 and ten send the same changes in more frames. Frontends now apply queued frames together and keep the replica's lock longer; I did not bisect to those commits.
 A cost remains: with ten controllers the boot p50 stays near 60 ms. On 8 shared cores, which the joining replicas overload, growth still stalls writes for
 seconds, and one run lost one packet to a VM that was moving.
+
+## Load no longer moves replicas
+
+The balancer weighed replicas by their shard's log bytes over 5 s. With nine controllers and instant moves, 2 MB/s in one shard made it move 48 to 50 of the 155
+replicas, and as many again when the burst ended. Each move copies a snapshot, so it added work just when the cluster was busy, and no valid run had shown a gain.
+Replicas now move only for counts and zones: the same input moves none. Load still moves leaders, which is cheap, but is averaged over a minute. That
+time constant was not measured against others.

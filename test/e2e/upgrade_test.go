@@ -66,6 +66,7 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 			u.getStatus(t, u.api).Problems)
 	})
 
+	require.Empty(t, u.getStatus(t, u.api).Witnesses)
 	stopProbes := u.startProbes("finalize")
 	for range 2 {
 		require.EqualValues(t, float64(feature.Latest), u.runCommand(0, "cluster", "finalize")["feature_version"])
@@ -76,6 +77,9 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	stopWrites()
 	u.requireSteadyPaths(u.tenants...)
 	u.requireEnforcement()
+	u.waitForWitnesses()
+	_, auditPage := u.exportAudit("")
+	require.False(t, auditPage.Incomplete)
 }
 
 // buildPreviousRelease returns a directory with the programs fathom and create_cluster.

@@ -8,16 +8,17 @@ import (
 )
 
 const (
-	// idleShardWeight is the least weight of a shard, in log bytes per second, so that quiet shards are
-	// balanced by their count.
+	// idleShardWeight is the least weight of a shard, in log bytes per second, so that the leaders of quiet
+	// shards are balanced by their count.
 	idleShardWeight = 16 << 10
-	// loadTolerance is the share of a member's mean measured load by which a move must improve the balance.
+	// loadTolerance is the share of a member's mean measured load by which a change of leader must improve the balance.
 	loadTolerance = 0.2
 	// maxJoiningCount bounds the replicas that one member receives at a time.
 	maxJoiningCount = 2
 )
 
-// balancer changes the placements of a membership by one step. It has no I/O and no clock.
+// balancer changes the placements of a membership by one step. Replicas move only for their counts and zones, and
+// load moves only leaders. It has no I/O and no clock.
 type balancer struct {
 	// membership has explicit placements, and still the version of its predecessor.
 	membership   *shardv1.Membership
@@ -30,13 +31,12 @@ type move struct {
 	shardIndex int
 	sourceID   uint64
 	targetID   uint64
-	// zoneGain and loadGain are positive if the move spreads the shard over zones, or the load over members.
-	zoneGain int
-	loadGain float64
+	// zoneGain and countGain are positive if the move spreads the shard over zones, or the replicas over members.
+	zoneGain, countGain int
 }
 
 func compareMoves(a, b move) int {
-	return cmp.Or(cmp.Compare(a.zoneGain, b.zoneGain), cmp.Compare(a.loadGain, b.loadGain))
+	return cmp.Or(cmp.Compare(a.zoneGain, b.zoneGain), cmp.Compare(a.countGain, b.countGain))
 }
 
 func (b balancer) updatePlacements() {
@@ -105,7 +105,7 @@ func (b balancer) startRequiredMove(shardIndex int) {
 	case excessCount < 0:
 		sourceIDs = []uint64{0}
 	}
-	if moves := b.listMoves(shardIndex, sourceIDs, targetIDs, b.sumReplicaLoads()); len(moves) > 0 {
+	if moves := b.listMoves(shardIndex, sourceIDs, targetIDs, b.countReplicas()); len(moves) > 0 {
 		b.startMove(slices.MaxFunc(moves, compareMoves))
 	}
 }
@@ -121,17 +121,15 @@ func (b balancer) hasRunningOutsider(placement *shardv1.Placement) bool {
 // findBestMove returns the optional move that gains most. The system shard moves only for zones, because every
 // member applies it anyway.
 func (b balancer) findBestMove() (best move, found bool) {
-	loads := b.sumReplicaLoads()
+	counts := b.countReplicas()
 	joiningCounts := b.countJoiningReplicas()
-	minGain := b.getMinGain(b.replicaCount)
 	for shardIndex, placement := range b.membership.Placements {
 		if !isRealizedBy(placement, placement.Configuration) || !b.areAllAvailable(placement) {
 			continue
 		}
-		for _, candidate := range b.listMoves(shardIndex, placement.ReplicaIds, b.listTargets(placement, joiningCounts),
-			loads) {
-			improvesLoad := candidate.loadGain > minGain && shardIndex != systemShard
-			isUseful := candidate.zoneGain > 0 || candidate.zoneGain == 0 && improvesLoad
+		targetIDs := b.listTargets(placement, joiningCounts)
+		for _, candidate := range b.listMoves(shardIndex, placement.ReplicaIds, targetIDs, counts) {
+			isUseful := candidate.zoneGain > 0 || candidate.zoneGain == 0 && candidate.countGain > 0 && shardIndex != systemShard
 			if isUseful && (!found || compareMoves(candidate, best) > 0) {
 				best = candidate
 				found = true
@@ -170,7 +168,7 @@ func (b balancer) listTargets(placement *shardv1.Placement, joiningCounts map[ui
 	return memberIDs
 }
 
-func (b balancer) listMoves(shardIndex int, sourceIDs, targetIDs []uint64, loads map[uint64]float64) (moves []move) {
+func (b balancer) listMoves(shardIndex int, sourceIDs, targetIDs []uint64, counts map[uint64]int) (moves []move) {
 	getZone := func(id uint64) string { return findMemberByID(b.membership, getMemberID(id)).Zone }
 	for _, sourceID := range sourceIDs {
 		remainingByZone := map[string]int{}
@@ -189,7 +187,7 @@ func (b balancer) listMoves(shardIndex int, sourceIDs, targetIDs []uint64, loads
 				sourceID:   sourceID,
 				targetID:   targetID,
 				zoneGain:   countZonePeers(sourceID) - countZonePeers(targetID),
-				loadGain:   loads[getMemberID(sourceID)] - loads[targetID] - b.getWeight(shardIndex),
+				countGain:  counts[getMemberID(sourceID)] - counts[targetID] - 1,
 			})
 		}
 	}
@@ -219,24 +217,30 @@ func (b balancer) finishChange(placement *shardv1.Placement) {
 // moveOneLeader changes the preferred leader whose move lowers the sum of the squared leader loads most.
 func (b balancer) moveOneLeader() {
 	loads := map[uint64]float64{}
+	measuredLoad := 0.0
 	for shardIndex, placement := range b.membership.Placements {
 		loads[getMemberID(placement.LeaderId)] += b.getWeight(shardIndex)
+		measuredLoad += b.getWeight(shardIndex) - idleShardWeight
 	}
-	minGain := b.getMinGain(1)
-	var best move
+	// A smaller gain could be the result of noise.
+	minGain := idleShardWeight/2 + loadTolerance*measuredLoad/float64(len(b.membership.Members))
+	var best *shardv1.Placement
+	var bestID uint64
+	var bestGain float64
 	for shardIndex, placement := range b.membership.Placements {
 		weight := b.getWeight(shardIndex)
 		for _, id := range placement.ReplicaIds {
 			gain := loads[getMemberID(placement.LeaderId)] - loads[getMemberID(id)] - weight
 			target := b.view.members[getMemberID(id)]
-			if gain > minGain && gain*weight > best.loadGain && target.isAvailable && !target.isImpaired {
-				best = move{shardIndex: shardIndex, targetID: getMemberID(id), loadGain: gain * weight}
+			if gain > minGain && gain*weight > bestGain && target.isAvailable && !target.isImpaired {
+				best = placement
+				bestID = id
+				bestGain = gain * weight
 			}
 		}
 	}
-	if best.targetID != 0 {
-		placement := b.membership.Placements[best.shardIndex]
-		placement.LeaderId = findReplicaID(placement.ReplicaIds, best.targetID)
+	if best != nil {
+		best.LeaderId = bestID
 	}
 }
 
@@ -244,21 +248,12 @@ func (b balancer) getWeight(shardIndex int) float64 {
 	return max(idleShardWeight, float64(b.view.shards[shardIndex].report.GetBytesPerSecond()))
 }
 
-func (b balancer) sumReplicaLoads() map[uint64]float64 {
-	loads := map[uint64]float64{}
-	for shardIndex, placement := range b.membership.Placements {
+func (b balancer) countReplicas() map[uint64]int {
+	counts := map[uint64]int{}
+	for _, placement := range b.membership.Placements {
 		for _, id := range placement.ReplicaIds {
-			loads[getMemberID(id)] += b.getWeight(shardIndex)
+			counts[getMemberID(id)]++
 		}
 	}
-	return loads
-}
-
-// getMinGain returns the gain below which a move could be the result of noise, if each shard counts copyCount times.
-func (b balancer) getMinGain(copyCount int) float64 {
-	measuredLoad := 0.0
-	for shardIndex := range b.view.shards {
-		measuredLoad += b.getWeight(shardIndex) - idleShardWeight
-	}
-	return idleShardWeight/2 + loadTolerance*measuredLoad*float64(copyCount)/float64(len(b.membership.Members))
+	return counts
 }

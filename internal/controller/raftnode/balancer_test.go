@@ -103,6 +103,14 @@ func TestHotShardLeadsAlone(t *testing.T) {
 	}
 }
 
+func TestBusyShardMovesNoReplica(t *testing.T) {
+	b := newTestBalancer(31, 3)
+	b.addMembers(4, 3)
+	b.converge(t)
+	b.view.shards[7].report.BytesPerSecond = 2 << 20
+	require.Zero(t, b.converge(t))
+}
+
 func TestMoveToALostMemberIsCanceled(t *testing.T) {
 	b := newTestBalancer(7, 1)
 	b.converge(t)

@@ -11,8 +11,8 @@ const (
 	minReadyDuration = time.Second
 	// lossTimeout is the silence after which moves to a member are canceled.
 	lossTimeout = 5 * time.Second
-	// loadWindow is the time constant of a shard's measured load.
-	loadWindow = 5 * time.Second
+	// loadWindow is the time constant of a shard's measured load, so that a short burst moves few leaders.
+	loadWindow = time.Minute
 )
 
 // clusterView is what the reports of one poll say about the whole cluster. It is immutable.
