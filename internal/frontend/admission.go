@@ -1,7 +1,9 @@
 package frontend
 
 import (
+	"io"
 	"net"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +21,51 @@ type admissionListener struct {
 
 	connectionCount atomic.Int64
 	rejectedCount   atomic.Uint64
+
+	mutex sync.Mutex
+	// standbys holds the connections that are closed first when files are lacking.
+	standbys map[io.Closer]struct{}
+}
+
+// addStandby returns false if conn is new and would take one of the last files.
+func (l *admissionListener) addStandby(conn io.Closer) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if _, isListed := l.standbys[conn]; !isListed && l.connectionCount.Load() > l.maxConnectionCount-extraConnectionCount {
+		return false
+	}
+	if l.standbys == nil {
+		l.standbys = map[io.Closer]struct{}{}
+	}
+	l.standbys[conn] = struct{}{}
+	return true
+}
+
+func (l *admissionListener) removeStandby(conn io.Closer) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.standbys, conn)
+}
+
+func (l *admissionListener) countStandbys() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.standbys)
+}
+
+// makeRoom reports whether another connection may be open. At the limit it closes a standby connection.
+func (l *admissionListener) makeRoom() bool {
+	if l.connectionCount.Load() < l.maxConnectionCount {
+		return true
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for conn := range l.standbys {
+		delete(l.standbys, conn)
+		conn.Close()
+		return true
+	}
+	return false
 }
 
 // Accept returns an *admittedSocket.
@@ -29,7 +76,7 @@ func (l *admissionListener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		buffering := newBufferingSocket(conn)
-		if l.checkReadiness() != nil || l.connectionCount.Load() >= l.maxConnectionCount || hasPeerClosed(buffering) {
+		if l.checkReadiness() != nil || hasPeerClosed(buffering) || !l.makeRoom() {
 			l.rejectedCount.Add(1)
 			conn.Close()
 			continue

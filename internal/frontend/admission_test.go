@@ -87,3 +87,15 @@ func TestConnectionAbandonedInListenQueueIsRejected(t *testing.T) {
 	l.requireAccepted(lastPeer)
 	require.EqualValues(t, 1, l.rejectedCount.Load())
 }
+
+func TestStandbyConnectionsYieldToSessions(t *testing.T) {
+	l := startListener(t, extraConnectionCount+1)
+	standbyPeer := l.dialPeer()
+	require.True(t, l.addStandby(l.requireAccepted(standbyPeer)))
+	require.False(t, l.addStandby(l.requireAccepted(l.dialPeer())))
+
+	l.connectionCount.Add(extraConnectionCount - 1)
+	l.requireAccepted(l.dialPeer())
+	l.requireRejected(standbyPeer)
+	l.requireRejected(l.dialPeer())
+}

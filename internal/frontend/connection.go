@@ -19,6 +19,8 @@ import (
 
 const (
 	helloTimeout = 10 * time.Second
+	// standbyTimeout ends a standby connection whose host has stopped probing it.
+	standbyTimeout = 3 * time.Minute
 	// maxRetainedFrameBytes is the largest write buffer that a connection keeps.
 	maxRetainedFrameBytes = 512
 )
@@ -86,7 +88,7 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 	}
 	c := &hostConnection{loop: s.loop, conn: conn, hostID: hostID}
 	hello, err := c.exchangeGreeting(ctx)
-	if err == nil {
+	if hello != nil && err == nil {
 		c.loop.enqueueCall(func(now time.Duration) {
 			c.session = c.loop.core.OpenSession(now, hostID, hello, c.tickKey, c)
 			if hello.Restarted {
@@ -99,40 +101,52 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 	c.recordFailure(err)
 }
 
+// exchangeGreeting returns the host's Hello. Until then each probe gets another Greeting, and marks a standby connection.
 func (c *hostConnection) exchangeGreeting(ctx context.Context) (*sessionv1.Hello, error) {
-	greeting, err := callLoop(ctx, c.loop, func(_ time.Duration, complete func(*sessionv1.FrontendMessage)) {
-		complete(c.loop.core.Greet(c.hostID))
-	})
-	if err != nil {
-		return nil, err
-	}
-	if greeting.Refusal != nil {
-		return nil, errors.Join(sessionfailure.RefusalError{Refusal: greeting.Refusal}, c.conn.WriteMessage(greeting))
-	}
+	listener := c.loop.server.listener
+	defer listener.removeStandby(c.conn)
 	if c.loop.server.transport == TransportDatagram {
 		c.tickKey = make([]byte, sessiontick.KeyLength)
 		rand.Read(c.tickKey)
-		greeting.Greeting.TickKey = c.tickKey
 	}
-	if err := c.conn.WriteMessage(greeting); err != nil {
-		return nil, err
+	for timeout := helloTimeout; ; timeout = standbyTimeout {
+		if err := c.sendGreeting(ctx); err != nil {
+			return nil, err
+		}
+		var message sessionv1.HostMessage
+		switch err := c.conn.ReadMessageWithTimeout(&message, timeout); {
+		case err != nil:
+			return nil, err
+		case message.Hello != nil:
+			return message.Hello, c.conn.SetReadDeadline(time.Time{})
+		case !message.IsProbe:
+			return nil, fmt.Errorf("%w: the first message is not a hello", sessionfailure.ErrProtocol)
+		case !listener.addStandby(c.conn):
+			refusal := &sessionv1.Refusal{Reason: sessionv1.Refusal_REASON_UNAVAILABLE, Detail: "no file for a standby connection"}
+			return nil, c.conn.WriteMessage(&sessionv1.FrontendMessage{Refusal: refusal})
+		}
 	}
-	var message sessionv1.HostMessage
-	if err := c.conn.ReadMessageWithTimeout(&message, helloTimeout); err != nil {
-		return nil, err
-	}
-	if message.Hello == nil {
-		return nil, fmt.Errorf("%w: the first message is not a hello", sessionfailure.ErrProtocol)
-	}
-	return message.Hello, c.conn.SetReadDeadline(time.Time{})
 }
 
-// answerProbe runs in the loop, so that the answer shows that both the loop and the feed make progress.
-func (c *hostConnection) answerProbe(time.Duration) {
-	if c.loop.server.isReceivingFeed() && !c.loop.server.hostCaller.caller.IsImpaired() {
-		c.queueFrame(&sessionv1.FrontendMessage{IsProbeAnswer: true})
-		c.loop.unflushed = append(c.loop.unflushed, c)
+func (c *hostConnection) sendGreeting(ctx context.Context) error {
+	message, err := callLoop(ctx, c.loop, func(_ time.Duration, complete func(*sessionv1.FrontendMessage)) {
+		complete(c.loop.core.Greet(c.hostID))
+	})
+	if err != nil {
+		return err
 	}
+	if message.Refusal != nil {
+		return errors.Join(sessionfailure.RefusalError{Refusal: message.Refusal}, c.conn.WriteMessage(message))
+	}
+	message.Greeting.TickKey = c.tickKey
+	message.Greeting.AcceptsStandby = true
+	return c.conn.WriteMessage(message)
+}
+
+// answerProbe runs in the loop, so that the answer shows that the loop makes progress.
+func (c *hostConnection) answerProbe(time.Duration) {
+	c.queueFrame(&sessionv1.FrontendMessage{IsProbeAnswer: true})
+	c.loop.unflushed = append(c.loop.unflushed, c)
 }
 
 func (c *hostConnection) readReports() error {

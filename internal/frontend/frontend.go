@@ -73,14 +73,13 @@ type Config struct {
 // server is a running frontend.
 type server struct {
 	// follower's lock also guards core.
-	follower   *follower.Follower
-	core       *core.Frontend
-	loop       *eventLoop
-	listener   *admissionListener
-	metrics    *metrics
-	hostCaller *hostCaller
-	hops       *hoptrace.Recorder
-	startedAt  time.Time
+	follower  *follower.Follower
+	core      *core.Frontend
+	loop      *eventLoop
+	listener  *admissionListener
+	metrics   *metrics
+	hops      *hoptrace.Recorder
+	startedAt time.Time
 
 	sessionAddress string
 	feedAddress    string
@@ -125,7 +124,6 @@ func Run(ctx context.Context, config Config) error {
 	renewal.AddService(endpoint, config.Credentials, s.follower.RenewCertificate)
 	group.Go(func() error { return endpoint.Serve(serveContext, s.listener, s.serveHost) })
 	group.Go(func() error { return s.follower.Run(serveContext) })
-	group.Go(func() error { return s.hostCaller.run(serveContext) })
 	group.Go(func() error { s.runTimers(serveContext); return nil })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
 	group.Go(func() error { return s.loop.run(serveContext) })
@@ -174,7 +172,6 @@ func newServer(config Config, datagrams *datagramPort, sessionListener, feedList
 		Listener: sessionListener, checkReadiness: s.checkAcceptsHosts,
 		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
 	}
-	s.hostCaller = newHostCaller(s, config.Monitor.Registry)
 	s.metrics = registerMetrics(s, config.Monitor.Registry)
 	config.Monitor.SetReadinessCheck(s.newReadinessCheck())
 	return s

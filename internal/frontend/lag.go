@@ -6,41 +6,34 @@ import (
 	"time"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	"fathom.example/fathom/internal/frontend/core"
 )
 
-const (
-	// maxAcceptingLag is the lag behind the feed beyond which a frontend takes no further hosts.
-	maxAcceptingLag = 2 * time.Second
-	// toleratedStaleness is the highest staleness at which no host looks for another frontend.
-	toleratedStaleness = time.Second
-)
+// maxAcceptingLag is the lag behind the feed beyond which a frontend takes no further hosts. Admission keeps the lag of
+// most frontends far below it.
+const maxAcceptingLag = 2 * time.Second
 
-// getFeedLag returns the staleness that overload causes. It is 0 during a partition or an outage of the controllers.
-func (s *server) getFeedLag() time.Duration {
-	if !s.follower.IsBehindSources() {
-		return 0
-	}
-	return s.follower.GetMinStaleness()
-}
+// isReceivingFeed is false during a partition or an outage of the controllers. Otherwise only overload causes staleness.
+func (s *server) isReceivingFeed() bool { return s.follower.GetFreshOfferAge() < core.MaxStaleness }
 
 // checkAcceptsHosts saves the handshakes of hosts that a lagging replica would refuse for being ahead of it.
 func (s *server) checkAcceptsHosts() error {
-	if s.getFeedLag() > maxAcceptingLag {
+	if s.isReceivingFeed() && s.follower.GetMinStaleness() > maxAcceptingLag {
 		return errors.New("the frontend is behind the feed")
 	}
 	return s.follower.CheckReadiness()
 }
 
-// getStalenessForHosts lets hosts search only if another frontend can be fresher. None is in a shard that lacks its
-// quorum. If several frontends are overloaded, the handshakes of searching hosts would keep all of them behind.
+// getStalenessForHosts lets hosts leave a frontend that is cut from the feed, or that lags far more than its peers. Lag
+// from load makes it look neither fresh nor stale, because hosts that move would only add to the load.
 func (s *server) getStalenessForHosts() time.Duration {
 	staleness := s.follower.GetMinStaleness()
 	isPeerDegraded := func(member *feedv1.Member) bool {
 		return member.Info.GetAddress() != s.sessionAddress && member.State != feedv1.MemberState_MEMBER_STATE_SERVING
 	}
 	frontends := s.follower.GetStatus().Membership.GetFrontends()
-	if s.follower.IsBehindSources() && slices.ContainsFunc(frontends, isPeerDegraded) {
-		return min(staleness, toleratedStaleness)
+	if s.isReceivingFeed() && (staleness <= maxAcceptingLag || slices.ContainsFunc(frontends, isPeerDegraded)) {
+		return min(staleness, core.MaxStaleness)
 	}
 	return staleness
 }

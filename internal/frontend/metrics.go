@@ -98,6 +98,8 @@ func (sums metricSums) addServer(s *server) {
 		s.loop.sentByteCount.Load())
 	sums.addCounter("connections_rejected_total", "Connections closed before the TLS handshake.",
 		s.listener.rejectedCount.Load())
+	sums.addGauge("standby_connections", "Connections of hosts that have their session elsewhere.",
+		s.listener.countStandbys())
 	s.follower.RLock()
 	defer s.follower.RUnlock()
 	sums.addCounter("gateway_suspicions_total", "Announcements that hosts cannot reach a gateway.",

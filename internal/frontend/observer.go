@@ -17,7 +17,6 @@ func (o observer) HandleSnapshot() {
 func (o observer) HandleChange(shard int, index uint64, delta *model.Delta) {
 	o.hops.RecordChange(delta.TenantID, delta.Version, queryv1.HopEvent_STAGE_FRONTEND_APPLIED)
 	o.core.HandleChange(shard, index, delta)
-	o.hostCaller.handleChange(delta)
 }
 
 func (o observer) HandleRegistryChange(change *statev1.RegistryChange) {
@@ -31,7 +30,6 @@ func (o observer) HandleBatchEnd(shard int) {
 
 func (o observer) HandleStatus(status model.FeedStatus) {
 	o.core.HandleStatus(status)
-	o.hostCaller.handleMembership(status.Membership)
 	o.wakeLoop()
 }
 

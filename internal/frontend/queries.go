@@ -77,7 +77,6 @@ func (h queryHandler) waitForVersion(ctx context.Context, request *queryv1.WaitR
 	if len(request.HostIds) > maxWaitHostCount {
 		return nil, fmt.Errorf("host_ids has %d elements: expected at most %d", len(request.HostIds), maxWaitHostCount)
 	}
-	h.server.hostCaller.handleWait(request.HostIds)
 	loop := h.server.loop
 	return callLoop(ctx, loop, func(now time.Duration, complete func(*queryv1.WaitResponse)) {
 		loop.core.StartWait(now, request, complete)

@@ -441,23 +441,16 @@ func TestLateAnswersDoNotLengthenTheUseOfADeadNextHop(t *testing.T) {
 }
 
 func TestIdleHostFindsAGatewayWhenAllThatItUsesAreSuspected(t *testing.T) {
-	for name, suspect := range map[string]func(h *testHost, index uint32){
-		"pool": func(h *testHost, index uint32) {
-			pool := agenttest.BuildGatewayPool(gateways...)
-			pool.SuspectedIndexes = []uint32{index}
-			h.apply(&sessionv1.Update{Gateways: pool})
-		},
-		"call": func(h *testHost, index uint32) { h.SuspectGateways(h.now, []string{gateways[index].String()}) },
-	} {
-		u := newTestUnderlay(t)
-		u.runFlows(time.Millisecond, time.Second, 32)
-		u.runFlows(time.Second, time.Hour, 0)
-		u.isLost = func(datagram transit) bool { return slices.Contains(gateways[:2], datagram.destination) }
-		for index := range uint32(2) {
-			suspect(u.clientHost, index)
-			u.runFlows(10*time.Millisecond, time.Hour, 0)
-		}
-		u.runFlows(time.Millisecond, time.Second, 32)
-		assert.Zero(t, len(u.lostData), name)
+	u := newTestUnderlay(t)
+	u.runFlows(time.Millisecond, time.Second, 32)
+	u.runFlows(time.Second, time.Hour, 0)
+	u.isLost = func(datagram transit) bool { return slices.Contains(gateways[:2], datagram.destination) }
+	for index := range uint32(2) {
+		pool := agenttest.BuildGatewayPool(gateways...)
+		pool.SuspectedIndexes = []uint32{index}
+		u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+		u.runFlows(10*time.Millisecond, time.Hour, 0)
 	}
+	u.runFlows(time.Millisecond, time.Second, 32)
+	assert.Zero(t, len(u.lostData))
 }

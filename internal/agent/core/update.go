@@ -92,7 +92,7 @@ func (s *synchronizer) ApplyUpdate(now Time, update *sessionv1.Update, output Ou
 func (s *synchronizer) recordChange() { s.changes.applied++ }
 
 func (s *synchronizer) recordStaleness(now Time, stalenessMs uint32) {
-	if stalenessMs == 0 {
+	if stalenessMs <= s.settings.GetMaxStalenessMs() {
 		s.selector.gateways.currentUntil = now + time.Duration(s.settings.GetSilenceTimeoutMs())*time.Millisecond
 	}
 }

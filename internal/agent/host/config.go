@@ -45,6 +45,9 @@ type Config struct {
 	// Rack names the hosts that are neighbors in the underlay. They prefer the same frontends, and pass ticks to each
 	// other. The default is the block of 64 addresses around UnderlayAddress.
 	Rack string
+	// SkipsStandby saves the file of a standby connection, and makes each failover wait for a handshake. It is for a
+	// process with more hosts than it has three files for; see journal/frontend-failover.md.
+	SkipsStandby bool
 	// Dial opens the TCP connection of a session. The default dials from the IP address of UnderlayAddress.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 	// AllowSessionDatagram, if not nil, is asked for each datagram of the session, which the UnderlayFilter does not

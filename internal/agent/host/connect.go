@@ -24,15 +24,15 @@ var (
 )
 
 // connect opens a connection and reads its Greeting.
-func (s *session) connect(ctx context.Context, plan *attempt) (*connection, error) {
+func (s *session) connect(ctx context.Context, address string, handshakeTimeout time.Duration) (*connection, error) {
 	host := s.instance.host
 	dialContext, cancelDial := context.WithTimeout(ctx, dialTimeout)
 	defer cancelDial()
-	socket, err := host.config.Dial(dialContext, plan.address)
+	socket, err := host.config.Dial(dialContext, address)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errUnreachable, err)
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, plan.handshakeTimeout, errHandshakeTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, handshakeTimeout, errHandshakeTimeout)
 	defer cancel()
 	stopTimeout := context.AfterFunc(ctx, func() { socket.Close() })
 	var message sessionv1.FrontendMessage
@@ -49,13 +49,14 @@ func (s *session) connect(ctx context.Context, plan *attempt) (*connection, erro
 	case err != nil:
 	case message.Refusal != nil:
 		err = sessionfailure.RefusalError{Refusal: message.Refusal}
-		s.recordFailure(plan.address, err)
+		s.recordFailure(address, err)
 	case message.Greeting == nil:
-		err = fmt.Errorf("first message from %s is not a Greeting", plan.address)
+		err = fmt.Errorf("first message from %s is not a Greeting", address)
 	default:
 		return &connection{
 			Conn:              conn,
-			address:           plan.address,
+			address:           address,
+			acceptsStandby:    message.Greeting.AcceptsStandby,
 			tickKey:           message.Greeting.TickKey,
 			greetingStaleness: time.Duration(message.Greeting.StalenessMs) * time.Millisecond,
 		}, nil

@@ -68,6 +68,9 @@ type testFrontend struct {
 	address     string
 	stalenessMs atomic.Uint32
 	greetings   atomic.Int32
+	// probeCount counts the probes of standby connections, whose answers wait for probeMutex.
+	probeCount atomic.Int32
+	probeMutex sync.Mutex
 }
 
 type testSession struct {
@@ -117,14 +120,21 @@ func (c *testCluster) issueCredentials(role auth.Role, name string) *auth.Creden
 }
 
 func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, conn *wire.Conn) {
-	greeting := &sessionv1.FrontendMessage{
-		Greeting: &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey},
-	}
 	frontend.greetings.Add(1)
-	var message sessionv1.HostMessage
-	if conn.WriteMessage(greeting) == nil && conn.ReadMessage(&message) == nil {
-		c.sessions <- &testSession{Conn: conn, t: c.t, frontend: frontend, hello: message.Hello}
-		<-ctx.Done()
+	for {
+		greeting := &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey, AcceptsStandby: true}
+		var message sessionv1.HostMessage
+		if conn.WriteMessage(&sessionv1.FrontendMessage{Greeting: greeting}) != nil || conn.ReadMessage(&message) != nil {
+			return
+		}
+		if !message.IsProbe {
+			c.sessions <- &testSession{Conn: conn, t: c.t, frontend: frontend, hello: message.Hello}
+			<-ctx.Done()
+			return
+		}
+		frontend.probeCount.Add(1)
+		frontend.probeMutex.Lock()
+		frontend.probeMutex.Unlock() //nolint:staticcheck // The test holds it to delay the answer.
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/backoff"
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/session/sessioncall"
 	"fathom.example/fathom/internal/session/sessionfailure"
+	"fathom.example/fathom/internal/session/sessionorder"
 )
 
 var (
@@ -28,18 +28,9 @@ var (
 
 const (
 	stableSessionDuration = 5 * time.Second
-	// callWaitTime follows the end of a session. If the frontend has died, its successor
-	// uses that time to call the urgent hosts first, before the others fill its queue.
-	callWaitTime = 600 * time.Millisecond
-	// overloadedSilenceTimeout applies to a frontend that is stale or has been silent before. Its heartbeats
-	// are probably late from overload, which dials would make worse. If it has failed, a call comes sooner.
-	overloadedSilenceTimeout = 10 * time.Second
-	// minSilentRetryDelay lets a host that was itself stalled read the frames that arrived meanwhile.
-	minSilentRetryDelay = 100 * time.Millisecond
-	// Each session tolerates a random multiple of Settings.max_staleness_ms, from 1 to maxStalenessFactor, so that a
-	// lagging frontend loses hosts in proportion to its lag and not all at once.
-	maxStalenessFactor = 4
-	fencedRetryDelay   = 10 * time.Second
+	// maxStalenessReportDelay exceeds the interval of heartbeats.
+	maxStalenessReportDelay = 1200 * time.Millisecond
+	fencedRetryDelay        = 10 * time.Second
 )
 
 // searchReason says why the host needs another connection.
@@ -47,7 +38,6 @@ type searchReason uint8
 
 const (
 	reasonNone searchReason = iota
-	reasonCalled
 	reasonDisconnected
 	reasonSilent
 	reasonRedirected
@@ -60,8 +50,6 @@ type searchState struct {
 	isRunning bool
 	// attempt is nil between two attempts.
 	attempt *attempt
-	// call is the one that the host is following, or nil.
-	call *sessionv1.Call
 	// failureCount and timeoutCount count attempts since the host last had a slice from a frontend.
 	failureCount, timeoutCount int
 	// overloadCount counts recent handshakes that led to no lasting session.
@@ -124,15 +112,13 @@ func isFencedRefusal(err error) bool {
 // getSearchReason requires host.mutex.
 func (s *session) getSearchReason() searchReason {
 	switch {
-	case s.search.call != nil:
-		return reasonCalled
 	case s.current == nil:
 		return reasonDisconnected
-	case s.instance.host.runtime.getTime()-s.health.lastFrameAt >= s.getSilenceTimeout():
+	case s.isSilent():
 		return reasonSilent
 	case s.health.redirectAddress != "":
 		return reasonRedirected
-	case float64(s.health.staleness) > s.health.stalenessFactor*float64(s.getMaxStaleness()):
+	case s.health.staleness > s.getMaxStaleness():
 		return reasonStale
 	}
 	return reasonNone
@@ -160,6 +146,8 @@ type attempt struct {
 	cancel           context.CancelFunc
 	// isDialing is guarded by host.mutex.
 	isDialing bool
+	// standby, if set by beginDial, is used instead of a new connection.
+	standby *connection
 }
 
 // runSearch tries frontends until one is acceptable or the current connection has recovered.
@@ -195,14 +183,6 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 	}
 	state.attempt = plan
 	plan.handshakeTimeout = handshakeTimeouts.GetDelay(state.timeoutCount)
-	if plan.reason == reasonCalled {
-		// The caller paces its calls, so no backoff applies.
-		plan.address = state.call.Address
-		if s.current != nil {
-			plan.delay = probeTimeout
-		}
-		return
-	}
 	candidates := s.orderFrontends()
 	plan.address = candidates[(state.failureCount+staleCount)%len(candidates)]
 	delay := max(retryDelays.GetDelay(state.failureCount), state.getOverloadDelay())
@@ -211,12 +191,10 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 		delay = fencedRetryDelay
 	case plan.reason == reasonRedirected:
 		plan.address = s.health.redirectAddress
+	case s.standby.conn != nil && staleCount == 0:
+		return
 	case plan.reason == reasonStale:
 		delay = max(delay, staleDelays.GetDelay(2*staleCount))
-	case plan.reason == reasonDisconnected && state.lastAddress != "" && state.failureCount == 0:
-		delay = max(delay, callWaitTime)
-	case plan.reason == reasonSilent:
-		delay = max(delay, minSilentRetryDelay)
 	}
 	plan.delay = delay/4 + rand.N(delay*3/4)
 	if !lastDialAt.IsZero() {
@@ -224,8 +202,8 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 	}
 }
 
-// orderFrontends puts the frontend in use, or else the one used last, at the end. host.mutex must be held.
-func (s *session) orderFrontends() []string {
+// listFrontendZones returns the zone of each known frontend by its address. host.mutex must be held.
+func (s *session) listFrontendZones() map[string]string {
 	host := s.instance.host
 	learned := s.instance.machine.GetFrontendList()
 	zoneByAddress := map[string]string{}
@@ -235,11 +213,16 @@ func (s *session) orderFrontends() []string {
 	for index := range min(len(learned.GetAddresses()), len(learned.GetZones())) {
 		zoneByAddress[learned.Addresses[index]] = learned.Zones[index]
 	}
+	return zoneByAddress
+}
+
+// orderFrontends puts the frontend in use, or else the one used last, at the end. host.mutex must be held.
+func (s *session) orderFrontends() []string {
 	avoidedAddress := s.search.lastAddress
 	if s.current != nil {
 		avoidedAddress = s.current.address
 	}
-	return sessioncall.OrderFrontends(host.rackKey, zoneByAddress, avoidedAddress)
+	return sessionorder.OrderFrontends(s.instance.host.rackKey, s.listFrontendZones(), avoidedAddress)
 }
 
 // beginDial returns false if the reason for plan has ended during its delay.
@@ -247,20 +230,20 @@ func (s *session) beginDial(plan *attempt) (isNeeded bool) {
 	s.withLock(func() {
 		isNeeded = s.getSearchReason() == plan.reason
 		plan.isDialing = isNeeded
+		if isNeeded && plan.reason != reasonRedirected {
+			plan.standby = s.takeStandby()
+		}
 	})
 	return isNeeded
 }
 
 // runAttempt hands a new connection to the session if it is better than the current one, and returns true if so.
 func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted bool) {
-	conn, err := s.connect(ctx, plan)
+	conn, err := s.reachFrontend(ctx, plan)
 	s.withLock(func() {
-		isAccepted = err == nil && s.isImprovement(conn)
+		isAccepted = err == nil && s.ctx.Err() == nil && s.isImprovement(conn)
 		s.search.attempt = nil
-		// A call and a redirect get one attempt each, so a host that cannot connect there stays.
-		if isAccepted || plan.reason == reasonCalled && ctx.Err() == nil {
-			s.search.call = nil
-		}
+		// A redirect gets one attempt, so a host that cannot connect there stays.
 		if plan.reason == reasonRedirected {
 			s.health.redirectAddress = ""
 		}
@@ -270,11 +253,12 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 				s.current.Close()
 			}
 			s.replacements <- conn
+		case err == nil && plan.standby != nil && s.standby.conn == nil:
+			s.standby.conn = conn
 		case err == nil:
 			conn.Close()
-			if plan.reason == reasonSilent {
-				s.search.recordFailedAttempt(nil)
-			}
+		case plan.standby != nil:
+			s.scheduleStandby()
 		case plan.reason != reasonStale && ctx.Err() == nil:
 			s.search.recordFailedAttempt(err)
 		}
@@ -284,6 +268,22 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 		host.runtime.logger.Debug("frontend not used", "host_id", host.id, "frontend", plan.address, "error", err)
 	}
 	return isAccepted
+}
+
+// reachFrontend returns a connection whose Greeting has just arrived.
+func (s *session) reachFrontend(ctx context.Context, plan *attempt) (conn *connection, err error) {
+	if conn = plan.standby; conn != nil {
+		err = probeStandby(ctx, conn, standbyTimeout)
+	} else {
+		conn, err = s.connect(ctx, plan.address, plan.handshakeTimeout)
+	}
+	if err == nil && plan.reason == reasonStale {
+		// After an election both frontends are fresh again, and only the current one has not said so yet.
+		var delay time.Duration
+		s.withLock(func() { delay = min(s.getSilenceTimeout(), maxStalenessReportDelay) })
+		_ = notify.Sleep(ctx, delay)
+	}
+	return conn, err
 }
 
 // isImprovement requires host.mutex.
@@ -296,8 +296,6 @@ func (s *session) isImprovement(conn *connection) bool {
 		return isFresh || conn.greetingStaleness <= s.health.staleness
 	case reasonStale:
 		return isFresh
-	case reasonSilent:
-		return isFresh || s.instance.host.runtime.getTime()-s.health.lastFrameAt >= overloadedSilenceTimeout
 	default:
 		return true
 	}

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -11,18 +10,11 @@ import (
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/network/wire"
-	"fathom.example/fathom/internal/session/sessioncall"
 	"fathom.example/fathom/internal/session/sessionfailure"
 	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 var sessionProtocol = wire.Protocol{Name: sessionv1.ProtocolName, MaxFrameSize: sessionv1.MaxFrameSize}
-
-// These apply until a frontend has sent its settings.
-const (
-	defaultSilenceTimeout = 3 * time.Second
-	defaultMaxStaleness   = 3 * time.Second
-)
 
 // connection is a connection to a frontend that has sent its Greeting.
 type connection struct {
@@ -31,6 +23,7 @@ type connection struct {
 	// tickKey is empty if the frontend sends no ticks.
 	tickKey           []byte
 	greetingStaleness time.Duration
+	acceptsStandby    bool
 	// hasSlice is true once the frontend has sent a sequenced update. It belongs to the session's goroutine.
 	hasSlice bool
 	// diskError is what the frontend was last told. host.mutex guards it.
@@ -57,18 +50,8 @@ type session struct {
 	isWriting           bool
 	health              connectionHealth
 	watchdog            *time.Timer
+	standby             standbyState
 	search              searchState
-}
-
-// connectionHealth is what the current connection's last frame said.
-type connectionHealth struct {
-	lastFrameAt     core.Time
-	staleness       time.Duration
-	redirectAddress string
-	// Until overloadedUntil, the frontend may be silent for overloadedSilenceTimeout.
-	overloadedUntil core.Time
-	// stalenessFactor is fixed for the connection; see maxStalenessFactor.
-	stalenessFactor float64
 }
 
 func newSession(i *instance) *session {
@@ -90,11 +73,17 @@ func (s *session) stop() {
 	s.withLock(func() {
 		s.cancel()
 		s.watchdog.Stop()
+		if s.standby.timer != nil {
+			s.standby.timer.Stop()
+		}
 		if s.current != nil {
 			s.current.Close()
 		}
 	})
 	s.goroutines.Wait()
+	if s.standby.conn != nil {
+		s.standby.conn.Close()
+	}
 	select {
 	case unused := <-s.replacements:
 		unused.Close()
@@ -155,7 +144,7 @@ func (s *session) serve(conn *connection) error {
 			return sessionfailure.RefusalError{Refusal: message.Refusal}
 		}
 		if message.IsProbeAnswer {
-			s.receiveProbeAnswer()
+			s.withLock(func() { s.recordProbeAnswer(s.instance.host.runtime.getTime()) })
 			continue
 		}
 		if err := s.applyUpdate(&update); err != nil {
@@ -163,7 +152,10 @@ func (s *session) serve(conn *connection) error {
 		}
 		if !conn.hasSlice && update.Sequence != 0 {
 			conn.hasSlice = true
-			s.withLock(s.search.resetBackoff)
+			s.withLock(func() {
+				s.search.resetBackoff()
+				s.scheduleStandby()
+			})
 			if observe := s.instance.host.config.Observer.SessionChanged; observe != nil {
 				observe(conn.address)
 			}
@@ -178,10 +170,7 @@ func (s *session) sendHello(conn *connection) error {
 		s.search.isRunning = false
 		if s.ctx.Err() == nil {
 			s.current = conn
-			// A call that has arrived since the search ended refers to the previous connection.
-			s.search.call = nil
 			s.health = connectionHealth{lastFrameAt: s.instance.host.runtime.getTime()}
-			s.health.stalenessFactor = 1 + (maxStalenessFactor-1)*rand.Float64()
 			s.watchdog.Reset(s.getSilenceTimeout())
 			hello = s.instance.machine.StartSession(conn.tickKey)
 			hello.RackKey = s.instance.host.rackKey
@@ -222,66 +211,9 @@ func (s *session) applyUpdate(update *sessionv1.Update) error {
 	return err
 }
 
-// recordFrame updates the connection's health, and starts a search if that calls for one. host.mutex must be held.
-func (s *session) recordFrame(now core.Time, update *sessionv1.Update) {
-	if now-s.health.lastFrameAt >= s.getRegularSilenceTimeout() || update.StalenessMs > 0 {
-		s.health.overloadedUntil = now + overloadedSilenceTimeout/2
-	}
-	s.health.lastFrameAt = now
-	s.health.staleness = time.Duration(update.StalenessMs) * time.Millisecond
-	if update.RedirectAddress != "" {
-		s.health.redirectAddress = update.RedirectAddress
-	}
-	if update.Settings != nil {
-		s.watchdog.Reset(s.getSilenceTimeout())
-	}
-	if s.getSearchReason() != reasonNone {
-		s.startSearch()
-	}
-}
-
-func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {
-	if milliseconds == 0 {
-		return defaultValue
-	}
-	return time.Duration(milliseconds) * time.Millisecond
-}
-
-// getSilenceTimeout and the following two methods require host.mutex.
-func (s *session) getSilenceTimeout() time.Duration {
-	if s.health.lastFrameAt < s.health.overloadedUntil {
-		return max(overloadedSilenceTimeout, s.getRegularSilenceTimeout())
-	}
-	return s.getRegularSilenceTimeout()
-}
-
-func (s *session) getRegularSilenceTimeout() time.Duration {
-	return getSetting(s.instance.machine.Settings().GetSilenceTimeoutMs(), defaultSilenceTimeout)
-}
-
-func (s *session) getMaxStaleness() time.Duration {
-	return getSetting(s.instance.machine.Settings().GetMaxStalenessMs(), defaultMaxStaleness)
-}
-
-// checkSilence starts a search if the current connection has been silent for the timeout.
-func (s *session) checkSilence() {
-	s.withLock(func() {
-		if s.current == nil || s.ctx.Err() != nil {
-			return
-		}
-		s.reportDiskError(s.current)
-		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - s.instance.host.runtime.getTime()
-		if remaining <= 0 {
-			s.startSearch()
-			remaining = s.getSilenceTimeout()
-		}
-		s.watchdog.Reset(min(remaining, s.getRegularSilenceTimeout()))
-	})
-}
-
 func isSessionDatagram(data []byte) bool {
 	_, isValid := sessiontick.GetKind(data)
-	return isValid || sessioncall.IsCall(data)
+	return isValid
 }
 
 // The directions of a session datagram.
@@ -295,17 +227,13 @@ func (s *session) allowDatagram(isInbound bool) bool {
 	return allow == nil || allow(isInbound)
 }
 
-// receiveDatagram applies a call or a datagram of package sessiontick from the underlay socket. The packets that were queued before it
+// receiveDatagram applies a datagram of package sessiontick from the underlay socket. The packets that were queued before it
 // have been processed, so the socket needs no draining.
 func (s *session) receiveDatagram(step *step, datagram *packet.Datagram) {
 	if !s.allowDatagram(inbound) {
 		return
 	}
-	if sessioncall.IsCall(datagram.Data) {
-		s.receiveCall(datagram.Data)
-		return
-	}
 	if s.current != nil && step.machine.ReceiveSessionDatagram(step.now, *datagram, &step.tick, step) {
-		s.recordFrame(step.now, &sessionv1.Update{StalenessMs: step.tick.StalenessMs})
+		s.recordTick(step.now, step.tick.Interval, step.tick.StalenessMs)
 	}
 }

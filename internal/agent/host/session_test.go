@@ -1,7 +1,6 @@
 package host_test
 
 import (
-	"context"
 	"net"
 	"testing"
 	"time"
@@ -11,7 +10,6 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/host"
 	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/internal/session/sessioncall"
 	"fathom.example/fathom/internal/session/sessiontick"
 )
 
@@ -164,48 +162,63 @@ func TestShortSessionsIncreaseRetryDelay(t *testing.T) {
 	require.Greater(t, time.Since(startedAt), (250+500+1000+2000)*time.Millisecond/4)
 }
 
-// sendCall invites host to caller, and lists the frontend with unresponsiveAddress.
-func (c *testCluster) sendCall(host *host.Host, caller *testFrontend, unresponsiveAddress string) {
-	call := &sessionv1.Call{Address: caller.address, UnresponsiveKeys: []uint64{sessioncall.HashAddress(unresponsiveAddress)}}
-	secret := c.buildSlice(1).PacketKeys.Keys[0].Secret
-	_, err := c.gateway.WriteToUDPAddrPort(sessioncall.Seal(secret, host.ID(), call), host.UnderlayAddress())
-	require.NoError(c.t, err)
+// startHostWithStandby returns a host's session, and the other frontend once that has the host's standby connection.
+func startHostWithStandby(t *testing.T) (*testCluster, *host.Host, *testSession, *testFrontend) {
+	cluster := newCluster(t, 2)
+	agent := cluster.newHost(host.Observer{})
+	require.NoError(t, agent.Start())
+	session := receiveEvent(t, cluster.sessions)
+	slice := cluster.buildSlice(10, client)
+	slice.Settings.StandbyDelayMs = 10
+	session.applyUpdate(slice)
+	other := cluster.frontends[0]
+	if other == session.frontend {
+		other = cluster.frontends[1]
+	}
+	require.Eventually(t, func() bool { return other.probeCount.Load() > 0 }, eventTimeout, time.Millisecond)
+	// The host keeps the connection only once it has read the answer.
+	time.Sleep(100 * time.Millisecond)
+	return cluster, agent, session, other
 }
 
-func TestCalledHostMovesOnlyIfItsFrontendDoesNotAnswer(t *testing.T) {
-	cluster := newCluster(t, 2)
-	current := cluster.frontends[0]
-	caller := cluster.frontends[1]
-	// The first dial of the caller waits, so that the answer arrives in time on any machine.
-	isCallerReachable := make(chan struct{})
-	host, err := cluster.runtime.NewHost(host.Config{
-		Credentials:     cluster.issueCredentials(auth.RoleHost, "256"),
-		UnderlayAddress: anyLoopbackPort,
-		Frontends:       []string{current.address},
-		Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			if address == caller.address {
-				select {
-				case <-isCallerReachable:
-				case <-ctx.Done():
-				}
-			}
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
-		},
-	})
-	require.NoError(t, err)
-	session := cluster.startHost(host, client)
-
-	cluster.sendCall(host, caller, current.address)
-	var message sessionv1.HostMessage
-	for !message.IsProbe {
-		require.NoError(t, session.ReadMessageWithTimeout(&message, eventTimeout))
+func (s *testSession) readProbe() {
+	for message := new(sessionv1.HostMessage); !message.IsProbe; {
+		require.NoError(s.t, s.ReadMessageWithTimeout(message, eventTimeout))
 	}
-	require.NoError(t, session.WriteMessage(&sessionv1.FrontendMessage{IsProbeAnswer: true}))
-	session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}})
-	close(isCallerReachable)
-	cluster.sendCall(host, caller, "192.0.2.1:7100")
-	require.Never(t, func() bool { return len(cluster.sessions) > 0 }, 200*time.Millisecond, time.Millisecond)
+}
 
-	cluster.sendCall(host, caller, current.address)
-	require.Same(t, caller, receiveEvent(t, cluster.sessions).frontend)
+func TestFailoverToTheStandbyConnectionNeedsNoHandshake(t *testing.T) {
+	for name, disturb := range map[string]func(*testCluster, *host.Host, *testSession){
+		"closed": func(_ *testCluster, _ *host.Host, session *testSession) { session.Close() },
+		"stale": func(_ *testCluster, _ *host.Host, session *testSession) {
+			session.sendUpdate(&sessionv1.Update{StalenessMs: 60000})
+		},
+		"ticks end": func(cluster *testCluster, agent *host.Host, _ *testSession) {
+			cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond}, 1, 11)
+		},
+		"only heartbeats arrive": func(cluster *testCluster, agent *host.Host, session *testSession) {
+			cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond}, 1, 11)
+			session.readProbe()
+			session.sendUpdate(&sessionv1.Update{})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, agent, session, other := startHostWithStandby(t)
+			disturb(cluster, agent, session)
+			require.Same(t, other, receiveEvent(t, cluster.sessions).frontend)
+			require.EqualValues(t, 1, other.greetings.Load())
+		})
+	}
+}
+
+func TestHostWithoutTicksStaysIfItsFrontendAnswersFirst(t *testing.T) {
+	cluster, agent, session, other := startHostWithStandby(t)
+	other.probeMutex.Lock()
+	cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond}, 1, 11)
+	session.readProbe()
+	require.Eventually(t, func() bool { return other.probeCount.Load() > 1 }, eventTimeout, time.Millisecond)
+	require.NoError(t, session.WriteMessage(&sessionv1.FrontendMessage{IsProbeAnswer: true}))
+	session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 12, 0}})
+	other.probeMutex.Unlock()
+	require.Never(t, func() bool { return len(cluster.sessions) > 0 }, 300*time.Millisecond, time.Millisecond)
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"fathom.example/fathom/internal/session/sessioncall"
+	"fathom.example/fathom/internal/session/sessionorder"
 )
 
 const (
@@ -61,7 +61,7 @@ func (b *balancer) rebalanceSessions(now time.Duration) {
 	meanCount := totalCount / (len(peers) + 1)
 	excessCount := b.frontend.GetSessionCount() - meanCount
 	// Without a quorum the session counts in the membership may be old.
-	if excessCount <= 0 || b.frontend.staleness >= maxStaleness {
+	if excessCount <= 0 || b.frontend.staleness >= MaxStaleness {
 		return
 	}
 	tolerance := meanCount*imbalancePercent/100 + imbalanceSlack
@@ -110,7 +110,7 @@ func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer
 func findPreferredTarget(rackKey uint64, targets []peer) (preferred peer) {
 	var maxWeight uint64
 	for _, target := range targets {
-		if weight := sessioncall.ComputeWeight(rackKey, target.key); weight >= maxWeight {
+		if weight := sessionorder.ComputeWeight(rackKey, target.key); weight >= maxWeight {
 			preferred = target
 			maxWeight = weight
 		}

@@ -12,7 +12,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/network/netipcodec"
-	"fathom.example/fathom/internal/session/sessioncall"
+	"fathom.example/fathom/internal/session/sessionorder"
 )
 
 // gatewayRanks orders the states of usable gateways; a lower rank is preferred.
@@ -111,7 +111,7 @@ func (m *membership) updateFrontends(now time.Duration, members []*feedv1.Member
 		list.Addresses = append(list.Addresses, member.Info.GetAddress())
 		list.Zones = append(list.Zones, member.Info.GetZone())
 		if member.Name != ownName && member.State == feedv1.MemberState_MEMBER_STATE_SERVING {
-			current := peer{member.Info, sessioncall.HashAddress(member.Info.GetAddress()), now}
+			current := peer{member.Info, sessionorder.HashAddress(member.Info.GetAddress()), now}
 			index := slices.IndexFunc(previousPeers, func(p peer) bool { return p.GetAddress() == current.GetAddress() })
 			if index >= 0 {
 				current.servingSince = previousPeers[index].servingSince

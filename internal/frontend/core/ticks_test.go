@@ -179,3 +179,23 @@ func TestHostWithMoreVersionsThanATickHoldsGetsThemOnItsConnection(t *testing.T)
 	c.advanceTime(c.loop.groups.interval)
 	require.Subset(t, c.hosts[0].appliedVersions, expected)
 }
+
+func TestTickWaitsForTheRemovalOfAStaleRule(t *testing.T) {
+	h := newHeavyTenant(t, 1)
+	host := h.hosts[0]
+	host.acceptsTicks = true
+	host.connect()
+	h.advanceTime(time.Second)
+	result, err := h.tryWrite(testTenant, newTCPDenial("telnet", "23"))
+	require.NoError(t, err)
+	h.loop.rules.withdrawRules(host.session, func(*directRule) bool { return true })
+	for _, datagram := range h.loop.ticks.tickGroup(host.session.member.group) {
+		h.deliverDatagram(datagram)
+	}
+	require.Len(t, host.rules, 1)
+	require.Less(t, host.appliedVersions[result.TenantID], result.Version)
+
+	h.deliverMessages()
+	require.Empty(t, host.rules)
+	require.Equal(t, result.Version, host.appliedVersions[result.TenantID])
+}

@@ -20,12 +20,15 @@ const (
 	connectionCheckInterval = time.Minute
 	// livenessInterval is the silence after which a heartbeat asks for an acknowledgement.
 	livenessInterval = 5 * time.Second
-	// silenceTimeout is the silence after which a host looks for another frontend.
+	// silenceTimeout is the silence after which a host that gets no ticks sends a probe.
 	silenceTimeout = heartbeatInterval + 750*time.Millisecond
 	// minReportedStaleness is the staleness below which hosts are told 0.
-	minReportedStaleness = time.Second
-	// maxStaleness is the staleness at which a host looks for a fresher frontend.
-	maxStaleness = time.Second
+	minReportedStaleness = MaxStaleness / 2
+	// MaxStaleness is the staleness beyond which a host looks for a frontend that has at most half of it.
+	MaxStaleness = 400 * time.Millisecond
+	// Hosts open one standby connection per standbyHandshakePeriod to each frontend.
+	standbyHandshakePeriod = time.Millisecond
+	minStandbyDelay        = 200 * time.Millisecond
 )
 
 // partSet is a set of the parts of an update that are the same for all tenants.
@@ -210,7 +213,8 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 	if session.dirtyParts&partSettings != 0 {
 		update.Settings = &sessionv1.Settings{
 			SilenceTimeoutMs:     encodeMilliseconds(silenceTimeout),
-			MaxStalenessMs:       encodeMilliseconds(maxStaleness),
+			MaxStalenessMs:       encodeMilliseconds(MaxStaleness),
+			StandbyDelayMs:       encodeMilliseconds(b.computeStandbyDelay()),
 			ReportBytesPerSecond: b.frontend.thresholds.OffloadRate(),
 			ReportBurstBytes:     b.frontend.thresholds.BurstBytes(),
 			FlowReportIntervalMs: encodeMilliseconds(offload.ReportInterval),
@@ -221,6 +225,11 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 		}
 	}
 	session.dirtyParts &= partPacketKeys
+}
+
+func (b *updateBuilder) computeStandbyDelay() time.Duration {
+	hostsPerFrontend := b.frontend.state.Registry.HostCount() / max(1, len(b.frontend.membership.frontendList.GetAddresses()))
+	return max(time.Duration(hostsPerFrontend)*standbyHandshakePeriod, minStandbyDelay)
 }
 
 func (b *updateBuilder) appendPacketKeys(session *Session) {

@@ -33,6 +33,8 @@ import (
 const (
 	// MaxHostCount keeps two descriptors per host within a limit of 20,000 open files.
 	MaxHostCount = 9000
+	// maxStandbyHostCount does the same for a third descriptor, that of the standby connection.
+	maxStandbyHostCount = 6000
 	// A host that spreads its flows needs a descriptor for each source port. In a process with more than
 	// maxSpreadingHostCount hosts, each has only one.
 	maxSpreadingHostCount = 256
@@ -176,6 +178,7 @@ func (s *simulator) addHost(runtime *host.Runtime, trust *auth.Trust, entry enro
 		UnderlayAddress:      entry.UnderlayAddress,
 		Frontends:            config.Frontends,
 		Rack:                 config.getRack(entry.Number),
+		SkipsStandby:         config.HostCount > maxStandbyHostCount,
 		Limits:               limits,
 		Observer:             h.newObserver(),
 		AllowSessionDatagram: h.faults.control.allowDatagram,

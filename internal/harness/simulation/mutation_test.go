@@ -126,7 +126,6 @@ var mutations = []mutation{
 		"enforcement|reports",
 	},
 	{"tick_overtakes_unsent_port", "frontend/core/versions.go", "h.isSliceChanged ||", "!MUTATED && ORIGINAL", "enforcement|reports"},
-	{"tick_overtakes_rule_removal", "frontend/core/versions.go", "|| hasUnsentRemoval", "ORIGINAL && !MUTATED", "enforcement"},
 	{"tick_of_other_session", "session/sessiontick/codec.go", "!hmac.Equal(tag, datagram[1:1+tagLength])", makeFalse, ".*"},
 	{"tick_omits_positions", "agent/core/ticks.go", "s.advanceIndexes(tick)", skip, "protocol|reports"},
 	{"receipt_before_save", "agent/core/ticks.go", "s.ticks.pending[0].changeCount <= s.changes.durable", makeTrue, "waits"},

@@ -77,6 +77,7 @@ func TestHistoriesCoverEveryPathAndFault(t *testing.T) {
 	missing := []string{
 		"deliveries_gateway", "deliveries_direct", "deliveries_by_route", "deliveries_only_as_reply", "deliveries_required",
 		"path_changes_to_direct", "path_changes_to_gateway", "checks_during_detours",
+		"relayed_ticks", "receipt_datagrams", "claims",
 	}
 	for _, kind := range faultKinds {
 		missing = append(missing, "faults_"+kind.name)

@@ -76,6 +76,13 @@ func (f *freshness) recordFreshOffer() {
 	f.freshOfferAt = time.Now()
 }
 
+// GetFreshOfferAge returns the time since a source last offered a current shard.
+func (f *freshness) GetFreshOfferAge() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return time.Since(f.freshOfferAt)
+}
+
 // IsBehindSources reports whether the process is stale although it is offered current shards. It is then
 // overloaded, and neither cut off nor without a quorum.
 func (f *freshness) IsBehindSources() bool {

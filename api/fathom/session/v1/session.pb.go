@@ -19,6 +19,10 @@
 // A host selects a frontend by rendezvous hash of (rack, address) over the
 // frontends that it knows, and tries the next one after a failure.
 //
+// Standby connections. A host also keeps a greeted connection to a frontend of another zone, on which it sends a probe
+// instead of Hello, and then at least every minute. Each gets a Greeting or a Refusal. It sends Hello there if its
+// session ends, if its frontend answers no probe, or if that is stale while the other is fresh.
+//
 // Ticks. If Greeting has a tick_key and Hello sets accepts_ticks, versions that leave the slice alone arrive as
 // UDP datagrams (package sessiontick) at the host's underlay address. The frontend sends one bundle per interval to a
 // group of hosts of one rack. One of them, the relay, passes each member its tick and returns their receipts.
@@ -196,7 +200,7 @@ type FrontendMessage struct {
 	Update   *Update                `protobuf:"bytes,1,opt,name=update,proto3" json:"update,omitempty"`
 	Greeting *Greeting              `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
 	Refusal  *Refusal               `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Answers is_probe. Sent only while the frontend receives the feed.
+	// Answers is_probe after Hello.
 	IsProbeAnswer bool `protobuf:"varint,4,opt,name=is_probe_answer,json=isProbeAnswer,proto3" json:"is_probe_answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -265,7 +269,7 @@ type HostMessage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Report *Report                `protobuf:"bytes,1,opt,name=report,proto3" json:"report,omitempty"`
 	Hello  *Hello                 `protobuf:"bytes,2,opt,name=hello,proto3" json:"hello,omitempty"`
-	// See call.proto.
+	// Asks for a sign of life.
 	IsProbe       bool `protobuf:"varint,3,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -328,9 +332,11 @@ type Greeting struct {
 	// As Update.staleness_ms.
 	StalenessMs uint32 `protobuf:"varint,1,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// The key of this session's ticks; empty if the frontend sends none.
-	TickKey       []byte `protobuf:"bytes,3,opt,name=tick_key,json=tickKey,proto3" json:"tick_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TickKey []byte `protobuf:"bytes,3,opt,name=tick_key,json=tickKey,proto3" json:"tick_key,omitempty"`
+	// True if the frontend knows standby connections.
+	AcceptsStandby bool `protobuf:"varint,4,opt,name=accepts_standby,json=acceptsStandby,proto3" json:"accepts_standby,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
@@ -375,6 +381,13 @@ func (x *Greeting) GetTickKey() []byte {
 		return x.TickKey
 	}
 	return nil
+}
+
+func (x *Greeting) GetAcceptsStandby() bool {
+	if x != nil {
+		return x.AcceptsStandby
+	}
+	return false
 }
 
 // Refusal is the last frame of a session, and may take the place of Greeting.
@@ -726,8 +739,8 @@ type Update struct {
 	// sequenced Update from the first with replace on. The host saves it with its ports, for Hello.
 	Indexes []uint64 `protobuf:"varint,3,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
 	// The time since the frontend last heard, for every shard, from a source in
-	// touch with a quorum. Values under 1000 are sent as 0. Above
-	// Settings.max_staleness_ms the host looks for a fresher frontend, with jitter.
+	// touch with a quorum. Small values are sent as 0. Above
+	// Settings.max_staleness_ms the host looks for a fresher frontend.
 	StalenessMs uint32 `protobuf:"varint,4,opt,name=staleness_ms,json=stalenessMs,proto3" json:"staleness_ms,omitempty"`
 	// True if ports, rules and versions are the whole slice, so that everything
 	// not listed is removed. Set on the first Update that may have ports, and
@@ -944,8 +957,8 @@ func (x *Update) GetUnreadShards() []uint32 {
 // Settings are the frontend's parameters for the host.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The frontend sends at least one frame per heartbeat interval. After this
-	// much silence the host looks for another frontend.
+	// Without ticks, the frontend sends at least one frame per heartbeat interval. After this
+	// much silence the host sends a probe.
 	SilenceTimeoutMs uint32 `protobuf:"varint,1,opt,name=silence_timeout_ms,json=silenceTimeoutMs,proto3" json:"silence_timeout_ms,omitempty"`
 	// See Update.staleness_ms.
 	MaxStalenessMs uint32 `protobuf:"varint,2,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
@@ -962,8 +975,10 @@ type Settings struct {
 	// (0 means 1,500). Both are sent only to agents of feature version 3.
 	UnderlayAddress []byte `protobuf:"bytes,20,opt,name=underlay_address,json=underlayAddress,proto3" json:"underlay_address,omitempty"`
 	UnderlayMtu     uint32 `protobuf:"varint,21,opt,name=underlay_mtu,json=underlayMtu,proto3" json:"underlay_mtu,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The time over which hosts spread the handshakes of their standby connections. 0 turns those off.
+	StandbyDelayMs uint32 `protobuf:"varint,6,opt,name=standby_delay_ms,json=standbyDelayMs,proto3" json:"standby_delay_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -1041,6 +1056,13 @@ func (x *Settings) GetUnderlayAddress() []byte {
 func (x *Settings) GetUnderlayMtu() uint32 {
 	if x != nil {
 		return x.UnderlayMtu
+	}
+	return 0
+}
+
+func (x *Settings) GetStandbyDelayMs() uint32 {
+	if x != nil {
+		return x.StandbyDelayMs
 	}
 	return 0
 }
@@ -1378,10 +1400,11 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\vHostMessage\x121\n" +
 	"\x06report\x18\x01 \x01(\v2\x19.fathom.session.v1.ReportR\x06report\x12.\n" +
 	"\x05hello\x18\x02 \x01(\v2\x18.fathom.session.v1.HelloR\x05hello\x12\x19\n" +
-	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"N\n" +
+	"\bis_probe\x18\x03 \x01(\bR\aisProbe\"w\n" +
 	"\bGreeting\x12!\n" +
 	"\fstaleness_ms\x18\x01 \x01(\rR\vstalenessMs\x12\x19\n" +
-	"\btick_key\x18\x03 \x01(\fR\atickKeyJ\x04\b\x02\x10\x03\"\xff\x01\n" +
+	"\btick_key\x18\x03 \x01(\fR\atickKey\x12'\n" +
+	"\x0faccepts_standby\x18\x04 \x01(\bR\x0eacceptsStandbyJ\x04\b\x02\x10\x03\"\xff\x01\n" +
 	"\aRefusal\x129\n" +
 	"\x06reason\x18\x01 \x01(\x0e2!.fathom.session.v1.Refusal.ReasonR\x06reason\x12\x16\n" +
 	"\x06detail\x18\x02 \x01(\tR\x06detail\"\xa0\x01\n" +
@@ -1441,7 +1464,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x1aremoved_permission_set_ids\x18\x12 \x03(\x04R\x17removedPermissionSetIds\x12\x1f\n" +
 	"\vkeeps_rules\x18\x13 \x01(\bR\n" +
 	"keepsRules\x12#\n" +
-	"\runread_shards\x18\x1e \x03(\rR\funreadShards\"\xcc\x02\n" +
+	"\runread_shards\x18\x1e \x03(\rR\funreadShards\"\xf6\x02\n" +
 	"\bSettings\x12,\n" +
 	"\x12silence_timeout_ms\x18\x01 \x01(\rR\x10silenceTimeoutMs\x12(\n" +
 	"\x10max_staleness_ms\x18\x02 \x01(\rR\x0emaxStalenessMs\x125\n" +
@@ -1449,7 +1472,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x12report_burst_bytes\x18\x04 \x01(\x04R\x10reportBurstBytes\x125\n" +
 	"\x17flow_report_interval_ms\x18\x05 \x01(\rR\x14flowReportIntervalMs\x12)\n" +
 	"\x10underlay_address\x18\x14 \x01(\fR\x0funderlayAddress\x12!\n" +
-	"\funderlay_mtu\x18\x15 \x01(\rR\vunderlayMtu\"\xaf\x03\n" +
+	"\funderlay_mtu\x18\x15 \x01(\rR\vunderlayMtu\x12(\n" +
+	"\x10standby_delay_ms\x18\x06 \x01(\rR\x0estandbyDelayMs\"\xaf\x03\n" +
 	"\x06Report\x123\n" +
 	"\x15acknowledged_sequence\x18\x01 \x01(\x04R\x14acknowledgedSequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x123\n" +

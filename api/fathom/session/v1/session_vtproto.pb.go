@@ -65,6 +65,7 @@ func (m *Greeting) CloneVT() *Greeting {
 	}
 	r := new(Greeting)
 	r.StalenessMs = m.StalenessMs
+	r.AcceptsStandby = m.AcceptsStandby
 	if rhs := m.TickKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -277,6 +278,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.ReportBurstBytes = m.ReportBurstBytes
 	r.FlowReportIntervalMs = m.FlowReportIntervalMs
 	r.UnderlayMtu = m.UnderlayMtu
+	r.StandbyDelayMs = m.StandbyDelayMs
 	if rhs := m.UnderlayAddress; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -475,6 +477,9 @@ func (this *Greeting) EqualVT(that *Greeting) bool {
 		return false
 	}
 	if string(this.TickKey) != string(that.TickKey) {
+		return false
+	}
+	if this.AcceptsStandby != that.AcceptsStandby {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -839,6 +844,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	if this.FlowReportIntervalMs != that.FlowReportIntervalMs {
 		return false
 	}
+	if this.StandbyDelayMs != that.StandbyDelayMs {
+		return false
+	}
 	if string(this.UnderlayAddress) != string(that.UnderlayAddress) {
 		return false
 	}
@@ -1195,6 +1203,16 @@ func (m *Greeting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsStandby {
+		i--
+		if m.AcceptsStandby {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.TickKey) > 0 {
 		i -= len(m.TickKey)
@@ -1841,6 +1859,11 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.StandbyDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StandbyDelayMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FlowReportIntervalMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlowReportIntervalMs))
 		i--
@@ -2215,6 +2238,9 @@ func (m *Greeting) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsStandby {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2460,6 +2486,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.FlowReportIntervalMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FlowReportIntervalMs))
+	}
+	if m.StandbyDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StandbyDelayMs))
 	}
 	l = len(m.UnderlayAddress)
 	if l > 0 {
@@ -3017,6 +3046,26 @@ func (m *Greeting) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.TickKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsStandby", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsStandby = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4788,6 +4837,25 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FlowReportIntervalMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyDelayMs", wireType)
+			}
+			m.StandbyDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StandbyDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

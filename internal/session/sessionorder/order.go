@@ -1,4 +1,5 @@
-package sessioncall
+// Package sessionorder defines the order in which the hosts of a rack prefer frontends.
+package sessionorder
 
 import (
 	"cmp"
@@ -12,25 +13,19 @@ import (
 // HashAddress returns the key of the frontend with a session address.
 func HashAddress(address string) uint64 { return xxhash.Sum64String(address) }
 
-// ComputeWeight returns the rendezvous hash of a host and a frontend. A host prefers the highest.
-func ComputeWeight(hostID, frontendKey uint64) uint64 {
+// ComputeWeight returns the rendezvous hash of a rack and a frontend. A rack prefers the highest.
+func ComputeWeight(rackKey, frontendKey uint64) uint64 {
 	var content [16]byte
-	binary.LittleEndian.PutUint64(content[:], hostID)
+	binary.LittleEndian.PutUint64(content[:], rackKey)
 	binary.LittleEndian.PutUint64(content[8:], frontendKey)
 	return xxhash.Sum64(content[:])
 }
 
-// IsPreferred reports whether a host prefers the frontend with key to all those with otherKeys.
-func IsPreferred(hostID, key uint64, otherKeys []uint64) bool {
-	weight := ComputeWeight(hostID, key)
-	return !slices.ContainsFunc(otherKeys, func(otherKey uint64) bool { return ComputeWeight(hostID, otherKey) > weight })
-}
-
 // OrderFrontends returns the addresses in the order in which a host tries them. The zones take turns, so that a
 // failed zone costs one attempt at a time. avoidedAddress, which may be "", is last, and its zone loses its first turn.
-func OrderFrontends(hostID uint64, zoneByAddress map[string]string, avoidedAddress string) []string {
+func OrderFrontends(rackKey uint64, zoneByAddress map[string]string, avoidedAddress string) []string {
 	addresses := slices.SortedFunc(maps.Keys(zoneByAddress), func(a, b string) int {
-		return cmp.Compare(ComputeWeight(hostID, HashAddress(b)), ComputeWeight(hostID, HashAddress(a)))
+		return cmp.Compare(ComputeWeight(rackKey, HashAddress(b)), ComputeWeight(rackKey, HashAddress(a)))
 	})
 	turnByAddress := map[string]int{avoidedAddress: len(addresses)}
 	nextTurnByZone := map[string]int{}

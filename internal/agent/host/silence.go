@@ -1,0 +1,123 @@
+package host
+
+import (
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/agent/core"
+)
+
+const (
+	// These apply until a frontend has sent its settings.
+	defaultSilenceTimeout = 3 * time.Second
+	defaultMaxStaleness   = 3 * time.Second
+	// probeTimeout is how long a host waits for the answer to its probe before it turns to another frontend. A later
+	// answer still keeps it, if it arrives before the other frontend's.
+	probeTimeout = 150 * time.Millisecond
+	// minTickSilence keeps a short tick interval from making every scheduling delay cause probes.
+	minTickSilence = 375 * time.Millisecond
+)
+
+// connectionHealth is the one failure detector of the current connection. A host that misses two ticks, or without ticks
+// its heartbeat, sends a probe, because a relay may be at fault. The frontend is silent if that is not answered.
+type connectionHealth struct {
+	lastFrameAt core.Time
+	// tickInterval is 0 unless a tick has arrived since the last answer to a probe.
+	tickInterval time.Duration
+	// probedAt is 0 unless a probe is unanswered.
+	probedAt        core.Time
+	staleness       time.Duration
+	redirectAddress string
+}
+
+// recordFrame takes an update from the connection. That does not show that the host's own messages arrive, so it answers
+// no probe that missing ticks have caused. This and the following methods require host.mutex.
+func (s *session) recordFrame(now core.Time, update *sessionv1.Update) {
+	if s.health.tickInterval == 0 {
+		s.health.lastFrameAt = now
+		s.health.probedAt = 0
+	}
+	if update.RedirectAddress != "" {
+		s.health.redirectAddress = update.RedirectAddress
+	}
+	if update.Settings != nil {
+		s.watchdog.Reset(s.getSilenceTimeout())
+	}
+	s.recordStaleness(update.StalenessMs)
+}
+
+func (s *session) recordTick(now core.Time, interval time.Duration, stalenessMs uint32) {
+	isFirst := s.health.tickInterval == 0
+	s.health.lastFrameAt = now
+	s.health.tickInterval = interval
+	s.health.probedAt = 0
+	if isFirst {
+		s.watchdog.Reset(s.getSilenceTimeout())
+	}
+	s.recordStaleness(stalenessMs)
+}
+
+// recordProbeAnswer returns to the heartbeat's timeout, so that a lasting lack of ticks causes no further probes.
+func (s *session) recordProbeAnswer(now core.Time) {
+	s.health.lastFrameAt = now
+	s.health.tickInterval = 0
+	s.health.probedAt = 0
+}
+
+func (s *session) recordStaleness(stalenessMs uint32) {
+	s.health.staleness = time.Duration(stalenessMs) * time.Millisecond
+	if s.getSearchReason() != reasonNone {
+		s.startSearch()
+	}
+}
+
+func (s *session) isSilent() bool {
+	return s.health.probedAt != 0 && s.instance.host.runtime.getTime()-s.health.probedAt >= probeTimeout
+}
+
+func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {
+	if milliseconds == 0 {
+		return defaultValue
+	}
+	return time.Duration(milliseconds) * time.Millisecond
+}
+
+func (s *session) getSilenceTimeout() time.Duration {
+	if s.health.tickInterval != 0 {
+		return max(s.health.tickInterval*5/2, minTickSilence)
+	}
+	return getSetting(s.instance.machine.Settings().GetSilenceTimeoutMs(), defaultSilenceTimeout)
+}
+
+func (s *session) getMaxStaleness() time.Duration {
+	return getSetting(s.instance.machine.Settings().GetMaxStalenessMs(), defaultMaxStaleness)
+}
+
+// checkSilence sends a probe after the silence timeout, and starts a search if that stays unanswered.
+func (s *session) checkSilence() {
+	s.withLock(func() {
+		current := s.current
+		if current == nil || s.ctx.Err() != nil {
+			return
+		}
+		s.reportDiskError(current)
+		now := s.instance.host.runtime.getTime()
+		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - now
+		switch {
+		case remaining > 0:
+		case s.health.probedAt == 0:
+			s.health.probedAt = now
+			remaining = probeTimeout
+			if s.reportable == current {
+				// A write that fails leaves the probe unanswered.
+				s.goroutines.Go(func() { _ = current.WriteMessage(&sessionv1.HostMessage{IsProbe: true}) })
+			}
+		case s.isSilent():
+			s.startSearch()
+			remaining = s.getSilenceTimeout()
+		default:
+			remaining = s.health.probedAt + probeTimeout - now
+		}
+		s.watchdog.Reset(remaining)
+	})
+}

@@ -1,0 +1,143 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/base/backoff"
+	"fathom.example/fathom/internal/session/sessionfailure"
+)
+
+const (
+	// standbyCheckInterval is the longest time between two probes of an unused standby connection.
+	standbyCheckInterval = time.Minute
+	// standbyTimeout is how long a host that needs its standby connection waits for it, before it dials instead.
+	standbyTimeout = time.Second
+	// maxStandbyDelay follows a refusal, because a frontend that lacks files keeps lacking them.
+	maxStandbyDelay = 10 * time.Minute
+)
+
+// standbyState is the host's greeted connection to a second frontend, which makes a failover cost no handshake. Nobody
+// reads it between probes. host.mutex guards the state. journal/frontend-failover.md compares it with the alternatives.
+type standbyState struct {
+	// conn is nil while there is none, and while a goroutine uses it.
+	conn *connection
+	// timer is nil before the first session, and starts maintainStandby.
+	timer         *time.Timer
+	isMaintaining bool
+	failureCount  int
+}
+
+func (s *session) getStandbyDelay() time.Duration {
+	return time.Duration(s.instance.machine.Settings().GetStandbyDelayMs()) * time.Millisecond
+}
+
+// scheduleStandby has the standby connection checked, or replaced, once a session has started. Hosts that have just
+// failed over wait longer than those that have just started, so that handshakes do not delay the failover of others.
+// host.mutex must be held.
+func (s *session) scheduleStandby() {
+	delay := s.getStandbyDelay()
+	switch {
+	case s.ctx.Err() != nil || s.instance.host.config.SkipsStandby || delay == 0:
+	case s.standby.timer == nil:
+		s.standby.timer = time.AfterFunc(rand.N(delay), s.startStandbyMaintenance)
+	default:
+		s.standby.failureCount = 0
+		s.standby.timer.Reset(2*delay + rand.N(2*delay))
+	}
+}
+
+func (s *session) startStandbyMaintenance() {
+	s.withLock(func() {
+		if s.ctx.Err() != nil || s.standby.isMaintaining || s.current == nil || s.getStandbyDelay() == 0 {
+			return
+		}
+		candidates := s.orderFrontends()
+		if len(candidates) < 2 {
+			s.standby.timer.Reset(standbyCheckInterval)
+			return
+		}
+		s.standby.isMaintaining = true
+		address := candidates[s.standby.failureCount%(len(candidates)-1)]
+		conn := s.takeStandby()
+		if conn != nil && !s.isIndependent(conn.address, address) {
+			conn.Close()
+			conn = nil
+		}
+		s.goroutines.Go(func() { s.maintainStandby(conn, address) })
+	})
+}
+
+// isIndependent reports whether the frontend at address fails as independently of the current one as that at
+// preferredAddress does. host.mutex must be held.
+func (s *session) isIndependent(address, preferredAddress string) bool {
+	zoneByAddress := s.listFrontendZones()
+	currentZone := zoneByAddress[s.current.address]
+	return address != s.current.address &&
+		(zoneByAddress[address] != currentZone || zoneByAddress[preferredAddress] == currentZone)
+}
+
+// maintainStandby probes conn, or a new connection to address if that is nil, and keeps it if it answers.
+func (s *session) maintainStandby(conn *connection, address string) {
+	var err error
+	if conn == nil {
+		conn, err = s.connect(s.ctx, address, handshakeTimeouts.Max)
+	}
+	if err == nil {
+		err = probeStandby(s.ctx, conn, handshakeTimeouts.Max)
+	}
+	s.withLock(func() {
+		state := &s.standby
+		state.isMaintaining = false
+		delay := standbyCheckInterval
+		switch _, isRefused := errors.AsType[sessionfailure.RefusalError](err); {
+		case s.ctx.Err() != nil:
+			if err == nil {
+				conn.Close()
+			}
+			return
+		case err == nil:
+			state.conn = conn
+		case isRefused:
+			state.failureCount++
+			delay = maxStandbyDelay
+		default:
+			state.failureCount++
+			delay = backoff.Exponential{Min: s.getStandbyDelay(), Max: maxStandbyDelay}.GetDelay(state.failureCount)
+		}
+		state.timer.Reset(delay/2 + rand.N(delay/2+1))
+	})
+}
+
+// takeStandby returns the standby connection, or nil. host.mutex must be held.
+func (s *session) takeStandby() *connection {
+	conn := s.standby.conn
+	s.standby.conn = nil
+	return conn
+}
+
+// probeStandby has the frontend repeat its Greeting on a connection without a session. It closes conn after an error.
+func probeStandby(ctx context.Context, conn *connection, timeout time.Duration) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	stopTimeout := context.AfterFunc(ctx, func() { conn.Close() })
+	var message sessionv1.FrontendMessage
+	if conn.acceptsStandby {
+		err = errors.Join(conn.WriteMessage(&sessionv1.HostMessage{IsProbe: true}), conn.ReadMessage(&message))
+	}
+	switch {
+	case !stopTimeout():
+		return ctx.Err()
+	case err != nil:
+	case message.Greeting == nil:
+		err = sessionfailure.RefusalError{Refusal: &sessionv1.Refusal{Detail: "no standby connection"}}
+	default:
+		conn.greetingStaleness = time.Duration(message.Greeting.StalenessMs) * time.Millisecond
+		return nil
+	}
+	conn.Close()
+	return err
+}
