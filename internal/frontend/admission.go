@@ -16,7 +16,9 @@ const extraConnectionCount = 500
 type admissionListener struct {
 	net.Listener
 	// checkReadiness returns an error while all connections are to be closed.
-	checkReadiness     func() error
+	checkReadiness func() error
+	// getAcceptDelay returns the time to wait before each handshake.
+	getAcceptDelay     func() time.Duration
 	maxConnectionCount int64
 
 	connectionCount atomic.Int64
@@ -82,6 +84,7 @@ func (l *admissionListener) Accept() (net.Conn, error) {
 			continue
 		}
 		l.connectionCount.Add(1)
+		time.Sleep(l.getAcceptDelay())
 		return &admittedSocket{bufferingSocket: buffering, listener: l}, nil
 	}
 }

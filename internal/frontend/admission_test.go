@@ -28,6 +28,7 @@ func startListener(t *testing.T, maxConnectionCount int64) *testListener {
 	l := &testListener{t: t, accepted: make(chan *admittedSocket)}
 	l.Listener = inner
 	l.maxConnectionCount = maxConnectionCount
+	l.getAcceptDelay = func() time.Duration { return 0 }
 	l.isReady.Store(true)
 	l.checkReadiness = func() error {
 		if !l.isReady.Load() {

@@ -169,7 +169,7 @@ func newServer(config Config, datagrams *datagramPort, sessionListener, feedList
 	s.core = core.New(config.Core, s.follower.State)
 	s.loop = newEventLoop(s, s.core.GetLoop(), datagrams)
 	s.listener = &admissionListener{
-		Listener: sessionListener, checkReadiness: s.checkAcceptsHosts,
+		Listener: sessionListener, checkReadiness: s.follower.CheckReadiness, getAcceptDelay: s.getAcceptDelay,
 		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
 	}
 	s.metrics = registerMetrics(s, config.Monitor.Registry)

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -9,19 +8,24 @@ import (
 	"fathom.example/fathom/internal/frontend/core"
 )
 
-// maxAcceptingLag is the lag behind the feed beyond which a frontend takes no further hosts. Admission keeps the lag of
-// most frontends far below it.
-const maxAcceptingLag = 2 * time.Second
+const (
+	// Each handshake waits for 1/acceptDelayDivisor of the lag beyond maxUnpacedLag.
+	maxUnpacedLag      = 100 * time.Millisecond
+	acceptDelayDivisor = 20
+	// maxToleratedLag is far above the lag at which admission holds most frontends.
+	maxToleratedLag = 2 * time.Second
+)
 
 // isReceivingFeed is false during a partition or an outage of the controllers. Otherwise only overload causes staleness.
 func (s *server) isReceivingFeed() bool { return s.follower.GetFreshOfferAge() < core.MaxStaleness }
 
-// checkAcceptsHosts saves the handshakes of hosts that a lagging replica would refuse for being ahead of it.
-func (s *server) checkAcceptsHosts() error {
-	if s.isReceivingFeed() && s.follower.GetMinStaleness() > maxAcceptingLag {
-		return errors.New("the frontend is behind the feed")
+// getAcceptDelay makes handshakes yield to the feed and to the hosts that have a session. Other connections wait in the
+// listen backlog, which costs nothing.
+func (s *server) getAcceptDelay() time.Duration {
+	if !s.isReceivingFeed() {
+		return 0
 	}
-	return s.follower.CheckReadiness()
+	return (min(s.follower.GetMinStaleness(), maxToleratedLag) - maxUnpacedLag) / acceptDelayDivisor
 }
 
 // getStalenessForHosts lets hosts leave a frontend that is cut from the feed, or that lags far more than its peers. Lag
@@ -32,7 +36,7 @@ func (s *server) getStalenessForHosts() time.Duration {
 		return member.Info.GetAddress() != s.sessionAddress && member.State != feedv1.MemberState_MEMBER_STATE_SERVING
 	}
 	frontends := s.follower.GetStatus().Membership.GetFrontends()
-	if s.isReceivingFeed() && (staleness <= maxAcceptingLag || slices.ContainsFunc(frontends, isPeerDegraded)) {
+	if s.isReceivingFeed() && (staleness <= maxToleratedLag || slices.ContainsFunc(frontends, isPeerDegraded)) {
 		return min(staleness, core.MaxStaleness)
 	}
 	return staleness

@@ -114,7 +114,7 @@ func (s *session) getSearchReason() searchReason {
 	switch {
 	case s.current == nil:
 		return reasonDisconnected
-	case s.isSilent():
+	case s.isSilent(probeTimeout):
 		return reasonSilent
 	case s.health.redirectAddress != "":
 		return reasonRedirected
@@ -162,7 +162,7 @@ func (s *session) runSearch() {
 		if !isFinished && notify.Sleep(ctx, plan.delay) == nil && s.beginDial(plan) {
 			lastDialAt = time.Now()
 			isFinished = s.runAttempt(ctx, plan)
-			if plan.reason == reasonStale {
+			if plan.reason == reasonStale || plan.standby != nil {
 				staleCount++
 			}
 		}
@@ -171,7 +171,8 @@ func (s *session) runSearch() {
 }
 
 // planAttempt selects the next frontend, or ends the search if it has no reason any more.
-// staleCount is the number of attempts that found no fresher frontend. host.mutex must be held.
+// staleCount is the number of attempts that found no fresher frontend, or that used the standby connection in vain.
+// host.mutex must be held.
 func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Time) {
 	state := &s.search
 	plan.reason = s.getSearchReason()
@@ -191,7 +192,7 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 		delay = fencedRetryDelay
 	case plan.reason == reasonRedirected:
 		plan.address = s.health.redirectAddress
-	case s.standby.conn != nil && staleCount == 0:
+	case s.standby.conn != nil && (staleCount == 0 || plan.reason == reasonDisconnected):
 		return
 	case plan.reason == reasonStale:
 		delay = max(delay, staleDelays.GetDelay(2*staleCount))
@@ -199,6 +200,9 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 	plan.delay = delay/4 + rand.N(delay*3/4)
 	if !lastDialAt.IsZero() {
 		plan.delay -= time.Since(lastDialAt)
+	}
+	if plan.reason == reasonSilent {
+		plan.delay = max(plan.delay, s.health.probedAt+lastResortTimeout-s.instance.host.runtime.getTime())
 	}
 }
 
@@ -296,6 +300,8 @@ func (s *session) isImprovement(conn *connection) bool {
 		return isFresh || conn.greetingStaleness <= s.health.staleness
 	case reasonStale:
 		return isFresh
+	case reasonSilent:
+		return isFresh || s.isSilent(lastResortTimeout)
 	default:
 		return true
 	}

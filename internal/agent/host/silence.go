@@ -14,6 +14,9 @@ const (
 	// probeTimeout is how long a host waits for the answer to its probe before it turns to another frontend. A later
 	// answer still keeps it, if it arrives before the other frontend's.
 	probeTimeout = 150 * time.Millisecond
+	// Only a fresh standby connection is worth leaving for at once. A handshake, or a frontend that lags, would add to an
+	// overload that may be the cause of the silence, so they wait until the probe is lastResortTimeout old.
+	lastResortTimeout = 1400 * time.Millisecond
 	// minTickSilence keeps a short tick interval from making every scheduling delay cause probes.
 	minTickSilence = 375 * time.Millisecond
 )
@@ -71,8 +74,9 @@ func (s *session) recordStaleness(stalenessMs uint32) {
 	}
 }
 
-func (s *session) isSilent() bool {
-	return s.health.probedAt != 0 && s.instance.host.runtime.getTime()-s.health.probedAt >= probeTimeout
+// isSilent reports whether a probe has been unanswered for timeout.
+func (s *session) isSilent(timeout time.Duration) bool {
+	return s.health.probedAt != 0 && s.instance.host.runtime.getTime()-s.health.probedAt >= timeout
 }
 
 func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {
@@ -112,7 +116,7 @@ func (s *session) checkSilence() {
 				// A write that fails leaves the probe unanswered.
 				s.goroutines.Go(func() { _ = current.WriteMessage(&sessionv1.HostMessage{IsProbe: true}) })
 			}
-		case s.isSilent():
+		case s.isSilent(probeTimeout):
 			s.startSearch()
 			remaining = s.getSilenceTimeout()
 		default:

@@ -35,15 +35,15 @@ func (s *session) getStandbyDelay() time.Duration {
 	return time.Duration(s.instance.machine.Settings().GetStandbyDelayMs()) * time.Millisecond
 }
 
-// scheduleStandby has the standby connection checked, or replaced, once a session has started. Hosts that have just
-// failed over wait longer than those that have just started, so that handshakes do not delay the failover of others.
+// scheduleStandby has the standby connection checked, or replaced, once a session has started. The delay lets hosts
+// without a session go first. It is longer after a failover, which also bounds how often a host can move at once.
 // host.mutex must be held.
 func (s *session) scheduleStandby() {
 	delay := s.getStandbyDelay()
 	switch {
 	case s.ctx.Err() != nil || s.instance.host.config.SkipsStandby || delay == 0:
 	case s.standby.timer == nil:
-		s.standby.timer = time.AfterFunc(rand.N(delay), s.startStandbyMaintenance)
+		s.standby.timer = time.AfterFunc(delay+rand.N(delay), s.startStandbyMaintenance)
 	default:
 		s.standby.failureCount = 0
 		s.standby.timer.Reset(2*delay + rand.N(2*delay))

@@ -14,7 +14,7 @@ const (
 	imbalanceSlack   = 8
 	// rebalanceRate is the number of hosts per second that all frontends together redirect to one underloaded
 	// frontend; it limits that one's TLS handshakes.
-	rebalanceRate = 500
+	rebalanceRate = 200
 	// minPeerServingTime is how long a peer must have served without lagging to be sent hosts for balance. A peer that
 	// its hosts left because it is slow is thus not refilled.
 	minPeerServingTime = 3 * time.Second
