@@ -13,7 +13,7 @@ import (
 )
 
 // frontendGCPercent is low because most of a frontend's heap is the replica, which has few pointers to scan.
-const frontendGCPercent = 30
+const frontendGCPercent = 60
 
 func newFrontendCommand() *cobra.Command {
 	config := frontend.Config{Core: core.DefaultConfig()}
