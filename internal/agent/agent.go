@@ -91,7 +91,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	config.Monitor.Registry.MustRegister(a.runtime.GetSessionFailures(), collector{a})
+	config.Monitor.Registry.MustRegister(append(a.runtime.ListSessionMetrics(), collector{a})...)
 	config.Monitor.SetReadinessCheck(a.checkReadiness)
 	slog.Info("forwarding",
 		"host_id", identity.Name, "underlay_address", config.UnderlayAddress, "socket", listener.Addr().String())

@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -85,6 +86,8 @@ type server struct {
 	feedAddress    string
 	zone           string
 	transport      Transport
+	// busyTime is a recent result of core.Frontend.GetBusyTime.
+	busyTime atomic.Int64
 	// barrierRequests holds a token while a session may await a linearizable read.
 	barrierRequests chan struct{}
 }
@@ -211,6 +214,7 @@ func (s *server) wakeLoop() { s.loop.wakeIfDueEarlier(s.readClock()) }
 func (s *server) runTimers(ctx context.Context) {
 	for notify.Sleep(ctx, core.TimerInterval) == nil {
 		s.callExclusively(func() {
+			s.acknowledgePositions()
 			s.core.RunTimers(s.readClock(), s.getStalenessForHosts())
 			s.follower.PublishSettlement(s.core.PublishSettlement(), s.core.DescribeSettlement)
 		})

@@ -8,13 +8,26 @@ import (
 	"fathom.example/fathom/internal/frontend/core"
 )
 
+// A frontend has one measure of overload, its lag: that of its replica, or the time for which its loop has been busy.
 const (
-	// Each handshake waits for 1/acceptDelayDivisor of the lag beyond maxUnpacedLag.
+	// Beyond maxUnpacedLag, each handshake waits for 1/acceptDelayDivisor of the excess. A busy loop then also stops the
+	// acknowledgements, so that the controllers see the lag and admit fewer writes.
 	maxUnpacedLag      = 100 * time.Millisecond
 	acceptDelayDivisor = 20
+	// maxBusyTime is the time after which a frontend has no room for hosts. The arrival of a zone's hosts takes less.
+	maxBusyTime = 600 * time.Millisecond
 	// maxToleratedLag is far above the lag at which admission holds most frontends.
 	maxToleratedLag = 2 * time.Second
 )
+
+// acknowledgePositions requires the write lock.
+func (s *server) acknowledgePositions() {
+	busyTime := s.core.GetBusyTime(s.readClock())
+	s.busyTime.Store(int64(busyTime))
+	if busyTime < maxUnpacedLag {
+		s.follower.Acknowledge(s.follower.State.Positions)
+	}
+}
 
 // isReceivingFeed is false during a partition or an outage of the controllers. Otherwise only overload causes staleness.
 func (s *server) isReceivingFeed() bool { return s.follower.GetFreshOfferAge() < core.MaxStaleness }
@@ -22,16 +35,20 @@ func (s *server) isReceivingFeed() bool { return s.follower.GetFreshOfferAge() <
 // getAcceptDelay makes handshakes yield to the feed and to the hosts that have a session. Other connections wait in the
 // listen backlog, which costs nothing.
 func (s *server) getAcceptDelay() time.Duration {
-	if !s.isReceivingFeed() {
-		return 0
+	lag := time.Duration(s.busyTime.Load())
+	if s.isReceivingFeed() {
+		lag = max(lag, s.follower.GetMinStaleness())
 	}
-	return (min(s.follower.GetMinStaleness(), maxToleratedLag) - maxUnpacedLag) / acceptDelayDivisor
+	return (min(lag, maxToleratedLag) - maxUnpacedLag) / acceptDelayDivisor
 }
 
 // getStalenessForHosts lets hosts leave a frontend that is cut from the feed, or that lags far more than its peers. Lag
 // from load makes it look neither fresh nor stale, because hosts that move would only add to the load.
 func (s *server) getStalenessForHosts() time.Duration {
 	staleness := s.follower.GetMinStaleness()
+	if time.Duration(s.busyTime.Load()) > maxBusyTime {
+		staleness = max(staleness, core.MaxStaleness)
+	}
 	isPeerDegraded := func(member *feedv1.Member) bool {
 		return member.Info.GetAddress() != s.sessionAddress && member.State != feedv1.MemberState_MEMBER_STATE_SERVING
 	}

@@ -65,8 +65,9 @@ func TestHostViewNeverComesFromAnAbandonedSession(t *testing.T) {
 	requireNoOlderView()
 
 	c.kill(c.ListNames(inventory.Frontend)...)
+	change = n.write(newRuleCreation("no-telnet", "deny", 100, "23"))
 	_, err := c.newPinnedClient("controller-1", 3*maxTransitTime).WaitForVersion(t.Context(),
 		&fathomv1.WaitForVersionRequest{TenantId: change.TenantId, Version: change.Version})
 	require.Equal(t, connect.CodeUnavailable, connect.CodeOf(err),
-		"a controller without frontends knows nothing of hosts")
+		"a controller without frontends learns nothing more of hosts")
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
 	"fathom.example/fathom/internal/agent/core"
@@ -33,6 +34,7 @@ type Runtime struct {
 	logger          *slog.Logger
 	dataDirectory   string
 	sessionFailures *sessionfailure.Recorder
+	moves           *prometheus.CounterVec
 	store           *store.Store
 	connections     *store.ConnectionFile
 	keyRings        geneve.KeyRingCache
@@ -68,10 +70,13 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		underlayLog:     rate.Sometimes{First: 100, Interval: 100 * time.Millisecond},
 		dataDirectory:   config.DataDirectory,
 		sessionFailures: sessionfailure.NewRecorder("fathom_agent_session_failures_total"),
-		logger:          config.Logger,
-		store:           savedStates,
-		connections:     store.OpenConnectionFile(config.DataDirectory, config.Logger),
-		startedAt:       time.Now(), hosts: map[uint64]*Host{},
+		moves: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "fathom_agent_moves_total", Help: "Changes of frontend, by what was wrong with the previous one.",
+		}, []string{"reason"}),
+		logger:      config.Logger,
+		store:       savedStates,
+		connections: store.OpenConnectionFile(config.DataDirectory, config.Logger),
+		startedAt:   time.Now(), hosts: map[uint64]*Host{},
 	}
 	for range config.PollerCount {
 		started, err := startPoller(config.PollInterval, config.Logger)
@@ -159,5 +164,7 @@ func (r *Runtime) Close() error {
 	return errors.Join(append(errs, r.store.Close())...)
 }
 
-// GetSessionFailures returns the metric of the sessions that were refused, invalid or oversized.
-func (r *Runtime) GetSessionFailures() *sessionfailure.Recorder { return r.sessionFailures }
+// ListSessionMetrics returns the counters of failed sessions and of changes of frontend.
+func (r *Runtime) ListSessionMetrics() []prometheus.Collector {
+	return []prometheus.Collector{r.sessionFailures, r.moves}
+}

@@ -44,6 +44,9 @@ const (
 	reasonStale
 )
 
+// reasonNames has the values of the label of fathom_agent_moves_total.
+var reasonNames = [...]string{"none", "disconnected", "silent", "redirected", "stale"}
+
 // searchState is the progress of the search for a frontend.
 type searchState struct {
 	// isRunning is true from the start of a search until it is abandoned or the session adopts its connection.
@@ -253,6 +256,9 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 		}
 		switch {
 		case isAccepted:
+			if s.current != nil || s.search.lastAddress != "" {
+				s.instance.host.runtime.moves.WithLabelValues(reasonNames[s.getSearchReason()]).Inc()
+			}
 			if s.current != nil {
 				s.current.Close()
 			}

@@ -271,6 +271,14 @@ func (f *Frontend) listUnreadShards(session *Session) (shards []uint32) {
 	return shards
 }
 
+// GetBusyTime returns the time for which the loop has had work without a pause. A tenant beyond its budget adds none.
+func (f *Frontend) GetBusyTime(now time.Duration) time.Duration {
+	if f.loop.scheduler.runnable.getMinKey() == never {
+		return 0
+	}
+	return max(0, now-f.loop.scheduler.busySince)
+}
+
 // HasGateways reports whether a gateway has been known. From then on, a host has a pool no later than its next port.
 func (f *Frontend) HasGateways() bool { return len(f.membership.gateways) > 0 }
 

@@ -26,8 +26,9 @@ type Loop struct {
 	counters   Counters
 	// gatewayReports holds those since the last RunTimers.
 	gatewayReports []gatewayReport
-	// wasLastStepTick makes ticks and tasks take turns, so that neither starves the other in an overload.
-	wasLastStepTick bool
+	// taskCredit is the time that tasks get before the next tick, which is what the last one took. So neither starves the
+	// other in an overload.
+	taskCredit time.Duration
 }
 
 func newLoop(f *Frontend) *Loop {
@@ -143,13 +144,16 @@ func (l *Loop) Poll(now time.Duration) (output Output, hasRun bool) {
 	l.versions.startDueRounds()
 	l.waits.expireWaits()
 	now = l.scheduler.now
-	l.wasLastStepTick = l.groups.getNextTickTime() <= now && (!l.wasLastStepTick || l.scheduler.getTaskTime() > now)
-	if l.wasLastStepTick {
-		return Output{Datagrams: l.ticks.tickGroup(l.groups.takeDueGroup())}, true
+	if l.groups.getNextTickTime() <= now && (l.taskCredit <= 0 || l.scheduler.getTaskTime() > now) {
+		startedAt := l.scheduler.readStopwatch()
+		output.Datagrams = l.ticks.tickGroup(l.groups.takeDueGroup())
+		l.taskCredit = max(l.scheduler.readStopwatch()-startedAt, time.Microsecond)
+		return output, true
 	}
 	queue, next := l.scheduler.startStep()
 	switch {
 	case queue == nil:
+		l.taskCredit = 0
 		return Output{}, l.groups.getNextTickTime() <= now
 	case next.job != nil:
 		next.job()
@@ -198,6 +202,7 @@ func (l *Loop) chargeStep(queue *workQueue, output Output) {
 		queue.budget.charge(l.scheduler.now, computeLongSweepCost(rangeCount))
 	}
 	cost := l.scheduler.finishStep(queue, sendCost)
+	l.taskCredit -= cost
 	if queue.id > operatorQueueID {
 		l.frontend.config.ChargeTenant(queue.id, cost, byteCount)
 	}
@@ -245,7 +250,7 @@ func (l *Loop) unblockTasks(session *Session) {
 		if blocked.class == classIdleRules {
 			session.times.unblockedAt = l.scheduler.now
 		}
-		l.scheduler.enqueueTask(blocked.entry.tenant.id, blocked)
+		l.scheduler.enqueueTask(blocked.entry.getQueueID(blocked.class), blocked)
 	}
 	session.blockedTasks = nil
 }

@@ -30,6 +30,9 @@ const (
 	// sessionQueueID holds whole slices, refusals, round trips, and at classVersions the messages that keep a connection
 	// current. It has no budget.
 	sessionQueueID = iota
+	// promptQueueID holds the versions of all small tenants, so that in an overload they count as one tenant, and ticks
+	// carry them instead.
+	promptQueueID
 	// operatorQueueID holds the queries about all tenants.
 	operatorQueueID
 )
@@ -89,6 +92,8 @@ type scheduler struct {
 	runnable    keyedHeap[*workQueue]
 	throttled   keyedHeap[*workQueue]
 	virtualTime time.Duration
+	// busySince is the time since which runnable has not been empty, or never.
+	busySince time.Duration
 
 	pacer tokenBucket
 
@@ -99,6 +104,7 @@ type scheduler struct {
 func newScheduler(config Config) *scheduler {
 	return &scheduler{
 		queues:        map[uint64]*workQueue{},
+		busySince:     never,
 		readStopwatch: config.ReadStopwatch,
 	}
 }
@@ -124,8 +130,15 @@ func (s *scheduler) enqueueJob(queueID uint64, priority class, job func()) {
 func (s *scheduler) enqueueEntry(entry *hostTenant, priority class) {
 	if !entry.isQueued[priority] {
 		entry.isQueued[priority] = true
-		s.enqueueTask(entry.tenant.id, task{class: priority, session: entry.session, entry: entry})
+		s.enqueueTask(entry.getQueueID(priority), task{class: priority, session: entry.session, entry: entry})
 	}
+}
+
+func (h *hostTenant) getQueueID(priority class) uint64 {
+	if priority == classVersions && h.awaitedVersion <= h.reportedVersion {
+		return promptQueueID
+	}
+	return h.tenant.id
 }
 
 // enqueueSession serves session at no tenant's cost.
@@ -171,6 +184,7 @@ func (s *scheduler) updateQueue(queue *workQueue) {
 
 // makeRunnable gives queue its next turn. Queues that were idle have the same virtual time, so priority orders them.
 func (s *scheduler) makeRunnable(queue *workQueue, priority class) {
+	s.busySince = min(s.busySince, s.now)
 	queue.virtualTime = max(queue.virtualTime, s.virtualTime)
 	s.runnable.setKey(queue, queue.virtualTime+time.Duration(priority))
 }
@@ -179,6 +193,9 @@ func (s *scheduler) makeRunnable(queue *workQueue, priority class) {
 func (s *scheduler) startStep() (*workQueue, task) {
 	for s.throttled.getMinKey() <= s.now {
 		s.updateQueue(s.throttled.getMin())
+	}
+	if s.runnable.getMinKey() == never {
+		s.busySince = never
 	}
 	if s.runnable.getMinKey() == never || s.pacer.getReadyTime(pacerBurst) > s.now {
 		return nil, task{}
@@ -203,7 +220,7 @@ func (s *scheduler) finishStep(queue *workQueue, sendCost time.Duration) time.Du
 	if sendCost > 0 {
 		s.pacer.charge(s.now, pacerPeriod)
 	}
-	if queue.id >= operatorQueueID {
+	if queue.id != sessionQueueID {
 		queue.budget.charge(s.now, min(cost, sendCost+maxChargedStepDuration)*tenantShareDivisor)
 		queue.virtualTime += cost
 	} else {

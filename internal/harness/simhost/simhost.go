@@ -154,6 +154,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	s.lastConnectTime.Store(history.Now())
 	slog.Info("hosts started", "first_host", s.firstHost, "host_count", len(s.hosts), "enrolled_count", enrolledCount)
 	s.registerMetrics(config.Monitor.Registry)
+	config.Monitor.Registry.MustRegister(runtime.ListSessionMetrics()...)
 	config.Monitor.SetReadinessCheck(s.newReadinessCheck(enrolledCount == 0))
 	go renewed.maintainCertificates(ctx, s.hosts)
 	return s.serve(ctx, listener, config.Client.Token)

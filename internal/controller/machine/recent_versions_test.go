@@ -1,0 +1,19 @@
+package machine
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestRecentVersionsNeverReturnAnIndexBeforeTheVersion(t *testing.T) {
+	const writeCount, currentIndex = recentVersionCount + 100, 1 << 20
+	var recent RecentVersions
+	require.EqualValues(t, currentIndex, recent.FindIndex(1, 1, currentIndex))
+	for number := uint64(1); number <= writeCount; number++ {
+		recent.add(number%2, (number+1)/2, 10*number)
+	}
+	require.EqualValues(t, 10*2000, recent.FindIndex(0, 1000, currentIndex))
+	require.EqualValues(t, 10*1999, recent.FindIndex(1, 1000, currentIndex))
+	require.EqualValues(t, 10*101-1, recent.FindIndex(1, 50, currentIndex), "a version that has left the ring")
+}
