@@ -49,7 +49,7 @@ func FuzzHostMessage(f *testing.F) {
 		session := c.hosts[0].session
 		session.Transport = discarding
 		if message.Hello != nil {
-			session = c.loop.OpenSession(c.now, c.hosts[0].id, message.Hello, make([]byte, 32), discarding)
+			session = c.loop.OpenSession(c.now, c.hosts[0].id, message.Hello, make([]byte, 16), discarding)
 		}
 		if message.Report != nil {
 			c.loop.HandleReport(c.now, session, message.Report)

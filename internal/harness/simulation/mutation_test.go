@@ -126,7 +126,7 @@ var mutations = []mutation{
 		"enforcement|reports",
 	},
 	{"tick_overtakes_unsent_port", "frontend/core/versions.go", "h.isSliceChanged ||", "!MUTATED && ORIGINAL", "enforcement|reports"},
-	{"tick_of_other_session", "session/sessiontick/codec.go", "!hmac.Equal(tag, datagram[1:1+tagLength])", makeFalse, ".*"},
+	{"tick_of_other_session", "session/sessiontick/codec.go", "if !isAuthentic", "if !MUTATED && !isAuthentic", ".*"},
 	{"tick_omits_positions", "agent/core/ticks.go", "s.advanceIndexes(tick)", skip, "protocol|reports"},
 	{"receipt_before_save", "agent/core/ticks.go", "s.ticks.pending[0].changeCount <= s.changes.durable", makeTrue, "waits"},
 	{"receipt_below_slice_version", "agent/core/ticks.go", "case !isReportable:", "case !MUTATED && !isReportable:", "waits"},

@@ -1,27 +1,30 @@
 package sessiontick
 
 import (
-	"crypto/hmac"
 	"encoding/binary"
 	"net/netip"
 )
 
-// maxBundleLength keeps a bundle of several members within an IPv6 packet of 1,500 bytes, with room for a tunnel.
+// maxBundleLength keeps a bundle within an IPv6 packet of 1,500 bytes, with room for a tunnel.
 const maxBundleLength = 1400
 
 // Sealer encodes one bundle at a time, in storage that each one reuses.
 type Sealer struct {
-	header      []byte
-	part        []byte
-	bundle      []byte
-	memberCount int
+	// content holds the header, of headerLength bytes, and the last member's part. tag is that member's.
+	content      []byte
+	headerLength int
+	tag          [tagLength]byte
+	part         []byte
+	bundle       []byte
+	memberCount  int
 }
 
 // Start begins a bundle without members.
 func (s *Sealer) Start(header *Header) {
-	s.header = header.appendTo(s.header[:0])
+	s.content = header.appendTo(s.content[:0])
+	s.headerLength = len(s.content)
 	s.bundle = append(s.bundle[:0], make([]byte, prefixLength)...)
-	s.bundle = append(appendNumbers(s.bundle, uint64(len(s.header))), s.header...)
+	s.bundle = append(appendNumbers(s.bundle, uint64(s.headerLength)), s.content...)
 	s.memberCount = 0
 }
 
@@ -36,7 +39,9 @@ func (s *Sealer) Add(address netip.AddrPort, key *Key, part Part) (token Token, 
 		s.bundle = s.bundle[:start]
 		return 0, false
 	}
-	tag, token := key.authenticate(KindTick, s.header, s.part)
+	s.content = append(s.content[:s.headerLength], s.part...)
+	tag, token := key.authenticate(KindTick, s.content, s.content)
+	copy(s.tag[:], tag)
 	s.bundle = append(appendNumbers(append(s.bundle, tag...), uint64(len(s.part))), s.part...)
 	s.memberCount++
 	return token, true
@@ -45,12 +50,11 @@ func (s *Sealer) Add(address netip.AddrPort, key *Key, part Part) (token Token, 
 // Finish appends the datagram for the member at relayIndex to buffer. That is a plain tick if it is the only member.
 func (s *Sealer) Finish(buffer []byte, relayIndex int, relayKey *Key) []byte {
 	if s.memberCount == 1 {
-		tag := s.bundle[len(s.bundle)-len(s.part)-len(appendNumbers(nil, uint64(len(s.part))))-tagLength:][:tagLength]
-		return appendTick(buffer, tag, 0, s.header, s.part)
+		return appendTick(buffer, s.tag[:], 0, s.content, nil)
 	}
 	s.bundle[0] = byte(KindBundle)
 	s.bundle[prefixLength-1] = byte(relayIndex)
-	tag, _ := relayKey.authenticate(KindBundle, s.bundle[prefixLength-1:], nil)
+	tag, _ := relayKey.authenticate(KindBundle, s.content, s.bundle[prefixLength-1:])
 	copy(s.bundle[1:], tag)
 	return append(buffer, s.bundle...)
 }
@@ -70,10 +74,12 @@ type Bundle struct {
 
 // OpenBundle returns false unless the frontend sealed datagram, of KindBundle, for the relay with k.
 func (k *Key) OpenBundle(datagram []byte) (Bundle, bool) {
-	tag, _ := k.authenticate(KindBundle, datagram[prefixLength-1:], nil)
 	input := reader{rest: datagram[prefixLength:]}
 	header := input.readBytes(input.readNumber())
-	if !hmac.Equal(tag, datagram[1:1+tagLength]) || len(header) < numberLength {
+	if len(header) < numberLength {
+		return Bundle{}, false
+	}
+	if _, isAuthentic := k.verifyTag(datagram, header, datagram[prefixLength-1:]); !isAuthentic {
 		return Bundle{}, false
 	}
 	return Bundle{

@@ -9,15 +9,17 @@
 //	  part:                      sequence, pairs of tenant ID and version
 //	receipts, to the sender:     0xf6, number (8), pairs of a member's index (1) and its token (8)
 //
-// A member's tag and token are disjoint parts of one HMAC-SHA256 of the header and its part, under the key of its
-// session. A relay can therefore forge neither. A bundle's tag is under the relay's key, so nobody else can make it send.
+// A member's tag and token come from one AES-128-GCM operation under the key of its session. Its nonce is the kind and
+// the number, its additional data the header and the part, and its plaintext 8 zero bytes. The ciphertext is the token,
+// which is not sent, so a relay can forge neither. A bundle's tag is under the relay's key, so nobody else can make that
+// host send.
 package sessiontick
 
 import (
-	"crypto/hmac"
-	"crypto/sha256"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/subtle"
 	"encoding/binary"
-	"hash"
 	"time"
 )
 
@@ -33,7 +35,7 @@ const (
 
 const (
 	// KeyLength is the length of a session's key.
-	KeyLength = 32
+	KeyLength = 16
 	// MaxMemberCount is the number of members of a bundle at most.
 	MaxMemberCount = 64
 	// MaxVersionCount is the number of tenants in a part at most.
@@ -41,6 +43,8 @@ const (
 
 	tagLength    = 12
 	numberLength = 8
+	tokenLength  = 8
+	nonceLength  = 12
 	// prefixLength covers the kind, the tag and the index.
 	prefixLength = 1 + tagLength + 1
 )
@@ -59,8 +63,9 @@ type Token uint64
 
 // Key authenticates the datagrams of one session. It is not safe for concurrent use.
 type Key struct {
-	mac    hash.Hash
-	digest [sha256.Size]byte
+	aead   cipher.AEAD
+	nonce  [nonceLength]byte
+	sealed [tokenLength + tagLength]byte
 }
 
 // NewKey returns nil unless secret has KeyLength bytes.
@@ -68,18 +73,26 @@ func NewKey(secret []byte) *Key {
 	if len(secret) != KeyLength {
 		return nil
 	}
-	return &Key{mac: hmac.New(sha256.New, secret)}
+	// Both calls fail only for other lengths.
+	block, _ := aes.NewCipher(secret)
+	aead, _ := cipher.NewGCMWithTagSize(block, tagLength)
+	return &Key{aead: aead}
 }
 
-// authenticate returns the tag, which is valid until the next call, and the token of the concatenation of its arguments.
-func (k *Key) authenticate(kind Kind, first, second []byte) (tag []byte, token Token) {
-	k.mac.Reset()
-	k.digest[0] = byte(kind)
-	k.mac.Write(k.digest[:1])
-	k.mac.Write(first)
-	k.mac.Write(second)
-	digest := k.mac.Sum(k.digest[:0])
-	return digest[:tagLength], Token(binary.LittleEndian.Uint64(digest[tagLength:]))
+// authenticate returns the tag of content, which is valid until the next call, and its token. header starts with the
+// number. A sender uses each kind and number once with a key.
+func (k *Key) authenticate(kind Kind, header, content []byte) (tag []byte, token Token) {
+	k.nonce[0] = byte(kind)
+	copy(k.nonce[1:], header[:numberLength])
+	clear(k.sealed[:tokenLength])
+	sealed := k.aead.Seal(k.sealed[:0], k.nonce[:], k.sealed[:tokenLength], content)
+	return sealed[tokenLength:], Token(binary.LittleEndian.Uint64(sealed))
+}
+
+// verifyTag reports whether datagram has the tag of content.
+func (k *Key) verifyTag(datagram, header, content []byte) (token Token, isAuthentic bool) {
+	tag, token := k.authenticate(Kind(datagram[0]), header, content)
+	return token, subtle.ConstantTimeCompare(tag, datagram[1:1+tagLength]) == 1
 }
 
 // Header is what all members of a bundle are told.
@@ -132,8 +145,8 @@ func (k *Key) Open(datagram []byte, tick *Tick) bool {
 		return false
 	}
 	content := datagram[prefixLength:]
-	tag, token := k.authenticate(KindTick, content, nil)
-	if !hmac.Equal(tag, datagram[1:1+tagLength]) {
+	token, isAuthentic := k.verifyTag(datagram, content, content)
+	if !isAuthentic {
 		return false
 	}
 	tick.Number = binary.LittleEndian.Uint64(content)
