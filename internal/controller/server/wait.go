@@ -209,8 +209,7 @@ func (v *versionWaiter) waitForHosts(
 			return nil, false, ctx.Err()
 		case <-timer.C:
 		}
-		_, unreachableTime := watch.listPending()
-		isUnreachable = !waitsForUnreachable && unreachableTime >= reconnectTimeout
+		isUnreachable = watch.getUnreachableTime() >= reconnectTimeout && !waitsForUnreachable
 	}
 	pendingIDs = watch.listFinalPending(ctx)
 	if len(pendingIDs) > 0 && !v.members.hub.HasResponsiveMember(auth.RoleFrontend) {

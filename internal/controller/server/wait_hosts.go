@@ -181,6 +181,21 @@ func (w *hostWatch) listPending() (hostIDs []uint64, unreachableTime time.Durati
 	return w.pendingIDs, time.Since(w.connectedAt)
 }
 
+// getUnreachableTime is that of listPending. While the watched host has a session, it looks up no other.
+func (w *hostWatch) getUnreachableTime() time.Duration {
+	w.mutex.Lock()
+	_, _, isConnected := w.waiter.claims.listPending(w.pendingIDs[max(0, len(w.pendingIDs)-1):], w.watcher.target)
+	if isConnected {
+		w.connectedAt = time.Now()
+	}
+	w.mutex.Unlock()
+	if isConnected {
+		return 0
+	}
+	_, unreachableTime := w.listPending()
+	return unreachableTime
+}
+
 // listFinalPending is the answer of a wait that ends. A few hosts are named to all frontends first, because claims lag.
 func (w *hostWatch) listFinalPending(ctx context.Context) []uint64 {
 	hostIDs, _ := w.listPending()
