@@ -46,6 +46,8 @@ type Config struct {
 	Monitor                              *daemon.Monitor
 	// Zone is the failure domain of this controller. It may be empty.
 	Zone string
+	// MaxReplicaMiB is that of server.Config.
+	MaxReplicaMiB int
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 }
@@ -125,14 +127,15 @@ func Run(ctx context.Context, config Config) error {
 		ListControllers:  func() []string { return server.ListFeedAddresses(node.Members()) },
 	})
 	api := server.New(server.Config{
-		Claims:      claims,
-		Credentials: config.Credentials,
-		Issuer:      issuer,
-		TokenKey:    config.Bootstrap.TokenKey,
-		Shards:      shards,
-		Hub:         hub,
-		Registerer:  config.Monitor.Registry,
-		Usage:       config.Monitor.Usage,
+		Claims:        claims,
+		Credentials:   config.Credentials,
+		Issuer:        issuer,
+		TokenKey:      config.Bootstrap.TokenKey,
+		Shards:        shards,
+		Hub:           hub,
+		Registerer:    config.Monitor.Registry,
+		Usage:         config.Monitor.Usage,
+		MaxReplicaMiB: config.MaxReplicaMiB,
 	})
 	config.Monitor.SetReadinessCheck(func() error { return cmp.Or(shards.CheckReadiness(), shards.CheckAuditRecords()) })
 

@@ -14,11 +14,14 @@ import (
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/controller"
 	"fathom.example/fathom/internal/controller/bootstrap"
+	"fathom.example/fathom/internal/controller/server"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/renewal"
 )
 
 const minCertificateLifetime = 10 * renewal.CheckInterval
+
+const maxReplicaMiB = 1 << 20
 
 // controllerGCPercent is low because most of a controller's heap has no pointers to scan.
 const controllerGCPercent = 50
@@ -39,6 +42,9 @@ func newControllerCommand() *cobra.Command {
 			)
 			if err != nil {
 				return err
+			}
+			if config.MaxReplicaMiB < 1 || config.MaxReplicaMiB > maxReplicaMiB {
+				return fmt.Errorf("max-replica-mib %d: expected 1 to %d", config.MaxReplicaMiB, maxReplicaMiB)
 			}
 			daemon.SetDefaultGCPercent(controllerGCPercent)
 			config.Credentials = shared.Credentials
@@ -76,6 +82,10 @@ func newControllerCommand() *cobra.Command {
 	flags.DurationVar(
 		&certificateLifetime, "certificate-lifetime", auth.CertificateLifetime,
 		"validity period of the certificates that this controller issues",
+	)
+	flags.IntVar(
+		&config.MaxReplicaMiB, "max-replica-mib", server.DefaultMaxReplicaMiB,
+		"memory in MiB that all tenants together may take in each frontend and gateway",
 	)
 	cliflag.MarkRequired(command, "data-dir", "api-address", "peer-address", "feed-address")
 	return command

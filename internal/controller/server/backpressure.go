@@ -19,7 +19,7 @@ import (
 
 const lagCheckInterval = 50 * time.Millisecond
 
-// watchLoad updates the limit on writes and this process's CPU utilization until ctx ends.
+// watchLoad updates the limits on writes and this process's CPU utilization until ctx ends.
 func (p *writePipeline) watchLoad(ctx context.Context) {
 	for {
 		startTime := time.Now()
@@ -29,6 +29,8 @@ func (p *writePipeline) watchLoad(ctx context.Context) {
 		}
 		usedCores := float64(getProcessCPUTime()-startCPUTime) / float64(time.Since(startTime))
 		p.cpuUtilizationBits.Store(math.Float64bits((p.getCPUUtilization() + usedCores/float64(runtime.GOMAXPROCS(0))) / 2))
+		// A gateway's replica has the same rule indexes as a frontend's.
+		p.replicaSize.recordSizes(p.members.hub.ListMembers(auth.RoleGateway))
 		p.admission.UpdateLimit(admission.Load{
 			ReplicaLag:   p.getReplicaLag(),
 			NetworkDelay: p.shards.node.ShardStatus(model.SystemShard).ConfirmationDelay,

@@ -101,6 +101,9 @@ func (m *metrics) addWriteGauges(writes *writePipeline) {
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "write_share", Help: "Cost per second up to which a tenant's writes are admitted; below 1 in an overload.",
 	}, func() float64 { return writes.admission.GetWriteShare().Seconds() })
+	m.factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "replica_bytes", Help: "Estimated memory of all tenants in each frontend and gateway.",
+	}, func() float64 { return float64(writes.replicaSize.sizeMiB.Load() << 20) })
 	for index, proposer := range writes.proposers[1:] {
 		m.factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name:        "queued_writes",

@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -30,6 +31,8 @@ type Config struct {
 	Claims     *ClaimTable
 	Usage      *usage.Meter
 	Registerer prometheus.Registerer
+	// MaxReplicaMiB limits the memory of all tenants in each frontend and gateway; 0 selects DefaultMaxReplicaMiB.
+	MaxReplicaMiB int
 }
 
 // networkService implements fathomv1connect.NetworkServiceHandler.
@@ -65,10 +68,11 @@ type clusterService struct {
 
 // diagnosticService implements fathomv1connect.DiagnosticServiceHandler.
 type diagnosticService struct {
-	shards    *Shards
-	members   *memberQuerier
-	upgrader  *featureUpgrader
-	inspector *certificateInspector
+	replicaSize *replicaSizeLimit
+	shards      *Shards
+	members     *memberQuerier
+	upgrader    *featureUpgrader
+	inspector   *certificateInspector
 }
 
 // Server serves the API of one controller.
@@ -91,6 +95,7 @@ func New(config Config) *Server {
 	members := &memberQuerier{hub: config.Hub}
 	s := &Server{config: config, metrics: newMetrics(config.Registerer, shards)}
 	writes := newWritePipeline(shards, members, s.metrics, config.Usage)
+	writes.replicaSize.maxMiB = cmp.Or(config.MaxReplicaMiB, DefaultMaxReplicaMiB)
 	s.reads = &readAdmitter{shards: shards, members: members, admission: &writes.admission, usage: config.Usage}
 	waiter := &versionWaiter{
 		shards: shards, members: members, claims: config.Claims, tenantWatches: map[versionTarget]*hostWatch{},
@@ -116,6 +121,7 @@ func New(config Config) *Server {
 		backupSlots: semaphore.NewWeighted(maxConcurrentBackups),
 	}
 	s.diagnostics = &diagnosticService{shards: shards, members: members, upgrader: upgrader, inspector: inspector}
+	s.diagnostics.replicaSize = &writes.replicaSize
 	s.tasks = []func(context.Context){
 		shards.createInitialPacketKey,
 		shards.repairAuditGaps,

@@ -56,6 +56,9 @@ func (s *diagnosticService) GetStatus(
 	response.Problems = append(response.Problems, s.upgrader.listProblems(health)...)
 	s.inspector.addToStatus(response)
 	s.addHostProblems(health, response)
+	if shortage := s.replicaSize.describeShortage(); shortage != "" {
+		addProblem("%s", shortage)
+	}
 	response.Frontends = s.describeReplicas(auth.RoleFrontend, addProblem)
 	response.Gateways = s.describeReplicas(auth.RoleGateway, addProblem)
 	return response, nil

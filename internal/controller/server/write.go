@@ -34,12 +34,13 @@ const (
 
 // writePipeline takes every write from its validation through admission to its result.
 type writePipeline struct {
-	shards    *Shards
-	members   *memberQuerier
-	metrics   *metrics
-	usage     *usage.Meter
-	hops      hoptrace.Recorder
-	admission admission.Controller
+	shards      *Shards
+	members     *memberQuerier
+	metrics     *metrics
+	usage       *usage.Meter
+	hops        hoptrace.Recorder
+	admission   admission.Controller
+	replicaSize replicaSizeLimit
 	// proposers is indexed by shard index; element 0 is nil.
 	proposers       []*proposer
 	hasQueuedWrites notify.Signal
@@ -118,6 +119,7 @@ func (p *writePipeline) startWrite(
 		return
 	}
 	p.pendingWriteCount.Add(1)
+	write.sizeError = p.replicaSize.checkGrowth(request.GetOperations())
 	write.command = &commandv1.Write{
 		Header:        machine.NewHeader(request.GetTenant(), request.GetRequestId(), encoded, caller.GetId()),
 		Request:       encoded,
@@ -145,6 +147,10 @@ func (p *writePipeline) startWrite(
 }
 
 func (p *writePipeline) submitWrite(ctx context.Context, write *pendingWrite, tenants *tenantShard) {
+	if write.sizeError != nil {
+		// The shard applies this refusal unless the write is a retry.
+		write.command.Header.Refusal = newRefusal(write.sizeError)
+	}
 	getConnection(ctx).setEarliestSendTime(write.command.Header, tenants.GetClockMs(), write.featureVersion)
 	if err := p.proposers[tenants.index].submit(write); err != nil {
 		write.fail(newNotSavedError(err))
@@ -173,6 +179,7 @@ type pendingWrite struct {
 	operationCount int
 	featureVersion feature.Version
 	command        *commandv1.Write
+	sizeError      error
 	// runDry is set for a dry run, which takes its turn in the queue but does not enter the log.
 	runDry func() *commandv1.Result
 }

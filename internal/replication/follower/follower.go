@@ -65,6 +65,8 @@ type Follower struct {
 	// fatalErrors receives the first error that another feed source cannot cure.
 	fatalErrors  chan error
 	workDeferred notify.Signal
+	// size belongs to the goroutine that calls getInfo.
+	size sizeEstimator
 }
 
 // NewFollower returns a follower that starts with Run.
@@ -90,7 +92,7 @@ func NewFollower(config Config) *Follower {
 		Controllers:  config.Controllers,
 		Peers:        config.Peers,
 		Subscriber:   f.Subscriber,
-		GetInfo:      config.GetInfo,
+		GetInfo:      f.getInfo,
 		HandleQuery:  f.handleQuery,
 	})
 	if config.Monitor != nil {
@@ -133,6 +135,14 @@ func (f *Follower) Run(ctx context.Context) error {
 		group.Go(func() error { return f.ServePeers(ctx, f.config.FeedListener, f.relay) })
 	}
 	return group.Wait()
+}
+
+func (f *Follower) getInfo() *feedv1.MemberInfo {
+	info := f.config.GetInfo()
+	f.RLock()
+	defer f.RUnlock()
+	info.ReplicaMib = f.size.updateEstimate(f.State)
+	return info
 }
 
 func (f *Follower) getCertificatePolicy() *certificatev1.Policy {

@@ -157,6 +157,8 @@ type MemberInfo struct {
 	SessionCount uint32 `protobuf:"varint,6,opt,name=session_count,json=sessionCount,proto3" json:"session_count,omitempty"`
 	// The failure domain of the process; empty if the operator named none.
 	Zone string `protobuf:"bytes,7,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The estimated memory of the tenants in the member's replica.
+	ReplicaMib uint32 `protobuf:"varint,9,opt,name=replica_mib,json=replicaMib,proto3" json:"replica_mib,omitempty"`
 	// The share of a frontend's recent updates that its hosts acknowledged late.
 	LateUpdateShare float32 `protobuf:"fixed32,14,opt,name=late_update_share,json=lateUpdateShare,proto3" json:"late_update_share,omitempty"`
 	// The highest cluster feature version that the build supports; 0 stands for 1.
@@ -244,6 +246,13 @@ func (x *MemberInfo) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *MemberInfo) GetReplicaMib() uint32 {
+	if x != nil {
+		return x.ReplicaMib
+	}
+	return 0
 }
 
 func (x *MemberInfo) GetLateUpdateShare() float32 {
@@ -517,7 +526,7 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"\x1bfathom/feed/v1/member.proto\x12\x0efathom.feed.v1\";\n" +
 	"\tPositions\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
-	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xc1\x02\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"\xe2\x02\n" +
 	"\n" +
 	"MemberInfo\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12!\n" +
@@ -527,7 +536,9 @@ const file_fathom_feed_v1_member_proto_rawDesc = "" +
 	"isDraining\x12\x12\n" +
 	"\x04load\x18\x05 \x01(\x02R\x04load\x12#\n" +
 	"\rsession_count\x18\x06 \x01(\rR\fsessionCount\x12\x12\n" +
-	"\x04zone\x18\a \x01(\tR\x04zone\x12*\n" +
+	"\x04zone\x18\a \x01(\tR\x04zone\x12\x1f\n" +
+	"\vreplica_mib\x18\t \x01(\rR\n" +
+	"replicaMib\x12*\n" +
 	"\x11late_update_share\x18\x0e \x01(\x02R\x0flateUpdateShare\x12'\n" +
 	"\x0ffeature_version\x18\x0f \x01(\rR\x0efeatureVersion\x12\x18\n" +
 	"\arelease\x18\x14 \x01(\tR\arelease\"\x7f\n" +

@@ -55,6 +55,7 @@ func (m *MemberInfo) CloneVT() *MemberInfo {
 	r.Load = m.Load
 	r.SessionCount = m.SessionCount
 	r.Zone = m.Zone
+	r.ReplicaMib = m.ReplicaMib
 	r.LateUpdateShare = m.LateUpdateShare
 	r.FeatureVersion = m.FeatureVersion
 	r.Release = m.Release
@@ -222,6 +223,9 @@ func (this *MemberInfo) EqualVT(that *MemberInfo) bool {
 		return false
 	}
 	if this.Zone != that.Zone {
+		return false
+	}
+	if this.ReplicaMib != that.ReplicaMib {
 		return false
 	}
 	if this.LateUpdateShare != that.LateUpdateShare {
@@ -484,6 +488,11 @@ func (m *MemberInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LateUpdateShare))))
 		i--
 		dAtA[i] = 0x75
+	}
+	if m.ReplicaMib != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaMib))
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Zone) > 0 {
 		i -= len(m.Zone)
@@ -817,6 +826,9 @@ func (m *MemberInfo) SizeVT() (n int) {
 	l = len(m.Zone)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplicaMib != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaMib))
 	}
 	if m.LateUpdateShare != 0 {
 		n += 5
@@ -1279,6 +1291,25 @@ func (m *MemberInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Zone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaMib", wireType)
+			}
+			m.ReplicaMib = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaMib |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LateUpdateShare", wireType)

@@ -1,0 +1,29 @@
+package follower
+
+import "fathom.example/fathom/internal/model"
+
+// sizeStepCount is the number of steps in which sizeEstimator visits all shards.
+const sizeStepCount = 30
+
+// sizeEstimator follows the memory of a replica, without holding its lock for long.
+type sizeEstimator struct {
+	// byteCounts is indexed by shard.
+	byteCounts []int
+	stepIndex  int
+}
+
+// updateEstimate visits the next shards of state, and returns the size of all in MiB.
+func (e *sizeEstimator) updateEstimate(state *model.State) uint32 {
+	if len(e.byteCounts) != len(state.Shards) {
+		e.byteCounts = make([]int, len(state.Shards))
+	}
+	e.stepIndex = (e.stepIndex + 1) % sizeStepCount
+	totalByteCount := 0
+	for index, shard := range state.Shards {
+		if shard != nil && index%sizeStepCount == e.stepIndex {
+			e.byteCounts[index] = shard.EstimateBytes()
+		}
+		totalByteCount += e.byteCounts[index]
+	}
+	return uint32(totalByteCount >> 20)
+}
