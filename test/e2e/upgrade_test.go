@@ -67,6 +67,18 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	})
 
 	require.Empty(t, u.getStatus(t, u.api).Witnesses)
+	restart := u.terminate("controller-3")
+	u.waitUntil(func(t *assert.CollectT) {
+		require.Contains(t, u.getStatus(t, u.newPinnedClient("controller-1", waitTimeout)).Problems,
+			"controller controller-3 is unreachable")
+	})
+	_, err := u.newPinnedClient("controller-1", waitTimeout).FinalizeUpgrade(t.Context(), &fathomv1.FinalizeUpgradeRequest{})
+	require.ErrorContains(t, err, "controller controller-3 is unreachable")
+	restart()
+	u.waitUntil(func(t *assert.CollectT) {
+		require.NotContains(t, fmt.Sprint(u.getStatus(t, u.api).Problems), "unreachable")
+	})
+
 	stopProbes := u.startProbes("finalize")
 	for range 2 {
 		require.EqualValues(t, float64(feature.Latest), u.runCommand(0, "cluster", "finalize")["feature_version"])
@@ -74,8 +86,11 @@ func TestRollingUpgradeAndRollback(t *testing.T) {
 	u.waitUntilHealthy()
 	u.requireNewVMsAnswer()
 	stopProbes()
+
+	// A host that was down during the upgrade returns with its old agent.
+	u.replaceProcesses(inventory.Simhost, u.previousCommand)
 	stopWrites()
-	u.requireSteadyPaths(u.tenants...)
+	u.requireNewVMsAnswer()
 	u.requireEnforcement()
 	u.waitForWitnesses()
 	_, auditPage := u.exportAudit("")

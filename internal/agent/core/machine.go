@@ -74,7 +74,7 @@ func (m *Machine) NextDeadline() Time {
 	var earliest Time
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
-		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.underlayChecker.dueAt, m.ticks.relay.flushAt,
+		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.nextAttemptAt, m.ticks.relay.flushAt,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -112,7 +112,7 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	if takeIfDue(&m.selector.paths.deadline, now) {
 		m.selector.handlePathDeadlines(now, output)
 	}
-	if takeIfDue(&m.underlayChecker.dueAt, now) {
+	if takeIfDue(&m.nextAttemptAt, now) {
 		m.advanceCheck(now, output)
 	}
 	if takeIfDue(&m.offloader.ruleReportAt, now) {

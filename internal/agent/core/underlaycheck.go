@@ -28,8 +28,8 @@ type underlayChecker struct {
 
 	address   netip.AddrPort
 	tenantMTU int
-	// dueAt is the time of the next attempt, or 0 until a frontend has sent address.
-	dueAt Time
+	// nextAttemptAt is the time of the next attempt, or 0 until a frontend has sent address.
+	nextAttemptAt Time
 	// startedAt is the start of the latest check. Its requests carry it as their version, with no tenant.
 	startedAt Time
 	// attemptCount is 0 between checks. suspectedFault is the result of the check if nothing else arrives.
@@ -51,9 +51,9 @@ func (c *underlayChecker) configureChecks(now Time, settings *sessionv1.Settings
 	}
 	c.address = address
 	c.tenantMTU = tenantMTU
-	if c.dueAt == 0 {
+	if c.nextAttemptAt == 0 {
 		// Many hosts start at the same time.
-		c.dueAt = now + time.Duration(mixToken(uint32(now)))*time.Microsecond%underlayCheckInterval
+		c.nextAttemptAt = now + time.Duration(mixToken(uint32(now)))*time.Microsecond%underlayCheckInterval
 	}
 }
 
@@ -62,7 +62,7 @@ func (c *underlayChecker) advanceCheck(now Time, output Output) {
 	gateways := &c.selector.gateways
 	switch {
 	case c.keyRing == nil || len(gateways.active) == 0:
-		c.dueAt = now + underlayCheckInterval
+		c.nextAttemptAt = now + underlayCheckInterval
 		return
 	case c.attemptCount == underlayAttemptCount:
 		c.finishCheck(c.suspectedFault)
@@ -80,7 +80,7 @@ func (c *underlayChecker) advanceCheck(now Time, output Output) {
 		}
 	}
 	c.attemptCount++
-	c.dueAt = now + underlayAttemptInterval
+	c.nextAttemptAt = now + underlayAttemptInterval
 }
 
 func (c *underlayChecker) sendRelayRequest(gateway netip.AddrPort, bodyLength int, output Output) {
@@ -117,7 +117,7 @@ func (c *underlayChecker) receiveCheckAnswer(header *geneve.Header, bodyLength i
 
 func (c *underlayChecker) finishCheck(fault string) {
 	c.attemptCount = 0
-	c.dueAt = c.startedAt + underlayCheckInterval
+	c.nextAttemptAt = c.startedAt + underlayCheckInterval
 	if fault != c.fault {
 		c.fault = fault
 		c.report.underlayFault = new(fault)
