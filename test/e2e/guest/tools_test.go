@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 // TestTwoTenantsOnTheSameAddresses configures every guest by DHCP. Client and server are in different subnets.
@@ -105,9 +107,9 @@ func TestTsharkDecodesGeneve(t *testing.T) {
 	waitUntil(t, "the flows are offloaded", func() bool {
 		return client.hasDirectPath(server.ipv4) && client.hasDirectPath(server.ipv6)
 	})
-	// The agent's socket also carries its session with the frontend, which is not Geneve.
-	underlay.run("tshark -n -i lo -f 'udp and host %s and not host %s' -c 1500 -w - >%s", client.host.IP,
-		c.ListByRole("frontend")[0].IP, capture)
+	// The agent's socket also carries ticks, from the frontend and from other hosts, which are not Geneve.
+	underlay.run("tshark -n -i lo -f 'udp and host %s and udp[8] < %d' -c 1500 -w - >%s", client.host.IP,
+		sessiontick.KindBundle, capture)
 	require.Equal(t, 1500, countPackets("geneve.version == 0"))
 	require.Zero(t, countPackets(`_ws.malformed || _ws.expert.severity >= "Error"`))
 	for _, filter := range []string{
