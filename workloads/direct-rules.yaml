@@ -1,10 +1,12 @@
 # One frontend whose hosts have 20 direct rules each. A low threshold makes that traffic affordable.
 # Use --scale 0.055 for the 11,000 hosts that a frontend has among 18.
-extends: one-frontend.yaml
+extends: reference.yaml
 name: direct-rules
 warmup: 15s
 
 cluster:
+  frontends: 1
+  hosts_per_frontend: 15000
   arguments: {frontend: [--offload-threshold=1000]}
 
 traffic:

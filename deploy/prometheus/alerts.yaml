@@ -66,12 +66,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Most frontends or gateways lag by {{ $value | humanizeDuration }}, so changes are late and writes are throttled."
-      - alert: FathomFrontendOverloaded
-        expr: fathom_frontend_version_interval_seconds > 1
+      - alert: FathomTicksMissed
+        expr: rate(fathom_frontend_datagram_timeouts_total[5m]) > 0.05 * rate(fathom_frontend_ticks_total[5m])
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Frontend {{ $labels.instance }} delays versions by up to {{ $value | humanizeDuration }}. Add frontends or cores."
+          summary: "Hosts of {{ $labels.instance }} miss their ticks, so versions are late. Check UDP between frontends and hosts."
       - alert: FathomHostsDisconnected
         expr: sum(fathom_frontend_sessions) < 0.99 * max(fathom_controller_hosts - fathom_controller_fenced_hosts)
         for: 5m
