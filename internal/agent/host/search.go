@@ -205,8 +205,20 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 		plan.delay -= time.Since(lastDialAt)
 	}
 	if plan.reason == reasonSilent {
-		plan.delay = max(plan.delay, s.health.probedAt+lastResortTimeout-s.instance.host.runtime.getTime())
+		plan.delay = max(plan.delay, s.prepareLastResort())
 	}
+}
+
+// prepareLastResort returns the time until a host may leave its silent frontend at any cost. Until then nobody tells it
+// of the gateways that failed with that frontend, so it checks them itself, once. host.mutex must be held.
+func (s *session) prepareLastResort() time.Duration {
+	now := s.instance.host.runtime.getTime()
+	remaining := s.health.probedAt + lastResortTimeout - now
+	if remaining > 0 {
+		s.instance.machine.ScheduleGatewayCheck(now + rand.N(remaining/4+1))
+		s.instance.scheduleWork(now)
+	}
+	return remaining
 }
 
 // listFrontendZones returns the zone of each known frontend by its address. host.mutex must be held.

@@ -10,6 +10,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/host"
 	"fathom.example/fathom/internal/network/auth"
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/session/sessiontick"
 )
 
@@ -221,4 +222,18 @@ func TestHostWithoutTicksStaysIfItsFrontendAnswersFirst(t *testing.T) {
 	session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 12, 0}})
 	other.probeMutex.Unlock()
 	require.Never(t, func() bool { return len(cluster.sessions) > 0 }, 300*time.Millisecond, time.Millisecond)
+}
+
+func TestHostWithoutStandbyChecksItsGatewaysWhenItsFrontendIsSilent(t *testing.T) {
+	cluster := newCluster(t, 1)
+	agent := cluster.newHost(host.Observer{})
+	cluster.startHost(agent, client)
+	cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond}, 1, 11)
+	buffer := make([]byte, geneve.MaxDatagramLength)
+	require.NoError(t, cluster.gateway.SetReadDeadline(time.Now().Add(eventTimeout)))
+	for header := new(geneve.Header); header.Control != geneve.ControlGatewayProbe; {
+		length, err := cluster.gateway.Read(buffer)
+		require.NoError(t, err)
+		_ = header.Decode(buffer[:length]) // The tick's receipt is not Geneve.
+	}
 }
