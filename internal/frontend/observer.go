@@ -9,8 +9,8 @@ import (
 // observer passes the replica's events to the core. The replica holds the lock.
 type observer struct{ *server }
 
-func (o observer) HandleSnapshot() {
-	o.core.HandleSnapshot()
+func (o observer) HandleSnapshot(shards []int) {
+	o.core.HandleSnapshot(shards)
 	o.publishProgress()
 }
 

@@ -176,7 +176,7 @@ func (s *server) handleStateChange() {
 }
 
 // HandleSnapshot implements model.Observer.
-func (s *server) HandleSnapshot() { s.handleStateChange() }
+func (s *server) HandleSnapshot([]int) { s.handleStateChange() }
 
 // HandleBatchEnd implements model.Observer.
 func (s *server) HandleBatchEnd(int) { s.handleStateChange() }

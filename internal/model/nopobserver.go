@@ -6,7 +6,7 @@ import statev1 "fathom.example/fathom/api/fathom/state/v1"
 type NopObserver struct{}
 
 // HandleSnapshot implements Observer.
-func (NopObserver) HandleSnapshot() {}
+func (NopObserver) HandleSnapshot([]int) {}
 
 // HandleChange implements Observer.
 func (NopObserver) HandleChange(int, uint64, *Delta) {}

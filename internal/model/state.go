@@ -23,8 +23,9 @@ type State struct {
 // Observer is told of each change right after State has applied it. Arguments
 // other than FeedStatus are valid only during the call.
 type Observer interface {
-	// HandleSnapshot reports that the whole state was replaced.
-	HandleSnapshot()
+	// HandleSnapshot reports that the state of shards was replaced. The registry may have advanced too. A new epoch
+	// replaces every shard.
+	HandleSnapshot(shards []int)
 	// HandleChange reports the change at index of a tenant shard.
 	HandleChange(shard int, index uint64, delta *Delta)
 	HandleRegistryChange(change *statev1.RegistryChange)

@@ -122,11 +122,11 @@ func (f *Frontend) FindHostAddress(hostID uint64) netip.AddrPort {
 	return host.UnderlayAddress
 }
 
-// HandleSnapshot is called after the replica's whole state has been replaced.
-func (f *Frontend) HandleSnapshot() {
+// HandleSnapshot is called after the state of shards has been replaced. With the system shard, any other may have been too.
+func (f *Frontend) HandleSnapshot(shards []int) {
 	f.stable.reset(f.state.Positions)
 	loop := f.loop
-	loop.sessions.handleSnapshot()
+	loop.sessions.handleSnapshot(shards)
 	for _, tenantID := range sortKeys(loop.tenants.byID) {
 		loop.rules.invalidator.invalidateTenant(loop.tenants.byID[tenantID], 0)
 	}

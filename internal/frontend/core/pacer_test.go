@@ -30,7 +30,7 @@ func TestMessagesToAllHostsArePaced(t *testing.T) {
 		{"version", func() { c.writeUnrelatedChange() }},
 		{"gateway pool", func() { c.setMembership(&feedv1.Membership{Gateways: newServingMembers("gateway", 2)}) }},
 		{"stall", func() { c.now += heartbeatInterval }},
-		{"snapshot", c.frontend.HandleSnapshot},
+		{"snapshot", func() { c.frontend.HandleSnapshot([]int{0}) }},
 	} {
 		c.advanceTime(heartbeatInterval * 2 / 3)
 		c.takeMessageCount()

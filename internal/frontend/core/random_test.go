@@ -145,7 +145,7 @@ func (r randomHistory) performStep() {
 	case choice < 95:
 		r.completeBarrier()
 	case choice < 96:
-		r.frontend.HandleSnapshot()
+		r.frontend.HandleSnapshot([]int{r.random.IntN(testShardCount)})
 	default:
 		r.checkWait(host)
 	}

@@ -10,6 +10,7 @@ import (
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/controller/catalog"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/netipcodec"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
@@ -127,7 +128,7 @@ func TestNewEpochReplacesEverySlice(t *testing.T) {
 	}
 	c.state.Positions.Epoch = epoch
 	clear(c.state.Positions.Indexes)
-	c.frontend.HandleSnapshot()
+	c.frontend.HandleSnapshot([]int{0, 1, 2})
 	c.deliverMessages()
 	require.True(t, host.getLastUpdate().Replace)
 	require.EqualValues(t, epoch, host.positions.Epoch)
@@ -209,4 +210,16 @@ func TestClosedSessionIsForgottenAfterRetention(t *testing.T) {
 	require.Empty(t, response.ConfirmedHostIds)
 	require.Empty(t, c.loop.sessions.byHost)
 	require.Empty(t, c.loop.tenants.byID)
+}
+
+func TestSnapshotOfOneShardProgramsOnlyTheHostsOfItsTenants(t *testing.T) {
+	c := newTestCluster(t, 3)
+	shard := model.ShardOfID(c.createPort("web", 0, "10.0.0.5").TenantId)
+	for loadedShard := 1; loadedShard < testShardCount; loadedShard++ {
+		before := c.loop.counters
+		c.frontend.HandleSnapshot([]int{loadedShard})
+		c.advanceTime(time.Second)
+		require.Equal(t, before.ReplaceUpdateCount, c.loop.counters.ReplaceUpdateCount)
+		require.Equal(t, loadedShard == shard, c.loop.counters.SliceUpdateCount == before.SliceUpdateCount+1)
+	}
 }

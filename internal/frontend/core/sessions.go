@@ -202,11 +202,36 @@ func (t *sessionTable) markWholeSlice(session *Session) {
 	t.loop.scheduler.enqueueSession(session)
 }
 
-func (t *sessionTable) handleSnapshot() {
+// markShards makes the session's next update cover the host's ports in tenant shards, and any new packet keys.
+func (t *sessionTable) markShards(session *Session, shards []int) {
+	state := t.frontend.state
+	for _, tenantID := range sortIDs(&session.tenants) {
+		if slices.Contains(shards, model.ShardOfID(tenantID)) {
+			session.tenants.Get(tenantID).markAllPorts()
+		}
+	}
+	for _, shard := range shards {
+		for port := range state.Shards[shard].PortsOnHost(session.hostID) {
+			t.loop.tenants.ensureEntry(session, port.TenantID()).markPort(port.ID(), 0)
+		}
+	}
+	if session.hasPortChange {
+		t.loop.scheduler.enqueueSession(session)
+	}
+	if session.sentKeySetVersion != state.Registry.PacketKeys().Version {
+		t.loop.markParts(session, partPacketKeys)
+	}
+}
+
+func (t *sessionTable) handleSnapshot(shards []int) {
 	for _, session := range t.open.snapshot() {
 		t.handleHostChange(session.hostID)
-		if session.phase == phaseActive {
+		switch {
+		case session.phase != phaseActive:
+		case slices.Contains(shards, model.SystemShard):
 			t.markWholeSlice(session)
+		default:
+			t.markShards(session, shards)
 		}
 	}
 	t.activateWaiting()

@@ -70,9 +70,19 @@ func (s *subscriber) buildSnapshot(maxLag int) *model.State {
 // reloadSnapshot replaces the state of a running process, as when no source retains its position.
 func (s *subscriber) reloadSnapshot() {
 	if s.isRunning() {
-		s.tracef("%s loads a snapshot", s.name)
-		*s.state = *s.buildSnapshot(0)
-		s.observer.HandleSnapshot()
+		snapshot := s.buildSnapshot(0)
+		shard := s.random.IntN(shardCount)
+		s.tracef("%s loads a snapshot of shard %d, or of all if that is the system shard", s.name, shard)
+		if snapshot.Positions.Indexes[model.SystemShard] != s.state.Positions.Indexes[model.SystemShard] {
+			shard = model.SystemShard
+		}
+		if shard == model.SystemShard {
+			*s.state = *snapshot
+		} else {
+			s.state.Shards[shard] = snapshot.Shards[shard]
+			s.state.Positions.Indexes[shard] = snapshot.Positions.Indexes[shard]
+		}
+		s.observer.HandleSnapshot([]int{shard})
 		s.handleAdvance()
 	}
 }

@@ -65,7 +65,7 @@ func (s sink) InstallSnapshots(shards []int, positions model.Positions, registry
 	s.Lock()
 	defer s.Unlock()
 	*s.State = state
-	s.config.Observer.HandleSnapshot()
+	s.config.Observer.HandleSnapshot(shards)
 	// Decoding leaves about as much garbage as the state's own size.
 	go debug.FreeOSMemory()
 	return nil
