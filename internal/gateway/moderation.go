@@ -2,8 +2,10 @@ package gateway
 
 import (
 	"encoding/binary"
+	"errors"
 	"math/bits"
 	"os"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,9 +28,13 @@ const (
 // wait for replies would slow them and not enlarge any batch.
 type moderator struct {
 	// timer is a timerfd, because the Go runtime rounds the sleeps of an idle process up to 1 ms.
-	timer   *os.File
-	timerFD int
-	buffer  [8]byte
+	timer      *os.File
+	connection syscall.RawConn
+	// arm is the method value of armTimer, stored so that sleep does not allocate it.
+	arm func(fd uintptr) bool
+	// delay is the argument of the current sleep until the timer is armed, and then 0.
+	delay    time.Duration
+	armError error
 
 	isActive    bool
 	senderBits  uint64
@@ -40,7 +46,10 @@ func newModerator() (*moderator, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("timerfd_create", err)
 	}
-	return &moderator{timer: os.NewFile(uintptr(fd), "timerfd"), timerFD: fd}, nil
+	m := &moderator{timer: os.NewFile(uintptr(fd), "timerfd")}
+	m.arm = m.armTimer
+	m.connection, err = m.timer.SyscallConn()
+	return m, err
 }
 
 func (m *moderator) recordSenders(now time.Time, datagrams []packet.Datagram) {
@@ -59,10 +68,17 @@ func (m *moderator) recordSenders(now time.Time, datagrams []packet.Datagram) {
 
 // sleep parks the goroutine for a positive duration.
 func (m *moderator) sleep(duration time.Duration) error {
-	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(duration))}
-	if err := unix.TimerfdSettime(m.timerFD, 0, &setting, nil); err != nil {
-		return os.NewSyscallError("timerfd_settime", err)
+	m.delay = duration
+	return errors.Join(m.connection.Read(m.arm), m.armError)
+}
+
+// armTimer returns false if the goroutine is to park. The timer is never read: arming it clears its last expiry.
+func (m *moderator) armTimer(fd uintptr) (isDone bool) {
+	if m.delay == 0 {
+		return true
 	}
-	_, err := m.timer.Read(m.buffer[:])
-	return err
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(m.delay))}
+	m.delay = 0
+	m.armError = os.NewSyscallError("timerfd_settime", unix.TimerfdSettime(int(fd), 0, &setting, nil))
+	return m.armError != nil
 }
