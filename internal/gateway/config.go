@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"runtime"
 	"time"
 
 	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/network/auth"
 )
 
@@ -62,7 +62,7 @@ func (c *Config) validate() error {
 		return fmt.Errorf("drain-timeout %s: expected 0 or a positive duration", c.DrainTimeout)
 	}
 	if c.WorkerCount == 0 {
-		c.WorkerCount = min(runtime.GOMAXPROCS(0), maxDefaultWorkerCount)
+		c.WorkerCount = min(processors.MaxCount, maxDefaultWorkerCount)
 	}
 	return nil
 }

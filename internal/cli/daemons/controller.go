@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/controller"
 	"fathom.example/fathom/internal/controller/bootstrap"
@@ -25,6 +26,9 @@ const maxReplicaMiB = 1 << 20
 
 // controllerGCPercent is low because most of a controller's heap has no pointers to scan.
 const controllerGCPercent = 50
+
+// minControllerProcessorCount leaves a processor for the network while another waits in fdatasync.
+const minControllerProcessorCount = 2
 
 func newControllerCommand() *cobra.Command {
 	var config controller.Config
@@ -47,6 +51,7 @@ func newControllerCommand() *cobra.Command {
 				return fmt.Errorf("max-replica-mib %d: expected 1 to %d", config.MaxReplicaMiB, maxReplicaMiB)
 			}
 			daemon.SetDefaultGCPercent(controllerGCPercent)
+			go processors.AdaptCount(ctx, minControllerProcessorCount)
 			config.Credentials = shared.Credentials
 			config.Monitor = shared.Monitor
 			config.Zone = shared.Zone

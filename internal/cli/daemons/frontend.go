@@ -6,6 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fathom.example/fathom/internal/base/daemon"
+	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/frontend"
 	"fathom.example/fathom/internal/frontend/core"
@@ -27,6 +28,7 @@ func newFrontendCommand() *cobra.Command {
 		func(ctx context.Context, shared process) error {
 			daemon.SetDefaultGCPercent(frontendGCPercent)
 			daemon.RequestHugePages(frontendHeapBytes)
+			go processors.AdaptCount(ctx, 1)
 			config.Credentials = shared.Credentials
 			config.Monitor = shared.Monitor
 			config.Zone = shared.Zone

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/cli/cliflag"
 	"fathom.example/fathom/internal/gateway"
 	"fathom.example/fathom/internal/network/auth"
@@ -15,6 +16,7 @@ func newGatewayCommand() *cobra.Command {
 	var config gateway.Config
 	command := newDaemonCommand("gateway", "Run a gateway, which forwards packets on the default path", auth.RoleGateway,
 		func(ctx context.Context, shared process) error {
+			go processors.AdaptCount(ctx, 1)
 			config.Credentials = shared.Credentials
 			config.Monitor = shared.Monitor
 			config.Zone = shared.Zone

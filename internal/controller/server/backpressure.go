@@ -4,13 +4,11 @@ import (
 	"context"
 	"maps"
 	"math"
-	"runtime"
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"fathom.example/fathom/internal/base/notify"
+	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
@@ -23,12 +21,12 @@ const lagCheckInterval = 50 * time.Millisecond
 func (p *writePipeline) watchLoad(ctx context.Context) {
 	for {
 		startTime := time.Now()
-		startCPUTime := getProcessCPUTime()
+		startCPUTime := processors.ReadCPUTime()
 		if notify.Sleep(ctx, lagCheckInterval) != nil {
 			return
 		}
-		usedCores := float64(getProcessCPUTime()-startCPUTime) / float64(time.Since(startTime))
-		p.cpuUtilizationBits.Store(math.Float64bits((p.getCPUUtilization() + usedCores/float64(runtime.GOMAXPROCS(0))) / 2))
+		usedCores := float64(processors.ReadCPUTime()-startCPUTime) / float64(time.Since(startTime))
+		p.cpuUtilizationBits.Store(math.Float64bits((p.getCPUUtilization() + usedCores/float64(processors.MaxCount)) / 2))
 		// A gateway's replica has the same rule indexes as a frontend's.
 		p.replicaSize.recordSizes(p.members.hub.ListMembers(auth.RoleGateway))
 		p.admission.UpdateLimit(admission.Load{
@@ -41,13 +39,6 @@ func (p *writePipeline) watchLoad(ctx context.Context) {
 // getCPUUtilization returns the recently used fraction of the controller's cores.
 func (p *writePipeline) getCPUUtilization() float64 {
 	return math.Float64frombits(p.cpuUtilizationBits.Load())
-}
-
-func getProcessCPUTime() time.Duration {
-	var cpuTime unix.Timespec
-	// The call cannot fail for this clock.
-	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &cpuTime)
-	return time.Duration(cpuTime.Nano())
 }
 
 // getReplicaLag returns the lag of the slowest frontend or gateway that the cluster needs.

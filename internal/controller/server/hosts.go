@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"strconv"
 
@@ -12,6 +11,7 @@ import (
 
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/model"
@@ -48,7 +48,7 @@ func (s *hostService) EnrollHosts(
 	}
 	var signers errgroup.Group
 	// Half of the cores stay free for Raft and writes.
-	signers.SetLimit(max(1, runtime.GOMAXPROCS(0)/2))
+	signers.SetLimit(max(1, processors.MaxCount/2))
 	for index, host := range result.GetEnrollment().GetHosts() {
 		if publicKey := hosts[index].GetPublicKey(); len(publicKey) > 0 {
 			signers.Go(func() (err error) {

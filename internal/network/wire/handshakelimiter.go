@@ -4,8 +4,9 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
-	"runtime"
 	"time"
+
+	"fathom.example/fathom/internal/base/processors"
 )
 
 const (
@@ -29,7 +30,7 @@ type handshakeLimiter struct {
 func newHandshakeLimiter() *handshakeLimiter {
 	return &handshakeLimiter{
 		slots:      make(chan struct{}, maxPendingHandshakes),
-		processors: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)),
+		processors: make(chan struct{}, max(1, processors.MaxCount/2)),
 		evictions:  make(chan struct{}),
 	}
 }

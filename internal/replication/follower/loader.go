@@ -1,14 +1,13 @@
 package follower
 
 import (
-	"runtime"
-
+	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/model"
 )
 
 // decoderSlots bounds the chunks that are decoded at once. With a runnable decoder per shard, the links would wait for
 // a CPU for so long that their sources seemed silent, and the snapshots would start again.
-var decoderSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
+var decoderSlots = make(chan struct{}, processors.MaxCount)
 
 // shardLoader decodes the snapshot of one shard in the background, so that shards load in parallel.
 type shardLoader struct {

@@ -1,0 +1,78 @@
+// Package processors makes the number of the Go scheduler's processors follow the CPU load of the process.
+package processors
+
+import (
+	"context"
+	"math"
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"fathom.example/fathom/internal/base/notify"
+)
+
+const (
+	// cpuSampleInterval bounds the time for which a sudden load has too few processors.
+	cpuSampleInterval = 25 * time.Millisecond
+	// All processors are enabled after a sample in which the enabled ones were used beyond saturatedUtilization.
+	saturatedUtilization = 0.75
+	// After reductionSampleCount samples, the count is reduced to the one that their mean load uses to targetUtilization.
+	reductionSampleCount = 20
+	targetUtilization    = 0.5
+)
+
+// MaxCount is GOMAXPROCS at the start of the process. Limits of concurrency derive from it.
+var MaxCount = runtime.GOMAXPROCS(0)
+
+// AdaptCount makes GOMAXPROCS follow the CPU load, from minCount to MaxCount, until ctx ends. While a
+// processor is idle, the runtime wakes a thread for it whenever a goroutine becomes runnable, which in a lightly loaded
+// process costs more than the work; see journal/scheduler-wake-ups.md. It returns at once if GOMAXPROCS is set.
+func AdaptCount(ctx context.Context, minCount int) {
+	if os.Getenv("GOMAXPROCS") != "" || minCount >= MaxCount {
+		return
+	}
+	defer runtime.GOMAXPROCS(MaxCount)
+	scaler := countScaler{minCount: minCount, maxCount: MaxCount, count: MaxCount}
+	for {
+		startTime := time.Now()
+		startCPUTime := ReadCPUTime()
+		if notify.Sleep(ctx, cpuSampleInterval) != nil {
+			return
+		}
+		scaler.addSample(float64(ReadCPUTime()-startCPUTime) / float64(time.Since(startTime)))
+		runtime.GOMAXPROCS(scaler.count) // It stops the world only for a change.
+	}
+}
+
+// countScaler derives a processor count from samples of the used cores.
+type countScaler struct {
+	minCount, maxCount, count int
+
+	sampleCount  int
+	usedCoresSum float64
+}
+
+func (s *countScaler) addSample(usedCores float64) {
+	s.sampleCount++
+	s.usedCoresSum += usedCores
+	switch {
+	case usedCores > saturatedUtilization*float64(s.count):
+		s.count = s.maxCount
+	case s.sampleCount == reductionSampleCount:
+		s.count = max(s.minCount, min(s.count, int(math.Ceil(s.usedCoresSum/reductionSampleCount/targetUtilization))))
+	default:
+		return
+	}
+	s.sampleCount = 0
+	s.usedCoresSum = 0
+}
+
+// ReadCPUTime returns the CPU time that all threads have used.
+func ReadCPUTime() time.Duration {
+	var usage unix.Rusage
+	// Unlike ClockGettime, Getrusage does not enter the scheduler. It cannot fail for RUSAGE_SELF.
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

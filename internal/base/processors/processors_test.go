@@ -1,0 +1,25 @@
+package processors
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCountRisesAfterOneSampleAndFallsToTheMeanLoad(t *testing.T) {
+	scaler := countScaler{minCount: 2, maxCount: 16, count: 16}
+	addSamples := func(sampleCount int, usedCores float64) int {
+		for range sampleCount {
+			scaler.addSample(usedCores)
+		}
+		return scaler.count
+	}
+	require.Equal(t, 16, addSamples(reductionSampleCount-1, 0.1))
+	require.Equal(t, 2, addSamples(1, 0.1))
+	require.Equal(t, 2, addSamples(3*reductionSampleCount, 1.4), "below saturation")
+	require.Equal(t, 16, addSamples(1, 1.9))
+	require.Equal(t, 16, addSamples(reductionSampleCount-1, 2.9))
+	require.Equal(t, 6, addSamples(1, 2.9))
+	require.Equal(t, 6, addSamples(3*reductionSampleCount, 2.9), "a steady load changes nothing")
+	require.Equal(t, 16, addSamples(3*reductionSampleCount, 10))
+}
