@@ -27,6 +27,9 @@ const (
 type Datapath struct {
 	*core.Gateway
 	workers []*worker
+	// activeWorkerCount is the number of workers that get new datagrams.
+	activeWorkerCount int
+	hasSmallBuffers   bool
 	// xdpDevice is nil without EnableXDP.
 	xdpDevice *xdp.Device
 }
@@ -39,7 +42,7 @@ func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*
 	}
 	config.ReadClock = time.Now
 	config.Port = address.Port()
-	datapath := &Datapath{Gateway: core.NewGateway(config)}
+	datapath := &Datapath{Gateway: core.NewGateway(config), activeWorkerCount: workerCount}
 	for range workerCount {
 		created, err := newWorker(address, datapath.Gateway, &config)
 		if err != nil {
@@ -49,6 +52,7 @@ func NewDatapath(address netip.AddrPort, workerCount int, config core.Config) (*
 	}
 	if statistics, err := datapath.workers[0].udp.socket.ReadStatistics(); err == nil &&
 		statistics.QueueLimitBytes < underlay.DefaultBufferBytes {
+		datapath.hasSmallBuffers = true
 		slog.Warn(
 			"receive buffers are small, so bursts may be lost: raise net.core.rmem_max and net.core.wmem_max, or grant CAP_NET_ADMIN",
 			"buffer_bytes", statistics.QueueLimitBytes, "expected_bytes", underlay.DefaultBufferBytes,

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -104,7 +105,7 @@ func Run(ctx context.Context, config Config) error {
 	return nil
 }
 
-// reportStatus keeps readiness and load current. It returns when serveContext ends, or when the
+// reportStatus keeps readiness, load and the number of active workers current. It returns when serveContext ends, or when the
 // drain that follows the end of ctx is complete.
 func (s *server) reportStatus(ctx, serveContext context.Context) {
 	var lastPacketAt, drainDeadline time.Time
@@ -113,6 +114,10 @@ func (s *server) reportStatus(ctx, serveContext context.Context) {
 		now := time.Now()
 		statistics := s.datapath.GetStatistics()
 		s.load.update(now, statistics)
+		// More workers than processors would add wake-ups and no capacity.
+		if err := s.datapath.LimitActiveWorkers(runtime.GOMAXPROCS(0)); err != nil {
+			filterErrorLog.Do(func() { slog.Warn("cannot set the number of active workers", "error", err) })
+		}
 		if statistics.Received != receivedCount || s.datapath.GetHeldCount() > 0 || statistics.OverloadedWorkerCount > 0 {
 			receivedCount = statistics.Received
 			lastPacketAt = now
