@@ -11,6 +11,7 @@ import (
 )
 
 // A check starts every underlayCheckInterval and takes at most underlayAttemptCount attempts, so a fault is known after 8.5 s.
+// In a large fleet, a host that shows no fault skips checks to keep the interval of its gateway pool.
 const (
 	underlayCheckInterval   = 6 * time.Second
 	underlayAttemptInterval = 500 * time.Millisecond
@@ -32,6 +33,8 @@ type underlayChecker struct {
 	nextAttemptAt Time
 	// startedAt is the start of the latest check. Its requests carry it as their version, with no tenant.
 	startedAt Time
+	// skipUntil is the time before which a host with a working gateway starts no check.
+	skipUntil Time
 	// attemptCount is 0 between checks. suspectedFault is the result of the check if nothing else arrives.
 	attemptCount   int
 	suspectedFault string
@@ -49,11 +52,14 @@ func (c *underlayChecker) configureChecks(now Time, settings *sessionv1.Settings
 	if addressErr != nil || mtuErr != nil {
 		return
 	}
+	if address != c.address {
+		c.skipUntil = 0
+	}
 	c.address = address
 	c.tenantMTU = tenantMTU
 	if c.nextAttemptAt == 0 {
 		// Many hosts start at the same time.
-		c.nextAttemptAt = now + time.Duration(mixToken(uint32(now)))*time.Microsecond%underlayCheckInterval
+		c.nextAttemptAt = now + drawDuration(now, underlayCheckInterval)
 	}
 }
 
@@ -61,7 +67,8 @@ func (c *underlayChecker) configureChecks(now Time, settings *sessionv1.Settings
 func (c *underlayChecker) advanceCheck(now Time, output Output) {
 	gateways := &c.selector.gateways
 	switch {
-	case c.keyRing == nil || len(gateways.active) == 0:
+	case c.keyRing == nil || len(gateways.active) == 0,
+		now < c.skipUntil && gateways.pool[gateways.active[0]].state != gatewayFailed:
 		c.nextAttemptAt = now + underlayCheckInterval
 		return
 	case c.attemptCount == underlayAttemptCount:
@@ -69,6 +76,7 @@ func (c *underlayChecker) advanceCheck(now Time, output Output) {
 		return
 	case c.attemptCount == 0:
 		c.startedAt = now
+		c.skipUntil = 0
 		c.suspectedFault = sessioncodec.UnderlayNoGateway
 		c.sendRelayRequest(gateways.pool[gateways.active[0]].address, c.tenantMTU, output)
 	default:
@@ -118,8 +126,17 @@ func (c *underlayChecker) receiveCheckAnswer(header *geneve.Header, bodyLength i
 func (c *underlayChecker) finishCheck(fault string) {
 	c.attemptCount = 0
 	c.nextAttemptAt = c.startedAt + underlayCheckInterval
+	if extraTime := c.selector.gateways.underlayCheckInterval - underlayCheckInterval; fault == "" && extraTime > 0 {
+		// The random length spreads the checks of hosts that started together.
+		c.skipUntil = c.startedAt + drawDuration(c.startedAt, 2*extraTime)
+	}
 	if fault != c.fault {
 		c.fault = fault
 		c.report.underlayFault = new(fault)
 	}
+}
+
+// drawDuration returns a duration below limit that is a pseudorandom function of now.
+func drawDuration(now Time, limit time.Duration) time.Duration {
+	return time.Duration(float64(mixToken(uint32(now))) / (1 << 32) * float64(limit))
 }

@@ -65,3 +65,45 @@ func TestUnderlayFaultIsReportedWithinTenSeconds(t *testing.T) {
 		}
 	}
 }
+
+func TestHealthyHostOfALargeFleetChecksItsUnderlayRarely(t *testing.T) {
+	isNeverLost := func(sentDatagram) bool { return false }
+	isRelayLost := func(sent sentDatagram) bool { return sent.header.Control == geneve.ControlRelay }
+	host := newHost(t, clientHostAddress)
+	slice := agenttest.BuildSlice(startVersion, gateways)
+	slice.Gateways.UnderlayCheckIntervalMs = 60_000
+	slice.Settings = &sessionv1.Settings{
+		UnderlayAddress: netipcodec.Encode(clientHostAddress), UnderlayMtu: geneve.MaxUnderlayMTU,
+	}
+	host.startSession(slice)
+	host.relayChecks(9*time.Second, isRelayLost)
+	require.Equal(t, "address_unreachable", host.GetUnderlayFault(), "the first check is not delayed")
+	host.relayChecks(7*time.Second, isNeverLost)
+	require.Empty(t, host.GetUnderlayFault(), "nor is one that follows a fault")
+
+	require.InDelta(t, 60, host.relayChecks(time.Hour, isNeverLost), 15)
+	host.relayChecks(2*time.Minute+3*time.Second, isRelayLost)
+	require.Equal(t, "address_unreachable", host.GetUnderlayFault())
+	host.relayChecks(7*time.Second, isNeverLost)
+
+	slice.Settings = &sessionv1.Settings{
+		UnderlayAddress: netipcodec.Encode(serverHostAddress), UnderlayMtu: geneve.MaxUnderlayMTU,
+	}
+	host.startSession(slice)
+	host.relayChecks(9*time.Second, isRelayLost)
+	require.Equal(t, "address_unreachable", host.GetUnderlayFault(), "a new address is checked at once")
+}
+
+func TestHostWithoutAWorkingGatewayChecksItsUnderlayAtOnce(t *testing.T) {
+	host := newHost(t, clientHostAddress)
+	slice := agenttest.BuildSlice(startVersion, gateways)
+	slice.Gateways.CheckIntervalMs = 1000
+	slice.Gateways.UnderlayCheckIntervalMs = 3_600_000
+	slice.Settings = &sessionv1.Settings{
+		UnderlayAddress: netipcodec.Encode(clientHostAddress), UnderlayMtu: geneve.MaxUnderlayMTU,
+	}
+	host.startSession(slice)
+	host.relayChecks(time.Minute, func(sentDatagram) bool { return false })
+	host.relayChecks(11*time.Second, func(sentDatagram) bool { return true })
+	require.Equal(t, "no_gateway", host.GetUnderlayFault())
+}

@@ -203,6 +203,9 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 	update := &b.update
 	if session.dirtyParts&(partGateways|partStandbyGateways) != 0 {
 		update.Gateways, session.leadingGatewaysHash = b.frontend.membership.orderGateways(session.hostID)
+		if update.Gateways != nil && session.build.Value().Version >= feature.Version3 {
+			update.Gateways.UnderlayCheckIntervalMs = encodeMilliseconds(b.frontend.computeUnderlayCheckInterval())
+		}
 	}
 	if session.dirtyParts&partFrontends != 0 {
 		update.Frontends = b.frontend.membership.frontendList
