@@ -17,6 +17,7 @@ import (
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/model/input"
 	"fathom.example/fathom/internal/model/policy"
 	"fathom.example/fathom/internal/replication/feed"
@@ -232,7 +233,7 @@ func (h *testHost) connect() {
 	h.refusal = nil
 	h.sets = map[uint64]*policy.Permissions{}
 	hello := &sessionv1.Hello{
-		Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted,
+		Epoch: h.positions.Epoch, Indexes: h.positions.Indexes, Restarted: h.isRestarted, FeatureVersion: uint32(feature.Version3),
 		RackKey:      1 + (model.CounterOfID(h.id)-1)/sessiontick.MaxMemberCount,
 		AcceptsTicks: h.acceptsTicks, AcceptsPermissionSets: true, Report: h.buildReport(),
 	}
