@@ -11,7 +11,7 @@ import (
 )
 
 // A check starts every underlayCheckInterval and takes at most underlayAttemptCount attempts, so a fault is known after 8.5 s.
-// In a large fleet, a host that shows no fault skips checks to keep the interval of its gateway pool.
+// In a large fleet, a host skips checks to keep the interval of its gateway pool, so that congestion cannot multiply them.
 const (
 	underlayCheckInterval   = 6 * time.Second
 	underlayAttemptInterval = 500 * time.Millisecond
@@ -33,7 +33,7 @@ type underlayChecker struct {
 	nextAttemptAt Time
 	// startedAt is the start of the latest check. Its requests carry it as their version, with no tenant.
 	startedAt Time
-	// skipUntil is the time before which a host with a working gateway starts no check.
+	// skipUntil is the time before which a host starts a check only if it has just lost all its gateways.
 	skipUntil Time
 	// attemptCount is 0 between checks. suspectedFault is the result of the check if nothing else arrives.
 	attemptCount   int
@@ -68,7 +68,7 @@ func (c *underlayChecker) advanceCheck(now Time, output Output) {
 	gateways := &c.selector.gateways
 	switch {
 	case c.keyRing == nil || len(gateways.active) == 0,
-		now < c.skipUntil && gateways.pool[gateways.active[0]].state != gatewayFailed:
+		now < c.skipUntil && (c.fault != "" || gateways.pool[gateways.active[0]].state != gatewayFailed):
 		c.nextAttemptAt = now + underlayCheckInterval
 		return
 	case c.attemptCount == underlayAttemptCount:
@@ -126,7 +126,7 @@ func (c *underlayChecker) receiveCheckAnswer(header *geneve.Header, bodyLength i
 func (c *underlayChecker) finishCheck(fault string) {
 	c.attemptCount = 0
 	c.nextAttemptAt = c.startedAt + underlayCheckInterval
-	if extraTime := c.selector.gateways.underlayCheckInterval - underlayCheckInterval; fault == "" && extraTime > 0 {
+	if extraTime := c.selector.gateways.underlayCheckInterval - underlayCheckInterval; extraTime > 0 {
 		// The random length spreads the checks of hosts that started together.
 		c.skipUntil = c.startedAt + drawDuration(c.startedAt, 2*extraTime)
 	}
