@@ -52,6 +52,7 @@ type gatewaySelector struct {
 // replacePool installs a new preference order. addresses are those of message. Gateways that stay keep their state, so
 // a failed one stays unused. unused is the liveness of a new one.
 func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, message *sessionv1.GatewayPool, unused liveness) {
+	wasSearching := s.lacksPreferredGateway()
 	pool := make([]gateway, len(addresses))
 	for index, address := range addresses {
 		pool[index] = gateway{address: address, liveness: unused}
@@ -74,16 +75,16 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 	}
 	s.underlayCheckInterval = time.Duration(message.UnderlayCheckIntervalMs) * time.Millisecond
 	s.scheduleChecks(now, time.Duration(message.CheckIntervalMs)*time.Millisecond)
-	s.selectActiveAndCheck(now)
-}
-
-// selectActiveAndCheck follows a change that the host was told of. If that leaves it no working preferred gateway, it
-// probes at once, because an idle host would otherwise start to search with a packet that is lost.
-func (s *gatewaySelector) selectActiveAndCheck(now Time) {
 	s.selectActive(now)
-	if len(s.active) > 0 && (s.active[0] >= s.preferredCount || s.pool[s.active[0]].state == gatewayFailed) {
+	// An idle host would start to search with a packet that is lost. A host that is searching already keeps its backoff,
+	// or each change of a congested pool would make the whole fleet probe it.
+	if s.lacksPreferredGateway() && !wasSearching {
 		s.checkAt = now
 	}
+}
+
+func (s *gatewaySelector) lacksPreferredGateway() bool {
+	return len(s.active) > 0 && (s.active[0] >= s.preferredCount || s.pool[s.active[0]].state == gatewayFailed)
 }
 
 // scheduleChecks gives the checks a pseudorandom phase, because all hosts get a new interval at about the same time.

@@ -65,6 +65,7 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 	}
 	h.tracker.recordHead(now, head)
 	var gateways []*memberRecord
+	var poolSize int
 	for identity, record := range h.members {
 		hasLeft := record.link == nil && record.Info.GetIsDraining()
 		if hasLeft || now.Sub(record.LastContact) > forgetAfter {
@@ -78,12 +79,15 @@ func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged
 			if record.recordLag(now, record.Lag > frontendLagThreshold) {
 				record.State = feedv1.MemberState_MEMBER_STATE_LAGGING
 			}
-		} else if record.IsResponsive() {
+			continue
+		}
+		poolSize++
+		if record.IsResponsive() {
 			gateways = append(gateways, record)
 		}
 	}
 	h.responsiveGateways = gateways
-	h.tracker.gateways = selectGateways(now, gateways)
+	h.tracker.gateways = selectGateways(now, gateways, poolSize)
 	for _, record := range h.members {
 		hasStateChanged = hasStateChanged || record.State != record.previousState
 		record.previousState = record.State

@@ -42,7 +42,7 @@ func TestStablePosition(t *testing.T) {
 				Member: Member{Acknowledged: positions, Lag: tracker.getLag(now, positions)},
 			})
 		}
-		tracker.gateways = selectGateways(now, gateways)
+		tracker.gateways = selectGateways(now, gateways, len(gateways))
 		tracker.advanceStable()
 		require.Equal(t, []uint64{step.expected}, tracker.stable.Indexes, step.name)
 	}

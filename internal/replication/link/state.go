@@ -76,8 +76,8 @@ func (r *memberRecord) recordLag(now time.Time, isLagging bool) bool {
 }
 
 // selectGateways returns those of the responsive gateways that the stable positions wait for. It marks the others as
-// lagging, the slowest first, as far as the rest of the pool can carry their traffic.
-func selectGateways(now time.Time, gateways []*memberRecord) (selected []*memberRecord) {
+// lagging, the slowest first, as far as the rest of the pool can carry their traffic. poolSize includes the unresponsive ones.
+func selectGateways(now time.Time, gateways []*memberRecord, poolSize int) (selected []*memberRecord) {
 	var laggingCount, servingCount int
 	var totalLoad float32
 	for _, gateway := range gateways {
@@ -107,7 +107,8 @@ func selectGateways(now time.Time, gateways []*memberRecord) (selected []*member
 		return cmp.Or(cmp.Compare(b.getMaxPeerLoad(), a.getMaxPeerLoad()), cmp.Compare(b.Lag, a.Lag))
 	})
 	for _, gateway := range candidates {
-		if totalLoad < gateway.getMaxPeerLoad()*float32(servingCount-1) {
+		// A gateway's load shows only its CPU, not its network. A pool is sized to lose a zone, and no more.
+		if servingCount > poolSize*2/3 && totalLoad < gateway.getMaxPeerLoad()*float32(servingCount-1) {
 			gateway.State = feedv1.MemberState_MEMBER_STATE_LAGGING
 			servingCount--
 		}

@@ -19,7 +19,7 @@ func (p *testPool) listLagging(second int64, lagsInMilliseconds ...int) (indexes
 		p[index].State = feedv1.MemberState_MEMBER_STATE_SERVING
 		gateways = append(gateways, &p[index])
 	}
-	selectGateways(time.Unix(second, 0), gateways)
+	selectGateways(time.Unix(second, 0), gateways, len(gateways))
 	for index, gateway := range gateways {
 		gateway.previousState = gateway.State
 		if gateway.State == feedv1.MemberState_MEMBER_STATE_LAGGING {
@@ -62,5 +62,5 @@ func TestHostsAvoidLaggingGatewaysOnlyAsFarAsTheOthersHaveRoom(t *testing.T) {
 	require.Empty(t, pool.listLagging(3, 0, 0, 200, 200), "the others are saturated")
 	pool.setLoads(0.1, 0.1, 0.1, 0.1)
 	require.Equal(t, []int{2, 3}, pool.listLagging(4, 0, 0, 200, 200))
-	require.Len(t, pool.listLagging(5, 2000, 2000, 2000, 2000), 3, "one gateway remains")
+	require.Len(t, pool.listLagging(5, 2000, 2000, 2000, 2000), 2, "low loads do not show that the network has room")
 }
