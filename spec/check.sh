@@ -2,7 +2,7 @@
 # Checks the models in this directory with spin: the protocol has no violation, each mutation has
 # one, and both ways to rejoin are reachable. Needs spin and a C compiler.
 #
-# usage: spec/check.sh [--full]     --full adds larger bounds: about 10 minutes and 7 GB
+# usage: spec/check.sh [--full]     --full adds larger bounds: about 25 minutes and 7 GB
 set -euo pipefail
 
 spec_directory=$(dirname "$(realpath "$0")")
@@ -40,14 +40,17 @@ check_model reachable INTACT=0 MAX_RESTARTS=0 WITNESS_MOVES
 check_model violation INTACT=60 MAX_RESTARTS=3 MUTATION_NO_PLACEMENT_READ
 check_model violation INTACT=0 MAX_RESTARTS=0 MUTATION_DELETE_BEFORE_RECORD
 # Here a majority of the first configuration of the system shard returns with old disks.
-check_model violation SYSTEM_SHARD INTACT=60 MAX_RESTARTS=3 MUTATION_NO_WITNESSES
-check_model violation SYSTEM_SHARD INTACT=60 MAX_RESTARTS=3 MUTATION_PROMOTE_UNWITNESSED
-check_model safe SYSTEM_SHARD INTACT=60 MAX_RESTARTS=3
+two_moves=(SYSTEM_SHARD LAST_INDEX=5 INTACT=60 MAX_RESTARTS=3)
+check_model safe "${two_moves[@]}"
+check_model reachable "${two_moves[@]}" WITNESS_MOVES
+check_model violation "${two_moves[@]}" MUTATION_NO_WITNESSES
+check_model violation "${two_moves[@]}" MUTATION_PROMOTE_UNWITNESSED
 if [[ ${1:-} == --full ]]; then
   check_model safe INTACT=60 MAX_RESTARTS=3
   check_model safe INTACT=0 MAX_RESTARTS=2
-  for intact in 56 54 45 27; do
-    check_model safe SYSTEM_SHARD "INTACT=$intact" MAX_RESTARTS=3
+  check_model safe SYSTEM_SHARD INTACT=60 MAX_RESTARTS=3
+  for intact in 56 54 45; do
+    check_model safe SYSTEM_SHARD LAST_INDEX=5 "INTACT=$intact" MAX_RESTARTS=3
   done
 fi
 

@@ -41,7 +41,7 @@ byte floor[NODES];
 byte phase[NODES];
 byte commitIndex;
 byte recordedVersion;
-/* The witnesses' record names VOTERS(witnessedVersion), which has both ends of a move. */
+/* The witnesses' record names VOTERS(witnessedVersion), the voters after the last move that it knows. */
 byte witnessedVersion;
 /* The members that a silent replica has read from that record, or 0 before the read. */
 byte witnessedMembers[NODES];
@@ -117,9 +117,9 @@ end:	do
 		lastIndex[i] = commitIndex; clearIfCaughtUp(i) }
 	/* Record a completed move. */
 	:: d_step { i == 0 && VERSION(commitIndex) == recordedVersion + 2 -> recordedVersion = recordedVersion + 2 }
-	/* Store the recorded voters at the witnesses, or those with the target of the next move. */
-	:: d_step { USES_WITNESSES && i == 0 && witnessedVersion <= recordedVersion && witnessedVersion < VERSION(LAST_INDEX) ->
-		witnessedVersion++ }
+	/* Store the placement of the next move at the witnesses. */
+	:: d_step { USES_WITNESSES && i == 0 && witnessedVersion == recordedVersion && witnessedVersion < VERSION(LAST_INDEX) ->
+		witnessedVersion = witnessedVersion + 2 }
 	:: d_step { MAY_DELETE ->
 		lastIndex[i] = 0; floor[i] = 0;
 #ifndef MUTATION_DELETE_BEFORE_RECORD

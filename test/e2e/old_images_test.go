@@ -73,7 +73,7 @@ func TestControllerOnAnImageFromBeforeGrowthDoesNotServe(t *testing.T) {
 	loadImage()
 	require.NoError(t, l.Start(first))
 	l.requireUnavailable(first)
-	l.waitForProblem(first, "a witness knows a later membership")
+	l.waitForProblem(first, "a witness knows a later state")
 	resume()
 	restart()
 	l.recordReads(l.api)

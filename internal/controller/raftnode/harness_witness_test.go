@@ -112,11 +112,12 @@ func (c *testCluster) waitForWitnesses(nodes ...*testNode) {
 		for _, n := range nodes {
 			membership := n.getProcess().cluster.Load().Membership
 			current := newWitnessRecord(membership)
+			current.Index = n.getProcess().ShardStatus(systemShard).Applied.Index
 			records := []*witnessv1.Record{n.getProcess().config.Witnesses.Store.GetState().Record}
 			for _, holder := range reachable {
 				records = append(records, holder.State.Record)
 			}
-			if witness.CompareRecords(slices.MinFunc(records, witness.CompareRecords), current) != 0 ||
+			if witness.CompareRecords(slices.MinFunc(records, witness.CompareRecords), current) < 0 ||
 				!isWitnessed(membership) || !slices.Equal(expectedNames, slices.Sorted(slices.Values(current.WitnessNames))) {
 				return fmt.Errorf("%s has the witnesses %v, expected %q", n.member.Name, membership.Witnesses, expectedNames)
 			}

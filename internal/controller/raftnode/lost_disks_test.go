@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
@@ -68,6 +69,31 @@ func TestShardWithOnlyErasedReplicasDoesNotServe(t *testing.T) {
 			require.ErrorIs(t, c.ledger.propose(t.Context(), erased[0].getProcess(), 1), ErrNotSaved)
 		})
 	}
+}
+
+func TestLearnerAheadOfRolledBackVotersDoesNotCrashTheLeader(t *testing.T) {
+	t.Parallel()
+	c := startPlacedCluster(t, clusterOptions{memberCount: 4, shardCount: 1, electionTimeout: fastElectionTimeout})
+	voters := c.nodes[:3]
+	var oldDisks []*vfs.MemFS
+	for _, n := range voters {
+		oldDisks = append(oldDisks, n.copyDisk())
+	}
+	c.write(c.nodes[3], 100)
+	c.crash(voters...)
+	for index, n := range voters {
+		n.disk = oldDisks[index]
+	}
+	c.ledger = newLedger(t)
+	c.start(voters...)
+	c.waitUntil(func() error {
+		if c.nodes[3].getProcess().ShardStatus(systemShard).LeaderName == "" || voters[0].getProcess().Status().WaitReason != "" {
+			return errors.New("the learner has no leader")
+		}
+		return nil
+	})
+	c.write(voters[0], 5)
+	c.verify(voters...)
 }
 
 func TestEpochWhoseOnlyCopyIsErasedDoesNotServe(t *testing.T) {

@@ -53,6 +53,11 @@ type pendingMarker struct{ incarnation, term uint64 }
 
 // permitsMessage reports whether the replica's phase lets Raft see message.
 func (g *group) permitsMessage(message *raftpb.Message) bool {
+	// A learner of the system shard acknowledges entries beyond the leader's log if all voters have lost them.
+	// The library would panic.
+	if message.GetType() == raftpb.MsgAppResp && message.GetIndex() > g.lastEntry.index && !message.GetReject() {
+		return false
+	}
 	if g.raft == nil || g.rejoin.isComplete {
 		return g.rejoin.isComplete
 	}

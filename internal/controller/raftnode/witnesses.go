@@ -4,11 +4,12 @@ package raftnode
 // give each other all the reports that rejoin.go asks for. Witnesses supply the evidence that the disks lack.
 // spec/witnesses.pml and spec/placement.pml model these rules, and journal/witnesses.md explains them:
 //
-//   - A record names the members that may vote, both ends of a move included, and the witnesses.
+//   - A record names the members that vote once the current move is complete, and the witnesses.
 //   - A learner is promoted, and one witness is added or removed, only after a majority of the current record's
 //     witnesses have stored it.
 //   - A start without a grant needs a record from a majority of the latest known record's witnesses, and a report from
 //     each of its members.
+//   - Every start must reach the record's entry, which follows the log, so a rollback of all voters is refused too.
 //
 // A controller also stores the latest record that it knows, outside its data directory.
 
@@ -27,8 +28,8 @@ import (
 	"fathom.example/fathom/internal/replication/witness"
 )
 
-// errSuperseded stops an engine that serves although a later membership exists.
-var errSuperseded = errors.New("a witness knows a later membership")
+// errSuperseded stops an engine that serves although a later state exists.
+var errSuperseded = errors.New("a witness knows a later state")
 
 // WitnessConfig connects a node to the witnesses.
 type WitnessConfig struct {
@@ -93,11 +94,10 @@ func (v *witnessView) describeMissingMajority(names []string) string {
 
 // newWitnessRecord returns the record of membership, without its entry and MAC.
 func newWitnessRecord(membership *shardv1.Membership) *witnessv1.Record {
-	placement := getPlacement(membership, systemShard)
 	return &witnessv1.Record{
 		Epoch:        membership.Epoch,
 		Version:      membership.Witnesses.GetVersion(),
-		MemberIds:    slices.Sorted(slices.Values(slices.Concat(placement.ReplicaIds, placement.LeavingIds))),
+		MemberIds:    slices.Sorted(slices.Values(getPlacement(membership, systemShard).ReplicaIds)),
 		WitnessNames: membership.Witnesses.GetNames(),
 	}
 }
@@ -116,7 +116,7 @@ func (e *engine) watchWitnesses() {
 		view := e.publishWitnessView(reachable)
 		interval := membershipPollInterval
 		if status := e.node.ShardStatus(systemShard); status.IsServing {
-			e.synchronizeRecords(view, reachable, status.IsLeader)
+			e.synchronizeRecords(view, reachable, status)
 		} else {
 			interval = e.node.config.ElectionTimeout / electionTicks
 		}
@@ -154,19 +154,21 @@ func (e *engine) publishWitnessView(reachable []witness.Witness) *witnessView {
 	return view
 }
 
-// synchronizeRecords brings view.latest, and on the leader the reachable processes, to the membership's record.
-func (e *engine) synchronizeRecords(view *witnessView, reachable []witness.Witness, isLeader bool) {
+// synchronizeRecords brings view.latest, and on the leader the reachable processes, to the record of the applied state.
+func (e *engine) synchronizeRecords(view *witnessView, reachable []witness.Witness, status ReplicaStatus) {
 	if view.latest.GetEpoch() > e.epoch {
 		e.stop(errSuperseded)
 		return
 	}
 	membership := e.getMembership()
 	current := newWitnessRecord(membership)
+	current.Index = status.Applied.Index
 	outdated := slices.DeleteFunc(reachable, func(candidate witness.Witness) bool {
-		return !isLeader || witness.CompareRecords(candidate.State.Record, current) >= 0
+		return !status.IsLeader || witness.CompareRecords(candidate.State.Record, current) >= 0
 	})
 	order := witness.CompareRecords(view.latest, current)
-	if order <= 0 && membership.Witnesses == nil || order == 0 && len(outdated) == 0 {
+	isEnabled := membership.Witnesses != nil || view.latest != nil && view.latest.Epoch == e.epoch
+	if !isEnabled || order == 0 && len(outdated) == 0 {
 		return
 	}
 	// The barrier follows the witnesses' answers, so one that has lost a record gets no earlier one.
@@ -227,7 +229,7 @@ func (g *group) describeWitnessWait(floor entryID) string {
 		return ""
 	}
 	if g.isRefutedByWitnesses(floor) {
-		return "cannot prove safety: a witness knows a later membership than the members that answer, so their disks " +
+		return "cannot prove safety: a witness knows a later state than the controllers that answer, so their disks " +
 			"are old; start the current controllers, or accept the loss with `fathom cluster restore` or `recover`"
 	}
 	view := g.engine.node.witnessView.Load()

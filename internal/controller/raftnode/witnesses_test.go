@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	reasonOldDisks         = "a witness knows a later membership"
+	reasonOldDisks         = "a witness knows a later state"
 	reasonMissingWitnesses = "fathom cluster confirm"
 )
 
@@ -231,4 +231,24 @@ func TestChooseWitnessesSpreadsAnOddNumberOverZones(t *testing.T) {
 	require.Equal(t, []string{"a1"}, chooseWitnesses(holders[:2]))
 	require.Equal(t, []string{"a1", "b1", "a2"}, chooseWitnesses(holders[:4]))
 	require.Equal(t, []string{"a1", "b1", "c1", "a2", "b2"}, chooseWitnesses(holders))
+}
+
+func TestAllMembersOnOldImagesWaitForARecovery(t *testing.T) {
+	c := startWitnessedCluster(t, 3)
+	c.waitUntilPlacementsRecorded(c.nodes[0])
+	var images []machineImage
+	for _, n := range c.nodes {
+		images = append(images, n.takeImage())
+	}
+	c.verifyReplicas(c.nodes[0])
+	c.waitForWitnesses(c.nodes...)
+	c.crash(c.nodes...)
+	for index, n := range c.nodes {
+		n.loadImage(images[index])
+	}
+	c.ledger = newLedger(t)
+	c.start(c.nodes...)
+	c.requireNotServing(c.nodes...)
+	c.waitForReason(c.nodes[0], reasonOldDisks)
+	c.waitForEpoch(c.recover(c.nodes[0], c.nodes...), c.nodes...)
 }

@@ -23,9 +23,13 @@ import (
 // FileName is the record's file in a credentials directory.
 const FileName = "witness.json"
 
-// CompareRecords orders records by epoch and version. nil precedes every record.
+// CompareRecords orders records by epoch, version and index. nil precedes every record.
 func CompareRecords(a, b *witnessv1.Record) int {
-	return cmp.Or(cmp.Compare(a.GetEpoch(), b.GetEpoch()), cmp.Compare(a.GetVersion(), b.GetVersion()))
+	return cmp.Or(
+		cmp.Compare(a.GetEpoch(), b.GetEpoch()),
+		cmp.Compare(a.GetVersion(), b.GetVersion()),
+		cmp.Compare(a.GetIndex(), b.GetIndex()),
+	)
 }
 
 // Witness is a controller's view of a frontend or gateway.

@@ -28,13 +28,13 @@ const (
 type Record struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Records are ordered by epoch, and then by version, which is fathom.shard.v1.Witnesses.version.
+	// Records are ordered by epoch, version and index. version is fathom.shard.v1.Witnesses.version.
 	Epoch   uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The controllers that may vote in shard 0, including both ends of a move.
+	// The controllers that vote in shard 0 once its current move is complete.
 	MemberIds    []uint64 `protobuf:"varint,4,rep,packed,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
 	WitnessNames []string `protobuf:"bytes,5,rep,name=witness_names,json=witnessNames,proto3" json:"witness_names,omitempty"`
-	// A committed entry of shard 0, at or after that of the membership.
+	// A recent committed entry of shard 0, at or after that of the membership.
 	Term  uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
 	// HMAC-SHA256 of the other fields, under a key that only controllers have.
