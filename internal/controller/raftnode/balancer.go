@@ -55,7 +55,7 @@ func (b balancer) updatePlacements() {
 	for next, found := b.findBestMove(); found; next, found = b.findBestMove() {
 		b.startMove(next)
 	}
-	b.moveOneLeader()
+	b.placeLeaders()
 }
 
 func (b balancer) hasDeparted(member *shardv1.Member) bool {
@@ -211,36 +211,6 @@ func (b balancer) finishChange(placement *shardv1.Placement) {
 	placement.Version = b.membership.Version + 1
 	if !slices.Contains(placement.ReplicaIds, placement.LeaderId) {
 		placement.LeaderId = placement.ReplicaIds[len(placement.ReplicaIds)-1]
-	}
-}
-
-// moveOneLeader changes the preferred leader whose move lowers the sum of the squared leader loads most.
-func (b balancer) moveOneLeader() {
-	loads := map[uint64]float64{}
-	measuredLoad := 0.0
-	for shardIndex, placement := range b.membership.Placements {
-		loads[getMemberID(placement.LeaderId)] += b.getWeight(shardIndex)
-		measuredLoad += b.getWeight(shardIndex) - idleShardWeight
-	}
-	// A smaller gain could be the result of noise.
-	minGain := idleShardWeight/2 + loadTolerance*measuredLoad/float64(len(b.membership.Members))
-	var best *shardv1.Placement
-	var bestID uint64
-	var bestGain float64
-	for shardIndex, placement := range b.membership.Placements {
-		weight := b.getWeight(shardIndex)
-		for _, id := range placement.ReplicaIds {
-			gain := loads[getMemberID(placement.LeaderId)] - loads[getMemberID(id)] - weight
-			target := b.view.members[getMemberID(id)]
-			if gain > minGain && gain*weight > bestGain && target.isAvailable && !target.isImpaired {
-				best = placement
-				bestID = id
-				bestGain = gain * weight
-			}
-		}
-	}
-	if best != nil {
-		best.LeaderId = bestID
 	}
 }
 

@@ -2,11 +2,9 @@ package raftnode
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -58,15 +56,10 @@ func (g *group) setLeader(leaderID uint64) {
 	}
 }
 
-// rankVoters orders the voters by their claim to lead the shard. The shards of one preferred leader have different
-// second choices, so that its failure spreads them.
+// rankVoters orders the voters by their claim to lead the shard: by member ID, cyclically from the preferred leader.
+// The shards of a failed leader thus keep sharing their rounds.
 func (g *group) rankVoters() []uint64 {
-	getRank := func(id uint64) uint64 {
-		if id == g.placement.LeaderId {
-			return 0
-		}
-		return xxhash.Sum64(binary.BigEndian.AppendUint64([]byte{byte(g.index)}, id))
-	}
+	getRank := func(id uint64) uint64 { return getMemberID(id) - getMemberID(g.placement.LeaderId) }
 	return slices.SortedFunc(slices.Values(g.state.Configuration.VoterIds), func(a, b uint64) int {
 		return cmp.Compare(getRank(a), getRank(b))
 	})

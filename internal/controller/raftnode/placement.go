@@ -1,7 +1,6 @@
 package raftnode
 
 import (
-	"cmp"
 	"slices"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
@@ -49,7 +48,7 @@ func getPlacement(membership *shardv1.Membership, shardIndex int) *shardv1.Place
 			placement.ReplicaIds = append(placement.ReplicaIds, member.Id)
 		}
 	}
-	placement.LeaderId = placement.ReplicaIds[shardIndex%len(placement.ReplicaIds)]
+	placement.LeaderId = placement.ReplicaIds[0]
 	return placement
 }
 
@@ -67,7 +66,6 @@ func placeInitially(membership *shardv1.Membership, shardCount, replicaCount int
 	if replicaCount == 0 || len(membership.Members) <= replicaCount {
 		return
 	}
-	leaderCounts := map[uint64]int{}
 	memberIndex := 0
 	for range shardCount {
 		placement := new(shardv1.Placement)
@@ -81,10 +79,7 @@ func placeInitially(membership *shardv1.Membership, shardCount, replicaCount int
 				placement.ReplicaIds = append(placement.ReplicaIds, id)
 			}
 		}
-		placement.LeaderId = slices.MinFunc(placement.ReplicaIds, func(a, b uint64) int {
-			return cmp.Compare(leaderCounts[a], leaderCounts[b])
-		})
-		leaderCounts[placement.LeaderId]++
+		placement.LeaderId = slices.Min(placement.ReplicaIds)
 		membership.Placements = append(membership.Placements, placement)
 	}
 }

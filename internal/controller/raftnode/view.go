@@ -11,8 +11,10 @@ const (
 	minReadyDuration = time.Second
 	// lossTimeout is the silence after which moves to a member are canceled.
 	lossTimeout = 5 * time.Second
-	// loadWindow is the time constant of a shard's measured load, so that a short burst moves few leaders.
-	loadWindow = time.Minute
+	// loadWindow is the time constant of a shard's measured load. It lets leaders spread before a surge overloads one.
+	loadWindow = 5 * time.Second
+	// readLoad is the number of log bytes that cost a leader about as much as one read.
+	readLoad = 512
 )
 
 // clusterView is what the reports of one poll say about the whole cluster. It is immutable.
@@ -41,17 +43,17 @@ type shardView struct {
 	reportTime time.Time
 }
 
-// loadMeter measures the bytes per second that a shard commits.
+// loadMeter measures the bytes per second that a shard commits, and adds readLoad for each read.
 type loadMeter struct {
 	newBytes       int
 	bytesPerSecond float64
 	updateTime     time.Time
 }
 
-// updateLoad ignores the entries of a replica that is catching up, which arrive faster than they were written.
+// updateLoad measures on a leader that has caught up. Other replicas copy its report, and continue from that if elected.
 func (g *group) updateLoad(now time.Time) {
 	meter := &g.load
-	if now.Sub(g.reads.lastQuorumContact) < g.engine.node.config.ElectionTimeout {
+	if g.isLeader() && now.Sub(g.reads.lastQuorumContact) < g.engine.node.config.ElectionTimeout {
 		meter.bytesPerSecond *= max(0, 1-now.Sub(meter.updateTime).Seconds()/loadWindow.Seconds())
 		meter.bytesPerSecond += float64(meter.newBytes) / loadWindow.Seconds()
 	} else {
