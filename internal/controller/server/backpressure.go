@@ -3,12 +3,10 @@ package server
 import (
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
 	"fathom.example/fathom/internal/base/notify"
-	"fathom.example/fathom/internal/base/processors"
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
@@ -17,16 +15,9 @@ import (
 
 const lagCheckInterval = 50 * time.Millisecond
 
-// watchLoad updates the limits on writes and this process's CPU utilization until ctx ends.
+// watchLoad updates the limits on writes until ctx ends.
 func (p *writePipeline) watchLoad(ctx context.Context) {
-	for {
-		startTime := time.Now()
-		startCPUTime := processors.ReadCPUTime()
-		if notify.Sleep(ctx, lagCheckInterval) != nil {
-			return
-		}
-		usedCores := float64(processors.ReadCPUTime()-startCPUTime) / float64(time.Since(startTime))
-		p.cpuUtilizationBits.Store(math.Float64bits((p.getCPUUtilization() + usedCores/float64(processors.MaxCount)) / 2))
+	for notify.Sleep(ctx, lagCheckInterval) == nil {
 		// A gateway's replica has the same rule indexes as a frontend's.
 		p.replicaSize.recordSizes(p.members.hub.ListMembers(auth.RoleGateway))
 		p.admission.UpdateLimit(admission.Load{
@@ -34,11 +25,6 @@ func (p *writePipeline) watchLoad(ctx context.Context) {
 			NetworkDelay: p.shards.node.ShardStatus(model.SystemShard).ConfirmationDelay,
 		}, time.Now())
 	}
-}
-
-// getCPUUtilization returns the recently used fraction of the controller's cores.
-func (p *writePipeline) getCPUUtilization() float64 {
-	return math.Float64frombits(p.cpuUtilizationBits.Load())
 }
 
 // getReplicaLag returns the lag of the slowest frontend or gateway that the cluster needs.

@@ -32,12 +32,10 @@ const (
 )
 
 const (
-	// The proposal interval bounds the packets and fsyncs per second, whatever the write rate. It grows with the CPU
-	// utilization between these two values. See journal/admission-control.md.
-	minProposalInterval    = time.Millisecond
-	maxProposalInterval    = 5 * time.Millisecond
-	minBatchingUtilization = 0.3
-	maxBatchingUtilization = 0.6
+	// maxRoundInterval bounds the time between two rounds of proposals. See journal/shared-rounds.md.
+	maxRoundInterval = 5 * time.Millisecond
+	// commitSmoothing is the number of commits over which their duration is averaged.
+	commitSmoothing = 64
 
 	quorumCheckInterval = 100 * time.Millisecond
 	// maxQueueDelay is the wait after which a write is refused instead of proposed. It outlasts an election.
@@ -107,20 +105,24 @@ func (p *proposer) isIdle() bool {
 	return p.queue.Len()+len(p.proposals) == 0
 }
 
-func computeProposalInterval(utilization float64) time.Duration {
-	fraction := (utilization - minBatchingUtilization) / (maxBatchingUtilization - minBatchingUtilization)
-	return minProposalInterval + time.Duration(min(max(fraction, 0), 1)*float64(maxProposalInterval-minProposalInterval))
+// proposeCommand proposes command, and adds the time until its result to the average commitDuration.
+func (p *writePipeline) proposeCommand(shardIndex int, command []byte, done func(raftnode.Result, error)) {
+	startTime := time.Now()
+	p.shards.node.ProposeAsync(shardIndex, command, func(result raftnode.Result, err error) {
+		sample := int64(min(time.Since(startTime), maxRoundInterval))
+		p.commitDuration.Add((sample - p.commitDuration.Load()) / commitSmoothing)
+		done(result, err)
+	})
 }
 
 // runProposers proposes the queued writes of all shards together, so that they share packets and fsyncs, until ctx
-// ends. A client that sends one write at a time to an otherwise idle controller does not wait for a round.
+// ends. A round lasts as long as an average commit, so a client that sends one write at a time hardly waits.
 func (p *writePipeline) runProposers(ctx context.Context) {
 	quorumChecks := time.NewTicker(quorumCheckInterval)
 	defer quorumChecks.Stop()
 	var sends []func()
 	for ctx.Err() == nil {
 		hasWork := p.hasQueuedWrites.Next()
-		wasConcurrent := p.pendingWriteCount.Load() > 1
 		roundTime := time.Now()
 		for _, proposer := range p.proposers[1:] {
 			sends = proposer.prepareProposals(sends)
@@ -134,9 +136,7 @@ func (p *writePipeline) runProposers(ctx context.Context) {
 		case <-quorumChecks.C:
 		case <-ctx.Done():
 		}
-		if wasConcurrent || p.pendingWriteCount.Load() > 1 {
-			time.Sleep(time.Until(roundTime.Add(computeProposalInterval(p.getCPUUtilization()))))
-		}
+		time.Sleep(time.Until(roundTime.Add(time.Duration(p.commitDuration.Load()))))
 	}
 	for _, proposer := range p.proposers[1:] {
 		proposer.failAll(errStopping)

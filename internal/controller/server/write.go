@@ -44,10 +44,8 @@ type writePipeline struct {
 	// proposers is indexed by shard index; element 0 is nil.
 	proposers       []*proposer
 	hasQueuedWrites notify.Signal
-	// pendingWriteCount counts the admitted writes without an answer.
-	pendingWriteCount atomic.Int64
-	// cpuUtilizationBits holds a float64.
-	cpuUtilizationBits atomic.Uint64
+	// commitDuration is the recent average time from a proposal to its result, in nanoseconds.
+	commitDuration atomic.Int64
 }
 
 func newWritePipeline(shards *Shards, members *memberQuerier, metrics *metrics, meter *usage.Meter) *writePipeline {
@@ -56,7 +54,7 @@ func newWritePipeline(shards *Shards, members *memberQuerier, metrics *metrics, 
 		tenants.OnWrite = p.chargeAppliedWrite
 		p.proposers = append(p.proposers, newProposer(
 			func(command []byte, done func(raftnode.Result, error)) {
-				shards.node.ProposeAsync(tenants.index, command, done)
+				p.proposeCommand(tenants.index, command, done)
 			},
 			func() error { return shards.checkQuorumContact(tenants.index) },
 			&p.hasQueuedWrites,
@@ -118,7 +116,6 @@ func (p *writePipeline) startWrite(
 		write.answer(&commandv1.Result{Error: newNotSavedError(err)})
 		return
 	}
-	p.pendingWriteCount.Add(1)
 	write.sizeError = p.replicaSize.checkGrowth(request.GetOperations())
 	write.command = &commandv1.Write{
 		Header:        machine.NewHeader(request.GetTenant(), request.GetRequestId(), encoded, caller.GetId()),
@@ -191,7 +188,6 @@ func (w *pendingWrite) answer(result *commandv1.Result) {
 
 // finish answers an admitted write, and charges cost to its tenant.
 func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
-	w.pipeline.pendingWriteCount.Add(-1)
 	w.ticket.Finish(cost, time.Now())
 	if result.GetWrite() != nil && w.runDry == nil {
 		w.pipeline.recordHops(result.GetWrite(), w.receiptTime)
@@ -201,7 +197,6 @@ func (w *pendingWrite) finish(result *commandv1.Result, cost time.Duration) {
 
 // fail answers an admitted write that the state machine has not answered.
 func (w *pendingWrite) fail(failure *fathomv1.WriteError) {
-	w.pipeline.pendingWriteCount.Add(-1)
 	w.ticket.Abort(admission.ComputeMessageCost(len(w.command.GetRequest())), time.Now())
 	w.answer(&commandv1.Result{Error: failure})
 }
