@@ -25,7 +25,19 @@ func (s *Shards) NewSourceConfig() feed.SourceConfig {
 		GetStaleness: s.getStaleness,
 		CheckServing: s.checkFeedServing,
 		ReadBarrier:  s.waitForShard,
+		IsMainLeader: s.isMainLeader,
 	}
+}
+
+// isMainLeader reports whether this controller leads more than three quarters of the shards. Spread leaders have fewer.
+func (s *Shards) isMainLeader() bool {
+	ledCount := 0
+	for shardIndex := range s.tenantShards {
+		if s.node.ShardStatus(shardIndex).IsLeader {
+			ledCount++
+		}
+	}
+	return 4*ledCount > 3*len(s.tenantShards)
 }
 
 // getStaleness returns the time since this controller's replica of a shard was known to be current.

@@ -50,18 +50,21 @@ type selector struct {
 	lastSubscriptionID uint64
 }
 
-// orderUpstreams rotates the controllers by this member's index. That divides the members evenly between
-// the controllers, and each member takes as many shards as possible from one, which makes frames large.
+// orderUpstreams puts the main leader first, and rotates the other controllers by this member's index. That divides
+// the members evenly between them, and each member takes as many shards as possible from one, which makes frames large.
 func (s *selector) orderUpstreams(membership *feedv1.Membership, ownName string) {
 	controllers := slices.Sorted(slices.Values(membership.GetControllerFeedAddresses()))
 	members := slices.Concat(membership.GetGateways(), membership.GetFrontends())
 	ownIndex := slices.IndexFunc(members, func(member *feedv1.Member) bool { return member.Name == ownName })
 	getRank := func(upstream *Upstream) uint64 {
+		if upstream.isMainLeader {
+			return 0
+		}
 		index, isListed := slices.BinarySearch(controllers, upstream.Address)
 		if !isListed || ownIndex < 0 {
 			return xxhash.Sum64String(ownName + upstream.Address)
 		}
-		return uint64((index + ownIndex) % len(controllers))
+		return uint64(1 + (index+ownIndex)%len(controllers))
 	}
 	slices.SortStableFunc(s.upstreams, func(a, b *Upstream) int { return cmp.Compare(getRank(a), getRank(b)) })
 }

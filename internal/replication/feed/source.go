@@ -31,6 +31,8 @@ type SourceConfig struct {
 	CheckServing func(shard int) error
 	// ReadBarrier, if set, returns after everything that shard committed before the call has been published.
 	ReadBarrier func(ctx context.Context, shard int) error
+	// IsMainLeader, if set, reports whether this process leads most shards. Subscribers then prefer it.
+	IsMainLeader func() bool
 	// RetainedBytes bounds the logs of all shards together; 0 selects 128 MiB.
 	RetainedBytes int
 }
@@ -172,6 +174,7 @@ func (s *Source) updateHeartbeat() {
 	for _, offer := range heartbeat.Offers {
 		offer.StalenessMs = uint64(stalenessByShard[offer.Shard].Milliseconds())
 	}
+	heartbeat.IsMainLeader = s.config.IsMainLeader != nil && s.config.IsMainLeader()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.heartbeat = heartbeat

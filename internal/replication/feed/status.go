@@ -17,7 +17,7 @@ const (
 )
 
 // statusTracker follows the stable positions and the membership. Every controller sends stable positions with
-// its heartbeats. One, the status source, sends them without delay, and also the membership. All members prefer
+// its heartbeats. One, the status source, sends them in every frame, and also the membership. All members prefer
 // the same one, so that gateways acknowledge promptly to one controller, however many there are.
 type statusTracker struct {
 	status model.FeedStatus
@@ -70,10 +70,14 @@ func (t *statusTracker) selectSource(now time.Duration, upstreams []*Upstream) {
 	best.Send(func(request *feedv1.Request) { request.IsStatusSource = new(true) })
 }
 
-// isBetterStatusSource prefers the controller that hears more members, because its view is more complete.
+// isBetterStatusSource prefers the controller that hears more members, because its view is more complete. Among
+// equals it prefers the main leader, whose frames of changes carry the stable positions at no cost.
 func isBetterStatusSource(now time.Duration, a, b *Upstream) bool {
 	if a.responsiveMemberCount == b.responsiveMemberCount && a.isAvoided(now) != b.isAvoided(now) {
 		return b.isAvoided(now)
+	}
+	if a.responsiveMemberCount == b.responsiveMemberCount && a.isMainLeader != b.isMainLeader {
+		return a.isMainLeader
 	}
 	return cmp.Or(cmp.Compare(b.responsiveMemberCount, a.responsiveMemberCount), cmp.Compare(a.Address, b.Address)) < 0
 }

@@ -28,6 +28,7 @@ type Upstream struct {
 	// offers is indexed by shard, and has nil for a shard that is not offered.
 	offers                []*feedv1.ShardOffer
 	responsiveMemberCount uint32
+	isMainLeader          bool
 	lastFrameAt           time.Duration
 	avoidedUntil          time.Duration
 }
@@ -47,6 +48,7 @@ func (u *Upstream) recordFrame(now time.Duration, frame *feedv1.Frame) {
 		return
 	}
 	u.epoch = heartbeat.Epoch
+	u.isMainLeader = heartbeat.IsMainLeader
 	u.responsiveMemberCount = frame.ResponsiveMemberCount
 	u.offers = nil
 	if len(heartbeat.Offers) > 0 {

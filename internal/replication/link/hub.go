@@ -61,7 +61,6 @@ type Hub struct {
 	// enforced is what every responsive gateway has acknowledged. Waits read it without the mutex.
 	enforced        atomic.Pointer[model.Positions]
 	enforcedChanged notify.Signal
-	stableAdvanced  notify.Signal
 	status          atomic.Pointer[hubStatus]
 
 	mutex              sync.Mutex
@@ -95,7 +94,6 @@ func (h *Hub) Run(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	tasks.Go(func() { h.config.Source.Run(ctx) })
 	tasks.Go(func() { h.runUpdates(ctx) })
-	tasks.Go(func() { _ = h.stableAdvanced.RunCoalesced(ctx, stableInterval, time.Hour, h.sendStable) })
 	endpoint := wire.NewEndpoint(h.config.Credentials, Protocol, auth.RoleFrontend, auth.RoleGateway)
 	renewal.AddService(endpoint, h.config.Credentials, h.config.RenewCertificate)
 	return endpoint.Serve(ctx, listener, h.serveLink)

@@ -21,8 +21,6 @@ const (
 	stallThreshold = 5 * updateInterval
 	// membershipInterval is the period of memberships in which no state has changed, only loads.
 	membershipInterval = 200 * time.Millisecond
-	// stableInterval is the minimum time between two frames that are sent only for the stable positions.
-	stableInterval = 4 * time.Millisecond
 )
 
 // runUpdates keeps the member states and the status current until ctx ends.
@@ -47,6 +45,7 @@ func (h *Hub) runUpdates(ctx context.Context) {
 		h.advanceStable()
 		h.updateEnforced()
 		h.requestPromptAcknowledgements()
+		h.flushStable()
 		if h.isWarm && (hasStateChanged || now.Sub(membershipBuiltAt) >= membershipInterval) {
 			membershipBuiltAt = now
 			h.publishMembership(controllers)
@@ -55,7 +54,7 @@ func (h *Hub) runUpdates(ctx context.Context) {
 	}
 }
 
-// updateStates requires h.mutex, as do the following methods except for sendStable.
+// updateStates requires h.mutex, as do the following methods.
 func (h *Hub) updateStates(now time.Time, head model.Positions) (hasStateChanged bool) {
 	// Of a shard that is placed elsewhere, this controller knows only what the members acknowledge.
 	for _, record := range h.members {
@@ -112,7 +111,6 @@ func (h *Hub) advanceStable() {
 	status := *h.status.Load()
 	status.Stable = h.tracker.stable
 	h.status.Store(&status)
-	h.stableAdvanced.Broadcast()
 }
 
 func (h *Hub) updateEnforced() {
@@ -124,15 +122,13 @@ func (h *Hub) updateEnforced() {
 	}
 }
 
-func (h *Hub) sendStable() error {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+// flushStable sends the stable positions that no frame of changes has carried yet.
+func (h *Hub) flushStable() {
 	for _, record := range h.members {
-		if record.link != nil && record.link.needsPromptStable() {
-			record.link.frames.wake()
+		if link := record.link; link != nil && link.needsPromptStable() {
+			link.frames.wake()
 		}
 	}
-	return nil
 }
 
 // requestPromptAcknowledgements tells the gateways whether a frontend depends on this controller's stable positions.

@@ -950,10 +950,12 @@ func (x *SnapshotStart) GetRegistryIndex() uint64 {
 }
 
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	Offers        []*ShardOffer          `protobuf:"bytes,3,rep,name=offers,proto3" json:"offers,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Offers     []*ShardOffer          `protobuf:"bytes,3,rep,name=offers,proto3" json:"offers,omitempty"`
+	// The sender leads most shards, and so has their changes first.
+	IsMainLeader  bool `protobuf:"varint,4,opt,name=is_main_leader,json=isMainLeader,proto3" json:"is_main_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1007,6 +1009,13 @@ func (x *Heartbeat) GetOffers() []*ShardOffer {
 		return x.Offers
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetIsMainLeader() bool {
+	if x != nil {
+		return x.IsMainLeader
+	}
+	return false
 }
 
 // ShardOffer describes a shard that the sender serves.
@@ -1163,12 +1172,13 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\ais_last\x18\x05 \x01(\bR\x06isLast\"L\n" +
 	"\rSnapshotStart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12%\n" +
-	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\"v\n" +
+	"\x0eregistry_index\x18\x02 \x01(\x04R\rregistryIndex\"\x9c\x01\n" +
 	"\tHeartbeat\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x122\n" +
-	"\x06offers\x18\x03 \x03(\v2\x1a.fathom.feed.v1.ShardOfferR\x06offers\"z\n" +
+	"\x06offers\x18\x03 \x03(\v2\x1a.fathom.feed.v1.ShardOfferR\x06offers\x12$\n" +
+	"\x0eis_main_leader\x18\x04 \x01(\bR\fisMainLeader\"z\n" +
 	"\n" +
 	"ShardOffer\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
