@@ -52,6 +52,9 @@ type applyTask struct {
 	action func() error
 }
 
+// countTowardRound returns 1 for entries, and 0 for an action, which may take seconds.
+func (t applyTask) countTowardRound() int64 { return int64(min(len(t.entries), 1)) }
+
 // applier calls one shard's state machine, so that a slow one delays neither
 // Raft nor other shards. maxApplyingBytes bounds its queue.
 type applier struct {
@@ -61,6 +64,7 @@ type applier struct {
 }
 
 func (a *applier) enqueue(task applyTask) {
+	a.group.engine.node.unappliedTasks.add(task.countTowardRound())
 	if !a.tasks.push(task) {
 		a.abandonTask(task)
 	}
@@ -87,6 +91,7 @@ func (a *applier) run() {
 				startTime := time.Now()
 				a.applyEntries(task.entries)
 				applyDuration = time.Since(startTime)
+				e.node.unappliedTasks.add(-task.countTowardRound())
 			} else if err := task.action(); err != nil && !g.isRemoved.Load() {
 				e.stop(fmt.Errorf("shard %d: %w", g.index, err))
 				continue
@@ -112,7 +117,7 @@ func (a *applier) applyEntries(entries []committedEntry) {
 		switch {
 		case entry.Index <= r.position.Index:
 			start = i + 1
-			a.abandonTask(applyTask{entries: entries[i:start]})
+			a.abandonEntries(entries[i:start])
 		case entry.startedEpoch != 0:
 			a.applyBatch(entries[start:i])
 			start = i + 1
@@ -180,9 +185,14 @@ func (a *applier) abandonTasks() {
 	}
 }
 
-// abandonTask fails the proposals of a task that will not be applied.
 func (a *applier) abandonTask(task applyTask) {
-	for _, entry := range task.entries {
+	a.group.engine.node.unappliedTasks.add(-task.countTowardRound())
+	a.abandonEntries(task.entries)
+}
+
+// abandonEntries fails the proposals of entries that will not be applied.
+func (a *applier) abandonEntries(entries []committedEntry) {
+	for _, entry := range entries {
 		if entry.proposal != nil {
 			entry.proposal.finish(Result{}, newOutcomeUnknownError(a.group.replica.newUnavailableError()))
 		}

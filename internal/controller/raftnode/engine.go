@@ -254,11 +254,14 @@ func (e *engine) receive(senderID uint64, message peerMessage) {
 // flush hands everything that the last events produced to the peers and the log
 // writer at once, so that all shards share the writes.
 func (e *engine) flush() {
+	// The round is not over when the first shard has applied its entries before the last has received any.
+	e.node.unappliedTasks.add(1)
 	for g := range e.listGroups() {
 		if g.isDirty {
 			g.flush()
 		}
 	}
+	e.node.unappliedTasks.add(-1)
 	if !e.isMembershipConfirmed && e.selfID != 0 && e.findGroup(systemShard).isServing() {
 		e.isMembershipConfirmed = true
 		e.followPlacements()

@@ -46,6 +46,7 @@ type Node struct {
 	view           atomic.Pointer[clusterView]
 	witnessView    atomic.Pointer[witnessView]
 	leadersChanged notify.Signal
+	unappliedTasks taskCounter
 	// confirmationCount is the number of running ConfirmMembership calls.
 	confirmationCount atomic.Int32
 }

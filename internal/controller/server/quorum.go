@@ -26,6 +26,7 @@ func (s *Shards) NewSourceConfig() feed.SourceConfig {
 		CheckServing: s.checkFeedServing,
 		ReadBarrier:  s.waitForShard,
 		IsMainLeader: s.isMainLeader,
+		WaitForRound: func() { s.node.WaitForRound() },
 	}
 }
 

@@ -185,6 +185,7 @@ func (s *networkService) sendResults(ctx context.Context, stream *writeStream, b
 		}
 		select {
 		case <-buffer.hasResults:
+			s.shards.node.WaitForRound()
 		case <-leadersChanged:
 		case <-renewalDue:
 			isClosing = true

@@ -33,6 +33,8 @@ type SourceConfig struct {
 	ReadBarrier func(ctx context.Context, shard int) error
 	// IsMainLeader, if set, reports whether this process leads most shards. Subscribers then prefer it.
 	IsMainLeader func() bool
+	// WaitForRound, if set, returns when the changes that are being published together are complete.
+	WaitForRound func()
 	// RetainedBytes bounds the logs of all shards together; 0 selects 128 MiB.
 	RetainedBytes int
 }
@@ -42,6 +44,8 @@ type SourceConfig struct {
 type Source struct {
 	config    SourceConfig
 	published notify.Signal
+	// flushedCount is publishedCount at the last flush. Only wakeSubscribedStreams uses it.
+	flushedCount uint64
 
 	mutex sync.RWMutex
 	// logs is indexed by shard. An element is nil until that shard's first Reset.
@@ -184,8 +188,15 @@ func (s *Source) updateHeartbeat() {
 }
 
 func (s *Source) wakeSubscribedStreams() error {
+	if s.config.WaitForRound != nil {
+		s.config.WaitForRound()
+	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
+	if s.flushedCount == s.publishedCount {
+		return nil
+	}
+	s.flushedCount = s.publishedCount
 	for stream := range s.streams {
 		if stream.hasSubscriptions.Load() {
 			stream.wake()
