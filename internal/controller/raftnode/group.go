@@ -50,9 +50,9 @@ type group struct {
 
 	// raft is nil while the replica is silent: see rejoin.go.
 	raft *raft.RawNode
-	// log holds the entries that are on disk, and some before the snapshot.
-	log memoryLog
-	// hardState and lastEntry include what is still queued for the log writer.
+	// log, hardState and lastEntry include what is still queued for the log writer. log also holds some entries before
+	// the snapshot.
+	log       memoryLog
 	hardState *raftpb.HardState
 	lastEntry entryID
 	// leaderID is a replica ID.
@@ -237,7 +237,7 @@ func (g *group) flush() {
 
 // processReady follows the library's contract for AsyncStorageWrites: messages to
 // peers leave at once, and each local storage queue is processed in order before
-// the responses that it carries are delivered.
+// the acknowledgements that it carries are delivered.
 func (g *group) processReady() {
 	for g.raft != nil && g.raft.HasReady() {
 		ready := g.raft.Ready()
@@ -264,7 +264,8 @@ func (g *group) processReady() {
 	g.completeRejoinIfCaughtUp()
 }
 
-// appendToLog queues a MsgStorageAppend for the log writer.
+// appendToLog queues a MsgStorageAppend for the log writer. Acknowledgements and votes, this replica's own included,
+// wait for the fsync. Nothing else does: entries that a quorum of other replicas has saved are applied at once.
 func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 	update := storage.Update{Entries: message.Entries, MustSync: mustSync}
 	if message.Term != nil {
@@ -275,6 +276,7 @@ func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 		replaced = g.snapshots.current
 		g.installSnapshot(message.Snapshot)
 		update.Snapshot = g.snapshots.current
+		g.log = memoryLog{base: g.lastEntry}
 		update.TruncateIndex = g.lastEntry.index + 1
 		update.MustSync = true
 	}
@@ -284,15 +286,16 @@ func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 		}
 		g.lastEntry = getEntryID(message.Entries[len(message.Entries)-1])
 	}
+	g.log.appendEntries(message.Entries)
 	onWritten := func() {
 		if replaced != nil {
-			g.log = memoryLog{base: entryID{update.Snapshot.Term, update.Snapshot.Index}}
 			g.durableConfiguration = update.Snapshot.State.Configuration
 			g.removeSnapshotFile(replaced)
 		}
-		g.log.appendEntries(message.Entries)
 		for _, response := range message.Responses {
-			g.deliver(response)
+			if !isStorageResponse(response) {
+				g.deliver(response)
+			}
 		}
 	}
 	if update.MustSync || len(message.Entries) > 0 || slices.ContainsFunc(message.Responses, isAwaitedResponse) {
@@ -300,13 +303,20 @@ func (g *group) appendToLog(message *raftpb.Message, mustSync bool) {
 	} else {
 		g.enqueueDeferredWrite(update, onWritten)
 	}
+	if index := slices.IndexFunc(message.Responses, isStorageResponse); index >= 0 {
+		g.step(message.Responses[index])
+	}
+}
+
+// isStorageResponse reports whether response tells the library that it can read the entries from the group's log.
+func isStorageResponse(response *raftpb.Message) bool {
+	return response.GetType() == raftpb.MsgStorageAppendResp
 }
 
 // isAwaitedResponse reports whether the response to a write without entries tells
 // its recipient anything new. A repeated acknowledgement does not.
 func isAwaitedResponse(response *raftpb.Message) bool {
-	return response.GetReject() ||
-		response.GetType() != raftpb.MsgAppResp && response.GetType() != raftpb.MsgStorageAppendResp
+	return response.GetReject() || response.GetType() != raftpb.MsgAppResp && !isStorageResponse(response)
 }
 
 // isDeferrable reports whether message may wait for the next poll. A leader's own

@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -93,4 +94,22 @@ func TestRunRefusesAnotherNodesDirectory(t *testing.T) {
 	require.ErrorContains(t, runWithFirstDisk(), "another process may be using")
 	c.stop(c.nodes[0])
 	require.ErrorContains(t, runWithFirstDisk(), `it holds member "controller-1"`)
+}
+
+func TestLeaderSavesWritesWhileItsOwnFsyncIsBlocked(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 1})
+	leader := c.waitForLeader(0, c.nodes[0])
+	released := make(chan struct{})
+	leader.diskFault.Store(new(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			<-released
+		}
+		return nil
+	}))
+	func() {
+		defer close(released)
+		require.NoError(t, c.ledger.propose(t.Context(), leader.getProcess(), 0))
+	}()
+	c.verify(c.nodes...)
 }
