@@ -12,7 +12,7 @@ import (
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
 )
 
-// waitForBalancedVoters waits until exactly names vote, and each leads its share of the shards.
+// waitForBalancedVoters waits until exactly names vote, and one of them leads all shards.
 func (c *cluster) waitForBalancedVoters(names ...string) {
 	c.t.Helper()
 	c.waitUntil(func(t *assert.CollectT) {
@@ -26,9 +26,9 @@ func (c *cluster) waitForBalancedVoters(names ...string) {
 		for _, controller := range status.Controllers {
 			require.Contains(t, names, controller.Name)
 			require.False(t, controller.Learner)
-			require.InDelta(t, float64(len(status.Shards))/float64(len(names)), leaderCounts[controller.Name], 0.99,
-				"shards led: %v", leaderCounts)
 		}
+		require.Len(t, leaderCounts, 1)
+		require.NotContains(t, leaderCounts, "")
 	})
 }
 

@@ -57,6 +57,21 @@ func (b balancer) converge(t *testing.T) (moveCount int) {
 	return 0
 }
 
+// setLoad divides bytesPerSecond evenly between the shards.
+func (b balancer) setLoad(bytesPerSecond int) {
+	for _, shard := range b.view.shards {
+		shard.report.BytesPerSecond = uint64(bytesPerSecond / len(b.view.shards))
+	}
+}
+
+func (b balancer) countLeaders() map[uint64]int {
+	counts := map[uint64]int{}
+	for _, placement := range b.membership.Placements {
+		counts[getMemberID(placement.LeaderId)]++
+	}
+	return counts
+}
+
 func getSpread[Key comparable](counts map[Key]int) int {
 	values := slices.Collect(maps.Values(counts))
 	return slices.Max(values) - slices.Min(values)
@@ -67,6 +82,7 @@ func TestBalancerSpreadsOverMembersAndZones(t *testing.T) {
 	for _, memberCount := range []int{6, 9, 15, 30} {
 		b := newTestBalancer(shardCount, 3)
 		b.addMembers(memberCount-DefaultReplicaCount, 3)
+		b.setLoad(2 * minSpreadLoad)
 		moveCount := b.converge(t)
 		replicaCounts := map[uint64]int{}
 		leaderCounts := map[uint64]int{}
@@ -89,11 +105,27 @@ func TestBalancerSpreadsOverMembersAndZones(t *testing.T) {
 	}
 }
 
+func TestLeadersAreSpreadOnlyUnderHighLoad(t *testing.T) {
+	b := newTestBalancer(30, 3)
+	const intermediateLoad = (maxColocatedLoad + minSpreadLoad) / 2
+	for _, step := range []struct{ load, expectedLeaderCount int }{
+		{0, 1}, {intermediateLoad, 1}, {2 * minSpreadLoad, 5}, {intermediateLoad, 5}, {maxColocatedLoad / 2, 1},
+	} {
+		b.setLoad(step.load)
+		b.converge(t)
+		require.Len(t, b.countLeaders(), step.expectedLeaderCount, "load %d", step.load)
+	}
+	b.view.members[1] = memberView{isLost: true}
+	b.view.members[2] = memberView{isAvailable: true, isImpaired: true}
+	b.converge(t)
+	require.Equal(t, map[uint64]int{3: 30}, b.countLeaders())
+}
+
 func TestHotShardLeadsAlone(t *testing.T) {
 	b := newTestBalancer(11, 1)
 	hotShards := []int{1, 6}
 	for _, shardIndex := range hotShards {
-		b.view.shards[shardIndex].report.BytesPerSecond = 500 << 10
+		b.view.shards[shardIndex].report.BytesPerSecond = minSpreadLoad
 	}
 	require.Zero(t, b.converge(t))
 	for _, hotIndex := range hotShards {

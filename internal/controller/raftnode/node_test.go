@@ -74,29 +74,23 @@ func TestDeposedLeaderNeitherSavesNorServes(t *testing.T) {
 	require.True(t, oldLeader.getProcess().ShardStatus(0).LastQuorumContact.After(writeTime))
 }
 
-func TestLeadersAreBalanced(t *testing.T) {
+func TestShardsReturnToTheirPreferredLeader(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{shardCount: 6})
 	c.crash(c.nodes[0])
 	c.write(c.nodes[1], 1)
 	c.start(c.nodes[0])
 	for shardIndex := range 6 {
-		c.waitForLeader(shardIndex, c.nodes[shardIndex%3])
+		c.waitForLeader(shardIndex, c.nodes[0])
 	}
 }
 
-func TestRankVotersSpreadsSecondChoices(t *testing.T) {
+func TestShardsOfOneLeaderHaveTheSameSuccessors(t *testing.T) {
 	g := &group{
-		placement: &shardv1.Placement{LeaderId: 2},
-		state:     &shardv1.ShardState{Configuration: &shardv1.Configuration{VoterIds: []uint64{7, 2, 4}}},
+		placement: &shardv1.Placement{LeaderId: 4},
+		state:     &shardv1.ShardState{Configuration: &shardv1.Configuration{VoterIds: []uint64{7, 2, newReplicaID(1, 5, 9), 4}}},
 	}
-	secondChoiceCounts := map[uint64]int{}
-	for g.index = range MaxShardCount {
-		ranked := g.rankVoters()
-		require.EqualValues(t, 2, ranked[0])
-		secondChoiceCounts[ranked[1]]++
-	}
-	require.InEpsilon(t, secondChoiceCounts[4], secondChoiceCounts[7], 0.3)
+	require.Equal(t, []uint64{4, newReplicaID(1, 5, 9), 7, 2}, g.rankVoters())
 }
 
 func TestShutdownTransfersLeadership(t *testing.T) {

@@ -293,10 +293,10 @@ func TestBusyShardsGetDifferentLeaders(t *testing.T) {
 	c := startTestCluster(t, clusterOptions{shardCount: 6})
 	busyShards := []int{1, 4}
 	for _, shardIndex := range busyShards {
-		c.waitForLeader(shardIndex, c.nodes[1])
+		c.waitForLeader(shardIndex, c.nodes[0])
 	}
 	process := c.nodes[0].getProcess()
-	command := make([]byte, 8<<10)
+	command := make([]byte, 256<<10)
 	c.waitUntil(func() error {
 		for _, shardIndex := range busyShards {
 			if _, err := process.Propose(t.Context(), shardIndex, command); err != nil {
