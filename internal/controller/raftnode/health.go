@@ -2,7 +2,7 @@ package raftnode
 
 // At each poll a node sends every peer a report, which echoes the time of that peer's last one. The echo passes through
 // both event loops and the connections that carry appends, so its round trip is what a commit would take. A node that
-// commits much more slowly than most, or reaches fewer members than another, is impaired: it gives up its leaderships.
+// is lastingly much slower than most, or reaches fewer members than another, is impaired: it gives up its leaderships.
 
 import (
 	"slices"
@@ -21,8 +21,9 @@ const (
 	maxDelaySample = time.Second
 	// syncSampleLifetime is how long the duration of the last fsync stands for an idle disk.
 	syncSampleLifetime = 10 * time.Second
-	// minIsolatedPolls outlasts the difference between the times at which nodes notice the same failure.
-	minIsolatedPolls = 8
+	// minImpairedPolls outlasts the effect of one stall on the average, and the difference between the times at which
+	// nodes notice a failure or a delay that affects all of them.
+	minImpairedPolls = 10
 	// impairmentHoldTime is how long a node receives no leader for balance after it was impaired.
 	impairmentHoldTime = 5 * time.Second
 )
@@ -52,12 +53,10 @@ type peerHealth struct {
 
 // nodeHealth is this node's own condition. Only the event loop uses it.
 type nodeHealth struct {
-	syncDelay         movingAverage
-	commitDelay       time.Duration
-	responsiveCount   int
-	isolatedPollCount int
-	// lastPromptTime is when commitDelay was last within the limit.
-	lastPromptTime time.Time
+	commitDelay     time.Duration
+	responsiveCount int
+	// outlierPollCount is the number of consecutive polls at which this node was slow or partly disconnected.
+	outlierPollCount int
 	// promptTickCount is the number of consecutive ticks in which a majority of the members answered promptly.
 	promptTickCount int
 	isImpaired      bool
@@ -123,32 +122,25 @@ func (e *engine) updateHealth(now time.Time) {
 	var roundTrips []time.Duration
 	var commitDelays []time.Duration
 	highestCount := 0
-	var longestRoundTrip time.Duration
 	for _, p := range e.peers {
 		if e.isResponsive(p, now) {
 			roundTrips = append(roundTrips, p.health.roundTrip.value)
 			commitDelays = append(commitDelays, time.Duration(p.health.report.CommitDelayUs)*time.Microsecond)
-			longestRoundTrip = max(longestRoundTrip, p.health.latestRoundTrip)
 			highestCount = max(highestCount, int(p.health.report.ResponsiveCount))
 		}
 	}
-	health.syncDelay.addSample(e.syncTimer.getDelay(now))
-	health.commitDelay = getLowerMedian(roundTrips) + health.syncDelay.value
+	syncDelay := e.syncTimer.getDelay(now)
+	health.commitDelay = getLowerMedian(roundTrips) + syncDelay
 	health.responsiveCount = len(roundTrips)
-	health.isolatedPollCount++
-	if health.responsiveCount >= highestCount {
-		health.isolatedPollCount = 0
-	}
 	medianDelay := getLowerMedian(append(commitDelays, health.commitDelay))
-	if health.commitDelay <= slowDelayFactor*medianDelay+slowDelayMargin {
-		health.lastPromptTime = now
+	health.outlierPollCount++
+	if health.responsiveCount >= highestCount && health.commitDelay <= slowDelayFactor*medianDelay+slowDelayMargin {
+		health.outlierPollCount = 0
 	}
-	// When a delay affects all nodes, each measures it before the reports of the others show it.
-	isSlow := now.Sub(health.lastPromptTime) > longestRoundTrip
-	isImpaired := isSlow || health.isolatedPollCount >= minIsolatedPolls
+	isImpaired := health.outlierPollCount >= minImpairedPolls
 	if isImpaired && !health.isImpaired {
 		e.node.logger.Warn("this controller is slow or partly disconnected, and hands over the shards that it leads",
-			"commit_delay", health.commitDelay.String(), "sync_delay", health.syncDelay.value.String(),
+			"commit_delay", health.commitDelay.String(), "sync_delay", syncDelay.String(),
 			"median_commit_delay", medianDelay.String(), "responsive_peer_count", health.responsiveCount)
 	}
 	health.isImpaired = isImpaired
