@@ -388,7 +388,7 @@ func (f *fleet) startBackgroundLoad(ctx context.Context, b *testing.B, load writ
 		background.Go(func() {
 			for _, action := range []func(...string) error{load.fail, load.recover} {
 				time.Sleep(*benchmarkDuration / 3)
-				if err := action("controller-2"); err != nil {
+				if err := action("controller-1"); err != nil {
 					b.Error(err)
 				}
 			}

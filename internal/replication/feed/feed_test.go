@@ -54,6 +54,23 @@ func TestSubscriberReturnsToItsPreferredController(t *testing.T) {
 	})
 }
 
+func TestSubscriberFollowsTheMainLeader(t *testing.T) {
+	runWithCluster(t, 3, func(c *testCluster) {
+		c.advanceTime(3 * time.Second)
+		for _, leader := range c.sources {
+			leader.config.IsMainLeader = func() bool { return true }
+			c.commitRecord(1)
+			c.advanceTime(200 * time.Millisecond)
+			for shard := range testShardCount {
+				require.Same(c.t, leader, c.findSource(shard))
+			}
+			c.requireCurrent()
+			leader.config.IsMainLeader = nil
+		}
+		require.Equal(c.t, oneSnapshotEach, c.snapshotCount)
+	})
+}
+
 func TestShardWithoutQuorumStopsOnlyItself(t *testing.T) {
 	runWithCluster(t, 1, func(c *testCluster) {
 		c.advanceTime(time.Second)
