@@ -33,4 +33,5 @@ over 30 s, in three alternating runs on 5 cores of a shared machine:
 | Frontend | 0.21 to 0.23 | 0.20 to 0.22 |
 
 That is about 50 µs of gateway time for each check, probably most of it the wake-up of an idle worker. A busy gateway was not measured.
-A longer interval would miss the 10 s, because nothing else reveals a small inbound MTU on an idle host.
+At 200,000 hosts it would be 33,000 datagrams a second, so healthy hosts now skip checks above 3,000 hosts per gateway. Such a fleet misses the 10 s
+for a fault that arises on a running host, unless the host's gateway times out.

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -37,8 +38,8 @@ type upgrade struct {
 	previousCommand, currentCommand []string
 	// probes has a tenant for each simulator, by name, with all its ports in that simulator.
 	probes map[string]*tenant
-	// steadyTime is when the connections were last seen on their paths after an agent's restart.
-	steadyTime int64
+	// steadyTimes has, for each connection, the time at which it was on its path after the last restart of its agents.
+	steadyTimes []int64
 }
 
 // The rollback also starts with the controllers, so that each role meets each other one in both releases.
@@ -137,7 +138,7 @@ func startPreviousRelease(t *testing.T) *upgrade {
 	}
 	processes.Command = u.previousCommand
 	u.load = startCreatedCluster(t, processes).startTraffic()
-	u.steadyTime = u.waitForPaths()
+	u.steadyTimes = slices.Repeat([]int64{u.waitForPaths()}, len(u.tenants))
 	for _, simulator := range u.ListByRole(inventory.Simhost) {
 		host := uint32(simulator.FirstHost)
 		hosts := placement{packetPath: gatewayPath, clientHost: host, serverHost: host + 1, spareHost: host + 2}
@@ -155,11 +156,10 @@ func (u *upgrade) replaceProcesses(role inventory.Role, command []string) {
 		u.terminate(name)()
 		if role == inventory.Simhost {
 			u.resumeConnections(name)
-			u.steadyTime = u.waitForPaths()
 		}
 		stopProbes()
 	}
-	u.requireSteadyPaths(u.tenants...)
+	u.runForEachTenant(u.requireSteadyPath)
 }
 
 // startProbes makes changes continually, except on the hosts of processName. stop requires that none was late.
@@ -212,32 +212,40 @@ func (n *tenant) measureChange() (longestPause time.Duration, err error) {
 	return longestPause, nil
 }
 
-// resumeConnections follows the restart of a simulator, which ends the flows of its VMs.
-func (u *upgrade) resumeConnections(simulatorName string) {
+// runForEachTenant runs check concurrently, so that the calls share their reads of the recording.
+func (u *upgrade) runForEachTenant(check func(index int, n *tenant)) {
+	var checks sync.WaitGroup
 	for index, n := range u.tenants {
-		if u.getSimulator(n.clientHost) == u.simulators[simulatorName] {
-			// The opener is silent, so only the entry that the other release saved can admit the server's packets.
-			replies := n.startReverseFlow(u.connections[index].definition, n.server)
-			defer func() {
-				replies.requireNoLoss(0, n.client)
-				replies.stop()
-				u.connections[index] = n.startFlow(n.newServerFlow(80))
-			}()
-		} else if n.isOneHost {
-			u.requireSteadyPaths(n)
-		}
+		checks.Go(func() { check(index, n) })
+	}
+	checks.Wait()
+	if u.t.Failed() {
+		u.t.FailNow()
 	}
 }
 
-// requireSteadyPaths requires that every packet of the tenants since steadyTime was delivered on its usual path.
-func (u *upgrade) requireSteadyPaths(tenants ...*tenant) {
-	for _, n := range tenants {
-		connection := u.connections[slices.Index(u.tenants, n)]
-		for _, packet := range connection.requireNoLoss(u.steadyTime, n.server) {
-			for _, delivery := range slices.Concat(packet.requests, packet.replies) {
-				require.Equal(u.t, n.path.String(), delivery.Path.String(), "tenant %s: packet sent at %v",
-					n.name, time.Unix(0, packet.sendTime).UTC())
-			}
+// resumeConnections follows the restart of a simulator, which ends the flows of its VMs.
+func (u *upgrade) resumeConnections(simulatorName string) {
+	u.runForEachTenant(func(index int, n *tenant) {
+		if u.getSimulator(n.clientHost) == u.simulators[simulatorName] {
+			// The opener is silent, so only the entry that the other release saved can admit the server's packets.
+			replies := n.startReverseFlow(u.connections[index].definition, n.server)
+			replies.requireNoLoss(0, n.client)
+			replies.stop()
+			u.connections[index] = n.startFlow(n.newServerFlow(80))
+		} else if n.isOneHost {
+			return // Neither end has restarted.
+		}
+		u.steadyTimes[index] = u.connections[index].waitForPath(n.server, n.path)
+	})
+}
+
+// requireSteadyPath requires that every packet of a connection since its steady time was delivered on its usual path.
+func (u *upgrade) requireSteadyPath(index int, n *tenant) {
+	for _, packet := range u.connections[index].requireNoLoss(u.steadyTimes[index], n.server) {
+		for _, delivery := range slices.Concat(packet.requests, packet.replies) {
+			require.Equal(u.t, n.path.String(), delivery.Path.String(), "tenant %s: packet sent at %v",
+				n.name, time.Unix(0, packet.sendTime).UTC())
 		}
 	}
 }
