@@ -51,8 +51,6 @@ var relations = []struct{ shorter, longer, reason string }{
 		"a frontend keeps a standby connection between two probes"},
 	{"frontend/core.heartbeatInterval", "agent/host.maxStalenessReportDelay",
 		"a host hears that its frontend is fresh again before it leaves"},
-	{"agent/host.minTickSilence + agent/host.lastResortTimeout", "controller/server.reconnectTimeout",
-		"a wait must not give up on a host that is about to dial another frontend"},
 	{"frontend.hostConfirmationTimeout", "controller/server.queryTimeout",
 		"a frontend answers for a silent host before the controller stops waiting"},
 	{"agent/core.tailProbeDelay + agent/core.minAnswerTimeout + agent/core.minAnswerTimeout", "200ms",

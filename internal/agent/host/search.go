@@ -117,7 +117,7 @@ func (s *session) getSearchReason() searchReason {
 	switch {
 	case s.current == nil:
 		return reasonDisconnected
-	case s.isSilent(probeTimeout):
+	case s.isSilent():
 		return reasonSilent
 	case s.health.redirectAddress != "":
 		return reasonRedirected
@@ -205,20 +205,9 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 		plan.delay -= time.Since(lastDialAt)
 	}
 	if plan.reason == reasonSilent {
-		plan.delay = max(plan.delay, s.prepareLastResort())
+		s.checkGateways(s.instance.host.runtime.getTime())
+		plan.delay = max(plan.delay, s.getLastResortDelay())
 	}
-}
-
-// prepareLastResort returns the time until a host may leave its silent frontend at any cost. Until then nobody tells it
-// of the gateways that failed with that frontend, so it checks them itself, once. host.mutex must be held.
-func (s *session) prepareLastResort() time.Duration {
-	now := s.instance.host.runtime.getTime()
-	remaining := s.health.probedAt + lastResortTimeout - now
-	if remaining > 0 {
-		s.instance.machine.ScheduleGatewayCheck(now + rand.N(remaining/4+1))
-		s.instance.scheduleWork(now)
-	}
-	return remaining
 }
 
 // listFrontendZones returns the zone of each known frontend by its address. host.mutex must be held.
@@ -319,7 +308,7 @@ func (s *session) isImprovement(conn *connection) bool {
 	case reasonStale:
 		return isFresh
 	case reasonSilent:
-		return isFresh || s.isSilent(lastResortTimeout)
+		return isFresh || s.getLastResortDelay() <= 0
 	default:
 		return true
 	}

@@ -26,6 +26,8 @@ type connection struct {
 	acceptsStandby    bool
 	// hasSlice is true once the frontend has sent a sequenced update. It belongs to the session's goroutine.
 	hasSlice bool
+	// hasStandbySetting is true while the frontend's settings ask for a standby connection. It belongs there too.
+	hasStandbySetting bool
 	// diskError is what the frontend was last told. host.mutex guards it.
 	diskError string
 }
@@ -50,6 +52,7 @@ type session struct {
 	isWriting           bool
 	health              connectionHealth
 	watchdog            *time.Timer
+	nextGatewayCheckAt  core.Time
 	standby             standbyState
 	search              searchState
 }
@@ -150,12 +153,13 @@ func (s *session) serve(conn *connection) error {
 		if err := s.applyUpdate(&update); err != nil {
 			return fmt.Errorf("%w: %w", sessionfailure.ErrProtocol, err)
 		}
+		if delay := update.Settings.GetStandbyDelayMs(); update.Settings != nil && (delay != 0) != conn.hasStandbySetting {
+			conn.hasStandbySetting = delay != 0
+			s.withLock(s.scheduleStandby)
+		}
 		if !conn.hasSlice && update.Sequence != 0 {
 			conn.hasSlice = true
-			s.withLock(func() {
-				s.search.resetBackoff()
-				s.scheduleStandby()
-			})
+			s.withLock(s.search.resetBackoff)
 			if observe := s.instance.host.config.Observer.SessionChanged; observe != nil {
 				observe(conn.address)
 			}

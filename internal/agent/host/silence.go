@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math/rand/v2"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -15,22 +16,27 @@ const (
 	// answer still keeps it, if it arrives before the other frontend's.
 	probeTimeout = 150 * time.Millisecond
 	// Only a fresh standby connection is worth leaving for at once. A handshake, or a frontend that lags, would add to an
-	// overload that may be the cause of the silence, so they wait until the probe is lastResortTimeout old.
-	lastResortTimeout = 1400 * time.Millisecond
+	// overload that may be the cause of the silence, so they wait for the heartbeat's timeout and lastResortDelay.
+	lastResortDelay = 500 * time.Millisecond
+	// gatewayCheckInterval bounds the checks of gateways that a host without a standby connection makes for lack of ticks.
+	gatewayCheckInterval = 30 * time.Second
 	// minTickSilence keeps a short tick interval from making every scheduling delay cause probes.
 	minTickSilence = 375 * time.Millisecond
 )
 
-// connectionHealth is the one failure detector of the current connection. A host that misses two ticks, or without ticks
-// its heartbeat, sends a probe, because a relay may be at fault. The frontend is silent if that is not answered.
+// connectionHealth is the one failure detector of the current connection. A host that misses two ticks sends a probe,
+// because a relay may be at fault, if it has a standby connection to turn to. Otherwise it waits for the heartbeat's
+// timeout. The frontend is silent if the probe is not answered.
 type connectionHealth struct {
 	lastFrameAt core.Time
 	// tickInterval is 0 unless a tick has arrived since the last answer to a probe.
 	tickInterval time.Duration
 	// probedAt is 0 unless a probe is unanswered.
-	probedAt        core.Time
-	staleness       time.Duration
-	redirectAddress string
+	probedAt core.Time
+	// No probe is sent for missed ticks before nextEarlyProbeAt, so that a frontend whose ticks are late gets few.
+	nextEarlyProbeAt core.Time
+	staleness        time.Duration
+	redirectAddress  string
 }
 
 // recordFrame takes an update from the connection. That does not show that the host's own messages arrive, so it answers
@@ -74,9 +80,13 @@ func (s *session) recordStaleness(stalenessMs uint32) {
 	}
 }
 
-// isSilent reports whether a probe has been unanswered for timeout.
-func (s *session) isSilent(timeout time.Duration) bool {
-	return s.health.probedAt != 0 && s.instance.host.runtime.getTime()-s.health.probedAt >= timeout
+func (s *session) isSilent() bool {
+	return s.health.probedAt != 0 && s.instance.host.runtime.getTime()-s.health.probedAt >= probeTimeout
+}
+
+// getLastResortDelay returns the time until the host may leave a silent frontend at any cost.
+func (s *session) getLastResortDelay() time.Duration {
+	return s.health.lastFrameAt + s.getHeartbeatTimeout() + lastResortDelay - s.instance.host.runtime.getTime()
 }
 
 func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {
@@ -90,11 +100,25 @@ func (s *session) getSilenceTimeout() time.Duration {
 	if s.health.tickInterval != 0 {
 		return max(s.health.tickInterval*5/2, minTickSilence)
 	}
+	return s.getHeartbeatTimeout()
+}
+
+func (s *session) getHeartbeatTimeout() time.Duration {
 	return getSetting(s.instance.machine.Settings().GetSilenceTimeoutMs(), defaultSilenceTimeout)
 }
 
 func (s *session) getMaxStaleness() time.Duration {
 	return getSetting(s.instance.machine.Settings().GetMaxStalenessMs(), defaultMaxStaleness)
+}
+
+// checkGateways is called while a frontend may have failed and cannot be left yet. Nobody would then tell the host of
+// the gateways that failed with it.
+func (s *session) checkGateways(now core.Time) {
+	if now >= s.nextGatewayCheckAt {
+		s.nextGatewayCheckAt = now + gatewayCheckInterval
+		s.instance.machine.ScheduleGatewayCheck(now + rand.N(lastResortDelay))
+		s.instance.scheduleWork(now)
+	}
 }
 
 // checkSilence sends a probe after the silence timeout, and starts a search if that stays unanswered.
@@ -109,14 +133,19 @@ func (s *session) checkSilence() {
 		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - now
 		switch {
 		case remaining > 0:
+		case s.health.probedAt == 0 && now-s.health.lastFrameAt < s.getHeartbeatTimeout() &&
+			(s.standby.conn == nil || now < s.health.nextEarlyProbeAt):
+			s.checkGateways(now)
+			remaining = min(s.getSilenceTimeout(), s.health.lastFrameAt+s.getHeartbeatTimeout()-now)
 		case s.health.probedAt == 0:
 			s.health.probedAt = now
+			s.health.nextEarlyProbeAt = now + 2*s.getStandbyDelay()
 			remaining = probeTimeout
 			if s.reportable == current {
 				// A write that fails leaves the probe unanswered.
 				s.goroutines.Go(func() { _ = current.WriteMessage(&sessionv1.HostMessage{IsProbe: true}) })
 			}
-		case s.isSilent(probeTimeout):
+		case s.isSilent():
 			s.startSearch()
 			remaining = s.getSilenceTimeout()
 		default:

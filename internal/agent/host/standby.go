@@ -35,7 +35,7 @@ func (s *session) getStandbyDelay() time.Duration {
 	return time.Duration(s.instance.machine.Settings().GetStandbyDelayMs()) * time.Millisecond
 }
 
-// scheduleStandby has the standby connection checked, or replaced, once a session has started. The delay lets hosts
+// scheduleStandby has the standby connection checked, or replaced, once a session's settings ask for one. The delay lets hosts
 // without a session go first. It is longer after a failover, which also bounds how often a host can move at once.
 // host.mutex must be held.
 func (s *session) scheduleStandby() {

@@ -89,6 +89,9 @@ type Frontend struct {
 	membership membership
 	balancer   balancer
 
+	// standbyDelay is Settings.standby_delay_ms.
+	standbyDelay time.Duration
+
 	changeCount  uint64
 	sessionCount atomic.Int64
 }
@@ -230,6 +233,7 @@ func (f *Frontend) RunTimers(now, staleness time.Duration) {
 	if f.thresholds.ObserveGatewayLoad(f.now, f.membership.gatewayLoad) {
 		f.broadcast(partSettings)
 	}
+	f.updateStandbyDelay()
 	f.balancer.runTimers(f.now)
 	f.monitorGateways()
 }

@@ -148,3 +148,21 @@ func TestLaggingGatewayIsPreferredToAnUnresponsiveOne(t *testing.T) {
 	require.Len(t, updates, 1)
 	require.EqualValues(t, 1, updates[0].Gateways.PreferredCount)
 }
+
+func TestStandbyConnectionsAreOnOnlyWhileAllFit(t *testing.T) {
+	c := newTestCluster(t, 10)
+	getDelay := func() (delayMs uint32) {
+		c.advanceTime(time.Second)
+		for _, update := range c.hosts[0].updates {
+			if update.Settings != nil {
+				delayMs = update.Settings.StandbyDelayMs
+			}
+		}
+		return delayMs
+	}
+	require.NotZero(t, getDelay())
+	c.frontend.config.MaxSessionCount = 19
+	require.Zero(t, getDelay())
+	c.setMembership(&feedv1.Membership{Frontends: newServingMembers("frontend", 2)})
+	require.NotZero(t, getDelay())
+}

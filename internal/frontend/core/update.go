@@ -26,9 +26,6 @@ const (
 	minReportedStaleness = MaxStaleness / 2
 	// MaxStaleness is the staleness beyond which a host looks for a frontend that has at most half of it.
 	MaxStaleness = 400 * time.Millisecond
-	// Hosts open one standby connection per standbyHandshakePeriod to each frontend.
-	standbyHandshakePeriod = time.Millisecond
-	minStandbyDelay        = 200 * time.Millisecond
 )
 
 // partSet is a set of the parts of an update that are the same for all tenants.
@@ -217,7 +214,7 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 		update.Settings = &sessionv1.Settings{
 			SilenceTimeoutMs:     encodeMilliseconds(silenceTimeout),
 			MaxStalenessMs:       encodeMilliseconds(MaxStaleness),
-			StandbyDelayMs:       encodeMilliseconds(b.computeStandbyDelay()),
+			StandbyDelayMs:       encodeMilliseconds(b.frontend.standbyDelay),
 			ReportBytesPerSecond: b.frontend.thresholds.OffloadRate(),
 			ReportBurstBytes:     b.frontend.thresholds.BurstBytes(),
 			FlowReportIntervalMs: encodeMilliseconds(offload.ReportInterval),
@@ -228,11 +225,6 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 		}
 	}
 	session.dirtyParts &= partPacketKeys
-}
-
-func (b *updateBuilder) computeStandbyDelay() time.Duration {
-	hostsPerFrontend := b.frontend.state.Registry.HostCount() / max(1, len(b.frontend.membership.frontendList.GetAddresses()))
-	return max(time.Duration(hostsPerFrontend)*standbyHandshakePeriod, minStandbyDelay)
 }
 
 func (b *updateBuilder) appendPacketKeys(session *Session) {
