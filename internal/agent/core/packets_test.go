@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -213,6 +214,21 @@ func TestMovedPortKeepsItsConnections(t *testing.T) {
 	require.Equal(t, 100, newHost.Status().Ports[0].ConnectionCount)
 	newHost.send(moved, server.BuildUDP(53, client, 99, 0))
 	require.Equal(t, client.ID, newHost.takeDatagram().header.OpenerPortID)
+}
+
+func TestOnlyPortThatMayExistIsLookedUpAfterItsDeparture(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		host := newHost(t, serverHostAddress, server)
+		host.receive(client.BuildDecidedHeader(server, startVersion), request)
+		host.apply(&sessionv1.Update{Departures: []*sessionv1.Departure{{
+			TenantId: tenantID, PortId: server.ID, Generation: 1, Version: 11, IsDeleted: isDeleted,
+		}}})
+		host.advance(time.Second)
+		hasQueried := slices.ContainsFunc(host.takeDatagrams(), func(sent sentDatagram) bool {
+			return sent.header.Control == geneve.ControlPortQuery
+		})
+		require.Equal(t, !isDeleted, hasQueried)
+	}
 }
 
 func TestKeyRotation(t *testing.T) {

@@ -215,6 +215,9 @@ func (s *synchronizer) applyDeparture(now Time, departure *sessionv1.Departure, 
 	if p := s.ports.Get(binding.PortID); p != nil && p.getBinding() == binding {
 		s.removePort(now, p, output)
 	}
+	if departure.GetIsDeleted() {
+		s.tracker.handoffs.discard(binding.PortID)
+	}
 	if newHost.IsValid() {
 		target := makeBinding(binding.PortID, departure.NewGeneration)
 		s.tracker.handoffs.setTarget(now, target, newHost, departure.Version, controlLink{s.hostTables, output})

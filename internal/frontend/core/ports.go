@@ -137,6 +137,9 @@ func encodeDeparture(state *model.State, portID uint64, held slicePort, current 
 	departure := &sessionv1.Departure{
 		TenantId: held.tenantID, PortId: portID, Generation: held.generation, Version: held.departureVersion,
 	}
+	if shard := state.GetShard(portID); shard != nil {
+		departure.IsDeleted = shard.IsDeleted(portID)
+	}
 	if departure.Version == 0 {
 		departure.Version = getTenantVersion(state, held.tenantID)
 	}

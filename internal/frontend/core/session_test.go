@@ -9,6 +9,7 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/controller/catalog"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/netipcodec"
@@ -27,6 +28,17 @@ func TestBootProgramsOneHostAtOnce(t *testing.T) {
 	require.Equal(t, netipcodec.Encode(netip.MustParseAddr("10.0.0.1")), port.Addresses[0].Router)
 	require.Equal(t, port.BoundVersion, c.hosts[0].appliedVersions[port.TenantId])
 	require.Empty(t, c.hosts[2].appliedVersions)
+}
+
+func TestDepartureTellsDeletionFromUnbinding(t *testing.T) {
+	c := newTestCluster(t, 2)
+	c.createPort("web", 0, "10.0.0.10")
+	c.createPort("db", 1, "10.0.0.11")
+	c.write(testTenant, newDeletePort("web"), &fathomv1.Operation{
+		Kind: &fathomv1.Operation_MovePort{MovePort: &fathomv1.MovePort{Name: "db", Unbind: true}},
+	})
+	require.True(t, c.hosts[0].departures[0].IsDeleted)
+	require.False(t, c.hosts[1].departures[0].IsDeleted)
 }
 
 func TestMoveLeavesTombstoneWithVersionAndNewHost(t *testing.T) {

@@ -236,8 +236,10 @@ type Departure struct {
 	// AddrPort.
 	NewHostAddress []byte `protobuf:"bytes,6,opt,name=new_host_address,json=newHostAddress,proto3" json:"new_host_address,omitempty"`
 	NewGeneration  uint32 `protobuf:"varint,7,opt,name=new_generation,json=newGeneration,proto3" json:"new_generation,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The port is deleted, so the host need not ask a gateway where it is.
+	IsDeleted     bool `protobuf:"varint,8,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Departure) Reset() {
@@ -317,6 +319,13 @@ func (x *Departure) GetNewGeneration() uint32 {
 		return x.NewGeneration
 	}
 	return 0
+}
+
+func (x *Departure) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 // FlowKey names the traffic between a local port and a remote address range.
@@ -893,7 +902,7 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x06router\x18\x02 \x01(\fR\x06router\x12\x1f\n" +
 	"\vdns_servers\x18\x03 \x03(\fR\n" +
 	"dnsServers\x12#\n" +
-	"\rsearch_domain\x18\x04 \x01(\tR\fsearchDomain\"\xec\x01\n" +
+	"\rsearch_domain\x18\x04 \x01(\tR\fsearchDomain\"\x8b\x02\n" +
 	"\tDeparture\x12\x1b\n" +
 	"\ttenant_id\x18\x01 \x01(\x04R\btenantId\x12\x17\n" +
 	"\aport_id\x18\x02 \x01(\x04R\x06portId\x12\x1e\n" +
@@ -903,7 +912,9 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vnew_host_id\x18\x05 \x01(\x04R\tnewHostId\x12(\n" +
 	"\x10new_host_address\x18\x06 \x01(\fR\x0enewHostAddress\x12%\n" +
-	"\x0enew_generation\x18\a \x01(\rR\rnewGeneration\"j\n" +
+	"\x0enew_generation\x18\a \x01(\rR\rnewGeneration\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\b \x01(\bR\tisDeleted\"j\n" +
 	"\aFlowKey\x12\x17\n" +
 	"\aport_id\x18\x01 \x01(\x04R\x06portId\x12!\n" +
 	"\flocal_prefix\x18\x02 \x01(\fR\vlocalPrefix\x12#\n" +

@@ -103,6 +103,7 @@ func (m *Departure) CloneVT() *Departure {
 	r.Version = m.Version
 	r.NewHostId = m.NewHostId
 	r.NewGeneration = m.NewGeneration
+	r.IsDeleted = m.IsDeleted
 	if rhs := m.NewHostAddress; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -445,6 +446,9 @@ func (this *Departure) EqualVT(that *Departure) bool {
 		return false
 	}
 	if this.NewGeneration != that.NewGeneration {
+		return false
+	}
+	if this.IsDeleted != that.IsDeleted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -917,6 +921,16 @@ func (m *Departure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDeleted {
+		i--
+		if m.IsDeleted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.NewGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewGeneration))
@@ -1577,6 +1591,9 @@ func (m *Departure) SizeVT() (n int) {
 	}
 	if m.NewGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewGeneration))
+	}
+	if m.IsDeleted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2445,6 +2462,26 @@ func (m *Departure) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeleted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeleted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
