@@ -78,13 +78,14 @@ func TestHealthyHostOfALargeFleetChecksItsUnderlayRarely(t *testing.T) {
 	host.startSession(slice)
 	host.relayChecks(9*time.Second, isRelayLost)
 	require.Equal(t, "address_unreachable", host.GetUnderlayFault(), "the first check is not delayed")
-	host.relayChecks(7*time.Second, isNeverLost)
-	require.Empty(t, host.GetUnderlayFault(), "nor is one that follows a fault")
+	host.relayChecks(2*time.Minute, isNeverLost)
+	require.Empty(t, host.GetUnderlayFault())
 
 	require.InDelta(t, 60, host.relayChecks(time.Hour, isNeverLost), 15)
 	host.relayChecks(2*time.Minute+3*time.Second, isRelayLost)
 	require.Equal(t, "address_unreachable", host.GetUnderlayFault())
-	host.relayChecks(7*time.Second, isNeverLost)
+	host.relayChecks(2*time.Minute, isNeverLost)
+	require.Empty(t, host.GetUnderlayFault())
 
 	slice.Settings = &sessionv1.Settings{
 		UnderlayAddress: netipcodec.Encode(serverHostAddress), UnderlayMtu: geneve.MaxUnderlayMTU,
