@@ -17,7 +17,8 @@ So idle probes are exactly the intended 25 a second per frontend. I had suspecte
 The excess follows the deletion. A host did not know whether a departed port was deleted or unbound, so it kept the port's connections and asked a gateway.
 The full fleet has ten times the ports, and its longer run leaves more of them with connections. That is the probable cause there; the sample was not repeated.
 
-A departure now says that the port is deleted. RESULT
+A departure now says that the port is deleted. With 2,000 hosts and two gateways, one run each, the 2 s of the deletion then had 52 answers a second
+instead of 1,015; idle windows had 48 to 58.
 
 ## Underlay checks
 
