@@ -27,7 +27,7 @@ func (r *RecentVersions) FindIndex(tenantID, version, currentIndex uint64) uint6
 		if write.tenantID == tenantID && write.version <= version {
 			return write.index
 		}
-		currentIndex = write.index - 1
+		currentIndex = write.index // One entry can hold several writes, of which the earlier ones may have left the ring.
 	}
 	return currentIndex
 }
