@@ -210,7 +210,7 @@ func (h *Hub) HasResponsiveMember(role auth.Role) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for identity, record := range h.members {
-		if identity.Role == role && record.IsResponsive() {
+		if identity.Role == role && record.link != nil && record.IsResponsive() { // State follows the link with a delay.
 			return true
 		}
 	}

@@ -67,8 +67,11 @@ func TestLinkCarriesAcknowledgementsAndQueries(t *testing.T) {
 	stopClient()
 	require.Eventually(t, func() bool {
 		_, err := controller.Query(t.Context(), config.Credentials.Identity(), nil)
-		return errors.Is(err, link.ErrDisconnected) && !controller.ListMembers(auth.RoleGateway)[0].IsResponsive()
+		return errors.Is(err, link.ErrDisconnected)
 	}, testTimeout, time.Millisecond)
+	require.False(t, controller.HasResponsiveMember(auth.RoleGateway))
+	require.Eventually(t, func() bool { return !controller.ListMembers(auth.RoleGateway)[0].IsResponsive() },
+		testTimeout, time.Millisecond)
 }
 
 func TestCancellingManyQueriesKeepsTheLink(t *testing.T) {
