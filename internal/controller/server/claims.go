@@ -150,7 +150,7 @@ func (t *ClaimTable) trimConfirmed(hostIDs []uint64, target versionTarget) []uin
 		hostIDs = hostIDs[:len(hostIDs)-1]
 		if len(hostIDs)%claimBatchSize == 0 {
 			t.mutex.Unlock()
-			t.mutex.Lock() //nolint:staticcheck // The gap admits publications and other waits.
+			t.mutex.Lock() // The gap admits publications and other waits.
 		}
 	}
 	return hostIDs

@@ -41,13 +41,6 @@ func (h *keyedHeap[E]) setKey(element E, key time.Duration) {
 	heap.Fix(&h.entries, int(*position-1))
 }
 
-// lowerKey is setKey, unless element has a lower key.
-func (h *keyedHeap[E]) lowerKey(element E, key time.Duration) {
-	if position := *element.getHeapPosition(); position == 0 || key < h.entries[position-1].key {
-		h.setKey(element, key)
-	}
-}
-
 // remove has no effect on an element that is in no heap.
 func (h *keyedHeap[E]) remove(element E) {
 	if position := *element.getHeapPosition(); position != 0 {
