@@ -3,8 +3,8 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
-	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -44,6 +44,9 @@ func (c *cluster) compactLogs() {
 		})
 		require.NoError(c.t, err)
 	}
+	// The lasting tenant comes first, so that the snapshot of a lagging replica has it too.
+	write("padding", newTenantCreation(ipv4.subnet))
+	write("padding", creations...)
 	// Admission limits the rate of one tenant's large writes, so each round has its own tenant.
 	for round := range 3 * raftnode.DefaultSnapshotThreshold / 2 / (ruleCount * prefixCount * prefixByteCount) {
 		tenant := fmt.Sprint("padding-", round)
@@ -51,8 +54,6 @@ func (c *cluster) compactLogs() {
 		write(tenant, creations...)
 		write(tenant, deletions...)
 	}
-	write("padding", newTenantCreation(ipv4.subnet))
-	write("padding", creations...)
 }
 
 func TestHostKeepsItsOldSliceUntilAResynchronizationCompletes(t *testing.T) {
@@ -110,6 +111,9 @@ func TestHostKeepsItsOldSliceUntilAResynchronizationCompletes(t *testing.T) {
 	}
 }
 
+// tenantShardSnapshotPattern omits the snapshots of shard 0 alone, which are small enough to pass a stalling connection.
+var tenantShardSnapshotPattern = regexp.MustCompile(`"loaded feed snapshot".*"shards":\[(0,)?1\]`)
+
 func TestGatewayForwardsOnItsOldStateUntilASnapshotCompletes(t *testing.T) {
 	c := startCluster(t, devcluster.Size{Gateways: 1, TenantShardCount: 1})
 	l := c.startTraffic()
@@ -130,15 +134,15 @@ func TestGatewayForwardsOnItsOldStateUntilASnapshotCompletes(t *testing.T) {
 	countSnapshots := func() int {
 		log, err := os.ReadFile(c.GetLogPath("gateway-1"))
 		require.NoError(t, err)
-		return strings.Count(string(log), "loaded feed snapshot")
+		return len(tenantShardSnapshotPattern.FindAll(log, -1))
 	}
-	snapshotCount := countSnapshots()
+	require.Equal(t, 1, countSnapshots())
 
 	healTransfers()
 	c.waitUntilInForce(change)
 	changeTime := history.Now()
 	requireNoDelivery(changeTime, revoked)
 	granted.requireNoLoss(changeTime, n.server)
-	require.Equal(t, snapshotCount+1, countSnapshots())
+	require.Equal(t, 2, countSnapshots())
 	l.requireNoLoss(0)
 }

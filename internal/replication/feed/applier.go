@@ -233,5 +233,5 @@ func (a *applier) installSnapshots(shards []int) {
 			a.relay.Reset(shard, len(a.shards), a.epoch, positions.Indexes[shard])
 		}
 	}
-	slog.Info("loaded feed snapshot", "epoch", a.epoch, "shard_count", len(shards))
+	slog.Info("loaded feed snapshot", "epoch", a.epoch, "shards", shards)
 }
