@@ -13,12 +13,14 @@ import (
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/client"
+	"fathom.example/fathom/internal/harness/history"
 	"fathom.example/fathom/internal/model"
 )
 
 // waitUntilInForce waits for the gateways, and for the hosts of portNames or else all hosts of the tenant.
 func (c *cluster) waitUntilInForce(written *fathomv1.WriteResponse, portNames ...string) {
 	c.t.Helper()
+	invokeTime := history.Now()
 	response, err := c.api.WaitForVersion(c.t.Context(), &fathomv1.WaitForVersionRequest{
 		TenantId:                written.TenantId,
 		Version:                 written.Version,
@@ -28,6 +30,11 @@ func (c *cluster) waitUntilInForce(written *fathomv1.WriteResponse, portNames ..
 	})
 	require.NoError(c.t, err)
 	require.True(c.t, response.InForce, "tenant %d, version %d: %v", written.TenantId, written.Version, response)
+	if len(portNames) == 0 {
+		c.recording.AddEvent(&simv1.Event{Event: &simv1.Event_Wait{Wait: &simv1.Wait{
+			InvokeTime: invokeTime, ReturnTime: history.Now(), TenantId: written.TenantId, Version: written.Version, InForce: true,
+		}}})
+	}
 }
 
 // waitForPendingHosts waits until exactly hosts lack the version, and requires that it is never said to be in force.
