@@ -8,13 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
-	"fathom.example/fathom/internal/network/auth"
-	"fathom.example/fathom/internal/network/auth/authtest"
-	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/link"
 	"fathom.example/fathom/internal/replication/link/linktest"
@@ -114,42 +110,10 @@ func (c oneWayConn) Read(buffer []byte) (int, error) {
 }
 
 func TestLinkThatDeliversNoRequestsIsTunneled(t *testing.T) {
-	openListener := func() net.Listener {
-		listener, err := wire.Listen("127.0.0.1:0")
-		require.NoError(t, err)
-		return listener
-	}
-	authority := authtest.NewAuthority(t)
-	template := linktest.StartController(t, authority, 2, feed.SourceConfig{CaptureShard: captureEmptyShard})
-	template.Stop()
-	hubListener := &oneWayListener{Listener: openListener(), blockedAddress: netip.MustParseAddr("127.0.4.1")}
-	controllers := []string{hubListener.Addr().String()}
-	hub := link.NewHub(link.HubConfig{
-		Credentials:     authtest.IssueCredentials(t, authority, auth.RoleController, "controller"),
-		Source:          template.Source,
-		ListControllers: func() []string { return controllers },
-	})
-	linktest.StartTask(t, func(ctx context.Context) { assert.NoError(t, hub.Run(ctx, hubListener)) })
-
-	relayConfig := template.NewGatewayConfig(t, "gateway-1", linktest.NopSink{})
-	relayConfig.Controllers = controllers
-	relayConfig.HandleQuery = echoQuery
-	relay := link.NewClient(relayConfig)
-	relayListener := openListener()
-	linktest.StartTask(t, relay.Run)
-	requireWorkingLink(t, hub, relayConfig, relay)
-	linktest.StartTask(t, func(ctx context.Context) {
-		assert.NoError(t, relay.ServePeers(ctx, relayListener, feed.NewSource(feed.SourceConfig{})))
-	})
-
-	config := template.NewGatewayConfig(t, "gateway-2", linktest.NopSink{})
-	config.Controllers = controllers
-	config.Peers = []string{relayListener.Addr().String()}
-	config.LocalAddress = hubListener.blockedAddress
-	config.HandleQuery = echoQuery
-	client := link.NewClient(config)
-	linktest.StartTask(t, client.Run)
-	require.NoError(t, config.Subscriber.WaitUntilReady(t.Context()))
+	hubListener := &oneWayListener{Listener: openListener(t), blockedAddress: netip.MustParseAddr("127.0.4.1")}
+	topology := startTopology(t, hubListener)
+	relayAddress := topology.startRelay("gateway-1", netip.Addr{}, openListener(t))
+	client, config := topology.startGateway("gateway-2", hubListener.blockedAddress, relayAddress)
 
 	// The timeout is below the 20 s after which the controller closes a silent link.
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
@@ -157,5 +121,5 @@ func TestLinkThatDeliversNoRequestsIsTunneled(t *testing.T) {
 	hubListener.isPartitioned.Store(true)
 	_, err := config.Subscriber.ReadBarrier(ctx)
 	require.NoError(t, err)
-	requireWorkingLink(t, hub, config, client)
+	requireWorkingLink(t, topology.hub, config, client)
 }

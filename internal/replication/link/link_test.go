@@ -16,7 +16,6 @@ import (
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
-	"fathom.example/fathom/internal/network/wire"
 	"fathom.example/fathom/internal/replication/feed"
 	"fathom.example/fathom/internal/replication/link"
 	"fathom.example/fathom/internal/replication/link/linktest"
@@ -134,40 +133,12 @@ func (l filteringListener) Accept() (net.Conn, error) {
 
 func TestLinkIsTunneledThroughAChainOfMembers(t *testing.T) {
 	address := netip.MustParseAddr("127.0.4.1")
-	listen := func(allowed netip.Addr) net.Listener {
-		listener, err := wire.Listen("127.0.0.1:0")
-		require.NoError(t, err)
-		return filteringListener{listener, allowed}
-	}
-	authority := authtest.NewAuthority(t)
-	template := linktest.StartController(t, authority, 2, feed.SourceConfig{CaptureShard: captureEmptyShard})
-	template.Stop()
-	hubListener := listen(address)
-	controllers := []string{hubListener.Addr().String()}
-	hub := link.NewHub(link.HubConfig{
-		Credentials:     authtest.IssueCredentials(t, authority, auth.RoleController, "controller"),
-		Source:          template.Source,
-		ListControllers: func() []string { return controllers },
-	})
-	linktest.StartTask(t, func(ctx context.Context) { assert.NoError(t, hub.Run(ctx, hubListener)) })
+	topology := startTopology(t, filteringListener{openListener(t), address})
 
 	// Only the first gateway reaches the controller, and each further one reaches only its predecessor.
 	var peers []string
 	for _, name := range []string{"gateway-1", "gateway-2", "gateway-3"} {
-		config := template.NewGatewayConfig(t, name, linktest.NopSink{})
-		config.Controllers = controllers
-		config.Peers = peers
-		config.LocalAddress = address
-		config.HandleQuery = echoQuery
-		client := link.NewClient(config)
-		linktest.StartTask(t, client.Run)
-		requireWorkingLink(t, hub, config, client)
-
+		peers = []string{topology.startRelay(name, address, filteringListener{openListener(t), address.Next()}, peers...)}
 		address = address.Next()
-		listener := listen(address)
-		linktest.StartTask(t, func(ctx context.Context) {
-			assert.NoError(t, client.ServePeers(ctx, listener, feed.NewSource(feed.SourceConfig{})))
-		})
-		peers = []string{listener.Addr().String()}
 	}
 }
