@@ -25,6 +25,8 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 	// The high bits of the hash select the gateway, and the low bits the subpath.
 	selected := &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
 	l := &selected.liveness
+	// A relayed message means that a direct path is silent, which is evidence of failed subpaths.
+	l.comparesFewSubpaths = header.Control != geneve.ControlRelay
 	sendProbe := func(request probe) { ps.probeGateway(now, selected, request, output) }
 	header.SubpathIndex = l.selectSubpath(now, flowHash, sendProbe)
 	if selected.state != gatewayFailed && l.recordPackets(now, header.SubpathIndex, run, s.getSparseInterval(now)) {

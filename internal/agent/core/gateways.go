@@ -53,6 +53,7 @@ type gatewaySelector struct {
 // a failed one stays unused. unused is the liveness of a new one.
 func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, message *sessionv1.GatewayPool, unused liveness) {
 	wasSearching := s.lacksPreferredGateway()
+	unused.comparesFewSubpaths = true
 	pool := make([]gateway, len(addresses))
 	for index, address := range addresses {
 		pool[index] = gateway{address: address, liveness: unused}

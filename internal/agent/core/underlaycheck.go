@@ -33,7 +33,7 @@ type underlayChecker struct {
 	nextAttemptAt Time
 	// startedAt is the start of the latest check. Its requests carry it as their version, with no tenant.
 	startedAt Time
-	// skipUntil is the time before which a host starts a check only if it has just lost all its gateways.
+	// skipUntil is the time before which no check starts.
 	skipUntil Time
 	// attemptCount is 0 between checks. suspectedFault is the result of the check if nothing else arrives.
 	attemptCount   int
@@ -67,8 +67,7 @@ func (c *underlayChecker) configureChecks(now Time, settings *sessionv1.Settings
 func (c *underlayChecker) advanceCheck(now Time, output Output) {
 	gateways := &c.selector.gateways
 	switch {
-	case c.keyRing == nil || len(gateways.active) == 0,
-		now < c.skipUntil && (c.fault != "" || gateways.pool[gateways.active[0]].state != gatewayFailed):
+	case c.keyRing == nil || len(gateways.active) == 0 || now < c.skipUntil:
 		c.nextAttemptAt = now + underlayCheckInterval
 		return
 	case c.attemptCount == underlayAttemptCount:

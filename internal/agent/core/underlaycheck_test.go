@@ -94,17 +94,3 @@ func TestHealthyHostOfALargeFleetChecksItsUnderlayRarely(t *testing.T) {
 	host.relayChecks(9*time.Second, isRelayLost)
 	require.Equal(t, "address_unreachable", host.GetUnderlayFault(), "a new address is checked at once")
 }
-
-func TestHostWithoutAWorkingGatewayChecksItsUnderlayAtOnce(t *testing.T) {
-	host := newHost(t, clientHostAddress)
-	slice := agenttest.BuildSlice(startVersion, gateways)
-	slice.Gateways.CheckIntervalMs = 1000
-	slice.Gateways.UnderlayCheckIntervalMs = 3_600_000
-	slice.Settings = &sessionv1.Settings{
-		UnderlayAddress: netipcodec.Encode(clientHostAddress), UnderlayMtu: geneve.MaxUnderlayMTU,
-	}
-	host.startSession(slice)
-	host.relayChecks(time.Minute, func(sentDatagram) bool { return false })
-	host.relayChecks(11*time.Second, func(sentDatagram) bool { return true })
-	require.Equal(t, "no_gateway", host.GetUnderlayFault())
-}
