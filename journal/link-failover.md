@@ -25,6 +25,9 @@ The two changes of the second row were not measured apart. Controllers that stal
 | Frontends | 186, 45, 148 | 261, 122, 271 |
 | Frontends, outbound only | 123, 31, 182 | 50, 26, 84 |
 
+`faulty-controller.yaml --scale 0.01` passes, with at worst 103, 144 and 244 ms. `faulty-gateway.yaml` had no violation, but one group's round-trip p99 was 10 s in the window in which a gateway
+is paused for 10 s, probably from packets that waited in its socket. An earlier run shared its cores with a build, and was invalid.
+
 Tunnels stay, because without them no version advances while the gateways are cut from the controllers. A member that loses only one controller now waits 1.5 s for its tunnel.
 
 ## Deleted or kept

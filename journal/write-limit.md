@@ -43,6 +43,9 @@ alone. All runs were invalid, because the generator was late.
 Latency was not restored: the median boot took 270 to 424 ms, its p99 2.3 s or more, and the median wait over 4 s. Two runs lost two packets each, which is unexplained. Three further runs of
 2e767b6, with a profiler, refused 321 to 13,745 writes and one lost a packet. Pending waits took 16% of a controller's CPU time to look up all their hosts, and now look up one; that was not measured alone.
 
+Three runs of bb1818e, on a host with more contention, saved only 28,482, 27,242 and 30,402 writes/s, with a median wait of 1.1 to 1.8 s and no violation. The likely cause, not isolated: a frontend whose loop
+has been busy for 100 ms now stops acknowledging, which the limit takes for a throughput of zero. Acknowledging the positions that the loop has really sent would show its true throughput.
+
 The other runs had five cores of a busy machine. The harness pauses a starved role for most of every 100 ms, and is itself late at times, so they compare builds and are no benchmark.
 Here four tenants offer 10,000 writes/s for 20 s beside 200 small ones, and one-core controllers run 22% of the time. Two runs each:
 
@@ -56,7 +59,7 @@ Here four tenants offer 10,000 writes/s for 20 s beside 200 small ones, and one-
 So the limit costs about 8% of the throughput. Just at capacity (40% of the time, one run each) it saved 9,448 writes/s against 9,961 without it and 8,711 with c72763b, whose small
 tenants booted faster: a median of 180 ms against 230.
 
-The workloads below have 1,000 hosts and 4,000 changes/s with waits, and starve a role for 60 s. One run each of fba9f6a; only the last was valid. Capacity was not measured apart, so they do not show
+The workloads below have 1,000 hosts and 4,000 changes/s with waits, and starve a role for 60 s. One run each, of fba9f6a unless stated; only the last was valid. Capacity was not measured apart, so they do not show
 that 80% of it is saved.
 
 | Workload | Saved per second meanwhile | Elections, host moves, links | Boot and version p99 10 s later, ms | The role's largest MB |
@@ -69,9 +72,9 @@ that 80% of it is saved.
 
 With c72763b the last workload moved 1,536 hosts. A repeat of the first with fba9f6a met a stall of 10 s of the whole machine.
 
-- Starved controllers still hold elections. At this size a quarter of their need is less than an idle controller uses, so refusing writes cannot help.
+- Starved controllers still held elections; a repeat of `overload-sustained` with 0ff55f1 had none, and opened 24 links. At this size a quarter of their need is less than an idle controller uses, so refusing writes cannot help.
 - A paused process looks idle, so it reduces its processor count and starves further. The median version of `overload-new-tenants` took 0.3 s before that feature and other changes, and 16 s after.
-- In three of these runs `WaitForVersion` answered `in_force` before a few hosts had reported, 97 to 408 times, starting before the fault.
+- In three of these runs `WaitForVersion` answered `in_force` before a few hosts had reported, 97 to 408 times, starting before the fault. Nine short runs, and two long ones of 0ff55f1, did not repeat that. Its cause is unknown.
 
 ## Calls without a tenant
 
