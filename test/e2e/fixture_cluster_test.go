@@ -22,8 +22,6 @@ import (
 	"fathom.example/fathom/internal/cli"
 	"fathom.example/fathom/internal/harness/devcluster"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
-	"fathom.example/fathom/internal/harness/history"
-	"fathom.example/fathom/internal/harness/simhost"
 	"fathom.example/fathom/internal/harness/simhost/simclient"
 	"fathom.example/fathom/internal/network/auth"
 )
@@ -76,7 +74,6 @@ func addSizeDefaults(size devcluster.Size) devcluster.Size {
 func startCreatedCluster(t *testing.T, processes *devcluster.Cluster) *cluster {
 	c := &cluster{Cluster: processes, t: t, simulators: map[string]*simclient.Client{}}
 	t.Cleanup(c.killProcesses)
-	c.shareClock()
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
 	require.NoError(t, c.Up(ctx))
@@ -84,16 +81,6 @@ func startCreatedCluster(t *testing.T, processes *devcluster.Cluster) *cluster {
 	c.connectClients()
 	c.startRecording()
 	return c
-}
-
-// shareClock makes the simulators continue the test's history.Now. Otherwise their times would differ from the test's by
-// all steps of the wall clock since the test binary started.
-func (c *cluster) shareClock() {
-	for _, name := range c.ListNames(inventory.Simhost) {
-		directory := c.getDataDirectory(name)
-		require.NoError(c.t, os.MkdirAll(directory, 0o700))
-		require.NoError(c.t, history.ContinueClock(filepath.Join(directory, simhost.ClockFileName)))
-	}
 }
 
 // connectClients creates the clients of the API and of the simulators from the current client.yaml.

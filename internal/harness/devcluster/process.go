@@ -17,6 +17,7 @@ import (
 
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/harness/devcluster/inventory"
+	"fathom.example/fathom/internal/harness/history"
 )
 
 const (
@@ -121,6 +122,11 @@ func (c *Cluster) launchProcess(process inventory.Process) error {
 	if state, _ := c.GetState(process.Name); state != Stopped {
 		return nil
 	}
+	if process.Role == inventory.Simhost {
+		if err := shareClock(filepath.Join(c.Directory, process.DataDirectory)); err != nil {
+			return err
+		}
+	}
 	if err := os.MkdirAll(filepath.Dir(c.GetLogPath(process.Name)), 0o755); err != nil {
 		return err
 	}
@@ -148,6 +154,15 @@ func (c *Cluster) launchProcess(process inventory.Process) error {
 		return err
 	}
 	return renameio.WriteFile(c.getPIDPath(process.Name), fmt.Appendln(nil, stat.PID, stat.Starttime), 0o644)
+}
+
+// shareClock gives the caller and the simulator of dataDirectory the same history.Now. Otherwise their times would
+// differ by all adjustments of the wall clock between their starts.
+func shareClock(dataDirectory string) error {
+	if err := os.MkdirAll(dataDirectory, 0o700); err != nil {
+		return err
+	}
+	return history.ContinueClock(filepath.Join(dataDirectory, history.ClockFileName))
 }
 
 // signalProcess sends signal unless the process is stopped, and waits up to stopTimeout for it to be in expected or stopped.

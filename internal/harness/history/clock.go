@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// ClockFileName is the file of ContinueClock in a simulator's data directory.
+	ClockFileName = "clock"
 	// clockFileFormat holds the format version, the boot ID, and the value of Now at CLOCK_MONOTONIC 0.
 	clockFileFormat = "1 %s %d\n"
 	// minClockStep is above the error of measureClockOrigin.

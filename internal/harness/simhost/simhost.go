@@ -97,9 +97,6 @@ type simulator struct {
 	tenantMTU atomic.Uint32
 }
 
-// ClockFileName is the file of history.ContinueClock in the data directory.
-const ClockFileName = "clock"
-
 // Run runs the simulator until ctx ends.
 func Run(ctx context.Context, config Config) (err error) {
 	if err := config.validate(); err != nil {
@@ -118,7 +115,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := history.ContinueClock(filepath.Join(config.DataDirectory, ClockFileName)); err != nil {
+	if err := history.ContinueClock(filepath.Join(config.DataDirectory, history.ClockFileName)); err != nil {
 		return err
 	}
 	runtime, err := host.NewRuntime(host.RuntimeConfig{
