@@ -27,6 +27,10 @@ every controller. Each row adds one change, and is one run of 10 s. With 120 boo
 
 Without delay, `--scale 0.1` for 15 s, one run each: controllers fell from 1.86 to 1.69 cores, and the p99 of boot and revocation from 16.1 and 11.9 to 15.2 and 11.4 ms.
 At `--scale 0.05 --change-rate 50000` the runs before and after were both invalid and both had refusals; the median write took 81 and 41 ms.
+A repeat of the second saved 33,320 changes/s, and admission refused the rest; which stage limited it was not found.
+
+Rounds of a quarter of a commit, together with no minimum time between frames, gave 13.9 and 9.3 ms on 1.56 cores at `--scale 0.1`, in one run on another machine. It was not
+adopted: it was not measured with delay, where the long rounds save 2 cores. It suggests that up to 2 ms of a revocation on one machine are these two waits.
 
 ## What one leader costs
 
@@ -46,3 +50,13 @@ controller hand over its shards. A delay must now last ten polls, which also rep
 We meant to delete one of the two mechanisms in [slow-leaders.md](slow-leaders.md), and kept both. With a packet delay of 200 ms on the leader, the p99 of boot and revocation was 419 and 335 ms, and without
 exclusion by its peers 1,282 and 949 ms. Exclusion alone notices neither a shorter delay nor a blocked disk, behind which the queue of log writes would grow.
 `roundtrip.go` stays too, without a trial: the limits on staleness and on writes use its round trip.
+
+## Not adopted: loading a share of the shards first
+
+A prototype with spread leaders moved the median tenant's first write after a restart from 5.7 s to between 3.0 and 4.3 s. One preferred leader has nothing to load first, so
+we built a variant in which each controller loads and leads a fifth of the shards until that leader is ready. The runs could not show a gain, and it was left out.
+
+All five controllers were killed at `--scale 0.25`. Every run saturated its 32 cores, was invalid, and had refusals. The median write took 5.5 s before these changes, 7.7 s after
+them (in another run most failed), and 4.4 s with the variant (another run timed out). Two runs moved 15,000 and 23,000 hosts, the latter before these changes.
+The run with 7.7 s lost 1,037 packets while no controller served, and the variant's run had 35 violations of unrecorded kind; the earlier build's had none.
+**These violations are unexplained.** Seven runs at `--scale 0.03`, four with the variant and three before these changes, had none.
