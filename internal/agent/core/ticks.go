@@ -64,6 +64,7 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, replyAddress 
 	for pair := range slices.Chunk(tick.Versions, 2) {
 		t := s.tenants.Find(pair[0])
 		if t == nil {
+			isReportable = false // A later update has removed the tenant.
 			continue
 		}
 		hasChanged = hasChanged || pair[1] > t.version.applied

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/packet"
@@ -110,4 +111,14 @@ func TestRelayReturnsReceiptsTogetherAndLateOnesLater(t *testing.T) {
 	require.Equal(t, []int{2}, countReceipts(relay.sent[tickFrontend]))
 	answer(late)
 	require.Equal(t, []int{2, 1}, countReceipts(relay.sent[tickFrontend]))
+}
+
+// The frontend would credit the receipt to the tenant's next stay on the host.
+func TestLateTickOfARemovedTenantIsNotAnswered(t *testing.T) {
+	h := newTickedHost(t, 1)
+	_, err := h.ApplyUpdate(time.Second, &sessionv1.Update{Sequence: 2, RemovedTenantIds: []uint64{client.TenantID}}, h)
+	require.NoError(t, err)
+	h.receiveDatagram(tickFrontend, sealBundle(1, 1, h))
+	h.saveAndReport()
+	require.Empty(t, h.sent[tickFrontend])
 }
