@@ -49,8 +49,10 @@ func (s *simulation) deliverSessionDatagram(destination netip.AddrPort, datagram
 			f.poll()
 		}
 	}
+	// A faulty relay may pass a member's tick to any host.
+	kind, _ := sessiontick.GetKind(datagram.Data)
 	for _, h := range s.hosts {
-		if h.address != destination || h.connection == nil || s.now < h.cutOffUntil {
+		if h.address != destination && kind != sessiontick.KindTick || h.connection == nil || s.now < h.cutOffUntil {
 			continue
 		}
 		var tick sessiontick.Tick
