@@ -212,6 +212,18 @@ func TestFailoverToTheStandbyConnectionNeedsNoHandshake(t *testing.T) {
 	}
 }
 
+// The loss of a zone can take a host's frontend and the leader, so that the standby frontend is stale until the election.
+func TestHostLeavesASilentFrontendOnceItsStandbyIsFreshAgain(t *testing.T) {
+	cluster, agent, _, other := startHostWithStandby(t)
+	other.stalenessMs.Store(60000)
+	cluster.sendTick(agent, sessiontick.Header{Number: 1, Interval: time.Millisecond}, 1, 11)
+	require.Eventually(t, func() bool { return other.probeCount.Load() > 2 }, eventTimeout, time.Millisecond)
+	require.Empty(t, cluster.sessions)
+	other.stalenessMs.Store(0)
+	require.Same(t, other, receiveEvent(t, cluster.sessions).frontend)
+	require.EqualValues(t, 1, other.greetings.Load())
+}
+
 func TestHostWithoutTicksStaysIfItsFrontendAnswersFirst(t *testing.T) {
 	cluster, agent, session, other := startHostWithStandby(t)
 	other.probeMutex.Lock()
