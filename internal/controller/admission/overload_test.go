@@ -154,6 +154,16 @@ func TestElectionUnderSteadyLoadRefusesNoLightTenant(t *testing.T) {
 	require.Less(t, after.refusalCounts[heavyLoad.name], 1500)
 }
 
+func TestStallDuringAnOverloadRefusesNoLightTenantAndBoundsTheBacklog(t *testing.T) {
+	const capacity = 20
+	cluster := newSimulatedCluster(capacity, 100*capacity)
+	heavyLoad := offeredLoad{"heavy", 2000 * capacity, 10, bootCost}
+	cluster.runPhase(10*time.Second, heavyLoad, lightLoad)
+	cluster.controllerCapacity = 0
+	require.Zero(t, cluster.runPhase(200*time.Millisecond, heavyLoad, lightLoad).refusalCounts[lightLoad.name])
+	require.Less(t, len(cluster.pending), 2*capacity*int(targetLatency.Milliseconds()))
+}
+
 func TestLastingLagAdmitsOnlyTheFloor(t *testing.T) {
 	for _, tenantCount := range []int{10, 12_000} {
 		cluster := newSimulatedCluster(40, 40)

@@ -40,7 +40,11 @@ func TestMessagesToAllHostsArePaced(t *testing.T) {
 		require.LessOrEqual(t, totalCount, int(pacerBurst/pacerPeriod)+1, event.name)
 		for slot := range int(170 * time.Millisecond / pacedSlot) {
 			c.advanceTime(pacedSlot)
-			totalCount += c.takeMessageCount()
+			messageCount := c.takeMessageCount()
+			if event.name != "version" { // Versions travel in the ticks of whole groups.
+				require.LessOrEqual(t, messageCount, messagesPerSlot, event.name)
+			}
+			totalCount += messageCount
 			require.LessOrEqual(t, totalCount, int(pacerBurst/pacerPeriod)+1+(slot+1)*messagesPerSlot, event.name)
 		}
 		require.GreaterOrEqual(t, totalCount, pacedHostCount, event.name)
