@@ -10,8 +10,8 @@ import (
 
 // A frontend has one measure of overload, its lag: that of its replica, or the time for which its loop has been busy.
 const (
-	// Beyond maxUnpacedLag, each handshake waits for 1/acceptDelayDivisor of the excess. A busy loop then also stops the
-	// acknowledgements, so that the controllers see the lag and admit fewer writes.
+	// Beyond maxUnpacedLag, each handshake waits for 1/acceptDelayDivisor of the excess. A busy loop then also acknowledges
+	// the feed only behind its queued work, so that the controllers see its backlog and admit fewer writes.
 	maxUnpacedLag      = 100 * time.Millisecond
 	acceptDelayDivisor = 20
 	// maxBusyTime is the time after which a frontend has no room for hosts. The arrival of a zone's hosts takes less.
@@ -26,7 +26,9 @@ func (s *server) acknowledgePositions() {
 	s.busyTime.Store(int64(busyTime))
 	if busyTime < maxUnpacedLag {
 		s.follower.Acknowledge(s.follower.State.Positions)
+		return
 	}
+	s.core.QueueAcknowledgement(s.follower.Acknowledge)
 }
 
 // isReceivingFeed is false during a partition or an outage of the controllers. Otherwise only overload causes staleness.

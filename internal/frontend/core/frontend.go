@@ -92,6 +92,8 @@ type Frontend struct {
 	// standbyDelay is Settings.standby_delay_ms.
 	standbyDelay time.Duration
 
+	isAcknowledgementQueued bool
+
 	changeCount  uint64
 	sessionCount atomic.Int64
 }
@@ -281,6 +283,20 @@ func (f *Frontend) GetBusyTime(now time.Duration) time.Duration {
 		return 0
 	}
 	return max(0, now-f.loop.scheduler.busySince)
+}
+
+// QueueAcknowledgement makes the loop pass the replica's current positions to acknowledge, after the versions that are
+// queued for hosts. It does nothing while an earlier call is queued.
+func (f *Frontend) QueueAcknowledgement(acknowledge func(model.Positions)) {
+	if f.isAcknowledgementQueued {
+		return
+	}
+	f.isAcknowledgementQueued = true
+	positions := f.state.Positions.Clone()
+	f.loop.scheduler.enqueueJob(promptQueueID, classVersions, func() {
+		f.isAcknowledgementQueued = false
+		acknowledge(positions)
+	})
 }
 
 // HasGateways reports whether a gateway has been known. From then on, a host has a pool no later than its next port.
