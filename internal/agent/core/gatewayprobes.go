@@ -133,6 +133,10 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 	if !replying.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) {
 		return
 	}
+	if roundTrip := &replying.liveness.roundTrip; replying.state == gatewayUnknown {
+		// Without a second sample, each standby of a congested pool would time out in turn.
+		roundTrip.previous = roundTrip.latest
+	}
 	if replying.state == gatewayUnknown || replying.state == gatewayFailed && !s.isOutpaced(replying) {
 		replying.setState(now, gatewayUp)
 		s.selectActive(now)

@@ -26,6 +26,6 @@ func TestDelayedGatewaysGetFewProbesFromSparseTraffic(t *testing.T) {
 			return delay
 		}
 		u.runFlows(20*time.Second, time.Second, 1)
-		assert.LessOrEqual(t, probeCount, 40, "delay %s", delay)
+		assert.LessOrEqual(t, probeCount, 30, "delay %s", delay)
 	}
 }
