@@ -107,6 +107,10 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 	view.addLedShards(e.selfID, ownReport, now)
 	for id, p := range e.peers {
 		isResponsive := e.isResponsive(p, now)
+		isLost := now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout
+		if isLost {
+			p.health.impairedTime = now // A member that returns is busy with catching up.
+		}
 		view.members[id] = memberView{
 			isConnected:   p.stream != nil,
 			hasReported:   p.health.report != nil,
@@ -114,7 +118,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 			isAvailable:   isResponsive && p.hasBeenReady(now),
 			isImpaired:    now.Sub(p.health.impairedTime) < impairmentHoldTime,
 			loadingShards: p.health.report.GetLoadingShards(),
-			isLost:        now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout,
+			isLost:        isLost,
 		}
 		if isResponsive {
 			view.addLedShards(id, p.health.report, now)
