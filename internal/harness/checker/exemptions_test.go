@@ -156,6 +156,16 @@ func TestMoveLosesNoPacketWhileOneFrontendIsDead(t *testing.T) {
 		"Nearest faults: kill of frontend-1 from -1.00 s to +18.00 s; kill of host-3 from +7.00 s to +7.50 s")
 }
 
+func TestLossNamesALaterVersionThatDeniesThePacket(t *testing.T) {
+	b := newClusterBuilder(t)
+	b.write(acme, 2000, movePort("db", "host-3"))
+	b.write(acme, 5000, deletePort("db"))
+	b.send(2500)
+	result := b.check()
+	require.EqualValues(t, 1, result.ViolationsByPromise[PromiseDelivery])
+	require.Contains(t, result.Violations[0].Description, "First later denial: version 3, invoked 2.50 s after the send")
+}
+
 func TestRefusedSendIsAViolationOnlyWhileThePortIsBound(t *testing.T) {
 	b := newClusterBuilder(t)
 	b.write(acme, 5000, deletePort("web"))

@@ -75,9 +75,10 @@ func (f *flowVerifier) verifyLoss(send *history.Send, deliveryIndex int) {
 			if send.Refused {
 				outcome = "was refused by its host"
 			}
-			return fmt.Sprintf("%s. The source host reported %s. %s. Previous: %s. Next: %s. Nearest faults: %s", outcome, senderReport,
-				f.describeVerdicts(t, q, first, last), describeNeighbor(lost.previous), describeNeighbor(lost.next),
-				f.describeNearestFaults(&lost))
+			return fmt.Sprintf(
+				"%s. The source host reported %s. %s. First later denial: %s. Previous: %s. Next: %s. Nearest faults: %s",
+				outcome, senderReport, f.describeVerdicts(t, q, first, last), f.describeLaterDenial(&lost, q, last),
+				describeNeighbor(lost.previous), describeNeighbor(lost.next), f.describeNearestFaults(&lost))
 		})
 	}
 }
@@ -118,6 +119,18 @@ func describeNeighbor(delivery *history.Delivery) string {
 	}
 	return fmt.Sprintf("%d, sent at %s, %s", delivery.Send.Sequence, formatTime(delivery.Send.Time),
 		describeDelivery(delivery))
+}
+
+// describeLaterDenial names the first version after last that denies q. It shows a packet that may have been held for
+// longer than maxTransitTime, and then dropped correctly.
+func (f *flowVerifier) describeLaterDenial(lost *lostPacket, q question, last uint64) string {
+	t := lost.tenant
+	denial, found := f.findVerdict(t, &q, last+1, uint64(len(t.commits)), func(v verdict) bool { return v.receiver == nil })
+	if !found {
+		return "none"
+	}
+	return fmt.Sprintf("version %d, invoked %.2f s after the send: %s", denial.from,
+		time.Duration(t.commits[denial.from-1].earliestTime-lost.Time).Seconds(), denial.reason)
 }
 
 // describeNearestFaults lists the faults of the packet's hosts and of all servers that were closest to its
