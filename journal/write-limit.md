@@ -40,7 +40,7 @@ alone. All runs were invalid, because the generator was late.
 | c72763b | 27,995, 26,143, 25,654 | 486,725, 533,108, 549,390 | 4,028, 4,854, 4,519 |
 | a98ecf1 | 50,024, 49,994, 49,998 | 586, 0, 0 | 3,076, 3,052, 2,998 |
 
-Latency was not restored: the median boot took 270 to 424 ms, its p99 2.3 s or more, and the median wait over 4 s. Two runs lost two packets each, which is unexplained. Three further runs of
+Latency was not restored: the median boot took 270 to 424 ms, its p99 2.3 s or more, and the median wait over 4 s. Two runs lost two packets each; [overload-violations.md](overload-violations.md) has a likely cause, which is not confirmed for them. Three further runs of
 2e767b6, with a profiler, refused 321 to 13,745 writes and one lost a packet. Pending waits took 16% of a controller's CPU time to look up all their hosts, and now look up one; that was not measured alone.
 
 Three runs of bb1818e, on a host with more contention, saved only 28,482, 27,242 and 30,402 writes/s, with a median wait of 1.1 to 1.8 s and no violation. The likely cause, not isolated: a frontend whose loop
@@ -74,7 +74,7 @@ With c72763b the last workload moved 1,536 hosts. A repeat of the first with fba
 
 - Starved controllers still held elections; a repeat of `overload-sustained` with 0ff55f1 had none, and opened 24 links. At this size a quarter of their need is less than an idle controller uses, so refusing writes cannot help.
 - A paused process looks idle, so it reduces its processor count and starves further. The median version of `overload-new-tenants` took 0.3 s before that feature and other changes, and 16 s after.
-- In three of these runs `WaitForVersion` answered `in_force` before a few hosts had reported, 97 to 408 times, starting before the fault. Nine short runs, and two long ones of 0ff55f1, did not repeat that. Its cause is unknown.
+- In three of these runs `WaitForVersion` seemed to answer `in_force` before a few hosts had reported, 97 to 408 times. The cause was [an offset between the harness's clocks](overload-violations.md), which is fixed.
 
 ## Calls without a tenant
 
