@@ -1,0 +1,127 @@
+# Independent check after group ticks, standby connections and witnesses
+
+A model that did not write the code made this check. Every run is listed, and each had a fresh seed. All ran on 8 cores of one shared machine.
+[independent-check.md](independent-check.md) is the previous one.
+
+## Method
+
+| Promise | Judged by |
+|---|---|
+| An acknowledged write survives crashes, erased and rolled-back disks, and shard moves | Checker, recorder |
+| Reported versions never decrease; no packet crosses tenants; after `in_force`, no denied packet arrives | Checker, recorder |
+| `WaitForVersion` names every host that has not reported, or still holds a departed port | Recorder; the checker for reports only |
+| After a restore, hosts with discarded writes stay pending | Recorder |
+| Delivery, lossless path changes, forwarding without a controller | Checker |
+| At p99, a boot takes 1 s, and a version or revocation 2 s | `fathom-bench` |
+| Real guests, several machines, power loss, the upgrade, a soak, lost witnesses, a rollback of most controllers, the full fleet size | Not checked here |
+
+The **recorder** is a program outside the repository that shares no code with Fathom, and uses the JSON APIs and the command line. It runs 5 controllers,
+3 frontends, 3 gateways and 600 simulated hosts. After each wait it reads the hosts' reports and ports, so it misses an answer that is only milliseconds early.
+
+- `faults`: ten tenants of 3 to 400 ports, and transient ones that lose all their ports. Hosts are cut, delayed, paused, crashed and wiped. Frontends are killed,
+  paused, and cut from the feed, from their hosts or from UDP. Gateways fail singly, and up to all five controllers at once.
+- `disks`: the same, and one or two controllers return on erased or rolled-back disks.
+- `ticks`: half of the hosts, and so of the relays, fail in five ways. Then one frontend at a time is paused, killed, or loses its ticks.
+- `waits`: 10,000 waits for 500 versions of a tenant with 400 hosts, of which one is down.
+- `restore`: two hosts that hold discarded writes are cut off during a restore.
+
+## Findings
+
+No run violated isolation, durability, enforcement or `in_force`.
+
+| Finding | State |
+|---|---|
+| When the lost zone held the leader, hosts kept their silent frontend for 2 s. Each probed its standby once, found it stale during the election, and did not ask again. | Fixed: a host probes it up to twice more. The cost of those probes in a large overloaded fleet was not measured. |
+| In `sparse-zone-loss`, a sparse flow can lose a packet 1.5 to 1.7 s after the cut, beyond the exemption. c72763b does too. | **Open.** One valid run had one such loss after the fix. |
+| The checker did not notice waits that ignore hosts with a departed port. | **Open.** The recorder finds it. |
+| The report's "hosts connected" was 10 to 15 s after some faults, although versions were current within 1 s. | Not traced; possibly hosts that were sampled while they moved back. |
+
+`sparse-zone-loss` cuts three zones in turn. The table has the time until all hosts were current; a star marks a cut that stopped writes for an election.
+
+| Build | Scale | Seed | Hosts current, ms | Lost without exemption | Outcome |
+|---|---|---|---|---:|---|
+| 742f0e1 | 1 | 894344314 | 2,254\*, 2,178\*, 1,956\* | 4 | **Invalid** (9.4% of packets late); it shared its cores |
+| bb1818e | 1 | 740407649 | 2,262\*, 607, 2,580\* | 5 | **Invalid** (1.2%) |
+| 993565b | 0.5 | 852792943 | 2,195\*, 550, 551 | 0 | **Failed:** version p99 of 2,005 ms in one window |
+| 993565b | 1 | 830231621 | 672\*, 2,269\*, 576 | 0 | Passed |
+| c72763b | 1 | 386237567 | 937\*, 1,789\*, 1,681 | 4 | **Failed** |
+| 8b35bed with the fix | 0.5 | 509456207 | 885\*, 467, 518 | 0 | Passed |
+| The same | 1 | 816354594 | 821\*, 653, 1,007 | 0 | **Invalid** (1.2%) |
+| The same | 1 | 869683563 | 900\*, 684\*, 662 | 1 | **Failed** |
+
+## Other runs of `fathom-bench`
+
+None had a violation. Two ran at a time.
+
+| Commit | Workload | Scale | Seed | p99 of boot, revocation, version, ms | Outcome |
+|---|---|---|---|---|---|
+| 742f0e1 | `faults` | 0.005 | 621968397 | 29, 220, 324 | Passed |
+| 742f0e1 | `faults-connections` | 1 | 45040408 | none, 23, 37 | Passed |
+| 742f0e1 | `faults-correlated` | 0.005 | 451253880 | 26, 38, 683 | Passed |
+| 742f0e1 | `faults-batches` | 0.005 | 858522482 | 176, 92, 531 | Passed |
+| 742f0e1 | `partitions` | 0.003 | 820031963 | 22, 22, 52 | Passed |
+| 742f0e1 | `faulty-controller` | 0.003 | 254326569 | 179, 85, 218 | **Invalid** (1.2%). No fault stopped writes for more than 410 ms. |
+| 8b35bed | `grow-controllers` | 0.005 | 181903337 | 14, 12, 154 | Passed |
+| 8b35bed | `heavy-waits` | 1 | 707354999 | 47, 34, 196 | Passed |
+| 15ed812 | `faults` | 0.005 | 725760427 | 180, 170, 349 | Passed |
+| 15ed812 | `faults-correlated` | 0.005 | 103102430 | 53, 18, 373 | Passed |
+| 15ed812 | `faulty-frontend` | 0.003 | 420209327 | 407, 26, 426 | Passed |
+
+## Recorder
+
+| Commit | Scenario | Seed | Writes | Answered waits | Outcome |
+|---|---|---|---:|---:|---|
+| 742f0e1 | `faults` | 60226626 | 1,349 | 1,151 | **170,153 false violations:** the recorder misread the simulator's field names. |
+| 742f0e1 | `faults` | 154021282 | 1,764 | 1,473 | **20 false violations:** the simulator forgets a wiped host's reports. |
+| 8b35bed | `faults`, `restore` | 779861138 | 1,835 | 1,641 | No violation |
+| bf0159d | `faults` | 729100406 | 1,653 | 1,597 | No violation |
+| bb1818e, 15ed812 | `disks` | 494099821, 473389710 | 5,765 | 5,396 | No violation |
+| 742f0e1, bf0159d | `ticks`, `restore` | 514186833, 333050048 | 289 | | No violation. The slowest reachable host took at most 863 ms, against 296 ms without a fault. |
+| bb1818e, bf0159d | `waits` | 629393329, 498388515 | 1,459 | 20,000 | None returned early, and all within 332 ms of the host's restart. |
+
+A neighbor's write and wait had a p99 of 74 and 33 ms without the pending waits, and 105 and 38 ms with them. In the four clean runs of `faults` and `disks`,
+956 answers were `in_force` for more than 128 hosts.
+
+## Builds with a check removed
+
+One binary of 8b35bed had all mutations, as in the previous check. Most had `faults-dense --scale 0.005 --duration 25s`, four at a time. Those runs were invalid,
+except that of `reply_unmarked`, so only violations count. Without a mutation there was none, in that workload (seed 941876448) and in the recorder (134499642).
+
+| Mutation | Seed | Violations in `fathom-bench` | In the recorder (seed) |
+|---|---|---|---|
+| A claim confirms any index | 465294573 | 1,661 reports, 636 enforcement | 42,735 (334480467) |
+| `claim_covers_late_host` | 156474802 | 669 reports, 1 lost packet | 1 (965538051) |
+| A wait ignores departures | 952667323 | **None** | 522 (508905374) |
+| A wait ignores the previous epoch's hosts | | Not run: it has no restore | 36 (39828951) |
+| `gateway_ignores_firewall` | 384732142 | 24,880 enforcement | |
+| `gateway_ignores_source_binding` | 456415010 | 18 enforcement | |
+| `firewall_change_keeps_direct_rule` | 49389620 | 4,971 enforcement | |
+| `route_change_keeps_direct_rule` | 58682951 | 390 enforcement | |
+| `destination_ignores_direct_permissions` | 437648423 | 34 enforcement | |
+| `source_ignores_direct_permissions` | 527806278, 751802609 | **None**; then 68 enforcement at scale 0.01 for 36 s | |
+| `reply_ignores_opening_rules` | 653447741, 944626767 | **None**; then 430 enforcement likewise | |
+| `reply_unmarked` | 504039266 | 10,160 lost packets | |
+| `restart_loses_connections`, in `faults-connections` | 927574454 | 301 lost packets | |
+| `destination_does_not_return` | 986463894 | 7 lost packets. Weak evidence, because starved runs also lose packets. | |
+
+No mutation of isolation or durability was run on processes.
+
+## Fault tests that changed since c72763b
+
+| Test | Verdict |
+|---|---|
+| Checker: gateway exemptions, moved connections | Stricter. A fault of all gateways excuses 1 s, a cut from one source of changes nothing, and a connection must follow its port. |
+| `ledger.read` | Stricter: only a replica that was emptied during the read is excused. |
+| Simulation: `verifyDirectLoss` | Stricter: a lost relay message postpones only its own hosts' failover, and an underlay check none. One case is new: a destination without a packet key counts as a loss. |
+| `TestAuthorityIsReplacedWithoutLosingAPacket`, `TestStateReportsRevealADifferentReplica`, `TestCNIPluginCollectsOnlyGarbage` | As strict |
+| `TestHostViewNeverComesFromAnAbandonedSession` | As strict. It waits for a new version, because a retained claim rightly confirms the old one. |
+| `testDryRun`, `TestTombstoneOutlivesTenant` | They follow documented changes: IDs from the clock, and holds up to the hop limit. |
+| `TestApplyDoesNotUndoOtherWriters` | It follows a change: another writer's port is kept instead of refusing the plan. Conflicting edits are still refused. |
+| `TestRetriesAreHarmlessWhileAHostIsDown` | **Looser by design:** Terraform only warns of a pending host, unless a postcondition requires `in_force`. |
+| `TestTsharkDecodesGeneve` | Slightly looser: the capture's filter also omits a datagram with a wrong first byte. |
+| `TestMessagesToAllHostsArePaced` | It had lost its bound per slot. Restored, except for versions: ticks reach up to 192 hosts in a slot, against 64 before. |
+| `TestHostsAvoidLaggingGatewaysOnlyAsFarAsTheOthersHaveRoom` | Stricter than its predecessor about the pool's capacity |
+| `admission` | **Looser by design:** an overload's latency may be 750 ms instead of 30, the floor is 500 writes/s instead of 2,500, and a stall may refuse heavy tenants. The test of a stall during an overload had no successor. It was restored, with a backlog of 500 ms instead of 50. |
+| `raftnode` and `test/e2e`: leaders | They assert one leader instead of equal shares. `TestBusyShardsGetDifferentLeaders` needs commands 32 times as large. |
+| `TestHealthyHostOfALargeFleetChecksItsUnderlayRarely` | **Looser by design:** a fault clears in 2 minutes instead of 7 s. |
+| Deleted tests of datagrams, calls, the governor and impairment | Their mechanisms are gone. Tests of ticks and standby connections cover lost, blocked and forged messages. Without impairment, `faulty-frontend` passed. |
