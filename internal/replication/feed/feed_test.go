@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -85,6 +86,7 @@ func TestShardWithoutQuorumStopsOnlyItself(t *testing.T) {
 
 		var unreadShards []int
 		go func() { unreadShards, _ = c.subscriber.ReadBarrier(c.t.Context()) }()
+		synctest.Wait()
 		c.advanceTime(barrierRetryInterval)
 		require.Equal(c.t, []int{1}, unreadShards)
 	})
