@@ -21,9 +21,10 @@ const (
 // load moves only leaders. It has no I/O and no clock.
 type balancer struct {
 	// membership has explicit placements, and still the version of its predecessor.
-	membership   *shardv1.Membership
-	replicaCount int
-	view         *clusterView
+	membership    *shardv1.Membership
+	replicaCount  int
+	minSpreadLoad uint64
+	view          *clusterView
 }
 
 // move replaces the replica sourceID with a new one on the member targetID. Either may be 0.

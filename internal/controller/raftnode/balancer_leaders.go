@@ -8,11 +8,8 @@ import (
 )
 
 // The shards of one leader share its packets and fsyncs, so a cluster uses as few leaders as it can until its load, in
-// log bytes per second, exceeds minSpreadLoad. It returns to that below maxColocatedLoad. See journal/shared-rounds.md.
-const (
-	maxColocatedLoad = 1024 << 10
-	minSpreadLoad    = 1536 << 10
-)
+// log bytes per second, exceeds minSpreadLoad. It returns to that below two thirds of it. See journal/shared-rounds.md.
+const defaultMinSpreadLoad = 1536 << 10
 
 // placeLeaders chooses the preferred leaders.
 func (b balancer) placeLeaders() {
@@ -21,9 +18,9 @@ func (b balancer) placeLeaders() {
 		load += shard.report.GetBytesPerSecond()
 	}
 	switch {
-	case load < maxColocatedLoad:
+	case load < b.minSpreadLoad*2/3:
 		b.colocateLeaders()
-	case load > minSpreadLoad:
+	case load > b.minSpreadLoad:
 		for b.moveOneLeader() {
 		}
 	}

@@ -14,9 +14,10 @@ import (
 // newTestBalancer returns the balancer of five members, which hold every shard.
 func newTestBalancer(shardCount, zoneCount int) balancer {
 	b := balancer{
-		membership:   &shardv1.Membership{Version: 1},
-		replicaCount: DefaultReplicaCount,
-		view:         &clusterView{members: map[uint64]memberView{}, shards: make([]shardView, shardCount)},
+		minSpreadLoad: defaultMinSpreadLoad,
+		membership:    &shardv1.Membership{Version: 1},
+		replicaCount:  DefaultReplicaCount,
+		view:          &clusterView{members: map[uint64]memberView{}, shards: make([]shardView, shardCount)},
 	}
 	b.addMembers(DefaultReplicaCount, zoneCount)
 	makePlacementsExplicit(b.membership, shardCount)
@@ -82,7 +83,7 @@ func TestBalancerSpreadsOverMembersAndZones(t *testing.T) {
 	for _, memberCount := range []int{6, 9, 15, 30} {
 		b := newTestBalancer(shardCount, 3)
 		b.addMembers(memberCount-DefaultReplicaCount, 3)
-		b.setLoad(2 * minSpreadLoad)
+		b.setLoad(2 * defaultMinSpreadLoad)
 		moveCount := b.converge(t)
 		replicaCounts := map[uint64]int{}
 		leaderCounts := map[uint64]int{}
@@ -107,9 +108,10 @@ func TestBalancerSpreadsOverMembersAndZones(t *testing.T) {
 
 func TestLeadersAreSpreadOnlyUnderHighLoad(t *testing.T) {
 	b := newTestBalancer(30, 3)
-	const intermediateLoad = (maxColocatedLoad + minSpreadLoad) / 2
+	const maxColocatedLoad = defaultMinSpreadLoad * 2 / 3
+	const intermediateLoad = (maxColocatedLoad + defaultMinSpreadLoad) / 2
 	for _, step := range []struct{ load, expectedLeaderCount int }{
-		{0, 1}, {intermediateLoad, 1}, {2 * minSpreadLoad, 5}, {intermediateLoad, 5}, {maxColocatedLoad / 2, 1},
+		{0, 1}, {intermediateLoad, 1}, {2 * defaultMinSpreadLoad, 5}, {intermediateLoad, 5}, {maxColocatedLoad / 2, 1},
 	} {
 		b.setLoad(step.load)
 		b.converge(t)
@@ -125,7 +127,7 @@ func TestHotShardLeadsAlone(t *testing.T) {
 	b := newTestBalancer(11, 1)
 	hotShards := []int{1, 6}
 	for _, shardIndex := range hotShards {
-		b.view.shards[shardIndex].report.BytesPerSecond = minSpreadLoad
+		b.view.shards[shardIndex].report.BytesPerSecond = defaultMinSpreadLoad
 	}
 	require.Zero(t, b.converge(t))
 	for _, hotIndex := range hotShards {

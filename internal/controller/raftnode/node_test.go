@@ -163,9 +163,10 @@ func TestInvalidProposalsAreNotSaved(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotSaved)
 }
 
+// Under the race detector, copying one command takes longer than the default election timeout.
 func TestLargestCommandsReplicate(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, clusterOptions{shardCount: 1})
+	c := startTestCluster(t, clusterOptions{shardCount: 1, electionTimeout: 5 * DefaultElectionTimeout})
 	var attemptCount byte
 	for _, n := range c.nodes {
 		// On a slow machine, an attempt can exceed commitTimeout.

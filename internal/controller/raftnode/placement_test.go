@@ -290,13 +290,16 @@ func TestLeadersLeaveAnImpairedMember(t *testing.T) {
 
 func TestBusyShardsGetDifferentLeaders(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, clusterOptions{shardCount: 6})
+	const commandSize = 16 << 10
+	c := startTestCluster(t, clusterOptions{
+		shardCount: 6, configure: func(_ *testNode, config *Config) { config.minSpreadLoad = commandSize },
+	})
 	busyShards := []int{1, 4}
 	for _, shardIndex := range busyShards {
 		c.waitForLeader(shardIndex, c.nodes[0])
 	}
 	process := c.nodes[0].getProcess()
-	command := make([]byte, 256<<10)
+	command := make([]byte, commandSize)
 	c.waitUntil(func() error {
 		for _, shardIndex := range busyShards {
 			if _, err := process.Propose(t.Context(), shardIndex, command); err != nil {
