@@ -1,5 +1,7 @@
 # Frontend failover
 
+The [last section](#standby-connections-after-all) reverses the decision for calls.
+
 ## Problem
 
 With one zone's servers silent, the worst 10 s of the full fleet had a boot p99 of 2.8 s. Hosts waited 1.75 s for their frontend, then all dialed at once, and a
@@ -97,3 +99,13 @@ above 60%, and a frontend is refilled only when it is 25% below the mean. The ef
 At `424e1c8`, `faulty-frontend.yaml` and `faulty-zone.yaml` ran at a load average near 160, with 31% and 73% of their packets late. Both had infinite boots, and the second
 had 6,654 lost packets counted as violations, which were not traced. Directly afterwards, `frontend-failover.yaml --scale 0.02` had no violation, and a worst boot p99 of 585 and
 711 ms, against 781 ms at `7f14ceb`. Those runs were invalid too.
+
+## Standby connections after all
+
+With calls, the loss of a zone at full size gave a worst p99 of 1,345, 472 and 2,153 ms for boots, revocations and versions, because 67,000 handshakes began at the failure.
+[Ticks](group-ticks.md) give every host a signal every 150 ms, so a host can notice the silence itself and switch to a connection that is already open. Calls, successors and the
+outlier rule were deleted. Calls were not run at full size together with ticks (commit 64845cf has both), so [the result](fleet-with-ticks.md) does not separate the two changes.
+
+- A frontend offers standby connections only if twice its share of hosts fits its session limit. With 20,000 files, the full fleet needs 22 frontends. Without one, a host leaves a silent frontend after about 2.3 s.
+- At first every host probed a silent frontend early. On 18 frontends of two vCPUs, those probes and the searches that followed kept the frontends late: 758,634 moves without any load. Only a host with a standby now probes early, and rarely.
+- Without the outlier rule, hosts stay on a frontend whose path is merely slow. `faulty-frontend.yaml --scale 0.02` had a worst boot p99 of 732 ms under a delay of 200 ms, against 555 at c72763b; its other faults gave at most 299.

@@ -1,5 +1,7 @@
 # Event loops, tenant budgets and narrowed direct rules
 
+Since [group ticks](group-ticks.md), a frontend has one loop. The budgets and the narrowed rules remain.
+
 ## Problem
 
 One lock guarded the replica and all sessions, and every firewall change resolved the affected direct rules under it before any other message left.

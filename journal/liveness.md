@@ -164,3 +164,21 @@ cut. The other four hosts had no gateway that they knew to work.
 A host held such a packet twice for 1 s, and then dropped it. A move during a stall of all frontends therefore lost packets between healthy
 hosts. A longer single hold would strand the packets of a move that is abandoned, because the host may never learn either step. So the host
 keeps returning the packet, every 4 s, until the hop count ends it after about 30 s. The number of held packets is bounded as before.
+
+## Probes that sustain congestion
+
+In the full fleet, traffic that started just after a bulk load congested the gateways for 10 s: each answered up to 60,000 probes a second, and plain UDP probes between the machines took seconds too.
+Giving gateways all their processors changed nothing. A host whose answer was late probed all 16 subpaths, then the next gateway. Since "One late answer", each of those gateways
+also kept the shortest timeout for a second round trip.
+
+Probes in 20 s from a host with one sparse flow and 14 gateways that all answer late, in a unit test:
+
+| Delay, ms | 100 | 300 | 900 |
+|---|---:|---:|---:|
+| c72763b | 17 | 45 | 49 |
+| After "One late answer" (4 gateways) | 34 | 105 | 46 |
+| Three other subpaths, and none if the last answer was late too | 7 | 36 | 45 |
+| **And a standby's first answer sets its timeout** | 7 | 21 | 25 |
+
+Returning to the longer of two samples gained little more, and brought back the outage of 2.5 s. The price of asking three subpaths: if most subpaths to a gateway fail, a sparse host leaves the gateway instead of the subpath.
+A host without a working gateway also no longer checks its underlay out of turn, which cost up to 25 datagrams.

@@ -1,5 +1,7 @@
 # How version messages travel
 
+[Group ticks](group-ticks.md) replaced these datagrams.
+
 Every host gets up to one version message per interval and answers it: about 1,000,000 exchanges a second in the full fleet. A bare exchange costs a server
 about 23 µs on TLS and 11 µs as an encrypted datagram on this machine type, so 6,700 hosts at 200 ms need at least 0.77 or 0.37 cores.
 

@@ -1,5 +1,7 @@
 # The version interval
 
+[Group ticks](group-ticks.md) replaced these schedules.
+
 A change that leaves a host's slice alone reaches it with the next coalesced message. The interval sets both the version latency and the control plane's
 largest cost.
 
