@@ -137,7 +137,7 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 		// Without a second sample, each standby of a congested pool would time out in turn.
 		roundTrip.previous = roundTrip.latest
 	}
-	if replying.state == gatewayUnknown || replying.state == gatewayFailed && !s.isOutpaced(replying) {
+	if replying.state == gatewayUnknown || replying.state == gatewayFailed && !s.isLatencyOutlier(replying) {
 		replying.setState(now, gatewayUp)
 		s.selectActive(now)
 	}

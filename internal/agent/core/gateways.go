@@ -189,8 +189,9 @@ func (s *gatewaySelector) getSparseInterval(now Time) time.Duration {
 	return 2 * s.checkInterval
 }
 
-// isOutpaced reports whether candidate answers too late for the shortest timeout, while an active gateway is much faster.
-func (s *gatewaySelector) isOutpaced(candidate *gateway) bool {
+// isLatencyOutlier reports whether candidate answers too late for the shortest timeout, while an active gateway
+// is much faster.
+func (s *gatewaySelector) isLatencyOutlier(candidate *gateway) bool {
 	roundTrip := candidate.liveness.roundTrip.latest
 	return roundTrip > 2*minAnswerTimeout && slices.ContainsFunc(s.active, func(index int) bool {
 		return s.pool[index].state == gatewayUp && s.pool[index].liveness.roundTrip.latest < roundTrip/2

@@ -121,15 +121,16 @@ func (l *liveness) selectSubpath(now Time, flowHash uint32, sendProbe func(probe
 	return index
 }
 
-// findWitness returns a subpath that has answered a later and no shorter request than the unanswered one of index.
-func (l *liveness) findWitness(index uint8) (witness uint8, isFound bool) {
+// findConfirmedSubpath returns a subpath that has answered a later and no shorter request than the unanswered one
+// of index.
+func (l *liveness) findConfirmedSubpath(index uint8) (confirmedIndex uint8, isFound bool) {
 	unanswered := &l.subpaths[index]
 	for offset := 1; offset < len(l.subpaths); offset++ {
-		witness = uint8((int(index) + offset) % len(l.subpaths))
-		other := &l.subpaths[witness]
+		confirmedIndex = uint8((int(index) + offset) % len(l.subpaths))
+		other := &l.subpaths[confirmedIndex]
 		if !other.isFailed && other.confirmedAt > unanswered.unansweredSince &&
 			other.confirmedLength >= unanswered.requestedLength {
-			return witness, true
+			return confirmedIndex, true
 		}
 	}
 	return 0, false
@@ -230,7 +231,7 @@ func (l *liveness) advanceStep(now Time, index uint8, sendProbe func(probe)) {
 	s.stepAt = now + l.roundTrip.getAnswerTimeout()*time.Duration(s.step)/2
 	l.recordRequest(now, s, s.requestedLength)
 	sendProbe(probe{index, s.requestedLength})
-	if _, isFound := l.findWitness(index); isFound || s.step < timeoutStep-1 {
+	if _, isFound := l.findConfirmedSubpath(index); isFound || s.step < timeoutStep-1 {
 		return
 	}
 	l.probeOtherSubpaths(now, index, sendProbe)
@@ -290,7 +291,7 @@ func (l *liveness) reviewSubpaths() {
 	for index := range uint8(len(l.subpaths)) {
 		s := &l.subpaths[index]
 		if s.step == timeoutStep && !s.isFailed {
-			_, s.isFailed = l.findWitness(index)
+			_, s.isFailed = l.findConfirmedSubpath(index)
 		}
 		l.deadline = getEarlier(l.deadline, s.getDeadline())
 	}
@@ -311,7 +312,7 @@ func (l *liveness) findSilence() (longest silence) {
 		if s.step == 0 || s.isFailed || longest.since != 0 && longest.since <= s.unansweredSince {
 			continue
 		}
-		if _, isFound := l.findWitness(index); !isFound {
+		if _, isFound := l.findConfirmedSubpath(index); !isFound {
 			longest = silence{probe{index, s.requestedLength}, s.unansweredSince, s.step == timeoutStep}
 		}
 	}

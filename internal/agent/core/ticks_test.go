@@ -93,7 +93,7 @@ func TestTickIsAnsweredOnlyAfterItsUpdateAndItsSave(t *testing.T) {
 
 func TestRelayReturnsReceiptsTogetherAndLateOnesLater(t *testing.T) {
 	relay := newTickedHost(t, 1)
-	prompt := newTickedHost(t, 2)
+	timely := newTickedHost(t, 2)
 	late := newTickedHost(t, 3)
 	answer := func(member *tickedHost) {
 		require.Len(t, relay.sent[member.address], 1)
@@ -101,11 +101,11 @@ func TestRelayReturnsReceiptsTogetherAndLateOnesLater(t *testing.T) {
 		member.saveAndReport()
 		relay.receiveDatagram(member.address, member.sent[relay.address][0])
 	}
-	bundle := sealBundle(1, 1, relay, prompt, late)
+	bundle := sealBundle(1, 1, relay, timely, late)
 	require.True(t, relay.receiveDatagram(tickFrontend, bundle))
 	require.False(t, relay.receiveDatagram(tickFrontend, bundle), "a repeated bundle is not passed on")
 	relay.saveAndReport()
-	answer(prompt)
+	answer(timely)
 	require.Empty(t, relay.sent[tickFrontend])
 	relay.HandleTimers(time.Second+50*time.Millisecond, relay)
 	require.Equal(t, []int{2}, countReceipts(relay.sent[tickFrontend]))

@@ -57,8 +57,8 @@ type nodeHealth struct {
 	responsiveCount int
 	// outlierPollCount is the number of consecutive polls at which this node was slow or partly disconnected.
 	outlierPollCount int
-	// promptTickCount is the number of consecutive ticks in which a majority of the members answered promptly.
-	promptTickCount int
+	// timelyTickCount is the number of consecutive ticks in which a majority of the members answered in time.
+	timelyTickCount int
 	isImpaired      bool
 }
 
@@ -146,7 +146,7 @@ func (e *engine) updateHealth(now time.Time) {
 	health.isImpaired = isImpaired
 }
 
-// excludeLaggingPeers treats a peer whose echoes are an election timeout late, while those of a majority are prompt,
+// excludeLaggingPeers treats a peer whose echoes are an election timeout late, while those of a majority are timely,
 // as silent for one election timeout. Its followers then replace it, which is quicker than waiting for a slow node to
 // notice and to transfer its shards. Pre-vote keeps it as the leader unless a quorum agrees.
 func (e *engine) excludeLaggingPeers(now time.Time) {
@@ -154,22 +154,22 @@ func (e *engine) excludeLaggingPeers(now time.Time) {
 	getEchoAge := func(p *peer) time.Duration {
 		return time.Duration(e.getClock(now)-p.health.report.GetEchoedTimeUs()) * time.Microsecond
 	}
-	promptCount := 1
+	timelyCount := 1
 	for _, p := range e.peers {
 		if getEchoAge(p) < timeout/2 {
-			promptCount++
+			timelyCount++
 		}
 	}
-	e.health.promptTickCount++
-	if promptCount < getQuorumSize(len(e.peers)+1) {
-		e.health.promptTickCount = 0
+	e.health.timelyTickCount++
+	if timelyCount < getQuorumSize(len(e.peers)+1) {
+		e.health.timelyTickCount = 0
 	}
 	for id, p := range e.peers {
 		health := &p.health
 		// Echoes that are queued behind bulk data show a busy link, which another leader would fill too.
 		isLagging := health.report.GetEchoedTimeUs() != 0 && getEchoAge(p) > timeout &&
 			now.Sub(health.fragmentTime) > timeout
-		if isLagging && e.health.promptTickCount > 2*pollTicks && now.Sub(health.exclusionTime) > impairmentHoldTime {
+		if isLagging && e.health.timelyTickCount > 2*pollTicks && now.Sub(health.exclusionTime) > impairmentHoldTime {
 			health.exclusionTime = now
 			health.impairedTime = now
 			for g := range e.listGroups() {

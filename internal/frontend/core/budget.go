@@ -49,9 +49,9 @@ const (
 	// byteCost limits a tenant to 33 MB/s.
 	byteCost = 10 * time.Nanosecond
 
-	// The versions of small tenants cause at most one message per promptVersionPeriod.
-	promptVersionPeriod = 200 * time.Microsecond
-	promptVersionBurst  = 200 * time.Millisecond
+	// The versions of small tenants cause at most one message per immediateVersionPeriod.
+	immediateVersionPeriod = 200 * time.Microsecond
+	immediateVersionBurst  = 200 * time.Millisecond
 )
 
 // computeLongSweepCost returns what a step that swept rangeCount port ranges costs beyond its duration.

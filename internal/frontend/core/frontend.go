@@ -293,7 +293,7 @@ func (f *Frontend) QueueAcknowledgement(acknowledge func(model.Positions)) {
 	}
 	f.isAcknowledgementQueued = true
 	positions := f.state.Positions.Clone()
-	f.loop.scheduler.enqueueJob(promptQueueID, classVersions, func() {
+	f.loop.scheduler.enqueueJob(immediateQueueID, classVersions, func() {
 		f.isAcknowledgementQueued = false
 		acknowledge(positions)
 	})

@@ -262,5 +262,5 @@ func (l *Loop) GetNextPollTime() time.Duration {
 		l.waits.deadlines.getMinKey(), l.scheduler.now+heartbeatInterval)
 }
 
-// IsReceiptAwaited reports whether the caller should read the hosts' datagrams promptly, because a wait is running.
+// IsReceiptAwaited reports whether the caller should read the hosts' datagrams immediately, because a wait is running.
 func (l *Loop) IsReceiptAwaited() bool { return len(l.waits.deadlines.entries) > 0 }

@@ -356,7 +356,7 @@ func (d *directRules) refreshRules(entry *hostTenant, priority class, update *se
 		}
 		return true
 	})
-	if len(entry.rules.stale) < previousCount && entry.needsPromptVersion() {
+	if len(entry.rules.stale) < previousCount && entry.needsImmediateVersion() {
 		d.scheduler.enqueueEntry(entry, classVersions)
 	}
 }

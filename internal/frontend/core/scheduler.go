@@ -30,9 +30,9 @@ const (
 	// sessionQueueID holds whole slices, refusals, round trips, and at classVersions the messages that keep a connection
 	// current. It has no budget.
 	sessionQueueID = iota
-	// promptQueueID holds the versions of all small tenants, so that in an overload they count as one tenant, and ticks
-	// carry them instead.
-	promptQueueID
+	// immediateQueueID holds the versions of all small tenants, so that in an overload they count as one tenant, and
+	// ticks carry them instead.
+	immediateQueueID
 	// operatorQueueID holds the queries about all tenants.
 	operatorQueueID
 )
@@ -136,7 +136,7 @@ func (s *scheduler) enqueueEntry(entry *hostTenant, priority class) {
 
 func (h *hostTenant) getQueueID(priority class) uint64 {
 	if priority == classVersions && h.awaitedVersion <= h.reportedVersion {
-		return promptQueueID
+		return immediateQueueID
 	}
 	return h.tenant.id
 }

@@ -91,7 +91,7 @@ type Session struct {
 
 type sessionTimes struct {
 	// While ticks do not reach the host, heartbeatAt is the latest time of the next message, and versionAt the earliest
-	// time of one that only has versions which are not prompt.
+	// time of one that only has versions which are not immediate.
 	heartbeatAt time.Duration
 	versionAt   time.Duration
 	// connectionCheckAt is the latest time of the next sequenced update, so that ticks do not hide a dead connection.

@@ -67,7 +67,7 @@ type hostTenant struct {
 	removalSequence uint64
 
 	sentSliceVersion uint64
-	// sentAppliedVersion keeps a prompt version from being sent twice. Only reportedVersion shows that it arrived.
+	// sentAppliedVersion keeps an immediate version from being sent twice. Only reportedVersion shows that it arrived.
 	sentAppliedVersion uint64
 	// awaitedVersion is the highest version of a wait that names this host.
 	awaitedVersion uint64

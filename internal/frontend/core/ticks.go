@@ -117,9 +117,10 @@ func (t *tickSender) countMissedTick(member *groupMember) {
 	member.isRelay = false
 }
 
-// tickHost returns a tick that goes straight to the host of entry, if that lacks a prompt version and may have it.
+// tickHost returns a tick that goes straight to the host of entry, if that lacks an immediate version and may have it.
 func (t *tickSender) tickHost(entry *hostTenant) []Datagram {
-	if !entry.needsPromptVersion() || entry.getEnforcedVersion() <= max(entry.sentAppliedVersion, entry.reportedVersion) {
+	if !entry.needsImmediateVersion() ||
+		entry.getEnforcedVersion() <= max(entry.sentAppliedVersion, entry.reportedVersion) {
 		return nil
 	}
 	t.startStep()

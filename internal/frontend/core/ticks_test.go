@@ -169,7 +169,7 @@ func TestHostWithMoreVersionsThanATickHoldsGetsThemOnItsConnection(t *testing.T)
 	for index := range tenantCount {
 		c.write(fmt.Sprint("tenant-", index), newCreateTenant(), parseOperation(`create_port: {name: "web", host: "host-0"}`))
 	}
-	c.loop.versions.promptBudget.charge(c.now, time.Hour)
+	c.loop.versions.immediateBudget.charge(c.now, time.Hour)
 	c.advanceTime(time.Second)
 	expected := map[uint64]uint64{}
 	for index := range tenantCount {

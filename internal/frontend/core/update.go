@@ -142,7 +142,7 @@ func (b *updateBuilder) startReplace(session *Session) {
 // appendCoalescedWork starts a sequenced update and returns true if versions, packet keys or a check are due.
 func (b *updateBuilder) appendCoalescedWork(next task) bool {
 	session := next.session
-	if !session.isIdle() || next.entry != nil && !next.entry.needsPromptVersion() {
+	if !session.isIdle() || next.entry != nil && !next.entry.needsImmediateVersion() {
 		return false
 	}
 	now := b.loop.scheduler.now

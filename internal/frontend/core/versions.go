@@ -15,7 +15,7 @@ const (
 	smallRoundPeriod        = 200 * time.Microsecond
 )
 
-// versionRound is the state of one tenant's prompt versions.
+// versionRound is the state of one tenant's immediate versions.
 type versionRound struct {
 	position heapPosition
 	// The last round started at startedAt and sent version.
@@ -27,10 +27,10 @@ type versionRound struct {
 
 func (t *tenantIndex) getHeapPosition() *heapPosition { return &t.round.position }
 
-// needsPromptVersion reports whether the host has not been sent a version that must not wait for its group's tick.
-func (h *hostTenant) needsPromptVersion() bool {
-	promptVersion := min(max(h.awaitedVersion, h.tenant.round.version), h.tenant.stableVersion)
-	return max(h.sentAppliedVersion, h.reportedVersion) < promptVersion
+// needsImmediateVersion reports whether the host has not been sent a version that must not wait for its group's tick.
+func (h *hostTenant) needsImmediateVersion() bool {
+	immediateVersion := min(max(h.awaitedVersion, h.tenant.round.version), h.tenant.stableVersion)
+	return max(h.sentAppliedVersion, h.reportedVersion) < immediateVersion
 }
 
 // lacksStableVersion reports whether the host holds the tenant, and has not reported its stable version.
@@ -53,8 +53,8 @@ type versionScheduler struct {
 	tenants   tenantTable
 	scheduler *scheduler
 
-	rounds       keyedHeap[*tenantIndex]
-	promptBudget tokenBucket
+	rounds          keyedHeap[*tenantIndex]
+	immediateBudget tokenBucket
 }
 
 // refreshStableVersion is called when the tenant's stable version may have changed. It costs the same for any large
@@ -68,13 +68,13 @@ func (v *versionScheduler) refreshStableVersion(tenant *tenantIndex) {
 	tenant.stableVersion = v.tenants.frontend.stable.getStableVersion(tenant.id, current.Version())
 	round := &tenant.round
 	round.awaiting = slices.DeleteFunc(round.awaiting, func(entry *hostTenant) bool {
-		v.sendIfPrompt(entry)
+		v.sendIfImmediate(entry)
 		return entry.awaitedVersion <= tenant.stableVersion
 	})
 	portCount := current.PortCount()
-	hasBudget := v.promptBudget.getReadyTime(promptVersionBurst) <= v.scheduler.now
+	hasBudget := v.immediateBudget.getReadyTime(immediateVersionBurst) <= v.scheduler.now
 	if portCount <= maxSmallTenantPortCount && round.position == 0 && hasBudget {
-		v.promptBudget.charge(v.scheduler.now, time.Duration(len(tenant.hosts))*promptVersionPeriod)
+		v.immediateBudget.charge(v.scheduler.now, time.Duration(len(tenant.hosts))*immediateVersionPeriod)
 		v.rounds.setKey(tenant, round.startedAt+time.Duration(portCount)*smallRoundPeriod)
 	}
 }
@@ -86,11 +86,11 @@ func (v *versionScheduler) awaitOnHost(entry *hostTenant, version uint64) {
 		tenant.round.awaiting = append(tenant.round.awaiting, entry)
 	}
 	entry.awaitedVersion = max(entry.awaitedVersion, version)
-	v.sendIfPrompt(entry)
+	v.sendIfImmediate(entry)
 }
 
-func (v *versionScheduler) sendIfPrompt(entry *hostTenant) {
-	if entry.needsPromptVersion() && entry.session.phase == phaseActive {
+func (v *versionScheduler) sendIfImmediate(entry *hostTenant) {
+	if entry.needsImmediateVersion() && entry.session.phase == phaseActive {
 		v.scheduler.enqueueEntry(entry, classVersions)
 	}
 }
@@ -102,7 +102,7 @@ func (v *versionScheduler) startDueRounds() {
 		tenant.round.startedAt = v.scheduler.now
 		tenant.round.version = tenant.stableVersion
 		for _, entry := range tenant.hosts {
-			v.sendIfPrompt(entry)
+			v.sendIfImmediate(entry)
 		}
 	}
 }

@@ -18,7 +18,7 @@ const (
 
 // statusTracker follows the stable positions and the membership. Every controller sends stable positions with
 // its heartbeats. One, the status source, sends them in every frame, and also the membership. All members prefer
-// the same one, so that gateways acknowledge promptly to one controller, however many there are.
+// the same one, so that gateways acknowledge immediately to one controller, however many there are.
 type statusTracker struct {
 	status model.FeedStatus
 	// isChanged is true until the sink has received status.

@@ -104,8 +104,8 @@ type memberLink struct {
 	*downlink
 	queries        querySender
 	isStatusSource atomic.Bool
-	// isAdopted and isPrompt are guarded by Hub.mutex. isPrompt is the last needs_prompt_acknowledgements.
-	isAdopted, isPrompt bool
+	// isAdopted and isImmediate are guarded by Hub.mutex. isImmediate is the last needs_immediate_acknowledgements.
+	isAdopted, isImmediate bool
 	// witnessState is guarded by Hub.mutex. It is nil if the member has reported none.
 	witnessState *witnessv1.State
 	// sent belongs to the writing goroutine.
@@ -131,7 +131,7 @@ func (h *Hub) serveLink(ctx context.Context, conn *wire.Conn) {
 	}
 }
 
-func (l *memberLink) needsPromptStable() bool {
+func (l *memberLink) needsImmediateStable() bool {
 	return l.isStatusSource.Load() && l.conn.Peer.Role == auth.RoleFrontend
 }
 
@@ -140,7 +140,7 @@ func (l *memberLink) addStatus(frame *feedv1.Frame, status *hubStatus) {
 		frame.ResponsiveMemberCount = status.responsiveMemberCount
 		frame.IsRequestOverdue = l.readTimer.getElapsed(time.Since(l.openTime)) >= 2*feed.HeartbeatInterval
 	}
-	if (frame.Heartbeat != nil || l.needsPromptStable()) && !l.sent.Stable.Covers(status.Stable) {
+	if (frame.Heartbeat != nil || l.needsImmediateStable()) && !l.sent.Stable.Covers(status.Stable) {
 		frame.Stable = status.Stable.Encode()
 		l.sent.Stable = status.Stable
 	}

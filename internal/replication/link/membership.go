@@ -44,7 +44,7 @@ func (h *Hub) runUpdates(ctx context.Context) {
 		hasStateChanged := h.updateStates(now, head)
 		h.advanceStable()
 		h.updateEnforced()
-		h.requestPromptAcknowledgements()
+		h.requestImmediateAcknowledgements()
 		h.flushStable()
 		if h.isWarm && (hasStateChanged || now.Sub(membershipBuiltAt) >= membershipInterval) {
 			membershipBuiltAt = now
@@ -125,22 +125,22 @@ func (h *Hub) updateEnforced() {
 // flushStable sends the stable positions that no frame of changes has carried yet.
 func (h *Hub) flushStable() {
 	for _, record := range h.members {
-		if link := record.link; link != nil && link.needsPromptStable() {
+		if link := record.link; link != nil && link.needsImmediateStable() {
 			link.frames.wake()
 		}
 	}
 }
 
-// requestPromptAcknowledgements tells the gateways whether a frontend depends on this controller's stable positions.
-func (h *Hub) requestPromptAcknowledgements() {
+// requestImmediateAcknowledgements tells the gateways whether a frontend depends on this controller's stable positions.
+func (h *Hub) requestImmediateAcknowledgements() {
 	isNeeded := false
 	for _, record := range h.members {
-		isNeeded = isNeeded || record.link != nil && record.link.needsPromptStable()
+		isNeeded = isNeeded || record.link != nil && record.link.needsImmediateStable()
 	}
 	for identity, record := range h.members {
-		if identity.Role == auth.RoleGateway && record.link != nil && record.link.isPrompt != isNeeded {
-			record.link.isPrompt = isNeeded
-			record.link.frames.send(func(frame *feedv1.Frame) { frame.NeedsPromptAcknowledgements = &isNeeded })
+		if identity.Role == auth.RoleGateway && record.link != nil && record.link.isImmediate != isNeeded {
+			record.link.isImmediate = isNeeded
+			record.link.frames.send(func(frame *feedv1.Frame) { frame.NeedsImmediateAcknowledgements = &isNeeded })
 		}
 	}
 }

@@ -36,7 +36,7 @@ type uplink struct {
 	sentInfo         *feedv1.MemberInfo
 	settlements      settlementQueue
 	sentWitnessState *witnessv1.State
-	isPrompt         bool
+	isImmediate      bool
 	awaited          model.Positions
 }
 
@@ -103,7 +103,7 @@ func (u *uplink) sendUrgentAcknowledgement() {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	sent := u.sentAcknowledged
-	if sent != nil && sent != u.client.acknowledged.Load() && (u.isPrompt || !sent.Covers(u.awaited)) {
+	if sent != nil && sent != u.client.acknowledged.Load() && (u.isImmediate || !sent.Covers(u.awaited)) {
 		u.requests.wake()
 	}
 }
@@ -160,7 +160,7 @@ func (u *uplink) handleFrames(ctx context.Context, queue <-chan *feedv1.Frame) {
 			for _, query := range frame.Queries {
 				queries.receiveQuery(ctx, query)
 			}
-			if frame.NeedsPromptAcknowledgements != nil || frame.Awaited != nil {
+			if frame.NeedsImmediateAcknowledgements != nil || frame.Awaited != nil {
 				u.recordUrgency(frame)
 				u.sendUrgentAcknowledgement()
 			}
@@ -171,8 +171,8 @@ func (u *uplink) handleFrames(ctx context.Context, queue <-chan *feedv1.Frame) {
 func (u *uplink) recordUrgency(frame *feedv1.Frame) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if frame.NeedsPromptAcknowledgements != nil {
-		u.isPrompt = *frame.NeedsPromptAcknowledgements
+	if frame.NeedsImmediateAcknowledgements != nil {
+		u.isImmediate = *frame.NeedsImmediateAcknowledgements
 	}
 	u.awaited = u.awaited.Advance(model.DecodePositions(frame.Awaited))
 }

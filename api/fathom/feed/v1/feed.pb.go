@@ -479,7 +479,7 @@ type Frame struct {
 	// Accompanies heartbeat: the number of members that the controller hears, or 0 just after its start.
 	ResponsiveMemberCount uint32 `protobuf:"varint,9,opt,name=responsive_member_count,json=responsiveMemberCount,proto3" json:"responsive_member_count,omitempty"`
 	// While true, a gateway acknowledges every change without delay.
-	NeedsPromptAcknowledgements *bool `protobuf:"varint,10,opt,name=needs_prompt_acknowledgements,json=needsPromptAcknowledgements,proto3,oneof" json:"needs_prompt_acknowledgements,omitempty"`
+	NeedsImmediateAcknowledgements *bool `protobuf:"varint,10,opt,name=needs_immediate_acknowledgements,json=needsImmediateAcknowledgements,proto3,oneof" json:"needs_immediate_acknowledgements,omitempty"`
 	// A gateway acknowledges without delay until it has reached these positions.
 	Awaited *Positions `protobuf:"bytes,11,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	Queries []*Query   `protobuf:"bytes,12,rep,name=queries,proto3" json:"queries,omitempty"`
@@ -591,9 +591,9 @@ func (x *Frame) GetResponsiveMemberCount() uint32 {
 	return 0
 }
 
-func (x *Frame) GetNeedsPromptAcknowledgements() bool {
-	if x != nil && x.NeedsPromptAcknowledgements != nil {
-		return *x.NeedsPromptAcknowledgements
+func (x *Frame) GetNeedsImmediateAcknowledgements() bool {
+	if x != nil && x.NeedsImmediateAcknowledgements != nil {
+		return *x.NeedsImmediateAcknowledgements
 	}
 	return false
 }
@@ -1128,7 +1128,7 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\xdc\x06\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\xe5\x06\n" +
 	"\x05Frame\x129\n" +
 	"\n" +
 	"rejections\x18\x01 \x03(\v2\x19.fathom.feed.v1.RejectionR\n" +
@@ -1143,14 +1143,14 @@ const file_fathom_feed_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\b \x01(\v2\x1a.fathom.feed.v1.MembershipR\n" +
 	"membership\x126\n" +
-	"\x17responsive_member_count\x18\t \x01(\rR\x15responsiveMemberCount\x12G\n" +
-	"\x1dneeds_prompt_acknowledgements\x18\n" +
-	" \x01(\bH\x00R\x1bneedsPromptAcknowledgements\x88\x01\x01\x123\n" +
+	"\x17responsive_member_count\x18\t \x01(\rR\x15responsiveMemberCount\x12M\n" +
+	" needs_immediate_acknowledgements\x18\n" +
+	" \x01(\bH\x00R\x1eneedsImmediateAcknowledgements\x88\x01\x01\x123\n" +
 	"\aawaited\x18\v \x01(\v2\x19.fathom.feed.v1.PositionsR\aawaited\x12/\n" +
 	"\aqueries\x18\f \x03(\v2\x15.fathom.feed.v1.QueryR\aqueries\x12?\n" +
 	"\x0ewitness_update\x18\x1e \x01(\v2\x18.fathom.witness.v1.StateR\rwitnessUpdate\x12,\n" +
-	"\x12is_request_overdue\x18\r \x01(\bR\x10isRequestOverdueB \n" +
-	"\x1e_needs_prompt_acknowledgements\"b\n" +
+	"\x12is_request_overdue\x18\r \x01(\bR\x10isRequestOverdueB#\n" +
+	"!_needs_immediate_acknowledgements\"b\n" +
 	"\tRejection\x12'\n" +
 	"\x0fsubscription_id\x18\x01 \x01(\x04R\x0esubscriptionId\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x16\n" +

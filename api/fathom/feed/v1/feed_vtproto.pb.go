@@ -197,9 +197,9 @@ func (m *Frame) CloneVT() *Frame {
 		}
 		r.BarrierResults = tmpContainer
 	}
-	if rhs := m.NeedsPromptAcknowledgements; rhs != nil {
+	if rhs := m.NeedsImmediateAcknowledgements; rhs != nil {
 		tmpVal := *rhs
-		r.NeedsPromptAcknowledgements = &tmpVal
+		r.NeedsImmediateAcknowledgements = &tmpVal
 	}
 	if rhs := m.Queries; rhs != nil {
 		tmpContainer := make([]*Query, len(rhs))
@@ -671,7 +671,7 @@ func (this *Frame) EqualVT(that *Frame) bool {
 	if this.ResponsiveMemberCount != that.ResponsiveMemberCount {
 		return false
 	}
-	if p, q := this.NeedsPromptAcknowledgements, that.NeedsPromptAcknowledgements; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+	if p, q := this.NeedsImmediateAcknowledgements, that.NeedsImmediateAcknowledgements; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if !this.Awaited.EqualVT(that.Awaited) {
@@ -1383,9 +1383,9 @@ func (m *Frame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x5a
 	}
-	if m.NeedsPromptAcknowledgements != nil {
+	if m.NeedsImmediateAcknowledgements != nil {
 		i--
-		if *m.NeedsPromptAcknowledgements {
+		if *m.NeedsImmediateAcknowledgements {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2069,7 +2069,7 @@ func (m *Frame) SizeVT() (n int) {
 	if m.ResponsiveMemberCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResponsiveMemberCount))
 	}
-	if m.NeedsPromptAcknowledgements != nil {
+	if m.NeedsImmediateAcknowledgements != nil {
 		n += 2
 	}
 	if m.Awaited != nil {
@@ -3462,7 +3462,7 @@ func (m *Frame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsPromptAcknowledgements", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsImmediateAcknowledgements", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -3480,7 +3480,7 @@ func (m *Frame) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			b := bool(v != 0)
-			m.NeedsPromptAcknowledgements = &b
+			m.NeedsImmediateAcknowledgements = &b
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Awaited", wireType)
