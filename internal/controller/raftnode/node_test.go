@@ -163,9 +163,8 @@ func TestInvalidProposalsAreNotSaved(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotSaved)
 }
 
-// Under the race detector, copying one command takes longer than the default election timeout.
+// Under the race detector, copying one command outlasts the default election timeout, so the test also runs alone.
 func TestLargestCommandsReplicate(t *testing.T) {
-	t.Parallel()
 	c := startTestCluster(t, clusterOptions{shardCount: 1, electionTimeout: 5 * DefaultElectionTimeout})
 	var attemptCount byte
 	for _, n := range c.nodes {
