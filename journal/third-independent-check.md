@@ -125,3 +125,46 @@ No mutation of isolation or durability was run on processes.
 | `raftnode` and `test/e2e`: leaders | They assert one leader instead of equal shares. `TestBusyShardsGetDifferentLeaders` needs commands 32 times as large. |
 | `TestHealthyHostOfALargeFleetChecksItsUnderlayRarely` | **Looser by design:** a fault clears in 2 minutes instead of 7 s. |
 | Deleted tests of datagrams, calls, the governor and impairment | Their mechanisms are gone. Tests of ticks and standby connections cover lost, blocked and forged messages. Without impairment, `faulty-frontend` passed. |
+
+## Repeat on 9811404
+
+Another model repeated the check once, on 12 cores of the same shared machine. No run violated isolation, durability, enforcement or `in_force`. One run failed.
+
+| Workload | Scale | Seed | p99 of boot, revocation, version, ms | Outcome |
+|---|---|---|---|---|
+| `faults` | 0.005 | 740534425 | 353, 234, 492 | Passed |
+| `faults-connections` | 1 | 807558599 | none, 12, 31 | Passed |
+| `faults-correlated` | 0.005 | 724349313 | 165, 15, 378 | Passed |
+| `faults-batches` | 0.005 | 91031046 | 87, 16, 371 | Passed |
+| `partitions` | 0.003 | 423063340 | 16, 19, 51 | Passed |
+| `faulty-controller` | 0.003 | 612418607 | 176, 53, 131 | Passed |
+| `grow-controllers` | 0.005 | 19916366 | 14, 12, 153 | Passed |
+| `heavy-waits` | 1 | 705568578 | 29, 23, 177 | Passed |
+| `sparse-zone-loss` | 1 | 671586333 | none, none, 427 | **Failed**, in a valid run: a violation of autonomy. One of 39,350 packets, sent 1.60 s after a cut, was lost. That finding stays open. |
+| `overload-sustained` | 1 | 460172431 | 150, 178, 283, from 10 s after the overload | Passed. During the overload 41% of the writes failed, and the median write took 6.9 s. |
+
+The recorder found no violation in `faults` (seed 577884625), `disks` (15828418), `ticks` and `restore` (439549542), or `waits` (13690854). They made 6,236 writes.
+The slowest reachable host took at most 816 ms. All 10,000 pending waits ended within 232 ms of the host's restart.
+
+`restart-controllers` lost no packet, in runs that alternated with the release. They are too small to explain the 1,037 packets that a saturated run at scale 0.25 had lost.
+The slower median wait is a cost of [settled positions](settled-positions.md).
+
+| Commit | Scale | Seed | Writes unavailable, ms | Version p99, ms | In force p50, p99, ms | Outcome |
+|---|---|---|---:|---:|---|---|
+| 73c44de | 0.05 | 732387333 | 1,715 | 166 | 223, 284 | Passed |
+| c72763b | 0.05 | 419648795 | 1,752 | 320 | 30, 80 | Passed |
+| 73c44de | 0.07 | 798708796 | 3,958 | 171 | 233, 335 | **Invalid** (1.2% of packets late) |
+| c72763b | 0.07 | 855978125 | 2,150 | 373 | 61, 232 | Passed |
+
+A reading of the last commits found no defect in their code.
+
+| Commit | Tests |
+|---|---|
+| e83338a | **Looser by design:** the deleted test required `no_gateway` within 11 s in a large fleet. That fault now waits for the fleet's interval, like the others. The new test fails without the limit on probes. |
+| 3b7156f, 0917bef | Stricter. Each test fails without its fix. |
+| 88ddef6 | The new test covers the queued acknowledgement, but not the frontend's call of it. |
+| bf0159d | **It adds no test.** |
+| 2a6c4ad, 79398ce | `TestBusyShardsGetDifferentLeaders` asserts the same at a lower threshold; unit tests cover the default. `TestLargestCommandsReplicate` is **looser:** it runs alone, with five times the default election timeout. |
+| 0794219, bd526d1, 73c44de | As strict |
+
+A search for duplicates of six lines or more since c72763b found one outside generated code: the tests of `link` wrap a listener twice, as `stallingListener` and `oneWayListener`.
