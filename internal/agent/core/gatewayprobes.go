@@ -133,9 +133,9 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 	if !replying.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) {
 		return
 	}
-	if roundTrip := &replying.liveness.roundTrip; replying.state == gatewayUnknown {
+	if replying.state == gatewayUnknown {
 		// Without a second sample, each standby of a congested pool would time out in turn.
-		roundTrip.previous = roundTrip.latest
+		replying.liveness.roundTrip.previous = replying.liveness.roundTrip.latest
 	}
 	if replying.state == gatewayUnknown || replying.state == gatewayFailed && !s.isLatencyOutlier(replying) {
 		replying.setState(now, gatewayUp)

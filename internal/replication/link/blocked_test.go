@@ -80,21 +80,26 @@ func TestBlockedSubscriberDelaysNoOther(t *testing.T) {
 	blockedSink.requireRecords(t, records)
 }
 
-// oneWayListener discards the bytes from blockedAddress while isPartitioned is true. Writes are not affected.
-type oneWayListener struct {
+// faultyListener passes the connections from faultyAddress through wrapConn.
+type faultyListener struct {
 	net.Listener
-	blockedAddress netip.Addr
-	isPartitioned  atomic.Bool
+	faultyAddress netip.Addr
+	wrapConn      func(net.Conn) net.Conn
 }
 
-func (l *oneWayListener) Accept() (net.Conn, error) {
+func openFaultyListener(t *testing.T, wrapConn func(net.Conn) net.Conn) *faultyListener {
+	return &faultyListener{openListener(t), netip.MustParseAddr("127.0.4.1"), wrapConn}
+}
+
+func (l *faultyListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	if err != nil || conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr() != l.blockedAddress {
+	if err != nil || conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr() != l.faultyAddress {
 		return conn, err
 	}
-	return oneWayConn{Conn: conn, isPartitioned: &l.isPartitioned}, nil
+	return l.wrapConn(conn), nil
 }
 
+// oneWayConn discards the bytes that it reads while isPartitioned is true. Writes are not affected.
 type oneWayConn struct {
 	net.Conn
 	isPartitioned *atomic.Bool
@@ -110,15 +115,16 @@ func (c oneWayConn) Read(buffer []byte) (int, error) {
 }
 
 func TestLinkThatDeliversNoRequestsIsTunneled(t *testing.T) {
-	hubListener := &oneWayListener{Listener: openListener(t), blockedAddress: netip.MustParseAddr("127.0.4.1")}
+	var isPartitioned atomic.Bool
+	hubListener := openFaultyListener(t, func(conn net.Conn) net.Conn { return oneWayConn{conn, &isPartitioned} })
 	topology := startTopology(t, hubListener)
 	relayAddress := topology.startRelay("gateway-1", netip.Addr{}, openListener(t))
-	client, config := topology.startGateway("gateway-2", hubListener.blockedAddress, relayAddress)
+	client, config := topology.startGateway("gateway-2", hubListener.faultyAddress, relayAddress)
 
 	// The timeout is below the 20 s after which the controller closes a silent link.
 	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 	defer cancel()
-	hubListener.isPartitioned.Store(true)
+	isPartitioned.Store(true)
 	_, err := config.Subscriber.ReadBarrier(ctx)
 	require.NoError(t, err)
 	requireWorkingLink(t, topology.hub, config, client)

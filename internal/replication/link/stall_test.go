@@ -10,21 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// stallingListener blocks the writes to stalledAddress while stall is locked.
-type stallingListener struct {
-	net.Listener
-	stalledAddress netip.Addr
-	stall          sync.RWMutex
-}
-
-func (l *stallingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil || conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr() != l.stalledAddress {
-		return conn, err
-	}
-	return stallingConn{Conn: conn, stall: &l.stall}, nil
-}
-
+// stallingConn blocks its writes while stall is locked.
 type stallingConn struct {
 	net.Conn
 	stall *sync.RWMutex
@@ -37,14 +23,15 @@ func (c stallingConn) Write(buffer []byte) (int, error) {
 }
 
 func TestStalledControllerCostsNoLink(t *testing.T) {
-	hubListener := &stallingListener{Listener: openListener(t), stalledAddress: netip.MustParseAddr("127.0.4.1")}
+	var stall sync.RWMutex
+	hubListener := openFaultyListener(t, func(conn net.Conn) net.Conn { return stallingConn{conn, &stall} })
 	topology := startTopology(t, hubListener)
 	relayAddress := topology.startRelay("gateway-1", netip.Addr{}, openListener(t))
-	client, _ := topology.startGateway("gateway-2", hubListener.stalledAddress, relayAddress)
+	client, _ := topology.startGateway("gateway-2", hubListener.faultyAddress, relayAddress)
 
 	openedCount := client.CountOpenedLinks()
-	hubListener.stall.Lock()
+	stall.Lock()
 	time.Sleep(600 * time.Millisecond)
-	hubListener.stall.Unlock()
+	stall.Unlock()
 	require.Equal(t, openedCount, client.CountOpenedLinks())
 }
