@@ -48,4 +48,5 @@ A restart of all servers: the attempt reused the gateways' witnesses with erased
 ## 50,000 changes/s on one machine
 
 At scale 0.05, one invalid run per variant on a contended machine. A busy frontend that acknowledges behind its queue lets 29,600 changes/s through, no more than one that stops
-acknowledging. One that always acknowledges lets all through, with a boot p99 of 3.1 s and no finite wait. The single event loop is the limit: it is 69% busy at 29,000 changes/s.
+acknowledging. One that always acknowledges lets all through, with a boot p99 of 3.1 s and no finite wait. The single event loop is probably the limit: it is 69% busy at 29,000 changes/s.
+Another cause was found by reading, and not tested: the acknowledgement waits in the queue of small tenants' versions, which has one tenant's budget. Its delay may thus show that budget and not the loop's backlog.
