@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"os"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,8 @@ type watcher struct {
 	connection                        syscall.RawConn
 	epollDescriptor, socketDescriptor int
 	isSuspended                       bool
+	// runMutex is held during run.
+	runMutex sync.Mutex
 }
 
 func newWatcher(socketDescriptor int) (*watcher, error) {
@@ -40,6 +43,8 @@ func (w *watcher) setEvents(operation int, events uint32) error {
 
 // run calls serve, which must empty the socket, each time that the socket may be readable. It returns after close.
 func (w *watcher) run(serve func()) {
+	w.runMutex.Lock()
+	defer w.runMutex.Unlock()
 	_ = w.connection.Read(func(uintptr) (isDone bool) { // Its only error is the close.
 		serve()
 		for w.isSuspended {
@@ -64,5 +69,11 @@ func (w *watcher) suspend() {
 	go func() {}()
 }
 
-// close waits for a running call of serve.
-func (w *watcher) close() error { return w.epoll.Close() }
+// close waits until run has returned. Closing the file also waits for serve, but is no synchronization in the Go
+// memory model.
+func (w *watcher) close() error {
+	err := w.epoll.Close()
+	w.runMutex.Lock()
+	defer w.runMutex.Unlock()
+	return err
+}
