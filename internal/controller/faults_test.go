@@ -154,7 +154,7 @@ func TestFloodingTenantDoesNotStarveOthers(t *testing.T) {
 			response, err := smallStream.Receive()
 			require.NoError(t, err)
 			for _, result := range response.Results {
-				require.Nil(t, result.Error)
+				require.Nil(t, result.Error, "write %d: %v", index, result.Error)
 				hasResult = true
 			}
 		}

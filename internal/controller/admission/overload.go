@@ -134,7 +134,8 @@ func (l *writeLimiter) updateLimit(load Load, now time.Time) {
 	if l.isLimiting {
 		l.refillTokens(now)
 	} else {
-		l.tokens = limit * elapsed.Seconds()
+		// An empty bucket would refuse the lightest tenants too.
+		l.tokens = max(limit*elapsed.Seconds(), minLimit.Seconds())
 		l.refillTime = now
 	}
 	l.isLimiting = !math.IsInf(limit, 1)

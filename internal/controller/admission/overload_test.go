@@ -205,3 +205,17 @@ func TestImmediateFailuresDoNotHideAnOverload(t *testing.T) {
 	}
 	require.Less(t, controller.GetWriteShare(), maxShare)
 }
+
+func TestNewLimitAdmitsALightTenant(t *testing.T) {
+	var limiter writeLimiter
+	now := time.Unix(0, 0)
+	limiter.updateLimit(Load{}, now)
+	for range 2 {
+		require.True(t, limiter.admitWrite(maxCountedCost, 0, now))
+	}
+	limiter.finishWrite(callCost, 2*targetLatency, true)
+	now = now.Add(50 * time.Millisecond)
+	limiter.updateLimit(Load{}, now)
+	require.False(t, limiter.admitWrite(callCost, maxCountedCost.Seconds(), now))
+	require.True(t, limiter.admitWrite(callCost, minLimit.Seconds()/2, now))
+}

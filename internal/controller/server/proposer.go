@@ -22,9 +22,11 @@ import (
 const (
 	// minSeparateCost is the cost from which a write gets its own log entry, so that no other waits for its result.
 	minSeparateCost = time.Millisecond
-	// maxProposedCost bounds what is in a shard's log but not applied. That part is first in, first out.
+	// What is in a shard's log but not applied is first in, first out. Costs are only estimates, so a writeQueue limits
+	// its part to minProposedCost plus what was applied in about the last maxProposedCost, and to maxProposedCost.
+	minProposedCost = 10 * time.Millisecond
 	maxProposedCost = 100 * time.Millisecond
-	// maxScheduledCost is the most that one write counts for, so that it does not keep others out of the log.
+	// maxScheduledCost is the most that one write counts for.
 	maxScheduledCost = maxProposedCost / 4
 	// A tenant with a backlog proposes pacingFactor times the elapsed time in cost, and at most maxQuantum at once.
 	pacingFactor = 2
@@ -51,6 +53,42 @@ var (
 type proposal struct {
 	writes []*pendingWrite
 	cost   time.Duration
+	queue  *writeQueue
+}
+
+// writeQueue holds writes until the log has room for them.
+type writeQueue struct {
+	fairqueue.Queue[*pendingWrite]
+	proposedCost time.Duration
+	// appliedCost is the sum over finished proposals at lastRoundTime. It decays with the time constant maxProposedCost.
+	appliedCost   time.Duration
+	lastRoundTime time.Time
+}
+
+func (q *writeQueue) canPropose() bool {
+	return q.Len() > 0 && q.proposedCost < min(minProposedCost+q.appliedCost, maxProposedCost)
+}
+
+// popRound removes one round of writes, refuses the expired ones, and adds the others to proposedCost.
+func (q *writeQueue) popRound(now time.Time) (writes []*pendingWrite) {
+	elapsed := now.Sub(q.lastRoundTime)
+	q.lastRoundTime = now
+	q.appliedCost = time.Duration(float64(q.appliedCost) * math.Exp(-float64(elapsed)/float64(maxProposedCost)))
+	if !q.canPropose() {
+		return nil
+	}
+	for write := range q.PopRound(int(pacingFactor * min(elapsed, maxQuantum/pacingFactor))) {
+		if now.Sub(write.receiptTime) > maxQueueDelay {
+			write.fail(newNotSavedError(errQueueFull))
+			continue
+		}
+		writes = append(writes, write)
+		q.proposedCost += getScheduledCost(write)
+		if !q.canPropose() {
+			break
+		}
+	}
+	return writes
 }
 
 // proposer packs the writes of one shard into log entries, in an order that is fair between tenants.
@@ -60,12 +98,11 @@ type proposer struct {
 	// hasWork is shared by the proposers of all shards.
 	hasWork *notify.Signal
 
-	mutex         sync.Mutex
-	queue         fairqueue.Queue[*pendingWrite]
-	proposals     map[*proposal]struct{}
-	proposedCost  time.Duration
-	lastRoundTime time.Time
-	isStopped     bool
+	mutex sync.Mutex
+	// sharedWrites share an entry, and each of separateWrites has its own. Neither keeps the other out of the log.
+	sharedWrites, separateWrites writeQueue
+	proposals                    map[*proposal]struct{}
+	isStopped                    bool
 }
 
 func newProposer(
@@ -88,7 +125,11 @@ func (p *proposer) submit(write *pendingWrite) error {
 	if p.isStopped {
 		return errStopping
 	}
-	p.queue.Push(write.admitted.Tenant, int(float64(getScheduledCost(write))/write.admitted.GetWeight()), write)
+	queue := &p.sharedWrites
+	if write.admitted.Cost >= minSeparateCost || write.runDry != nil {
+		queue = &p.separateWrites
+	}
+	queue.Push(write.admitted.Tenant, int(float64(getScheduledCost(write))/write.admitted.GetWeight()), write)
 	p.hasWork.Broadcast()
 	return nil
 }
@@ -96,13 +137,13 @@ func (p *proposer) submit(write *pendingWrite) error {
 func (p *proposer) getQueueLength() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queue.Len()
+	return p.sharedWrites.Len() + p.separateWrites.Len()
 }
 
 func (p *proposer) isIdle() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.queue.Len()+len(p.proposals) == 0
+	return p.sharedWrites.Len()+p.separateWrites.Len()+len(p.proposals) == 0
 }
 
 // proposeCommand proposes command, and adds the time until its result to the average commitDuration.
@@ -161,39 +202,25 @@ func (p *proposer) prepareProposals(sends []func()) []func() {
 }
 
 // startProposals dequeues one round of writes. The small ones share the first entry.
-func (p *proposer) startProposals(now time.Time) []*proposal {
+func (p *proposer) startProposals(now time.Time) (started []*proposal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.proposedCost >= maxProposedCost || p.queue.Len() == 0 {
-		return nil
+	startProposal := func(queue *writeQueue, writes ...*pendingWrite) {
+		next := &proposal{writes: writes, queue: queue}
+		for _, write := range writes {
+			next.cost += getScheduledCost(write)
+		}
+		p.proposals[next] = struct{}{}
+		started = append(started, next)
 	}
-	quantum := pacingFactor * min(now.Sub(p.lastRoundTime), maxQuantum/pacingFactor)
-	p.lastRoundTime = now
-	started := []*proposal{{}}
-	for write := range p.queue.PopRound(int(quantum)) {
-		if now.Sub(write.receiptTime) > maxQueueDelay {
-			write.fail(newNotSavedError(errQueueFull))
-			continue
-		}
-		cost := getScheduledCost(write)
-		target := started[0]
-		if cost >= minSeparateCost || write.runDry != nil {
-			target = &proposal{}
-			started = append(started, target)
-		}
-		p.proposals[target] = struct{}{}
-		target.writes = append(target.writes, write)
-		target.cost += cost
-		p.proposedCost += cost
-		if p.proposedCost >= maxProposedCost {
-			break
-		}
+	if writes := p.sharedWrites.popRound(now); len(writes) > 0 {
+		startProposal(&p.sharedWrites, writes...)
 	}
-	if p.queue.Len() > 0 {
+	for _, write := range p.separateWrites.popRound(now) {
+		startProposal(&p.separateWrites, write)
+	}
+	if p.sharedWrites.canPropose() || p.separateWrites.canPropose() {
 		p.hasWork.Broadcast()
-	}
-	if len(started[0].writes) == 0 {
-		return started[1:]
 	}
 	return started
 }
@@ -248,8 +275,9 @@ func (p *proposer) finishProposal(finished *proposal) bool {
 		return false
 	}
 	delete(p.proposals, finished)
-	p.proposedCost -= finished.cost
-	if p.queue.Len() > 0 {
+	finished.queue.proposedCost -= finished.cost
+	finished.queue.appliedCost += finished.cost
+	if finished.queue.canPropose() {
 		p.hasWork.Broadcast()
 	}
 	return true
@@ -259,8 +287,11 @@ func (p *proposer) finishProposal(finished *proposal) bool {
 func (p *proposer) failAll(cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for write := range p.queue.PopRound(math.MaxInt) {
-		write.fail(newNotSavedError(cause))
+	for _, queue := range []*writeQueue{&p.sharedWrites, &p.separateWrites} {
+		for write := range queue.PopRound(math.MaxInt) {
+			write.fail(newNotSavedError(cause))
+		}
+		queue.proposedCost = 0
 	}
 	for abandoned := range p.proposals {
 		for _, write := range abandoned.writes {
@@ -268,6 +299,5 @@ func (p *proposer) failAll(cause error) {
 		}
 	}
 	clear(p.proposals)
-	p.proposedCost = 0
 	p.isStopped = errors.Is(cause, errStopping)
 }

@@ -76,7 +76,7 @@ func TestLargeWriteSharesNoEntryAndDelaysOnlyItsTenant(t *testing.T) {
 	require.Equal(t, []int{2, 1}, p.writeCounts)
 	p.commits[1]()
 	require.Len(t, *first, 1)
-	p.lastRoundTime = time.Time{}
+	p.separateWrites.lastRoundTime = time.Time{}
 	p.sendProposals()
 	require.Equal(t, []int{2, 1, 1}, p.writeCounts)
 }
@@ -122,14 +122,14 @@ func TestQuorumLossAnswersWritesBeyondOneRound(t *testing.T) {
 
 func TestDryRunWaitsForItsTurnAndStaysOutOfTheLog(t *testing.T) {
 	p := newTestProposer(t)
-	p.submitWrite("acme", 1, futureTime)
-	write, _ := p.queue.PeekOldest("acme")
+	p.submitWrite("acme", minSeparateCost, futureTime)
+	write, _ := p.separateWrites.PeekOldest("acme")
 	results := make(chan *commandv1.Result)
 	write.done = func(result *commandv1.Result) { results <- result }
 	write.runDry = func() *commandv1.Result { return &commandv1.Result{} }
-	p.proposedCost = maxProposedCost
+	p.separateWrites.proposedCost = maxProposedCost
 	require.Empty(t, p.prepareProposals(nil))
-	p.proposedCost = 0
+	p.separateWrites.proposedCost = 0
 	p.sendProposals()
 	require.Nil(t, (<-results).GetError())
 	require.Empty(t, p.commits)
@@ -145,4 +145,31 @@ func TestApplyBacklogRefusesOnlyNewWrites(t *testing.T) {
 	require.ErrorIs(t, p.submit(&pendingWrite{}), p.quorumErr)
 	p.commits[0]()
 	require.Nil(t, (*proposed)[0].GetError())
+}
+
+// The estimate of a write's cost is too low on a controller that lacks CPU time.
+func TestUnappliedBacklogFollowsTheRealApplyRate(t *testing.T) {
+	const cost = 20 * time.Millisecond
+	for slowdownFactor, expectedMaxCount := range map[time.Duration]int{1: 5, 20: 2} {
+		p := newTestProposer(t)
+		for range 40 {
+			p.submitWrite("flood", cost, futureTime)
+		}
+		var unapplied []*proposal
+		maxCount := 0
+		startTime := time.Now()
+		applyStartTime := startTime
+		for now := startTime; p.getQueueLength() > 0; now = now.Add(maxRoundInterval) {
+			if now.Sub(applyStartTime) >= slowdownFactor*cost {
+				require.True(t, p.finishProposal(unapplied[0]))
+				unapplied = unapplied[1:]
+				applyStartTime = now
+			}
+			unapplied = append(unapplied, p.startProposals(now)...)
+			maxCount = max(maxCount, len(unapplied))
+		}
+		require.Equal(t, expectedMaxCount, maxCount, "slowdown factor %d", slowdownFactor)
+		p.submitWrite("small", 1, futureTime)
+		require.Len(t, p.startProposals(futureTime), 1)
+	}
 }

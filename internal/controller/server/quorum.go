@@ -90,6 +90,16 @@ func (s *Shards) checkQuorumContact(shardIndex int) error {
 	return nil
 }
 
+// checkWritable is checkQuorumContact, but ignores a leader's apply backlog. No other controller would be faster, and
+// the proposer bounds that backlog without refusing the tenants that did not cause it.
+func (s *Shards) checkWritable(shardIndex int) error {
+	err := s.checkQuorumContact(shardIndex)
+	if errors.Is(err, errApplyBacklog) && s.node.ShardStatus(shardIndex).IsLeader {
+		return nil
+	}
+	return err
+}
+
 // newStalenessError distinguishes an apply backlog, which is an overload, from the loss of a quorum.
 func (s *Shards) newStalenessError(shardIndex int) error {
 	if time.Since(s.node.ShardStatus(shardIndex).LastQuorumConfirmation) > s.getStalenessLimit(shardIndex) {

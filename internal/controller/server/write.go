@@ -56,7 +56,7 @@ func newWritePipeline(shards *Shards, members *memberQuerier, metrics *metrics, 
 			func(command []byte, done func(raftnode.Result, error)) {
 				p.proposeCommand(tenants.index, command, done)
 			},
-			func() error { return shards.checkQuorumContact(tenants.index) },
+			func() error { return shards.checkWritable(tenants.index) },
 			&p.hasQueuedWrites,
 		))
 	}
