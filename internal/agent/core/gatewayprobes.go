@@ -116,6 +116,7 @@ func (ps *pathSelector) probeGateway(now Time, target *gateway, request probe, o
 		Token:        makeRequestToken(now, target.address),
 		SubpathIndex: request.subpathIndex,
 	}
+	ps.unansweredProbes.recordProbe(now, target.address, request.length, len(ps.gateways.pool))
 	ps.sendDatagram(target.address, &header, probePadding[:request.length], output)
 }
 

@@ -45,8 +45,6 @@ type gatewaySelector struct {
 	// The active gateways are checked at checkAt, and then every checkInterval, also without traffic. 0 means never.
 	checkAt       Time
 	checkInterval time.Duration
-	// underlayCheckInterval is that of the latest pool.
-	underlayCheckInterval time.Duration
 }
 
 // replacePool installs a new preference order. addresses are those of message. Gateways that stay keep their state, so
@@ -74,7 +72,6 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 	if s.preferredCount == 0 || s.preferredCount > len(pool) {
 		s.preferredCount = len(pool)
 	}
-	s.underlayCheckInterval = time.Duration(message.UnderlayCheckIntervalMs) * time.Millisecond
 	s.scheduleChecks(now, time.Duration(message.CheckIntervalMs)*time.Millisecond)
 	s.selectActive(now)
 	// An idle host would start to search with a packet that is lost. A host that is searching already keeps its backoff,

@@ -75,6 +75,7 @@ func (m *Machine) NextDeadline() Time {
 	for _, deadline := range [...]Time{
 		m.sweepAt, m.offloader.ruleReportAt, m.holds.expiresAt, m.tracker.handoffs.dueAt, m.report.dropsDueAt,
 		m.selector.gateways.getDeadline(), m.selector.paths.deadline, m.nextAttemptAt, m.ticks.relay.flushAt,
+		m.unansweredProbes.faultAt,
 	} {
 		earliest = getEarlier(earliest, deadline)
 	}
@@ -114,6 +115,9 @@ func (m *Machine) HandleTimers(now Time, output Output) {
 	}
 	if takeIfDue(&m.nextAttemptAt, now) {
 		m.advanceCheck(now, output)
+	}
+	if takeIfDue(&m.unansweredProbes.faultAt, now) {
+		m.setFault(sessioncodec.UnderlayNoGateway)
 	}
 	if takeIfDue(&m.offloader.ruleReportAt, now) {
 		m.offloader.reportRules(now)

@@ -119,6 +119,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	}
 	switch header.Control {
 	case geneve.ControlGatewayReply:
+		r.checker.recordGatewayReply()
 		r.selector.receiveGatewayReply(now, source, &header)
 	case geneve.ControlRelay:
 		r.selector.receiveRelayedMessage(now, &header, payload, output)

@@ -23,6 +23,8 @@ type hostTables struct {
 	counters Counters
 	report   pendingReport
 	sweepAt  Time
+
+	unansweredProbes unansweredProbes
 }
 
 // progress follows a number from memory to the disk and to the frontend: reported <= durable <= saving <= applied.

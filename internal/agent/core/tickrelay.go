@@ -33,20 +33,25 @@ type tickRelay struct {
 }
 
 // forwardBundle sends the other members' ticks, and returns the result of applyOwnTick. It ignores a repeated bundle.
+// maxLength is the UDP payload that fills the underlay's MTU.
 func (r *tickRelay) forwardBundle(
-	bundle sessiontick.Bundle, frontend netip.AddrPort, output Output, applyOwnTick func([]byte) bool,
+	bundle sessiontick.Bundle, frontend netip.AddrPort, maxLength int, output Output, applyOwnTick func([]byte) bool,
 ) bool {
 	if bundle.Number <= r.lastNumber {
 		return false
 	}
 	r.lastNumber = bundle.Number
 	relayed := relayedBundle{number: bundle.Number, frontend: frontend}
-	var ownTick []byte
+	var ownTick, padded []byte
 	bundle.VisitTicks(func(index int, address netip.AddrPort, tick []byte) {
 		relayed.missing |= 1 << index
-		if index == bundle.RelayIndex {
+		switch {
+		case index == bundle.RelayIndex:
 			ownTick = slices.Clone(tick)
-		} else {
+		case bundle.IsPadded:
+			padded = sessiontick.AppendPadded(padded[:0], tick, maxLength)
+			output.SendSessionDatagram(address, padded)
+		default:
 			output.SendSessionDatagram(address, tick)
 		}
 	})

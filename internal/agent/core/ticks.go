@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/session/sessiontick"
 )
@@ -11,11 +12,18 @@ import (
 // maxPendingReceiptCount bounds the receipts that wait for a slow disk. The frontend repeats what the others would report.
 const maxPendingReceiptCount = 4
 
+// receiptRoute says how a receipt is sent. The zero value stands for this host's own relay.
+type receiptRoute struct {
+	destination netip.AddrPort
+	// paddedLength is that of the tick, or 0.
+	paddedLength int
+}
+
 // PendingReceipt is the answer to a tick.
 type PendingReceipt struct {
-	destination netip.AddrPort
-	number      uint64
-	receipt     sessiontick.Receipt
+	route   receiptRoute
+	number  uint64
+	receipt sessiontick.Receipt
 	// changeCount is the value that synchronizer.changes must have durably before the receipt is sent.
 	changeCount uint64
 }
@@ -35,27 +43,29 @@ func (s *synchronizer) ReceiveSessionDatagram(
 	now Time, datagram packet.Datagram, tick *sessiontick.Tick, output Output,
 ) (isHeartbeat bool) {
 	state := &s.ticks
-	switch kind, _ := sessiontick.GetKind(datagram.Data); {
+	data, paddedLength := sessiontick.RemovePadding(datagram.Data)
+	switch kind, _ := sessiontick.GetKind(data); {
 	case state.key == nil:
 	case kind == sessiontick.KindReceipts:
-		number, receipts := sessiontick.ParseReceipts(datagram.Data)
+		number, receipts := sessiontick.ParseReceipts(data)
 		for receipt := range receipts {
 			state.relay.addReceipt(now, number, receipt, output)
 		}
 	case kind == sessiontick.KindTick:
-		return state.key.Open(datagram.Data, tick) && s.applyTick(now, tick, datagram.Source, output)
-	default:
-		bundle, isAuthentic := state.key.OpenBundle(datagram.Data)
-		return isAuthentic && state.relay.forwardBundle(bundle, datagram.Source, output, func(ownTick []byte) bool {
-			return state.key.Open(ownTick, tick) && s.applyTick(now, tick, netip.AddrPort{}, output)
+		return state.key.Open(data, tick) && s.applyTick(now, tick, receiptRoute{datagram.Source, paddedLength}, output)
+	case kind == sessiontick.KindBundle:
+		bundle, isAuthentic := state.key.OpenBundle(data)
+		maxLength := geneve.HeaderLength + s.checker.tenantMTU
+		return isAuthentic && state.relay.forwardBundle(bundle, datagram.Source, maxLength, output, func(ownTick []byte) bool {
+			return state.key.Open(ownTick, tick) && s.applyTick(now, tick, receiptRoute{}, output)
 		})
 	}
 	return false
 }
 
-// applyTick raises the versions, and has the receipt sent to replyAddress, or to this host's own relay if that is zero.
+// applyTick raises the versions, and has the receipt sent on route.
 // A repeated or late tick is harmless, because later updates only make the slice exact at later versions.
-func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, replyAddress netip.AddrPort, output Output) (isNew bool) {
+func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receiptRoute, output Output) (isNew bool) {
 	if tick.Sequence > s.sequence.applied || !s.isSynchronized {
 		return false
 	}
@@ -77,7 +87,7 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, replyAddress 
 		s.advanceIndexes(tick)
 	}
 	state := &s.ticks
-	pending := PendingReceipt{replyAddress, tick.Number, tick.Receipt, s.changes.applied}
+	pending := PendingReceipt{route, tick.Number, tick.Receipt, s.changes.applied}
 	switch {
 	case !isReportable:
 	case len(tick.Versions) == 0 && s.changes.reported == s.changes.applied:
@@ -89,6 +99,9 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, replyAddress 
 	if isNew {
 		state.lastNumber = tick.Number
 		s.recordStaleness(now, tick.StalenessMs)
+		if tick.CheckUnderlay || tick.IsPadded && s.checker.hasNewLocalMTUFault() {
+			s.checker.startCheck(now, output)
+		}
 	}
 	return isNew
 }
@@ -118,8 +131,12 @@ func (s *synchronizer) takeDueReceipts(receipts []PendingReceipt) []PendingRecei
 // SendReceipts sends the receipts of an Outbox.
 func (s *synchronizer) SendReceipts(now Time, receipts []PendingReceipt, output Output) {
 	for _, pending := range receipts {
-		if pending.destination.IsValid() {
-			output.SendSessionDatagram(pending.destination, sessiontick.AppendReceipts(nil, pending.number, pending.receipt))
+		if route := pending.route; route.destination.IsValid() {
+			datagram := sessiontick.AppendReceipts(nil, pending.number, pending.receipt)
+			if route.paddedLength != 0 {
+				datagram = sessiontick.AppendPadded(nil, datagram, route.paddedLength)
+			}
+			output.SendSessionDatagram(route.destination, datagram)
 		} else {
 			s.ticks.relay.addReceipt(now, pending.number, pending.receipt, output)
 		}

@@ -10,39 +10,37 @@ import (
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
-// A check starts every underlayCheckInterval and takes at most underlayAttemptCount attempts, so a fault is known after 8.5 s.
-// In a large fleet, a host skips checks to keep the interval of its gateway pool, so that congestion cannot multiply them.
 const (
-	underlayCheckInterval   = 6 * time.Second
-	underlayAttemptInterval = 500 * time.Millisecond
+	// A check makes at most underlayAttemptCount attempts, each through another gateway, and so takes 1.5 s. Those from
+	// firstShortAttempt on add a short request.
+	underlayAttemptInterval = 300 * time.Millisecond
 	underlayAttemptCount    = 5
-	// gatewaysPerRetry is the number of gateways that each attempt after the first one uses.
-	gatewaysPerRetry = 2
+	firstShortAttempt       = 2
+	// maxFirstCheckDelay spreads the first checks of hosts that start together.
+	maxFirstCheckDelay = 6 * time.Second
 )
 
-// underlayChecker names the faults of the host's underlay, for operators; no packet's path depends on it. A healthy host
-// has a gateway relay one datagram of the full MTU to the host's enrolled address. If that does not arrive, shorter
-// requests show why. See journal/underlay-faults.md.
+// underlayChecker names the faults of the host's underlay, for operators; no packet's path depends on it. In a check, a
+// gateway relays one datagram of the full MTU to the host's enrolled address. If that does not arrive, shorter requests
+// show why. The host checks a new address once, and then when its frontend asks. See journal/underlay-faults.md.
 type underlayChecker struct {
 	*hostTables
 	selector *pathSelector
 
+	// address is invalid until a frontend has sent it.
 	address   netip.AddrPort
 	tenantMTU int
-	// nextAttemptAt is the time of the next attempt, or 0 until a frontend has sent address.
+	// nextAttemptAt is the time of the next attempt, or 0.
 	nextAttemptAt Time
 	// startedAt is the start of the latest check. Its requests carry it as their version, with no tenant.
 	startedAt Time
-	// skipUntil is the time before which no check starts.
-	skipUntil Time
 	// attemptCount is 0 between checks. suspectedFault is the result of the check if nothing else arrives.
 	attemptCount   int
 	suspectedFault string
-	subpathIndex   uint8
 	fault          string
 }
 
-// GetUnderlayFault returns the result of the last check, or "".
+// GetUnderlayFault returns the current fault, or "".
 func (c *underlayChecker) GetUnderlayFault() string { return c.fault }
 
 // configureChecks ignores the settings of a frontend of the previous release, which have no address.
@@ -53,55 +51,63 @@ func (c *underlayChecker) configureChecks(now Time, settings *sessionv1.Settings
 		return
 	}
 	if address != c.address {
-		c.skipUntil = 0
+		c.attemptCount = 0
+		c.nextAttemptAt = now + drawDuration(now, maxFirstCheckDelay)
 	}
 	c.address = address
 	c.tenantMTU = tenantMTU
-	if c.nextAttemptAt == 0 {
-		// Many hosts start at the same time.
-		c.nextAttemptAt = now + drawDuration(now, underlayCheckInterval)
+}
+
+// startCheck does nothing during a check.
+func (c *underlayChecker) startCheck(now Time, output Output) {
+	if c.attemptCount == 0 {
+		c.advanceCheck(now, output)
 	}
+}
+
+// hasNewLocalMTUFault reports whether the kernel would fragment, which padded ticks do not show.
+func (c *underlayChecker) hasNewLocalMTUFault() bool {
+	gateways := &c.selector.gateways
+	return c.fault == "" && len(gateways.active) > 0 && !c.fitsPath(gateways.pool[gateways.active[0]].address, c.tenantMTU)
 }
 
 // advanceCheck starts, continues or ends a check.
 func (c *underlayChecker) advanceCheck(now Time, output Output) {
 	gateways := &c.selector.gateways
 	switch {
-	case c.keyRing == nil || len(gateways.active) == 0 || now < c.skipUntil:
-		c.nextAttemptAt = now + underlayCheckInterval
+	case !c.address.IsValid() || c.keyRing == nil || len(gateways.active) == 0:
 		return
 	case c.attemptCount == underlayAttemptCount:
 		c.finishCheck(c.suspectedFault)
 		return
 	case c.attemptCount == 0:
 		c.startedAt = now
-		c.skipUntil = 0
 		c.suspectedFault = sessioncodec.UnderlayNoGateway
-		c.sendRelayRequest(gateways.pool[gateways.active[0]].address, c.tenantMTU, output)
-	default:
-		for offset := range gatewaysPerRetry {
-			gateway := gateways.pool[((c.attemptCount-1)*gatewaysPerRetry+offset)%len(gateways.pool)].address
-			c.sendRelayRequest(gateway, c.tenantMTU, output)
-			c.sendRelayRequest(gateway, geneve.RelayAddressLength, output)
-			c.sendRequest(gateway, geneve.ControlGatewayProbe, nil, output)
-		}
+	}
+	gateway := gateways.pool[(gateways.active[0]+c.attemptCount)%len(gateways.pool)].address
+	if c.fitsPath(gateway, c.tenantMTU) {
+		c.sendRequest(gateway, c.tenantMTU, 0, output)
+	}
+	if c.attemptCount >= firstShortAttempt {
+		// The gateway also answers this one at its source address.
+		c.sendRequest(gateway, geneve.RelayAddressLength, geneve.FlagConfirm, output)
 	}
 	c.attemptCount++
 	c.nextAttemptAt = now + underlayAttemptInterval
 }
 
-func (c *underlayChecker) sendRelayRequest(gateway netip.AddrPort, bodyLength int, output Output) {
-	if fitsPath := c.config.FitsPathMTU; fitsPath == nil || fitsPath(gateway, geneve.HeaderLength+bodyLength) {
-		body := geneve.AppendRelayAddress(make([]byte, 0, bodyLength), c.address)
-		c.sendRequest(gateway, geneve.ControlRelay, body[:bodyLength], output)
-	}
+func (c *underlayChecker) fitsPath(gateway netip.AddrPort, bodyLength int) bool {
+	return c.config.FitsPathMTU == nil || c.config.FitsPathMTU(gateway, geneve.HeaderLength+bodyLength)
 }
 
-// sendRequest uses the subpaths in turn, so that one that has failed does not look like a fault of the host.
-func (c *underlayChecker) sendRequest(gateway netip.AddrPort, control geneve.ControlType, body []byte, output Output) {
-	c.subpathIndex = (c.subpathIndex + 1) % uint8(c.selector.newLiveness().subpathCount)
-	header := geneve.Header{Control: control, Version: uint64(c.startedAt), SubpathIndex: c.subpathIndex}
-	c.sendDatagram(gateway, &header, body, output)
+// sendRequest uses another subpath for each attempt, so that one that has failed does not look like a fault of the host.
+func (c *underlayChecker) sendRequest(gateway netip.AddrPort, bodyLength int, flags geneve.Flags, output Output) {
+	header := geneve.Header{
+		Control: geneve.ControlRelay, Flags: flags, Version: uint64(c.startedAt),
+		SubpathIndex: uint8(c.attemptCount % c.selector.newLiveness().subpathCount),
+	}
+	body := geneve.AppendRelayAddress(make([]byte, 0, bodyLength), c.address)
+	c.sendDatagram(gateway, &header, body[:bodyLength], output)
 }
 
 // isCheckAnswer reports whether header answers a check, possibly an earlier one or that of another host.
@@ -122,13 +128,24 @@ func (c *underlayChecker) receiveCheckAnswer(header *geneve.Header, bodyLength i
 	}
 }
 
+// recordGatewayReply takes the answer to a request that is not part of a check.
+func (c *underlayChecker) recordGatewayReply() {
+	c.unansweredProbes = unansweredProbes{}
+	if c.fault == sessioncodec.UnderlayNoGateway {
+		c.setFault("")
+	}
+}
+
 func (c *underlayChecker) finishCheck(fault string) {
 	c.attemptCount = 0
-	c.nextAttemptAt = c.startedAt + underlayCheckInterval
-	if extraTime := c.selector.gateways.underlayCheckInterval - underlayCheckInterval; extraTime > 0 {
-		// The random length spreads the checks of hosts that started together.
-		c.skipUntil = c.startedAt + drawDuration(c.startedAt, 2*extraTime)
+	c.nextAttemptAt = 0
+	if fault != sessioncodec.UnderlayNoGateway {
+		c.unansweredProbes = unansweredProbes{}
 	}
+	c.setFault(fault)
+}
+
+func (c *underlayChecker) setFault(fault string) {
 	if fault != c.fault {
 		c.fault = fault
 		c.report.underlayFault = new(fault)

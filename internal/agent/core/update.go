@@ -73,6 +73,9 @@ func (s *synchronizer) ApplyUpdate(now Time, update *sessionv1.Update, output Ou
 		return false, fmt.Errorf("update %d: %w", update.Sequence, err)
 	}
 	s.applyHostSettings(now, update, &decoded)
+	if update.CheckUnderlay {
+		s.checker.startCheck(now, output)
+	}
 	s.recordStaleness(now, update.StalenessMs)
 	if update.Sequence == 0 {
 		return false, nil

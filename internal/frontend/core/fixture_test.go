@@ -194,6 +194,7 @@ type testHost struct {
 	acceptsTicks, losesTicks, losesReceipts, failsAsRelay bool
 	tickKey                                               *sessiontick.Key
 	tickCount                                             int
+	underlay                                              testUnderlay
 
 	positions       model.Positions
 	sequence        uint64
@@ -290,6 +291,9 @@ func (h *testHost) receiveMessage(message *sessionv1.FrontendMessage) {
 	}
 	update := message.Update
 	h.updates = append(h.updates, update)
+	if update.CheckUnderlay {
+		h.underlay.startCheck(h.cluster.now)
+	}
 	if update.Sequence == 0 {
 		require.Empty(h.cluster.t, update.Versions)
 		return

@@ -13,8 +13,6 @@ const (
 	// host checks at most once per minGatewayCheckInterval.
 	gatewayCheckPeriod      = 40 * time.Millisecond
 	minGatewayCheckInterval = 250 * time.Millisecond
-	// underlayCheckPeriod is the least mean time between the underlay checks that one gateway relays for all hosts.
-	underlayCheckPeriod = 2 * time.Millisecond
 	// A gateway is suspected when two hosts report it within gatewayReportLifetime. One suffices on a frontend with
 	// fewer than minSessionsForSecondReport hosts, where no other may use that gateway.
 	gatewayReportLifetime      = 2 * time.Second
@@ -139,9 +137,4 @@ func (m *gatewayMonitor) isAnnounced(announcedAt time.Duration) bool {
 func (m *gatewayMonitor) getCheckInterval(hostID uint64) time.Duration {
 	interval := max(m.checkInterval, minGatewayCheckInterval)
 	return interval + time.Duration(mixHash(hostID, 1)%uint64(interval/4))
-}
-
-// computeUnderlayCheckInterval returns the mean interval of each host that keeps underlayCheckPeriod. A gateway must be known.
-func (f *Frontend) computeUnderlayCheckInterval() time.Duration {
-	return time.Duration(f.state.Registry.HostCount()/len(f.membership.gateways)) * underlayCheckPeriod
 }

@@ -25,6 +25,7 @@ type group struct {
 	position  heapPosition
 	listIndex int
 	tickCount uint64
+	underlay  groupUnderlay
 }
 
 func (g *group) getHeapPosition() *heapPosition { return &g.position }
@@ -51,6 +52,7 @@ type groupMember struct {
 	isRelay           bool
 	// areVersionsInTick is true if the group's last tick had room for all the host's versions, and is expected to arrive.
 	areVersionsInTick bool
+	underlay          memberUnderlay
 }
 
 // canTick reports whether a tick can follow the updates that the host has been sent.

@@ -20,6 +20,7 @@ type Loop struct {
 	versions   versionScheduler
 	groups     groupTable
 	ticks      tickSender
+	underlay   underlayScheduler
 	settlement settlementTracker
 	builder    updateBuilder
 	waits      waitTable
@@ -38,6 +39,7 @@ func newLoop(f *Frontend) *Loop {
 	l.versions = versionScheduler{tenants: l.tenants, scheduler: l.scheduler}
 	l.groups = newGroupTable(f.config.VersionInterval, l.scheduler)
 	l.ticks = tickSender{loop: l, firstNumber: f.config.FirstTickNumber}
+	l.underlay = underlayScheduler{loop: l}
 	l.settlement = settlementTracker{loop: l}
 	l.builder = updateBuilder{frontend: f, loop: l}
 	l.waits = waitTable{state: f.state, loop: l, byMissingTenant: map[uint64][]*wait{}}

@@ -52,7 +52,6 @@ func TestGatewayPoolSpreadsHostsAndPutsLaggingLast(t *testing.T) {
 	for _, update := range c.takeUpdates(hasGateways) {
 		pool := update.Gateways
 		require.EqualValues(t, servingCount, pool.PreferredCount)
-		require.EqualValues(t, 2*hostCount/len(pool.Addresses), pool.UnderlayCheckIntervalMs)
 		require.Equal(t, [][]byte{c.frontend.membership.gateways[0].address}, pool.Addresses[servingCount:])
 		firstChoiceCounts[string(pool.Addresses[0])]++
 	}

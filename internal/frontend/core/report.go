@@ -47,7 +47,7 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 		}
 	}
 	if report.UnderlayFault != nil {
-		session.underlayFault = fmt.Sprintf("%.*s", maxFaultLength, report.GetUnderlayFault())
+		l.underlay.recordFault(session, fmt.Sprintf("%.*s", maxFaultLength, report.GetUnderlayFault()))
 	}
 	if report.DiskError != nil {
 		session.diskError = fmt.Sprintf("%.*s", maxFaultLength, report.GetDiskError())

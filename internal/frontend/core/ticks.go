@@ -31,6 +31,8 @@ type sentTick struct {
 	// versions holds those of all members.
 	versions     []versionTarget
 	receiptCount int
+	isPadded     bool
+	relay        *Session
 }
 
 type sentMember struct {
@@ -53,6 +55,8 @@ type tickSender struct {
 	firstNumber uint64
 	// current is the bundle that is being built, or nil.
 	current *sentTick
+	// isPadded is that of the current step's bundles.
+	isPadded bool
 
 	// The remaining fields are storage that each step reuses.
 	unusedTicks []*sentTick
@@ -67,6 +71,7 @@ type tickSender struct {
 func (t *tickSender) tickGroup(due *group) []Datagram {
 	l := t.loop
 	t.startStep()
+	t.isPadded = l.underlay.startRoundIfDue(due)
 	t.sessions = append(t.sessions[:0], due.members...)
 	for _, listed := range t.sessions {
 		session := (*Session)(listed)
@@ -137,6 +142,7 @@ func (t *tickSender) tickHost(entry *hostTenant) []Datagram {
 func (t *tickSender) startStep() {
 	t.datagrams = t.datagrams[:0]
 	t.encoded = t.encoded[:0]
+	t.isPadded = false
 }
 
 // collectVersions sets t.versions to those that the host may be told and has not reported.
@@ -176,6 +182,10 @@ func (t *tickSender) addMember(sent sentMember) {
 	}
 	session := sent.session
 	part := sessiontick.Part{Sequence: session.sentSequence, Versions: t.pairs}
+	if session.dirtyParts&partUnderlayCheck != 0 && session.usesTicks() && !t.isPadded {
+		session.dirtyParts &^= partUnderlayCheck
+		part.CheckUnderlay = true
+	}
 	for isAdded := false; !isAdded; {
 		if t.current == nil {
 			t.startBundle()
@@ -199,8 +209,10 @@ func (t *tickSender) startBundle() {
 	}
 	t.current.sentAt = l.scheduler.now
 	t.current.cut = l.settlement.getCut()
+	t.current.isPadded = t.isPadded
 	t.sealer.Start(&sessiontick.Header{
 		Number:      t.firstNumber + uint64(len(t.sent)),
+		IsPadded:    t.isPadded,
 		Interval:    l.groups.interval,
 		StalenessMs: encodeStaleness(l.frontend.staleness),
 		Indexes:     l.frontend.state.Positions.Indexes,
@@ -219,6 +231,7 @@ func (t *tickSender) finishBundle() {
 		}
 	}
 	relay := members[relayIndex].session
+	t.current.relay = relay
 	relay.member.isRelay = relay.member.isRelay || len(members) > 1
 	start := len(t.encoded)
 	t.encoded = t.sealer.Finish(t.encoded, relayIndex, relay.member.key)
@@ -273,6 +286,9 @@ func (t *tickSender) creditReceipt(tick *sentTick, index int) {
 	session.times.lastContactAt = t.loop.scheduler.now
 	session.member.missedCount = 0
 	session.member.isAwaitingReceipt = false
+	if tick.isPadded {
+		recordPaddedReceipt(session, tick.relay)
+	}
 	if sent.isSettling {
 		session.settle(tick.cut, sent.heldBack)
 	}

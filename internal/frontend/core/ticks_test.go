@@ -41,7 +41,12 @@ func (c *testCluster) deliverDatagram(datagram Datagram) {
 	bundle, isAuthentic := relay.tickKey.OpenBundle(datagram.Data)
 	require.True(c.t, isAuthentic)
 	if !relay.losesTicks && !relay.failsAsRelay {
-		bundle.VisitTicks(func(_ int, address netip.AddrPort, tick []byte) { c.findHost(address).receiveTick(tick) })
+		bundle.VisitTicks(func(_ int, address netip.AddrPort, tick []byte) {
+			member := c.findHost(address)
+			if member == relay || !bundle.IsPadded || !member.underlay.losesPadded && !relay.underlay.losesPadded {
+				member.receiveTick(tick)
+			}
+		})
 	}
 }
 
@@ -52,6 +57,9 @@ func (h *testHost) receiveTick(datagram []byte) {
 		return
 	}
 	h.tickCount++
+	if tick.CheckUnderlay {
+		h.underlay.startCheck(h.cluster.now)
+	}
 	require.Equal(h.cluster.t, h.sequence, tick.Sequence)
 	for pair := range slices.Chunk(tick.Versions, 2) {
 		require.Contains(h.cluster.t, h.appliedVersions, pair[0])

@@ -39,6 +39,8 @@ const (
 	partPacketKeys
 	partSettings
 	partRedirect
+	// partUnderlayCheck can also travel in a tick.
+	partUnderlayCheck
 
 	allParts = partGateways | partFrontends | partPacketKeys | partSettings
 	// urgentParts cause a message; the others wait for the next one on the connection.
@@ -200,10 +202,8 @@ func (b *updateBuilder) appendUnsequencedParts(session *Session) {
 	update := &b.update
 	if session.dirtyParts&(partGateways|partStandbyGateways) != 0 {
 		update.Gateways, session.leadingGatewaysHash = b.frontend.membership.orderGateways(session.hostID)
-		if update.Gateways != nil && session.build.Value().Version >= feature.Version3 {
-			update.Gateways.UnderlayCheckIntervalMs = encodeMilliseconds(b.frontend.computeUnderlayCheckInterval())
-		}
 	}
+	update.CheckUnderlay = session.dirtyParts&partUnderlayCheck != 0
 	if session.dirtyParts&partFrontends != 0 {
 		update.Frontends = b.frontend.membership.frontendList
 	}

@@ -67,6 +67,7 @@ func appendTick(buffer, tag []byte, index int, header, part []byte) []byte {
 // Bundle is an authenticated bundle. It refers to its datagram.
 type Bundle struct {
 	Number     uint64
+	IsPadded   bool
 	RelayIndex int
 	header     []byte
 	members    []byte
@@ -76,7 +77,7 @@ type Bundle struct {
 func (k *Key) OpenBundle(datagram []byte) (Bundle, bool) {
 	input := reader{rest: datagram[prefixLength:]}
 	header := input.readBytes(input.readNumber())
-	if len(header) < numberLength {
+	if len(header) <= numberLength {
 		return Bundle{}, false
 	}
 	if _, isAuthentic := k.verifyTag(datagram, header, datagram[prefixLength-1:]); !isAuthentic {
@@ -84,7 +85,7 @@ func (k *Key) OpenBundle(datagram []byte) (Bundle, bool) {
 	}
 	return Bundle{
 		Number: binary.LittleEndian.Uint64(header), RelayIndex: int(datagram[prefixLength-1]),
-		header: header, members: input.rest,
+		IsPadded: header[numberLength] != 0, header: header, members: input.rest,
 	}, true
 }
 

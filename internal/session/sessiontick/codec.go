@@ -5,9 +5,10 @@
 //	bundle, frontend to relay:   0xf4, tag (12), relay's index (1), length of header, header, members
 //	  member:                    length of address (1), address and port, tag (12), length of part, part
 //	tick, to a member:           0xf5, tag (12), member's index (1), header, part
-//	  header:                    number (8), interval in ms, staleness in ms, count, Raft indexes
-//	  part:                      sequence, pairs of tenant ID and version
+//	  header:                    number (8), is padded (1), interval in ms, staleness in ms, count, Raft indexes
+//	  part:                      2 * sequence + check underlay, pairs of tenant ID and version
 //	receipts, to the sender:     0xf6, number (8), pairs of a member's index (1) and its token (8)
+//	padded, relay and member:    0xf7, length (2), a tick or receipts of that length, zeros up to the underlay's MTU
 //
 // A member's tag and token come from one AES-128-GCM operation under the key of its session. Its nonce is the kind and
 // the number, its additional data the header and the part, and its plaintext 8 zero bytes. The ciphertext is the token,
@@ -31,6 +32,7 @@ const (
 	KindBundle   Kind = 0xf4
 	KindTick     Kind = 0xf5
 	KindReceipts Kind = 0xf6
+	KindPadded   Kind = 0xf7
 )
 
 const (
@@ -55,7 +57,7 @@ func GetKind(datagram []byte) (Kind, bool) {
 		return 0, false
 	}
 	kind := Kind(datagram[0])
-	return kind, kind >= KindBundle && kind <= KindReceipts
+	return kind, kind >= KindBundle && kind <= KindPadded
 }
 
 // Token proves that a member has authenticated a tick.
@@ -99,6 +101,8 @@ func (k *Key) verifyTag(datagram, header, content []byte) (token Token, isAuthen
 type Header struct {
 	// Number increases with each bundle or single tick of a frontend.
 	Number uint64
+	// IsPadded makes the relay pad the ticks that it passes on, so that each receipt proves the MTU in both directions.
+	IsPadded bool
 	// Interval is the period of the member's ticks.
 	Interval time.Duration
 	// StalenessMs and Indexes are those of a sessionv1.Update.
@@ -107,7 +111,7 @@ type Header struct {
 }
 
 func (h *Header) appendTo(buffer []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint64(buffer, h.Number)
+	buffer = appendNumbers(binary.LittleEndian.AppendUint64(buffer, h.Number), encodeFlag(h.IsPadded))
 	buffer = appendNumbers(buffer, uint64(h.Interval.Milliseconds()), uint64(h.StalenessMs), uint64(len(h.Indexes)))
 	return appendNumbers(buffer, h.Indexes...)
 }
@@ -118,10 +122,19 @@ type Part struct {
 	Sequence uint64
 	// Versions holds pairs of a tenant ID and an applied version.
 	Versions []uint64
+	// CheckUnderlay is that of a sessionv1.Update.
+	CheckUnderlay bool
 }
 
 func (p Part) appendTo(buffer []byte) []byte {
-	return appendNumbers(binary.AppendUvarint(buffer, p.Sequence), p.Versions...)
+	return appendNumbers(binary.AppendUvarint(buffer, p.Sequence<<1|encodeFlag(p.CheckUnderlay)), p.Versions...)
+}
+
+func encodeFlag(isSet bool) uint64 {
+	if isSet {
+		return 1
+	}
+	return 0
 }
 
 func appendNumbers(buffer []byte, numbers ...uint64) []byte {
@@ -152,13 +165,16 @@ func (k *Key) Open(datagram []byte, tick *Tick) bool {
 	tick.Number = binary.LittleEndian.Uint64(content)
 	tick.Receipt = Receipt{Index: datagram[prefixLength-1], Token: token}
 	input := reader{rest: content[numberLength:]}
+	tick.IsPadded = input.readNumber() != 0
 	tick.Interval = time.Duration(input.readNumber()) * time.Millisecond
 	tick.StalenessMs = uint32(input.readNumber())
 	tick.Indexes = tick.Indexes[:0]
 	for count := input.readNumber(); count > 0 && !input.hasFailed; count-- {
 		tick.Indexes = append(tick.Indexes, input.readNumber())
 	}
-	tick.Sequence = input.readNumber()
+	sequenceAndFlag := input.readNumber()
+	tick.Sequence = sequenceAndFlag >> 1
+	tick.CheckUnderlay = sequenceAndFlag&1 != 0
 	tick.Versions = tick.Versions[:0]
 	for len(input.rest) > 0 {
 		tick.Versions = append(tick.Versions, input.readNumber(), input.readNumber())

@@ -720,7 +720,7 @@ type Update struct {
 	// 1, 2, 3, ... within the session. The host acknowledges each nonzero value
 	// (one Report may cover several), and the frontend stops sending to a host
 	// that falls behind. 0 marks a heartbeat, which is not acknowledged and holds
-	// at most staleness_ms, settings, gateways, frontends and redirect_address.
+	// at most staleness_ms, settings, gateways, frontends, redirect_address and check_underlay.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Triples (tenant ID, slice_version, lag), for tenants that have a port here
 	// after this Update. The ports are exact at slice_version. The gateways and the
@@ -769,6 +769,8 @@ type Update struct {
 	// one is draining or has more than its share. Updates continue until the host
 	// closes the session, so a host that cannot connect there stays.
 	RedirectAddress string `protobuf:"bytes,16,opt,name=redirect_address,json=redirectAddress,proto3" json:"redirect_address,omitempty"`
+	// Asks the host to check its underlay through a gateway. It reports the result only if that differs from the last one.
+	CheckUnderlay bool `protobuf:"varint,31,opt,name=check_underlay,json=checkUnderlay,proto3" json:"check_underlay,omitempty"`
 	// Permission sets that rules name and that this session has not sent before.
 	PermissionSets []*Permissions `protobuf:"bytes,17,rep,name=permission_sets,json=permissionSets,proto3" json:"permission_sets,omitempty"`
 	// Permission sets that no later rule will name.
@@ -924,6 +926,13 @@ func (x *Update) GetRedirectAddress() string {
 		return x.RedirectAddress
 	}
 	return ""
+}
+
+func (x *Update) GetCheckUnderlay() bool {
+	if x != nil {
+		return x.CheckUnderlay
+	}
+	return false
 }
 
 func (x *Update) GetPermissionSets() []*Permissions {
@@ -1438,7 +1447,7 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\v2\x1a.fathom.session.v1.FlowKeyR\x03key\x12\x1c\n" +
 	"\tinitiator\x18\x02 \x01(\bR\tinitiator\x12 \n" +
 	"\fpeer_port_id\x18\x03 \x01(\x04R\n" +
-	"peerPortId\"\xa9\a\n" +
+	"peerPortId\"\xd0\a\n" +
 	"\x06Update\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x18\n" +
@@ -1459,7 +1468,8 @@ const file_fathom_session_v1_session_proto_rawDesc = "" +
 	"\vpacket_keys\x18\x0e \x01(\v2\x1d.fathom.session.v1.PacketKeysR\n" +
 	"packetKeys\x127\n" +
 	"\bsettings\x18\x0f \x01(\v2\x1b.fathom.session.v1.SettingsR\bsettings\x12)\n" +
-	"\x10redirect_address\x18\x10 \x01(\tR\x0fredirectAddress\x12G\n" +
+	"\x10redirect_address\x18\x10 \x01(\tR\x0fredirectAddress\x12%\n" +
+	"\x0echeck_underlay\x18\x1f \x01(\bR\rcheckUnderlay\x12G\n" +
 	"\x0fpermission_sets\x18\x11 \x03(\v2\x1e.fathom.session.v1.PermissionsR\x0epermissionSets\x12;\n" +
 	"\x1aremoved_permission_set_ids\x18\x12 \x03(\x04R\x17removedPermissionSetIds\x12\x1f\n" +
 	"\vkeeps_rules\x18\x13 \x01(\bR\n" +

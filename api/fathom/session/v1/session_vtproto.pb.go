@@ -195,6 +195,7 @@ func (m *Update) CloneVT() *Update {
 	r.PacketKeys = m.PacketKeys.CloneVT()
 	r.Settings = m.Settings.CloneVT()
 	r.RedirectAddress = m.RedirectAddress
+	r.CheckUnderlay = m.CheckUnderlay
 	r.KeepsRules = m.KeepsRules
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -812,6 +813,9 @@ func (this *Update) EqualVT(that *Update) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.CheckUnderlay != that.CheckUnderlay {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1557,6 +1561,18 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckUnderlay {
+		i--
+		if m.CheckUnderlay {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if len(m.UnreadShards) > 0 {
 		var pksize2 int
@@ -2461,6 +2477,9 @@ func (m *Update) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.CheckUnderlay {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4687,6 +4706,26 @@ func (m *Update) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreadShards", wireType)
 			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckUnderlay", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckUnderlay = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -222,7 +222,6 @@ func (m *GatewayPool) CloneVT() *GatewayPool {
 	r := new(GatewayPool)
 	r.PreferredCount = m.PreferredCount
 	r.CheckIntervalMs = m.CheckIntervalMs
-	r.UnderlayCheckIntervalMs = m.UnderlayCheckIntervalMs
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -618,9 +617,6 @@ func (this *GatewayPool) EqualVT(that *GatewayPool) bool {
 		}
 	}
 	if this.CheckIntervalMs != that.CheckIntervalMs {
-		return false
-	}
-	if this.UnderlayCheckIntervalMs != that.UnderlayCheckIntervalMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1277,11 +1273,6 @@ func (m *GatewayPool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnderlayCheckIntervalMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnderlayCheckIntervalMs))
-		i--
-		dAtA[i] = 0x28
-	}
 	if m.CheckIntervalMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckIntervalMs))
 		i--
@@ -1730,9 +1721,6 @@ func (m *GatewayPool) SizeVT() (n int) {
 	}
 	if m.CheckIntervalMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckIntervalMs))
-	}
-	if m.UnderlayCheckIntervalMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnderlayCheckIntervalMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3513,25 +3501,6 @@ func (m *GatewayPool) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CheckIntervalMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnderlayCheckIntervalMs", wireType)
-			}
-			m.UnderlayCheckIntervalMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnderlayCheckIntervalMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
