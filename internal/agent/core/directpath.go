@@ -58,7 +58,7 @@ func (ps *pathSelector) newLiveness() liveness {
 	if ps.config.ReplyPort == 0 {
 		return liveness{subpathCount: 1}
 	}
-	return liveness{subpathCount: geneve.SubpathCount}
+	return liveness{subpathCount: geneve.SubpathCount, comparesAllSubpaths: true}
 }
 
 // probeUnconfirmedPath also tells a peer that is waiting for this rule to ask again.

@@ -5,15 +5,15 @@ import (
 	"slices"
 	"time"
 
-	"fathom.example/fathom/internal/base/backoff"
 	"fathom.example/fathom/internal/network/geneve"
 )
 
-// Gateways that are candidates but not known to work are probed at most maxProbedGateways at a time, at the intervals
-// of gatewayProbeBackoff, and only when the host sends a packet or checks its active gateways.
-const maxProbedGateways = 4
-
-var gatewayProbeBackoff = backoff.Exponential{Min: 20 * time.Millisecond, Max: time.Second}
+const (
+	// searchProbeCount is the number of gateways that a host without a working one asks at once.
+	searchProbeCount = 2
+	// candidateProbeInterval is the least time between two probes of an unused gateway, while another one works.
+	candidateProbeInterval = time.Second
+)
 
 // sendToGateway sends a data packet or a ControlRelay message to the active gateway that flowHash selects. It returns
 // false if the host knows none.
@@ -26,7 +26,7 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 	selected := &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
 	l := &selected.liveness
 	// A relayed message means that a direct path is silent, which is evidence of failed subpaths.
-	l.comparesFewSubpaths = header.Control != geneve.ControlRelay
+	l.comparesAllSubpaths = header.Control == geneve.ControlRelay
 	sendProbe := func(request probe) { ps.probeGateway(now, selected, request, output) }
 	header.SubpathIndex = l.selectSubpath(now, flowHash, sendProbe)
 	if selected.state != gatewayFailed && l.recordPackets(now, header.SubpathIndex, run, s.getSparseInterval(now)) {
@@ -38,9 +38,8 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 		}
 	}
 	ps.sendDatagrams(selected.address, header, run, output)
-	if s.isDegraded && now >= s.probeAt {
-		ps.probeCandidates(now, output)
-	}
+	s.budget.addPackets(len(run))
+	ps.probeCandidates(now, output)
 	return true
 }
 
@@ -50,7 +49,12 @@ func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
 	hasFailure := false
 	for _, index := range s.active {
 		active := &s.pool[index]
-		active.liveness.handleDeadline(now, func(request probe) { ps.probeGateway(now, active, request, output) })
+		active.liveness.handleDeadline(now, func(request probe) {
+			mayBeCongested := active.liveness.findSilence().since != 0 && !active.liveness.comparesAllSubpaths
+			if !mayBeCongested || s.budget.takeProbe() {
+				ps.probeGateway(now, active, request, output)
+			}
+		})
 		if active.liveness.findSilence().isTimedOut {
 			ps.counters.events[counterGatewayFailures]++
 			active.setState(now, gatewayFailed)
@@ -59,55 +63,83 @@ func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
 		}
 	}
 	if hasFailure {
-		s.restartProbes()
 		s.selectActive(now)
+		// Its answer shows that the failure is not this host's.
+		if remaining := &s.pool[s.active[0]]; remaining.state != gatewayFailed && s.budget.takeProbe() {
+			ps.probeGateway(now, remaining, remaining.liveness.takeProbe(now), output)
+		}
 	}
 	isCheckDue := takeIfDue(&s.checkAt, now)
 	if isCheckDue && s.checkInterval != 0 {
 		s.checkAt = now + s.checkInterval
 	}
+	if isCheckDue && ps.keyRing != nil {
+		s.budget.addPackets(packetsPerProbe)
+		ps.checkActiveGateways(now, output)
+	}
 	if hasFailure || isCheckDue && ps.keyRing != nil {
-		ps.checkGateways(now, output)
+		ps.probeCandidates(now, output)
 	}
 }
 
-// checkGateways probes the active gateways, and those that the host would rather use.
-func (ps *pathSelector) checkGateways(now Time, output Output) {
+func (ps *pathSelector) checkActiveGateways(now Time, output Output) {
 	s := &ps.gateways
 	for _, index := range s.active {
 		if active := &s.pool[index]; active.state != gatewayFailed {
 			ps.probeGateway(now, active, active.liveness.startCheck(now), output)
 		}
 	}
-	if s.isDegraded {
-		ps.probeCandidates(now, output)
-	}
 }
 
-// probeCandidates probes the gateways that the host would use if they answered, those asked least recently first.
+// probeCandidates probes gateways that the host would use if they answered.
 func (ps *pathSelector) probeCandidates(now Time, output Output) {
 	s := &ps.gateways
-	s.probeInterval = gatewayProbeBackoff.GetNextDelay(s.probeInterval)
-	s.probeAt = now + s.probeInterval
-	candidates := s.pool
-	if len(s.active) == activeGatewayCount {
-		candidates = s.pool[:s.active[len(s.active)-1]]
+	isUrgent := s.isDegraded && s.lacksPreferredGateway()
+	probeCount := 0
+	if isUrgent {
+		probeCount = searchProbeCount
+	} else if s.isDegraded && s.budget.isFull() { // The rest is kept for the detection of the next failure.
+		probeCount = 1
 	}
-	for range maxProbedGateways {
-		var next *gateway
-		for index := range candidates {
-			candidate := &candidates[index]
-			isInUse := candidate.state != gatewayFailed && slices.Contains(s.active, index)
-			if !isInUse && candidate.liveness.requestedAt < now &&
-				(next == nil || candidate.liveness.requestedAt < next.liveness.requestedAt) {
-				next = candidate
-			}
-		}
-		if next == nil {
+	for range probeCount {
+		next := s.findCandidate(now, isUrgent)
+		if next == nil || !s.budget.takeProbe() {
 			return
 		}
 		ps.probeGateway(now, next, next.liveness.takeProbe(now), output)
 	}
+}
+
+// findCandidate returns the least recently asked of the gateways that the host would use if they answered, or nil. One
+// that has just failed is last in an urgent search. Otherwise it is first, since most failures are short stalls.
+func (s *gatewaySelector) findCandidate(now Time, isUrgent bool) (next *gateway) {
+	candidates := s.pool
+	if len(s.active) == activeGatewayCount {
+		candidates = s.pool[:s.active[len(s.active)-1]]
+	}
+	interval := candidateProbeInterval
+	if isUrgent {
+		interval = minAnswerTimeout
+	}
+	var nextAskedAt Time
+	for index := range candidates {
+		candidate := &candidates[index]
+		askedAt := candidate.liveness.requestedAt
+		isInUse := candidate.state != gatewayFailed && slices.Contains(s.active, index)
+		if isInUse || askedAt != 0 && now-askedAt < interval {
+			continue
+		}
+		if resetAt := candidate.liveness.resetAt; resetAt > askedAt {
+			askedAt = 0
+			if isUrgent {
+				askedAt = resetAt
+			}
+		}
+		if next == nil || askedAt < nextAskedAt {
+			next, nextAskedAt = candidate, askedAt
+		}
+	}
+	return next
 }
 
 func (ps *pathSelector) probeGateway(now Time, target *gateway, request probe, output Output) {
@@ -134,9 +166,8 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 	if !replying.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) {
 		return
 	}
-	if replying.state == gatewayUnknown {
-		// Without a second sample, each standby of a congested pool would time out in turn.
-		replying.liveness.roundTrip.previous = replying.liveness.roundTrip.latest
+	if now-requestedAt <= minAnswerTimeout {
+		s.budget.refill()
 	}
 	if replying.state == gatewayUnknown || replying.state == gatewayFailed && !s.isLatencyOutlier(replying) {
 		replying.setState(now, gatewayUp)

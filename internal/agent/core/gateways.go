@@ -34,14 +34,14 @@ type gatewaySelector struct {
 	// pool is in preference order; the first preferredCount are current and not draining.
 	pool           []gateway
 	preferredCount int
+	replacedAt     Time
 	// currentUntil is the time until which a frontend is expected to announce the loss of a gateway.
 	currentUntil Time
 	// active holds indexes into pool. It is empty only if pool is.
 	active []int
 	// isDegraded is true while a gateway that the host would use first has failed.
-	isDegraded    bool
-	probeAt       Time
-	probeInterval time.Duration
+	isDegraded bool
+	budget     probeBudget
 	// The active gateways are checked at checkAt, and then every checkInterval, also without traffic. 0 means never.
 	checkAt       Time
 	checkInterval time.Duration
@@ -50,8 +50,7 @@ type gatewaySelector struct {
 // replacePool installs a new preference order. addresses are those of message. Gateways that stay keep their state, so
 // a failed one stays unused. unused is the liveness of a new one.
 func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, message *sessionv1.GatewayPool, unused liveness) {
-	wasSearching := s.lacksPreferredGateway()
-	unused.comparesFewSubpaths = true
+	unused.comparesAllSubpaths = false
 	pool := make([]gateway, len(addresses))
 	for index, address := range addresses {
 		pool[index] = gateway{address: address, liveness: unused}
@@ -62,22 +61,16 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 			pool[index].suspect(now)
 		}
 	}
-	// Every host gets every suspicion, so one that does not affect this host must not make it probe.
-	isNewlyFailed := func(index int) bool { return pool[index].state != s.pool[index].state }
-	if !slices.Equal(addresses, s.listAddresses()) || slices.ContainsFunc(s.active, isNewlyFailed) {
-		s.restartProbes()
-	}
 	s.pool = pool
+	s.replacedAt = now
 	s.preferredCount = int(message.PreferredCount)
 	if s.preferredCount == 0 || s.preferredCount > len(pool) {
 		s.preferredCount = len(pool)
 	}
 	s.scheduleChecks(now, time.Duration(message.CheckIntervalMs)*time.Millisecond)
 	s.selectActive(now)
-	// An idle host would start to search with a packet that is lost. A host that is searching already keeps its backoff,
-	// or each change of a congested pool would make the whole fleet probe it.
-	if s.lacksPreferredGateway() && !wasSearching {
-		s.checkAt = now
+	if s.lacksPreferredGateway() {
+		s.checkAt = now // An idle host would start to search with a packet that is lost.
 	}
 }
 
@@ -95,11 +88,6 @@ func (s *gatewaySelector) scheduleChecks(now Time, interval time.Duration) {
 	if interval != 0 {
 		s.checkAt = now + time.Duration(mixToken(uint32(now+interval)))*time.Millisecond%interval
 	}
-}
-
-func (s *gatewaySelector) restartProbes() {
-	s.probeAt = 0
-	s.probeInterval = 0
 }
 
 // suspect acts on the evidence of others. That cannot evict a gateway that works for this host: its next answer restores it.
@@ -157,11 +145,12 @@ func (s *gatewaySelector) selectActive(now Time) {
 }
 
 // selectFallbackGateway returns the index of the gateway that answered last, or of the first one that has not failed
-// if none has ever answered.
+// if none has ever answered. The pool's preference overrides an earlier answer.
 func (s *gatewaySelector) selectFallbackGateway() int {
 	best := max(0, slices.IndexFunc(s.pool, func(candidate gateway) bool { return candidate.state != gatewayFailed }))
 	for index := range s.pool {
-		if s.pool[index].liveness.confirmedAt > s.pool[best].liveness.confirmedAt {
+		confirmedAt := s.pool[index].liveness.confirmedAt
+		if confirmedAt > s.pool[best].liveness.confirmedAt && (index < s.preferredCount || confirmedAt > s.replacedAt) {
 			best = index
 		}
 	}

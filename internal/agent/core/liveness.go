@@ -24,8 +24,6 @@ const (
 	timeoutStep = 3
 	// unusedSubpathProbeInterval is how often the flows that avoid a subpath cause a probe of it.
 	unusedSubpathProbeInterval = time.Second
-	// fewSubpathsCount is the limit of comparesFewSubpaths.
-	fewSubpathsCount = 3
 )
 
 // probePadding is all zeros.
@@ -76,9 +74,8 @@ type liveness struct {
 	subpathCount int
 	// usesOnlyConfirmed keeps flows off a subpath until it has answered, so that their move to this next hop is lossless.
 	usesOnlyConfirmed bool
-	// comparesFewSubpaths limits the probes of other subpaths after an overdue request. Congestion delays all subpaths of a
-	// gateway, and all hosts would probe them together.
-	comparesFewSubpaths bool
+	// After an overdue request one other subpath is probed, or all if comparesAllSubpaths is set.
+	comparesAllSubpaths bool
 	// subpaths is nil until it is needed.
 	subpaths  []subpath
 	roundTrip roundTripEstimate
@@ -240,14 +237,7 @@ func (l *liveness) advanceStep(now Time, index uint8, sendProbe func(probe)) {
 // probeOtherSubpaths asks for the answers that show whether only the subpath with index has failed.
 func (l *liveness) probeOtherSubpaths(now Time, index uint8, sendProbe func(probe)) {
 	s := &l.subpaths[index]
-	remainingCount := len(l.subpaths)
-	if l.comparesFewSubpaths {
-		remainingCount = fewSubpathsCount
-		if l.roundTrip.latest > l.roundTrip.getAnswerTimeout() {
-			return // The last answer was late too, but not lost.
-		}
-	}
-	for offset := 1; offset < len(l.subpaths) && remainingCount > 0; offset++ {
+	for offset := 1; offset < len(l.subpaths); offset++ {
 		otherIndex := uint8((int(index) + offset) % len(l.subpaths))
 		other := &l.subpaths[otherIndex]
 		wasAsked := other.requestedAt > s.unansweredSince && other.requestedLength >= s.requestedLength
@@ -255,7 +245,9 @@ func (l *liveness) probeOtherSubpaths(now Time, index uint8, sendProbe func(prob
 			other.requestedAt = now
 			other.requestedLength = s.requestedLength
 			sendProbe(probe{otherIndex, s.requestedLength})
-			remainingCount--
+			if !l.comparesAllSubpaths {
+				return
+			}
 		}
 	}
 }

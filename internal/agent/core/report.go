@@ -84,8 +84,11 @@ func (r *pendingReport) addPeerRequest(now Time, flow portFlow, peerPortID, byte
 	}
 }
 
+// maxFailedGatewayCount bounds the failures in one report.
+const maxFailedGatewayCount = 4
+
 func (r *pendingReport) addFailedGateway(address netip.AddrPort) {
-	if len(r.failedGateways) < maxProbedGateways {
+	if len(r.failedGateways) < maxFailedGatewayCount {
 		r.failedGateways = append(r.failedGateways, netipcodec.Encode(address))
 	}
 }
