@@ -7,7 +7,8 @@ import (
 // GetFrontendList returns the frontends that the host has learned, or nil. The caller must not modify them.
 func (s *synchronizer) GetFrontendList() *sessionv1.FrontendList { return s.frontends }
 
-// ScheduleGatewayCheck has the gateways in use probed no later than dueAt.
-func (s *synchronizer) ScheduleGatewayCheck(dueAt Time) {
-	s.selector.gateways.checkAt = getEarlier(s.selector.gateways.checkAt, dueAt)
+// HandleFrontendSilence is called once when the frontend falls silent, which then cannot name the gateways that fail.
+func (s *synchronizer) HandleFrontendSilence(now Time) {
+	s.selector.gateways.suspectGateways(now, s.gatewayPool.GetFrontendZoneIndexes())
+	s.selector.gateways.advanceCheck(now)
 }

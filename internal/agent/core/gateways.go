@@ -12,6 +12,9 @@ import (
 // the pool is loaded evenly with few gateways per host, and each host has few to check.
 const activeGatewayCount = 2
 
+// earlyCheckSpeedup is the factor by which the checks of a silent frontend's hosts become more frequent, for one round.
+const earlyCheckSpeedup = 16
+
 type gatewayState uint8
 
 const (
@@ -45,6 +48,8 @@ type gatewaySelector struct {
 	// The active gateways are checked at checkAt, and then every checkInterval, also without traffic. 0 means never.
 	checkAt       Time
 	checkInterval time.Duration
+	// advancedAt is the time at which advanceCheck last had an effect, or 0.
+	advancedAt Time
 }
 
 // replacePool installs a new preference order. addresses are those of message. Gateways that stay keep their state, so
@@ -57,9 +62,6 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 		if previous := s.findGateway(address); previous != nil {
 			pool[index] = *previous
 		}
-		if slices.Contains(message.SuspectedIndexes, uint32(index)) {
-			pool[index].suspect(now)
-		}
 	}
 	s.pool = pool
 	s.replacedAt = now
@@ -68,6 +70,19 @@ func (s *gatewaySelector) replacePool(now Time, addresses []netip.AddrPort, mess
 		s.preferredCount = len(pool)
 	}
 	s.scheduleChecks(now, time.Duration(message.CheckIntervalMs)*time.Millisecond)
+	s.suspectGateways(now, message.SuspectedIndexes)
+}
+
+// suspectGateways acts on indirect evidence. That cannot evict a gateway that works for this host: its next answer
+// restores it.
+func (s *gatewaySelector) suspectGateways(now Time, indexes []uint32) {
+	for index := range s.pool {
+		g := &s.pool[index]
+		isConfirmed := g.state == gatewayUp && now-g.liveness.confirmedAt <= confirmInterval
+		if !isConfirmed && slices.Contains(indexes, uint32(index)) {
+			g.setState(now, gatewayFailed)
+		}
+	}
 	s.selectActive(now)
 	if s.lacksPreferredGateway() {
 		s.checkAt = now // An idle host would start to search with a packet that is lost.
@@ -90,10 +105,12 @@ func (s *gatewaySelector) scheduleChecks(now Time, interval time.Duration) {
 	}
 }
 
-// suspect acts on the evidence of others. That cannot evict a gateway that works for this host: its next answer restores it.
-func (g *gateway) suspect(now Time) {
-	if g.state != gatewayUp || now-g.liveness.confirmedAt > confirmInterval {
-		g.setState(now, gatewayFailed)
+// advanceCheck makes the next check early, once per checkInterval. That interval grows with the hosts per gateway, and so
+// does the time over which the early checks of many hosts are spread.
+func (s *gatewaySelector) advanceCheck(now Time) {
+	if s.advancedAt == 0 || now-s.advancedAt >= s.checkInterval {
+		s.advancedAt = now
+		s.checkAt = getEarlier(s.checkAt, now+drawDuration(now, s.checkInterval/earlyCheckSpeedup))
 	}
 }
 

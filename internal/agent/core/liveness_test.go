@@ -454,3 +454,22 @@ func TestIdleHostFindsAGatewayWhenAllThatItUsesAreSuspected(t *testing.T) {
 	u.runFlows(time.Millisecond, time.Second, 32)
 	assert.Zero(t, len(u.lostData))
 }
+
+func TestHostAvoidsTheZoneOfItsSilentFrontendWithoutAProbe(t *testing.T) {
+	u := newTestUnderlay(t)
+	pool := agenttest.BuildGatewayPool(gateways...)
+	pool.FrontendZoneIndexes = []uint32{0, 3}
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+	u.runFlows(time.Millisecond, time.Second, 32)
+	u.runFlows(time.Second, time.Hour, 0)
+	u.clientHost.HandleFrontendSilence(u.clientHost.now)
+	u.clientHost.advance(time.Second)
+	require.Empty(t, u.clientHost.takeDatagrams())
+	u.isLost = func(datagram transit) bool { return datagram.destination == gateways[0] }
+	u.runFlows(time.Millisecond, time.Second, 32)
+	require.Empty(t, u.lostData)
+
+	u.isLost = nil
+	u.runFlows(2*time.Second, time.Second, 32)
+	require.True(t, u.clientHost.Status().Gateways[0].InUse, "a gateway that answers is used again")
+}

@@ -205,7 +205,6 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 		plan.delay -= time.Since(lastDialAt)
 	}
 	if plan.reason == reasonSilent {
-		s.checkGateways(s.instance.host.runtime.getTime())
 		plan.delay = max(plan.delay, s.getLastResortDelay())
 		if s.standby.conn != nil {
 			// The standby frontend was stale, as all are for a moment if the leader failed with the silent one.

@@ -52,7 +52,6 @@ type session struct {
 	isWriting           bool
 	health              connectionHealth
 	watchdog            *time.Timer
-	nextGatewayCheckAt  core.Time
 	standby             standbyState
 	search              searchState
 }

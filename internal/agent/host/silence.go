@@ -1,7 +1,6 @@
 package host
 
 import (
-	"math/rand/v2"
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -18,8 +17,6 @@ const (
 	// Only a fresh standby connection is worth leaving for at once. A handshake, or a frontend that lags, would add to an
 	// overload that may be the cause of the silence, so they wait for the heartbeat's timeout and lastResortDelay.
 	lastResortDelay = 500 * time.Millisecond
-	// gatewayCheckInterval bounds the checks of gateways that a host without a standby connection makes for lack of ticks.
-	gatewayCheckInterval = 30 * time.Second
 	// minTickSilence keeps a short tick interval from making every scheduling delay cause probes.
 	minTickSilence = 375 * time.Millisecond
 )
@@ -29,6 +26,8 @@ const (
 // timeout. The frontend is silent if the probe is not answered.
 type connectionHealth struct {
 	lastFrameAt core.Time
+	// lastSilenceAt is the time at which the silence timeout last passed after a frame.
+	lastSilenceAt core.Time
 	// tickInterval is 0 unless a tick has arrived since the last answer to a probe.
 	tickInterval time.Duration
 	// probedAt is 0 unless a probe is unanswered.
@@ -111,16 +110,6 @@ func (s *session) getMaxStaleness() time.Duration {
 	return getSetting(s.instance.machine.Settings().GetMaxStalenessMs(), defaultMaxStaleness)
 }
 
-// checkGateways is called while a frontend may have failed and cannot be left yet. Nobody would then tell the host of
-// the gateways that failed with it.
-func (s *session) checkGateways(now core.Time) {
-	if now >= s.nextGatewayCheckAt {
-		s.nextGatewayCheckAt = now + gatewayCheckInterval
-		s.instance.machine.ScheduleGatewayCheck(now + rand.N(lastResortDelay))
-		s.instance.scheduleWork(now)
-	}
-}
-
 // checkSilence sends a probe after the silence timeout, and starts a search if that stays unanswered.
 func (s *session) checkSilence() {
 	s.withLock(func() {
@@ -131,11 +120,15 @@ func (s *session) checkSilence() {
 		s.reportDiskError(current)
 		now := s.instance.host.runtime.getTime()
 		remaining := s.health.lastFrameAt + s.getSilenceTimeout() - now
+		if remaining <= 0 && s.health.lastFrameAt >= s.health.lastSilenceAt {
+			s.health.lastSilenceAt = now
+			s.instance.machine.HandleFrontendSilence(now)
+			s.instance.scheduleWork(now)
+		}
 		switch {
 		case remaining > 0:
 		case s.health.probedAt == 0 && now-s.health.lastFrameAt < s.getHeartbeatTimeout() &&
 			(s.standby.conn == nil || now < s.health.nextEarlyProbeAt):
-			s.checkGateways(now)
 			remaining = min(s.getSilenceTimeout(), s.health.lastFrameAt+s.getHeartbeatTimeout()-now)
 		case s.health.probedAt == 0:
 			s.health.probedAt = now

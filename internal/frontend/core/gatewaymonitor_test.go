@@ -58,3 +58,16 @@ func TestReportsOfTwoHostsSuspectAGatewayWithoutRemovingIt(t *testing.T) {
 	pool, _ = m.orderGateways(1)
 	require.Empty(t, pool.SuspectedIndexes)
 }
+
+func TestPoolNamesTheGatewaysOfTheFrontendsZoneUnlessAllAreThere(t *testing.T) {
+	for zones, expected := range map[string][]byte{"abcab": {0, 3}, "aaa": nil, "bc": nil} {
+		m := buildZonedMembership(zones)
+		m.ownZone = "a"
+		pool, _ := m.orderGateways(1)
+		var named []byte
+		for _, index := range pool.FrontendZoneIndexes {
+			named = append(named, pool.Addresses[index][0])
+		}
+		require.ElementsMatch(t, expected, named, zones)
+	}
+}

@@ -39,9 +39,15 @@ func (m *membership) orderGateways(hostID uint64) (pool *sessionv1.GatewayPool, 
 		if m.monitor.isAnnounced(suspectedAt) {
 			pool.SuspectedIndexes = append(pool.SuspectedIndexes, uint32(index))
 		}
+		if candidate.zone == m.ownZone {
+			pool.FrontendZoneIndexes = append(pool.FrontendZoneIndexes, uint32(index))
+		}
 		if index < leadingGatewayCount {
 			leadingHash = mixHash(leadingHash+uint64(candidate.rank)+uint64(suspectedAt), candidate.hash)
 		}
+	}
+	if len(pool.FrontendZoneIndexes) == len(ordered) {
+		pool.FrontendZoneIndexes = nil
 	}
 	return pool, leadingHash
 }

@@ -40,6 +40,7 @@ type peer struct {
 // membership is what the frontend derives from the cluster's membership.
 type membership struct {
 	latest   *feedv1.Membership
+	ownZone  string
 	gateways []gateway
 	monitor  gatewayMonitor
 	// gatewayLoad is the mean load of the serving gateways.
@@ -56,6 +57,12 @@ func (m *membership) update(now time.Duration, latest *feedv1.Membership, ownNam
 		return 0
 	}
 	m.latest = latest
+	for _, member := range latest.Frontends {
+		if member.Name == ownName && member.Info.GetZone() != m.ownZone {
+			m.ownZone = member.Info.GetZone()
+			changed |= partStandbyGateways
+		}
+	}
 	if m.updateGateways(latest.Gateways) {
 		changed |= partGateways
 	}

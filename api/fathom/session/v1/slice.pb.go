@@ -635,8 +635,11 @@ type GatewayPool struct {
 	SuspectedIndexes []uint32 `protobuf:"varint,3,rep,packed,name=suspected_indexes,json=suspectedIndexes,proto3" json:"suspected_indexes,omitempty"`
 	// The period at which the host probes the gateways that it would use, also without traffic. 0 is never.
 	CheckIntervalMs uint32 `protobuf:"varint,4,opt,name=check_interval_ms,json=checkIntervalMs,proto3" json:"check_interval_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Indexes into addresses of the gateways in the frontend's zone, unless all are. The host suspects them when the
+	// frontend falls silent.
+	FrontendZoneIndexes []uint32 `protobuf:"varint,5,rep,packed,name=frontend_zone_indexes,json=frontendZoneIndexes,proto3" json:"frontend_zone_indexes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GatewayPool) Reset() {
@@ -695,6 +698,13 @@ func (x *GatewayPool) GetCheckIntervalMs() uint32 {
 		return x.CheckIntervalMs
 	}
 	return 0
+}
+
+func (x *GatewayPool) GetFrontendZoneIndexes() []uint32 {
+	if x != nil {
+		return x.FrontendZoneIndexes
+	}
+	return nil
 }
 
 // FrontendList has the session addresses (host:port) of the frontends that
@@ -934,12 +944,13 @@ const file_fathom_session_v1_slice_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x04R\x02id\x12\x18\n" +
 	"\aforward\x18\x01 \x03(\rR\aforward\x12\x14\n" +
 	"\x05reply\x18\x02 \x03(\rR\x05reply\x12\x16\n" +
-	"\x06denied\x18\x03 \x03(\rR\x06denied\"\xad\x01\n" +
+	"\x06denied\x18\x03 \x03(\rR\x06denied\"\xe1\x01\n" +
 	"\vGatewayPool\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\fR\taddresses\x12'\n" +
 	"\x0fpreferred_count\x18\x02 \x01(\rR\x0epreferredCount\x12+\n" +
 	"\x11suspected_indexes\x18\x03 \x03(\rR\x10suspectedIndexes\x12*\n" +
-	"\x11check_interval_ms\x18\x04 \x01(\rR\x0fcheckIntervalMs\"B\n" +
+	"\x11check_interval_ms\x18\x04 \x01(\rR\x0fcheckIntervalMs\x122\n" +
+	"\x15frontend_zone_indexes\x18\x05 \x03(\rR\x13frontendZoneIndexes\"B\n" +
 	"\fFrontendList\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x14\n" +
 	"\x05zones\x18\x02 \x03(\tR\x05zones\"\xac\x01\n" +

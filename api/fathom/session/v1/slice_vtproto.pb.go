@@ -236,6 +236,11 @@ func (m *GatewayPool) CloneVT() *GatewayPool {
 		copy(tmpContainer, rhs)
 		r.SuspectedIndexes = tmpContainer
 	}
+	if rhs := m.FrontendZoneIndexes; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.FrontendZoneIndexes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -618,6 +623,15 @@ func (this *GatewayPool) EqualVT(that *GatewayPool) bool {
 	}
 	if this.CheckIntervalMs != that.CheckIntervalMs {
 		return false
+	}
+	if len(this.FrontendZoneIndexes) != len(that.FrontendZoneIndexes) {
+		return false
+	}
+	for i, vx := range this.FrontendZoneIndexes {
+		vy := that.FrontendZoneIndexes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1273,19 +1287,14 @@ func (m *GatewayPool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CheckIntervalMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckIntervalMs))
-		i--
-		dAtA[i] = 0x20
-	}
-	if len(m.SuspectedIndexes) > 0 {
+	if len(m.FrontendZoneIndexes) > 0 {
 		var pksize2 int
-		for _, num := range m.SuspectedIndexes {
+		for _, num := range m.FrontendZoneIndexes {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.SuspectedIndexes {
+		for _, num := range m.FrontendZoneIndexes {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1295,6 +1304,31 @@ func (m *GatewayPool) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x2a
+	}
+	if m.CheckIntervalMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckIntervalMs))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.SuspectedIndexes) > 0 {
+		var pksize4 int
+		for _, num := range m.SuspectedIndexes {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.SuspectedIndexes {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -1721,6 +1755,13 @@ func (m *GatewayPool) SizeVT() (n int) {
 	}
 	if m.CheckIntervalMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckIntervalMs))
+	}
+	if len(m.FrontendZoneIndexes) > 0 {
+		l = 0
+		for _, e := range m.FrontendZoneIndexes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3504,6 +3545,82 @@ func (m *GatewayPool) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 5:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.FrontendZoneIndexes = append(m.FrontendZoneIndexes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.FrontendZoneIndexes) == 0 {
+					m.FrontendZoneIndexes = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.FrontendZoneIndexes = append(m.FrontendZoneIndexes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrontendZoneIndexes", wireType)
 			}
 		default:
 			iNdEx = preIndex
