@@ -82,7 +82,7 @@ func TestHistoriesCoverEveryPathAndFault(t *testing.T) {
 	for _, kind := range faultKinds {
 		missing = append(missing, "faults_"+kind.name)
 	}
-	for seed := uint64(1); seed <= 20 && len(missing) > 0; seed++ {
+	for seed := uint64(1); seed <= *seedCount && len(missing) > 0; seed++ {
 		statistics, _ := Run(seed, nil)
 		missing = slices.DeleteFunc(missing, func(name string) bool { return statistics[name] > 0 })
 	}
