@@ -455,7 +455,7 @@ func TestIdleHostFindsAGatewayWhenAllThatItUsesAreSuspected(t *testing.T) {
 	assert.Zero(t, len(u.lostData))
 }
 
-func TestHostAvoidsTheZoneOfItsSilentFrontendWithoutAProbe(t *testing.T) {
+func TestHostAvoidsTheZoneOfItsSilentFrontendAtOnce(t *testing.T) {
 	u := newTestUnderlay(t)
 	pool := agenttest.BuildGatewayPool(gateways...)
 	pool.FrontendZoneIndexes = []uint32{0, 3}
@@ -463,8 +463,6 @@ func TestHostAvoidsTheZoneOfItsSilentFrontendWithoutAProbe(t *testing.T) {
 	u.runFlows(time.Millisecond, time.Second, 32)
 	u.runFlows(time.Second, time.Hour, 0)
 	u.clientHost.HandleFrontendSilence(u.clientHost.now)
-	u.clientHost.advance(time.Second)
-	require.Empty(t, u.clientHost.takeDatagrams())
 	u.isLost = func(datagram transit) bool { return datagram.destination == gateways[0] }
 	u.runFlows(time.Millisecond, time.Second, 32)
 	require.Empty(t, u.lostData)
