@@ -153,7 +153,7 @@ func (ps *pathSelector) probeGateway(now Time, target *gateway, request probe, o
 }
 
 // receiveGatewayReply ignores an answer unless its token is that of a recent request to source.
-func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, header *geneve.Header) {
+func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, header *geneve.Header, output Output) {
 	s := &ps.gateways
 	replying := s.findGateway(source)
 	requestedAt, isRecent := findRequestTime(now, source, header.Token)
@@ -175,6 +175,9 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 	}
 	if !s.isDegraded {
 		return
+	}
+	if s.budget.isFull() {
+		ps.probeCandidates(now, output)
 	}
 	// A failure is reported only if another gateway answers after it. A host that is congested or cut off reports nothing.
 	for index := range s.pool {

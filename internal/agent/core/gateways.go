@@ -6,6 +6,7 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 // activeGatewayCount is the number of gateways over which a host spreads its flows. Every host has its own order, so
@@ -84,8 +85,9 @@ func (s *gatewaySelector) suspectGateways(now Time, indexes []uint32) {
 		}
 	}
 	s.selectActive(now)
-	if s.lacksPreferredGateway() {
-		s.checkAt = now // An idle host would start to search with a packet that is lost.
+	// An idle host would start to search with a packet that is lost, or not learn that its standby has failed.
+	if s.lacksPreferredGateway() || s.isDegraded && slices.Max(s.active) >= sessioncodec.LeadingGatewayCount {
+		s.checkAt = now
 	}
 }
 

@@ -471,3 +471,17 @@ func TestHostAvoidsTheZoneOfItsSilentFrontendAtOnce(t *testing.T) {
 	u.runFlows(2*time.Second, time.Second, 32)
 	require.True(t, u.clientHost.Status().Gateways[0].InUse, "a gateway that answers is used again")
 }
+
+// A frontend delays the news about all but a host's leading gateways.
+func TestIdleHostReturnsToItsLeadingGatewaysWhenTheyDo(t *testing.T) {
+	u := newTestUnderlay(t)
+	u.isLost = func(datagram transit) bool { return slices.Contains(gateways[:2], datagram.destination) }
+	u.runFlows(time.Second, 10*time.Millisecond, 16)
+	u.runFlows(2*time.Second, time.Hour, 0)
+	u.isLost = nil
+	u.clientHost.apply(&sessionv1.Update{Gateways: agenttest.BuildGatewayPool(gateways...)})
+	u.runFlows(10*time.Millisecond, time.Hour, 0)
+	for index, status := range u.clientHost.Status().Gateways {
+		require.Equal(t, index < 2, status.InUse, status)
+	}
+}

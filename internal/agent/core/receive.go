@@ -120,7 +120,7 @@ func (r *receiver) processDatagram(now Time, header geneve.Header, datagram pack
 	switch header.Control {
 	case geneve.ControlGatewayReply:
 		r.checker.recordGatewayReply()
-		r.selector.receiveGatewayReply(now, source, &header)
+		r.selector.receiveGatewayReply(now, source, &header, output)
 	case geneve.ControlRelay:
 		r.selector.receiveRelayedMessage(now, &header, payload, output)
 	case geneve.ControlDetour:

@@ -5,17 +5,15 @@ import (
 	"slices"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
-
-// leadingGatewayCount covers the two gateways that a host uses, and its first standby.
-const leadingGatewayCount = 3
 
 // maxPreferredRank lets hosts prefer lagging gateways while none is serving.
 const maxPreferredRank = 1
 
 // orderGateways returns the pool of one host, or nil if no gateway is known. The order within a rank is a rendezvous
 // hash, so hosts spread evenly, and a gateway that joins or leaves moves only its own share of them. leadingHash covers
-// the addresses, ranks and suspicions of the first leadingGatewayCount.
+// the addresses, ranks and suspicions of the leading gateways.
 func (m *membership) orderGateways(hostID uint64) (pool *sessionv1.GatewayPool, leadingHash uint64) {
 	if len(m.gateways) == 0 {
 		return nil, 0
@@ -42,7 +40,7 @@ func (m *membership) orderGateways(hostID uint64) (pool *sessionv1.GatewayPool, 
 		if candidate.zone == m.ownZone {
 			pool.FrontendZoneIndexes = append(pool.FrontendZoneIndexes, uint32(index))
 		}
-		if index < leadingGatewayCount {
+		if index < sessioncodec.LeadingGatewayCount {
 			leadingHash = mixHash(leadingHash+uint64(candidate.rank)+uint64(suspectedAt), candidate.hash)
 		}
 	}

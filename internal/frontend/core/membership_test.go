@@ -11,6 +11,7 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 func newServingMembers(role string, count int) []*feedv1.Member {
@@ -74,7 +75,7 @@ func TestLaggingGatewayIsAnnouncedFirstToItsOwnHosts(t *testing.T) {
 	c.advanceTime(DefaultConfig().VersionInterval)
 	var expectedCount int
 	for _, update := range c.takeUpdates(hasGateways) {
-		for _, address := range update.Gateways.Addresses[:leadingGatewayCount] {
+		for _, address := range update.Gateways.Addresses[:sessioncodec.LeadingGatewayCount] {
 			if bytes.Equal(address, c.frontend.membership.gateways[0].address) {
 				expectedCount++
 			}

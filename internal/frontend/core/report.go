@@ -58,7 +58,7 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 	for _, counter := range report.DropCounters {
 		session.recordDropCounter(counter)
 	}
-	for _, address := range report.FailedGateways[:min(len(report.FailedGateways), leadingGatewayCount)] {
+	for _, address := range report.FailedGateways[:min(len(report.FailedGateways), sessioncodec.LeadingGatewayCount)] {
 		l.gatewayReports = append(l.gatewayReports, gatewayReport{xxhash.Sum64(address), session.hostID})
 	}
 	for _, flow := range report.Flows {
