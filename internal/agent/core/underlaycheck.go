@@ -85,12 +85,13 @@ func (c *underlayChecker) advanceCheck(now Time, output Output) {
 		c.suspectedFault = sessioncodec.UnderlayNoGateway
 	}
 	gateway := gateways.pool[(gateways.active[0]+c.attemptCount)%len(gateways.pool)].address
+	if c.attemptCount >= firstShortAttempt {
+		// The gateway also answers this one at its source address. After the long one, it would share a segmentation
+		// offload buffer with it, which virtual links pass at any MTU.
+		c.sendRequest(gateway, geneve.RelayAddressLength, geneve.FlagConfirm, output)
+	}
 	if c.fitsPath(gateway, c.tenantMTU) {
 		c.sendRequest(gateway, c.tenantMTU, 0, output)
-	}
-	if c.attemptCount >= firstShortAttempt {
-		// The gateway also answers this one at its source address.
-		c.sendRequest(gateway, geneve.RelayAddressLength, geneve.FlagConfirm, output)
 	}
 	c.attemptCount++
 	c.nextAttemptAt = now + underlayAttemptInterval

@@ -97,6 +97,18 @@ func TestUnderlayCheckNamesTheFault(t *testing.T) {
 	}
 }
 
+// The writer joins a datagram with a shorter successor, and virtual links pass such a pair at any MTU.
+func TestLongCheckRequestIsNotFollowedByAShortOne(t *testing.T) {
+	host := newCheckedHost(t, core.Config{})
+	host.applyHeartbeat(&sessionv1.Update{CheckUnderlay: true})
+	host.advance(2 * time.Second)
+	datagrams := host.takeDatagrams()
+	require.Len(t, datagrams, 8)
+	for index, sent := range datagrams[1:] {
+		require.False(t, sent.destination == datagrams[index].destination && len(sent.data) < len(datagrams[index].data))
+	}
+}
+
 func TestNewUnderlayAddressIsChecked(t *testing.T) {
 	host := newCheckedHost(t, core.Config{})
 	host.applyHeartbeat(&sessionv1.Update{Settings: buildUnderlaySettings(serverHostAddress)})
