@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/terraform-plugin-framework/datasource"
@@ -24,6 +25,8 @@ const defaultWaitTimeout = "30s"
 type fathomProvider struct {
 	client      *client.Client
 	waitTimeout time.Duration
+	// tenantWaits maps a tenant's name to a function that returns the result of its one waitForTenant.
+	tenantWaits sync.Map
 }
 
 func (p *fathomProvider) Metadata(_ context.Context, _ provider.MetadataRequest, response *provider.MetadataResponse) {
@@ -106,4 +109,19 @@ func (p *fathomProvider) waitUntilInForce(ctx context.Context, wait versionWait,
 			response.PendingHostCount, response.PendingHosts, response.PendingGatewayCount, response.PendingGateways)
 	}
 	return nil
+}
+
+// waitForTenant waits for the current version of a tenant, once in each run of the provider. That version includes the
+// deletions, which leave no state in which to keep their own. isFirst is set for one caller.
+func (p *fathomProvider) waitForTenant(ctx context.Context, name string) (wait versionWait, isFirst bool, err error) {
+	shared, isLoaded := p.tenantWaits.LoadOrStore(name, sync.OnceValues(func() (versionWait, error) {
+		tenant, err := p.client.GetTenant(ctx, &fathomv1.GetTenantRequest{Name: name})
+		if err != nil {
+			return versionWait{}, err
+		}
+		current := versionWait{TenantID: tenant.Id, Version: tenant.Version}
+		return current, p.waitUntilInForce(ctx, current, p.waitTimeout)
+	}))
+	wait, err = shared.(func() (versionWait, error))()
+	return wait, !isLoaded, err
 }

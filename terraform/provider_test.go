@@ -188,6 +188,36 @@ func TestRetriesAreHarmlessWhileAHostIsDown(t *testing.T) {
 	require.Equal(t, expectedVersion, w.getTenantVersion())
 }
 
+func TestNextApplyWaitsAgainForADeletion(t *testing.T) {
+	t.Parallel()
+	w := newWorkspace(t)
+	const provider = `provider "fathom" { wait_timeout = "1s" }` + "\n"
+	const tenant = `resource "fathom_tenant" "acme" { name = "acme" }`
+	allowRule := strings.ReplaceAll(denyRule, "deny", "allow")
+	w.applyConfiguration(tenant)
+	w.runCommand("bin/fathom subnet create main --tenant acme --prefix 10.0.0.0/24")
+	w.runCommand("bin/fathom port create web --tenant acme --host host-1 --wait")
+	w.applyConfiguration(tenant + denyRule + allowRule)
+	w.runCommand("bin/fathom dev kill --dir cluster simhost-1")
+
+	w.writeFile("main.tf", provider+tenant+denyRule)
+	require.Contains(t, w.runCommand("tofu apply -auto-approve"), "[host-1]")
+	expectedVersion := w.getTenantVersion()
+	output := w.runCommand("tofu apply -auto-approve")
+	require.NotContains(t, output, "No changes")
+	require.Contains(t, output, "[host-1]")
+	require.Contains(t, w.runCommand("tofu state show fathom_tenant.acme"), "in_force = false")
+
+	t.Log("any resource of the tenant waits")
+	require.Contains(t, w.runCommand("tofu apply -auto-approve -target fathom_rule.deny"), "[host-1]")
+
+	w.runCommand("bin/fathom dev start --dir cluster simhost-1")
+	w.runCommand("bin/fathom wait --tenant acme --timeout 60s")
+	require.NotContains(t, w.applyConfiguration(tenant+denyRule), "[host-1]")
+	require.Contains(t, w.runCommand("tofu state show fathom_tenant.acme"), "in_force = true")
+	require.Equal(t, expectedVersion, w.getTenantVersion())
+}
+
 func TestOnlyPlannedResourcesAreDeleted(t *testing.T) {
 	t.Parallel()
 	w := newWorkspace(t)

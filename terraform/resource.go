@@ -319,9 +319,23 @@ func (r *managedResource) Read(ctx context.Context, request resource.ReadRequest
 		addError(&response.Diagnostics, "The read failed", r.kind.readOther(ctx, r.provider.client, values, current))
 	}
 	values.setID(current)
+	r.refreshTenantWait(ctx, values, result)
 	_ = r.updateInForce(ctx, values, 0, result) // The plan shows in_force.
 	result.savePrivate(ctx, canonicalKey, canonical)
 	result.saveState(ctx, values)
+}
+
+// refreshTenantWait warns if the current version of the resource's tenant is not in force. A tenant then waits for it.
+func (r *managedResource) refreshTenantWait(ctx context.Context, values attributes, result outcome) {
+	name := r.getTenant(values).name
+	wait, isFirst, err := r.provider.waitForTenant(ctx, name)
+	if err != nil && isFirst {
+		result.diagnostics.AddWarning(fmt.Sprintf("The last change of tenant %q is not in force", name), err.Error())
+	}
+	if err != nil && wait.Version != 0 && r.kind == tenantKind {
+		result.savePrivate(ctx, waitKey, wait)
+		values[inForceAttribute] = types.BoolValue(false)
+	}
 }
 
 func (r *managedResource) Delete(
@@ -342,7 +356,7 @@ func (r *managedResource) Delete(
 	if connect.CodeOf(err) == connect.CodeNotFound || addError(&response.Diagnostics, "The write failed", err) {
 		return
 	}
-	// An error would stop a replacement between its deletion and its creation.
+	// An error would stop a replacement between its deletion and its creation. The next refresh waits again.
 	wait := versionWait{TenantID: write.TenantId, Version: write.Version}
 	if err := r.provider.waitUntilInForce(ctx, wait, r.provider.waitTimeout); err != nil {
 		response.Diagnostics.AddWarning("The deletion is not in force", err.Error())
