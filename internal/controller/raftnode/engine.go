@@ -115,12 +115,16 @@ func (e *engine) run(shutdown context.Context) error {
 		g.failPendingProposals()
 	}
 	e.waitForTasks()
+	err := context.Cause(e.ctx)
+	if divergence, found := errors.AsType[*divergenceError](err); found {
+		err = e.deleteDivergedReplica(divergence)
+	}
 	if e.store != nil {
 		if err := e.store.Close(); err != nil {
 			e.node.logger.Warn("closing storage failed", "error", err)
 		}
 	}
-	if err := context.Cause(e.ctx); !errors.Is(err, context.Canceled) {
+	if !errors.Is(err, context.Canceled) {
 		return err
 	}
 	return nil

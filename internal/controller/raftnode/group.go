@@ -211,7 +211,11 @@ func (g *group) stepPeerMessage(message *raftpb.Message) {
 	if p := g.engine.peers[getMemberID(message.GetFrom())]; isFromLeader && p != nil && p.health.isExcluded {
 		return
 	}
-	if message.GetTo() == g.replicaID && g.permitsMessage(message) && !g.holdProbe(message) {
+	switch {
+	case message.GetTo() != g.replicaID || !g.permitsMessage(message) || g.holdProbe(message):
+	case g.contradictsCommittedEntries(message):
+		g.engine.stop(&divergenceError{g.index, g.dispatched})
+	default:
 		g.step(message)
 	}
 }

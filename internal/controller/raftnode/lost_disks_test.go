@@ -71,29 +71,56 @@ func TestShardWithOnlyErasedReplicasDoesNotServe(t *testing.T) {
 	}
 }
 
-func TestLearnerAheadOfRolledBackVotersDoesNotCrashTheLeader(t *testing.T) {
-	t.Parallel()
-	c := startPlacedCluster(t, clusterOptions{memberCount: 4, shardCount: 1, electionTimeout: fastElectionTimeout})
-	voters := c.nodes[:3]
-	var oldDisks []*vfs.MemFS
-	for _, n := range voters {
-		oldDisks = append(oldDisks, n.copyDisk())
+func TestLearnerAheadOfRolledBackVotersAdoptsTheirLog(t *testing.T) {
+	const lostCount = 5
+	for name, scenario := range map[string]struct {
+		losesElection, restartsLearner bool
+		newCount                       int
+	}{
+		"shorter log":                      {newCount: 1},
+		"longer log, restarted learner":    {newCount: 2 * lostCount, restartsLearner: true},
+		"longer log, with a lost election": {newCount: 2 * lostCount, losesElection: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startPlacedCluster(t, clusterOptions{memberCount: 4, shardCount: 1, electionTimeout: fastElectionTimeout})
+			voters := c.nodes[:3]
+			learner := c.nodes[3]
+			c.waitUntilPlacementsRecorded(voters[0])
+			var oldDisks []*vfs.MemFS
+			for _, n := range voters {
+				oldDisks = append(oldDisks, n.copyDisk())
+			}
+			if scenario.losesElection {
+				leader := c.waitForLeader(systemShard, voters...)
+				c.crash(leader)
+				c.write(learner, 1)
+				c.start(leader)
+			}
+			c.write(learner, lostCount)
+			c.crash(voters...)
+			if scenario.restartsLearner {
+				c.stop(learner)
+				c.start(learner)
+				c.waitUntil(func() error {
+					status := learner.getProcess().ShardStatus(systemShard)
+					if status.CommitIndex == 0 || status.Applied.Index < status.CommitIndex {
+						return errors.New("the learner has not applied its log")
+					}
+					return nil
+				})
+			}
+			for index, n := range voters {
+				n.disk = oldDisks[index]
+			}
+			c.ledger.truncate(systemShard, 0)
+			c.partition(learner)
+			c.start(voters...)
+			c.write(voters[0], scenario.newCount)
+			c.network.heal()
+			c.verify(c.nodes...)
+		})
 	}
-	c.write(c.nodes[3], 100)
-	c.crash(voters...)
-	for index, n := range voters {
-		n.disk = oldDisks[index]
-	}
-	c.ledger = newLedger(t)
-	c.start(voters...)
-	c.waitUntil(func() error {
-		if c.nodes[3].getProcess().ShardStatus(systemShard).LeaderName == "" || voters[0].getProcess().Status().WaitReason != "" {
-			return errors.New("the learner has no leader")
-		}
-		return nil
-	})
-	c.write(voters[0], 5)
-	c.verify(voters...)
 }
 
 func TestEpochWhoseOnlyCopyIsErasedDoesNotServe(t *testing.T) {

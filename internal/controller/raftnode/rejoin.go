@@ -105,6 +105,7 @@ func (g *group) newRejoinReport(request *shardv1.RejoinRequest) *shardv1.RejoinR
 		LastIndex:     g.lastEntry.index,
 		Configuration: g.state.Configuration,
 		HasHistory:    g.hasHistory(),
+		IsStarting:    !g.isServing(),
 
 		IsConfirmedByOperator: g.engine.node.confirmationCount.Load() > 0,
 	}
@@ -194,6 +195,8 @@ type reportSummary struct {
 	// hasLostQuorum is set if a quorum of voters is empty although the shard
 	// has committed entries. Those may have been only on the empty disks.
 	hasLostQuorum bool
+	// isQuorumRestart is set if a quorum of voters has restarted, and may have forgotten a term. See divergence.go.
+	isQuorumRestart bool
 	// hasLostAllReplicas is set if no voter has the data that a restore or recovery started the epoch with.
 	hasLostAllReplicas bool
 }
@@ -210,7 +213,7 @@ func summarizeReports(reports map[uint64]*shardv1.RejoinReport, configuration *s
 		}
 		hasHistory = hasHistory || report.HasHistory
 	}
-	emptyCount := 0
+	var emptyCount, startingCount int
 	for _, id := range configuration.GetVoterIds() {
 		report := reports[id]
 		if report == nil {
@@ -224,8 +227,13 @@ func summarizeReports(reports map[uint64]*shardv1.RejoinReport, configuration *s
 		if report.LastIndex == 0 {
 			emptyCount++
 		}
+		if report.IsStarting {
+			startingCount++
+		}
 	}
-	summary.hasLostQuorum = hasHistory && emptyCount >= getQuorumSize(len(configuration.GetVoterIds()))
+	quorumSize := getQuorumSize(len(configuration.GetVoterIds()))
+	summary.hasLostQuorum = hasHistory && emptyCount >= quorumSize
+	summary.isQuorumRestart = hasHistory && startingCount >= quorumSize
 	return summary
 }
 
@@ -240,6 +248,8 @@ func (g *group) evaluateReports() {
 	summary := g.summarizeRound()
 	switch {
 	case g.describeMissingProof(summary) != "":
+	case g.raft == nil && summary.isQuorumRestart:
+		g.endSilence(max(summary.term, getUnusedTerm()), summary.floor)
 	case g.raft == nil:
 		g.endSilence(summary.term, summary.floor)
 	case summary.floor.isBefore(g.rejoin.floor):

@@ -904,8 +904,10 @@ type RejoinReport struct {
 	ReplicaId uint64 `protobuf:"varint,7,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// Set while the sender runs an operator's confirmation, which stands in for the witnesses.
 	IsConfirmedByOperator bool `protobuf:"varint,8,opt,name=is_confirmed_by_operator,json=isConfirmedByOperator,proto3" json:"is_confirmed_by_operator,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set if the replica has not served since its start.
+	IsStarting    bool `protobuf:"varint,9,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RejoinReport) Reset() {
@@ -990,6 +992,13 @@ func (x *RejoinReport) GetReplicaId() uint64 {
 func (x *RejoinReport) GetIsConfirmedByOperator() bool {
 	if x != nil {
 		return x.IsConfirmedByOperator
+	}
+	return false
+}
+
+func (x *RejoinReport) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
 	}
 	return false
 }
@@ -1128,7 +1137,7 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1b\n" +
 	"\tis_silent\x18\x03 \x01(\bR\bisSilent\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x04 \x01(\x04R\treplicaId\"\xd7\x02\n" +
+	"replica_id\x18\x04 \x01(\x04R\treplicaId\"\xf8\x02\n" +
 	"\fRejoinReport\x128\n" +
 	"\arequest\x18\x01 \x01(\v2\x1e.fathom.shard.v1.RejoinRequestR\arequest\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1140,7 +1149,9 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"hasHistory\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\a \x01(\x04R\treplicaId\x127\n" +
-	"\x18is_confirmed_by_operator\x18\b \x01(\bR\x15isConfirmedByOperator\"Y\n" +
+	"\x18is_confirmed_by_operator\x18\b \x01(\bR\x15isConfirmedByOperator\x12\x1f\n" +
+	"\vis_starting\x18\t \x01(\bR\n" +
+	"isStarting\"Y\n" +
 	"\vRejoinGrant\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -376,6 +376,7 @@ func (m *RejoinReport) CloneVT() *RejoinReport {
 	r.HasHistory = m.HasHistory
 	r.ReplicaId = m.ReplicaId
 	r.IsConfirmedByOperator = m.IsConfirmedByOperator
+	r.IsStarting = m.IsStarting
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -991,6 +992,9 @@ func (this *RejoinReport) EqualVT(that *RejoinReport) bool {
 		return false
 	}
 	if this.IsConfirmedByOperator != that.IsConfirmedByOperator {
+		return false
+	}
+	if this.IsStarting != that.IsStarting {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1902,6 +1906,16 @@ func (m *RejoinReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStarting {
+		i--
+		if m.IsStarting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsConfirmedByOperator {
 		i--
 		if m.IsConfirmedByOperator {
@@ -2411,6 +2425,9 @@ func (m *RejoinReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaId))
 	}
 	if m.IsConfirmedByOperator {
+		n += 2
+	}
+	if m.IsStarting {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4599,6 +4616,26 @@ func (m *RejoinReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsConfirmedByOperator = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStarting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStarting = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
