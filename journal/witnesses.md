@@ -12,7 +12,7 @@ cannot tell this from a cold start, so the evidence has to come from elsewhere.
 | Any frontend or gateway that answers | One that was down during the change would vouch for the old voters. |
 | A majority of named witnesses | Chosen |
 | Witnesses that hold the whole membership, and teach it to controllers | A gateway could then make controllers discard their data. Records can only block a start, and carry a MAC. |
-| Revoking a removed controller's certificate | Not built. Former controllers on old images do not know of it, and it would forbid adding the name again. |
+| Revoking a removed controller's certificate | Added later, [below](#revoking-a-removed-controller). It does not replace witnesses: former controllers on old images do not know of it. |
 | Subscribers that refuse an earlier membership | Not built. A controller that hears a later record from any of them stops serving. |
 
 ## Details that mattered
@@ -28,7 +28,30 @@ The first record changed only with the membership. All controllers on images of 
 recent entry of shard 0, which a start must reach. That costs each process one small fsync per 100 ms in which shard 0 has changed.
 
 While checking that case, a learner of shard 0 that was ahead of the rolled-back voters made the leader panic. The leader now ignores an acknowledgement beyond
-its log. Such a learner can still differ from the voters if the rollback is too short for a record to show it; the comparison of state hashes is what remains for that.
+its log.
+
+## A learner that is ahead of the voters
+
+If the rollback is too short for a record to show it, a learner keeps committed entries that the voters have lost. It then never served again. If the lost entries included an
+election, the voters reused its term, and the learner **served both histories mixed**.
+
+| Option | Assessment |
+|---|---|
+| A start needs the learners' reports too | One dead controller of 64 would prevent it. |
+| The learner compares the entries that it is sent with its own | After a second election the leader sends only the suffix. |
+| Discard the learner's whole disk | Several learners may be a tenant shard's majority. |
+| **A restarted quorum takes its term from the clock, and a replica that sees a later term at a committed index deletes itself** | Chosen. It also covers the learner of a moving tenant shard. |
+
+The test's longer logs passed on the old code at first, because a snapshot repaired the learner. The models have no clock; a higher term is always safe in them.
+Left: with a clock that is behind the terms, only the comparison of state hashes detects a reused one. By reading, if the lost entries changed the membership, later changes
+of it fail until a recovery.
+
+## Revoking a removed controller
+
+The leader of shard 0 revokes a leaving member before it drops it from the membership. An interrupted `cluster remove` therefore still revokes, no list of removed names is stored,
+and a certificate that is issued afterwards is never covered. `cluster add` issues under the cluster's current policy version, so the original `pki` directory can add the name again.
+
+A recovery revokes nobody. The controllers that it omits may still be serving, and only a witness that connects to them makes them stop.
 
 ## The model
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -34,48 +33,49 @@ func (a *controllerAddition) addFlags(command *cobra.Command) {
 	requireFlags(command, "from", "credentials")
 }
 
-// addController writes the new controller's credentials, removes replacedName unless it is empty, and
-// adds the controller.
+// addController removes replacedName unless it is empty, writes the new controller's credentials, and adds it.
 func (a *controllerAddition) addController(ctx context.Context, specification, replacedName string) error {
 	controllers, err := parseControllers([]string{specification})
 	if err != nil {
 		return err
 	}
 	controller := controllers[0]
-	if err := a.writeCredentials(ctx, controller); err != nil {
-		return err
-	}
 	if replacedName != "" {
+		// This finds a wrong directory before the removal, which revokes the result if the names are equal.
+		if err := a.writeCredentials(ctx, controller); err != nil {
+			return err
+		}
 		if err := a.removeController(ctx, replacedName); err != nil {
 			return err
 		}
 	}
-	request := &fathomv1.AddControllerRequest{Name: controller.Name, PeerAddress: controller.PeerAddress.String()}
-	if _, err := a.client.AddController(ctx, request); err != nil {
-		if replacedName != "" {
-			// The command as a whole had an effect, whatever the outcome of this call.
-			return exitError{
-				fmt.Errorf("%s is removed; finish with 'fathom cluster add': %w", replacedName, err),
-				ExitFailure,
-			}
-		}
+	err = a.writeCredentials(ctx, controller)
+	if err == nil {
+		request := &fathomv1.AddControllerRequest{Name: controller.Name, PeerAddress: controller.PeerAddress.String()}
+		_, err = a.client.AddController(ctx, request)
+	}
+	if err != nil && replacedName != "" {
+		// The command as a whole had an effect, whatever the outcome of this call.
+		return exitError{fmt.Errorf("%s is removed; finish with 'fathom cluster add': %w", replacedName, err), ExitFailure}
+	}
+	if err != nil {
 		return err
 	}
 	return a.printObject(describeController(controller, a.credentialsDirectory),
 		output.Table{Columns: controllerColumns})
 }
 
-// checkAuthority returns an error if the cluster could refuse the certificate that authority issues to a controller.
-func (a *controllerAddition) checkAuthority(ctx context.Context, authority *auth.Authority, name string) error {
+// updateAuthority makes authority issue certificates that the cluster accepts, also for a name that it has revoked.
+func (a *controllerAddition) updateAuthority(ctx context.Context, authority *auth.Authority) error {
 	status, err := a.client.GetCertificateStatus(ctx, &fathomv1.GetCertificateStatusRequest{})
 	if err != nil || status.Version <= authority.GetPolicy().Version {
 		return err
 	}
-	isRevoked := slices.Contains(status.Revoked, auth.Identity{Role: auth.RoleController, Name: name}.String())
-	if isRevoked || status.CaCertificate != string(authority.EncodePEM()) {
-		return fmt.Errorf("--from %q: the directory predates a change of the CA or a revocation of %s; "+
-			"copy the credentials directory of a running controller", a.sourceDirectory, name)
+	if status.CaCertificate != string(authority.EncodePEM()) {
+		return fmt.Errorf("--from %q: the directory predates a change of the CA; "+
+			"copy the credentials directory of a running controller", a.sourceDirectory)
 	}
+	authority.MinPolicyVersion = status.Version
 	return nil
 }
 
@@ -98,7 +98,7 @@ func (a *controllerAddition) writeCredentials(ctx context.Context, controller bo
 			)
 		}
 	}
-	if err := a.checkAuthority(ctx, authority, controller.Name); err != nil {
+	if err := a.updateAuthority(ctx, authority); err != nil {
 		return newNotSavedError(err)
 	}
 	return file.WriteControllerDirectory(a.credentialsDirectory, authority, controller)
@@ -165,7 +165,8 @@ func newClusterRemoveCommand() *cobra.Command {
 		},
 	)
 	command.Long = command.Short + ".\n\n" +
-		"The command returns when the controller's shards have moved to the others. Stop the controller afterwards."
+		"The command returns when the controller's shards have moved to the others, and its certificate is\n" +
+		"revoked. Stop the controller afterwards."
 	return command
 }
 

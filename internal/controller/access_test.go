@@ -369,11 +369,69 @@ func TestRevokedTokenGetsNoStatusFromAControllerWithoutState(t *testing.T) {
 	require.NoError(t, c.Kill("controller-1", "controller-2", "controller-3"))
 	require.NoError(t, os.RemoveAll(c.getDataDirectory(t, "controller-1")))
 	require.NoError(t, c.Start("controller-1"))
-	waitUntil(t, func(collect *assert.CollectT) {
-		callContext, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
-		defer cancel()
-		_, err := revoked.GetStatus(callContext, &fathomv1.GetStatusRequest{})
-		assert.Error(t, err)
-		require.ErrorContains(collect, err, "is not serving shard 0")
+	requireNoStatus(t, revoked, "is not serving shard 0")
+}
+
+// createOperatorClient creates a token without an expiry, and returns a client that sends it only to controller.
+func (c *testCluster) createOperatorClient(t testing.TB, name, controller string) *client.Client {
+	created, err := c.client.CreateToken(t.Context(), &fathomv1.CreateTokenRequest{Name: name, Operator: true})
+	require.NoError(t, err)
+	operator := c.newClient(t, func(config *client.Config) {
+		*config = c.newPinnedClient(t, controller).Config()
+		config.Token = created.Secret
 	})
+	require.NoError(t, getError(operator.ListTenants(t.Context(), &fathomv1.ListTenantsRequest{})))
+	return operator
+}
+
+// requireNoStatus waits until GetStatus fails with expectedText. It must never succeed.
+func requireNoStatus(t *testing.T, caller *client.Client, expectedText string) {
+	t.Helper()
+	waitUntil(t, func(collect *assert.CollectT) {
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := caller.GetStatus(ctx, &fathomv1.GetStatusRequest{})
+		if assert.Error(t, err) {
+			require.ErrorContains(collect, err, expectedText)
+		}
+	})
+}
+
+func TestControllerThatMissedARevocationRefusesTheToken(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	leaked := c.createOperatorClient(t, "leaked", "controller-1")
+	require.NoError(t, c.Stop("controller-1"))
+	require.NoError(t, getError(c.client.RevokeToken(t.Context(), &fathomv1.RevokeTokenRequest{Name: "leaked"})))
+	require.NoError(t, c.Kill("controller-2", "controller-3"))
+	require.NoError(t, c.Start("controller-1"))
+
+	require.NoError(t, getError(c.client.GetStatus(t.Context(), &fathomv1.GetStatusRequest{})))
+	requireNoStatus(t, leaked, `only the token "operator"`)
+}
+
+func TestEveryControllerStoresTheRevocationOfTheEmergencyToken(t *testing.T) {
+	c := startCluster(t, 3, 0)
+	ctx := t.Context()
+	revoked := c.newPinnedClient(t, "controller-1")
+	second := c.createOperatorClient(t, "second", "controller-2")
+	third := c.createOperatorClient(t, "third", "controller-2")
+	dataDirectory := c.getDataDirectory(t, "controller-1")
+	require.NoError(t, c.Stop("controller-1"))
+	require.NoError(t, os.CopyFS(dataDirectory+".old", os.DirFS(dataDirectory)))
+
+	request := &fathomv1.RevokeTokenRequest{Name: "operator", RequestId: "revocation"}
+	requireError(t, getError(second.RevokeToken(ctx, request)), connect.CodeFailedPrecondition, "[controller-1]")
+	require.NoError(t, c.Start("controller-1"))
+	waitUntil(t, func(collect *assert.CollectT) { require.NoError(collect, getError(second.RevokeToken(ctx, request))) })
+
+	require.NoError(t, c.Kill("controller-1", "controller-3"))
+	require.NoError(t, os.RemoveAll(dataDirectory))
+	require.NoError(t, os.Rename(dataDirectory+".old", dataDirectory))
+	require.NoError(t, c.Start("controller-1"))
+	requireNoStatus(t, revoked, "revoked")
+	// The restart ends the lease under which controller-2 accepts every valid token.
+	require.NoError(t, c.Stop("controller-2"))
+	require.NoError(t, c.Start("controller-2"))
+	requireNoStatus(t, third, `only the token "second"`)
+	require.NoError(t, getError(second.GetStatus(ctx, &fathomv1.GetStatusRequest{})))
 }

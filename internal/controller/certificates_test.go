@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -13,6 +14,7 @@ import (
 
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/cli"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // A host that disconnects between the activation of an authority and its renewal would be locked out by the retirement.
@@ -40,7 +42,7 @@ func TestDisconnectedHostBlocksTheRetirementOfAnAuthority(t *testing.T) {
 	requireError(t, err, connect.CodeFailedPrecondition, "[host/host-1]")
 }
 
-// The other controllers would refuse a certificate that was issued under an earlier policy.
+// A controller needs the key of the current authority.
 func TestControllerAdditionRefusesOutdatedCredentials(t *testing.T) {
 	c := startCluster(t, 1, 1)
 	outdatedDirectory := t.TempDir()
@@ -57,10 +59,51 @@ func TestControllerAdditionRefusesOutdatedCredentials(t *testing.T) {
 	}
 
 	c.mustRunCommand(t, "certificate", "revoke", "controller", "revoked")
-	require.Equal(t, cli.ExitNotSaved, addController("revoked"))
-	require.Zero(t, addController("unaffected"))
+	require.Zero(t, addController("revoked"))
 	c.mustRunCommand(t, "certificate", "ca", "add")
 	require.Equal(t, cli.ExitNotSaved, addController("other"))
+}
+
+func TestRemovedControllerIsRevokedAndCanBeAddedAgain(t *testing.T) {
+	c := startCluster(t, 2, 0)
+	// Only an added controller has its ports in the order that the commands expect.
+	name, err := c.AddController(t.Context())
+	require.NoError(t, err)
+	sourceDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(sourceDirectory, os.DirFS(filepath.Join(c.Directory, "controller-1"))))
+	process, err := c.GetProcess(name)
+	require.NoError(t, err)
+	credentialsDirectory := filepath.Join(c.Directory, name)
+	addition := []string{
+		name + "=" + process.Address.String(), "--from", sourceDirectory, "--credentials", credentialsDirectory,
+	}
+	for _, commands := range [][][]string{
+		{{"cluster", "remove", name}, append([]string{"cluster", "add"}, addition...)},
+		{append([]string{"cluster", "replace", name}, addition...)},
+	} {
+		removed, err := auth.LoadCredentials(credentialsDirectory, auth.RoleController)
+		require.NoError(t, err)
+		certificate := removed.Certificate()
+		require.NoError(t, c.Stop(name))
+		for _, command := range commands {
+			c.mustRunCommand(t, command...)
+		}
+		status, err := c.client.GetCertificateStatus(t.Context(), &fathomv1.GetCertificateStatusRequest{})
+		require.NoError(t, err)
+		require.Equal(t, []string{"controller/" + name}, status.Revoked)
+		waitUntil(t, func(collect *assert.CollectT) {
+			trust, err := auth.LoadTrust(filepath.Join(c.Directory, "gateway-1"))
+			require.NoError(collect, err)
+			require.ErrorContains(collect, getError(trust.VerifyCertificate(certificate, auth.RoleController)), "revoked")
+		})
+		c.startAll(t)
+		waitUntil(t, func(collect *assert.CollectT) {
+			status, err := c.client.GetStatus(t.Context(), &fathomv1.GetStatusRequest{})
+			require.NoError(collect, err)
+			require.False(collect, slices.ContainsFunc(status.Controllers, (*fathomv1.Controller).GetLearner))
+			require.Empty(collect, status.Problems)
+		})
+	}
 }
 
 func TestAuditRecordDescribesACertificatePolicyWithoutItsKey(t *testing.T) {

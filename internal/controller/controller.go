@@ -88,6 +88,7 @@ func Run(ctx context.Context, config Config) error {
 
 	shards := &server.Shards{InitialUnderlayMTU: config.Bootstrap.UnderlayMTU}
 	source := feed.NewSource(shards.NewSourceConfig())
+	issuer := &server.Issuer{Shards: shards, Authority: config.Authority, Credentials: config.Credentials}
 	var hub *link.Hub
 	witnesses := &raftnode.WitnessConfig{
 		Key:           config.Bootstrap.TokenKey,
@@ -102,6 +103,7 @@ func Run(ctx context.Context, config Config) error {
 		Zone:          config.Zone,
 		Bootstrap:     config.Bootstrap.Bootstrap,
 		HasServed:     hasServed,
+		BeforeRemoval: issuer.RevokeMember,
 		Witnesses:     witnesses,
 		Listener:      peerListener,
 		Registerer:    config.Monitor.Registry,
@@ -117,7 +119,6 @@ func Run(ctx context.Context, config Config) error {
 	// A replay of the log restores the entries that a failed Close loses.
 	defer auditStore.Close()
 	shards.SetAuditStore(auditStore)
-	issuer := &server.Issuer{Shards: shards, Authority: config.Authority, Credentials: config.Credentials}
 	claims := server.NewClaimTable()
 	hub = link.NewHub(link.HubConfig{
 		HandleSettlement: claims.ApplySettlement,

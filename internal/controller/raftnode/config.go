@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net"
 	"net/netip"
@@ -125,6 +126,8 @@ type Config struct {
 	HasServed bool
 	// IsCopying, if set, reports whether a replica still fetches data that its snapshots lack. A move waits for that.
 	IsCopying func(shardIndex int) bool
+	// BeforeRemoval, if set, must succeed before a member without replicas leaves the membership. It may be repeated.
+	BeforeRemoval func(context.Context, Member) error
 	// Witnesses, if set, protects the system shard against the return of former voters. See witnesses.go.
 	Witnesses *WitnessConfig
 	// Listener is a plain TCP listener on the member's PeerAddress. Run closes it.

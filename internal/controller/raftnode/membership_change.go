@@ -141,8 +141,9 @@ func (e *engine) maintainMembership() {
 		e.correctMembership(corrected)
 		if e.node.ShardStatus(systemShard).IsServing && !corrected.EqualVT(cluster.Membership) {
 			err := e.node.updateMembership(e.ctx, func(membership *shardv1.Membership) error {
+				previousMembers := slices.Clone(membership.Members)
 				e.correctMembership(membership)
-				return nil
+				return e.prepareRemovals(previousMembers, membership)
 			})
 			if err != nil && !errors.Is(err, context.Canceled) {
 				e.node.logger.Debug("membership update failed", "error", err)
@@ -157,6 +158,18 @@ func (e *engine) maintainMembership() {
 		case <-ticker.C:
 		}
 	}
+}
+
+// prepareRemovals calls Config.BeforeRemoval for each of members that next lacks.
+func (e *engine) prepareRemovals(members []*shardv1.Member, next *shardv1.Membership) error {
+	for _, member := range members {
+		if prepare := e.node.config.BeforeRemoval; prepare != nil && findMemberByID(next, member.Id) == nil {
+			if err := prepare(e.ctx, convertMember(member)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // correctMembership publishes this node's metadata in membership. The leader of the system shard also balances it,

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -14,6 +13,7 @@ import (
 	"fathom.example/fathom/internal/controller/admission"
 	"fathom.example/fathom/internal/controller/token"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/network/auth"
 )
 
 // Calls in progress on one controller, for all tokens of one tenant and for all operator tokens.
@@ -34,6 +34,7 @@ var errInvalidToken = connect.NewError(
 type authenticator struct {
 	shards    *Shards
 	tokenKey  token.Key
+	trust     *auth.Trust
 	metrics   *metrics
 	admission *admission.Controller
 	// callCounts and requestBytes hold what each tenant has in progress.
@@ -100,7 +101,7 @@ func (a *authenticator) authenticate(ctx context.Context, procedure, authorizati
 	if !ok || !strings.EqualFold(scheme, "Bearer") {
 		return caller{}, errInvalidToken
 	}
-	if err := a.shards.prepareTokens(ctx, procedure); err != nil {
+	if err := a.prepareTokens(ctx, procedure, tokenID); err != nil {
 		return caller{}, err
 	}
 	if a.shards.findToken(tokenID) == nil {
@@ -114,10 +115,11 @@ func (a *authenticator) authenticate(ctx context.Context, procedure, authorizati
 
 // refreshCaller authenticates the caller of a stream again.
 func (a *authenticator) refreshCaller(ctx context.Context) (caller, error) {
-	if err := a.shards.prepareTokens(ctx, fathomv1connect.NetworkServiceStreamWritesProcedure); err != nil {
+	tokenID := getCaller(ctx).GetId()
+	if err := a.prepareTokens(ctx, fathomv1connect.NetworkServiceStreamWritesProcedure, tokenID); err != nil {
 		return caller{}, err
 	}
-	return a.findCaller(getCaller(ctx).GetId())
+	return a.findCaller(tokenID)
 }
 
 func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
@@ -129,8 +131,9 @@ func (a *authenticator) findCaller(tokenID uint64) (caller, error) {
 }
 
 // prepareTokens returns nil once the local token table has every revocation that was acknowledged before the call.
-// The exception is a diagnosis or confirmation on a controller that reaches no quorum, which uses the table as it is.
-func (s *Shards) prepareTokens(ctx context.Context, procedure string) error {
+// The exception is a diagnosis or confirmation with the emergency token, on a controller that reaches no quorum.
+func (a *authenticator) prepareTokens(ctx context.Context, procedure string, tokenID uint64) error {
+	s := a.shards
 	if s.getStaleness(model.SystemShard) < tokenLease {
 		return s.checkServing(model.SystemShard)
 	}
@@ -145,11 +148,10 @@ func (s *Shards) prepareTokens(ctx context.Context, procedure string) error {
 	default:
 		return s.waitForShard(ctx, model.SystemShard)
 	}
-	if err == nil {
-		// A controller that resumes after a pause has a quorum, although its last contact is old.
-		_ = s.readBarrier(ctx, model.SystemShard)
+	if err != nil {
+		return err
 	}
-	return cmp.Or(err, ctx.Err())
+	return a.prepareDiagnosis(ctx, tokenID)
 }
 
 // checkTokensLoaded returns an error until the local token table has every revocation that this controller has stored.

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/netip"
-	"slices"
 	"strings"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -21,9 +19,6 @@ import (
 const (
 	maxRevocationCount = 1000
 	maxAPINameCount    = 16
-	// revocationRetention exceeds the longest lifetime, so a revocation is forgotten only after its
-	// certificates have expired.
-	revocationRetention = auth.CertificateLifetime + 30*24*time.Hour
 	// hostRenewalsPerSecond is the rate at which the fleet changes to a new authority.
 	hostRenewalsPerSecond = 300
 )
@@ -39,25 +34,14 @@ func getNextAuthorityStep(policy *certificatev1.Policy) string {
 	}
 }
 
-func findRevocation(policy *certificatev1.Policy, identity string) int {
-	return slices.IndexFunc(
-		policy.Revocations, func(entry *certificatev1.Revocation) bool { return entry.Identity == identity },
-	)
-}
-
 // UpdateCertificatePolicy implements ClusterService.
 func (s *clusterService) UpdateCertificatePolicy(
 	ctx context.Context, request *fathomv1.UpdateCertificatePolicyRequest,
 ) (*fathomv1.UpdateCertificatePolicyResponse, error) {
-	base, err := s.issuer.readPolicy(ctx)
+	change, err := s.issuer.newPolicyChange(ctx)
 	if err != nil {
 		return nil, err
 	}
-	change := &commandv1.SetCertificatePolicy{Policy: base.CloneVT(), BaseVersion: base.Version}
-	// The registry's version jumps at a restore, so the new policy is above any that a daemon has saved.
-	s.shards.system.Read(func(state machine.SystemState) {
-		change.Policy.Version = max(base.Version, state.Registry.Replica().Version()) + 1
-	})
 	var refusal error
 	isNameUnknown := false
 	switch kind := request.GetChange().(type) {
@@ -108,21 +92,16 @@ func (s *clusterService) addRevocation(
 	_, isMember := s.inspector.listServers()[identity.String()]
 	if isMember && identity.Role == auth.RoleController {
 		return false, newError(
-			connect.CodeFailedPrecondition, "name %q: remove the controller from the cluster first", identity.Name,
+			connect.CodeFailedPrecondition, "name %q: remove the controller from the cluster, which revokes it", identity.Name,
 		)
 	}
-	now := time.Now()
-	policy.Revocations = slices.DeleteFunc(policy.Revocations, func(entry *certificatev1.Revocation) bool {
-		return entry.Identity == identity.String() || now.Sub(time.Unix(entry.Time, 0)) > revocationRetention
-	})
-	if len(policy.Revocations) >= maxRevocationCount {
+	setRevocation(policy, identity.String())
+	if len(policy.Revocations) > maxRevocationCount {
 		return false, newError(
 			connect.CodeResourceExhausted, "name %q: the limit of %d revocations is reached", target.GetName(),
 			maxRevocationCount,
 		)
 	}
-	revocation := &certificatev1.Revocation{Identity: identity.String(), Version: policy.Version, Time: now.Unix()}
-	policy.Revocations = append(policy.Revocations, revocation)
 	// Issued certificates are not recorded, so the name may still be that of a stopped process.
 	return !isMember && identity.Role != auth.RoleHost, nil
 }

@@ -16,7 +16,6 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/machine"
-	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/model/feature"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/renewal"
@@ -117,16 +116,11 @@ func (i *certificateInspector) inspectPeriodically(ctx context.Context) {
 func (i *certificateInspector) restoreLocalPolicy(ctx context.Context) {
 	replicated := i.issuer.adoptPolicy()
 	local := i.issuer.Authority.GetPolicy()
-	version := i.issuer.Shards.system.GetFeatureVersion()
-	if local.GetVersion() <= replicated.GetVersion() || version < feature.Version2 {
+	if local.GetVersion() <= replicated.GetVersion() || i.issuer.Shards.system.GetFeatureVersion() < feature.Version2 {
 		return
 	}
-	change := &commandv1.SetCertificatePolicy{Policy: local, BaseVersion: replicated.GetVersion()}
 	// A failure is retried at the next inspection.
-	_, _ = i.issuer.Shards.propose(ctx, model.SystemShard, mustMarshal(&commandv1.SystemCommand{
-		FeatureVersion: uint32(version),
-		Kind:           &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: change},
-	}))
+	_ = i.issuer.proposePolicy(ctx, &commandv1.SetCertificatePolicy{Policy: local, BaseVersion: replicated.GetVersion()})
 }
 
 // addToStatus adds the result of the last inspection to response.
@@ -160,7 +154,9 @@ func (s *clusterService) GetCertificateStatus(
 		Overdue:       found.overdue[:min(len(found.overdue), maxListedIdentityCount)],
 	}
 	for _, revocation := range policy.Revocations {
-		status.Revoked = append(status.Revoked, revocation.Identity)
+		if !strings.HasPrefix(revocation.Identity, tokenIdentityPrefix) {
+			status.Revoked = append(status.Revoked, revocation.Identity)
+		}
 	}
 	status.Revoked = s.inspector.resolveHostNames(status.Revoked)
 	if status.NextStep == machine.KeyStepAdd {

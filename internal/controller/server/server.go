@@ -104,6 +104,7 @@ func New(config Config) *Server {
 	upgrader := &featureUpgrader{shards: shards, members: members}
 	s.authenticator = &authenticator{
 		shards: shards, tokenKey: config.TokenKey, metrics: s.metrics, admission: &writes.admission,
+		trust: config.Issuer.Authority.Trust,
 	}
 	s.network = &networkService{versionWaiter: waiter, shards: shards, writes: writes, authenticator: s.authenticator}
 	s.network.forwarder = newForwarder(config)

@@ -108,6 +108,9 @@ func (s *clusterService) RevokeToken(
 	if err := notify.Sleep(ctx, tokenLease); err != nil {
 		return nil, newIncompleteError(err)
 	}
+	if err := s.publishEmergencyRevocation(ctx, result.GetToken().GetToken()); err != nil {
+		return nil, newIncompleteError(err)
+	}
 	return result.GetToken(), nil
 }
 

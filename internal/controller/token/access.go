@@ -50,7 +50,8 @@ func IsValid(token *fathomv1.Token, now time.Time) bool {
 	return err == nil && now.Before(expireTime)
 }
 
-// isPermanentOperator reports whether token can administer the cluster indefinitely.
-func isPermanentOperator(token *fathomv1.Token) bool {
+// IsPermanentOperator reports whether token can administer the cluster indefinitely.
+// IsPermanentOperator reports whether token is an operator token with full access and no expiry.
+func IsPermanentOperator(token *fathomv1.Token) bool {
 	return token.GetTenantId() == 0 && token.GetAccess() == AccessFull && token.GetExpireTime() == ""
 }

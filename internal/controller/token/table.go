@@ -25,9 +25,10 @@ const (
 // It is not safe for concurrent use.
 type Table struct {
 	// tokens is sorted by ID.
-	tokens        []*fathomv1.Token
-	activeIDs     map[string]uint64
-	operatorCount int
+	tokens    []*fathomv1.Token
+	activeIDs map[string]uint64
+	// operatorIDs holds the permanent operator tokens that are not revoked, in ascending order.
+	operatorIDs []uint64
 	// version increases with each change, and is the ID of the token that a change creates.
 	version uint64
 }
@@ -61,6 +62,14 @@ func (t *Table) Find(id uint64) *fathomv1.Token {
 		return t.tokens[index]
 	}
 	return nil
+}
+
+// GetOldestPermanentOperator returns the first token that is not revoked and satisfies IsPermanentOperator, or nil.
+func (t *Table) GetOldestPermanentOperator() *fathomv1.Token {
+	if len(t.operatorIDs) == 0 {
+		return nil
+	}
+	return t.Find(t.operatorIDs[0])
 }
 
 // List returns up to limit tokens with an ID above afterID.
@@ -129,12 +138,12 @@ func (t *Table) Revoke(name string) (*fathomv1.TokenWriteResponse, error) {
 	}
 	index, _ := t.findIndex(id)
 	token := t.tokens[index].CloneVT()
-	if isPermanentOperator(token) {
-		if t.operatorCount == 1 {
+	if IsPermanentOperator(token) {
+		if len(t.operatorIDs) == 1 {
 			return nil, connect.NewError(connect.CodeFailedPrecondition,
 				fmt.Errorf("name %q: the last operator token with full access and no expiry cannot be revoked", name))
 		}
-		t.operatorCount--
+		t.operatorIDs = slices.DeleteFunc(t.operatorIDs, func(other uint64) bool { return other == id })
 	}
 	token.Revoked = true
 	t.tokens[index] = token
@@ -149,8 +158,8 @@ func (t *Table) appendToken(token *fathomv1.Token) {
 		return
 	}
 	t.activeIDs[token.GetName()] = token.GetId()
-	if isPermanentOperator(token) {
-		t.operatorCount++
+	if IsPermanentOperator(token) {
+		t.operatorIDs = append(t.operatorIDs, token.GetId())
 	}
 }
 

@@ -41,6 +41,8 @@ type Authority struct {
 	// Lifetime is the validity period of the certificates that it issues; 0 means CertificateLifetime.
 	Lifetime time.Duration
 
+	// MinPolicyVersion is the version under which it issues certificates while its own policy is older.
+	MinPolicyVersion uint64
 	// directory is empty unless the authority was loaded.
 	directory string
 	mutex     sync.Mutex
@@ -169,7 +171,7 @@ func (a *Authority) IssueCertificate(
 	for _, address := range addresses {
 		ipAddresses = append(ipAddresses, address.AsSlice())
 	}
-	return a.signCertificate(identity, a.GetPolicy().Version, publicKey, ipAddresses)
+	return a.signCertificate(identity, max(a.GetPolicy().Version, a.MinPolicyVersion), publicKey, ipAddresses)
 }
 
 // RenewCertificate returns a DER certificate that differs from current in its validity period, and follows the

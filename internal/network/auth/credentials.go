@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +22,8 @@ type Credentials struct {
 	trust     *Trust
 	identity  Identity
 	directory string
+	// savedPolicyVersion is the version of the policy in directory.
+	savedPolicyVersion atomic.Uint64
 
 	mutex      sync.Mutex
 	current    *tls.Certificate
@@ -65,6 +68,7 @@ func LoadCredentials(directory string, role Role) (*Credentials, error) {
 		return nil, fmt.Errorf("credentials %q belong to %s: expected role %s", directory, credentials.identity, role)
 	}
 	credentials.directory = directory
+	credentials.savedPolicyVersion.Store(trust.GetPolicy().Version)
 	return credentials, nil
 }
 
@@ -81,12 +85,25 @@ func (c *Credentials) Save(directory string) error {
 		writeFile(directory, CertificateFile, encodePEMBlocks(certificateBlockType, current.Certificate[0])))
 }
 
-// SavePolicy writes the certificate policy to the directory from which c was loaded, if any.
+// SavePolicy writes the certificate policy to the directory from which c was loaded, unless that has it.
 func (c *Credentials) SavePolicy() error {
-	if c.directory == "" {
+	version := c.trust.GetPolicy().Version
+	if c.getSavedPolicyVersion() >= version {
 		return nil
 	}
-	return c.trust.save(c.directory)
+	if err := c.trust.save(c.directory); err != nil {
+		return err
+	}
+	c.savedPolicyVersion.Store(version)
+	return nil
+}
+
+// getSavedPolicyVersion returns the version that a restart would load, or the current one if c has no directory.
+func (c *Credentials) getSavedPolicyVersion() uint64 {
+	if c.directory == "" {
+		return c.trust.GetPolicy().Version
+	}
+	return c.savedPolicyVersion.Load()
 }
 
 // ReplaceCertificate verifies a renewed certificate, saves it in the directory from which c was

@@ -78,7 +78,7 @@ func (c *Credentials) CloseConnections() {
 func (c *Credentials) Inspect() *certificatev1.Inspection {
 	policy := c.trust.current.Load()
 	own := summarizeCertificate(c.identity, c.Certificate())
-	inspection := &certificatev1.Inspection{PolicyVersion: policy.Version, ExpireTime: own.expireTime.Unix()}
+	inspection := &certificatev1.Inspection{PolicyVersion: c.getSavedPolicyVersion(), ExpireTime: own.expireTime.Unix()}
 	now := time.Now()
 	addCertificate := func(certificate *summary) {
 		inspection.ExpireTime = min(inspection.ExpireTime, certificate.expireTime.Unix())

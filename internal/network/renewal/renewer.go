@@ -74,14 +74,16 @@ func (r *Renewer) applyPolicy() {
 		slog.Error("the certificate policy is invalid", "error", err)
 	}
 	version := trust.GetPolicy().Version
+	// A failure is retried at each check, and logged once.
+	saveErr := r.Credentials.SavePolicy()
 	if version == r.policyVersion {
 		return
 	}
 	r.policyVersion = version
 	r.policyTime = time.Now()
 	r.retryTime = time.Time{}
-	if err := r.Credentials.SavePolicy(); err != nil {
-		slog.Error("cannot save the certificate policy in the credentials directory", "error", err)
+	if saveErr != nil {
+		slog.Error("cannot save the certificate policy in the credentials directory", "error", saveErr)
 	}
 	if err := r.Credentials.CheckValidity(); err != nil {
 		slog.Error("peers refuse this process's certificate", "error", err)

@@ -128,7 +128,7 @@ func (x *Policy) GetSignature() []byte {
 // A certificate states that version as its subject's serial number, and a renewal keeps it.
 type Revocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// ROLE/NAME.
+	// ROLE/NAME, or token/ID for a token that controllers accepted without a quorum.
 	Identity string `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
 	Version  uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Unix seconds.
@@ -296,8 +296,9 @@ func (x *Response) GetInspection() *Inspection {
 
 // Inspection describes one process, and the hosts that are connected to it.
 type Inspection struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PolicyVersion uint64                 `protobuf:"varint,1,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version that the process has saved.
+	PolicyVersion uint64 `protobuf:"varint,1,opt,name=policy_version,json=policyVersion,proto3" json:"policy_version,omitempty"`
 	// The identities whose certificate is not from the signing authority.
 	Outdated []string `protobuf:"bytes,2,rep,name=outdated,proto3" json:"outdated,omitempty"`
 	// The identities whose certificate should have been renewed by now.

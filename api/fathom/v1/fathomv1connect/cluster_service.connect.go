@@ -85,7 +85,8 @@ const (
 // ClusterServiceClient is a client for the fathom.v1.ClusterService service.
 type ClusterServiceClient interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.TokenWriteResponse, error)
-	// The last operator token with full access and no expiry cannot be revoked.
+	// The last operator token with full access and no expiry cannot be revoked. The oldest of them works without a
+	// quorum, so its revocation takes effect but returns FAILED_PRECONDITION if a controller does not confirm it.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.TokenWriteResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Issues or renews the certificate of a controller, frontend, gateway or enrolled host.
@@ -99,6 +100,7 @@ type ClusterServiceClient interface {
 	AdvancePacketKeyRotation(context.Context, *v1.AdvancePacketKeyRotationRequest) (*v1.AdvancePacketKeyRotationResponse, error)
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
+	// Moves a member's shards to the others, and revokes its certificate.
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
 	// Raises the feature version, after which no process can return to an earlier release. It is refused while a
 	// server is unreachable, or a server or connected agent runs an earlier release. Repeating it changes nothing.
@@ -403,7 +405,8 @@ func (c *clusterServiceClient) ListHopLatencies(ctx context.Context, req *v1.Lis
 // ClusterServiceHandler is an implementation of the fathom.v1.ClusterService service.
 type ClusterServiceHandler interface {
 	CreateToken(context.Context, *v1.CreateTokenRequest) (*v1.TokenWriteResponse, error)
-	// The last operator token with full access and no expiry cannot be revoked.
+	// The last operator token with full access and no expiry cannot be revoked. The oldest of them works without a
+	// quorum, so its revocation takes effect but returns FAILED_PRECONDITION if a controller does not confirm it.
 	RevokeToken(context.Context, *v1.RevokeTokenRequest) (*v1.TokenWriteResponse, error)
 	ListTokens(context.Context, *v1.ListTokensRequest) (*v1.ListTokensResponse, error)
 	// Issues or renews the certificate of a controller, frontend, gateway or enrolled host.
@@ -417,6 +420,7 @@ type ClusterServiceHandler interface {
 	AdvancePacketKeyRotation(context.Context, *v1.AdvancePacketKeyRotationRequest) (*v1.AdvancePacketKeyRotationResponse, error)
 	// Adds a member, which votes once it has caught up.
 	AddController(context.Context, *v1.AddControllerRequest) (*v1.AddControllerResponse, error)
+	// Moves a member's shards to the others, and revokes its certificate.
 	RemoveController(context.Context, *v1.RemoveControllerRequest) (*v1.RemoveControllerResponse, error)
 	// Raises the feature version, after which no process can return to an earlier release. It is refused while a
 	// server is unreachable, or a server or connected agent runs an earlier release. Repeating it changes nothing.

@@ -1,0 +1,96 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
+	commandv1 "fathom.example/fathom/api/fathom/command/v1"
+	"fathom.example/fathom/internal/controller/machine"
+	"fathom.example/fathom/internal/controller/raftnode"
+	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/model/feature"
+	"fathom.example/fathom/internal/network/auth"
+)
+
+// revocationRetention exceeds the longest lifetime, so a revocation is forgotten only after its
+// certificates have expired.
+const revocationRetention = auth.CertificateLifetime + 30*24*time.Hour
+
+func findRevocation(policy *certificatev1.Policy, identity string) int {
+	return slices.IndexFunc(
+		policy.Revocations, func(entry *certificatev1.Revocation) bool { return entry.Identity == identity },
+	)
+}
+
+// setRevocation revokes the certificates of identity from before policy's version, and forgets expired revocations.
+func setRevocation(policy *certificatev1.Policy, identity string) {
+	now := time.Now()
+	policy.Revocations = slices.DeleteFunc(policy.Revocations, func(entry *certificatev1.Revocation) bool {
+		return entry.Identity == identity || now.Sub(time.Unix(entry.Time, 0)) > revocationRetention
+	})
+	revocation := &certificatev1.Revocation{Identity: identity, Version: policy.Version, Time: now.Unix()}
+	policy.Revocations = append(policy.Revocations, revocation)
+}
+
+// newPolicyChange returns the current policy with the next version, for the caller to edit and sign.
+func (i *Issuer) newPolicyChange(ctx context.Context) (*commandv1.SetCertificatePolicy, error) {
+	base, err := i.readPolicy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	change := &commandv1.SetCertificatePolicy{Policy: base.CloneVT(), BaseVersion: base.Version}
+	// The registry's version jumps at a restore, so the new policy is above any that a daemon has saved.
+	i.Shards.system.Read(func(state machine.SystemState) {
+		change.Policy.Version = max(base.Version, state.Registry.Replica().Version()) + 1
+	})
+	return change, nil
+}
+
+// proposePolicy saves change for no API call. It has no effect if another change has replaced its base version.
+func (i *Issuer) proposePolicy(ctx context.Context, change *commandv1.SetCertificatePolicy) error {
+	_, err := i.Shards.propose(ctx, model.SystemShard, mustMarshal(&commandv1.SystemCommand{
+		FeatureVersion: uint32(i.Shards.system.GetFeatureVersion()),
+		Kind:           &commandv1.SystemCommand_SetCertificatePolicy{SetCertificatePolicy: change},
+	}))
+	return err
+}
+
+// revokeIdentity returns nil once the policy revokes identity, or isNeeded is false. It calls isNeeded after it has
+// read the policy that it replaces.
+func (i *Issuer) revokeIdentity(ctx context.Context, identity string, isNeeded func(*certificatev1.Policy) bool) error {
+	if i.Shards.system.GetFeatureVersion() < feature.Version2 {
+		return nil
+	}
+	for {
+		change, err := i.newPolicyChange(ctx)
+		if err != nil || !isNeeded(change.Policy) {
+			return err
+		}
+		setRevocation(change.Policy, identity)
+		if err := i.Authority.SignPolicy(change.Policy); err != nil {
+			return err
+		}
+		if err := i.proposePolicy(ctx, change); err != nil {
+			return err
+		}
+		if i.Shards.getCertificatePolicy().EqualVT(change.Policy) {
+			return nil
+		}
+	}
+}
+
+// RevokeMember is raftnode.Config.BeforeRemoval. It never revokes a later member of the same name.
+func (i *Issuer) RevokeMember(ctx context.Context, member raftnode.Member) error {
+	identity := auth.Identity{Role: auth.RoleController, Name: member.Name}
+	return i.revokeIdentity(ctx, identity.String(), func(*certificatev1.Policy) bool {
+		return slices.ContainsFunc(i.Shards.node.Members(), func(other raftnode.Member) bool { return other.ID == member.ID })
+	})
+}
+
+// getCertificatePolicy returns the policy in the local replica of the system shard, or nil.
+func (s *Shards) getCertificatePolicy() (policy *certificatev1.Policy) {
+	s.system.Read(func(state machine.SystemState) { policy = state.Registry.Replica().PacketKeys().GetCertificatePolicy() })
+	return policy
+}
