@@ -280,3 +280,13 @@ func TestLossOfOneZoneIsAnOutageOnlyIfItCanHoldAMajority(t *testing.T) {
 		require.Equal(t, test.isOutageExpected, findQuorumOutages([]fault{failure}, topology).overlap(1, 2), test.zones)
 	}
 }
+
+func TestLossIsOnADirectPathOnlyIfItsNeighborsWereSentAtAboutItsTime(t *testing.T) {
+	buildDelivery := func(sendTime int64) *history.Delivery {
+		return &history.Delivery{Send: history.Send{Time: sendTime}, Path: history.PathDirect}
+	}
+	for lostTime, expected := range map[int64]bool{999: true, 1001: true, 1003: true, transitionWindow: false} {
+		lost := lostPacket{Send: &history.Send{Time: lostTime}, previous: buildDelivery(1000), next: buildDelivery(1002)}
+		require.Equal(t, expected, lost.wasOnDirectPath(), "sent at %d", lostTime)
+	}
+}

@@ -176,11 +176,15 @@ func (p *lostPacket) involvesHost(match func(host uint32) bool) bool {
 }
 
 // wasOnDirectPath reports whether the packets immediately before and after arrived directly at one VM,
-// so that no gateway was involved.
+// so that no gateway was involved. The reply to a delayed request is sent long after its neighbors in the sequence.
 func (p *lostPacket) wasOnDirectPath() bool {
-	return p.previous != nil && p.next != nil && p.previous.Path == history.PathDirect &&
-		p.next.Path == history.PathDirect &&
-		p.previous.Receiver == p.next.Receiver && p.next.Send.Time-p.previous.Send.Time <= transitionWindow/10
+	if p.previous == nil || p.next == nil {
+		return false
+	}
+	previousTime, nextTime := p.previous.Send.Time, p.next.Send.Time
+	return p.previous.Path == history.PathDirect && p.next.Path == history.PathDirect &&
+		p.previous.Receiver == p.next.Receiver &&
+		max(previousTime, p.Time, nextTime)-min(previousTime, p.Time, nextTime) <= transitionWindow/10
 }
 
 // classifyLoss returns the most specific promise that the loss breaks.
