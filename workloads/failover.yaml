@@ -24,7 +24,7 @@ traffic:
 
 faults:
   timed:
-    - {at: 5005ms, kind: kill, role: controller, index: 1, duration: 6s}
+    - {at: 5005ms, kind: kill, role: controller, leader: true, duration: 6s}
     - {at: 18005ms, kind: kill, role: frontend, count: 1, duration: 6s}
     - {at: 31005ms, kind: kill, role: gateway, count: 1, duration: 6s}
 

@@ -1,4 +1,4 @@
-# One controller has each kind of fault in turn. The report has the worst 10 s of each.
+# The leading controller has each kind of fault in turn. The report has the worst 10 s of each.
 extends: zone-loss.yaml
 name: faulty-controller
 duration: 185s
@@ -10,7 +10,7 @@ windows: []
 
 faults:
   timed:
-    - &fault {at: 5s, duration: 10s, role: controller, index: 1, kind: kill}
+    - &fault {at: 5s, duration: 10s, role: controller, leader: true, kind: kill}
     - {<<: *fault, at: 20s, kind: pause}
     - {<<: *fault, at: 35s, kind: partition}
     - {<<: *fault, at: 50s, kind: partition_inbound}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/target"
 	"fathom.example/fathom/internal/harness/bench/workload"
@@ -33,4 +34,12 @@ func TestRandomFaultsSpareAMajorityOfControllerDisks(t *testing.T) {
 	require.Empty(t, acquireControllers(workload.FaultWipe, 5))
 	injector.releaseTargets(wiped)
 	require.Equal(t, []string{"controller-5"}, acquireControllers(workload.FaultWipe, 5))
+}
+
+func TestFindLeaderIgnoresShardsWithoutOne(t *testing.T) {
+	status := &fathomv1.GetStatusResponse{}
+	for _, leader := range []string{"", "", "", "controller-1", "controller-2", "controller-2"} {
+		status.Shards = append(status.Shards, &fathomv1.ShardStatus{Leader: leader})
+	}
+	require.EqualValues(t, 2, findLeader(status, []uint32{1, 2, 3}))
 }

@@ -57,7 +57,7 @@ func (u *usage) getIncrease(name string, previous *usage) float64 {
 }
 
 // SampleResources measures each role, and the harness, until ctx ends.
-// It also returns the increase of each drop counter, and the failovers from origin on. A new cluster balances its
+// It also returns the increase of each drop counter, and the failovers from origin on. A new cluster gathers its
 // leaders before that.
 func SampleResources(
 	ctx context.Context, cluster *target.Target, origin time.Time,

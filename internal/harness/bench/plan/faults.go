@@ -32,6 +32,11 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 			fault.Zone = timed.Zone
 			g.addZoneFault(fault)
 			continue
+		case timed.Leader:
+			fault.SelectsLeader = true
+			for index := range targetCount {
+				fault.Targets = append(fault.Targets, uint32(index+1))
+			}
 		case timed.All:
 			fault.Targets = g.drawTargets(targetCount, targetCount)
 		case timed.Count > 0:

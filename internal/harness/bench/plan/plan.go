@@ -203,6 +203,8 @@ type Fault struct {
 	Targets []uint32
 	// Zone, unless it is empty, selects the targets instead.
 	Zone string
+	// SelectsLeader restricts Targets to the controller that leads the most shards when the fault starts.
+	SelectsLeader bool
 	// IsRandom is false for a timed fault.
 	IsRandom bool
 	workload.FaultParameters

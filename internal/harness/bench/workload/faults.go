@@ -86,7 +86,7 @@ type FaultParameters struct {
 	ReuseAddress bool `yaml:"reuse_address"`
 }
 
-// TimedFault is a fault at a fixed time. Exactly one of Index, Count, All and Zone selects the targets.
+// TimedFault is a fault at a fixed time. Exactly one of Index, Count, All, Leader and Zone selects the targets.
 type TimedFault struct {
 	At       time.Duration `yaml:"at"`
 	Duration time.Duration `yaml:"duration"`
@@ -97,6 +97,8 @@ type TimedFault struct {
 	// Count is a number of targets drawn from the seed.
 	Count int  `yaml:"count"`
 	All   bool `yaml:"all"`
+	// Leader selects the controller that leads the most shards when the fault starts.
+	Leader bool `yaml:"leader"`
 	// Zone selects the processes of Role in a zone; without Role, its controllers, frontends and gateways.
 	Zone            string `yaml:"zone"`
 	FaultParameters `yaml:",inline"`
@@ -163,7 +165,11 @@ func (v *validator) checkFaults(faults Faults) {
 		if fault.All {
 			selectorCount++
 		}
-		v.require(selectorCount == 1, field, fault.Kind, "needs exactly one of index, count, all and zone")
+		if fault.Leader {
+			selectorCount++
+		}
+		v.require(selectorCount == 1, field, fault.Kind, "needs exactly one of index, count, all, leader and zone")
+		v.require(!fault.Leader || fault.Role == RoleController, field+".leader", true, "needs role controller")
 		v.require(!fault.ReuseAddress || fault.Count > 0, field+".reuse_address", true, "needs count")
 		v.checkFaultParameters(field, fault.FaultParameters, fault.Role, []Keyword{fault.Kind})
 	}

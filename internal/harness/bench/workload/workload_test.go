@@ -45,7 +45,7 @@ func TestInvalidFilesNameFieldAndValue(t *testing.T) {
 		"bursts: [{tenant: absent, duration: 1s, ports: 1, batch_size: 1}]": `bursts[0].tenant: "absent"`,
 		"traffic: [{name: a, pattern: incast, flows: 1}]":                   `traffic[0].group_size: "0"`,
 		"faults: {timed: [{kind: wipe, role: gateway, index: 1}]}":          "does not apply to role gateway",
-		"faults: {timed: [{kind: kill, role: host, index: 1, all: true}]}":  "exactly one of index, count, all and zone",
+		"faults: {timed: [{kind: kill, role: host, index: 1, all: true}]}":  "exactly one of index, count, all, leader and zone",
 		"faults: {random: [{roles: [host], duration_seconds: 1}]}":          `faults.random[0].probability: "0"`,
 		"windows: [{name: a, start: 2s, end: 1s}]":                          `windows[0].end: "1s"`,
 		"latency_promises: {window: absent}":                                `latency_promises.window: "absent"`,
