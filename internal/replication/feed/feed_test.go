@@ -72,6 +72,31 @@ func TestSubscriberFollowsTheMainLeader(t *testing.T) {
 	})
 }
 
+func TestSubscriberCatchesUpFromAFollower(t *testing.T) {
+	runWithCluster(t, 3, func(c *testCluster) {
+		leader := c.sources[0]
+		leader.config.IsMainLeader = func() bool { return true }
+		c.advanceTime(3 * time.Second)
+		for _, source := range c.sources {
+			source.isCut = true
+		}
+		for range 2 * maxLeaderBacklog {
+			c.commitRecord(1)
+		}
+		c.advanceTime(time.Second)
+		for _, source := range c.sources {
+			source.isCut = false
+			source.reconnect()
+		}
+		c.advanceTime(200 * time.Millisecond)
+		c.requireCurrent()
+		require.NotSame(c.t, leader, c.findSource(1))
+		require.Same(c.t, leader, c.findSource(2))
+		c.advanceTime(avoidanceTime)
+		require.Same(c.t, leader, c.findSource(1))
+	})
+}
+
 func TestShardWithoutQuorumStopsOnlyItself(t *testing.T) {
 	runWithCluster(t, 1, func(c *testCluster) {
 		c.advanceTime(time.Second)

@@ -18,6 +18,9 @@ const (
 	// A snapshot is expensive to repeat, so its source may be silent for longer, and take its time between chunks.
 	snapshotSilenceTimeout = time.Second
 	snapshotChunkTimeout   = 5 * time.Second
+	// maxLeaderBacklog is the number of a shard's log entries, about a second's, that a subscriber may lack when it turns to
+	// the main leader. More would compete with the commits and with the feed of current subscribers.
+	maxLeaderBacklog = 128
 )
 
 // deliveryTimeouts is the time in which a source must deliver what another upstream has offered, and the delay
@@ -181,7 +184,8 @@ func (s *selector) returnToPreferredSource(now time.Duration, shard int) {
 		if controller == s.assignments[shard].source {
 			return
 		}
-		if !controller.isAvoided(now) && s.canResume(controller.getOffer(s.applier.epoch, shard)) {
+		offer := controller.getOffer(s.applier.epoch, shard)
+		if !controller.isAvoided(now) && s.canResume(offer) && !s.loadsMainLeader(controller, offer) {
 			s.subscribe(now, controller, shard)
 			return
 		}
@@ -243,9 +247,16 @@ func (s *selector) canResume(offer *feedv1.ShardOffer) bool {
 	return progress.canResume() && offer.BaseIndex <= progress.receivedIndex
 }
 
+// loadsMainLeader reports whether upstream is the main leader, and would have to send a snapshot or a large backlog.
+func (s *selector) loadsMainLeader(upstream *Upstream, offer *feedv1.ShardOffer) bool {
+	return upstream.isMainLeader &&
+		(!s.canResume(offer) || offer.Index > s.applier.shards[offer.Shard].receivedIndex+maxLeaderBacklog)
+}
+
 // The disadvantages of an upstream as a source. Each outweighs all before it.
 const (
-	costMember = 1 << iota
+	costMainLeader = 1 << iota
+	costMember
 	costAvoided
 	costStale
 	costSnapshot
@@ -266,6 +277,9 @@ func (s *selector) findBestUpstream(now time.Duration, shard int, minIndex uint6
 				continue
 			}
 			cost += costStale
+		}
+		if s.loadsMainLeader(upstream, offer) {
+			cost += costMainLeader
 		}
 		if !upstream.IsController {
 			cost += costMember

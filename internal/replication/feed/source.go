@@ -18,6 +18,11 @@ const (
 	retainedBytesPerShard = 16 << 20
 	// flushInterval is the minimum time between two frames of changes to one subscriber; see journal/feed.md.
 	flushInterval = 2 * time.Millisecond
+	// maxLeaderSendRate, in bytes per second, is the most that the main leader offers to send to all subscribers together.
+	// Above it they spread over the controllers, until the rate has fallen by a third. See journal/stable-leaders.md.
+	maxLeaderSendRate = 64 << 20
+	// rateSmoothing is the number of heartbeats over which that rate is averaged.
+	rateSmoothing = 40
 )
 
 // SourceConfig connects a Source to the state that it serves. Its functions are called concurrently.
@@ -52,6 +57,10 @@ type Source struct {
 	logs []*shardLog
 	// publishedCount is the sequence of the latest entry.
 	publishedCount uint64
+	// newByteCount is the size of the entries since the last heartbeat, and publishRate its average per second.
+	newByteCount    int
+	publishRate     float64
+	exceedsSendRate bool
 	// heartbeat is immutable, and replaced every HeartbeatInterval.
 	heartbeat *feedv1.Heartbeat
 	streams   map[*Stream]struct{}
@@ -89,6 +98,7 @@ func (s *Source) Publish(shard int, index uint64, records []*Record) {
 	log := s.logs[shard]
 	s.publishedCount++
 	entry.sequence = s.publishedCount
+	s.newByteCount += len(entry.encoded)
 	log.appendEntry(entry)
 	s.discardOldestEntries()
 	s.mutex.Unlock()
@@ -178,9 +188,14 @@ func (s *Source) updateHeartbeat() {
 	for _, offer := range heartbeat.Offers {
 		offer.StalenessMs = uint64(stalenessByShard[offer.Shard].Milliseconds())
 	}
-	heartbeat.IsMainLeader = s.config.IsMainLeader != nil && s.config.IsMainLeader()
+	isMainLeader := s.config.IsMainLeader != nil && s.config.IsMainLeader()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.publishRate += (float64(s.newByteCount)/HeartbeatInterval.Seconds() - s.publishRate) / rateSmoothing
+	s.newByteCount = 0
+	sendRate := s.publishRate * float64(len(s.streams))
+	s.exceedsSendRate = sendRate > maxLeaderSendRate || s.exceedsSendRate && sendRate > maxLeaderSendRate*2/3
+	heartbeat.IsMainLeader = isMainLeader && !s.exceedsSendRate
 	s.heartbeat = heartbeat
 	for stream := range s.streams {
 		stream.wake()

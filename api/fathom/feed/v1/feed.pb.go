@@ -954,7 +954,7 @@ type Heartbeat struct {
 	Epoch      uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ShardCount uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	Offers     []*ShardOffer          `protobuf:"bytes,3,rep,name=offers,proto3" json:"offers,omitempty"`
-	// The sender leads most shards, and so has their changes first.
+	// The sender leads most shards, and so has their changes first, and it can send them to every member.
 	IsMainLeader  bool `protobuf:"varint,4,opt,name=is_main_leader,json=isMainLeader,proto3" json:"is_main_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
