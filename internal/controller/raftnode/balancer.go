@@ -7,24 +7,16 @@ import (
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 )
 
-const (
-	// idleShardWeight is the least weight of a shard, in log bytes per second, so that the leaders of quiet
-	// shards are balanced by their count.
-	idleShardWeight = 16 << 10
-	// loadTolerance is the share of a member's mean measured load by which a change of leader must improve the balance.
-	loadTolerance = 0.2
-	// maxJoiningCount bounds the replicas that one member receives at a time.
-	maxJoiningCount = 2
-)
+// maxJoiningCount bounds the replicas that one member receives at a time.
+const maxJoiningCount = 2
 
-// balancer changes the placements of a membership by one step. Replicas move only for their counts and zones, and
-// load moves only leaders. It has no I/O and no clock.
+// balancer changes the placements of a membership by one step. Replicas move only for their counts and zones.
+// It has no I/O and no clock.
 type balancer struct {
 	// membership has explicit placements, and still the version of its predecessor.
-	membership    *shardv1.Membership
-	replicaCount  int
-	minSpreadLoad uint64
-	view          *clusterView
+	membership   *shardv1.Membership
+	replicaCount int
+	view         *clusterView
 }
 
 // move replaces the replica sourceID with a new one on the member targetID. Either may be 0.
@@ -213,10 +205,6 @@ func (b balancer) finishChange(placement *shardv1.Placement) {
 	if !slices.Contains(placement.ReplicaIds, placement.LeaderId) {
 		placement.LeaderId = placement.ReplicaIds[len(placement.ReplicaIds)-1]
 	}
-}
-
-func (b balancer) getWeight(shardIndex int) float64 {
-	return max(idleShardWeight, float64(b.view.shards[shardIndex].report.GetBytesPerSecond()))
 }
 
 func (b balancer) countReplicas() map[uint64]int {

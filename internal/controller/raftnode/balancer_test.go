@@ -14,10 +14,9 @@ import (
 // newTestBalancer returns the balancer of five members, which hold every shard.
 func newTestBalancer(shardCount, zoneCount int) balancer {
 	b := balancer{
-		minSpreadLoad: defaultMinSpreadLoad,
-		membership:    &shardv1.Membership{Version: 1},
-		replicaCount:  DefaultReplicaCount,
-		view:          &clusterView{members: map[uint64]memberView{}, shards: make([]shardView, shardCount)},
+		membership:   &shardv1.Membership{Version: 1},
+		replicaCount: DefaultReplicaCount,
+		view:         &clusterView{members: map[uint64]memberView{}, shards: make([]shardView, shardCount)},
 	}
 	b.addMembers(DefaultReplicaCount, zoneCount)
 	makePlacementsExplicit(b.membership, shardCount)
@@ -58,13 +57,6 @@ func (b balancer) converge(t *testing.T) (moveCount int) {
 	return 0
 }
 
-// setLoad divides bytesPerSecond evenly between the shards.
-func (b balancer) setLoad(bytesPerSecond int) {
-	for _, shard := range b.view.shards {
-		shard.report.BytesPerSecond = uint64(bytesPerSecond / len(b.view.shards))
-	}
-}
-
 func (b balancer) countLeaders() map[uint64]int {
 	counts := map[uint64]int{}
 	for _, placement := range b.membership.Placements {
@@ -83,66 +75,33 @@ func TestBalancerSpreadsOverMembersAndZones(t *testing.T) {
 	for _, memberCount := range []int{6, 9, 15, 30} {
 		b := newTestBalancer(shardCount, 3)
 		b.addMembers(memberCount-DefaultReplicaCount, 3)
-		b.setLoad(2 * defaultMinSpreadLoad)
 		moveCount := b.converge(t)
 		replicaCounts := map[uint64]int{}
-		leaderCounts := map[uint64]int{}
 		for _, placement := range b.membership.Placements {
 			zoneCounts := map[uint64]int{0: 0, 1: 0, 2: 0}
 			for _, id := range placement.ReplicaIds {
 				replicaCounts[getMemberID(id)]++
-				leaderCounts[getMemberID(id)] += 0
 				zoneCounts[getMemberID(id)%3]++
 			}
-			leaderCounts[getMemberID(placement.LeaderId)]++
 			require.Len(t, placement.ReplicaIds, DefaultReplicaCount)
 			require.Equal(t, 1, getSpread(zoneCounts))
 		}
 		require.Len(t, replicaCounts, memberCount)
 		require.LessOrEqual(t, getSpread(replicaCounts), 1, "%d members", memberCount)
-		require.LessOrEqual(t, getSpread(leaderCounts), 2, "%d members", memberCount)
 		minMoveCount := shardCount * DefaultReplicaCount * (memberCount - DefaultReplicaCount) / memberCount
 		require.LessOrEqual(t, moveCount, minMoveCount*5/4, "%d members", memberCount)
 	}
 }
 
-func TestLeadersAreSpreadOnlyUnderHighLoad(t *testing.T) {
+func TestLeadersGatherOnTheMemberThatLeadsMost(t *testing.T) {
 	b := newTestBalancer(30, 3)
-	const maxColocatedLoad = defaultMinSpreadLoad * 2 / 3
-	const intermediateLoad = (maxColocatedLoad + defaultMinSpreadLoad) / 2
-	for _, step := range []struct{ load, expectedLeaderCount int }{
-		{0, 1}, {intermediateLoad, 1}, {2 * defaultMinSpreadLoad, 5}, {intermediateLoad, 5}, {maxColocatedLoad / 2, 1},
-	} {
-		b.setLoad(step.load)
-		b.converge(t)
-		require.Len(t, b.countLeaders(), step.expectedLeaderCount, "load %d", step.load)
-	}
-	b.view.members[1] = memberView{isLost: true}
-	b.view.members[2] = memberView{isAvailable: true, isImpaired: true}
 	b.converge(t)
+	require.Equal(t, map[uint64]int{1: 30}, b.countLeaders())
+	for id, ledCount := range map[uint64]int{2: 4, 3: 13, 5: 13} {
+		b.view.members[id] = memberView{isResponsive: true, isAvailable: true, ledCount: ledCount}
+	}
+	require.Zero(t, b.converge(t))
 	require.Equal(t, map[uint64]int{3: 30}, b.countLeaders())
-}
-
-func TestHotShardLeadsAlone(t *testing.T) {
-	b := newTestBalancer(11, 1)
-	hotShards := []int{1, 6}
-	for _, shardIndex := range hotShards {
-		b.view.shards[shardIndex].report.BytesPerSecond = defaultMinSpreadLoad
-	}
-	require.Zero(t, b.converge(t))
-	for _, hotIndex := range hotShards {
-		for shardIndex, placement := range b.membership.Placements {
-			require.Equal(t, shardIndex == hotIndex, placement.LeaderId == b.membership.Placements[hotIndex].LeaderId)
-		}
-	}
-}
-
-func TestBusyShardMovesNoReplica(t *testing.T) {
-	b := newTestBalancer(31, 3)
-	b.addMembers(4, 3)
-	b.converge(t)
-	b.view.shards[7].report.BytesPerSecond = 2 << 20
-	require.Zero(t, b.converge(t))
 }
 
 func TestMoveToALostMemberIsCanceled(t *testing.T) {

@@ -147,9 +147,6 @@ type Config struct {
 	// SnapshotThreshold is the size in bytes of one shard's log at which it is
 	// compacted, unless the last snapshot is larger.
 	SnapshotThreshold uint64
-
-	// minSpreadLoad is lower in tests, which must not depend on the machine's throughput.
-	minSpreadLoad uint64
 }
 
 // validate checks the configuration and fills in defaults.
@@ -157,7 +154,6 @@ func (c *Config) validate() error {
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
-	c.minSpreadLoad = cmp.Or(c.minSpreadLoad, defaultMinSpreadLoad)
 	logSizePerShard := maxTotalLogSize / uint64(max(1, c.Bootstrap.ShardCount))
 	c.SnapshotThreshold = cmp.Or(c.SnapshotThreshold, min(DefaultSnapshotThreshold, logSizePerShard))
 	if err := c.Bootstrap.Validate(); err != nil {

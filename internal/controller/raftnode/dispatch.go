@@ -33,7 +33,6 @@ func (g *group) dispatchCommitted(entries []*raftpb.Entry, responses []*raftpb.M
 		committed[i] = g.dispatchEntry(entry)
 		g.dispatched = getEntryID(entry)
 		g.snapshots.logSize += uint64(len(entry.Data)) + entryOverhead
-		g.load.newBytes += len(entry.Data)
 	}
 	if g.dispatched.term > previousTerm {
 		g.resubmitDiscardedProposals()

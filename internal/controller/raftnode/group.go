@@ -74,7 +74,6 @@ type group struct {
 	reads      readState
 	snapshots  snapshotState
 	leadership leadershipState
-	load       loadMeter
 }
 
 // newGroup loads log and starts applying its committed entries.
@@ -172,7 +171,6 @@ func (g *group) tick(now time.Time) {
 func (g *group) poll(now time.Time) {
 	g.isDirty = true
 	g.leadership.quorumRoundTrip = g.computeQuorumRoundTrip(now)
-	g.updateLoad(now)
 	g.expireProposals(now)
 	g.pollReads(now)
 	g.pollRejoin()

@@ -3,6 +3,7 @@ package raftnode
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -302,6 +303,47 @@ func (c *testCluster) waitForLeader(shardIndex int, candidates ...*testNode) (le
 		return fmt.Errorf("shard %d has no leader", shardIndex)
 	})
 	return leader
+}
+
+// waitForCommonLeader returns the one of candidates that leads every shard.
+func (c *testCluster) waitForCommonLeader(candidates ...*testNode) (leader *testNode) {
+	c.t.Helper()
+	c.waitUntil(func() error {
+		for _, leader = range candidates {
+			if !slices.ContainsFunc(leader.getProcess().Status().Shards, func(s ReplicaStatus) bool { return !s.IsLeader }) {
+				return nil
+			}
+		}
+		return errors.New("no node leads every shard")
+	})
+	return leader
+}
+
+// requestTransfer asks the leader of a shard to hand it to target. All nodes must be running.
+func (c *testCluster) requestTransfer(shardIndex int, target *testNode) {
+	targetID := target.getProcess().engine.Load().selfID
+	for _, n := range c.getOtherNodes(target) {
+		e := n.getProcess().engine.Load()
+		e.post(func() {
+			if g := e.findGroup(shardIndex); g.isLeader() {
+				g.transferLeadership(findReplicaID(g.placement.ReplicaIds, targetID), time.Now())
+			}
+		})
+	}
+}
+
+// moveLeaders returns when target leads every shard.
+func (c *testCluster) moveLeaders(target *testNode) {
+	c.t.Helper()
+	c.waitUntil(func() (err error) {
+		for shardIndex, status := range target.getProcess().Status().Shards {
+			if !status.IsLeader {
+				c.requestTransfer(shardIndex, target)
+				err = fmt.Errorf("%s does not lead shard %d", target.member.Name, shardIndex)
+			}
+		}
+		return err
+	})
 }
 
 func (c *testCluster) getOtherNodes(excluded ...*testNode) []*testNode {

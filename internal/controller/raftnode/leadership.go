@@ -168,14 +168,16 @@ func (g *group) chooseUrgentSuccessor() (fallbackID uint64) {
 	return fallbackID
 }
 
-// balanceLeadership hands the shard to its preferred leader, once that has been ready and healthy for a while.
+// balanceLeadership hands the shard to its preferred leader, if that is healthy and leads more shards than this node.
+// The placement alone may still name a leader that has just been replaced.
 func (g *group) balanceLeadership(now time.Time) {
-	if g.replicaID == g.placement.LeaderId || now.Before(g.leadership.nextBalanceTime) {
+	id := g.placement.LeaderId
+	if id == g.replicaID || now.Before(g.leadership.nextBalanceTime) {
 		return
 	}
-	id := g.placement.LeaderId
-	p := g.engine.peers[getMemberID(id)]
-	if g.canLead(id) && p.hasBeenReady(now) && now.Sub(p.health.impairedTime) >= impairmentHoldTime {
+	view := g.engine.node.view.Load()
+	memberID := getMemberID(id)
+	if g.canLead(id) && !view.members[memberID].isImpaired && view.compareLeaders(memberID, g.engine.selfID) > 0 {
 		g.transferLeadership(id, now)
 	}
 }

@@ -192,8 +192,6 @@ func (e *engine) correctMembership(membership *shardv1.Membership) {
 	needsBalancer := len(membership.Placements) > 0 || len(membership.Members) > 1 && !mayIgnorePlacements
 	if needsBalancer && e.node.ShardStatus(systemShard).IsLeader {
 		makePlacementsExplicit(membership, len(e.groups))
-		balancer{
-			membership: membership, replicaCount: config.Bootstrap.getReplicaCount(), minSpreadLoad: config.minSpreadLoad, view: view,
-		}.updatePlacements()
+		balancer{membership: membership, replicaCount: config.Bootstrap.getReplicaCount(), view: view}.updatePlacements()
 	}
 }

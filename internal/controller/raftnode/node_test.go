@@ -74,15 +74,44 @@ func TestDeposedLeaderNeitherSavesNorServes(t *testing.T) {
 	require.True(t, oldLeader.getProcess().ShardStatus(0).LastQuorumContact.After(writeTime))
 }
 
-func TestShardsReturnToTheirPreferredLeader(t *testing.T) {
+func TestLeadersStayWhenTheirPredecessorReturns(t *testing.T) {
 	t.Parallel()
-	c := startTestCluster(t, clusterOptions{shardCount: 6})
+	// No stall of the machine may cause an election.
+	c := startTestCluster(t, clusterOptions{shardCount: 6, electionTimeout: 2 * time.Second})
+	c.moveLeaders(c.nodes[0])
 	c.crash(c.nodes[0])
 	c.write(c.nodes[1], 1)
+	successor := c.waitForCommonLeader(c.nodes[1:]...)
+	term := successor.getProcess().ShardStatus(0).Term
 	c.start(c.nodes[0])
-	for shardIndex := range 6 {
-		c.waitForLeader(shardIndex, c.nodes[0])
+	c.waitUntil(func() error {
+		process := successor.getProcess()
+		if !process.view.Load().members[1].isAvailable || process.view.Load().members[1].isImpaired {
+			return errors.New("member 1 is not available, or is impaired")
+		}
+		return nil
+	})
+	c.write(c.nodes[0], 1)
+	for _, placement := range successor.getProcess().cluster.Load().Membership.Placements {
+		require.NotEqualValues(t, 1, placement.LeaderId)
 	}
+	require.Equal(t, successor, c.waitForCommonLeader(c.nodes...))
+	require.Equal(t, term, successor.getProcess().ShardStatus(0).Term)
+}
+
+func TestSeparatedLeaderJoinsTheOthers(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 6})
+	leader := c.waitForCommonLeader(c.nodes...)
+	term := leader.getProcess().ShardStatus(1).Term
+	c.waitUntil(func() error {
+		if leader.getProcess().ShardStatus(1).Term == term {
+			c.requestTransfer(1, c.getOtherNodes(leader)[0])
+			return fmt.Errorf("shard 1 is still in term %d", term)
+		}
+		return nil
+	})
+	c.waitForCommonLeader(c.nodes...)
 }
 
 func TestShardsOfOneLeaderHaveTheSameSuccessors(t *testing.T) {
@@ -96,13 +125,13 @@ func TestShardsOfOneLeaderHaveTheSameSuccessors(t *testing.T) {
 func TestShutdownTransfersLeadership(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{shardCount: 1})
-	leader := c.waitForLeader(0, c.nodes[0])
+	leader := c.waitForLeader(0, c.nodes...)
 	c.waitUntilPeersReady(leader)
 	term := leader.getProcess().ShardStatus(0).Term
 	c.stop(leader)
-	require.Greater(t, max(c.nodes[1].getProcess().ShardStatus(0).Term, c.nodes[2].getProcess().ShardStatus(0).Term),
-		term)
-	c.write(c.nodes[1], 1)
+	others := c.getOtherNodes(leader)
+	require.Greater(t, max(others[0].getProcess().ShardStatus(0).Term, others[1].getProcess().ShardStatus(0).Term), term)
+	c.write(others[0], 1)
 }
 
 // waitUntilPeersReady waits until leader could transfer shard 0 to another node.

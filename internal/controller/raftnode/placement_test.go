@@ -274,7 +274,7 @@ func TestLeadersLeaveAnImpairedMember(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startTestCluster(t, clusterOptions{})
-			c.waitForLeader(0, c.nodes[0])
+			c.moveLeaders(c.nodes[0])
 			stopLoad := c.startLoad(2)
 			impair(c)
 			c.waitForLeader(0, c.nodes[1:]...)
@@ -286,31 +286,4 @@ func TestLeadersLeaveAnImpairedMember(t *testing.T) {
 			c.verify(c.nodes...)
 		})
 	}
-}
-
-func TestBusyShardsGetDifferentLeaders(t *testing.T) {
-	t.Parallel()
-	const commandSize = 16 << 10
-	c := startTestCluster(t, clusterOptions{
-		shardCount: 6, configure: func(_ *testNode, config *Config) { config.minSpreadLoad = commandSize },
-	})
-	busyShards := []int{1, 4}
-	for _, shardIndex := range busyShards {
-		c.waitForLeader(shardIndex, c.nodes[0])
-	}
-	process := c.nodes[0].getProcess()
-	command := make([]byte, commandSize)
-	c.waitUntil(func() error {
-		for _, shardIndex := range busyShards {
-			if _, err := process.Propose(t.Context(), shardIndex, command); err != nil {
-				return err
-			}
-		}
-		first := process.ShardStatus(busyShards[0]).LeaderName
-		second := process.ShardStatus(busyShards[1]).LeaderName
-		if first == "" || second == "" || first == second {
-			return fmt.Errorf("the busy shards have the leaders %q and %q", first, second)
-		}
-		return nil
-	})
 }

@@ -29,7 +29,6 @@ type readBatch struct {
 	position Position
 	err      error
 
-	callCount int
 	// startTime precedes the request that confirms the batch.
 	startTime time.Time
 	// sequence is that of the first request made after the batch was closed to new calls.
@@ -88,7 +87,6 @@ func (s *readState) joinWaitingBatch() (batch *readBatch, isNew bool) {
 	if isNew {
 		s.waiting = &readBatch{done: make(chan struct{})}
 	}
-	s.waiting.callCount++
 	return s.waiting, isNew
 }
 
@@ -104,7 +102,6 @@ func (g *group) takeWaitingReads() (hasCalls bool) {
 	if !hasCalls {
 		batch = &readBatch{done: make(chan struct{})}
 	}
-	g.load.newBytes += batch.callCount * readLoad
 	batch.startTime = time.Now()
 	batch.sequence = s.lastSequence + 1
 	s.batches = append(s.batches, batch)

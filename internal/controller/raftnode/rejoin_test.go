@@ -132,7 +132,8 @@ func TestReplicaRejoinsFiveMembersWithOneDown(t *testing.T) {
 func TestLeaderStepsDownWhenItsOnlyPeerIsSilent(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{})
-	leader := c.waitForLeader(0, c.nodes[0])
+	leader := c.nodes[0]
+	c.moveLeaders(leader)
 	g := leader.getProcess().engine.Load().findGroup(0)
 	const silentID = 2
 	request := &shardv1.Envelope_RejoinRequest{RejoinRequest: &shardv1.RejoinRequest{Incarnation: 1, IsSilent: true}}

@@ -99,7 +99,8 @@ func TestRunRefusesAnotherNodesDirectory(t *testing.T) {
 func TestLeaderSavesWritesWhileItsOwnFsyncIsBlocked(t *testing.T) {
 	t.Parallel()
 	c := startTestCluster(t, clusterOptions{shardCount: 1})
-	leader := c.waitForLeader(0, c.nodes[0])
+	leader := c.nodes[0]
+	c.moveLeaders(leader)
 	released := make(chan struct{})
 	leader.diskFault.Store(new(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData {

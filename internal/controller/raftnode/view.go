@@ -7,14 +7,10 @@ import (
 )
 
 const (
-	// minReadyDuration is how long a peer must be ready before it receives replicas, or leaders for balance.
+	// minReadyDuration is how long a peer must be ready before it receives replicas.
 	minReadyDuration = time.Second
 	// lossTimeout is the silence after which moves to a member are canceled.
 	lossTimeout = 5 * time.Second
-	// loadWindow is the time constant of a shard's measured load. It lets leaders spread before a surge overloads one.
-	loadWindow = 5 * time.Second
-	// readLoad is the number of log bytes that cost a leader about as much as one read.
-	readLoad = 512
 )
 
 // clusterView is what the reports of one poll say about the whole cluster. It is immutable.
@@ -32,6 +28,8 @@ type memberView struct {
 	isAvailable bool
 	isImpaired  bool
 	isLost      bool
+	// ledCount is the number of shards that the member leads, or 0 if it is not responsive.
+	ledCount int
 	// loadingShards is that of the last report.
 	loadingShards []uint32
 }
@@ -41,26 +39,6 @@ type shardView struct {
 	leaderID   uint64
 	report     *shardv1.ShardReport
 	reportTime time.Time
-}
-
-// loadMeter measures the bytes per second that a shard commits, and adds readLoad for each read.
-type loadMeter struct {
-	newBytes       int
-	bytesPerSecond float64
-	updateTime     time.Time
-}
-
-// updateLoad measures on a leader that has caught up. Other replicas copy its report, and continue from that if elected.
-func (g *group) updateLoad(now time.Time) {
-	meter := &g.load
-	if g.isLeader() && now.Sub(g.reads.lastQuorumContact) < g.engine.node.config.ElectionTimeout {
-		meter.bytesPerSecond *= max(0, 1-now.Sub(meter.updateTime).Seconds()/loadWindow.Seconds())
-		meter.bytesPerSecond += float64(meter.newBytes) / loadWindow.Seconds()
-	} else {
-		meter.bytesPerSecond = float64(g.engine.node.view.Load().shards[g.index].report.GetBytesPerSecond())
-	}
-	meter.newBytes = 0
-	meter.updateTime = now
 }
 
 // reportShards returns the shards that this node leads, and those of its replicas that are not serving or complete yet.
@@ -73,10 +51,9 @@ func (e *engine) reportShards() (led []*shardv1.ShardReport, loading []uint32) {
 			continue
 		}
 		report := &shardv1.ShardReport{
-			Index:          uint32(g.index),
-			Term:           g.hardState.GetTerm(),
-			CommitIndex:    g.hardState.GetCommit(),
-			BytesPerSecond: uint64(g.load.bytesPerSecond),
+			Index:       uint32(g.index),
+			Term:        g.hardState.GetTerm(),
+			CommitIndex: g.hardState.GetCommit(),
 		}
 		// A recorded configuration proves that a quorum had entries. See hasHistory.
 		if g.isServing() && !isRealizedBy(g.placement, g.placement.Configuration) {
@@ -107,10 +84,6 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 	view.addLedShards(e.selfID, ownReport, now)
 	for id, p := range e.peers {
 		isResponsive := e.isResponsive(p, now)
-		isLost := now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout
-		if isLost {
-			p.health.impairedTime = now // A member that returns is busy with catching up.
-		}
 		view.members[id] = memberView{
 			isConnected:   p.stream != nil,
 			hasReported:   p.health.report != nil,
@@ -118,7 +91,7 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 			isAvailable:   isResponsive && p.hasBeenReady(now),
 			isImpaired:    now.Sub(p.health.impairedTime) < impairmentHoldTime,
 			loadingShards: p.health.report.GetLoadingShards(),
-			isLost:        isLost,
+			isLost:        now.Sub(p.health.echoTime) > lossTimeout && now.Sub(e.startTime) > lossTimeout,
 		}
 		if isResponsive {
 			view.addLedShards(id, p.health.report, now)
@@ -139,6 +112,9 @@ func (e *engine) publishView(ownReport *shardv1.NodeReport, now time.Time) {
 }
 
 func (v *clusterView) addLedShards(memberID uint64, report *shardv1.NodeReport, now time.Time) {
+	member := v.members[memberID]
+	member.ledCount = len(report.LedShards)
+	v.members[memberID] = member
 	for _, led := range report.LedShards {
 		if int(led.Index) >= len(v.shards) {
 			continue

@@ -567,11 +567,10 @@ func (x *NodeReport) GetLoadingShards() []uint32 {
 
 // ShardReport is a leader's view of its shard.
 type ShardReport struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Index          uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term           uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	CommitIndex    uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	BytesPerSecond uint64                 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Index       uint32                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term        uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	CommitIndex uint64                 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// Set until the placement has recorded the configuration that completes it.
 	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -625,13 +624,6 @@ func (x *ShardReport) GetTerm() uint64 {
 func (x *ShardReport) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
-	}
-	return 0
-}
-
-func (x *ShardReport) GetBytesPerSecond() uint64 {
-	if x != nil {
-		return x.BytesPerSecond
 	}
 	return 0
 }
@@ -1114,13 +1106,12 @@ const file_fathom_shard_v1_peer_proto_rawDesc = "" +
 	"isImpaired\x12;\n" +
 	"\n" +
 	"led_shards\x18\a \x03(\v2\x1c.fathom.shard.v1.ShardReportR\tledShards\x12%\n" +
-	"\x0eloading_shards\x18\b \x03(\rR\rloadingShards\"\xca\x01\n" +
+	"\x0eloading_shards\x18\b \x03(\rR\rloadingShards\"\xa6\x01\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\rR\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12(\n" +
-	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12D\n" +
-	"\rconfiguration\x18\x05 \x01(\v2\x1e.fathom.shard.v1.ConfigurationR\rconfiguration\"F\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12D\n" +
+	"\rconfiguration\x18\x05 \x01(\v2\x1e.fathom.shard.v1.ConfigurationR\rconfigurationJ\x04\b\x04\x10\x05\"F\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x14\n" +

@@ -258,7 +258,6 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.Index = m.Index
 	r.Term = m.Term
 	r.CommitIndex = m.CommitIndex
-	r.BytesPerSecond = m.BytesPerSecond
 	r.Configuration = m.Configuration.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -834,9 +833,6 @@ func (this *ShardReport) EqualVT(that *ShardReport) bool {
 		return false
 	}
 	if this.CommitIndex != that.CommitIndex {
-		return false
-	}
-	if this.BytesPerSecond != that.BytesPerSecond {
 		return false
 	}
 	if !this.Configuration.EqualVT(that.Configuration) {
@@ -1630,11 +1626,6 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.BytesPerSecond != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BytesPerSecond))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.CommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
 		i--
@@ -2298,9 +2289,6 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.CommitIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
-	}
-	if m.BytesPerSecond != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.BytesPerSecond))
 	}
 	if m.Configuration != nil {
 		l = m.Configuration.SizeVT()
@@ -3774,25 +3762,6 @@ func (m *ShardReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field BytesPerSecond", wireType)
-			}
-			m.BytesPerSecond = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.BytesPerSecond |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -269,7 +269,7 @@ type Placement struct {
 	LeavingIds []uint64 `protobuf:"varint,2,rep,packed,name=leaving_ids,json=leavingIds,proto3" json:"leaving_ids,omitempty"`
 	// The membership version that last changed replica_ids.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
-	// The replica that should lead while it is healthy.
+	// The replica whose member leads the most shards. Elections rank the candidates from it.
 	LeaderId uint64 `protobuf:"varint,4,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
 	// The committed configuration that completed the last move. It is unset until the first has been reported.
 	Configuration *Configuration `protobuf:"bytes,5,opt,name=configuration,proto3" json:"configuration,omitempty"`
