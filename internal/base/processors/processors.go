@@ -41,7 +41,7 @@ func AdaptCount(ctx context.Context, minCount int) {
 		if notify.Sleep(ctx, cpuSampleInterval) != nil {
 			return
 		}
-		scaler.addSample(float64(ReadCPUTime()-startCPUTime) / float64(time.Since(startTime)))
+		scaler.addSample(ReadCPUTime()-startCPUTime, time.Since(startTime))
 		runtime.GOMAXPROCS(scaler.count) // It stops the world only for a change.
 	}
 }
@@ -54,12 +54,15 @@ type countScaler struct {
 	usedCoresSum float64
 }
 
-func (s *countScaler) addSample(usedCores float64) {
+func (s *countScaler) addSample(cpuTime, elapsed time.Duration) {
+	usedCores := float64(cpuTime) / float64(elapsed)
 	s.sampleCount++
 	s.usedCoresSum += usedCores
 	switch {
 	case usedCores > saturatedUtilization*float64(s.count):
 		s.count = s.maxCount
+	case elapsed > 2*cpuSampleInterval:
+		// The process was paused or was denied CPU time, so its usage understates its load. A new mean starts.
 	case s.sampleCount == reductionSampleCount:
 		s.count = max(s.minCount, min(s.count, int(math.Ceil(s.usedCoresSum/reductionSampleCount/targetUtilization))))
 	default:

@@ -2,6 +2,7 @@ package processors
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -10,7 +11,7 @@ func TestCountRisesAfterOneSampleAndFallsToTheMeanLoad(t *testing.T) {
 	scaler := countScaler{minCount: 2, maxCount: 16, count: 16}
 	addSamples := func(sampleCount int, usedCores float64) int {
 		for range sampleCount {
-			scaler.addSample(usedCores)
+			scaler.addSample(time.Duration(usedCores*float64(cpuSampleInterval)), cpuSampleInterval)
 		}
 		return scaler.count
 	}
@@ -22,4 +23,13 @@ func TestCountRisesAfterOneSampleAndFallsToTheMeanLoad(t *testing.T) {
 	require.Equal(t, 6, addSamples(1, 2.9))
 	require.Equal(t, 6, addSamples(3*reductionSampleCount, 2.9), "a steady load changes nothing")
 	require.Equal(t, 16, addSamples(3*reductionSampleCount, 10))
+}
+
+func TestThrottledProcessKeepsItsCount(t *testing.T) {
+	scaler := countScaler{minCount: 1, maxCount: 16, count: 8}
+	for range 10 * reductionSampleCount {
+		// All processors are busy for 10 ms of each 100 ms.
+		scaler.addSample(time.Duration(scaler.count)*10*time.Millisecond, 100*time.Millisecond)
+	}
+	require.Equal(t, 8, scaler.count)
 }
