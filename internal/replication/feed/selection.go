@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	// deliveryTimeout is the time in which a source must deliver what another upstream has offered.
+	deliveryTimeout = 60 * time.Millisecond
 	// overlapTime is how long a replaced source keeps sending, so that a move opens no gap.
 	overlapTime = time.Second
 	// A snapshot is expensive to repeat, so its source may be silent for longer, and take its time between chunks.
@@ -23,9 +25,8 @@ const (
 	maxLeaderBacklog = 128
 )
 
-// deliveryTimeouts is the time in which a source must deliver what another upstream has offered, and the delay
-// after a rejection. It doubles while moving does not help, as when the subscriber's own network is slow.
-var deliveryTimeouts = backoff.Exponential{Min: 60 * time.Millisecond, Max: 2 * time.Second}
+// rejectionDelays separates the subscriptions that are rejected in succession.
+var rejectionDelays = backoff.Exponential{Min: 60 * time.Millisecond, Max: 2 * time.Second}
 
 // assignment says from where a subscriber takes one shard.
 type assignment struct {
@@ -38,9 +39,9 @@ type assignment struct {
 	// expectedIndex is an index that an upstream had at expectedSince.
 	expectedIndex uint64
 	expectedSince time.Duration
-	// failureCount counts the subscriptions that have failed since the shard last reached expectedIndex.
-	failureCount int
-	retryAt      time.Duration
+	// rejectionCount counts the subscriptions that were rejected since the shard last reached expectedIndex.
+	rejectionCount int
+	retryAt        time.Duration
 }
 
 // selector keeps every shard subscribed to on an upstream that delivers it. Health is progress: a source is
@@ -94,8 +95,8 @@ func (s *selector) receiveFrame(now time.Duration, upstream *Upstream, frame *fe
 				"reason", rejection.Reason)
 			upstream.startAvoidance(now)
 			assigned.source = nil
-			assigned.retryAt = now + deliveryTimeouts.GetDelay(assigned.failureCount)
-			assigned.failureCount++
+			assigned.retryAt = now + rejectionDelays.GetDelay(assigned.rejectionCount)
+			assigned.rejectionCount++
 		}
 	}
 	for _, chunk := range frame.SnapshotChunks {
@@ -206,7 +207,7 @@ func (s *selector) updateExpectedIndex(now time.Duration, shard int) {
 		assigned.expectedIndex = offeredIndex
 		assigned.expectedSince = now
 		if assigned.source != nil {
-			assigned.failureCount = 0
+			assigned.rejectionCount = 0
 		}
 	}
 }
@@ -216,7 +217,7 @@ func (s *selector) hasSourceFailed(now time.Duration, shard int) bool {
 	if !s.applier.shards[shard].canResume() {
 		return now-assigned.source.lastFrameAt > snapshotSilenceTimeout || now-assigned.expectedSince > snapshotChunkTimeout
 	}
-	return assigned.source.isSilent(now) || now-assigned.expectedSince >= deliveryTimeouts.GetDelay(assigned.failureCount)
+	return assigned.source.isSilent(now) || now-assigned.expectedSince >= deliveryTimeout
 }
 
 // replaceFailedSource may subscribe to the same upstream again, which repairs a gap.
@@ -237,7 +238,6 @@ func (s *selector) replaceFailedSource(now time.Duration, shard int) {
 	}
 	isWorthSnapshot := !progress.canResume() || now-assigned.expectedSince >= snapshotSilenceTimeout
 	if isWorthSnapshot || s.canResume(best.getOffer(s.applier.epoch, shard)) {
-		assigned.failureCount++
 		s.subscribe(now, best, shard)
 	}
 }
