@@ -18,7 +18,7 @@ traffic:
 probes: {boots: 6300, timeout: 4s}
 
 faults:
-  timed: [{at: 10s, duration: 30s, kind: pause, zone: zone-1}]
+  timed: [{at: 10s, duration: 30s, kind: pause, leader: true}]
 
 windows:
   - {name: before, start: 0s, end: 9s}

@@ -1,4 +1,4 @@
-# One zone's servers (2 of 5 controllers, a third of the frontends and of the gateways) are silent
+# The servers of the leader's zone (up to 2 of 5 controllers, a third of the frontends and of the gateways) are silent
 # for 30 s, during the burst of boots.
 extends: failover.yaml
 name: zone-loss
@@ -13,7 +13,7 @@ bursts:
 probes: {boots: 6300, revocations: 6300, timeout: 4s}
 
 faults:
-  timed: [{at: 10s, duration: 30s, kind: pause, zone: zone-1}]
+  timed: [{at: 10s, duration: 30s, kind: pause, leader: true}]
 
 windows:
   - {name: before, start: 0s, end: 9s}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	simv1 "fathom.example/fathom/api/fathom/sim/v1"
-	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/harness/bench/plan"
 	"fathom.example/fathom/internal/harness/bench/record"
@@ -124,9 +123,13 @@ func (i *Injector) Run(ctx context.Context, origin time.Time, faults []plan.Faul
 	applied := make([]record.Fault, len(faults))
 	errs := make([]error, len(faults))
 	var running sync.WaitGroup
+	leaders := leaderSelector{target: i.Target}
 	for index, fault := range faults {
 		if notify.Sleep(ctx, time.Until(origin.Add(fault.At))) != nil {
 			break
+		}
+		if errs[index] = leaders.restrictTargets(ctx, &fault); errs[index] != nil {
+			continue
 		}
 		running.Go(func() { applied[index], errs[index] = i.apply(ctx, fault) })
 	}
@@ -141,13 +144,6 @@ func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, e
 	if fault.Role == workload.RoleSimhost && fault.Kind == workload.FaultCutControl {
 		fault.Role = workload.RoleHost
 		fault.Targets = i.listHosts(fault.Targets)
-	}
-	if fault.SelectsLeader {
-		status, err := i.Target.Client.GetStatus(ctx, &fathomv1.GetStatusRequest{})
-		if err != nil {
-			return record.Fault{}, fmt.Errorf("fault %s at %s: find the leader: %w", fault.Kind, fault.At, err)
-		}
-		fault.Targets = []uint32{findLeader(status, fault.Targets)}
 	}
 	names := i.acquireTargets(&fault)
 	defer i.releaseTargets(names)
@@ -179,16 +175,6 @@ func (i *Injector) apply(ctx context.Context, fault plan.Fault) (record.Fault, e
 		return entry, fmt.Errorf("fault %s of %s at %s: %w", fault.Kind, entry.Targets, fault.At, err)
 	}
 	return entry, nil
-}
-
-// findLeader returns the element of controllerNumbers whose controller leads the most shards.
-func findLeader(status *fathomv1.GetStatusResponse, controllerNumbers []uint32) uint32 {
-	ledCounts := map[string]int{}
-	for _, shard := range status.Shards {
-		ledCounts[shard.Leader]++
-	}
-	getLedCount := func(number uint32) int { return ledCounts[formatTargetName(workload.RoleController, number)] }
-	return slices.MaxFunc(controllerNumbers, func(a, b uint32) int { return getLedCount(a) - getLedCount(b) })
 }
 
 // acquireTargets removes the affected targets from fault, marks the others as affected and returns their names.

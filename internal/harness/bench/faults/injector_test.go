@@ -36,10 +36,21 @@ func TestRandomFaultsSpareAMajorityOfControllerDisks(t *testing.T) {
 	require.Equal(t, []string{"controller-5"}, acquireControllers(workload.FaultWipe, 5))
 }
 
-func TestFindLeaderIgnoresShardsWithoutOne(t *testing.T) {
-	status := &fathomv1.GetStatusResponse{}
+func TestFaultSelectsTheLeaderOrItsZone(t *testing.T) {
+	cluster := &inventory.Inventory{Processes: []inventory.Process{
+		{Role: inventory.Controller, Name: "controller-1", Zone: "a"},
+		{Role: inventory.Controller, Name: "controller-2", Zone: "b"},
+		{Role: inventory.Controller, Name: "controller-3", Zone: "b"},
+	}}
+	selector := leaderSelector{target: &target.Target{Inventory: cluster}, status: &fathomv1.GetStatusResponse{}}
 	for _, leader := range []string{"", "", "", "controller-1", "controller-2", "controller-2"} {
-		status.Shards = append(status.Shards, &fathomv1.ShardStatus{Leader: leader})
+		selector.status.Shards = append(selector.status.Shards, &fathomv1.ShardStatus{Leader: leader})
 	}
-	require.EqualValues(t, 2, findLeader(status, []uint32{1, 2, 3}))
+	for selectsZone, expectedTargets := range map[bool][]uint32{false: {2}, true: {2, 3}} {
+		fault := plan.Fault{
+			Role: workload.RoleController, Targets: []uint32{1, 2, 3}, SelectsLeader: !selectsZone, SelectsLeaderZone: selectsZone,
+		}
+		require.NoError(t, selector.restrictTargets(t.Context(), &fault))
+		require.Equal(t, expectedTargets, fault.Targets)
+	}
 }

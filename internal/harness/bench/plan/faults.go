@@ -30,13 +30,13 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 		switch {
 		case timed.Zone != "":
 			fault.Zone = timed.Zone
-			g.addZoneFault(fault)
+			g.addZoneFault(fault, nil)
 			continue
 		case timed.Leader:
-			fault.SelectsLeader = true
-			for index := range targetCount {
-				fault.Targets = append(fault.Targets, uint32(index+1))
-			}
+			fault.SelectsLeader = timed.Role != ""
+			fault.SelectsLeaderZone = timed.Role == ""
+			g.addZoneFault(fault, targetCounts)
+			continue
 		case timed.All:
 			fault.Targets = g.drawTargets(targetCount, targetCount)
 		case timed.Count > 0:
@@ -63,14 +63,18 @@ func (g *generator) scheduleFaults(targetCounts map[workload.Keyword]int) error 
 	return nil
 }
 
-// addZoneFault adds fault once for each role that it affects.
-func (g *generator) addZoneFault(fault Fault) {
+// addZoneFault adds fault once for each role that it affects, with the first targetCounts[role] processes as targets.
+func (g *generator) addZoneFault(fault Fault, targetCounts map[workload.Keyword]int) {
 	roles := []workload.Keyword{fault.Role}
 	if fault.Role == "" {
 		roles = []workload.Keyword{workload.RoleController, workload.RoleFrontend, workload.RoleGateway}
 	}
 	for _, role := range roles {
 		fault.Role = role
+		fault.Targets = nil
+		for index := range targetCounts[role] {
+			fault.Targets = append(fault.Targets, uint32(index+1))
+		}
 		g.addFault(fault)
 	}
 }

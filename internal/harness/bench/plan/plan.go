@@ -204,7 +204,8 @@ type Fault struct {
 	// Zone, unless it is empty, selects the targets instead.
 	Zone string
 	// SelectsLeader restricts Targets to the controller that leads the most shards when the fault starts.
-	SelectsLeader bool
+	// SelectsLeaderZone restricts them to its zone.
+	SelectsLeader, SelectsLeaderZone bool
 	// IsRandom is false for a timed fault.
 	IsRandom bool
 	workload.FaultParameters

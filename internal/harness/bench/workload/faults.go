@@ -97,7 +97,7 @@ type TimedFault struct {
 	// Count is a number of targets drawn from the seed.
 	Count int  `yaml:"count"`
 	All   bool `yaml:"all"`
-	// Leader selects the controller that leads the most shards when the fault starts.
+	// Leader selects the controller that leads the most shards when the fault starts; without Role, its zone.
 	Leader bool `yaml:"leader"`
 	// Zone selects the processes of Role in a zone; without Role, its controllers, frontends and gateways.
 	Zone            string `yaml:"zone"`
@@ -152,7 +152,7 @@ func (v *validator) checkFaults(faults Faults) {
 		checkRange(v, field+".at", fault.At, 0, maxDuration)
 		checkRange(v, field+".duration", fault.Duration, time.Millisecond, maxDuration)
 		v.checkKeyword(field+".kind", fault.Kind, FaultKinds...)
-		if fault.Zone == "" {
+		if fault.Zone == "" && !fault.Leader {
 			v.checkKeyword(field+".role", fault.Role, FaultRoles...)
 		} else if fault.Role != "" {
 			v.checkKeyword(field+".role", fault.Role, processRoles...)
@@ -169,7 +169,8 @@ func (v *validator) checkFaults(faults Faults) {
 			selectorCount++
 		}
 		v.require(selectorCount == 1, field, fault.Kind, "needs exactly one of index, count, all, leader and zone")
-		v.require(!fault.Leader || fault.Role == RoleController, field+".leader", true, "needs role controller")
+		v.require(!fault.Leader || fault.Role == RoleController || fault.Role == "", field+".leader", true,
+			"needs role controller, or no role")
 		v.require(!fault.ReuseAddress || fault.Count > 0, field+".reuse_address", true, "needs count")
 		v.checkFaultParameters(field, fault.FaultParameters, fault.Role, []Keyword{fault.Kind})
 	}
