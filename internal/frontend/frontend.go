@@ -86,8 +86,8 @@ type server struct {
 	feedAddress    string
 	zone           string
 	transport      Transport
-	// busyTime is a recent result of core.Frontend.GetBusyTime.
-	busyTime atomic.Int64
+	// loopDelay is that of the last core.Progress.
+	loopDelay atomic.Int64
 	// barrierRequests holds a token while a session may await a linearizable read.
 	barrierRequests chan struct{}
 }
@@ -214,8 +214,8 @@ func (s *server) wakeLoop() { s.loop.wakeIfDueEarlier(s.readClock()) }
 func (s *server) runTimers(ctx context.Context) {
 	for notify.Sleep(ctx, core.TimerInterval) == nil {
 		s.callExclusively(func() {
-			s.acknowledgePositions()
 			s.core.RunTimers(s.readClock(), s.getStalenessForHosts())
+			s.measureLoopDelay()
 			s.follower.PublishSettlement(s.core.PublishSettlement(), s.core.DescribeSettlement)
 		})
 	}

@@ -8,27 +8,29 @@ import (
 	"fathom.example/fathom/internal/frontend/core"
 )
 
-// A frontend has one measure of overload, its lag: that of its replica, or the time for which its loop has been busy.
+// A frontend has one measure of overload, its lag: that of its replica, or the delay of its loop behind the replica.
 const (
-	// Beyond maxUnpacedLag, each handshake waits for 1/acceptDelayDivisor of the excess. A busy loop then also acknowledges
-	// the feed only behind its queued work, so that the controllers see its backlog and admit fewer writes.
+	// Beyond maxUnpacedLag, each handshake waits for 1/acceptDelayDivisor of the excess. A delayed loop then also
+	// acknowledges only the changes that it has sent, so that the controllers see its backlog and admit fewer writes.
 	maxUnpacedLag      = 100 * time.Millisecond
 	acceptDelayDivisor = 20
-	// maxBusyTime is the time after which a frontend has no room for hosts. The arrival of a zone's hosts takes less.
-	maxBusyTime = 600 * time.Millisecond
+	// maxLoopDelay is the delay beyond which a frontend has no room for hosts. The arrival of a zone's hosts causes less.
+	maxLoopDelay = 600 * time.Millisecond
 	// maxToleratedLag is far above the lag at which admission holds most frontends.
 	maxToleratedLag = 2 * time.Second
 )
 
-// acknowledgePositions requires the write lock.
-func (s *server) acknowledgePositions() {
-	busyTime := s.core.GetBusyTime(s.readClock())
-	s.busyTime.Store(int64(busyTime))
-	if busyTime < maxUnpacedLag {
+// measureLoopDelay requires the write lock, as does acknowledgeReplica.
+func (s *server) measureLoopDelay() {
+	progress := s.core.MeasureProgress()
+	s.loopDelay.Store(int64(progress.Delay))
+	s.follower.Acknowledge(progress.Positions)
+}
+
+func (s *server) acknowledgeReplica() {
+	if time.Duration(s.loopDelay.Load()) < maxUnpacedLag {
 		s.follower.Acknowledge(s.follower.State.Positions)
-		return
 	}
-	s.core.QueueAcknowledgement(s.follower.Acknowledge)
 }
 
 // isReceivingFeed is false during a partition or an outage of the controllers. Otherwise only overload causes staleness.
@@ -37,7 +39,7 @@ func (s *server) isReceivingFeed() bool { return s.follower.GetFreshOfferAge() <
 // getAcceptDelay makes handshakes yield to the feed and to the hosts that have a session. Other connections wait in the
 // listen backlog, which costs nothing.
 func (s *server) getAcceptDelay() time.Duration {
-	lag := time.Duration(s.busyTime.Load())
+	lag := time.Duration(s.loopDelay.Load())
 	if s.isReceivingFeed() {
 		lag = max(lag, s.follower.GetMinStaleness())
 	}
@@ -48,7 +50,7 @@ func (s *server) getAcceptDelay() time.Duration {
 // from load makes it look neither fresh nor stale, because hosts that move would only add to the load.
 func (s *server) getStalenessForHosts() time.Duration {
 	staleness := s.follower.GetMinStaleness()
-	if time.Duration(s.busyTime.Load()) > maxBusyTime {
+	if time.Duration(s.loopDelay.Load()) > maxLoopDelay {
 		staleness = max(staleness, core.MaxStaleness)
 	}
 	isPeerDegraded := func(member *feedv1.Member) bool {

@@ -69,6 +69,8 @@ func (m *metrics) Collect(collected chan<- prometheus.Metric) {
 	sums.addLoop(loop)
 	const intervalHelp = "Period of the ticks that carry versions to each group of hosts."
 	sums[metricKey{"version_interval_seconds", intervalHelp, prometheus.GaugeValue}] = loop.VersionInterval.Seconds()
+	const delayHelp = "Time by which the sending of ports is behind the replica."
+	sums[metricKey{"loop_delay_seconds", delayHelp, prometheus.GaugeValue}] = time.Duration(m.server.loopDelay.Load()).Seconds()
 	sums.addServer(m.server)
 	for key, value := range sums {
 		description := prometheus.NewDesc(metricPrefix+key.name, key.help, nil, nil)

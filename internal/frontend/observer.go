@@ -35,5 +35,5 @@ func (o observer) HandleStatus(status model.FeedStatus) {
 
 func (o observer) publishProgress() {
 	o.wakeLoop()
-	o.acknowledgePositions()
+	o.acknowledgeReplica()
 }

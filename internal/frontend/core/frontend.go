@@ -92,7 +92,8 @@ type Frontend struct {
 	// standbyDelay is Settings.standby_delay_ms.
 	standbyDelay time.Duration
 
-	isAcknowledgementQueued bool
+	// positionSamples starts with the one of the last Progress.
+	positionSamples []positionSample
 
 	changeCount  uint64
 	sessionCount atomic.Int64
@@ -275,28 +276,6 @@ func (f *Frontend) listUnreadShards(session *Session) (shards []uint32) {
 	}
 	slices.Sort(shards)
 	return shards
-}
-
-// GetBusyTime returns the time for which the loop has had work without a pause. A tenant beyond its budget adds none.
-func (f *Frontend) GetBusyTime(now time.Duration) time.Duration {
-	if f.loop.scheduler.runnable.getMinKey() == never {
-		return 0
-	}
-	return max(0, now-f.loop.scheduler.busySince)
-}
-
-// QueueAcknowledgement makes the loop pass the replica's current positions to acknowledge, after the versions that are
-// queued for hosts. It does nothing while an earlier call is queued.
-func (f *Frontend) QueueAcknowledgement(acknowledge func(model.Positions)) {
-	if f.isAcknowledgementQueued {
-		return
-	}
-	f.isAcknowledgementQueued = true
-	positions := f.state.Positions.Clone()
-	f.loop.scheduler.enqueueJob(immediateQueueID, classVersions, func() {
-		f.isAcknowledgementQueued = false
-		acknowledge(positions)
-	})
 }
 
 // HasGateways reports whether a gateway has been known. From then on, a host has a pool no later than its next port.

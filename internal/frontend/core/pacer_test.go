@@ -8,7 +8,6 @@ import (
 
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
-	"fathom.example/fathom/internal/model"
 )
 
 const (
@@ -65,22 +64,4 @@ func TestSlicesBeyondRateLimitDoNotStopVersions(t *testing.T) {
 	result := c.writeUnrelatedChange()
 	overloadFor(200 * time.Millisecond)
 	require.Equal(t, pacedHostCount, c.countCurrentHosts(result))
-}
-
-func TestBusyLoopAcknowledgesThePositionsWhoseWorkItHasDone(t *testing.T) {
-	c := newSpreadCluster(t, pacedHostCount)
-	c.writeUnrelatedChange()
-	expected := c.frontend.state.Positions.Clone()
-	var acknowledged []model.Positions
-	acknowledge := func(positions model.Positions) { acknowledged = append(acknowledged, positions) }
-	c.frontend.QueueAcknowledgement(acknowledge)
-	c.frontend.QueueAcknowledgement(acknowledge)
-	require.Empty(t, acknowledged)
-	c.writeUnrelatedChange()
-	c.advanceTime(time.Second)
-	require.Equal(t, []model.Positions{expected}, acknowledged)
-
-	c.frontend.QueueAcknowledgement(acknowledge)
-	c.advanceTime(time.Second)
-	require.Equal(t, []model.Positions{expected, c.frontend.state.Positions}, acknowledged)
 }

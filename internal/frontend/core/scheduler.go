@@ -92,8 +92,6 @@ type scheduler struct {
 	runnable    keyedHeap[*workQueue]
 	throttled   keyedHeap[*workQueue]
 	virtualTime time.Duration
-	// busySince is the time since which runnable has not been empty, or never.
-	busySince time.Duration
 
 	pacer tokenBucket
 
@@ -104,7 +102,6 @@ type scheduler struct {
 func newScheduler(config Config) *scheduler {
 	return &scheduler{
 		queues:        map[uint64]*workQueue{},
-		busySince:     never,
 		readStopwatch: config.ReadStopwatch,
 	}
 }
@@ -164,6 +161,17 @@ func (s *scheduler) countTasks(queueID uint64, priority class) int {
 	return 0
 }
 
+// findOldestTaskTime returns the earliest queuedAt of a class among the queues within their budgets, or never.
+func (s *scheduler) findOldestTaskTime(priority class) time.Duration {
+	queuedAt := never
+	for _, entry := range s.runnable.entries {
+		if tasks := entry.element.tasks[priority]; len(tasks) > 0 {
+			queuedAt = min(queuedAt, tasks[0].queuedAt)
+		}
+	}
+	return queuedAt
+}
+
 // updateQueue puts queue into the heap that its next task and its budget call for.
 func (s *scheduler) updateQueue(queue *workQueue) {
 	if queue.isThrottled {
@@ -184,7 +192,6 @@ func (s *scheduler) updateQueue(queue *workQueue) {
 
 // makeRunnable gives queue its next turn. Queues that were idle have the same virtual time, so priority orders them.
 func (s *scheduler) makeRunnable(queue *workQueue, priority class) {
-	s.busySince = min(s.busySince, s.now)
 	queue.virtualTime = max(queue.virtualTime, s.virtualTime)
 	s.runnable.setKey(queue, queue.virtualTime+time.Duration(priority))
 }
@@ -193,9 +200,6 @@ func (s *scheduler) makeRunnable(queue *workQueue, priority class) {
 func (s *scheduler) startStep() (*workQueue, task) {
 	for s.throttled.getMinKey() <= s.now {
 		s.updateQueue(s.throttled.getMin())
-	}
-	if s.runnable.getMinKey() == never {
-		s.busySince = never
 	}
 	if s.runnable.getMinKey() == never || s.pacer.getReadyTime(pacerBurst) > s.now {
 		return nil, task{}
