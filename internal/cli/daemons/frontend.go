@@ -16,6 +16,9 @@ import (
 // frontendGCPercent is low because most of a frontend's heap is the replica, which has few pointers to scan.
 const frontendGCPercent = 60
 
+// frontendHeapBytes covers a full frontend, whose ticks touch every session several times a second.
+const frontendHeapBytes = 1 << 30
+
 func newFrontendCommand() *cobra.Command {
 	config := frontend.Config{Core: core.DefaultConfig()}
 	command := newDaemonCommand(
@@ -24,6 +27,7 @@ func newFrontendCommand() *cobra.Command {
 		auth.RoleFrontend,
 		func(ctx context.Context, shared process) error {
 			daemon.SetDefaultGCPercent(frontendGCPercent)
+			daemon.RequestHugePages(frontendHeapBytes)
 			go processors.AdaptCount(ctx, 1)
 			config.Credentials = shared.Credentials
 			config.Monitor = shared.Monitor
