@@ -21,8 +21,6 @@ const (
 	helloTimeout = 10 * time.Second
 	// standbyTimeout ends a standby connection whose host has stopped probing it.
 	standbyTimeout = 3 * time.Minute
-	// maxRetainedFrameBytes is the largest write buffer that a connection keeps.
-	maxRetainedFrameBytes = 512
 )
 
 // hostConnection is the transport of one session. Its goroutine reads, and the loop writes everything after the
@@ -36,7 +34,6 @@ type hostConnection struct {
 
 	// The remaining fields belong to the loop.
 	session   *core.Session
-	queued    []byte
 	isRefused bool
 	traced    tracedUpdate
 }
@@ -52,27 +49,11 @@ func (c *hostConnection) queueFrame(message *sessionv1.FrontendMessage) {
 	if c.isRefused {
 		return
 	}
-	c.queued = wire.AppendFrame(c.queued, message)
-	if message.Refusal != nil {
-		c.isRefused = true
+	c.isRefused = message.Refusal != nil
+	c.loop.output.addFrame(c.conn, message, c.isRefused)
+	if c.isRefused {
 		c.recordFailure(sessionfailure.RefusalError{Refusal: message.Refusal})
 	}
-}
-
-// flushFrames writes the queued frames, and returns their size.
-func (c *hostConnection) flushFrames() int {
-	frames := c.queued
-	if len(frames) == 0 {
-		return 0
-	}
-	if err := c.conn.WriteFrames(frames); err != nil || c.isRefused {
-		c.conn.Close()
-	}
-	c.queued = nil
-	if cap(frames) <= maxRetainedFrameBytes {
-		c.queued = frames[:0]
-	}
-	return len(frames)
 }
 
 func (c *hostConnection) recordFailure(err error) {
@@ -146,7 +127,6 @@ func (c *hostConnection) sendGreeting(ctx context.Context) error {
 // answerProbe runs in the loop, so that the answer shows that the loop makes progress.
 func (c *hostConnection) answerProbe(time.Duration) {
 	c.queueFrame(&sessionv1.FrontendMessage{IsProbeAnswer: true})
-	c.loop.unflushed = append(c.loop.unflushed, c)
 }
 
 func (c *hostConnection) readReports() error {

@@ -14,13 +14,13 @@ import (
 
 func TestOversizedUpdateBecomesCountedRefusal(t *testing.T) {
 	failures := sessionfailure.NewRecorder("refusals_total")
-	connection := hostConnection{loop: &eventLoop{server: &server{metrics: &metrics{failures: failures}}}}
+	connection := hostConnection{loop: &eventLoop{server: &server{metrics: &metrics{failures: failures}}, output: newOutputBatch()}}
 	update := &sessionv1.Update{RedirectAddress: strings.Repeat("x", sessionv1.MaxFrameSize)}
 	connection.queueFrame(&sessionv1.FrontendMessage{Update: update})
 	connection.queueFrame(&sessionv1.FrontendMessage{Update: &sessionv1.Update{Sequence: 2}})
 
 	var sent sessionv1.FrontendMessage
-	require.NoError(t, sent.UnmarshalVT(connection.queued[wire.LengthSize:]))
+	require.NoError(t, sent.UnmarshalVT(connection.loop.output.encoded[wire.LengthSize:]))
 	require.Equal(t, sessionv1.Refusal_REASON_OVERSIZED, sent.Refusal.GetReason())
 	require.EqualValues(t, 1, testutil.ToFloat64(failures.WithLabelValues("oversized")))
 }

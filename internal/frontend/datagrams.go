@@ -23,7 +23,6 @@ const (
 type datagramPort struct {
 	socket *underlay.Socket
 	reader *underlay.Reader
-	writer *underlay.Writer
 
 	lastSentAt   time.Duration
 	drainedAt    time.Duration
@@ -32,16 +31,7 @@ type datagramPort struct {
 
 func openDatagramPort(address netip.AddrPort) (*datagramPort, error) {
 	socket, err := underlay.Listen(address, underlay.Options{})
-	return &datagramPort{socket: socket, reader: underlay.NewReader(readBatchSize), writer: underlay.NewWriter()}, err
-}
-
-// queueDatagrams adds datagrams to the next flush of the writer, and returns their size.
-func (p *datagramPort) queueDatagrams(now time.Duration, datagrams []core.Datagram) (byteCount int) {
-	for _, datagram := range datagrams {
-		byteCount += copy(p.writer.Allocate(p.socket, datagram.Destination, len(datagram.Data)), datagram.Data)
-		p.lastSentAt = now
-	}
-	return byteCount
+	return &datagramPort{socket: socket, reader: underlay.NewReader(readBatchSize)}, err
 }
 
 // receiveReceipts applies queued receipts, without blocking.

@@ -15,9 +15,6 @@ const (
 	// An iteration runs at most maxCallCount calls. Each lets a connection read another frame, which costs ten times as
 	// much as the call, so more would leave no processor time for answers.
 	maxCallCount = 48
-	// An iteration ends at maxFrameCount frames or maxDatagramCount datagrams, which take about 0.5 ms to write.
-	maxFrameCount    = 24
-	maxDatagramCount = 64
 	// For receiptPollDuration after a datagram, receipts are read at one of these intervals.
 	receiptPollDuration        = 200 * time.Millisecond
 	receiptPollInterval        = 20 * time.Millisecond
@@ -37,8 +34,9 @@ type eventLoop struct {
 	// timer fires at wakeAt. The replica's lock guards both.
 	timer  *time.Timer
 	wakeAt time.Duration
-	// unflushed holds the connections with frames from this iteration.
-	unflushed     []*hostConnection
+	// output collects the messages of this iteration.
+	output        *outputBatch
+	writer        *outputWriter
 	sentByteCount atomic.Uint64
 }
 
@@ -51,6 +49,8 @@ func newEventLoop(server *server, loop *core.Loop, datagrams *datagramPort) *eve
 		wakeUps:   make(chan struct{}, 1),
 		stopped:   make(chan struct{}),
 		timer:     time.NewTimer(0),
+		output:    newOutputBatch(),
+		writer:    newOutputWriter(),
 	}
 }
 
@@ -93,6 +93,8 @@ func (l *eventLoop) wakeIfDueEarlier(now time.Duration) {
 
 func (l *eventLoop) run(ctx context.Context) error {
 	defer close(l.stopped)
+	go l.writer.run()
+	defer l.writer.stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -103,12 +105,10 @@ func (l *eventLoop) run(ctx context.Context) error {
 		if err := l.runIteration(); err != nil {
 			return err
 		}
-		for _, connection := range l.unflushed {
-			l.sentByteCount.Add(uint64(connection.flushFrames()))
+		if l.output.byteCount > 0 {
+			l.sentByteCount.Add(uint64(l.output.byteCount))
+			l.output = l.writer.writeBatch(l.output, len(l.wakeUps) > 0)
 		}
-		clear(l.unflushed)
-		l.unflushed = l.unflushed[:0]
-		l.datagrams.writer.Flush()
 	}
 }
 
@@ -150,20 +150,19 @@ func (l *eventLoop) runCalls(startedAt time.Duration) time.Duration {
 // runSteps polls the core for the duration of a step, queues its messages, and returns the time.
 func (l *eventLoop) runSteps(startedAt time.Duration) time.Duration {
 	now := startedAt
-	var datagramCount int
-	for now-startedAt < core.MaxStepDuration && len(l.unflushed) < maxFrameCount && datagramCount < maxDatagramCount {
+	for now-startedAt < core.MaxStepDuration && !l.output.isFull() {
 		output, hasRun := l.core.Poll(now)
 		l.server.recordHops(output)
 		switch {
 		case !hasRun:
 			return now
 		case len(output.Datagrams) > 0:
-			datagramCount += len(output.Datagrams)
-			l.sentByteCount.Add(uint64(l.datagrams.queueDatagrams(now, output.Datagrams)))
+			for _, datagram := range output.Datagrams {
+				l.output.addDatagram(l.datagrams.socket, datagram)
+			}
+			l.datagrams.lastSentAt = now
 		case output.Session != nil:
-			connection := output.Session.Transport.(*hostConnection)
-			connection.queueFrame(output.Message)
-			l.unflushed = append(l.unflushed, connection)
+			output.Session.Transport.(*hostConnection).queueFrame(output.Message)
 		}
 		now = l.server.readClock()
 	}
