@@ -112,7 +112,8 @@ func (b *updateBuilder) appendSliceChange(next task) bool {
 		return false
 	}
 	if session.phase == phaseActive {
-		b.loop.versions.appendVersions(session, update)
+		// The removal of a direct rule releases a version, which a wait may need before the next tick.
+		b.loop.versions.appendVersions(session, update, !session.member.areVersionsInTick || len(update.RemovedRules) > 0)
 	}
 	b.assignSequence(session)
 	if counters := &b.loop.counters; update.Replace {
@@ -149,7 +150,7 @@ func (b *updateBuilder) appendCoalescedWork(next task) bool {
 	}
 	now := b.loop.scheduler.now
 	if next.entry != nil || now >= session.times.versionAt && !session.member.areVersionsInTick {
-		b.loop.versions.appendVersions(session, &b.update)
+		b.loop.versions.appendVersions(session, &b.update, true)
 	}
 	isCheckDue := now >= session.times.connectionCheckAt ||
 		b.isHeartbeatDue(session) && now-session.times.lastContactAt >= livenessInterval

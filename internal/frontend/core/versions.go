@@ -107,37 +107,40 @@ func (v *versionScheduler) startDueRounds() {
 	}
 }
 
-// appendVersions adds the session's versions to update, whose ports and rules are complete, and removes the tenants that
-// have no port left.
-func (v *versionScheduler) appendVersions(session *Session, update *sessionv1.Update) {
-	for _, entry := range session.dirtyTenants {
-		if entry.portCount == 0 {
-			update.RemovedTenantIds = append(update.RemovedTenantIds, entry.tenant.id)
-			entry.isSliceChanged = false
-			entry.removalSequence = session.sentSequence + 1
-			session.removedTenants = append(session.removedTenants, entry)
+// appendVersions adds the versions of the changed tenants to update, whose ports and rules are complete, and removes
+// those that have no port left. If includesUnchanged is true, it also adds the other versions that the host lacks.
+func (v *versionScheduler) appendVersions(session *Session, update *sessionv1.Update, includesUnchanged bool) {
+	if includesUnchanged {
+		for _, element := range session.tenants.Entries() {
+			entry := element.Value
+			if !entry.isSliceChanged && entry.lacksStableVersion() && entry.getEnforcedVersion() > entry.reportedVersion {
+				v.appendVersion(entry, update)
+			}
 		}
+	}
+	for _, entry := range session.dirtyTenants {
+		entry.isSliceChanged = false
+		if entry.portCount > 0 {
+			v.appendVersion(entry, update)
+			continue
+		}
+		update.RemovedTenantIds = append(update.RemovedTenantIds, entry.tenant.id)
+		entry.removalSequence = session.sentSequence + 1
+		session.removedTenants = append(session.removedTenants, entry)
 	}
 	clear(session.dirtyTenants)
 	session.dirtyTenants = session.dirtyTenants[:0]
-	for _, element := range session.tenants.Entries() {
-		entry := element.Value
-		isSliceChanged := entry.isSliceChanged
-		if !isSliceChanged && !entry.lacksStableVersion() {
-			continue
-		}
-		entry.isSliceChanged = false
-		versions := sessioncodec.TenantVersions{
-			TenantID: element.Key,
-			Slice:    getTenantVersion(v.tenants.frontend.state, element.Key),
-			Applied:  entry.getEnforcedVersion(),
-		}
-		if isSliceChanged || versions.Applied > entry.reportedVersion {
-			update.Versions = sessioncodec.AppendVersions(update.Versions, versions)
-			entry.sentSliceVersion = versions.Slice
-			entry.sentAppliedVersion = max(entry.sentAppliedVersion, versions.Applied)
-		}
+}
+
+func (v *versionScheduler) appendVersion(entry *hostTenant, update *sessionv1.Update) {
+	versions := sessioncodec.TenantVersions{
+		TenantID: entry.tenant.id,
+		Slice:    getTenantVersion(v.tenants.frontend.state, entry.tenant.id),
+		Applied:  entry.getEnforcedVersion(),
 	}
+	update.Versions = sessioncodec.AppendVersions(update.Versions, versions)
+	entry.sentSliceVersion = versions.Slice
+	entry.sentAppliedVersion = max(entry.sentAppliedVersion, versions.Applied)
 }
 
 // mixHash returns a well-distributed hash of two numbers.
