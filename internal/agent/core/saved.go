@@ -29,8 +29,10 @@ type SavedState struct {
 
 // Saver encodes saved state into buffers that it reuses. One Saver can serve any number of Machines in turn.
 type Saver struct {
-	update sessionv1.Update
-	state  SavedState
+	update     sessionv1.Update
+	state      SavedState
+	ports      []*sessionv1.Port
+	departures []*sessionv1.Departure
 }
 
 // NeedsSave returns true if the state has changed since the last BeginSave.
@@ -55,7 +57,7 @@ func (s *synchronizer) BeginSave(saver *Saver) SavedState {
 	saver.state.Versions = appendUpdate(append(saver.state.Versions[:0], savedFormatVersion), &saver.update)
 	changed := SavedState{Versions: saver.state.Versions}
 	if s.hasUnsavedSlice {
-		saver.state.Slice = s.appendSlice(saver.state.Slice[:0])
+		saver.state.Slice = s.appendSlice(saver.state.Slice[:0], saver)
 		changed.Slice = saver.state.Slice
 	}
 	s.changes.saving = s.changes.applied
@@ -73,19 +75,25 @@ func (s *synchronizer) FinishSave() {
 	s.report.hasDurableProgress = true
 }
 
-// appendSlice appends the Slice record. It is encoded in parts, because concatenated messages decode as one.
-func (s *synchronizer) appendSlice(record []byte) []byte {
-	record = appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{
-		PacketKeys: s.packetKeys, Frontends: s.frontends, Gateways: s.gatewayPool,
-	})
+// appendSlice appends the Slice record.
+func (s *synchronizer) appendSlice(record []byte, saver *Saver) []byte {
+	ports := saver.ports[:0]
 	for _, entry := range s.ports.Entries() {
-		record = appendUpdate(record, &sessionv1.Update{Ports: []*sessionv1.Port{entry.Value.Message}})
+		ports = append(ports, entry.Value.Message)
 	}
-	for binding, ended := range s.tombstones.All() {
-		departure := sessionv1.Departure{PortId: binding.PortID, Generation: uint32(binding.Generation), Version: ended.version}
-		record = appendUpdate(record, &sessionv1.Update{Departures: []*sessionv1.Departure{&departure}})
+	for len(saver.departures) < s.tombstones.Len() {
+		saver.departures = append(saver.departures, &sessionv1.Departure{})
 	}
-	return record
+	departures := saver.departures[:s.tombstones.Len()]
+	for index, entry := range s.tombstones.Entries() {
+		*departures[index] = sessionv1.Departure{
+			PortId: entry.Key.PortID, Generation: uint32(entry.Key.Generation), Version: entry.Value.version,
+		}
+	}
+	saver.ports = ports
+	return appendUpdate(append(record, savedFormatVersion), &sessionv1.Update{
+		PacketKeys: s.packetKeys, Frontends: s.frontends, Gateways: s.gatewayPool, Ports: ports, Departures: departures,
+	})
 }
 
 func appendUpdate(record []byte, update *sessionv1.Update) []byte {
