@@ -339,8 +339,11 @@ func (h *testHost) applyUpdate(update *sessionv1.Update) {
 	t := h.cluster.t
 	positions := model.Positions{Epoch: h.positions.Epoch, Indexes: update.Indexes}
 	for _, departure := range update.Departures {
-		require.Equal(t, h.ports[departure.PortId].GetGeneration(), departure.Generation)
-		delete(h.ports, departure.PortId)
+		current, exists := findPort(h.cluster.state, departure.PortId)
+		require.False(t, exists && current.HostID() == h.id && current.Generation() == departure.Generation)
+		if h.ports[departure.PortId].GetGeneration() == departure.Generation {
+			delete(h.ports, departure.PortId)
+		}
 	}
 	if update.Replace {
 		positions.Epoch = update.Epoch

@@ -162,6 +162,9 @@ func (f *Frontend) markPort(port model.Port, departureVersion uint64) {
 		loop := f.loop
 		loop.counters.SliceChangeCount++
 		entry := loop.tenants.ensureEntry(session, port.TenantID())
+		if departureVersion != 0 {
+			session.recordUnsentBinding(port, departureVersion)
+		}
 		entry.markPort(port.ID(), departureVersion)
 		loop.scheduler.enqueueEntry(entry, classPorts)
 	}

@@ -10,6 +10,9 @@ import (
 	"fathom.example/fathom/internal/network/netipcodec"
 )
 
+// maxUnsentBindingCount bounds Session.unsentBindings. Without a departure, a host only holds packets for longer.
+const maxUnsentBindingCount = 256
+
 // slicePort is a port that a host holds or is about to be sent.
 type slicePort struct {
 	tenantID uint64
@@ -36,6 +39,17 @@ func (h *hostTenant) markPort(portID, departureVersion uint64) {
 	session.ports.Set(portID, port)
 	session.hasPortChange = true
 	h.markSliceChange()
+}
+
+// recordUnsentBinding is called when a binding ends. Even if the host never had it, gateways may have sent it packets,
+// which it holds until it learns that.
+func (s *Session) recordUnsentBinding(ended model.Port, departureVersion uint64) {
+	held := s.ports.Get(ended.ID())
+	if (!held.isHeld || held.generation != ended.Generation()) && len(s.unsentBindings) < maxUnsentBindingCount {
+		s.unsentBindings = append(s.unsentBindings, &sessionv1.Departure{
+			TenantId: ended.TenantID(), PortId: ended.ID(), Generation: ended.Generation(), Version: departureVersion,
+		})
+	}
 }
 
 // markAllPorts is markPort for all the tenant's ports on the host, in constant time.
@@ -108,6 +122,8 @@ func appendPorts(state *model.State, session *Session, update *sessionv1.Update)
 		})
 		update.Ports = append(update.Ports, encodePort(state, port))
 	}
+	update.Departures = append(update.Departures, session.unsentBindings...)
+	session.unsentBindings = nil
 	session.dirtyPortIDs = nil
 	session.hasPortChange = false
 }

@@ -53,6 +53,8 @@ type Session struct {
 	dirtyParts    partSet
 	dirtyPortIDs  []uint64
 	dirtyTenants  []*hostTenant
+	// unsentBindings holds the departures of bindings that ended before the host was sent them.
+	unsentBindings []*sessionv1.Departure
 
 	sentSequence         uint64
 	acknowledgedSequence uint64

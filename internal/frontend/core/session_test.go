@@ -30,6 +30,23 @@ func TestBootProgramsOneHostAtOnce(t *testing.T) {
 	require.Empty(t, c.hosts[2].appliedVersions)
 }
 
+// A gateway may have sent packets for the binding to the host, which holds them until it knows that the binding ended.
+func TestHostLearnsOfABindingThatEndedBeforeItWasSent(t *testing.T) {
+	c := newTestCluster(t, 3)
+	c.createPort("moved", 0, "10.0.0.5")
+	arrival, err := c.tryWrite(testTenant, newMovePort("moved", 1))
+	require.NoError(t, err)
+	departure := c.write(testTenant, newMovePort("moved", 2))
+
+	skipped := arrival.Results[0].GetPort()
+	expected := &sessionv1.Departure{
+		TenantId: skipped.TenantId, PortId: skipped.Id, Generation: skipped.Generation, Version: departure.Change.Version,
+	}
+	require.Len(t, c.hosts[1].departures, 1)
+	require.True(t, expected.EqualVT(c.hosts[1].departures[0]), "%v", c.hosts[1].departures[0])
+	c.hosts[1].checkSlice()
+}
+
 func TestDepartureTellsDeletionFromUnbinding(t *testing.T) {
 	c := newTestCluster(t, 2)
 	c.createPort("web", 0, "10.0.0.10")

@@ -263,6 +263,7 @@ func (t *sessionTable) closeSession(session *Session) {
 	session.times.phaseChangedAt = t.loop.scheduler.now
 	session.dirtyPortIDs = nil
 	session.dirtyTenants = nil
+	session.unsentBindings = nil
 	session.blockedTasks = nil
 	session.roundTrips = nil
 	t.loop.groups.removeMember(session)

@@ -224,7 +224,7 @@ type Departure struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	TenantId uint64                 `protobuf:"varint,1,opt,name=tenant_id,json=tenantId,proto3" json:"tenant_id,omitempty"`
 	PortId   uint64                 `protobuf:"varint,2,opt,name=port_id,json=portId,proto3" json:"port_id,omitempty"`
-	// The generation that the host held.
+	// The generation that the host held, or that ended before the host was sent it.
 	Generation uint32 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// A tenant version at which the binding no longer exists: the first one if
 	// the frontend saw the change, otherwise its current one. 0 if the frontend
