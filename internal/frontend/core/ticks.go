@@ -73,7 +73,10 @@ func (t *tickSender) tickGroup(due *group) []Datagram {
 	t.startStep()
 	t.isPadded = l.underlay.startRoundIfDue(due)
 	t.sessions = append(t.sessions[:0], due.members...)
-	for _, listed := range t.sessions {
+	for index, listed := range t.sessions {
+		if t.isPadded && index == len(t.sessions)-2 && t.sealer.IsNearlyFull() {
+			t.finishBundle() // A member that is alone in its bundle exchanges no padded datagram.
+		}
 		session := (*Session)(listed)
 		l.sessions.checkAcknowledgementTimeout(session)
 		if session.phase == phaseClosed {

@@ -12,12 +12,12 @@ const (
 	// The hosts of a frontend make between minRoutineCheckCount and maxRoutineCheckCount routine checks in a round.
 	minRoutineCheckCount = 64
 	maxRoutineCheckCount = 1000
-	// Suspected hosts make one check per suspectCheckPeriod, and a burst that covers four groups. So failed gateways or
-	// late receipts, which make every host a suspect, add little load. Repeated checks leave most of the burst to first ones.
-	// The routine checks of a group with a fault share that budget, and come last.
+	// Suspects and groups with a fault share a budget of one check per suspectCheckPeriod, so that failed gateways or late
+	// receipts, which make every host a suspect, add little load. Its bursts give priority to new suspects, and then to
+	// hosts that may have been repaired.
 	suspectCheckPeriod = 40 * time.Millisecond
 	suspectCheckBurst  = 320 * suspectCheckPeriod
-	repeatedCheckBurst = 80 * suspectCheckPeriod
+	repairCheckBurst   = 96 * suspectCheckPeriod
 	routineCheckBurst  = 16 * suspectCheckPeriod
 )
 
@@ -93,8 +93,10 @@ func (u *underlayScheduler) reviewMember(session *Session, hasGroupFault bool) {
 	switch {
 	case !session.canTick() || !state.lacksPaddedReceipt && !hasGroupFault && session.underlayFault == "":
 		state.wasChecked = false
-	case state.wasChecked || session.underlayFault != "":
-		u.requestBudgetedCheck(session, repeatedCheckBurst)
+	case session.underlayFault != "":
+		u.requestBudgetedCheck(session, repairCheckBurst)
+	case state.wasChecked && !hasGroupFault:
+		u.requestBudgetedCheck(session, routineCheckBurst)
 	default:
 		state.wasChecked = u.requestBudgetedCheck(session, suspectCheckBurst)
 	}

@@ -94,6 +94,41 @@ func TestUnderlayFaultsOfALargeFleetAreKnownWithinTenSeconds(t *testing.T) {
 	}
 }
 
+func TestPaddedTicksVerifyAllMembersWhereverABundleEnds(t *testing.T) {
+	const hostCount = sessiontick.MaxMemberCount
+	c := newTickedCluster(t, hostCount)
+	// A version in each part leaves a bundle room for fewer members, so one of these sizes exceeds it by one.
+	for memberCount := hostCount; memberCount >= hostCount/2; memberCount-- {
+		c.writeUnrelatedChange()
+		c.loop.groups.all[0].underlay.nextRoundAt = c.now
+		for _, member := range c.loop.groups.all[0].members {
+			for _, entry := range member.tenants.Entries() {
+				entry.Value.reportedVersion = 0
+			}
+		}
+		for _, datagram := range c.loop.ticks.tickGroup(c.loop.groups.all[0]) {
+			c.deliverDatagram(datagram)
+		}
+		for _, host := range c.hosts[:memberCount] {
+			require.False(t, host.session.member.underlay.lacksPaddedReceipt, "%d members", memberCount)
+		}
+		c.hosts[memberCount-1].disconnect()
+	}
+}
+
+func TestHostsWithoutPaddedReceiptsDoNotDelayTheEndOfAFault(t *testing.T) {
+	c := newTickedCluster(t, largeHostCount)
+	for index, host := range c.hosts {
+		host.underlay.losesPadded = index%8 == 7
+	}
+	c.runChecks(15 * time.Second)
+	for _, host := range c.hosts[largeHostCount-sessiontick.MaxMemberCount:] {
+		host.sendReport(&sessionv1.Report{UnderlayFault: new("no_gateway")})
+	}
+	c.runChecks(2 * underlayRoundInterval)
+	c.requireFaultsReported()
+}
+
 func TestEveryHostGetsARoutineUnderlayCheck(t *testing.T) {
 	for hostCount, timeout := range map[int]time.Duration{
 		minRoutineCheckCount: underlayRoundInterval, 4 * minRoutineCheckCount: 4 * underlayRoundInterval,

@@ -47,6 +47,9 @@ func (s *Sealer) Add(address netip.AddrPort, key *Key, part Part) (token Token, 
 	return token, true
 }
 
+// IsNearlyFull reports whether the bundle may lack room for two members with a few versions each.
+func (s *Sealer) IsNearlyFull() bool { return len(s.bundle) > maxBundleLength*5/6 }
+
 // Finish appends the datagram for the member at relayIndex to buffer. That is a plain tick if it is the only member.
 func (s *Sealer) Finish(buffer []byte, relayIndex int, relayKey *Key) []byte {
 	if s.memberCount == 1 {
