@@ -21,10 +21,10 @@ const (
 	gatewayLagThreshold = 100 * time.Millisecond
 	// poolLagThreshold replaces gatewayLagThreshold while most gateways exceed that.
 	poolLagThreshold = time.Second
-	// Each change of a gateway's state is a message to every host, so a member stays in the lagging
-	// state for a minimum duration. It doubles when the member lags again within maxLaggingDuration.
-	minLaggingDuration = 2 * time.Second
-	maxLaggingDuration = time.Minute
+	// Each change of a gateway's state is a message to many hosts, and arrives after a short stall has ended. A member is
+	// therefore in the lagging state only once it has been behind for minLagDuration, and until laggingDuration after that.
+	minLagDuration  = time.Second
+	laggingDuration = 2 * time.Second
 	// Hosts leave a lagging gateway if the others' mean load stays below the first value, and return above the second.
 	maxLoadBeforeAvoidance = 0.7
 	maxLoadDuringAvoidance = 0.9
@@ -36,9 +36,9 @@ type memberRecord struct {
 	link          *memberLink
 	previousState feedv1.MemberState
 	// awaited is what a gateway has been asked to acknowledge without delay.
-	awaited         model.Positions
-	laggingUntil    time.Time
-	laggingDuration time.Duration
+	awaited model.Positions
+	// behindSince is the zero time while the member's lag is below its threshold.
+	behindSince, laggingUntil time.Time
 }
 
 // computeLinkState returns the member's state without regard to its lag.
@@ -59,20 +59,19 @@ func (r *memberRecord) computeLinkState(now time.Time) feedv1.MemberState {
 	}
 }
 
-// recordLag reports whether the member is serving, and isLagging is true or laggingDuration has not ended.
-func (r *memberRecord) recordLag(now time.Time, isLagging bool) bool {
-	if r.State != feedv1.MemberState_MEMBER_STATE_SERVING {
-		return false
+// recordLag reports whether the member is serving, and its lag is lasting or has recently been.
+func (r *memberRecord) recordLag(now time.Time, isBehind bool) bool {
+	isServing := r.State == feedv1.MemberState_MEMBER_STATE_SERVING
+	switch {
+	case !isBehind || !isServing:
+		r.behindSince = time.Time{}
+	case r.behindSince.IsZero():
+		r.behindSince = now.Add(-r.Lag)
 	}
-	if isLagging {
-		if sinceRecovery := now.Sub(r.laggingUntil); sinceRecovery > maxLaggingDuration {
-			r.laggingDuration = minLaggingDuration
-		} else if sinceRecovery > 0 {
-			r.laggingDuration = min(2*r.laggingDuration, maxLaggingDuration)
-		}
-		r.laggingUntil = now.Add(r.laggingDuration)
+	if !r.behindSince.IsZero() && now.Sub(r.behindSince) >= minLagDuration {
+		r.laggingUntil = now.Add(laggingDuration)
 	}
-	return now.Before(r.laggingUntil)
+	return isServing && now.Before(r.laggingUntil)
 }
 
 // selectGateways returns those of the responsive gateways that the stable positions wait for. It marks the others as

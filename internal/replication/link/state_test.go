@@ -29,18 +29,23 @@ func (p *testPool) listLagging(second int64, lagsInMilliseconds ...int) (indexes
 	return indexes
 }
 
-func TestLaggingDurationGrowsWhileGatewayKeepsLagging(t *testing.T) {
+func TestHostsAvoidOnlyAGatewayWhoseLagLasts(t *testing.T) {
 	var pool testPool
-	require.Equal(t, []int{0}, pool.listLagging(0, 200, 0, 0, 0))
-	require.Equal(t, []int{0}, pool.listLagging(1, 0, 0, 0, 0))
-	require.Empty(t, pool.listLagging(3, 0, 0, 0, 0))
+	require.Empty(t, pool.listLagging(0, 900, 0, 0, 0))
+	require.Empty(t, pool.listLagging(1, 0, 0, 0, 0))
+	require.Empty(t, pool.listLagging(2, 200, 0, 0, 0))
+	require.Equal(t, []int{0}, pool.listLagging(3, 200, 0, 0, 0))
+	require.Equal(t, []int{0}, pool.listLagging(4, 0, 0, 0, 0))
+	require.Empty(t, pool.listLagging(5, 0, 0, 0, 0))
+	require.Equal(t, []int{0}, pool.listLagging(10, 1000, 0, 0, 0), "a stall counts from its start")
+}
 
-	require.Equal(t, []int{0}, pool.listLagging(10, 200, 0, 0, 0))
-	require.Equal(t, []int{0}, pool.listLagging(13, 0, 0, 0, 0))
-	require.Empty(t, pool.listLagging(15, 0, 0, 0, 0))
-
-	require.Equal(t, []int{0}, pool.listLagging(100, 200, 0, 0, 0))
-	require.Empty(t, pool.listLagging(103, 0, 0, 0, 0), "the duration resets after maxLaggingDuration without lag")
+// listLastinglyLagging acts as listLagging for lags that began long ago.
+func (p *testPool) listLastinglyLagging(second int64, lagsInMilliseconds ...int) []int {
+	for index := range p {
+		p[index].behindSince = time.Unix(-100, 0)
+	}
+	return p.listLagging(second, lagsInMilliseconds...)
 }
 
 func (p *testPool) setLoads(loads ...float32) {
@@ -51,16 +56,16 @@ func (p *testPool) setLoads(loads ...float32) {
 
 func TestHostsAvoidLaggingGatewaysOnlyAsFarAsTheOthersHaveRoom(t *testing.T) {
 	var pool testPool
-	require.Empty(t, pool.listLagging(0, 200, 200, 200, 0), "most gateways lag")
+	require.Empty(t, pool.listLastinglyLagging(0, 200, 200, 200, 0), "most gateways lag")
 	pool.setLoads(0.6, 0.6, 0.6, 0.6)
-	require.Empty(t, pool.listLagging(0, 0, 0, 200, 5000), "three gateways would be at 0.8")
+	require.Empty(t, pool.listLastinglyLagging(0, 0, 0, 200, 5000), "three gateways would be at 0.8")
 	pool.setLoads(0.4, 0.4, 0.4, 0.4)
-	require.Equal(t, []int{3}, pool.listLagging(1, 0, 0, 200, 300), "two gateways would be at 0.8")
+	require.Equal(t, []int{3}, pool.listLastinglyLagging(1, 0, 0, 200, 300), "two gateways would be at 0.8")
 	pool.setLoads(0.8, 0.8, 0.8, 0)
-	require.Equal(t, []int{3}, pool.listLagging(2, 0, 0, 300, 200), "the avoided gateway stays the same")
+	require.Equal(t, []int{3}, pool.listLastinglyLagging(2, 0, 0, 300, 200), "the avoided gateway stays the same")
 	pool.setLoads(1, 1, 1, 0)
-	require.Empty(t, pool.listLagging(3, 0, 0, 200, 200), "the others are saturated")
+	require.Empty(t, pool.listLastinglyLagging(3, 0, 0, 200, 200), "the others are saturated")
 	pool.setLoads(0.1, 0.1, 0.1, 0.1)
-	require.Equal(t, []int{2, 3}, pool.listLagging(4, 0, 0, 200, 200))
-	require.Len(t, pool.listLagging(5, 2000, 2000, 2000, 2000), 2, "low loads do not show that the network has room")
+	require.Equal(t, []int{2, 3}, pool.listLastinglyLagging(4, 0, 0, 200, 200))
+	require.Len(t, pool.listLastinglyLagging(5, 2000, 2000, 2000, 2000), 2, "low loads do not show that the network has room")
 }
