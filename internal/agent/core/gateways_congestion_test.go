@@ -41,6 +41,8 @@ type congestionScenario struct {
 	// replyPort is 0 for hosts with one subpath.
 	replyPort     uint16
 	stallDuration time.Duration
+	// stallsAtStart makes the stall meet the hosts' first packets, each of which is a request.
+	stallsAtStart bool
 	// hasFrontend is false for hosts that nobody would tell of a failure.
 	hasFrontend bool
 	// suspectedCount is the number of gateways that the frontend names at the end of the stall.
@@ -77,8 +79,12 @@ func measureCongestion(t *testing.T, scenario congestionScenario) time.Duration 
 		packetsPerStep          = 13
 		step                    = 10 * time.Millisecond
 		start                   = time.Hour
-		stallAt, end            = start + 15*time.Second, start + 45*time.Second
+		end                     = start + 45*time.Second
 	)
+	stallAt := start + 15*time.Second
+	if scenario.stallsAtStart {
+		stallAt = start
+	}
 	random := rand.New(rand.NewPCG(1, 2))
 	var addresses []netip.AddrPort
 	queues := map[netip.AddrPort]*gatewayQueue{}
@@ -135,7 +141,7 @@ func measureCongestion(t *testing.T, scenario congestionScenario) time.Duration 
 				q.answers[0].host.receiveGatewayReply(q.answers[0].request)
 			}
 			if q.idleAt-now > 200*time.Millisecond {
-				congestedAt = now
+				congestedAt = max(now, stallEnd)
 			}
 		}
 	}
@@ -144,20 +150,28 @@ func measureCongestion(t *testing.T, scenario congestionScenario) time.Duration 
 
 // Without any probes, the backlog of a stall would last about as long as the stall.
 func TestProbesDoNotSustainCongestionOfGateways(t *testing.T) {
-	for _, scenario := range []congestionScenario{
-		{name: "short stall", stallDuration: 500 * time.Millisecond, hasFrontend: true},
-		{name: "long stall", stallDuration: 3 * time.Second, hasFrontend: true},
-		{name: "suspicions", stallDuration: 500 * time.Millisecond, hasFrontend: true, suspectedCount: 4},
-		{name: "no frontend", stallDuration: 500 * time.Millisecond},
-		{name: "short stall, subpaths", replyPort: 6081, stallDuration: 500 * time.Millisecond, hasFrontend: true},
-		{name: "long stall, subpaths", replyPort: 6081, stallDuration: 3 * time.Second, hasFrontend: true},
-		{name: "no frontend, subpaths", replyPort: 6081, stallDuration: 500 * time.Millisecond},
+	const short, long = 500 * time.Millisecond, 3 * time.Second
+	for maxDuration, scenarios := range map[time.Duration][]congestionScenario{
+		2 * time.Second: {
+			{name: "short stall", stallDuration: short, hasFrontend: true},
+			{name: "short stall, subpaths", replyPort: 6081, stallDuration: short, hasFrontend: true},
+			{name: "first packets", stallDuration: 200 * time.Millisecond, stallsAtStart: true, hasFrontend: true},
+		},
+		10 * time.Second: {
+			{name: "long stall", stallDuration: long, hasFrontend: true},
+			{name: "long stall, subpaths", replyPort: 6081, stallDuration: long, hasFrontend: true},
+			{name: "suspicions", stallDuration: short, hasFrontend: true, suspectedCount: 4},
+			{name: "no frontend", stallDuration: short},
+			{name: "no frontend, subpaths", replyPort: 6081, stallDuration: short},
+		},
 	} {
-		t.Run(scenario.name, func(t *testing.T) {
-			t.Parallel()
-			congestionDuration := measureCongestion(t, scenario)
-			t.Log(congestionDuration)
-			assert.Less(t, congestionDuration, 10*time.Second)
-		})
+		for _, scenario := range scenarios {
+			t.Run(scenario.name, func(t *testing.T) {
+				t.Parallel()
+				congestionDuration := measureCongestion(t, scenario)
+				t.Log(congestionDuration)
+				assert.Less(t, congestionDuration, maxDuration)
+			})
+		}
 	}
 }

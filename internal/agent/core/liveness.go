@@ -13,6 +13,9 @@ const (
 	// gateways send, so it may carry a request in only one of sparseConfirmPacketCount packets.
 	maxBusyPacketGap         = 150 * time.Millisecond
 	sparseConfirmPacketCount = 10
+	// sparseAnswerTimeout applies to the request of a sparse packet until another packet follows. Nothing is lost while none
+	// does, and the next hop still times out before TCP repeats a SYN.
+	sparseAnswerTimeout = 500 * time.Millisecond
 	// A TCP sender whose window is lost sends nothing for at least 200 ms, so no packet can carry a request. A subpath
 	// is therefore probed when a run of unconfirmed packets is followed by tailProbeDelay of silence, and has timed out
 	// before the first retransmission.
@@ -138,8 +141,10 @@ func (l *liveness) findConfirmedSubpath(index uint8) (confirmedIndex uint8, isFo
 func (l *liveness) recordPackets(now Time, index uint8, run [][]byte, sparseInterval time.Duration) (isRequest bool) {
 	length := len(run[0])
 	s := l.getSubpath(index)
+	isSparseRequest := s.unansweredSince == 0 && len(run) == 1 && now-l.sentAt > maxBusyPacketGap && sparseInterval != 0
 	switch {
 	case s.unansweredSince != 0:
+		l.endSparseTimeout(s)
 		isRequest = s.step > 0 && length >= s.requestedLength && now-s.requestedAt >= l.roundTrip.getAnswerTimeout()/4
 	case s.confirmedAt == 0:
 		isRequest = true
@@ -158,9 +163,19 @@ func (l *liveness) recordPackets(now Time, index uint8, run [][]byte, sparseInte
 	l.sentAt = now
 	if isRequest {
 		l.recordRequest(now, s, s.sentLength)
+		if isSparseRequest {
+			s.stepAt = max(s.stepAt, now+sparseAnswerTimeout)
+		}
 	}
 	l.scheduleSubpath(s)
 	return isRequest
+}
+
+// endSparseTimeout gives an unanswered request the usual timeout.
+func (l *liveness) endSparseTimeout(s *subpath) {
+	if s.step == 0 {
+		s.stepAt = min(s.stepAt, s.requestedAt+l.roundTrip.getAnswerTimeout())
+	}
 }
 
 // scheduleSubpath accounts for a change of the deadline of s. The packets of an only subpath postpone the deadline,
@@ -198,6 +213,7 @@ func (l *liveness) startCheck(now Time) probe {
 	index := l.takeProbe(now).subpathIndex
 	s := l.getSubpath(index)
 	l.recordRequest(now, s, 0)
+	l.endSparseTimeout(s)
 	l.scheduleSubpath(s)
 	return probe{index, s.requestedLength}
 }

@@ -485,3 +485,14 @@ func TestIdleHostReturnsToItsLeadingGatewaysWhenTheyDo(t *testing.T) {
 		require.Equal(t, index < 2, status.InUse, status)
 	}
 }
+
+func TestRepeatedSYNAvoidsTheGatewayThatLostTheFirst(t *testing.T) {
+	u := newTestUnderlay(t)
+	pool := agenttest.BuildGatewayPool(gateways...)
+	pool.CheckIntervalMs = uint32(time.Hour.Milliseconds())
+	u.clientHost.apply(&sessionv1.Update{Gateways: pool})
+	u.isLost = func(datagram transit) bool { return datagram.destination == u.data[0].destination }
+	u.runFlows(2*time.Second, time.Second, 1)
+	require.Len(t, u.data, 2)
+	require.Len(t, u.lostData, 1)
+}
