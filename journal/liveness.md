@@ -149,7 +149,7 @@ With a zone silent, sparse flows lost packets after more than 1.5 s. One cause w
 fell back to the gateway that had answered last, which was that one, and probed for another only with its next packet. That packet was lost, however late it came. One
 earlier false suspicion suffices to leave an idle host with a single gateway. The host now probes at once; a unit test went from 32 lost packets to none.
 
-That is not the main cause, which is **open**. It appears on one machine if `minGatewayCheckInterval` is raised to the full fleet's 25 s. `sparse-zone-loss.yaml` (seed 5511, still without its TCP flows and allow lists) then
+That is not the main cause, which [was found later](gateway-congestion.md#sparse-flows-when-a-zone-is-lost). It appears on one machine if `minGatewayCheckInterval` is raised to the full fleet's 25 s. `sparse-zone-loss.yaml` (seed 5511, still without its TCP flows and allow lists) then
 lost 1 packet without an exemption at c72763b, and 13, 14 and 34 in three runs with the fix, 1.5 to 2.1 s after the second or third cut. All runs were invalid (3%, and 7 to 10%, of packets late), so
 they do not show whether later code is worse. In the last run 20 losses were matched with their host's state. For 16, the host had heard nothing from its frontend, and had had no call or notice since the
 cut. The other four hosts had no gateway that they knew to work.
