@@ -59,6 +59,8 @@ type group struct {
 	leaderID uint64
 	// isDirty is set when flush may have work.
 	isDirty bool
+	// isProbing is set while Raft handles a message to which a leader responds with a probe.
+	isProbing bool
 
 	// dispatched is the last committed entry that was passed to the applier,
 	// and state is the result of the entries up to it. Its target is immutable.
@@ -114,6 +116,15 @@ type raftStorage struct {
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return s.group.hardState, newConfState(s.group.state.Configuration), nil
+}
+
+// Entries gives a probe only one entry. The library repeats a probe for every heartbeat response, and reading a returned
+// follower's whole backlog for each would stall the event loop.
+func (s raftStorage) Entries(first, end, maxSize uint64) ([]*raftpb.Entry, error) {
+	if s.group.isProbing {
+		maxSize = 0
+	}
+	return s.memoryLog.Entries(first, end, maxSize)
 }
 
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
@@ -224,7 +235,9 @@ func (g *group) step(message *raftpb.Message) {
 	if message.GetFrom() == g.leaderID {
 		g.leadership.leaderContactTick = g.engine.tickCount
 	}
+	g.isProbing = message.GetType() == raftpb.MsgHeartbeatResp
 	_ = g.raft.Step(message)
+	g.isProbing = false
 }
 
 // flush submits queued calls and carries out what Raft asks for.

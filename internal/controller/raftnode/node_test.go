@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	shardv1 "fathom.example/fathom/api/fathom/shard/v1"
 )
@@ -145,6 +146,40 @@ func (c *testCluster) waitUntilPeersReady(leader *testNode) {
 		}
 		return nil
 	})
+}
+
+// A follower that returns answers many heartbeats before its first probe.
+func TestHeartbeatResponseDoesNotReadTheFollowersBacklog(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 1})
+	const followerID = 3
+	c.crash(c.nodes[followerID-1])
+	c.write(c.nodes[0], 20)
+	var entryCounts []int
+	c.waitUntil(func() error {
+		e := c.waitForLeader(0, c.nodes[:2]...).getProcess().engine.Load()
+		done := make(chan struct{})
+		e.post(func() {
+			defer close(done)
+			g := e.findGroup(0)
+			p := e.peers[followerID]
+			g.processReady()
+			p.stream = &outboundStream{}
+			g.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(followerID))})
+			g.processReady()
+			for _, message := range p.pending {
+				entryCounts = append(entryCounts, len(message.raftMessage.GetEntries()))
+			}
+			p.stream = nil
+			p.pending = nil
+		})
+		<-done
+		if len(entryCounts) == 0 {
+			return errors.New("the leader sent no probe")
+		}
+		return nil
+	})
+	require.Equal(t, []int{1}, entryCounts)
 }
 
 func TestSnapshotsBoundTheDiskAndRestoreALaggingFollower(t *testing.T) {
