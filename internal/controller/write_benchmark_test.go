@@ -385,10 +385,12 @@ func (f *fleet) startBackgroundLoad(ctx context.Context, b *testing.B, load writ
 		})
 	}
 	if load.fail != nil {
+		status, err := f.client.GetStatus(b.Context(), &fathomv1.GetStatusRequest{})
+		require.NoError(b, err)
 		background.Go(func() {
 			for _, action := range []func(...string) error{load.fail, load.recover} {
 				time.Sleep(*benchmarkDuration / 3)
-				if err := action("controller-1"); err != nil {
+				if err := action(status.Shards[0].Leader); err != nil {
 					b.Error(err)
 				}
 			}

@@ -164,9 +164,7 @@ func (g *group) tick(now time.Time) {
 		g.isDirty = true
 	}
 	// The library's random timeout is up to twice as long, and lets candidates collide.
-	if g.leaderID != 0 && !g.isLeader() && g.engine.tickCount-g.leadership.leaderContactTick >= electionTicks {
-		g.handlePeerLoss(getMemberID(g.leaderID))
-	}
+	g.forgetSilentLeader(electionTicks)
 	if g.rejoin.isComplete {
 		if g.isRaftTickDue() {
 			g.raft.Tick()
@@ -225,6 +223,10 @@ func (g *group) stepPeerMessage(message *raftpb.Message) {
 	case g.contradictsCommittedEntries(message):
 		g.engine.stop(&divergenceError{g.index, g.dispatched})
 	default:
+		// Followers notice a silence at different times. The library would ignore the first candidate, which asks once.
+		if message.GetType() == raftpb.MsgPreVote {
+			g.forgetSilentLeader(electionTicks / 2)
+		}
 		g.step(message)
 	}
 }

@@ -95,6 +95,13 @@ func (g *group) yieldToCandidate(message *raftpb.Message) {
 	}
 }
 
+// forgetSilentLeader treats the leader as lost if this follower has had no message from it for minSilentTicks.
+func (g *group) forgetSilentLeader(minSilentTicks uint64) {
+	if g.leaderID != 0 && !g.isLeader() && g.engine.tickCount-g.leadership.leaderContactTick >= minSilentTicks {
+		g.handlePeerLoss(getMemberID(g.leaderID))
+	}
+}
+
 // handlePeerLoss reacts to silence or to a broken connection, which a killed process causes at once.
 func (g *group) handlePeerLoss(memberID uint64) {
 	g.processReady()

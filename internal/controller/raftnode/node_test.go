@@ -148,6 +148,35 @@ func (c *testCluster) waitUntilPeersReady(leader *testNode) {
 	})
 }
 
+func TestFollowerSupportsACandidateOnlyIfTheLeaderIsSilentForItToo(t *testing.T) {
+	t.Parallel()
+	c := startTestCluster(t, clusterOptions{shardCount: 1})
+	for silentTicks, expectedHasLeader := range map[uint64]bool{electionTicks/2 - 1: true, electionTicks / 2: false} {
+		var hasLeader bool
+		c.waitUntil(func() error {
+			followers := c.getOtherNodes(c.waitForLeader(0, c.nodes...))
+			e := followers[0].getProcess().engine.Load()
+			candidateID := followers[1].getProcess().engine.Load().selfID
+			errs := make(chan error, 1)
+			e.post(func() {
+				g := e.findGroup(0)
+				g.processReady()
+				if g.leaderID == 0 || g.leaderID == candidateID || g.isLeader() {
+					errs <- fmt.Errorf("the follower knows the leader ID %d", g.leaderID)
+					return
+				}
+				g.leadership.leaderContactTick = e.tickCount - silentTicks
+				g.stepPeerMessage(&raftpb.Message{Type: raftpb.MsgPreVote.Enum(), From: &candidateID, To: new(g.replicaID),
+					Term: new(g.hardState.GetTerm() + 1), LogTerm: new(g.lastEntry.term), Index: new(g.lastEntry.index)})
+				hasLeader = g.raft.BasicStatus().Lead != 0
+				errs <- nil
+			})
+			return <-errs
+		})
+		require.Equal(t, expectedHasLeader, hasLeader, "%d silent ticks", silentTicks)
+	}
+}
+
 // A follower that returns answers many heartbeats before its first probe.
 func TestHeartbeatResponseDoesNotReadTheFollowersBacklog(t *testing.T) {
 	t.Parallel()
