@@ -81,7 +81,7 @@ func (l *Loop) ConfirmHost(hostID uint64, complete func()) bool {
 	return session != nil
 }
 
-// DescribeHost returns what this frontend knows of a host.
+// DescribeHost returns what this frontend knows of a host. It also has the host check its underlay, for the next call.
 func (l *Loop) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostResponse {
 	l.advanceTime(now)
 	now = l.scheduler.now
@@ -89,6 +89,9 @@ func (l *Loop) DescribeHost(now time.Duration, hostID uint64) *queryv1.HostRespo
 	session := l.sessions.byHost[hostID]
 	if session == nil {
 		return &queryv1.HostResponse{HistoryMs: historyMs}
+	}
+	if session.canTick() {
+		l.underlay.requestBudgetedCheck(session, routineCheckBurst)
 	}
 	flows := FlowList{Request: &queryv1.FlowsRequest{Limit: maxFlowLimit}, Now: now}
 	flows.AddSession(session)

@@ -129,6 +129,15 @@ func TestHostsWithoutPaddedReceiptsDoNotDelayTheEndOfAFault(t *testing.T) {
 	c.requireFaultsReported()
 }
 
+func TestQueryOfAnIdleHostChecksItsUnderlay(t *testing.T) {
+	c := newTickedCluster(t, largeHostCount)
+	host := c.hosts[40]
+	host.underlay.fault = "no_gateway"
+	require.Empty(t, c.loop.DescribeHost(c.now, host.id).UnderlayFault)
+	c.runChecks(2 * time.Second)
+	require.Equal(t, "no_gateway", c.loop.DescribeHost(c.now, host.id).UnderlayFault)
+}
+
 func TestEveryHostGetsARoutineUnderlayCheck(t *testing.T) {
 	for hostCount, timeout := range map[int]time.Duration{
 		minRoutineCheckCount: underlayRoundInterval, 4 * minRoutineCheckCount: 4 * underlayRoundInterval,

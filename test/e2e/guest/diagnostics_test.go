@@ -80,7 +80,10 @@ func TestUnderlayFaultsHaveAName(t *testing.T) {
 
 			repair := test.inject(failing)
 			startTime := time.Now()
-			waitUntil(t, "the host has a fault", func() bool { return getState() != "connected" })
+			// Unlike 'host get' and 'trace', 'status' does not make the host check.
+			waitUntil(t, "the host has a fault", func() bool {
+				return strings.Contains(fmt.Sprint(c.runFathom("status")["problems"]), failing.Name)
+			})
 			t.Log("detected after", time.Since(startTime))
 			require.Equal(t, test.expectedState, getState())
 			require.Regexp(t, test.expectedProblem+".*"+failing.Name, c.runFathom("status")["problems"])
