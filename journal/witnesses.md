@@ -43,8 +43,10 @@ election, the voters reused its term, and the learner **served both histories mi
 | **A restarted quorum takes its term from the clock, and a replica that sees a later term at a committed index deletes itself** | Chosen. It also covers the learner of a moving tenant shard. |
 
 The test's longer logs passed on the old code at first, because a snapshot repaired the learner. The models have no clock; a higher term is always safe in them.
-Left: with a clock that is behind the terms, only the comparison of state hashes detects a reused one. By reading, if the lost entries changed the membership, later changes
-of it fail until a recovery.
+Left: with a clock that is behind the terms, only the comparison of state hashes detects a reused one.
+
+If the lost entries had changed the membership, the voters learned it from the learner, and every later change was proposed and refused without end. A membership entry may now skip
+versions. Without a loss none does, so replicas of the previous release compute the same.
 
 ## Revoking a removed controller
 

@@ -69,11 +69,12 @@ func (g *group) dispatchEntry(entry *raftpb.Entry) committedEntry {
 	return committed
 }
 
-// applyMembership reports whether the encoded membership directly follows the current one.
+// applyMembership reports whether the encoded membership is later than the current one. Its version follows one that
+// was committed, so it skips others only if a rollback of the voters has lost them.
 func (g *group) applyMembership(encoded []byte) bool {
 	membership := new(shardv1.Membership)
 	mustSucceed(membership.UnmarshalVT(encoded))
-	if membership.Epoch != g.state.Membership.Epoch || membership.Version != g.state.Membership.Version+1 {
+	if membership.Epoch != g.state.Membership.Epoch || membership.Version <= g.state.Membership.Version {
 		return false
 	}
 	g.state = g.state.CloneVT()

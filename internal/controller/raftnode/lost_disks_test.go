@@ -2,6 +2,7 @@ package raftnode
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -71,6 +72,19 @@ func TestShardWithOnlyErasedReplicasDoesNotServe(t *testing.T) {
 	}
 }
 
+// copyDisks returns a function that rolls the disks of nodes back to the present. They must be stopped then.
+func copyDisks(nodes []*testNode) (loadCopies func()) {
+	var copies []*vfs.MemFS
+	for _, n := range nodes {
+		copies = append(copies, n.copyDisk())
+	}
+	return func() {
+		for index, n := range nodes {
+			n.disk = copies[index]
+		}
+	}
+}
+
 func TestLearnerAheadOfRolledBackVotersAdoptsTheirLog(t *testing.T) {
 	const lostCount = 5
 	for name, scenario := range map[string]struct {
@@ -87,10 +101,7 @@ func TestLearnerAheadOfRolledBackVotersAdoptsTheirLog(t *testing.T) {
 			voters := c.nodes[:3]
 			learner := c.nodes[3]
 			c.waitUntilPlacementsRecorded(voters[0])
-			var oldDisks []*vfs.MemFS
-			for _, n := range voters {
-				oldDisks = append(oldDisks, n.copyDisk())
-			}
+			loadOldDisks := copyDisks(voters)
 			if scenario.losesElection {
 				leader := c.waitForLeader(systemShard, voters...)
 				c.crash(leader)
@@ -110,9 +121,7 @@ func TestLearnerAheadOfRolledBackVotersAdoptsTheirLog(t *testing.T) {
 					return nil
 				})
 			}
-			for index, n := range voters {
-				n.disk = oldDisks[index]
-			}
+			loadOldDisks()
 			c.ledger.truncate(systemShard, 0)
 			c.partition(learner)
 			c.start(voters...)
@@ -121,6 +130,26 @@ func TestLearnerAheadOfRolledBackVotersAdoptsTheirLog(t *testing.T) {
 			c.verify(c.nodes...)
 		})
 	}
+}
+
+func TestMembershipThatOnlyALearnerKeptCanBeChanged(t *testing.T) {
+	t.Parallel()
+	c := startPlacedCluster(t, clusterOptions{memberCount: 4, shardCount: 1, electionTimeout: fastElectionTimeout})
+	voters := slices.Clone(c.nodes[:3])
+	learner := c.nodes[3]
+	c.waitUntilPlacementsRecorded(voters[0])
+	loadOldDisks := copyDisks(voters)
+	c.addMember(learner, c.addNode())
+	c.crash(voters...)
+	loadOldDisks()
+	c.ledger.truncate(systemShard, 0)
+	c.start(voters...)
+	c.verify(learner)
+
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	added := c.addNode()
+	c.waitUntil(func() error { return learner.getProcess().AddMember(ctx, added.member) })
 }
 
 func TestEpochWhoseOnlyCopyIsErasedDoesNotServe(t *testing.T) {
