@@ -30,6 +30,8 @@ type gateway struct {
 	state   gatewayState
 	// needsReport is true from a timeout until the gateway answers, or until the frontend is told.
 	needsReport bool
+	// suspectedAt is the last time at which indirect evidence failed the gateway, or 0.
+	suspectedAt Time
 	liveness    liveness
 }
 
@@ -82,6 +84,7 @@ func (s *gatewaySelector) suspectGateways(now Time, indexes []uint32) {
 		isConfirmed := g.state == gatewayUp && now-g.liveness.confirmedAt <= confirmInterval
 		if !isConfirmed && slices.Contains(indexes, uint32(index)) {
 			g.setState(now, gatewayFailed)
+			g.suspectedAt = now
 		}
 	}
 	s.selectActive(now)
@@ -164,17 +167,25 @@ func (s *gatewaySelector) selectActive(now Time) {
 }
 
 // selectFallbackGateway returns the index of the gateway that answered last, or of the first one that has not failed
-// if none has ever answered. The pool's preference overrides an earlier answer.
+// if none has ever answered. The pool's preference overrides an earlier answer. A suspected gateway comes last, because
+// this host's own timeouts are weaker evidence.
 func (s *gatewaySelector) selectFallbackGateway() int {
 	best := max(0, slices.IndexFunc(s.pool, func(candidate gateway) bool { return candidate.state != gatewayFailed }))
 	for index := range s.pool {
-		confirmedAt := s.pool[index].liveness.confirmedAt
-		if confirmedAt > s.pool[best].liveness.confirmedAt && (index < s.preferredCount || confirmedAt > s.replacedAt) {
+		candidate := &s.pool[index]
+		confirmedAt := candidate.liveness.confirmedAt
+		isBetter := confirmedAt > s.pool[best].liveness.confirmedAt
+		if candidate.isSuspected() != s.pool[best].isSuspected() {
+			isBetter = !candidate.isSuspected()
+		}
+		if isBetter && (index < s.preferredCount || confirmedAt > s.replacedAt) {
 			best = index
 		}
 	}
 	return best
 }
+
+func (g *gateway) isSuspected() bool { return g.suspectedAt > g.liveness.confirmedAt }
 
 // getDeadline returns the time of the next probe, timeout or check of an active gateway, or 0.
 func (s *gatewaySelector) getDeadline() Time {

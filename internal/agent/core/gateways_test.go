@@ -92,6 +92,18 @@ func TestLostAnswersDoNotMoveFlowsToDeadGateways(t *testing.T) {
 	require.Equal(t, gateways[1:2], runFlows(host, 5*time.Second, gateways...).listUsed())
 }
 
+func TestLostAnswersDoNotMoveFlowsToASuspectedGateway(t *testing.T) {
+	for suspectedIndex := range uint32(2) {
+		host := newHost(t, clientHostAddress, client)
+		runFlows(host, time.Second)
+		host.advance(time.Second)
+		pool := agenttest.BuildGatewayPool(gateways...)
+		pool.SuspectedIndexes = []uint32{suspectedIndex}
+		host.apply(&sessionv1.Update{Gateways: pool})
+		require.NotContains(t, runFlows(host, 5*time.Second, gateways...).listUsed(), gateways[suspectedIndex])
+	}
+}
+
 func TestNonPreferredGatewaysAreLastResort(t *testing.T) {
 	host := newHost(t, clientHostAddress, client)
 	pool := agenttest.BuildGatewayPool(gateways...)
