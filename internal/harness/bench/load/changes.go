@@ -37,7 +37,7 @@ func (d *Driver) RunChanges(ctx context.Context, origin int64) {
 	measureLateness := func(index int32) {
 		d.changes[index].lateness = time.Duration(history.Now()-origin) - d.plan.Changes[index].Due
 	}
-	d.dispatcher = newDispatcher(d.plan, func(index int32) {
+	d.dispatcher = newDispatcher(ctx, d.plan, func(ctx context.Context, index int32) {
 		if !d.changes[index].wasBlocked {
 			measureLateness(index)
 		}

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,9 +15,10 @@ const maxIdleWorkers = 2048
 // dispatcher runs each submitted change in a goroutine once its prerequisites have returned. Until then a
 // change occupies no goroutine: an overload blocks hundreds of thousands, whose stacks would make the generator late.
 type dispatcher struct {
+	ctx  context.Context
 	plan *plan.Plan
 	// run must call markReturned for its change.
-	run func(index int32)
+	run func(ctx context.Context, index int32)
 	// unfinished counts the submitted changes whose run has not ended.
 	unfinished sync.WaitGroup
 	// An idle worker takes the next change from idleWorkers, because its stack has already grown.
@@ -33,9 +35,9 @@ type dispatchState struct {
 	hasReturned               bool
 }
 
-func newDispatcher(p *plan.Plan, run func(index int32)) *dispatcher {
+func newDispatcher(ctx context.Context, p *plan.Plan, run func(ctx context.Context, index int32)) *dispatcher {
 	states := slices.Repeat([]dispatchState{{firstBlocked: plan.None}}, len(p.Changes))
-	return &dispatcher{plan: p, run: run, idleWorkers: make(chan int32), states: states}
+	return &dispatcher{ctx: ctx, plan: p, run: run, idleWorkers: make(chan int32), states: states}
 }
 
 // submit takes a change whose prerequisites have been submitted. onBlocked is called, before run, if it has to wait.
@@ -91,8 +93,11 @@ func (d *dispatcher) start(index int32) {
 }
 
 func (d *dispatcher) runWorker(index int32) {
+	// Every select locks its channels, so thousands of writes must not share the Done channel of one context.
+	ctx, cancel := context.WithCancel(d.ctx)
+	defer cancel()
 	for hasChange := true; hasChange; {
-		d.run(index)
+		d.run(ctx, index)
 		d.unfinished.Done()
 		hasChange = false
 		if d.idleWorkerCount.Add(1) <= maxIdleWorkers {

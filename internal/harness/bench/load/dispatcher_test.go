@@ -1,6 +1,7 @@
 package load
 
 import (
+	"context"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -24,7 +25,7 @@ func TestBlockedChangesOccupyNoGoroutineAndRunInOrder(t *testing.T) {
 		var returnCount atomic.Int64
 		returnOrder := make([]int64, len(p.Changes))
 		var changes *dispatcher
-		changes = newDispatcher(p, func(index int32) {
+		changes = newDispatcher(t.Context(), p, func(_ context.Context, index int32) {
 			<-outageEnd
 			returnOrder[index] = returnCount.Add(1)
 			changes.markReturned(index)
