@@ -72,18 +72,30 @@ func (v *versionScheduler) refreshStableVersion(tenant *tenantIndex) {
 		return entry.awaitedVersion <= tenant.stableVersion
 	})
 	portCount := current.PortCount()
-	hasBudget := v.immediateBudget.getReadyTime(immediateVersionBurst) <= v.scheduler.now
-	if portCount <= maxSmallTenantPortCount && round.position == 0 && hasBudget {
-		v.immediateBudget.charge(v.scheduler.now, time.Duration(len(tenant.hosts))*immediateVersionPeriod)
+	if portCount <= maxSmallTenantPortCount && round.position == 0 && v.hasImmediateBudget(immediateVersionBurst) {
+		v.chargeImmediateVersions(len(tenant.hosts))
 		v.rounds.setKey(tenant, round.startedAt+time.Duration(portCount)*smallRoundPeriod)
 	}
 }
 
-// awaitOnHost sends version to the host of entry as soon as it is stable.
+func (v *versionScheduler) hasImmediateBudget(burst time.Duration) bool {
+	return v.immediateBudget.getReadyTime(burst) <= v.scheduler.now
+}
+
+func (v *versionScheduler) chargeImmediateVersions(hostCount int) {
+	v.immediateBudget.charge(v.scheduler.now, time.Duration(hostCount)*immediateVersionPeriod)
+}
+
+// awaitOnHost sends version to the host of entry as soon as it is stable. Only the tenant's budget limits that. It is also
+// charged to the budget of the rounds, up to a bounded debt, so that those yield to waits.
 func (v *versionScheduler) awaitOnHost(entry *hostTenant, version uint64) {
 	tenant := entry.tenant
 	if entry.awaitedVersion <= tenant.stableVersion && version > tenant.stableVersion {
 		tenant.round.awaiting = append(tenant.round.awaiting, entry)
+	}
+	isInRound := tenant.round.position != 0 || version <= tenant.round.version
+	if version > entry.awaitedVersion && !isInRound && v.hasImmediateBudget(2*immediateVersionBurst) {
+		v.chargeImmediateVersions(1)
 	}
 	entry.awaitedVersion = max(entry.awaitedVersion, version)
 	v.sendIfImmediate(entry)
