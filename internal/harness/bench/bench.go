@@ -57,16 +57,23 @@ func Run(ctx context.Context, options Options) error {
 	if err := requireEmptyDirectory("output-dir", options.OutputDirectory); err != nil && options.Share.Index == 0 {
 		return err
 	}
+	// Each collection delays the generator, which allocates over 100 MB/s at 50,000 changes/s.
+	relaxCollector(300)
 	r := &runner{Options: options, startTime: time.Now()}
 	return errors.Join(r.execute(ctx), r.close(ctx))
+}
+
+// relaxCollector lets the heap grow by percent between collections, until memory is short.
+func relaxCollector(percent int) {
+	debug.SetGCPercent(percent)
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), monitor.GetMemoryBytes()/4*3))
 }
 
 // Check judges the run recorded in directory, and saves the result there. faultsPath, unless
 // it is empty, declares the faults that were applied from outside the harness.
 func Check(directory, faultsPath string) (*analysis.Result, error) {
 	// The checker keeps most of what it allocates, so collections are rare until memory is short.
-	debug.SetGCPercent(200)
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), monitor.GetMemoryBytes()/4*3))
+	relaxCollector(200)
 	run, err := record.Load(directory)
 	if err != nil {
 		return nil, err
