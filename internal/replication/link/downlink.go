@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,20 +22,24 @@ type downlink struct {
 	// handleRequest and completeFrame let a Hub add its part of the protocol. They are nil on a member.
 	handleRequest func(*feedv1.Request)
 	completeFrame func(*feedv1.Frame)
-	// readTimer measures the wait for the next request, by the time since openTime.
-	openTime  time.Time
-	readTimer readTimer
+	// readTimer measures the wait for the next request, by readClock.
+	readTimer      readTimer
+	heartbeatCount atomic.Int64
 	// buffer belongs to the writing goroutine.
 	buffer []byte
 }
 
 func newDownlink(conn *wire.Conn) *downlink {
 	return &downlink{
-		conn:     conn,
-		frames:   newOutbox[feedv1.Frame](),
-		openTime: time.Now(),
-		buffer:   make([]byte, wire.LengthSize),
+		conn:   conn,
+		frames: newOutbox[feedv1.Frame](),
+		buffer: make([]byte, wire.LengthSize),
 	}
+}
+
+// readClock advances with the heartbeats, and so stands still while this process is stalled and cannot read requests.
+func (d *downlink) readClock() time.Duration {
+	return time.Duration(d.heartbeatCount.Load()) * feed.HeartbeatInterval
 }
 
 // serve sends the feed of source until the link fails or ctx ends.
@@ -53,7 +58,7 @@ func (d *downlink) serve(ctx context.Context, source *feed.Source) error {
 func (d *downlink) readRequests(ctx context.Context, stream *feed.Stream) error {
 	for {
 		var request feedv1.Request
-		d.readTimer.start(time.Since(d.openTime))
+		d.readTimer.start(d.readClock())
 		if err := d.conn.ReadMessageWithTimeout(&request, linkTimeout); err != nil {
 			return err
 		}

@@ -138,7 +138,8 @@ func (l *memberLink) needsImmediateStable() bool {
 func (l *memberLink) addStatus(frame *feedv1.Frame, status *hubStatus) {
 	if frame.Heartbeat != nil {
 		frame.ResponsiveMemberCount = status.responsiveMemberCount
-		frame.IsRequestOverdue = l.readTimer.getElapsed(time.Since(l.openTime)) >= 2*feed.HeartbeatInterval
+		frame.IsRequestOverdue = l.readTimer.getElapsed(l.readClock()) >= 2*feed.HeartbeatInterval
+		l.heartbeatCount.Add(1)
 	}
 	if (frame.Heartbeat != nil || l.needsImmediateStable()) && !l.sent.Stable.Covers(status.Stable) {
 		frame.Stable = status.Stable.Encode()
