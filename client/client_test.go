@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -286,4 +287,27 @@ func TestWriteThatWaitedTooLongIsRefusedInsteadOfSent(t *testing.T) {
 	<-write.done
 	requireSentinels(t, write.failure, ErrNotSaved)
 	require.Equal(t, connect.CodeResourceExhausted, connect.CodeOf(write.failure))
+}
+
+func TestStreamSendsMoreOnlyAsResultsArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream := newWriteStream()
+		for range 4 * minSentCount {
+			require.Nil(t, stream.enqueueWrite(&pendingWrite{size: 1, queueTime: time.Now(), done: make(chan struct{})}))
+		}
+		require.Len(t, stream.takeBatch(), minSentCount)
+		require.Empty(t, stream.takeBatch())
+
+		stream.completeWrites([]*fathomv1.StreamedResult{{Sequence: 1, Response: &fathomv1.WriteResponse{}}})
+		require.Len(t, stream.hasQueuedWrites, 1)
+		require.Len(t, stream.takeBatch(), 2)
+
+		stream.abandonWrites(func(string) bool { return true }, time.Now().Add(time.Second))
+		for range 4 * minSentCount {
+			require.Nil(t, stream.enqueueWrite(&pendingWrite{size: 1, queueTime: time.Now(), done: make(chan struct{})}))
+		}
+		require.Len(t, stream.takeBatch(), minSentCount+1)
+		stream.stopAccepting()
+		require.Len(t, stream.takeBatch(), 3*minSentCount-1)
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/api/fathom/v1/fathomv1connect"
 	"fathom.example/fathom/internal/base/fairqueue"
+	"fathom.example/fathom/internal/base/inflight"
+	"fathom.example/fathom/internal/base/notify"
 )
 
 const (
@@ -30,6 +33,10 @@ const (
 	maxSendDelay = 250 * time.Millisecond
 	// maxQueueDelay is the age at which an unsent write is refused. It bounds the queue if many tenants have one write each.
 	maxQueueDelay = 2 * maxSendDelay
+	// A stream has minSentCount writes without a result, plus those that were answered in about the last targetResultDelay.
+	// More would wait in buffers where nobody can refuse them, and a slow controller would save them after their timeouts.
+	minSentCount      = 256
+	targetResultDelay = 500 * time.Millisecond
 )
 
 var errStreamReplaced = errors.New("the stream was replaced")
@@ -72,6 +79,8 @@ type writeStream struct {
 	queue        fairqueue.Queue[*pendingWrite]
 	// pending has the queued and sent writes that have no result yet, by sequence.
 	pending map[uint64]*pendingWrite
+	// window counts those of pending that are sent.
+	window inflight.Window
 	// failure is set when the stream accepts no more writes.
 	failure error
 }
@@ -80,6 +89,7 @@ func newWriteStream() *writeStream {
 	return &writeStream{
 		hasQueuedWrites: make(chan struct{}, 1),
 		replaced:        make(chan struct{}),
+		window:          inflight.NewWindow(minSentCount, math.MaxInt64, targetResultDelay),
 		pending:         map[uint64]*pendingWrite{},
 	}
 }
@@ -132,10 +142,7 @@ func (s *writeStream) enqueueSubmittedWrites() {
 		}
 	}
 	s.mutex.Unlock()
-	select {
-	case s.hasQueuedWrites <- struct{}{}:
-	default:
-	}
+	notify.Wake(s.hasQueuedWrites)
 }
 
 // enqueueWrite returns nil unless it refuses write. The caller holds the mutex.
@@ -219,7 +226,9 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 	defer s.mutex.Unlock()
 	var batch []*fathomv1.StreamedWrite
 	now := time.Now()
-	for size := 0; s.queue.Len() > 0; {
+	// A replaced stream ends as soon as nothing can be sent.
+	hasRoom := func() bool { return s.window.HasRoom(now) || s.failure != nil }
+	for size := 0; s.queue.Len() > 0 && hasRoom(); {
 		for write := range s.queue.PopRound(sendQuantum) {
 			if s.pending[write.message.GetSequence()] == nil {
 				continue
@@ -230,9 +239,10 @@ func (s *writeStream) takeBatch() []*fathomv1.StreamedWrite {
 				close(write.done)
 				continue
 			}
+			s.window.StartWork(1)
 			size += write.size
 			batch = append(batch, &write.message)
-			if size >= maxBatchSize || len(batch) == maxBatchLength {
+			if size >= maxBatchSize || len(batch) == maxBatchLength || !hasRoom() {
 				return batch
 			}
 		}
@@ -251,12 +261,15 @@ func (s *writeStream) stopAccepting() {
 func (s *writeStream) completeWrites(results []*fathomv1.StreamedResult) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.resumeSending()
+	now := time.Now()
 	for _, result := range results {
 		write := s.pending[result.GetSequence()]
 		if write == nil {
 			continue
 		}
 		delete(s.pending, result.GetSequence())
+		s.window.FinishWork(1, now)
 		switch {
 		case result.GetResponse() != nil:
 			write.response = result.GetResponse()
@@ -269,13 +282,24 @@ func (s *writeStream) completeWrites(results []*fathomv1.StreamedResult) {
 	}
 }
 
+// resumeSending wakes the sender for the writes that wait for the window. The caller holds the mutex.
+func (s *writeStream) resumeSending() {
+	if s.queue.Len() > 0 {
+		notify.Wake(s.hasQueuedWrites)
+	}
+}
+
 // abandonWrites ends the attempts of the selected tenants that began before cutoff.
 func (s *writeStream) abandonWrites(isSelected func(tenant string) bool, cutoff time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.resumeSending()
 	for sequence, write := range s.pending {
 		if write.queueTime.Before(cutoff) && isSelected(write.message.GetRequest().GetTenant()) {
 			delete(s.pending, sequence)
+			if write.state.Load() == stateSent {
+				s.window.AbandonWork(1)
+			}
 			write.failure = write.newFailure(errors.New("the controller no longer leads the shard"))
 			close(write.done)
 		}

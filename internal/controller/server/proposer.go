@@ -13,6 +13,7 @@ import (
 	commandv1 "fathom.example/fathom/api/fathom/command/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
 	"fathom.example/fathom/internal/base/fairqueue"
+	"fathom.example/fathom/internal/base/inflight"
 	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/controller/machine"
 	"fathom.example/fathom/internal/controller/raftnode"
@@ -59,22 +60,22 @@ type proposal struct {
 // writeQueue holds writes until the log has room for them.
 type writeQueue struct {
 	fairqueue.Queue[*pendingWrite]
-	proposedCost time.Duration
-	// appliedCost is the sum over finished proposals at lastRoundTime. It decays with the time constant maxProposedCost.
-	appliedCost   time.Duration
+	// window holds the costs of the proposed writes.
+	window        inflight.Window
 	lastRoundTime time.Time
 }
 
-func (q *writeQueue) canPropose() bool {
-	return q.Len() > 0 && q.proposedCost < min(minProposedCost+q.appliedCost, maxProposedCost)
+func newWriteQueue() writeQueue {
+	return writeQueue{window: inflight.NewWindow(int64(minProposedCost), int64(maxProposedCost), maxProposedCost)}
 }
 
-// popRound removes one round of writes, refuses the expired ones, and adds the others to proposedCost.
+func (q *writeQueue) canPropose(now time.Time) bool { return q.Len() > 0 && q.window.HasRoom(now) }
+
+// popRound removes one round of writes, refuses the expired ones, and adds the others to the window.
 func (q *writeQueue) popRound(now time.Time) (writes []*pendingWrite) {
 	elapsed := now.Sub(q.lastRoundTime)
 	q.lastRoundTime = now
-	q.appliedCost = time.Duration(float64(q.appliedCost) * math.Exp(-float64(elapsed)/float64(maxProposedCost)))
-	if !q.canPropose() {
+	if !q.canPropose(now) {
 		return nil
 	}
 	for write := range q.PopRound(int(pacingFactor * min(elapsed, maxQuantum/pacingFactor))) {
@@ -83,8 +84,8 @@ func (q *writeQueue) popRound(now time.Time) (writes []*pendingWrite) {
 			continue
 		}
 		writes = append(writes, write)
-		q.proposedCost += getScheduledCost(write)
-		if !q.canPropose() {
+		q.window.StartWork(int64(getScheduledCost(write)))
+		if !q.canPropose(now) {
 			break
 		}
 	}
@@ -108,7 +109,14 @@ type proposer struct {
 func newProposer(
 	propose func([]byte, func(raftnode.Result, error)), checkQuorum func() error, hasWork *notify.Signal,
 ) *proposer {
-	return &proposer{propose: propose, checkQuorum: checkQuorum, hasWork: hasWork, proposals: map[*proposal]struct{}{}}
+	return &proposer{
+		propose:        propose,
+		checkQuorum:    checkQuorum,
+		hasWork:        hasWork,
+		sharedWrites:   newWriteQueue(),
+		separateWrites: newWriteQueue(),
+		proposals:      map[*proposal]struct{}{},
+	}
 }
 
 func getScheduledCost(write *pendingWrite) time.Duration {
@@ -219,7 +227,7 @@ func (p *proposer) startProposals(now time.Time) (started []*proposal) {
 	for _, write := range p.separateWrites.popRound(now) {
 		startProposal(&p.separateWrites, write)
 	}
-	if p.sharedWrites.canPropose() || p.separateWrites.canPropose() {
+	if p.sharedWrites.canPropose(now) || p.separateWrites.canPropose(now) {
 		p.hasWork.Broadcast()
 	}
 	return started
@@ -244,13 +252,13 @@ func (p *proposer) encodeProposal(next *proposal) (send func()) {
 func (p *proposer) answerDryRun(started *proposal) {
 	write := started.writes[0]
 	result := write.runDry()
-	if p.finishProposal(started) {
+	if p.finishProposal(started, time.Now()) {
 		write.finish(result, write.admitted.Cost)
 	}
 }
 
 func (p *proposer) answerWrites(finished *proposal, result raftnode.Result, err error) {
-	if !p.finishProposal(finished) {
+	if !p.finishProposal(finished, time.Now()) {
 		return
 	}
 	applied, _ := result.Value.(*machine.TenantCommandResult)
@@ -268,16 +276,15 @@ func (p *proposer) answerWrites(finished *proposal, result raftnode.Result, err 
 }
 
 // finishProposal returns false if failAll has already answered the writes of finished.
-func (p *proposer) finishProposal(finished *proposal) bool {
+func (p *proposer) finishProposal(finished *proposal, now time.Time) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if _, ok := p.proposals[finished]; !ok {
 		return false
 	}
 	delete(p.proposals, finished)
-	finished.queue.proposedCost -= finished.cost
-	finished.queue.appliedCost += finished.cost
-	if finished.queue.canPropose() {
+	finished.queue.window.FinishWork(int64(finished.cost), now)
+	if finished.queue.canPropose(now) {
 		p.hasWork.Broadcast()
 	}
 	return true
@@ -291,9 +298,9 @@ func (p *proposer) failAll(cause error) {
 		for write := range queue.PopRound(math.MaxInt) {
 			write.fail(newNotSavedError(cause))
 		}
-		queue.proposedCost = 0
 	}
 	for abandoned := range p.proposals {
+		abandoned.queue.window.AbandonWork(int64(abandoned.cost))
 		for _, write := range abandoned.writes {
 			write.fail(machine.NewWriteError(fathomv1.Outcome_OUTCOME_UNKNOWN, cause))
 		}

@@ -127,9 +127,9 @@ func TestDryRunWaitsForItsTurnAndStaysOutOfTheLog(t *testing.T) {
 	results := make(chan *commandv1.Result)
 	write.done = func(result *commandv1.Result) { results <- result }
 	write.runDry = func() *commandv1.Result { return &commandv1.Result{} }
-	p.separateWrites.proposedCost = maxProposedCost
+	p.separateWrites.window.StartWork(int64(maxProposedCost))
 	require.Empty(t, p.prepareProposals(nil))
-	p.separateWrites.proposedCost = 0
+	p.separateWrites.window.AbandonWork(int64(maxProposedCost))
 	p.sendProposals()
 	require.Nil(t, (<-results).GetError())
 	require.Empty(t, p.commits)
@@ -161,7 +161,7 @@ func TestUnappliedBacklogFollowsTheRealApplyRate(t *testing.T) {
 		applyStartTime := startTime
 		for now := startTime; p.getQueueLength() > 0; now = now.Add(maxRoundInterval) {
 			if now.Sub(applyStartTime) >= slowdownFactor*cost {
-				require.True(t, p.finishProposal(unapplied[0]))
+				require.True(t, p.finishProposal(unapplied[0], now))
 				unapplied = unapplied[1:]
 				applyStartTime = now
 			}
