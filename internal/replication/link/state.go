@@ -21,8 +21,8 @@ const (
 	gatewayLagThreshold = 100 * time.Millisecond
 	// poolLagThreshold replaces gatewayLagThreshold while most gateways exceed that.
 	poolLagThreshold = time.Second
-	// Each change of a gateway's state is a message to many hosts, and arrives after a short stall has ended. A member is
-	// therefore in the lagging state only once it has been behind for minLagDuration, and until laggingDuration after that.
+	// Each change of a gateway's state is a message to many hosts, and arrives after a short backlog has ended. A member that
+	// is behind is therefore in the lagging state only if it is silent or after minLagDuration. That lasts for laggingDuration.
 	minLagDuration  = time.Second
 	laggingDuration = 2 * time.Second
 	// Hosts leave a lagging gateway if the others' mean load stays below the first value, and return above the second.
@@ -59,7 +59,7 @@ func (r *memberRecord) computeLinkState(now time.Time) feedv1.MemberState {
 	}
 }
 
-// recordLag reports whether the member is serving, and its lag is lasting or has recently been.
+// recordLag reports whether the member is serving, and is or recently was in the lagging state.
 func (r *memberRecord) recordLag(now time.Time, isBehind bool) bool {
 	isServing := r.State == feedv1.MemberState_MEMBER_STATE_SERVING
 	switch {
@@ -68,7 +68,8 @@ func (r *memberRecord) recordLag(now time.Time, isBehind bool) bool {
 	case r.behindSince.IsZero():
 		r.behindSince = now.Add(-r.Lag)
 	}
-	if !r.behindSince.IsZero() && now.Sub(r.behindSince) >= minLagDuration {
+	isSilent := now.Sub(r.LastContact) > gatewayLagThreshold
+	if !r.behindSince.IsZero() && (isSilent || now.Sub(r.behindSince) >= minLagDuration) {
 		r.laggingUntil = now.Add(laggingDuration)
 	}
 	return isServing && now.Before(r.laggingUntil)

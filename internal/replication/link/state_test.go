@@ -9,15 +9,20 @@ import (
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 )
 
-type testPool [4]memberRecord
+type testPool struct {
+	records [4]memberRecord
+	// silences holds the time since each gateway's last message.
+	silences [4]time.Duration
+}
 
 // listLagging gives the gateways lagsInMilliseconds at the given second, and returns the indexes of the lagging ones.
 func (p *testPool) listLagging(second int64, lagsInMilliseconds ...int) (indexes []int) {
 	var gateways []*memberRecord
 	for index, lag := range lagsInMilliseconds {
-		p[index].Lag = time.Duration(lag) * time.Millisecond
-		p[index].State = feedv1.MemberState_MEMBER_STATE_SERVING
-		gateways = append(gateways, &p[index])
+		p.records[index].LastContact = time.Unix(second, 0).Add(-p.silences[index])
+		p.records[index].Lag = time.Duration(lag) * time.Millisecond
+		p.records[index].State = feedv1.MemberState_MEMBER_STATE_SERVING
+		gateways = append(gateways, &p.records[index])
 	}
 	selectGateways(time.Unix(second, 0), gateways, len(gateways))
 	for index, gateway := range gateways {
@@ -40,17 +45,24 @@ func TestHostsAvoidOnlyAGatewayWhoseLagLasts(t *testing.T) {
 	require.Equal(t, []int{0}, pool.listLagging(10, 1000, 0, 0, 0), "a stall counts from its start")
 }
 
+// A gateway that is cut off cannot pass its packets to a peer either.
+func TestHostsAvoidASilentGatewayAtOnce(t *testing.T) {
+	var pool testPool
+	pool.silences[1] = 150 * time.Millisecond
+	require.Equal(t, []int{1}, pool.listLagging(0, 110, 110, 0, 0))
+}
+
 // listLastinglyLagging acts as listLagging for lags that began long ago.
 func (p *testPool) listLastinglyLagging(second int64, lagsInMilliseconds ...int) []int {
-	for index := range p {
-		p[index].behindSince = time.Unix(-100, 0)
+	for index := range p.records {
+		p.records[index].behindSince = time.Unix(-100, 0)
 	}
 	return p.listLagging(second, lagsInMilliseconds...)
 }
 
 func (p *testPool) setLoads(loads ...float32) {
 	for index, load := range loads {
-		p[index].Info = &feedv1.MemberInfo{Load: load}
+		p.records[index].Info = &feedv1.MemberInfo{Load: load}
 	}
 }
 
