@@ -53,3 +53,9 @@ An earlier run is left out. It kept the reference's 3,600 sampled changes, whose
 | After a zone's return, idle hosts kept its gateways marked as failed, and used a fourth one. Frontends delay the news about all but three. | Such a host checks at once, and each timely answer lets it ask the next candidate. |
 
 With only the first change, one of four runs still lost two packets. With both, the last host left a dead gateway about 0.5 s after the second and the third cut of one run.
+
+## A gateway that is cut from all but the hosts
+
+Waiting 1 s before hosts avoid a gateway made `faulty-gateway.yaml` lose 841 packets, and raised that fault's boot p99 to 846 ms: such a gateway reaches no peer either. A silent gateway is therefore still avoided at once.
+That was not enough. Three such cuts of 3 s at scale 0.01 lost 51 packets, and 79 before any of these changes, because packets of a newer version reach the gateway before hosts have left it.
+A gateway whose peers do not answer now returns a held packet to its sender after 0.5 s, which passes it to its other gateway. The same run then lost none.

@@ -22,8 +22,7 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 	if len(s.active) == 0 {
 		return false
 	}
-	// The high bits of the hash select the gateway, and the low bits the subpath.
-	selected := &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
+	selected := s.selectGateway(flowHash)
 	l := &selected.liveness
 	// A relayed message means that a direct path is silent, which is evidence of failed subpaths.
 	l.comparesAllSubpaths = header.Control == geneve.ControlRelay

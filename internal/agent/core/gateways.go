@@ -166,6 +166,11 @@ func (s *gatewaySelector) selectActive(now Time) {
 	}
 }
 
+// selectGateway returns the active gateway of a flow by the high bits of flowHash. The low bits select the subpath.
+func (s *gatewaySelector) selectGateway(flowHash uint32) *gateway {
+	return &s.pool[s.active[uint64(flowHash)*uint64(len(s.active))>>32]]
+}
+
 // selectFallbackGateway returns the index of the gateway that answered last, or of the first one that has not failed
 // if none has ever answered. The pool's preference overrides an earlier answer. A suspected gateway comes last, because
 // this host's own timeouts are weaker evidence.

@@ -12,6 +12,7 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 // gatewayTraffic counts what a host sent while runFlows ran.
@@ -176,4 +177,26 @@ func TestReplayedAnswersDoNotKeepDeadGatewayInUse(t *testing.T) {
 			host.receiveGatewayReply(replayed)
 		}
 	}
+}
+
+func TestUndecidedPacketFromAGatewayGoesToAnotherOne(t *testing.T) {
+	host := newHost(t, clientHostAddress, client)
+	for sourcePort := range uint16(16) {
+		host.send(client, client.BuildUDP(sourcePort, server, 53, 0))
+		sent := host.takeDatagram()
+		sent.header.Flags &^= geneve.FlagConfirm
+		sent.header.HopCount = 1
+		receive := func(source netip.AddrPort) {
+			host.ReceiveDatagram(host.now, packet.Datagram{Data: agenttest.Seal(1, sent.header, sent.getPayload()), Source: source}, host)
+		}
+		receive(serverHostAddress)
+		require.Empty(t, host.takeDatagrams(), "only a gateway returns packets")
+		receive(sent.destination)
+		resent := host.takeDatagram()
+		require.ElementsMatch(t, gateways[:2], []netip.AddrPort{sent.destination, resent.destination})
+		require.Equal(t, sent.getPayload(), resent.getPayload())
+		require.Equal(t, sent.header.Source, resent.header.Source)
+		require.EqualValues(t, 2, resent.header.HopCount)
+	}
+	require.Empty(t, host.takeDeliveries())
 }

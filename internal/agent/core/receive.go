@@ -150,6 +150,8 @@ func (r *receiver) dispatchPayload(now Time, source netip.AddrPort, header *gene
 		return r.receiveFromGateway(now, header, payload, output)
 	case header.Control == geneve.ControlNone && header.Flags&geneve.FlagDirect != 0:
 		r.receiveDirect(now, source, header, payload, output)
+	case header.Control == geneve.ControlNone && header.HopCount > 0 && r.selector.gateways.findGateway(source) != nil:
+		r.resendUndecided(now, source, header, payload, output)
 	default:
 		r.dropOnHost(now, header.TenantID, packet.DropMisdirected)
 	}
@@ -186,6 +188,23 @@ func (r *receiver) receiveFromGateway(now Time, header *geneve.Header, payload [
 	}
 	r.deliverPacket(now, p, header, &info, Delivery{Packet: payload, Path: PathGateway}, output)
 	return true
+}
+
+// resendUndecided passes a packet that gateway could not decide to another one, if the host has two.
+func (r *receiver) resendUndecided(now Time, gateway netip.AddrPort, header *geneve.Header, payload []byte, output Output) {
+	var info packet.Info
+	switch {
+	case info.Parse(payload) != nil:
+		r.dropOnHost(now, header.TenantID, packet.DropMalformed)
+	case !header.AddHop():
+		r.dropOnHost(now, header.TenantID, packet.DropHopLimit)
+	default:
+		flowHash := hashFlow(&info)
+		if r.selector.gateways.selectGateway(flowHash).address == gateway {
+			flowHash ^= 1 << 31
+		}
+		r.selector.sendToGateway(now, header, [][]byte{payload}, flowHash, output)
+	}
 }
 
 // receiveDirect delivers a packet that the host's own direct rule for both bindings permits, and returns any other.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/network/geneve"
+	"fathom.example/fathom/internal/network/packet"
 )
 
 const (
@@ -119,7 +120,7 @@ func (b *backlog) hasCapacity(queue *packetQueue) bool {
 }
 
 // push queues a copy of datagram, or returns false.
-func (b *backlog) push(tenantID uint64, datagram []byte, digest *geneve.TailDigest) bool {
+func (b *backlog) push(tenantID uint64, datagram *packet.Datagram, digest *geneve.TailDigest) bool {
 	tenant := b.tenants[tenantID]
 	if tenant == nil && b.hasCapacity(&packetQueue{}) {
 		tenant = backlogTenantPool.Get().(*backlogTenant)
@@ -131,7 +132,7 @@ func (b *backlog) push(tenantID uint64, datagram []byte, digest *geneve.TailDige
 		return false
 	}
 	tenant.offeredCount++
-	b.memory.push(&tenant.queue, datagram).digest = *digest
+	b.memory.push(&tenant.queue, datagram.Source, datagram.Data).digest = *digest
 	return true
 }
 

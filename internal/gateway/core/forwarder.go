@@ -2,6 +2,7 @@ package core
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
@@ -49,6 +50,7 @@ type Forwarder struct {
 // job is one data packet of a batch.
 type job struct {
 	datagram []byte
+	sender   netip.AddrPort
 	header   geneve.Header
 	digest   geneve.TailDigest
 	request  request
@@ -121,8 +123,8 @@ func (f *Forwarder) Receive(now time.Time, datagrams []packet.Datagram) {
 		isLight := !isCongested || f.allowances.take(header.TenantID) && !f.backlog.hasQueue(header.TenantID)
 		if isLight && admittedCount > 0 {
 			admittedCount--
-			f.addJob(now, &header, &digest, datagram.Data)
-		} else if !f.backlog.push(header.TenantID, datagram.Data, &digest) {
+			f.addJob(now, &header, &digest, datagram.Source, datagram.Data)
+		} else if !f.backlog.push(header.TenantID, datagram, &digest) {
 			f.drops.add(header.TenantID, packet.DropOverload)
 		}
 	}
@@ -198,7 +200,7 @@ func (f *Forwarder) updateKeys() {
 }
 
 // addJob adds an authenticated data packet to the batch.
-func (f *Forwarder) addJob(now time.Time, header *geneve.Header, digest *geneve.TailDigest, datagram []byte) {
+func (f *Forwarder) addJob(now time.Time, header *geneve.Header, digest *geneve.TailDigest, sender netip.AddrPort, datagram []byte) {
 	var info packet.Info
 	if info.Parse(datagram[geneve.HeaderLength:]) != nil {
 		f.drops.add(header.TenantID, packet.DropMalformed)
@@ -207,6 +209,7 @@ func (f *Forwarder) addJob(now time.Time, header *geneve.Header, digest *geneve.
 	f.jobs = f.jobs[:len(f.jobs)+1]
 	added := &f.jobs[len(f.jobs)-1]
 	added.datagram = datagram
+	added.sender = sender
 	added.header = *header
 	added.digest = *digest
 	added.request.set(header, &info, datagram[geneve.HeaderLength:])
@@ -244,7 +247,7 @@ func (f *Forwarder) decideBatch(now time.Time) {
 		}
 		if current.verdict.isStateTooOld {
 			current.verdict.nextHop, current.verdict.dropReason = f.gateway.hold.admit(
-				now, current.request.tenantID, current.request.version, current.datagram)
+				now, current.request.tenantID, current.request.version, current.sender, current.datagram)
 		}
 	}
 }
@@ -300,7 +303,7 @@ func (f *Forwarder) forwardQueued(now time.Time, packets []*queuedPacket) {
 	var header geneve.Header
 	for _, queued := range packets {
 		_ = header.Decode(queued.data) // It succeeded before the packet was queued.
-		f.addJob(now, &header, &queued.digest, queued.data)
+		f.addJob(now, &header, &queued.digest, queued.sender, queued.data)
 	}
 	f.flush(now)
 }
@@ -335,14 +338,32 @@ func (f *Forwarder) serveBacklog(now time.Time) time.Time {
 
 func (f *Forwarder) scanHold(now time.Time) {
 	f.updateKeys()
-	f.scanned = scanResult{released: f.scanned.released[:0], queries: f.scanned.queries[:0]}
+	f.scanned = scanResult{released: f.scanned.released[:0], returned: f.scanned.returned[:0], queries: f.scanned.queries[:0]}
 	f.gateway.config.StateReadLock.Lock()
 	f.gateway.hold.scan(now, f.gateway.config.State, &f.scanned, &f.drops)
 	f.gateway.config.StateReadLock.Unlock()
 	for _, query := range f.scanned.queries {
 		f.sendControl(&geneve.Header{Control: geneve.ControlVersionQuery, TenantID: query.tenantID}, query.peer, nil)
 	}
+	for _, queued := range f.scanned.returned {
+		f.returnToSender(queued)
+	}
 	// These packets are not recycled, because another Forwarder may still be sending earlier ones of their chunk.
 	f.forwardQueued(now, f.scanned.released)
 	clear(f.scanned.released)
+	clear(f.scanned.returned)
+}
+
+// returnToSender sends a packet back undecided, so that its host tries another gateway.
+func (f *Forwarder) returnToSender(queued *queuedPacket) {
+	var header geneve.Header
+	_ = header.Decode(queued.data) // It succeeded before the packet was queued.
+	if !header.AddHop() {
+		f.drops.add(header.TenantID, packet.DropHopLimit)
+		return
+	}
+	header.Flags &^= geneve.VerdictFlags | geneve.FlagDirect | geneve.FlagConfirm
+	header.ReplyPort = f.gateway.config.Port
+	f.codec.Reseal(f.ring, &header, queued.data, &queued.digest)
+	f.output.Send(queued.sender, queued.data)
 }

@@ -15,6 +15,9 @@ const (
 	// HoldTimeout is how long a packet waits for its version. It exceeds the second for which the
 	// stable position waits for a lagging pool.
 	HoldTimeout = 2 * time.Second
+	// A packet goes back to its sender after isolatedHoldTimeout if no peer answers, since the gateway may be cut from all
+	// but the hosts.
+	isolatedHoldTimeout = 500 * time.Millisecond
 	// HoldLimitBytes bounds the memory of held packets. One tenant can use at most half.
 	HoldLimitBytes = 32 << 20
 
@@ -46,6 +49,8 @@ type hold struct {
 	isScanRequested bool
 	peers           []netip.AddrPort
 	nextPeerIndex   int
+	// lastAnswerAt is the time of the last answer of any peer.
+	lastAnswerAt time.Time
 }
 
 type heldTenant struct {
@@ -70,8 +75,8 @@ type versionQuery struct {
 
 // scanResult collects the work that a scan leaves to its Forwarder.
 type scanResult struct {
-	released []*queuedPacket
-	queries  []versionQuery
+	released, returned []*queuedPacket
+	queries            []versionQuery
 }
 
 // getPeerVersion returns 0 if no peer has answered recently.
@@ -85,7 +90,9 @@ func (t *heldTenant) getPeerVersion(now time.Time) uint64 {
 // admit takes a packet that needs version. It returns the peer to pass the packet to, or a reason
 // to drop it, or neither if it kept a copy. The caller holds the state lock, so that the state
 // change that releases the packet cannot be reported before the packet is here.
-func (h *hold) admit(now time.Time, tenantID, version uint64, datagram []byte) (netip.AddrPort, packet.DropReason) {
+func (h *hold) admit(
+	now time.Time, tenantID, version uint64, sender netip.AddrPort, datagram []byte,
+) (netip.AddrPort, packet.DropReason) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	tenant := h.tenants[tenantID]
@@ -110,7 +117,7 @@ func (h *hold) admit(now time.Time, tenantID, version uint64, datagram []byte) (
 		tenant.nextQueryAt = now
 		tenant.queryDelay = firstQueryDelay
 	}
-	queued := h.memory.push(&tenant.queue, datagram)
+	queued := h.memory.push(&tenant.queue, sender, datagram)
 	queued.version = version
 	queued.expiresAt = now.Add(HoldTimeout)
 	return netip.AddrPort{}, packet.DropNone
@@ -121,8 +128,11 @@ func (h *hold) admit(now time.Time, tenantID, version uint64, datagram []byte) (
 func (h *hold) recordAnswer(now time.Time, peer netip.AddrPort, tenantID, version uint64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if tenant := h.tenants[tenantID]; tenant != nil && version >= tenant.getPeerVersion(now) &&
-		slices.Contains(h.peers, peer) {
+	if !slices.Contains(h.peers, peer) {
+		return
+	}
+	h.lastAnswerAt = now
+	if tenant := h.tenants[tenantID]; tenant != nil && version >= tenant.getPeerVersion(now) {
 		tenant.peer = peer
 		tenant.peerVersion = version
 		tenant.peerAnsweredAt = now
@@ -165,19 +175,22 @@ func (h *hold) getNextScanTime() time.Time {
 	return h.lastScanAt.Add(holdScanInterval)
 }
 
-// scan adds to result the packets that can now be decided or passed and the queries that are due,
+// scan adds to result the packets that can now be decided, passed or returned and the queries that are due,
 // and drops expired packets. The caller holds the state lock.
 func (h *hold) scan(now time.Time, state *model.State, result *scanResult, drops *dropCounters) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.lastScanAt = now
 	h.isScanRequested = false
+	isIsolated := len(h.peers) > 0 && now.Sub(h.lastAnswerAt) > isolatedHoldTimeout
 	h.scanOrder = slices.DeleteFunc(h.scanOrder, func(tenant *heldTenant) bool {
 		ownVersion := getTenantVersion(state, tenant.id)
 		peerVersion := tenant.getPeerVersion(now)
 		for head := tenant.queue.getHead(); head != nil; head = tenant.queue.getHead() {
 			if head.version <= max(ownVersion, peerVersion) {
 				result.released = append(result.released, h.memory.pop(&tenant.queue))
+			} else if isIsolated && now.After(head.expiresAt.Add(isolatedHoldTimeout-HoldTimeout)) {
+				result.returned = append(result.returned, h.memory.pop(&tenant.queue))
 			} else if now.After(head.expiresAt) {
 				h.memory.pop(&tenant.queue)
 				drops.add(tenant.id, packet.DropHoldTimeout)

@@ -146,3 +146,21 @@ func TestVersionAnswerFromAnotherAddressIsIgnored(t *testing.T) {
 	require.Empty(t, f.receive(answer))
 	require.Empty(t, f.advance(holdScanInterval))
 }
+
+func TestGatewayThatReachesNoPeerReturnsHeldPacketsToTheirSender(t *testing.T) {
+	pair := newGatewayPair(t)
+	request := newRequestAtVersion(2)
+	pair.route(pair.stale.receive(request))
+	pair.advance(2 * isolatedHoldTimeout)
+	require.Empty(t, pair.delivered, "the peer answers, so another gateway would not help")
+
+	pair.peer.gateway.SetServing(false)
+	pair.advance(isolatedHoldTimeout + 2*holdScanInterval)
+	returned := pair.stale.requireOne(pair.delivered)
+	require.Equal(t, request.address, returned.address)
+	require.Equal(t, request.payload, returned.payload)
+	require.EqualValues(t, 2, returned.header.Version)
+	require.EqualValues(t, 1, returned.header.HopCount)
+	require.Zero(t, returned.header.Flags)
+	require.Empty(t, pair.stale.getDropCounts())
+}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 	"unsafe"
@@ -20,6 +21,7 @@ const (
 type queuedPacket struct {
 	data   []byte
 	digest geneve.TailDigest
+	sender netip.AddrPort
 	// version and expiresAt are set only in the hold.
 	version   uint64
 	expiresAt time.Time
@@ -87,14 +89,14 @@ func (m *queueMemory) hasCapacity(queue *packetQueue, limitBytes int) bool {
 }
 
 // push appends a copy of datagram to queue. The result may be modified until the next push.
-func (m *queueMemory) push(queue *packetQueue, datagram []byte) *queuedPacket {
+func (m *queueMemory) push(queue *packetQueue, sender netip.AddrPort, datagram []byte) *queuedPacket {
 	if queue.first == nil || len(queue.last.data)+len(datagram) > cap(queue.last.data) {
 		m.appendChunk(queue, len(datagram))
 	}
 	chunk := queue.last
 	start := len(chunk.data)
 	chunk.data = append(chunk.data, datagram...)
-	chunk.packets = append(chunk.packets, queuedPacket{data: chunk.data[start:len(chunk.data):len(chunk.data)]})
+	chunk.packets = append(chunk.packets, queuedPacket{data: chunk.data[start:len(chunk.data):len(chunk.data)], sender: sender})
 	m.account(queue, 1, queuedPacketBytes)
 	return &chunk.packets[len(chunk.packets)-1]
 }

@@ -52,7 +52,7 @@ var mutations = []mutation{
 		"gateway_does_not_hold", "gateway/core/hold.go", "!h.memory.hasCapacity(&tenant.queue, HoldLimitBytes)",
 		makeTrue, "delivery",
 	},
-	{"gateway_does_not_pass_to_peer", "gateway/core/hold.go", "slices.Contains(h.peers, peer)", makeFalse, "delivery"},
+	{"gateway_does_not_pass_to_peer", "gateway/core/hold.go", "version >= tenant.getPeerVersion(now)", makeFalse, "delivery"},
 	{"gateway_ignores_source_binding", "gateway/core/decide.go", "isSourceBindingCurrent(&path, r)", makeTrue, "enforcement"},
 	{"gateway_ignores_firewall", "model/policy/connection.go", "decision.Allowed", makeTrue, "enforcement"},
 	{
