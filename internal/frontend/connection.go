@@ -67,7 +67,7 @@ func (s *server) serveHost(ctx context.Context, conn *wire.Conn) {
 		slog.Warn("the certificate's name is not a host ID", "name", conn.Peer.Name)
 		return
 	}
-	c := &hostConnection{loop: s.loop, conn: conn, hostID: hostID}
+	c := &hostConnection{loop: s.getLoop(hostID), conn: conn, hostID: hostID}
 	hello, err := c.exchangeGreeting(ctx)
 	if hello != nil && err == nil {
 		c.loop.enqueueCall(func(now time.Duration) {

@@ -6,8 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/net/bpf"
+
 	"fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/network/underlay"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 const (
@@ -18,8 +21,8 @@ const (
 	minReadInterval = 500 * time.Microsecond
 )
 
-// datagramPort is the session address's UDP port. Its socket is in no epoll set, where each arriving receipt would wake
-// a thread.
+// datagramPort is one loop's share of the session address's UDP port. Its socket is in no epoll set, where each arriving
+// receipt would wake a thread.
 type datagramPort struct {
 	socket *underlay.Socket
 	reader *underlay.Reader
@@ -29,9 +32,20 @@ type datagramPort struct {
 	invalidCount atomic.Uint64
 }
 
-func openDatagramPort(address netip.AddrPort) (*datagramPort, error) {
-	socket, err := underlay.Listen(address, underlay.Options{})
-	return &datagramPort{socket: socket, reader: underlay.NewReader(readBatchSize)}, err
+// openDatagramPorts binds a socket for each loop to address, and has the kernel pass receipts to the loop that sent their
+// tick. The caller closes the returned ports, also after an error.
+func openDatagramPorts(address netip.AddrPort, loopCount int) (ports []*datagramPort, err error) {
+	for range loopCount {
+		socket, err := underlay.Listen(address, underlay.Options{ReusePort: true})
+		if err != nil {
+			return ports, err
+		}
+		ports = append(ports, &datagramPort{socket: socket, reader: underlay.NewReader(readBatchSize)})
+	}
+	return ports, ports[0].socket.AttachSocketSelector([]bpf.Instruction{
+		bpf.LoadAbsolute{Off: sessiontick.SenderIndexOffset, Size: 1},
+		bpf.RetA{},
+	})
 }
 
 // receiveReceipts applies queued receipts, without blocking.

@@ -21,7 +21,7 @@ const (
 	awaitedReceiptPollInterval = 2 * time.Millisecond
 )
 
-// eventLoop drives the core.Loop. Each iteration computes for under a millisecond with the replica's read lock, and
+// eventLoop drives one core.Loop. Each iteration computes for under a millisecond with the replica's read lock, and
 // then writes without it. Writes never block, so the core decides what goes first under overload.
 type eventLoop struct {
 	server    *server
@@ -36,7 +36,6 @@ type eventLoop struct {
 	wakeAt time.Duration
 	// output collects the messages of this iteration.
 	output        *outputBatch
-	writer        *outputWriter
 	sentByteCount atomic.Uint64
 }
 
@@ -50,7 +49,6 @@ func newEventLoop(server *server, loop *core.Loop, datagrams *datagramPort) *eve
 		stopped:   make(chan struct{}),
 		timer:     time.NewTimer(0),
 		output:    newOutputBatch(),
-		writer:    newOutputWriter(),
 	}
 }
 
@@ -63,18 +61,25 @@ func (l *eventLoop) enqueueCall(call func(now time.Duration)) {
 	}
 }
 
-// callLoop has loop run start, and returns the value that start or a later step passes to complete.
-func callLoop[T any](
-	ctx context.Context, loop *eventLoop, start func(now time.Duration, complete func(T)),
-) (result T, err error) {
+// startCall has loop run start. The result receives the value that start or a later step passes to complete.
+func startCall[T any](loop *eventLoop, start func(now time.Duration, complete func(T))) <-chan T {
 	completion := make(chan T, 1)
 	loop.enqueueCall(func(now time.Duration) { start(now, func(result T) { completion <- result }) })
+	return completion
+}
+
+func awaitCall[T any](ctx context.Context, completion <-chan T) (result T, err error) {
 	select {
 	case result = <-completion:
 		return result, nil
 	case <-ctx.Done():
 		return result, ctx.Err()
 	}
+}
+
+// callLoop is startCall followed by awaitCall.
+func callLoop[T any](ctx context.Context, loop *eventLoop, start func(now time.Duration, complete func(T))) (T, error) {
+	return awaitCall(ctx, startCall(loop, start))
 }
 
 // wakeIfDueEarlier is called with the write lock held, after a call of the core's Frontend.
@@ -93,8 +98,6 @@ func (l *eventLoop) wakeIfDueEarlier(now time.Duration) {
 
 func (l *eventLoop) run(ctx context.Context) error {
 	defer close(l.stopped)
-	go l.writer.run()
-	defer l.writer.stop()
 	for {
 		select {
 		case <-ctx.Done():
@@ -105,10 +108,8 @@ func (l *eventLoop) run(ctx context.Context) error {
 		if err := l.runIteration(); err != nil {
 			return err
 		}
-		if l.output.byteCount > 0 {
-			l.sentByteCount.Add(uint64(l.output.byteCount))
-			l.output = l.writer.writeBatch(l.output, len(l.wakeUps) > 0)
-		}
+		l.sentByteCount.Add(uint64(l.output.byteCount))
+		l.output.writeMessages()
 	}
 }
 

@@ -2,9 +2,9 @@
 // feed, serves host sessions, and answers the controllers' queries. Package core
 // makes every decision; this package adds sockets, goroutines and the clock.
 //
-// One event loop serves all hosts, and holds the replica's read lock while it computes. The feed and the timers take the
-// write lock, which makes the loop yield to them within one iteration. Each connection has a goroutine for its handshake
-// and its reads.
+// Each event loop serves a share of the hosts, and holds the replica's read lock while it computes. The feed and the timers
+// take the write lock, which makes the loops yield to them within one iteration. Each connection has a goroutine for its
+// handshake and its reads.
 package frontend
 
 import (
@@ -76,7 +76,7 @@ type server struct {
 	// follower's lock also guards core.
 	follower  *follower.Follower
 	core      *core.Frontend
-	loop      *eventLoop
+	loops     []*eventLoop
 	listener  *admissionListener
 	metrics   *metrics
 	hops      *hoptrace.Recorder
@@ -112,11 +112,15 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer feedListener.Close()
 	sessionAddress := netip.MustParseAddrPort(sessionListener.Addr().String())
-	datagrams, err := openDatagramPort(sessionAddress)
+	datagrams, err := openDatagramPorts(sessionAddress, config.Core.LoopCount)
+	defer func() {
+		for _, port := range datagrams {
+			port.socket.Close()
+		}
+	}()
 	if err != nil {
 		return fmt.Errorf("session-address %q: %w", config.SessionAddress, err)
 	}
-	defer datagrams.socket.Close()
 	s := newServer(config, datagrams, sessionListener, feedListener)
 
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
@@ -129,7 +133,9 @@ func Run(ctx context.Context, config Config) error {
 	group.Go(func() error { return s.follower.Run(serveContext) })
 	group.Go(func() error { s.runTimers(serveContext); return nil })
 	group.Go(func() error { s.runBarriers(serveContext); return nil })
-	group.Go(func() error { return s.loop.run(serveContext) })
+	for _, loop := range s.loops {
+		group.Go(func() error { return loop.run(serveContext) })
+	}
 	select {
 	case <-ctx.Done():
 		s.drainSessions(serveContext)
@@ -150,7 +156,7 @@ func openListener(flagName, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func newServer(config Config, datagrams *datagramPort, sessionListener, feedListener net.Listener) *server {
+func newServer(config Config, datagrams []*datagramPort, sessionListener, feedListener net.Listener) *server {
 	s := &server{
 		hops:            config.Monitor.Hops,
 		startedAt:       time.Now(),
@@ -170,7 +176,9 @@ func newServer(config Config, datagrams *datagramPort, sessionListener, feedList
 	config.Core.ReadStopwatch = s.readClock
 	config.Core.ChargeTenant = config.Monitor.Usage.Charge
 	s.core = core.New(config.Core, s.follower.State)
-	s.loop = newEventLoop(s, s.core.GetLoop(), datagrams)
+	for index, loop := range s.core.ListLoops() {
+		s.loops = append(s.loops, newEventLoop(s, loop, datagrams[index]))
+	}
 	s.listener = &admissionListener{
 		Listener: sessionListener, checkReadiness: s.follower.CheckReadiness, getAcceptDelay: s.getAcceptDelay,
 		maxConnectionCount: int64(config.Core.MaxSessionCount) + extraConnectionCount,
@@ -200,16 +208,23 @@ func (s *server) newReadinessCheck() func() error {
 // readClock returns the core's time.
 func (s *server) readClock() time.Duration { return time.Since(s.startedAt) }
 
-// callExclusively runs call while neither the feed nor the loop runs.
+// callExclusively runs call while neither the feed nor a loop runs.
 func (s *server) callExclusively(call func()) {
 	s.follower.Lock()
 	defer s.follower.Unlock()
 	call()
-	s.wakeLoop()
+	s.wakeLoops()
 }
 
-// wakeLoop lets the loop take up the work that the holder of the write lock has given it.
-func (s *server) wakeLoop() { s.loop.wakeIfDueEarlier(s.readClock()) }
+// wakeLoops lets the loops take up the work that the holder of the write lock has given them.
+func (s *server) wakeLoops() {
+	now := s.readClock()
+	for _, loop := range s.loops {
+		loop.wakeIfDueEarlier(now)
+	}
+}
+
+func (s *server) getLoop(hostID uint64) *eventLoop { return s.loops[s.core.GetLoopIndex(hostID)] }
 
 func (s *server) runTimers(ctx context.Context) {
 	for notify.Sleep(ctx, core.TimerInterval) == nil {

@@ -124,10 +124,14 @@ type testFrontend struct {
 }
 
 func (c *testController) newFrontendConfig(name string) Config {
+	// The test's host is not on the first loop, to which the kernel would pass any receipt without a selector.
+	coreConfig := core.DefaultConfig()
+	coreConfig.LoopCount = 3
+	coreConfig.LoopBlockSize = int(model.CounterOfID(c.hostID))
 	return Config{
 		Credentials: authtest.IssueCredentials(c.t, c.authority, auth.RoleFrontend, name), Monitor: daemon.NewMonitor(),
 		Controllers: []string{c.address}, SessionAddress: anySessionPort, FeedAddress: anyLoopbackPort,
-		Transport: TransportDatagram, Core: core.DefaultConfig(),
+		Transport: TransportDatagram, Core: coreConfig,
 	}
 }
 

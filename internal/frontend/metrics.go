@@ -28,7 +28,7 @@ func registerMetrics(server *server, registry prometheus.Registerer) *metrics {
 		failures: sessionfailure.NewRecorder(metricPrefix + "refusals_total"),
 		iterationSeconds: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name:    metricPrefix + "iteration_seconds",
-			Help:    "Time for which the event loop held the replica's read lock.",
+			Help:    "Time for which an event loop held the replica's read lock.",
 			Buckets: prometheus.ExponentialBuckets(0.000_25, 2, 8),
 		}),
 	}
@@ -38,37 +38,39 @@ func registerMetrics(server *server, registry prometheus.Registerer) *metrics {
 
 func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
-// loopStatistics adds what takes a visit of every session.
-type loopStatistics struct {
-	core.Statistics
-	portCount     int
-	maxEntryCount int
-}
-
-func (m *metrics) collectLoopStatistics() (loopStatistics, error) {
+// sumStatistics visits every loop and every session.
+func (m *metrics) sumStatistics() (metricSums, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), collectionTimeout)
 	defer cancel()
-	loop := m.server.loop.core
-	return callLoop(ctx, m.server.loop, func(_ time.Duration, complete func(loopStatistics)) {
-		statistics := loopStatistics{Statistics: loop.GetStatistics()}
-		loop.VisitSessions(ctx, 0, func(session *core.Session) {
-			portCount, ruleCount := session.CountEntries()
-			statistics.portCount += portCount
-			statistics.maxEntryCount = max(statistics.maxEntryCount, portCount+ruleCount)
-		}, func() { complete(statistics) })
-	})
+	sums := metricSums{}
+	for _, loop := range m.server.loops {
+		statistics, err := callLoop(ctx, loop, func(_ time.Duration, complete func(core.Statistics)) {
+			complete(loop.core.GetStatistics())
+		})
+		if err != nil {
+			return nil, err
+		}
+		sums.addLoop(loop, statistics)
+	}
+	var totalPortCount, maxEntryCount int
+	if err := m.server.visitSessions(ctx, 0, func(session *core.Session) {
+		portCount, ruleCount := session.CountEntries()
+		totalPortCount += portCount
+		maxEntryCount = max(maxEntryCount, portCount+ruleCount)
+	}); err != nil {
+		return nil, err
+	}
+	sums.addGauge("max_entries_per_host", "Largest number of ports and direct rules on one connected host.", maxEntryCount)
+	sums.addGauge("ports", "Ports on connected hosts.", totalPortCount)
+	return sums, nil
 }
 
 func (m *metrics) Collect(collected chan<- prometheus.Metric) {
-	loop, err := m.collectLoopStatistics()
+	sums, err := m.sumStatistics()
 	if err != nil {
 		collected <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
-	sums := metricSums{}
-	sums.addLoop(loop)
-	const intervalHelp = "Period of the ticks that carry versions to each group of hosts."
-	sums[metricKey{"version_interval_seconds", intervalHelp, prometheus.GaugeValue}] = loop.VersionInterval.Seconds()
 	const delayHelp = "Time by which the sending of ports is behind the replica."
 	sums[metricKey{"loop_delay_seconds", delayHelp, prometheus.GaugeValue}] = time.Duration(m.server.loopDelay.Load()).Seconds()
 	sums.addServer(m.server)
@@ -94,10 +96,6 @@ func (sums metricSums) addGauge(name, help string, value int) {
 }
 
 func (sums metricSums) addServer(s *server) {
-	sums.addCounter("invalid_datagrams_total", "Received datagrams without a valid, new receipt.",
-		s.loop.datagrams.invalidCount.Load())
-	sums.addCounter("sent_bytes_total", "Bytes of updates and ticks sent to hosts, without TLS, TCP and UDP.",
-		s.loop.sentByteCount.Load())
 	sums.addCounter("connections_rejected_total", "Connections closed before the TLS handshake.",
 		s.listener.rejectedCount.Load())
 	sums.addGauge("standby_connections", "Connections of hosts that have their session elsewhere.",
@@ -110,7 +108,13 @@ func (sums metricSums) addServer(s *server) {
 	sums.addGauge("offload_threshold_bytes_per_second", "Rate at which a flow is offloaded.", int(s.core.GetOffloadRate()))
 }
 
-func (sums metricSums) addLoop(loop loopStatistics) {
+func (sums metricSums) addLoop(driver *eventLoop, loop core.Statistics) {
+	const intervalHelp = "Period of the ticks that carry versions to each group of hosts."
+	sums[metricKey{"version_interval_seconds", intervalHelp, prometheus.GaugeValue}] = loop.VersionInterval.Seconds()
+	sums.addCounter("invalid_datagrams_total", "Received datagrams without a valid, new receipt.",
+		driver.datagrams.invalidCount.Load())
+	sums.addCounter("sent_bytes_total", "Bytes of updates and ticks sent to hosts, without TLS, TCP and UDP.",
+		driver.sentByteCount.Load())
 	sums.addCounter("slice_changes_total", "Ports and direct rules of connected hosts that tenant changes altered.",
 		loop.SliceChangeCount)
 	sums.addCounter("hosts_reprogrammed_total", "Updates that changed a host's ports or direct rules.",
@@ -143,7 +147,4 @@ func (sums metricSums) addLoop(loop loopStatistics) {
 	sums.addGauge("throttled_tenants", "Tenants whose work waits for their budget.",
 		loop.ThrottledTenantCount)
 	sums.addGauge("groups", "Groups of hosts that are ticked together.", loop.GroupCount)
-	sums.addGauge("max_entries_per_host", "Largest number of ports and direct rules on one connected host.",
-		loop.maxEntryCount)
-	sums.addGauge("ports", "Ports on connected hosts.", loop.portCount)
 }

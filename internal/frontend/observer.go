@@ -30,10 +30,10 @@ func (o observer) HandleBatchEnd(shard int) {
 
 func (o observer) HandleStatus(status model.FeedStatus) {
 	o.core.HandleStatus(status)
-	o.wakeLoop()
+	o.wakeLoops()
 }
 
 func (o observer) publishProgress() {
-	o.wakeLoop()
+	o.wakeLoops()
 	o.acknowledgeReplica()
 }

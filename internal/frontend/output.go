@@ -10,8 +10,6 @@ const (
 	// A batch is full at maxFrameCount frames or maxDatagramCount datagrams, which take about 0.5 ms to write.
 	maxFrameCount    = 24
 	maxDatagramCount = 64
-	// maxQueuedBatchCount is small, so that the core still decides what goes first in an overload.
-	maxQueuedBatchCount = 4
 	// maxRetainedFrameBytes is the largest buffer that a batch keeps.
 	maxRetainedFrameBytes = 256 << 10
 )
@@ -68,47 +66,4 @@ func (b *outputBatch) writeMessages() {
 		b.encoded = nil
 	}
 	*b = outputBatch{frames: b.frames[:0], encoded: b.encoded[:0], datagrams: b.datagrams}
-}
-
-// outputWriter writes the batches of a busy loop in order, beside its next iterations, which take as long.
-type outputWriter struct {
-	queued, empty chan *outputBatch
-	stopped       chan struct{}
-}
-
-func newOutputWriter() *outputWriter {
-	w := &outputWriter{
-		queued:  make(chan *outputBatch, maxQueuedBatchCount),
-		empty:   make(chan *outputBatch, maxQueuedBatchCount),
-		stopped: make(chan struct{}),
-	}
-	for range maxQueuedBatchCount {
-		w.empty <- newOutputBatch()
-	}
-	return w
-}
-
-// writeBatch returns an empty batch. Unless isCallerBusy is true or a batch is queued, it wakes no other goroutine.
-func (w *outputWriter) writeBatch(batch *outputBatch, isCallerBusy bool) *outputBatch {
-	if !isCallerBusy && len(w.empty) == maxQueuedBatchCount {
-		batch.writeMessages()
-		return batch
-	}
-	next := <-w.empty
-	w.queued <- batch
-	return next
-}
-
-func (w *outputWriter) run() {
-	defer close(w.stopped)
-	for batch := range w.queued {
-		batch.writeMessages()
-		w.empty <- batch
-	}
-}
-
-// stop returns when the queued batches are written.
-func (w *outputWriter) stop() {
-	close(w.queued)
-	<-w.stopped
 }

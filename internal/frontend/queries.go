@@ -17,7 +17,7 @@ const (
 	hostConfirmationTimeout = 300 * time.Millisecond
 )
 
-// queryHandler answers the controllers' queries. The loop collects the data, and the query's goroutine encodes it.
+// queryHandler answers the controllers' queries. The loops collect the data, and the query's goroutine encodes it.
 type queryHandler struct{ server *server }
 
 // handleQuery answers an encoded queryv1.Request.
@@ -77,14 +77,36 @@ func (h queryHandler) waitForVersion(ctx context.Context, request *queryv1.WaitR
 	if len(request.HostIds) > maxWaitHostCount {
 		return nil, fmt.Errorf("host_ids has %d elements: expected at most %d", len(request.HostIds), maxWaitHostCount)
 	}
-	loop := h.server.loop
-	return callLoop(ctx, loop, func(now time.Duration, complete func(*queryv1.WaitResponse)) {
-		loop.core.StartWait(now, request, complete)
-	})
+	hostIDsByLoop := map[*eventLoop][]uint64{}
+	for _, hostID := range request.HostIds {
+		loop := h.server.getLoop(hostID)
+		hostIDsByLoop[loop] = append(hostIDsByLoop[loop], hostID)
+	}
+	var completions []<-chan *queryv1.WaitResponse
+	for _, loop := range h.server.loops {
+		part := &queryv1.WaitRequest{
+			TenantId: request.TenantId, Version: request.Version, HostIds: hostIDsByLoop[loop], TimeoutMs: request.TimeoutMs,
+		}
+		if len(part.HostIds) > 0 || len(request.HostIds) == 0 {
+			completions = append(completions, startCall(loop, func(now time.Duration, complete func(*queryv1.WaitResponse)) {
+				loop.core.StartWait(now, part, complete)
+			}))
+		}
+	}
+	response := &queryv1.WaitResponse{}
+	for _, completion := range completions {
+		part, err := awaitCall(ctx, completion)
+		if err != nil {
+			return nil, err
+		}
+		response.ConfirmedHostIds = append(response.ConfirmedHostIds, part.ConfirmedHostIds...)
+		response.PendingHostIds = append(response.PendingHostIds, part.PendingHostIds...)
+	}
+	return response, nil
 }
 
 func (h queryHandler) describeHost(ctx context.Context, hostID uint64) (*queryv1.HostResponse, error) {
-	loop := h.server.loop
+	loop := h.server.getLoop(hostID)
 	confirmationContext, cancel := context.WithTimeout(ctx, hostConfirmationTimeout)
 	defer cancel()
 	// A timeout only means that the host is not confirmed.
@@ -100,13 +122,17 @@ func (h queryHandler) describeHost(ctx context.Context, hostID uint64) (*queryv1
 	})
 }
 
-// visitSessions returns when the loop has called visit for the sessions that hold a tenant, or for all if tenantID is 0.
-// After an error the loop may still be calling it.
+// visitSessions returns when the loops, one after another, have called visit for the sessions that hold a tenant, or for
+// all if tenantID is 0. After an error a loop may still be calling it.
 func (s *server) visitSessions(ctx context.Context, tenantID uint64, visit func(*core.Session)) error {
-	_, err := callLoop(ctx, s.loop, func(_ time.Duration, complete func(bool)) {
-		s.loop.core.VisitSessions(ctx, tenantID, visit, func() { complete(true) })
-	})
-	return err
+	for _, loop := range s.loops {
+		if _, err := callLoop(ctx, loop, func(_ time.Duration, complete func(bool)) {
+			loop.core.VisitSessions(ctx, tenantID, visit, func() { complete(true) })
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (h queryHandler) listHosts(ctx context.Context, matches func(*core.Session) bool) ([]uint64, error) {

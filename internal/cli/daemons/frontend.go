@@ -31,6 +31,7 @@ func newFrontendCommand() *cobra.Command {
 			go processors.AdaptCount(ctx, 1)
 			config.Credentials = shared.Credentials
 			config.Monitor = shared.Monitor
+			config.Core.LoopCount = core.ComputeLoopCount(processors.MaxCount)
 			config.Zone = shared.Zone
 			return frontend.Run(ctx, config)
 		},

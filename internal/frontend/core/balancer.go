@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -87,8 +88,13 @@ func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer
 	if len(targets) == 0 {
 		return
 	}
-	loop := b.frontend.loop
-	for _, current := range loop.groups.all {
+	var groups []*group
+	for _, loop := range b.frontend.loops {
+		groups = append(groups, loop.groups.all...)
+	}
+	// The order spreads the redirects over the loops, and keeps together the groups of one rack.
+	slices.SortStableFunc(groups, func(a, b *group) int { return cmp.Compare(a.rackKey, b.rackKey) })
+	for _, current := range groups {
 		for _, member := range current.members {
 			session := (*Session)(member)
 			if limit == 0 {
@@ -98,6 +104,7 @@ func (b *balancer) redirectSessions(now time.Duration, limit int, targets []peer
 				continue
 			}
 			limit--
+			loop := b.frontend.GetLoop(session.hostID)
 			loop.counters.RedirectCount++
 			session.redirectAddress = findPreferredTarget(session.member.rackKey, targets).GetAddress()
 			session.times.redirectedAt = now

@@ -28,7 +28,7 @@ const (
 	tenantIdleBurst = 30 * time.Millisecond
 
 	// A resolution cannot be divided, and the feed waits for it. Beyond maxBriefSweepRangeCount
-	// port ranges, its time therefore counts longSweepShareDivisor times. The ranges stand for the time,
+	// port ranges, its time therefore counts longSweepShareDivisor times for each loop. The ranges stand for the time,
 	// so that no tenant pays this for a preemption.
 	maxBriefSweepRangeCount = 32_000
 	sweptRangeCost          = 20 * time.Nanosecond
@@ -37,7 +37,7 @@ const (
 	maxLongSweepCost = 600 * time.Millisecond
 
 	// A tenant that invalidates the same expensive rules in every repetitionInterval would keep the feed waiting all
-	// the time. Such work gets 1/repeatedShareDivisor of the loop.
+	// the time. Such work gets 1/repeatedShareDivisor of one loop in all.
 	maxFreeRepetitionCount = 3
 	repetitionInterval     = 3 * time.Second
 	maxCheapResolution     = 100 * time.Microsecond
@@ -55,13 +55,13 @@ const (
 )
 
 // computeLongSweepCost returns what a step that swept rangeCount port ranges costs beyond its duration.
-func computeLongSweepCost(rangeCount int) time.Duration {
+func computeLongSweepCost(rangeCount, loopCount int) time.Duration {
 	duration := time.Duration(max(0, rangeCount-maxBriefSweepRangeCount)) * sweptRangeCost
-	return min(duration*longSweepShareDivisor, maxLongSweepCost)
+	return min(duration*longSweepShareDivisor*time.Duration(loopCount), maxLongSweepCost)
 }
 
-// The pacer spreads the messages that become due together, such as the slices after a snapshot. It allows one per
-// pacerPeriod, and a burst that fits in a network device's queue.
+// The pacer spreads the messages that become due together, such as the slices after a snapshot. It allows each loop
+// one per pacerPeriod, and all together a burst that fits in a network device's queue.
 const (
 	pacerPeriod = time.Second / 32_000
 	pacerBurst  = 599 * pacerPeriod

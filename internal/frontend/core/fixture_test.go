@@ -63,7 +63,7 @@ func newTestCluster(t testing.TB, hostCount int) *testCluster {
 		return c.stopwatch
 	}
 	c.frontend = New(config, c.state)
-	c.loop = c.frontend.loop
+	c.loop = c.frontend.loops[0]
 	c.applyRegistryChange(c.registry.AddPacketKey(make([]byte, catalog.PacketKeyLength)))
 	for index := range hostCount {
 		name := formatHostName(index)

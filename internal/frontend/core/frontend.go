@@ -1,8 +1,8 @@
 // Package core is the frontend's state machine: it turns a replica and the messages of hosts into each host's updates.
 //
-// A Frontend follows the replica, and its Loop serves the hosts. A method of Frontend needs exclusive access to the
-// replica and to the loop, unless it only reads. A method of Loop needs exclusive access to the loop and shared access
-// to the rest.
+// A Frontend follows the replica, and each of its Loops serves a fixed share of the hosts. A method of Frontend needs
+// exclusive access to the replica and to all loops, unless it only reads. A method of Loop needs exclusive access to
+// that loop and shared access to the rest.
 //
 // The package has no goroutines or I/O, and its output does not depend on map order, so a seeded simulation can drive
 // it. Times are durations since any fixed instant of a monotonic clock.
@@ -21,6 +21,7 @@ import (
 	statev1 "fathom.example/fathom/api/fathom/state/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
 // TimerInterval is the period at which the caller calls RunTimers.
@@ -34,7 +35,10 @@ type Config struct {
 	VersionInterval time.Duration
 	// MaxSessionCount is the number of connected hosts beyond which others are refused.
 	MaxSessionCount int
-	Offload         offload.Config
+	// LoopCount loops take turns with blocks of LoopBlockSize consecutive host IDs, so that the hosts of a rack that were
+	// enrolled together share a tick.
+	LoopCount, LoopBlockSize int
+	Offload                  offload.Config
 	// RefreshBurst is the CPU time that a tenant may spend at once on changes to services that its direct rules do not
 	// carry, before those are narrowed.
 	RefreshBurst time.Duration
@@ -51,11 +55,20 @@ func DefaultConfig() Config {
 	return Config{
 		VersionInterval: 150 * time.Millisecond,
 		MaxSessionCount: 19_000,
+		LoopCount:       1,
+		LoopBlockSize:   sessiontick.MaxMemberCount,
 		Offload:         offload.DefaultConfig(),
 		RefreshBurst:    30 * time.Millisecond,
 		ReadStopwatch:   func() time.Duration { return 0 },
 		ChargeTenant:    func(uint64, time.Duration, int) {},
 	}
+}
+
+// ComputeLoopCount returns Config.LoopCount for a machine. A loop's readers, writes and garbage need three times its own
+// CPU time, and each change visits every loop. journal/frontend-cost.md has the measurements.
+func ComputeLoopCount(processorCount int) int {
+	const processorsPerLoop, maxLoopCount = 4, 4
+	return min(max(1, processorCount/processorsPerLoop), maxLoopCount)
 }
 
 // Validate returns an error that names the first invalid parameter by its flag.
@@ -73,7 +86,7 @@ func (c Config) Validate() error {
 type Frontend struct {
 	config Config
 	state  *model.State
-	loop   *Loop
+	loops  []*Loop
 	// now is the time of the last RunTimers, and lastBatchAt its value when the replica last advanced.
 	now         time.Duration
 	lastBatchAt time.Duration
@@ -85,6 +98,7 @@ type Frontend struct {
 	lastReadBarriers map[uint32]uint64
 
 	stable     stableTracker
+	settlement settlementTracker
 	thresholds *offload.Thresholds
 	membership membership
 	balancer   balancer
@@ -104,16 +118,28 @@ func New(config Config, state *model.State) *Frontend {
 	f := &Frontend{config: config, state: state, thresholds: offload.NewThresholds(config.Offload)}
 	f.balancer.frontend = f
 	f.stable.reset(state.Positions)
-	f.loop = newLoop(f)
+	f.settlement.frontend = f
+	f.settlement.advanceCut(state.Positions, &f.stable)
+	for index := range config.LoopCount {
+		f.loops = append(f.loops, newLoop(f, index))
+	}
 	return f
 }
 
-// GetLoop returns the loop, which never changes.
-func (f *Frontend) GetLoop() *Loop { return f.loop }
+// ListLoops returns the loops, which never change.
+func (f *Frontend) ListLoops() []*Loop { return f.loops }
 
-// FindOpenSession returns the host's open session, or nil. It needs access to the loop.
+// GetLoopIndex returns the index of the loop that serves a host. It needs no lock, nor does GetLoop.
+func (f *Frontend) GetLoopIndex(hostID uint64) int {
+	return int(model.CounterOfID(hostID) / uint64(f.config.LoopBlockSize) % uint64(len(f.loops)))
+}
+
+// GetLoop returns the loop that serves a host.
+func (f *Frontend) GetLoop(hostID uint64) *Loop { return f.loops[f.GetLoopIndex(hostID)] }
+
+// FindOpenSession returns the host's open session, or nil. It needs access to the host's loop.
 func (f *Frontend) FindOpenSession(hostID uint64) *Session {
-	if session := f.loop.sessions.byHost[hostID]; session != nil && session.phase != phaseClosed {
+	if session := f.GetLoop(hostID).sessions.byHost[hostID]; session != nil && session.phase != phaseClosed {
 		return session
 	}
 	return nil
@@ -131,12 +157,13 @@ func (f *Frontend) FindHostAddress(hostID uint64) netip.AddrPort {
 // HandleSnapshot is called after the state of shards has been replaced. With the system shard, any other may have been too.
 func (f *Frontend) HandleSnapshot(shards []int) {
 	f.stable.reset(f.state.Positions)
-	loop := f.loop
-	loop.sessions.handleSnapshot(shards)
-	for _, tenantID := range sortKeys(loop.tenants.byID) {
-		loop.rules.invalidator.invalidateTenant(loop.tenants.byID[tenantID], 0)
+	for _, loop := range f.loops {
+		loop.sessions.handleSnapshot(shards)
+		for _, tenantID := range sortKeys(loop.tenants.byID) {
+			loop.rules.invalidator.invalidateTenant(loop.tenants.byID[tenantID], 0)
+		}
+		loop.waits.handleSnapshot()
 	}
-	loop.waits.handleSnapshot()
 	f.advanceStableVersions()
 }
 
@@ -150,7 +177,9 @@ func (f *Frontend) HandleChange(shard int, index uint64, delta *model.Delta) {
 		}
 		f.markPort(change.After, 0)
 	}
-	f.loop.handleChange(delta)
+	for _, loop := range f.loops {
+		loop.handleChange(delta)
+	}
 }
 
 // markPort sends port to its host. departureVersion is the version that ended that binding, or 0.
@@ -159,7 +188,7 @@ func (f *Frontend) markPort(port model.Port, departureVersion uint64) {
 		return
 	}
 	if session := f.FindOpenSession(port.HostID()); session != nil && session.phase == phaseActive {
-		loop := f.loop
+		loop := f.GetLoop(session.hostID)
 		loop.counters.SliceChangeCount++
 		entry := loop.tenants.ensureEntry(session, port.TenantID())
 		if departureVersion != 0 {
@@ -173,13 +202,15 @@ func (f *Frontend) markPort(port model.Port, departureVersion uint64) {
 // HandleRegistryChange is called after the replica has applied change.
 func (f *Frontend) HandleRegistryChange(change *statev1.RegistryChange) {
 	for _, host := range change.PutHosts {
-		f.loop.sessions.handleHostChange(host.Id)
+		f.GetLoop(host.Id).sessions.handleHostChange(host.Id)
 		for port := range iteratePortsOnHost(f.state, host.Id) {
-			f.loop.rules.invalidator.invalidatePort(port.ID(), noVersionLimit)
+			for _, loop := range f.loops {
+				loop.rules.invalidator.invalidatePort(port.ID(), noVersionLimit)
+			}
 		}
 	}
 	for _, hostID := range change.DeleteHostIds {
-		f.loop.sessions.handleHostChange(hostID)
+		f.GetLoop(hostID).sessions.handleHostChange(hostID)
 	}
 	if change.PacketKeys != nil {
 		f.broadcast(partPacketKeys)
@@ -190,8 +221,10 @@ func (f *Frontend) HandleRegistryChange(change *statev1.RegistryChange) {
 func (f *Frontend) HandleBatchEnd(int) {
 	f.lastBatchAt = f.now
 	f.advanceStableVersions()
-	if len(f.loop.sessions.waiting) <= maxWaitingSessionsPerBatch {
-		f.loop.sessions.activateWaiting()
+	for _, loop := range f.loops {
+		if len(loop.sessions.waiting) <= maxWaitingSessionsPerBatch {
+			loop.sessions.activateWaiting()
+		}
 	}
 }
 
@@ -205,19 +238,28 @@ func (f *Frontend) HandleStatus(status model.FeedStatus) {
 
 // advanceStableVersions brings the tenants' stable versions, and the cut that describes them, up to date.
 func (f *Frontend) advanceStableVersions() {
-	tenants := f.loop.tenants.byID
-	affectsAllTenants := f.stable.advance(f.state.Positions, func(tenantID uint64) {
-		if tenant := tenants[tenantID]; tenant != nil {
-			f.loop.versions.refreshStableVersion(tenant)
-		}
-	})
+	affectsAllTenants := f.stable.advance(f.state.Positions, f.refreshStableVersion)
 	if affectsAllTenants {
-		for _, tenantID := range sortKeys(tenants) {
-			f.loop.versions.refreshStableVersion(tenants[tenantID])
+		for _, loop := range f.loops {
+			for _, tenantID := range sortKeys(loop.tenants.byID) {
+				loop.versions.refreshStableVersion(loop.tenants.byID[tenantID], f.state.GetTenant(tenantID))
+			}
 		}
-		f.loop.settlement.restartCuts()
+		f.settlement.restartCuts()
 	}
-	f.loop.settlement.advanceCut(f.state.Positions, &f.stable)
+	f.settlement.advanceCut(f.state.Positions, &f.stable)
+}
+
+func (f *Frontend) refreshStableVersion(tenantID uint64) {
+	var current *model.Tenant
+	for _, loop := range f.loops {
+		if tenant := loop.tenants.byID[tenantID]; tenant != nil {
+			if current == nil {
+				current = f.state.GetTenant(tenantID)
+			}
+			loop.versions.refreshStableVersion(tenant, current)
+		}
+	}
 }
 
 // broadcast sends parts to every connected host.
@@ -225,8 +267,10 @@ func (f *Frontend) broadcast(parts partSet) {
 	if parts == 0 {
 		return
 	}
-	for _, session := range f.loop.sessions.open {
-		f.loop.markParts(session, parts)
+	for _, loop := range f.loops {
+		for _, session := range loop.sessions.open {
+			loop.markParts(session, parts)
+		}
 	}
 }
 
@@ -235,7 +279,9 @@ func (f *Frontend) broadcast(parts partSet) {
 func (f *Frontend) RunTimers(now, staleness time.Duration) {
 	f.now = max(f.now, now)
 	f.staleness = staleness
-	f.loop.runTimers(now)
+	for _, loop := range f.loops {
+		loop.runTimers(now)
+	}
 	if f.thresholds.ObserveGatewayLoad(f.now, f.membership.gatewayLoad) {
 		f.broadcast(partSettings)
 	}
@@ -247,7 +293,8 @@ func (f *Frontend) RunTimers(now, staleness time.Duration) {
 // StartBarrier returns 0 unless a session awaits a linearizable read that has not started. The caller then starts
 // one, waits for the replica to reach its positions, and passes the result of this call to CompleteBarrier.
 func (f *Frontend) StartBarrier() (sequence uint64) {
-	if len(f.lastReadBarriers) == 0 && f.loop.sessions.requiredBarrier <= f.startedBarrier {
+	isWaiting := func(loop *Loop) bool { return loop.sessions.requiredBarrier > f.startedBarrier }
+	if len(f.lastReadBarriers) == 0 && !slices.ContainsFunc(f.loops, isWaiting) {
 		return 0
 	}
 	f.startedBarrier++
@@ -267,7 +314,9 @@ func (f *Frontend) CompleteBarrier(sequence uint64, unreadShards ...int) {
 	}
 	f.lastReadBarriers = lastReadBarriers
 	f.completedBarrier = max(f.completedBarrier, sequence)
-	f.loop.sessions.handleBarrier()
+	for _, loop := range f.loops {
+		loop.sessions.handleBarrier()
+	}
 }
 
 // listUnreadShards returns the shards that no barrier has read since the session's host restarted.

@@ -57,12 +57,14 @@ func (f *Frontend) GetGatewaySuspicionCount() uint64 { return f.membership.monit
 func (f *Frontend) monitorGateways() {
 	monitor := &f.membership.monitor
 	hasChanged := monitor.advanceTime(f.now, f.membership.gateways, f.GetSessionCount())
-	for _, report := range f.loop.gatewayReports {
-		if monitor.addReport(report, f.membership.gateways, f.GetSessionCount()) {
-			hasChanged = true
+	for _, loop := range f.loops {
+		for _, report := range loop.gatewayReports {
+			if monitor.addReport(report, f.membership.gateways, f.GetSessionCount()) {
+				hasChanged = true
+			}
 		}
+		loop.gatewayReports = nil
 	}
-	f.loop.gatewayReports = nil
 	if hasChanged {
 		f.broadcast(partGateways)
 	}

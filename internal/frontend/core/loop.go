@@ -7,24 +7,24 @@ import (
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/hoptrace"
 	"fathom.example/fathom/internal/model"
+	"fathom.example/fathom/internal/session/sessiontick"
 )
 
-// Loop serves the hosts. After any call of its methods or the Frontend's, the caller calls Poll no
+// Loop serves a share of the hosts. After any call of its methods or the Frontend's, the caller calls Poll no
 // later than GetNextPollTime.
 type Loop struct {
-	frontend   *Frontend
-	scheduler  *scheduler
-	tenants    tenantTable
-	sessions   sessionTable
-	rules      directRules
-	versions   versionScheduler
-	groups     groupTable
-	ticks      tickSender
-	underlay   underlayScheduler
-	settlement settlementTracker
-	builder    updateBuilder
-	waits      waitTable
-	counters   Counters
+	frontend  *Frontend
+	scheduler *scheduler
+	tenants   tenantTable
+	sessions  sessionTable
+	rules     directRules
+	versions  versionScheduler
+	groups    groupTable
+	ticks     tickSender
+	underlay  underlayScheduler
+	builder   updateBuilder
+	waits     waitTable
+	counters  Counters
 	// gatewayReports holds those since the last RunTimers.
 	gatewayReports []gatewayReport
 	// taskCredit is the time that tasks get before the next tick, which is what the last one took. So neither starves the
@@ -32,15 +32,14 @@ type Loop struct {
 	taskCredit time.Duration
 }
 
-func newLoop(f *Frontend) *Loop {
+func newLoop(f *Frontend, index int) *Loop {
 	l := &Loop{frontend: f, scheduler: newScheduler(f.config), tenants: tenantTable{f, map[uint64]*tenantIndex{}}}
 	l.sessions = sessionTable{frontend: f, loop: l, byHost: map[uint64]*Session{}}
 	l.rules = newDirectRules(f, l.scheduler, &l.counters)
 	l.versions = versionScheduler{tenants: l.tenants, scheduler: l.scheduler}
 	l.groups = newGroupTable(f.config.VersionInterval, l.scheduler)
-	l.ticks = tickSender{loop: l, firstNumber: f.config.FirstTickNumber}
+	l.ticks = tickSender{loop: l, firstNumber: sessiontick.MakeFirstNumber(f.config.FirstTickNumber, index)}
 	l.underlay = underlayScheduler{loop: l}
-	l.settlement = settlementTracker{loop: l}
 	l.builder = updateBuilder{frontend: f, loop: l}
 	l.waits = waitTable{state: f.state, loop: l, byMissingTenant: map[uint64][]*wait{}}
 	return l
@@ -201,7 +200,7 @@ func (l *Loop) chargeStep(queue *workQueue, output Output) {
 	}
 	rangeCount := l.rules.resolver.compiler.TakeSweptRangeCount()
 	if rangeCount > 0 && queue.id > operatorQueueID {
-		queue.budget.charge(l.scheduler.now, computeLongSweepCost(rangeCount))
+		queue.budget.charge(l.scheduler.now, computeLongSweepCost(rangeCount, l.scheduler.loopCount))
 	}
 	cost := l.scheduler.finishStep(queue, sendCost)
 	l.taskCredit -= cost

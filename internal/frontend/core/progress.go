@@ -9,7 +9,7 @@ import (
 // maxPositionSampleCount bounds the samples of a loop that makes no progress.
 const maxPositionSampleCount = int(time.Minute / TimerInterval)
 
-// Progress says how far the loop is behind the replica.
+// Progress says how far the slowest loop is behind the replica.
 type Progress struct {
 	// The loop has sent the ports of all changes up to Positions, except to hosts that do not acknowledge updates and for
 	// tenants beyond their budgets.
@@ -29,7 +29,10 @@ func (f *Frontend) MeasureProgress() Progress {
 		f.positionSamples = f.positionSamples[:maxPositionSampleCount-1]
 	}
 	f.positionSamples = append(f.positionSamples, positionSample{f.now, f.state.Positions.Clone()})
-	queuedAt := f.loop.scheduler.findOldestTaskTime(classPorts)
+	queuedAt := never
+	for _, loop := range f.loops {
+		queuedAt = min(queuedAt, loop.scheduler.findOldestTaskTime(classPorts))
+	}
 	for len(f.positionSamples) > 1 && f.positionSamples[1].sampledAt <= queuedAt {
 		f.positionSamples = f.positionSamples[1:]
 	}

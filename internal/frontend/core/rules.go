@@ -115,7 +115,7 @@ func newDirectRules(f *Frontend, scheduler *scheduler, counters *Counters) direc
 		resolver:          ruleResolver{state: f.state},
 		invalidator:       newRuleInvalidator(scheduler),
 		refreshBurst:      f.config.RefreshBurst * refreshShareDivisor,
-		maxTenantSetBytes: maxSetBytesPerTenant,
+		maxTenantSetBytes: maxSetBytesPerTenant / f.config.LoopCount,
 	}
 }
 
@@ -421,7 +421,7 @@ func (d *directRules) chargeResolution(rule *directRule, duration time.Duration)
 			rule.repetitionCount = 0
 		}
 		if rule.repetitionCount > maxFreeRepetitionCount && duration > maxCheapResolution {
-			cost := (duration - maxCheapResolution) * repeatedShareDivisor
+			cost := (duration - maxCheapResolution) * repeatedShareDivisor * time.Duration(d.scheduler.loopCount)
 			d.scheduler.queues[tenant.id].budget.charge(now, min(cost, tenantBurst))
 		}
 		rule.repeatedUntil = now + repetitionInterval

@@ -94,6 +94,8 @@ type scheduler struct {
 	virtualTime time.Duration
 
 	pacer tokenBucket
+	// loopCount divides the budgets of the whole frontend.
+	loopCount int
 
 	readStopwatch func() time.Duration
 	stepStartedAt time.Duration
@@ -102,6 +104,7 @@ type scheduler struct {
 func newScheduler(config Config) *scheduler {
 	return &scheduler{
 		queues:        map[uint64]*workQueue{},
+		loopCount:     config.LoopCount,
 		readStopwatch: config.ReadStopwatch,
 	}
 }
@@ -201,7 +204,7 @@ func (s *scheduler) startStep() (*workQueue, task) {
 	for s.throttled.getMinKey() <= s.now {
 		s.updateQueue(s.throttled.getMin())
 	}
-	if s.runnable.getMinKey() == never || s.pacer.getReadyTime(pacerBurst) > s.now {
+	if s.runnable.getMinKey() == never || s.getPacerTime() > s.now {
 		return nil, task{}
 	}
 	queue := s.runnable.getMin()
@@ -236,9 +239,13 @@ func (s *scheduler) finishStep(queue *workQueue, sendCost time.Duration) time.Du
 	return cost
 }
 
+func (s *scheduler) getPacerTime() time.Duration {
+	return s.pacer.getReadyTime(pacerBurst / time.Duration(s.loopCount))
+}
+
 // getTaskTime returns the time at which a task can run, or never.
 func (s *scheduler) getTaskTime() time.Duration {
-	readyAt := s.pacer.getReadyTime(pacerBurst)
+	readyAt := s.getPacerTime()
 	if s.runnable.getMinKey() == never {
 		return max(readyAt, s.throttled.getMinKey())
 	}

@@ -44,6 +44,8 @@ type sessionTable struct {
 	partlyRead []partlyReadSession
 	// closed is in order of closing.
 	closed []*Session
+	// newlyClosed holds the sessions that have closed since the last PublishSettlement.
+	newlyClosed []*Session
 	// requiredBarrier is the highest of any session.
 	requiredBarrier uint64
 	// historyStartedAt is the closing time of the newest session that was forgotten for its age.
@@ -267,7 +269,8 @@ func (t *sessionTable) closeSession(session *Session) {
 	session.blockedTasks = nil
 	session.roundTrips = nil
 	t.loop.groups.removeMember(session)
-	t.loop.settlement.recordClosing(session)
+	session.settlement = sessionSettlement{settled: session.settlement.settled}
+	t.newlyClosed = append(t.newlyClosed, session)
 	t.open.remove(session)
 	t.closed = append(t.closed, session)
 	t.frontend.sessionCount.Add(-1)
@@ -294,7 +297,8 @@ func (t *sessionTable) checkAcknowledgementTimeout(session *Session) {
 func (t *sessionTable) forgetOldSessions() {
 	for range min(len(t.closed), maxForgottenSessionCount) {
 		oldest := t.closed[0]
-		if len(t.closed) <= maxClosedSessionCount && t.loop.scheduler.now-oldest.times.phaseChangedAt < closedSessionRetention {
+		hasCapacity := len(t.closed) <= maxClosedSessionCount/t.frontend.config.LoopCount
+		if hasCapacity && t.loop.scheduler.now-oldest.times.phaseChangedAt < closedSessionRetention {
 			return
 		}
 		t.forgetSession(oldest)

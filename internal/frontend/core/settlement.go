@@ -71,8 +71,8 @@ func (s *Session) settleByAcknowledgement() {
 
 // settlementTracker turns the sessions' claims into the queryv1.Settlement messages with which controllers answer waits.
 type settlementTracker struct {
-	loop *Loop
-	// positions are those of the next cut. current is nil if no cut has them yet.
+	frontend *Frontend
+	// current has positions. It is nil only between restartCuts and advanceCut.
 	positions model.Positions
 	current   *cut
 	cutCount  uint64
@@ -80,8 +80,6 @@ type settlementTracker struct {
 	firstCutNumber uint64
 	// shared is nil while no host is covered.
 	shared *cut
-	// closed holds the sessions that have closed since the last publication.
-	closed []*Session
 }
 
 // restartCuts is called when stable versions may have fallen.
@@ -107,15 +105,10 @@ func (t *settlementTracker) advanceCut(replica model.Positions, stable *stableTr
 			t.current = nil
 		}
 	}
-}
-
-func (t *settlementTracker) getCut() *cut {
 	if t.current == nil {
 		t.cutCount++
-		t.current = &cut{Positions: t.positions.Clone(), number: t.cutCount}
+		t.current = &cut{Positions: t.positions.Clone(), number: t.cutCount, usedAt: t.frontend.now}
 	}
-	t.current.usedAt = t.loop.scheduler.now
-	return t.current
 }
 
 // proposeByUpdate lets the acknowledgement of the update that was just sent settle its host, unless an earlier one will.
@@ -124,18 +117,13 @@ func (t *settlementTracker) proposeByUpdate(session *Session) {
 	if state.proposedCut != nil || session.hasPortChange {
 		return
 	}
-	state.proposedCut = t.getCut()
+	state.proposedCut = t.current
 	state.proposedSequence = session.sentSequence
 	for _, element := range session.tenants.Entries() {
 		if entry := element.Value; entry.lacksStableVersion() {
 			state.proposedTargets = append(state.proposedTargets, versionTarget{entry, entry.tenant.stableVersion})
 		}
 	}
-}
-
-func (t *settlementTracker) recordClosing(session *Session) {
-	session.settlement = sessionSettlement{settled: session.settlement.settled}
-	t.closed = append(t.closed, session)
 }
 
 func (t *settlementTracker) canShare(settled claim) bool {
@@ -145,16 +133,18 @@ func (t *settlementTracker) canShare(settled claim) bool {
 func (t *settlementTracker) selectSharedCut() *cut {
 	var cuts []*cut
 	var hostCount int
-	for _, session := range t.loop.sessions.open {
-		settled := session.settlement.settled
-		if !t.canShare(settled) || t.loop.scheduler.now-settled.cut.usedAt > maxSharedCutAge+t.loop.groups.interval {
-			continue
+	for _, loop := range t.frontend.loops {
+		for _, session := range loop.sessions.open {
+			settled := session.settlement.settled
+			if !t.canShare(settled) || t.frontend.now-settled.cut.usedAt > maxSharedCutAge+loop.groups.interval {
+				continue
+			}
+			if settled.cut.hostCount == 0 {
+				cuts = append(cuts, settled.cut)
+			}
+			settled.cut.hostCount++
+			hostCount++
 		}
-		if settled.cut.hostCount == 0 {
-			cuts = append(cuts, settled.cut)
-		}
-		settled.cut.hostCount++
-		hostCount++
 	}
 	slices.SortFunc(cuts, func(a, b *cut) int { return cmp.Compare(a.number, b.number) })
 	var shared *cut
@@ -171,18 +161,26 @@ func (t *settlementTracker) selectSharedCut() *cut {
 
 // PublishSettlement returns what differs from its previous result. The caller calls it after each RunTimers.
 func (f *Frontend) PublishSettlement() *queryv1.Settlement {
-	t := &f.loop.settlement
+	t := &f.settlement
+	t.current.usedAt = f.now
 	t.shared = t.selectSharedCut()
 	encoder := newSettlementEncoder(t.shared)
-	for _, session := range t.closed {
-		if f.loop.sessions.byHost[session.hostID] == session {
+	for _, loop := range f.loops {
+		t.publishSessions(&loop.sessions, encoder)
+	}
+	return encoder.message
+}
+
+func (t *settlementTracker) publishSessions(sessions *sessionTable, encoder settlementEncoder) {
+	for _, session := range sessions.newlyClosed {
+		if sessions.byHost[session.hostID] == session {
 			session.settlement.isPublished = true
 			session.settlement.published = session.settlement.settled
 			encoder.addSession(session)
 		}
 	}
-	t.closed = nil
-	for _, session := range f.loop.sessions.open {
+	sessions.newlyClosed = nil
+	for _, session := range sessions.open {
 		state := &session.settlement
 		isCovered := t.shared != nil && t.canShare(state.settled) && state.settled.cut.number >= t.shared.number
 		if state.isPublished && state.isCovered == isCovered && (isCovered || state.published.equals(state.settled)) {
@@ -193,17 +191,17 @@ func (f *Frontend) PublishSettlement() *queryv1.Settlement {
 		state.published = state.settled
 		encoder.addSession(session)
 	}
-	return encoder.message
 }
 
 // DescribeSettlement returns a message that replaces all results of PublishSettlement so far.
 func (f *Frontend) DescribeSettlement() *queryv1.Settlement {
-	sessions := &f.loop.sessions
-	encoder := newSettlementEncoder(f.loop.settlement.shared)
+	encoder := newSettlementEncoder(f.settlement.shared)
 	encoder.message.IsComplete = true
-	for _, session := range slices.Concat(sessions.closed, sessions.open) {
-		if session.settlement.isPublished && sessions.byHost[session.hostID] == session {
-			encoder.addSession(session)
+	for _, loop := range f.loops {
+		for _, session := range loop.listSessions(0) {
+			if session.settlement.isPublished && loop.sessions.byHost[session.hostID] == session {
+				encoder.addSession(session)
+			}
 		}
 	}
 	return encoder.message

@@ -99,7 +99,7 @@ func (t *tickSender) tickMember(session *Session, isIncluded bool) (lacksVersion
 	sent := t.collectVersions(session)
 	lacksVersion = len(t.versions) > 0
 	if !lacksVersion && sent.isSettling && session.isIdle() {
-		session.settle(t.loop.settlement.getCut(), sent.heldBack)
+		session.settle(t.loop.frontend.settlement.current, sent.heldBack)
 	}
 	member := &session.member
 	member.areVersionsInTick = session.usesTicks() && len(t.versions) <= sessiontick.MaxVersionCount
@@ -211,7 +211,7 @@ func (t *tickSender) startBundle() {
 		t.current = &sentTick{}
 	}
 	t.current.sentAt = l.scheduler.now
-	t.current.cut = l.settlement.getCut()
+	t.current.cut = l.frontend.settlement.current
 	t.current.isPadded = t.isPadded
 	t.sealer.Start(&sessiontick.Header{
 		Number:      t.firstNumber + uint64(len(t.sent)),

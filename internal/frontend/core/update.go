@@ -183,7 +183,7 @@ func (b *updateBuilder) finishSequencedUpdate(session *Session) {
 	session.times.connectionCheckAt = now + connectionCheckInterval - jitter
 	session.recordSentUpdate(now, b.update.Sequence)
 	if session.phase == phaseActive && !session.member.areVersionsInTick {
-		b.loop.settlement.proposeByUpdate(session)
+		b.frontend.settlement.proposeByUpdate(session)
 	}
 }
 

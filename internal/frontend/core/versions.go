@@ -5,6 +5,7 @@ import (
 	"time"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
+	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
@@ -57,10 +58,9 @@ type versionScheduler struct {
 	immediateBudget tokenBucket
 }
 
-// refreshStableVersion is called when the tenant's stable version may have changed. It costs the same for any large
-// tenant.
-func (v *versionScheduler) refreshStableVersion(tenant *tenantIndex) {
-	current := v.tenants.frontend.state.GetTenant(tenant.id)
+// refreshStableVersion is called when the tenant's stable version may have changed. current is the replica's tenant, or
+// nil. It costs the same for any large tenant.
+func (v *versionScheduler) refreshStableVersion(tenant *tenantIndex, current *model.Tenant) {
 	if current == nil {
 		tenant.stableVersion = 0
 		return
@@ -83,7 +83,7 @@ func (v *versionScheduler) hasImmediateBudget(burst time.Duration) bool {
 }
 
 func (v *versionScheduler) chargeImmediateVersions(hostCount int) {
-	v.immediateBudget.charge(v.scheduler.now, time.Duration(hostCount)*immediateVersionPeriod)
+	v.immediateBudget.charge(v.scheduler.now, time.Duration(hostCount*v.scheduler.loopCount)*immediateVersionPeriod)
 }
 
 // awaitOnHost sends version to the host of entry as soon as it is stable. Only the tenant's budget limits that. It is also

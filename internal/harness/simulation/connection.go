@@ -50,15 +50,15 @@ func (c *connection) sendToFrontend(action func()) {
 }
 
 func (c *connection) sendHello(hello *sessionv1.Hello, tickKey []byte) {
-	c.sendToFrontend(func() { c.session = c.core.GetLoop().OpenSession(c.now, c.host.id, hello, tickKey, c) })
+	c.sendToFrontend(func() { c.session = c.core.GetLoop(c.host.id).OpenSession(c.now, c.host.id, hello, tickKey, c) })
 }
 
 func (c *connection) close() {
-	c.sendToFrontend(func() { c.core.GetLoop().CloseSession(c.now, c.session) })
+	c.sendToFrontend(func() { c.core.GetLoop(c.host.id).CloseSession(c.now, c.session) })
 }
 
 func (c *connection) sendReport(report *sessionv1.Report) {
-	c.sendToFrontend(func() { c.core.GetLoop().HandleReport(c.now, c.session, report) })
+	c.sendToFrontend(func() { c.core.GetLoop(c.host.id).HandleReport(c.now, c.session, report) })
 }
 
 func (c *connection) sendMessage(message *sessionv1.FrontendMessage) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"net/netip"
 	"time"
 
@@ -28,6 +29,8 @@ type frontend struct {
 // drawFrontendConfig returns parameters with which a few packets get a direct rule, and rules are withdrawn and evicted.
 func (s *simulation) drawFrontendConfig() core.Config {
 	config := core.DefaultConfig()
+	config.LoopCount = drawElement(s, 1, 2)
+	config.LoopBlockSize = 2
 	config.VersionInterval = drawElement(s, 0, 20*time.Millisecond, config.VersionInterval)
 	config.RefreshBurst = drawElement(s, -time.Hour, 0, config.RefreshBurst) // A negative burst narrows every rule.
 	// With slow steps, tenants exceed their budgets, and direct rules stay stale across other events.
@@ -97,16 +100,19 @@ func (f *frontend) poll() {
 		return
 	}
 	f.advanceBarrier()
-	loop := f.core.GetLoop()
-	for output, hasRun := loop.Poll(f.now); hasRun; output, hasRun = loop.Poll(f.now) {
-		if output.Session != nil {
-			output.Session.Transport.(*connection).sendMessage(output.Message)
+	nextPollAt := time.Duration(math.MaxInt64)
+	for _, loop := range f.core.ListLoops() {
+		for output, hasRun := loop.Poll(f.now); hasRun; output, hasRun = loop.Poll(f.now) {
+			if output.Session != nil {
+				output.Session.Transport.(*connection).sendMessage(output.Message)
+			}
+			for _, datagram := range output.Datagrams {
+				f.sendSessionDatagram(f.address, datagram.Destination, datagram.Data)
+			}
 		}
-		for _, datagram := range output.Datagrams {
-			f.sendSessionDatagram(f.address, datagram.Destination, datagram.Data)
-		}
+		nextPollAt = min(nextPollAt, loop.GetNextPollTime())
 	}
-	f.armTimer(&f.pollAt, loop.GetNextPollTime(), f.poll)
+	f.armTimer(&f.pollAt, nextPollAt, f.poll)
 }
 
 func (f *frontend) advanceBarrier() {

@@ -9,6 +9,7 @@ import (
 
 	queryv1 "fathom.example/fathom/api/fathom/query/v1"
 	"fathom.example/fathom/internal/agent/core"
+	frontendcore "fathom.example/fathom/internal/frontend/core"
 	"fathom.example/fathom/internal/model"
 	"fathom.example/fathom/internal/network/packet"
 	"fathom.example/fathom/internal/session/sessiontick"
@@ -43,8 +44,9 @@ func (s *simulation) sendSessionDatagram(source, destination netip.AddrPort, dat
 }
 
 func (s *simulation) deliverSessionDatagram(destination netip.AddrPort, datagram packet.Datagram) {
+	acceptsReceipts := func(loop *frontendcore.Loop) bool { return loop.HandleDatagram(s.now, datagram.Data) }
 	for _, f := range s.frontends {
-		if f.address == destination && f.isRunning() && f.core.GetLoop().HandleDatagram(s.now, datagram.Data) {
+		if f.address == destination && f.isRunning() && slices.ContainsFunc(f.core.ListLoops(), acceptsReceipts) {
 			s.statistics["receipt_datagrams"]++
 			f.poll()
 		}

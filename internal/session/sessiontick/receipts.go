@@ -23,6 +23,12 @@ func AppendReceipts(buffer []byte, number uint64, receipts ...Receipt) []byte {
 	return buffer
 }
 
+// SenderIndexOffset is the position, in a datagram of KindReceipts, of the byte with the senderIndex of MakeFirstNumber.
+const SenderIndexOffset = numberLength
+
+// MakeFirstNumber returns the first Header.Number of one of the senders that share a UDP port.
+func MakeFirstNumber(seed uint64, senderIndex int) uint64 { return uint64(senderIndex)<<56 | seed>>9 }
+
 // ParseReceipts returns the unauthenticated content of a datagram for which GetKind returns KindReceipts.
 func ParseReceipts(datagram []byte) (number uint64, receipts iter.Seq[Receipt]) {
 	return binary.LittleEndian.Uint64(datagram[1:]), func(yield func(Receipt) bool) {
