@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// maxDefaultProcessorCount limits GOMAXPROCS. More threads only add wake-ups, and let each garbage collection take
-	// every core from the other simulators of the machine. See journal/agent-runtime.md.
-	maxDefaultProcessorCount = 4
+	// GOMAXPROCS is limited to defaultProcessorCount, or to 1/machineShareDivisor of a large machine. More threads only add
+	// wake-ups, and let each garbage collection take every core from the other simulators. See journal/agent-runtime.md.
+	defaultProcessorCount = 4
+	machineShareDivisor   = 5
 	// heapBytesPerHost is the usual peak of the heap and the goroutine stacks.
 	heapBytesPerHost = 96 << 10
 )
@@ -18,7 +19,8 @@ const (
 // ConfigureProcess tunes the Go runtime for a process that runs one simulator with hostCount hosts and nothing else.
 func ConfigureProcess(hostCount uint32) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxDefaultProcessorCount))
+		availableCount := runtime.GOMAXPROCS(0)
+		runtime.GOMAXPROCS(min(availableCount, max(defaultProcessorCount, availableCount/machineShareDivisor)))
 	}
 	daemon.RequestHugePages(int(min(hostCount, MaxHostCount)) * heapBytesPerHost)
 }
