@@ -24,3 +24,9 @@ checker. At its first run, on 5 shared cores, the slowest change took 0.43 s aro
 
 Reading the users of the feature version found a command without one, which saves a controller's certificate policy after a restore.
 Every replica stopped on it.
+
+With the releases set to 4feb2a7 and c72763b, the test fails at the third controller, after which no change takes effect.
+
+The packages were also run under systemd 252, in nine containers on one core: three controllers, and two each of frontends, gateways and agents. The changelog's commands
+upgraded all from c72763b, took all back, upgraded them again and finalized. The slowest write with `--wait` took 0.93 s. A ping between two guests every 2 ms lost
+packets only while one of their agents restarted, 14 to 17 each time. The gateway's unit ran with `--xdp-interface` at an MTU of 9,000, and podman 4.3.1 with the documented CNI configuration.
