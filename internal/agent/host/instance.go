@@ -192,6 +192,7 @@ func (i *instance) BeginSave(saver *core.Saver) (hostID uint64, changed core.Sav
 
 // FinishSave implements store.Saveable.
 func (i *instance) FinishSave() {
+	i.host.runtime.saves.Inc()
 	i.host.mutex.Lock()
 	isWriter := false
 	if !i.isStopped {

@@ -35,6 +35,7 @@ type Runtime struct {
 	dataDirectory   string
 	sessionFailures *sessionfailure.Recorder
 	moves           *prometheus.CounterVec
+	saves           prometheus.Counter
 	store           *store.Store
 	connections     *store.ConnectionFile
 	keyRings        geneve.KeyRingCache
@@ -73,6 +74,9 @@ func NewRuntime(config RuntimeConfig) (*Runtime, error) {
 		moves: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "fathom_agent_moves_total", Help: "Changes of frontend, by what was wrong with the previous one.",
 		}, []string{"reason"}),
+		saves: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "fathom_agent_saves_total", Help: "Durable writes of a host's ports and versions.",
+		}),
 		logger:      config.Logger,
 		store:       savedStates,
 		connections: store.OpenConnectionFile(config.DataDirectory, config.Logger),
@@ -166,5 +170,5 @@ func (r *Runtime) Close() error {
 
 // ListSessionMetrics returns the counters of failed sessions and of changes of frontend.
 func (r *Runtime) ListSessionMetrics() []prometheus.Collector {
-	return []prometheus.Collector{r.sessionFailures, r.moves}
+	return []prometheus.Collector{r.sessionFailures, r.moves, r.saves}
 }
