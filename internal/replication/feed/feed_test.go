@@ -97,6 +97,18 @@ func TestSubscriberCatchesUpFromAFollower(t *testing.T) {
 	})
 }
 
+// A backlog ends with its link. The subscriber then needs the other members, which have applied it.
+func TestSubscriberIsNotBehindASourceThatIsGone(t *testing.T) {
+	runWithCluster(t, 1, func(c *testCluster) {
+		c.advanceTime(time.Second)
+		c.sources[0].delay = 3 * FreshnessLimit
+		c.advanceTime(3 * time.Second)
+		require.True(c.t, c.subscriber.IsBehindSources())
+		c.sources[0].reconnect()
+		require.False(c.t, c.subscriber.IsBehindSources())
+	})
+}
+
 func TestShardWithoutQuorumStopsOnlyItself(t *testing.T) {
 	runWithCluster(t, 1, func(c *testCluster) {
 		c.advanceTime(time.Second)

@@ -83,9 +83,8 @@ func (f *freshness) GetFreshOfferAge() time.Duration {
 	return time.Since(f.freshOfferAt)
 }
 
-// IsBehindSources reports whether the process is stale although it is offered current shards. It is then
-// overloaded, and neither cut off nor without a quorum.
-func (f *freshness) IsBehindSources() bool {
+// isBehindOffers reports whether the process is stale although it was recently offered current shards.
+func (f *freshness) isBehindOffers() bool {
 	staleness := f.GetMinStaleness()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -233,6 +233,15 @@ func (s *Subscriber) NeedsMemberSources() bool {
 	return false
 }
 
+// IsBehindSources reports whether the process is stale although an open link offers it current shards. It is then
+// overloaded, and neither cut off nor without a quorum.
+func (s *Subscriber) IsBehindSources() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	hasFreshOffer := func(upstream *Upstream) bool { return slices.ContainsFunc(upstream.offers, isFresh) }
+	return s.isBehindOffers() && slices.ContainsFunc(s.selector.upstreams, hasFreshOffer)
+}
+
 // IsSource reports whether some shard is taken from upstream.
 func (s *Subscriber) IsSource(upstream *Upstream) bool {
 	s.mutex.Lock()
