@@ -53,6 +53,9 @@ versions. Without a loss none does, so replicas of the previous release compute 
 The leader of shard 0 revokes a leaving member before it drops it from the membership. An interrupted `cluster remove` therefore still revokes, no list of removed names is stored,
 and a certificate that is issued afterwards is never covered. `cluster add` issues under the cluster's current policy version, so the original `pki` directory can add the name again.
 
+The first version also kept a controller that was down during its removal from ever learning of it, so that it answered `status` as a member again. Members therefore complete the
+handshake of a revoked controller, and send it only the membership.
+
 A recovery revokes nobody. The controllers that it omits may still be serving, and only a witness that connects to them makes them stop.
 
 ## The model

@@ -101,13 +101,30 @@ func TestRestartOfEverythingNeedsAnOperatorOnlyWithoutWitnesses(t *testing.T) {
 
 func TestRemovedControllerLeavesStatusToTheOthers(t *testing.T) {
 	const removed = "controller-3"
-	c := startCluster(t, devcluster.Size{})
-	c.runCommand(0, "cluster", "remove", removed)
-	pinned := c.newPinnedClient(removed, 200*time.Millisecond)
-	c.waitUntil(func(t *assert.CollectT) {
-		require.ErrorContains(t, getError(pinned.GetStatus(c.t.Context(), &fathomv1.GetStatusRequest{})), "not a member")
-	})
-	for range 20 {
-		require.Empty(t, c.getStatus(t, c.newClient(func(*client.Config) {})).Problems)
+	for name, isStopped := range map[string]bool{"running": false, "stopped during the removal": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, devcluster.Size{})
+			if isStopped {
+				require.NoError(t, c.Stop(removed))
+			}
+			c.runCommand(0, "cluster", "remove", removed)
+			if isStopped {
+				for _, member := range []string{"controller-1", "controller-2"} {
+					// The call makes the member enforce the revocation.
+					status, err := c.newPinnedClient(member, waitTimeout).
+						GetCertificateStatus(t.Context(), &fathomv1.GetCertificateStatusRequest{})
+					require.NoError(t, err)
+					require.Equal(t, []string{"controller/" + removed}, status.Revoked)
+				}
+				require.NoError(t, c.Start(removed))
+			}
+			pinned := c.newPinnedClient(removed, 200*time.Millisecond)
+			c.waitUntil(func(t *assert.CollectT) {
+				require.ErrorContains(t, getError(pinned.GetStatus(c.t.Context(), &fathomv1.GetStatusRequest{})), "not a member")
+			})
+			for range 20 {
+				require.Empty(t, c.getStatus(t, c.newClient(func(*client.Config) {})).Problems)
+			}
+		})
 	}
 }

@@ -62,6 +62,7 @@ func New(config Config) (*Node, error) {
 		logger:   config.Logger,
 		endpoint: wire.NewEndpoint(config.Credentials, peerProtocol, auth.RoleController),
 	}
+	node.endpoint.AnswerRevokedPeers(node.announceRemoval)
 	if address, err := netip.ParseAddrPort(config.Listener.Addr().String()); err == nil {
 		node.endpoint.LocalAddress = address.Addr()
 	}

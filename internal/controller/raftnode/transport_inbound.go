@@ -64,6 +64,18 @@ func (e *engine) handleInbound(conn *wire.Conn) error {
 	return e.readBatches(conn, hello.SenderId)
 }
 
+// announceRemoval sends the membership to a revoked peer that is not in it, which then stops answering as a member.
+// It uses nothing that the peer sends.
+func (n *Node) announceRemoval(_ context.Context, conn *wire.Conn) {
+	cluster := n.cluster.Load().CloneVT()
+	cluster.EpochPayloads = nil // They can hold packet keys.
+	hello := new(shardv1.Hello)
+	if findMemberByName(cluster.Membership, conn.Peer.Name) == nil && conn.ReadMessageWithTimeout(hello, peerTimeout) == nil {
+		// The peer dials again if this is lost.
+		_ = conn.WriteMessageWithTimeout(&shardv1.Hello{Cluster: cluster}, peerTimeout)
+	}
+}
+
 // replaceInboundStream ends the sender's previous stream, which keeps its messages in order.
 func (e *engine) replaceInboundStream(senderID uint64, stream *inboundStream) {
 	e.mutex.Lock()

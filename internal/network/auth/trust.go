@@ -16,6 +16,9 @@ import (
 	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 )
 
+// ErrRevoked is in the error for a certificate that is revoked, and otherwise valid.
+var ErrRevoked = errors.New("revoked")
+
 // Trust decides which certificates belong to a cluster. It follows the cluster's
 // certificate policy, and is safe for concurrent use.
 type Trust struct {
@@ -159,6 +162,11 @@ func (p *parsedPolicy) isRevoked(identity Identity, policyVersion uint64) bool {
 	return policyVersion < p.revocationVersions[identity.String()]
 }
 
+// IsRevoked reports whether the policy revokes certificate, which has identity.
+func (t *Trust) IsRevoked(identity Identity, certificate *x509.Certificate) bool {
+	return t.current.Load().isRevoked(identity, getPolicyVersion(certificate))
+}
+
 // ClusterID returns the random identifier that the cluster received at creation.
 func (t *Trust) ClusterID() string { return t.current.Load().authorities[0].Subject.SerialNumber }
 
@@ -191,10 +199,10 @@ func (t *Trust) VerifyCertificateAt(
 	switch {
 	case err != nil:
 		return Identity{}, err
-	case policy.isRevoked(identity, getPolicyVersion(certificate)):
-		return Identity{}, fmt.Errorf("the certificate of %s is revoked", identity)
 	case !slices.Contains(roles, identity.Role):
 		return Identity{}, fmt.Errorf("peer %s: expected one of the roles %v", identity, roles)
+	case policy.isRevoked(identity, getPolicyVersion(certificate)):
+		return Identity{}, fmt.Errorf("the certificate of %s is %w", identity, ErrRevoked)
 	}
 	return identity, nil
 }

@@ -49,6 +49,7 @@ type Conn struct {
 	socket       net.Conn
 	stream       *tls.Conn
 	registration *auth.Peer
+	isRevoked    bool
 	maxFrameSize int
 	length       [LengthSize]byte
 	readBuffer   []byte

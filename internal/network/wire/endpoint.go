@@ -32,6 +32,8 @@ type Endpoint struct {
 	credentials *auth.Credentials
 	// additions is keyed by protocol name.
 	additions map[string]addedProtocol
+	// handleRevoked is nil unless AnswerRevokedPeers has been called.
+	handleRevoked func(context.Context, *Conn)
 }
 
 // addedProtocol accepts and serves the clients that ask for it.
@@ -57,6 +59,25 @@ func (e *Endpoint) AddProtocol(protocol Protocol, peerRoles []auth.Role, handle 
 		e.additions = map[string]addedProtocol{}
 	}
 	e.additions[protocol.Name] = addedProtocol{NewEndpoint(e.credentials, protocol, peerRoles...), handle}
+}
+
+// AnswerRevokedPeers makes Serve pass a peer whose certificate is revoked to handle, instead of refusing its handshake.
+// It applies only to the endpoint's own protocol, and must precede Serve.
+func (e *Endpoint) AnswerRevokedPeers(handle func(context.Context, *Conn)) { e.handleRevoked = handle }
+
+// newServeConfig returns the configuration of the connections that Serve accepts.
+func (e *Endpoint) newServeConfig() *tls.Config {
+	if e.handleRevoked == nil {
+		return e.config
+	}
+	config := e.config.Clone()
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if err := e.config.VerifyConnection(state); !errors.Is(err, auth.ErrRevoked) {
+			return err
+		}
+		return nil
+	}
+	return config
 }
 
 func (e *Endpoint) selectConfig(hello *tls.ClientHelloInfo) (*tls.Config, error) {
@@ -105,15 +126,17 @@ func (e *Endpoint) Dial(ctx context.Context, address string) (*Conn, error) {
 
 // StartClient runs the client handshake on socket, and closes socket if it fails.
 func (e *Endpoint) StartClient(ctx context.Context, socket net.Conn) (*Conn, error) {
-	return e.completeHandshake(ctx, socket, tls.Client(wrapSocket(socket), e.config))
+	return e.completeHandshake(ctx, socket, tls.Client(wrapSocket(socket), e.config), false)
 }
 
 // StartServer runs the server handshake on socket, and closes socket if it fails.
 func (e *Endpoint) StartServer(ctx context.Context, socket net.Conn) (*Conn, error) {
-	return e.completeHandshake(ctx, socket, tls.Server(wrapSocket(socket), e.config))
+	return e.completeHandshake(ctx, socket, tls.Server(wrapSocket(socket), e.config), false)
 }
 
-func (e *Endpoint) completeHandshake(ctx context.Context, socket net.Conn, stream *tls.Conn) (*Conn, error) {
+func (e *Endpoint) completeHandshake(
+	ctx context.Context, socket net.Conn, stream *tls.Conn, acceptsRevoked bool,
+) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn := &Conn{socket: socket, stream: stream, maxFrameSize: e.protocol.MaxFrameSize}
@@ -121,7 +144,10 @@ func (e *Endpoint) completeHandshake(ctx context.Context, socket net.Conn, strea
 	if err == nil {
 		certificate := stream.ConnectionState().PeerCertificates[0]
 		conn.Peer, err = auth.ParseIdentity(certificate)
-		conn.registration = e.credentials.RegisterPeer(conn.Peer, certificate, socket)
+		conn.isRevoked = acceptsRevoked && e.credentials.Trust().IsRevoked(conn.Peer, certificate)
+		if !conn.isRevoked {
+			conn.registration = e.credentials.RegisterPeer(conn.Peer, certificate, socket)
+		}
 	}
 	if err != nil {
 		conn.Close()
@@ -140,6 +166,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 	defer cancel()
 	context.AfterFunc(ctx, func() { listener.Close() })
 	limiter := newHandshakeLimiter()
+	config := e.newServeConfig()
 	for {
 		// Accept follows acquireSlot, because an accepted socket may hold a resource that pending handshakes need.
 		limiter.acquireSlot()
@@ -157,7 +184,7 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 		handlers.Go(func() {
 			handshakeContext, finishHandshake := limiter.startHandshake(ctx)
 			limited := &limitedSocket{Conn: wrapSocket(socket), processors: limiter.processors}
-			conn, err := e.completeHandshake(handshakeContext, socket, tls.Server(limited, e.config))
+			conn, err := e.completeHandshake(handshakeContext, socket, tls.Server(limited, config), e.handleRevoked != nil)
 			limited.finishHandshake()
 			finishHandshake()
 			if err != nil {
@@ -167,6 +194,10 @@ func (e *Endpoint) Serve(ctx context.Context, listener net.Listener, handle func
 			handlers.Go(func() {
 				defer conn.Close()
 				defer context.AfterFunc(ctx, func() { conn.Close() })()
+				if conn.isRevoked {
+					e.handleRevoked(ctx, conn)
+					return
+				}
 				if conn.stream.ConnectionState().NegotiatedProtocol == e.protocol.Name {
 					handle(ctx, conn)
 					return

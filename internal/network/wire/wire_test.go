@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	certificatev1 "fathom.example/fathom/api/fathom/certificate/v1"
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	"fathom.example/fathom/internal/network/auth"
 	"fathom.example/fathom/internal/network/auth/authtest"
@@ -20,6 +21,11 @@ func TestEndpointAdmitsOnlyMatchingPeers(t *testing.T) {
 	require.NoError(t, err)
 	server := NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleFrontend, "frontend-1"), protocol,
 		auth.RoleHost)
+	server.AnswerRevokedPeers(func(_ context.Context, conn *Conn) {
+		if conn.ReadMessage(&feedv1.Answer{}) == nil {
+			_ = conn.WriteMessage(&feedv1.Answer{Body: []byte("revoked")})
+		}
+	})
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
@@ -51,10 +57,25 @@ func TestEndpointAdmitsOnlyMatchingPeers(t *testing.T) {
 
 	_, err = exchange(NewEndpoint(host, protocol, auth.RoleFrontend), 101)
 	require.Error(t, err, "oversized frame")
+
+	gateway := authtest.IssueCredentials(t, authority, auth.RoleGateway, "gateway-2")
+	policy := authority.GetPolicy().CloneVT()
+	policy.Version = 1
+	policy.Revocations = []*certificatev1.Revocation{
+		{Identity: "host/256", Version: 1}, {Identity: "gateway/gateway-2", Version: 1},
+	}
+	require.NoError(t, authority.SignPolicy(policy))
+	require.NoError(t, authority.UpdatePolicy(policy))
+	peer, err = exchange(NewEndpoint(host, protocol, auth.RoleFrontend), 1)
+	require.NoError(t, err)
+	require.Equal(t, "revoked", peer)
+
+	host = authtest.IssueCredentials(t, authority, auth.RoleHost, "256")
 	for name, client := range map[string]*Endpoint{
 		"client role": NewEndpoint(authtest.IssueCredentials(t, authority, auth.RoleGateway, "gateway-1"),
 			protocol, auth.RoleFrontend),
-		"server role": NewEndpoint(host, protocol, auth.RoleController),
+		"role of a revoked client": NewEndpoint(gateway, protocol, auth.RoleFrontend),
+		"server role":              NewEndpoint(host, protocol, auth.RoleController),
 		"foreign cluster": NewEndpoint(authtest.IssueCredentials(t, authtest.NewAuthority(t), auth.RoleHost, "256"),
 			protocol, auth.RoleFrontend),
 		"protocol version": NewEndpoint(host, Protocol{Name: "fathom-test/2", MaxFrameSize: 100}, auth.RoleFrontend),
