@@ -6,6 +6,7 @@ import (
 
 	"fathom.example/fathom/internal/network/geneve"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/session/sessioncodec"
 	"fathom.example/fathom/internal/session/sessiontick"
 )
 
@@ -66,6 +67,9 @@ func (s *synchronizer) ReceiveSessionDatagram(
 // applyTick raises the versions, and has the receipt sent on route.
 // A repeated or late tick is harmless, because later updates only make the slice exact at later versions.
 func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receiptRoute, output Output) (isNew bool) {
+	if tick.Number > s.ticks.lastNumber {
+		s.applySuspicions(now, tick.SuspectedGateways)
+	}
 	if tick.Sequence > s.sequence.applied || !s.isSynchronized {
 		return false
 	}
@@ -104,6 +108,25 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receipt
 		}
 	}
 	return isNew
+}
+
+// applySuspicions skips a gateway that an earlier message of the same suspicion has failed.
+func (s *synchronizer) applySuspicions(now Time, hashes []uint64) {
+	if len(hashes) == 0 {
+		return
+	}
+	selector := &s.selector.gateways
+	var indexes []uint32
+	for index, address := range s.gatewayPool.GetAddresses() {
+		suspectedAt := selector.pool[index].suspectedAt
+		isRepeated := suspectedAt != 0 && now-suspectedAt < sessioncodec.SuspicionLifetime
+		if !isRepeated && slices.Contains(hashes, sessioncodec.HashGateway(address)) {
+			indexes = append(indexes, uint32(index))
+		}
+	}
+	if len(indexes) > 0 {
+		selector.suspectGateways(now, indexes)
+	}
 }
 
 // advanceIndexes keeps a frontend that lacks the tick's versions from updating this host. A later update has done so.

@@ -13,6 +13,7 @@ import (
 	"fathom.example/fathom/internal/agent/agenttest"
 	"fathom.example/fathom/internal/agent/core"
 	"fathom.example/fathom/internal/network/packet"
+	"fathom.example/fathom/internal/session/sessioncodec"
 	"fathom.example/fathom/internal/session/sessiontick"
 )
 
@@ -114,6 +115,20 @@ func TestRelayReturnsReceiptsTogetherAndLateOnesLater(t *testing.T) {
 }
 
 // The frontend would credit the receipt to the tenant's next stay on the host.
+func TestTickNamesASuspectedGatewayWhileUpdatesAreLate(t *testing.T) {
+	h := newTickedHost(t, 1)
+	pool := agenttest.BuildGatewayPool(gateways...)
+	_, err := h.ApplyUpdate(time.Second, &sessionv1.Update{Gateways: pool}, h)
+	require.NoError(t, err)
+	var sealer sessiontick.Sealer
+	sealer.Start(&sessiontick.Header{Number: 1, SuspectedGateways: []uint64{sessioncodec.HashGateway(pool.Addresses[1])}})
+	sealer.Add(h.address, h.key, sessiontick.Part{Sequence: 2})
+	h.receiveDatagram(tickFrontend, sealer.Finish(nil, 0, h.key))
+	for index, gateway := range h.Status().Gateways {
+		require.Equal(t, index == 1, gateway.Failed, "gateway at index %d", index)
+	}
+}
+
 func TestLateTickOfARemovedTenantIsNotAnswered(t *testing.T) {
 	h := newTickedHost(t, 1)
 	_, err := h.ApplyUpdate(time.Second, &sessionv1.Update{Sequence: 2, RemovedTenantIds: []uint64{client.TenantID}}, h)

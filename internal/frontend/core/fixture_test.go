@@ -194,7 +194,9 @@ type testHost struct {
 	acceptsTicks, losesTicks, losesReceipts, failsAsRelay bool
 	tickKey                                               *sessiontick.Key
 	tickCount                                             int
-	underlay                                              testUnderlay
+	// suspectedGateways is that of the last tick.
+	suspectedGateways []uint64
+	underlay          testUnderlay
 
 	positions       model.Positions
 	sequence        uint64

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"fathom.example/fathom/internal/base/backoff"
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 const (
@@ -17,12 +18,10 @@ const (
 	// fewer than minSessionsForSecondReport hosts, where no other may use that gateway.
 	gatewayReportLifetime      = 2 * time.Second
 	minSessionsForSecondReport = 32
-	// suspicionLifetime is how long pools name a suspected gateway, and the shortest time between two suspicions of it.
-	suspicionLifetime = time.Second
 )
 
 // suspicionIntervals separates the suspicions of a gateway about which reports keep arriving.
-var suspicionIntervals = backoff.Exponential{Min: suspicionLifetime, Max: time.Minute}
+var suspicionIntervals = backoff.Exponential{Min: sessioncodec.SuspicionLifetime, Max: time.Minute}
 
 // gatewayReport says that the gateway whose address has gatewayHash timed out on a host.
 type gatewayReport struct{ gatewayHash, hostID uint64 }
@@ -132,7 +131,18 @@ func (m *gatewayMonitor) canSuspect(gatewayHash uint64, gateways []gateway) bool
 }
 
 func (m *gatewayMonitor) isAnnounced(announcedAt time.Duration) bool {
-	return announcedAt != 0 && m.now-announcedAt < suspicionLifetime
+	return announcedAt != 0 && m.now-announcedAt < sessioncodec.SuspicionLifetime
+}
+
+// listAnnounced returns the hashes of the gateways that are named as suspected, in ascending order.
+func (m *gatewayMonitor) listAnnounced() (hashes []uint64) {
+	for hash, suspicion := range m.suspicions {
+		if m.isAnnounced(suspicion.announcedAt) {
+			hashes = append(hashes, hash)
+		}
+	}
+	slices.Sort(hashes)
+	return hashes
 }
 
 // getCheckInterval differs between hosts, so that their checks do not stay in step.

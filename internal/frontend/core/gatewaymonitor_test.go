@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"fathom.example/fathom/internal/session/sessioncodec"
 )
 
 func buildZonedMembership(zones string) *membership {
@@ -54,7 +56,7 @@ func TestReportsOfTwoHostsSuspectAGatewayWithoutRemovingIt(t *testing.T) {
 	require.Equal(t, initial.Addresses, pool.Addresses)
 	require.NotEqual(t, initialHash, hash, "hosts are told at once")
 
-	m.monitor.advanceTime(time.Hour+suspicionLifetime, m.gateways, sessionCount)
+	m.monitor.advanceTime(time.Hour+sessioncodec.SuspicionLifetime, m.gateways, sessionCount)
 	pool, _ = m.orderGateways(1)
 	require.Empty(t, pool.SuspectedIndexes)
 }

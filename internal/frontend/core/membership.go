@@ -6,12 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/frontend/offload"
 	"fathom.example/fathom/internal/network/netipcodec"
+	"fathom.example/fathom/internal/session/sessioncodec"
 	"fathom.example/fathom/internal/session/sessionorder"
 )
 
@@ -86,7 +85,7 @@ func (m *membership) updateGateways(members []*feedv1.Member) bool {
 		}
 		encoded := netipcodec.Encode(address)
 		gateways = append(gateways, gateway{
-			address: encoded, hash: xxhash.Sum64(encoded), rank: rank,
+			address: encoded, hash: sessioncodec.HashGateway(encoded), rank: rank,
 			zone: member.Info.GetZone(),
 		})
 		if member.State == feedv1.MemberState_MEMBER_STATE_SERVING {

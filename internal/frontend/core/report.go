@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/session/sessioncodec"
 )
@@ -59,7 +57,7 @@ func (l *Loop) HandleReport(now time.Duration, session *Session, report *session
 		session.recordDropCounter(counter)
 	}
 	for _, address := range report.FailedGateways[:min(len(report.FailedGateways), sessioncodec.LeadingGatewayCount)] {
-		l.gatewayReports = append(l.gatewayReports, gatewayReport{xxhash.Sum64(address), session.hostID})
+		l.gatewayReports = append(l.gatewayReports, gatewayReport{sessioncodec.HashGateway(address), session.hostID})
 	}
 	for _, flow := range report.Flows {
 		l.rules.handleFlowReport(session, flow)

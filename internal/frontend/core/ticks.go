@@ -219,6 +219,8 @@ func (t *tickSender) startBundle() {
 		Interval:    l.groups.interval,
 		StalenessMs: encodeStaleness(l.frontend.staleness),
 		Indexes:     l.frontend.state.Positions.Indexes,
+
+		SuspectedGateways: l.frontend.membership.monitor.listAnnounced(),
 	})
 }
 

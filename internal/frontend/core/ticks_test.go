@@ -9,7 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	feedv1 "fathom.example/fathom/api/fathom/feed/v1"
+	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	fathomv1 "fathom.example/fathom/api/fathom/v1"
+	"fathom.example/fathom/internal/session/sessioncodec"
 	"fathom.example/fathom/internal/session/sessiontick"
 )
 
@@ -57,6 +60,7 @@ func (h *testHost) receiveTick(datagram []byte) {
 		return
 	}
 	h.tickCount++
+	h.suspectedGateways = tick.SuspectedGateways
 	if tick.CheckUnderlay {
 		h.underlay.startCheck(h.cluster.now)
 	}
@@ -206,4 +210,15 @@ func TestTickWaitsForTheRemovalOfAStaleRule(t *testing.T) {
 	h.deliverMessages()
 	require.Empty(t, host.rules)
 	require.Equal(t, result.Version, host.appliedVersions[result.TenantID])
+}
+
+func TestTicksNameASuspectedGatewayForItsLifetime(t *testing.T) {
+	c := newTickedCluster(t, 2)
+	c.setMembership(&feedv1.Membership{Gateways: newServingMembers("gateway", 3)})
+	encoded := c.frontend.membership.gateways[0].address
+	c.hosts[0].sendReport(&sessionv1.Report{FailedGateways: [][]byte{encoded}})
+	c.advanceTime(sessioncodec.SuspicionLifetime / 2)
+	require.Equal(t, []uint64{sessioncodec.HashGateway(encoded)}, c.hosts[1].suspectedGateways)
+	c.advanceTime(sessioncodec.SuspicionLifetime)
+	require.Empty(t, c.hosts[1].suspectedGateways)
 }

@@ -5,7 +5,8 @@
 //	bundle, frontend to relay:   0xf4, tag (12), relay's index (1), length of header, header, members
 //	  member:                    length of address (1), address and port, tag (12), length of part, part
 //	tick, to a member:           0xf5, tag (12), member's index (1), header, part
-//	  header:                    number (8), is padded (1), interval in ms, staleness in ms, count, Raft indexes
+//	  header:                    number (8), is padded (1), interval in ms, staleness in ms, count, Raft indexes,
+//	                             count, hashes of suspected gateways
 //	  part:                      2 * sequence + check underlay, pairs of tenant ID and version
 //	receipts, to the sender:     0xf6, number (8), pairs of a member's index (1) and its token (8)
 //	padded, relay and member:    0xf7, length (2), a tick or receipts of that length, zeros up to the underlay's MTU
@@ -108,12 +109,16 @@ type Header struct {
 	// StalenessMs and Indexes are those of a sessionv1.Update.
 	StalenessMs uint32
 	Indexes     []uint64
+	// SuspectedGateways has the sessioncodec.HashGateway of each gateway that a pool would name as suspected. The
+	// pool itself can be seconds late on a connection that loses packets.
+	SuspectedGateways []uint64
 }
 
 func (h *Header) appendTo(buffer []byte) []byte {
 	buffer = appendNumbers(binary.LittleEndian.AppendUint64(buffer, h.Number), encodeFlag(h.IsPadded))
 	buffer = appendNumbers(buffer, uint64(h.Interval.Milliseconds()), uint64(h.StalenessMs), uint64(len(h.Indexes)))
-	return appendNumbers(buffer, h.Indexes...)
+	buffer = appendNumbers(appendNumbers(buffer, h.Indexes...), uint64(len(h.SuspectedGateways)))
+	return appendNumbers(buffer, h.SuspectedGateways...)
 }
 
 // Part is what one member is told.
@@ -168,10 +173,8 @@ func (k *Key) Open(datagram []byte, tick *Tick) bool {
 	tick.IsPadded = input.readNumber() != 0
 	tick.Interval = time.Duration(input.readNumber()) * time.Millisecond
 	tick.StalenessMs = uint32(input.readNumber())
-	tick.Indexes = tick.Indexes[:0]
-	for count := input.readNumber(); count > 0 && !input.hasFailed; count-- {
-		tick.Indexes = append(tick.Indexes, input.readNumber())
-	}
+	tick.Indexes = input.appendList(tick.Indexes[:0])
+	tick.SuspectedGateways = input.appendList(tick.SuspectedGateways[:0])
 	sequenceAndFlag := input.readNumber()
 	tick.Sequence = sequenceAndFlag >> 1
 	tick.CheckUnderlay = sequenceAndFlag&1 != 0
@@ -206,4 +209,12 @@ func (r *reader) readBytes(length uint64) []byte {
 	content := r.rest[:length]
 	r.rest = r.rest[length:]
 	return content
+}
+
+// appendList reads a count, and appends that many numbers to list.
+func (r *reader) appendList(list []uint64) []uint64 {
+	for count := r.readNumber(); count > 0 && !r.hasFailed; count-- {
+		list = append(list, r.readNumber())
+	}
+	return list
 }

@@ -11,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var testHeader = Header{Number: 1 << 60, Interval: 150 * time.Millisecond, StalenessMs: 7, Indexes: []uint64{3, 1 << 40}}
+var testHeader = Header{
+	Number: 1 << 60, Interval: 150 * time.Millisecond, StalenessMs: 7, Indexes: []uint64{3, 1 << 40},
+	SuspectedGateways: []uint64{1 << 63},
+}
 
 func newTestKey(index int) *Key { return NewKey(bytes.Repeat([]byte{byte(index)}, KeyLength)) }
 
