@@ -52,14 +52,31 @@ check removed from the agent's receive path.
 Left as it is: light flows start within one second but send every 1.7 s, so the gateway load oscillates by about 40% for the first 10 s. That
 makes the run harder, and changing it would break the comparison with the baseline.
 
-## Two events that stay unexplained
+## Seed 217436853
 
-Their histories were not kept. The report now prints what would have explained them: the faults nearest to each lost packet, and for an infinite probe the times of its write, last packet and last delivery.
+`faults.yaml --scale 0.02 --duration 120s --seed 217436853` lost one packet without an exemption at c72763b, and its history was not kept. Its schedule cuts one of three gateways twice while a frontend has a fault. A sparse
+flow depends on its frontend to learn of that, and the exemption ends after 1.5 s. On five cores, where every run was invalid, one of four runs of the release lost 21 packets after the second cut, and one of four
+runs of a5cdbfa lost one after the first. Short workloads with only those faults, and a build that logged each host's gateways, showed three causes. Which of them took the original packet is unknown.
 
-- **One lost packet** in `faults.yaml --scale 0.02 --duration 120s --seed 217436853`. Two more runs of c72763b with that seed lost none; both were invalid. It was a violation of `autonomy`, as are the
-  losses of [idle hosts](liveness.md#an-idle-host-without-a-gateway), but nothing else links them.
-- **A revocation that timed out** without a violation, in each of two full-size runs without faults. A run of c72763b at scale 0.02 had none in 2,500, and reading the plan and the probe found no cause. One
-  in a fault run was the product's: its write returned after 8 ms, and the flow stayed direct for 2.46 s, from just after a frontend was cut off. That is no violation while neither host has reported the version.
+| Cause | Evidence | State |
+|---|---|---|
+| The frontend loses a fifth of its packets, so TCP delivers its notice late. | Needs no load: 2 losses at c72763b, and 1 at a5cdbfa in a valid run. | Ticks now name the suspected gateways too. **A remainder is open**, see below. |
+| The host knows of the failure. Then its checks of the working gateways time out, and it falls back to the gateway that answered last, which is the dead one. | Only with too little CPU: 2 of 9 traced packets at c72763b, and all 12 of a later build. | Fixed: a suspected gateway comes last. Ten runs with 7 to 58% of packets late varied too much to show the gain; a unit test does. |
+| A starved frontend reaches the host after 1.6 to 1.9 s, although its suspicion began within 0.65 s. | The other 7 of those 9, and none of the 12 | Not seen again |
+
+`workloads/lossy-frontend.yaml` has the first cause with 30% loss. Before it had TCP flows and allow lists, in three alternating pairs of valid runs with seed 1, the ticks reduced its losses beyond the exemption from 4, 1 and 3 to 0, 1 and 1.
+The remaining ones were not traced. Hosts that are changing their session, or whose receipts were lost, may get no tick in time.
+
+## A revocation that timed out
+
+Each of two full-size runs without faults had one, without a violation, and their histories were not kept. **Their cause stays unknown.** The plan cannot be it: a probe's rule has the first priority and a port of its own, and is
+deleted only after the probe has ended. Without a violation, either neither host reported the version for 2.4 s, or a packet was that long in transit. The report now prints the times that tell these apart, and overloaded
+fleets showed both: flows that stayed direct although the write returned in 13 ms, and deliveries 1 to 11 s after their send. Both were the product's or its network's, not the probe's.
+
+## A failure of the corrupt disk's test
+
+`TestControllerReturnsWithADamagedDisk/corrupt` failed in two concurrent runs, in the same second: the machine's disk was full, and the simulators could not write their histories. It then passed 45 runs, three at a time on
+five cores, and 8 under the race detector, five of them beside a benchmark.
 
 ## The underlay's share
 

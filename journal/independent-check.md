@@ -39,7 +39,7 @@ and version, in ms.
 | Idle hosts used a dead gateway while the survivor was marked as lagging or had been suspected. | Fixed; `idle-hosts` went from 283 violations to none. |
 | With 100 ms of delay on four of five controllers, writes stalled for 4.9 s, against 1.3 s at 4feb2a7. At 150 ms both stalled for the whole 8 s. | Improved to 0.9 and 4.0 s at ad1ded9 (seed 418788035). The latter still misses the promises. |
 | The simulation failed 3 of 6,000 seeds from 73100000 at 7d4b454: 73102063, 73103722 and 73104974. | One bug of the agent and two of the oracle were fixed. 8,000 seeds from 48200000 passed at 76f64bc. |
-| It failed 1 of 6,000 seeds from 91500000 at f6a0dd2. In 91505613, a packet took a subpath 0.5 s after its cut. | **Open**, cause unknown |
+| It failed 1 of 6,000 seeds from 91500000 at f6a0dd2. In 91505613, a packet took a subpath 0.5 s after its cut. | [Fixed later](liveness.md#one-late-answer) |
 | With all frontends cut one way from the controllers, `partitions` at scale 0.02 had a boot p99 of 5.9 s. | Fixed by ad5bb58 and 9ca883f. Only their author repeated that scale. |
 | Hosts that were cut one way from two of three frontends delayed `in_force` by up to 6.8 s. They dial one frontend at a time, with a timeout of 3 s. | **Open** |
 | Runs that are starved of CPU lose packets that no exemption covers. After the fix for idle hosts, an author's run of `faulty-zone` at scale 0.02 (10.5% late) still lost two, both sent at least 0.6 s late. | **Open** |
