@@ -1,6 +1,6 @@
 # Event loops, tenant budgets and narrowed direct rules
 
-Since [group ticks](group-ticks.md), a frontend has one loop. The budgets and the narrowed rules remain.
+A frontend now has [one loop per four processors](frontend-cost.md). The budgets and the narrowed rules remain.
 
 ## Problem
 
