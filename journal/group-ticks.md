@@ -14,7 +14,7 @@ A prototype sent one tick to each group of 64 hosts. With the whole feed and 11,
 
 A frontend groups its hosts by rack. Every 150 ms it sends each group's parts, in self-contained datagrams, to one member. That relay passes each part on and returns the
 receipts together. A part and its receipt are authenticated with a key of that host's session, so a relay can drop or delay them and nothing else. A part names
-the last update of the connection; a host that has not saved that update ignores it, so no tick overtakes a change of ports or rules.
+the last update of the connection; a host applies it only after that update, so no tick overtakes a change of ports or rules.
 
 Small tenants' versions still go out at once on the connections. They share one queue, so that in an overload they count as one tenant.
 

@@ -36,6 +36,13 @@ type tickState struct {
 	lastNumber uint64
 	pending    []PendingReceipt
 	relay      tickRelay
+	// early is the last tick that arrived before its update, or nil.
+	early *earlyTick
+}
+
+type earlyTick struct {
+	sessiontick.Tick
+	route receiptRoute
 }
 
 // ReceiveSessionDatagram takes a datagram for which sessiontick.GetKind succeeds. It returns true if that held a tick for
@@ -64,6 +71,16 @@ func (s *synchronizer) ReceiveSessionDatagram(
 	return false
 }
 
+// ApplyEarlyTick is called after ApplyUpdate. It returns the tick that waited for that update, if that is a heartbeat.
+func (s *synchronizer) ApplyEarlyTick(now Time, output Output) *sessiontick.Tick {
+	early := s.ticks.early
+	s.ticks.early = nil
+	if early == nil || !s.applyTick(now, &early.Tick, early.route, output) {
+		return nil
+	}
+	return &early.Tick
+}
+
 // applyTick raises the versions, and has the receipt sent on route.
 // A repeated or late tick is harmless, because later updates only make the slice exact at later versions.
 func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receiptRoute, output Output) (isNew bool) {
@@ -71,6 +88,9 @@ func (s *synchronizer) applyTick(now Time, tick *sessiontick.Tick, route receipt
 		s.applySuspicions(now, tick.SuspectedGateways)
 	}
 	if tick.Sequence > s.sequence.applied || !s.isSynchronized {
+		s.ticks.early = &earlyTick{*tick, route}
+		s.ticks.early.Versions = slices.Clone(tick.Versions)
+		s.ticks.early.Indexes = slices.Clone(tick.Indexes)
 		return false
 	}
 	isReportable := true

@@ -92,6 +92,24 @@ func TestTickIsAnsweredOnlyAfterItsUpdateAndItsSave(t *testing.T) {
 	require.False(t, h.receiveDatagram(tickFrontend, sealBundle(2, 1, h)), "a repeated tick is no heartbeat")
 }
 
+func TestTickThatOvertakesItsUpdateIsAppliedAfterIt(t *testing.T) {
+	h := newTickedHost(t, 1)
+	require.False(t, h.receiveDatagram(tickFrontend, sealBundle(1, 3, h)))
+	applyUpdate := func(sequence uint64) *sessiontick.Tick {
+		_, err := h.ApplyUpdate(time.Second, &sessionv1.Update{Sequence: sequence}, h)
+		require.NoError(t, err)
+		return h.ApplyEarlyTick(time.Second, h)
+	}
+	require.Nil(t, applyUpdate(2))
+	require.Empty(t, h.saveAndReport().Report.Versions)
+	require.Empty(t, h.sent)
+
+	require.NotNil(t, applyUpdate(3))
+	require.Equal(t, []uint64{client.TenantID, 11}, h.saveAndReport().Report.Versions)
+	require.Equal(t, []int{1}, countReceipts(h.sent[tickFrontend]))
+	require.Nil(t, applyUpdate(4))
+}
+
 func TestRelayReturnsReceiptsTogetherAndLateOnesLater(t *testing.T) {
 	relay := newTickedHost(t, 1)
 	timely := newTickedHost(t, 2)

@@ -203,6 +203,9 @@ func (s *session) applyUpdate(update *sessionv1.Update) error {
 	step := s.instance.beginStep() // It is not nil: an instance stops after its session.
 	havePortsChanged, err := step.machine.ApplyUpdate(step.now, update, step)
 	s.recordFrame(step.now, update)
+	if tick := step.machine.ApplyEarlyTick(step.now, step); tick != nil {
+		s.recordTick(step.now, tick.Interval, tick.StalenessMs)
+	}
 	var ports []*core.Port
 	if havePortsChanged {
 		ports = step.machine.ListPorts()

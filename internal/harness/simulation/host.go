@@ -172,6 +172,7 @@ func (h *host) applyUpdate(update *sessionv1.Update) {
 	if _, err := h.machine.ApplyUpdate(h.now, update, h); err != nil {
 		h.recordViolation("protocol", "%s refused an update: %v", h.name, err)
 	}
+	h.machine.ApplyEarlyTick(h.now, h)
 	for _, departure := range update.Departures {
 		h.departedBindings[geneve.Binding{PortID: departure.PortId, Generation: uint64(departure.Generation)}] = true
 	}
