@@ -37,7 +37,8 @@ Tunnels stay, because without them no version advances while the gateways are cu
 | `stallTolerance` | Deleted |
 | `impairment`, which moved hosts from a frontend with late updates | Deleted; it had one run as evidence |
 | A feed source's doubling avoidance, its time of steadiness, and a second backoff | One fixed avoidance of 2 s, which every late heartbeat renews. Before, a subscriber kept returning to a controller that was 200 ms late. |
-| The doubling delivery timeout; a lagging member's doubling hold | Kept, without a measurement of their own |
+| The doubling delivery timeout | Deleted. In virtual time, with delays of 20 to 600 ms, jitter or a stale source, it saved at most 11 subscriptions, and no lag. |
+| A lagging member's doubling hold | Kept, without a measurement of its own |
 
 ## Staleness
 

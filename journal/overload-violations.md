@@ -37,3 +37,9 @@ The window stays, because a wider one would hide real losses near every deletion
 
 A packet's second hold lasts 4 s, also if the port has meanwhile moved on and the host never learns of it. That is the likely cause of round trips of 5.0 to 5.5 s in these runs, and it
 gives a denial more time. It was not changed.
+
+## Packets lost after all controllers were killed
+
+A saturated run [lost 1,037 packets](shared-rounds.md#not-adopted-loading-a-share-of-the-shards-first) then. **Its cause is not established,** but reading found one that needs saturation.
+A gateway that lags loses its unread backlog with the links. It took itself for overloaded for another 5 s, and meanwhile asked no peer for the missing changes. It holds a packet of a later version for only 2 s.
+It now asks as soon as no link offers a current shard; a unit test failed before. Two small runs that starved one or two of three gateways until the kill lost nothing, even without the fix.

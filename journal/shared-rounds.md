@@ -37,7 +37,7 @@ adopted: it was not measured with delay, where the long rounds save 2 cores. It 
 Its silence stops every write until the election. With controller-1 paused for 4 s of 10, the p99 of boot and revocation was 350 and 277 ms; with spread
 leaders it was 38 and 30, because a fifth of the writes for 0.4 s is less than 1%. We accept that, since it is well within the promises, and the saving is permanent.
 
-Leaders spread above 1.5 MiB/s of log, about 13,000 small changes/s, and return below 1 MiB/s. These two values are estimates from the packets that one virtual machine
+Until [that was deleted](stable-leaders.md), leaders spread above 1.5 MiB/s of log, about 13,000 small changes/s, and returned below 1 MiB/s. These two values are estimates from the packets that one virtual machine
 carries. The load is in bytes and not in calls, because the leader also sends a bulk load to every subscriber. Such a load is therefore followed by one
 transfer for most shards, seconds after its end. The load is averaged over 5 s: with a minute, a step to 50,000 changes/s would stay on one leader for 18 s.
 
