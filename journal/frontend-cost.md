@@ -35,6 +35,37 @@ The goroutine for the writes was removed again ("Write a busy loop's messages be
 Two smaller changes were not measured alone. An update to a ticked host lists only the tenants whose slice changed. Awaited versions use up the budget of the small tenants' rounds, which took a frontend's datagrams
 from about 12,000 to 10,000 a second. Without any rounds the loop was still saturated, so they were not the limit.
 
+## Result
+
+Runs of 30 s with the kept design. The target, 4feb2a7 without waits, is 88, 78 and 492 ms. Boot and revocation miss it; the write alone has a p99 of about 100 ms.
+
+| Variant | CPU time withheld, s | Refused | Boot, revocation, version | Verdict |
+|---|---:|---:|---|---|
+| **Kept** | 4 | 0 | 176, 122, 251 | Passed |
+| **Kept** | 19 | 0.6% | 810, 606, 615 | Failed |
+| A loop ends its iteration when the feed waits for the lock | 41 | 0.6% | 573, infinite, 544 | Failed |
+| 2 ms between two applications of the feed | 18 | 0 | 186, 95, 254 | Passed |
+| Both | 2 | 0 | 326, 111, 441 | Passed |
+
+The loops still wait for the lock for 45% to 50% of the time in every variant, so neither was kept. At `--scale 0.1`, four loops used 2.00 cores against 1.87 for one, with the same latencies (one run each).
+A host now keeps a tick that overtakes its update. Missed receipts fell from 3,000 to 15,000 in 15 s to 700 to 4,100 in 30 s, but not in alternating runs.
+
+## Twice the capacity
+
+`starved-controllers.yaml` with other rates and shares, for 60 s on eight cores of a busy machine, one run each. No run had a violation, an election or a replaced link.
+Frontends had `GOMAXPROCS=1` where they were starved: a paused process keeps its processor count, so two frontends otherwise differ eightfold in capacity.
+
+| Starved role and its CPU share | Offered | Saved | Largest controller, frontend, gateway, MB | Host moves | Boot and version p99 10 s later, ms |
+|---|---:|---:|---|---:|---|
+| Controllers, 25% | 4,000 | 3,735 | 378, 126, 79 | 0 | 52, 184 |
+| | 8,000 | 4,104 | 462, 149, 85 | 0 | 300, 540 |
+| Frontends, 10% | 3,000 | 3,005 | 352, 109, 67 | 18 | 62, 171 |
+| | 4,000 | 3,310 | 381, 119, 69 | 185 | 57, 186 |
+| | 6,000 | 3,265 | 406, 136, 72 | 1,197 | 441, 587 |
+
+Throughput and memory hold. **Hosts still leave starved frontends**, mostly for silence, when their standby frontend looks fresh for a moment. Letting a frontend that the controllers list as lagging never look fresh gave
+94 moves instead of 185 in one pair, and was not kept. Without a fixed processor count, 2,000 offered changes/s moved 1,274 hosts and 4,000 moved 66. Runs of 20 s with starved controllers replaced up to 14 links.
+
 ## A frontend with 11,100 hosts
 
 `one-frontend.yaml` with 2.5 times its hosts, ports and tenants, and 5,000 changes/s in the feed, on eight cores of a busy machine. Ticks and receipts took half of the CPU time, nearly all of it in cache misses.

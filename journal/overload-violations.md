@@ -36,7 +36,8 @@ Nine runs with fewer moves or less starved frontends lost nothing.
 The window stays, because a wider one would hide real losses near every deletion. Such a loss remains a violation, and its description now names the first later denial.
 
 A packet's second hold lasts 4 s, also if the port has meanwhile moved on and the host never learns of it. That is the likely cause of round trips of 5.0 to 5.5 s in these runs, and it
-gives a denial more time. It was not changed.
+gives a denial more time. A frontend now sends the departure of a binding that ended before it was sent, which ends that hold.
+The losses themselves were not reproduced again, and a packet whose port is deleted before its host learns of it is still lost.
 
 ## Packets lost after all controllers were killed
 
