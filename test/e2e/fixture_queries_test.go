@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/common/expfmt"
 	prometheusmodel "github.com/prometheus/common/model"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -114,6 +115,15 @@ func (c *cluster) getMetric(t require.TestingT, processName, metricName string) 
 		sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 	}
 	return sum
+}
+
+func (c *cluster) readPeakResidentBytes(t require.TestingT, processName string) uint64 {
+	_, pid := c.GetState(processName)
+	process, err := procfs.NewProc(pid)
+	require.NoError(t, err)
+	status, err := process.NewStatus()
+	require.NoError(t, err)
+	return status.VmHWM
 }
 
 // findLeader returns the controller that leads the tenant's shard.

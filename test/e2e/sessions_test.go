@@ -86,7 +86,7 @@ func TestAllHostsReconnectWhileSomeAreStalled(t *testing.T) {
 	}
 	c.waitForPendingHosts(last, stalledHosts...)
 	for _, frontend := range frontends {
-		require.Less(t, c.getMetric(t, frontend, "go_memstats_heap_sys_bytes"), float64(maxFrontendBytes))
+		require.Less(t, c.readPeakResidentBytes(t, frontend), uint64(maxFrontendBytes))
 	}
 
 	c.setHostFault(nil, stalledHosts...)

@@ -65,6 +65,7 @@ func TestFirstMemberOnAnImageFromBeforeGrowthDoesNotServe(t *testing.T) {
 			first.loadImage(image)
 			c.partition(first)
 			c.start(first)
+			c.requireNotServing(first)
 			c.waitForReason(first, reasonOldDisks)
 			c.requireNotServing(first)
 			c.network.heal()
@@ -114,6 +115,7 @@ func TestReplacedMembersOnOldImagesDoNotServe(t *testing.T) {
 		c.start(former...)
 	}
 	startFormer()
+	c.requireNotServing(former...)
 	c.waitForReason(former[0], reasonOldDisks)
 	c.requireNotServing(former...)
 	ctx, cancel := context.WithTimeout(t.Context(), 5*fastElectionTimeout)
@@ -248,6 +250,7 @@ func TestAllMembersOnOldImagesWaitForARecovery(t *testing.T) {
 	}
 	c.ledger = newLedger(t)
 	c.start(c.nodes...)
+	c.requireNotServing(c.nodes...)
 	c.waitForReason(c.nodes[0], reasonOldDisks)
 	c.requireNotServing(c.nodes...)
 	c.waitForEpoch(c.recover(c.nodes[0], c.nodes...), c.nodes...)
