@@ -37,10 +37,11 @@ from about 12,000 to 10,000 a second. Without any rounds the loop was still satu
 
 ## Result
 
-Runs of 30 s with the kept design. The target, 4feb2a7 without waits, is 88, 78 and 492 ms. Boot and revocation miss it; the write alone has a p99 of about 100 ms.
+Runs of 30 s with the kept design. The target, 4feb2a7 without waits, is 88, 78 and 492 ms. Boot and revocation miss it; the write alone has a p99 of 68 to 117 ms.
 
 | Variant | CPU time withheld, s | Refused | Boot, revocation, version | Verdict |
 |---|---:|---:|---|---|
+| **Kept**, final build, three runs | 12, 2, 2 | 0 | 214, 190, 268; 117, 80, 210; 126, 84, 225 | Passed |
 | **Kept** | 4 | 0 | 176, 122, 251 | Passed |
 | **Kept** | 19 | 0.6% | 810, 606, 615 | Failed |
 | A loop ends its iteration when the feed waits for the lock | 41 | 0.6% | 573, infinite, 544 | Failed |
@@ -64,7 +65,7 @@ Frontends had `GOMAXPROCS=1` where they were starved: a paused process keeps its
 | | 6,000 | 3,265 | 406, 136, 72 | 1,197 | 441, 587 |
 
 Throughput and memory hold. **Hosts still leave starved frontends**, mostly for silence, when their standby frontend looks fresh for a moment. Letting a frontend that the controllers list as lagging never look fresh gave
-94 moves instead of 185 in one pair, and was not kept. Without a fixed processor count, 2,000 offered changes/s moved 1,274 hosts and 4,000 moved 66. Runs of 20 s with starved controllers replaced up to 14 links.
+94 moves instead of 185, and 251 instead of 1,197 with 2,658 changes/s saved. It was not kept, because it could also delay a real failover, which was not measured. Without a fixed processor count, 2,000 offered changes/s moved 1,274 hosts and 4,000 moved 66. Runs of 20 s with starved controllers replaced up to 14 links.
 
 ## A frontend with 11,100 hosts
 
