@@ -138,7 +138,7 @@ func TestTickAndReceiptTravelAsDatagrams(t *testing.T) {
 	host := cluster.newHost(host.Observer{})
 	session := cluster.startHost(host, client)
 	require.True(t, session.hello.AcceptsTicks)
-	cluster.sendTick(host, sessiontick.Header{Number: 1, Interval: time.Hour}, 2, 99)
+	cluster.sendTick(host, sessiontick.Header{Number: 1, Interval: time.Hour}, 3, 99)
 	expected := cluster.sendTick(host, sessiontick.Header{Number: 2, Interval: time.Hour}, 1, 11)
 	buffer := make([]byte, 1500)
 	require.NoError(t, cluster.gateway.SetReadDeadline(time.Now().Add(eventTimeout)))
@@ -148,6 +148,9 @@ func TestTickAndReceiptTravelAsDatagrams(t *testing.T) {
 
 	repeated := session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}})
 	require.Equal(t, []uint64{tenantID, 11}, repeated.Versions, "the frontend may have missed the receipt")
+
+	raised := session.applyUpdate(&sessionv1.Update{Versions: []uint64{tenantID, 11, 0}})
+	require.Equal(t, []uint64{tenantID, 99}, raised.Versions, "the first tick waited for update 3")
 }
 
 func TestShortSessionsIncreaseRetryDelay(t *testing.T) {
