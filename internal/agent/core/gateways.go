@@ -90,7 +90,7 @@ func (s *gatewaySelector) suspectGateways(now Time, indexes []uint32) {
 	s.selectActive(now)
 	// An idle host would start to search with a packet that is lost, or not learn that its standby has failed.
 	if s.lacksPreferredGateway() || s.isDegraded && slices.Max(s.active) >= sessioncodec.LeadingGatewayCount {
-		s.checkAt = now
+		s.advanceCheck(now)
 	}
 }
 

@@ -175,3 +175,32 @@ func TestProbesDoNotSustainCongestionOfGateways(t *testing.T) {
 		}
 	}
 }
+
+// A frontend names a gateway to all its hosts at once. If each then probed, the delay would cause the next suspicion.
+func TestRepeatedSuspicionsCauseFewProbesFromIdleHosts(t *testing.T) {
+	const hostCount, step, checkInterval = 100, 100 * time.Millisecond, 64 * time.Second
+	var probeCounts [checkInterval / step]int
+	totalCount := 0
+	for hostIndex := range hostCount {
+		h := newHost(t, clientHostAddress, client)
+		h.advance(time.Duration(hostIndex) * time.Microsecond)
+		for stepIndex := range probeCounts {
+			if stepIndex%10 == 0 {
+				pool := agenttest.BuildGatewayPool(gateways...)
+				pool.CheckIntervalMs = uint32(checkInterval.Milliseconds())
+				pool.SuspectedIndexes = []uint32{uint32(stepIndex / 10 % len(gateways))}
+				h.apply(&sessionv1.Update{Gateways: pool})
+			}
+			for range 10 {
+				h.advance(step / 10)
+				for _, datagram := range h.takeDatagrams() {
+					probeCounts[stepIndex]++
+					totalCount++
+					h.receiveGatewayReply(datagram)
+				}
+			}
+		}
+	}
+	assert.LessOrEqual(t, totalCount, 2*len(gateways)*hostCount, "a routine check and an early one")
+	assert.Less(t, slices.Max(probeCounts[:]), hostCount/2, "probes within %s", step)
+}
