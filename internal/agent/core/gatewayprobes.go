@@ -45,6 +45,7 @@ func (ps *pathSelector) sendToGateway(now Time, header *geneve.Header, run [][]b
 // handleGatewayDeadlines sends the probes that are due, and replaces the gateways that have timed out.
 func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
 	s := &ps.gateways
+	ps.reportDueFailures(now)
 	hasFailure := false
 	for _, index := range s.active {
 		active := &s.pool[index]
@@ -54,10 +55,10 @@ func (ps *pathSelector) handleGatewayDeadlines(now Time, output Output) {
 				ps.probeGateway(now, active, request, output)
 			}
 		})
-		if active.liveness.findSilence().isTimedOut {
+		if silence := active.liveness.findSilence(); silence.isTimedOut {
 			ps.counters.events[counterGatewayFailures]++
 			active.setState(now, gatewayFailed)
-			active.needsReport = true
+			active.report = failureReport{dueAt: silence.since + sparseAnswerTimeout}
 			hasFailure = true
 		}
 	}
@@ -160,7 +161,7 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 		return
 	}
 	if requestedAt > replying.liveness.confirmedAt {
-		replying.needsReport = false // Even a late answer shows that the gateway has not failed.
+		replying.report = failureReport{} // Even a late answer shows that the gateway has not failed.
 	}
 	if !replying.liveness.recordAnswer(now, requestedAt, header.SubpathIndex) {
 		return
@@ -178,16 +179,7 @@ func (ps *pathSelector) receiveGatewayReply(now Time, source netip.AddrPort, hea
 	if s.budget.isFull() {
 		ps.probeCandidates(now, output)
 	}
-	// A failure is reported only if another gateway answers after it. A host that is congested or cut off reports nothing.
-	for index := range s.pool {
-		failed := &s.pool[index]
-		if failed.needsReport && requestedAt >= failed.liveness.resetAt {
-			failed.needsReport = false
-			if now-failed.liveness.resetAt <= 2*replying.liveness.roundTrip.getAnswerTimeout() {
-				ps.report.addFailedGateway(failed.address)
-			}
-		}
-	}
+	s.corroborateFailures(now, replying, requestedAt)
 }
 
 // answerGateway confirms the subpath of a packet or a relayed message from a gateway that has FlagConfirm.

@@ -13,7 +13,7 @@ import (
 // the pool is loaded evenly with few gateways per host, and each host has few to check.
 const activeGatewayCount = 2
 
-// earlyCheckSpeedup is the factor by which the checks of a silent frontend's hosts become more frequent, for one round.
+// earlyCheckSpeedup is the factor by which the checks of a frontend's hosts can become more frequent, for one round.
 const earlyCheckSpeedup = 16
 
 type gatewayState uint8
@@ -28,8 +28,7 @@ const (
 type gateway struct {
 	address netip.AddrPort
 	state   gatewayState
-	// needsReport is true from a timeout until the gateway answers, or until the frontend is told.
-	needsReport bool
+	report  failureReport
 	// suspectedAt is the last time at which indirect evidence failed the gateway, or 0.
 	suspectedAt Time
 	liveness    liveness
@@ -53,6 +52,8 @@ type gatewaySelector struct {
 	checkInterval time.Duration
 	// advancedAt is the time at which advanceCheck last had an effect, or 0.
 	advancedAt Time
+	// reportAt is no later than the next report of a failure, or 0.
+	reportAt Time
 }
 
 // replacePool installs a new preference order. addresses are those of message. Gateways that stay keep their state, so
@@ -192,9 +193,9 @@ func (s *gatewaySelector) selectFallbackGateway() int {
 
 func (g *gateway) isSuspected() bool { return g.suspectedAt > g.liveness.confirmedAt }
 
-// getDeadline returns the time of the next probe, timeout or check of an active gateway, or 0.
+// getDeadline returns the time of the next probe, timeout, check or report, or 0.
 func (s *gatewaySelector) getDeadline() Time {
-	deadline := s.checkAt
+	deadline := getEarlier(s.checkAt, s.reportAt)
 	for _, index := range s.active {
 		deadline = getEarlier(deadline, s.pool[index].liveness.deadline)
 	}

@@ -299,11 +299,13 @@ func TestIdleHostReportsAGatewayOnlyWhileAnotherAnswers(t *testing.T) {
 }
 
 func TestDelayedHostReportsNoGateway(t *testing.T) {
-	u := newTestUnderlay(t)
-	u.getDelay = func(transit) time.Duration { return 150 * time.Millisecond }
-	u.runFlows(2*time.Second, 10*time.Millisecond, 1)
-	require.Positive(t, u.clientHost.getCounter("gateway_failures"))
-	require.Empty(t, u.clientHost.takeReport().FailedGateways)
+	for _, delay := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond} {
+		u := newTestUnderlay(t)
+		u.getDelay = func(transit) time.Duration { return delay }
+		u.runFlows(2*time.Second, 10*time.Millisecond, 1)
+		require.Positive(t, u.clientHost.getCounter("gateway_failures"))
+		require.Empty(t, u.clientHost.takeReport().FailedGateways, "delay %s", delay)
+	}
 }
 
 func TestSuspectedGatewayIsAvoidedOnlyUntilItAnswers(t *testing.T) {
@@ -326,13 +328,21 @@ func TestSuspectedGatewayIsAvoidedOnlyUntilItAnswers(t *testing.T) {
 }
 
 func TestHostLeavesASlowGatewayButNotWhenAllAreSlow(t *testing.T) {
-	for _, test := range []struct{ slow, expected []netip.AddrPort }{
-		{slow: gateways[:1], expected: gateways[1:3]}, {slow: gateways, expected: gateways[:2]},
+	for _, test := range []struct {
+		slow, expected []netip.AddrPort
+		delay          time.Duration
+		isReported     bool
+	}{
+		{slow: gateways[:1], expected: gateways[1:3], delay: 300 * time.Millisecond},
+		{slow: gateways[:1], expected: gateways[1:3], delay: 450 * time.Millisecond},
+		{slow: gateways[:1], expected: gateways[1:3], delay: 550 * time.Millisecond, isReported: true},
+		{slow: gateways, expected: gateways[:2], delay: 300 * time.Millisecond},
+		{slow: gateways, expected: gateways[:2], delay: 550 * time.Millisecond},
 	} {
 		u := newTestUnderlay(t)
 		u.getDelay = func(datagram transit) time.Duration {
 			if slices.Contains(test.slow, datagram.source) {
-				return 300 * time.Millisecond
+				return test.delay
 			}
 			return 0
 		}
@@ -342,7 +352,7 @@ func TestHostLeavesASlowGatewayButNotWhenAllAreSlow(t *testing.T) {
 		u.runFlows(10*time.Second, 10*time.Millisecond, 16)
 		require.Equal(t, failureCount, u.clientHost.getCounter("gateway_failures"))
 		isReported := len(u.clientHost.takeReport().FailedGateways) > 0
-		require.Equal(t, len(test.slow) == 1, isReported)
+		require.Equal(t, test.isReported, isReported, "delay %s", test.delay)
 		for _, datagram := range u.data {
 			require.Contains(t, test.expected, datagram.destination)
 		}
