@@ -59,3 +59,29 @@ With only the first change, one of four runs still lost two packets. With both, 
 Waiting 1 s before hosts avoid a gateway made `faulty-gateway.yaml` lose 841 packets, and raised that fault's boot p99 to 846 ms: such a gateway reaches no peer either. A silent gateway is therefore still avoided at once.
 That was not enough. Three such cuts of 3 s at scale 0.01 lost 51 packets, and 79 before any of these changes, because packets of a newer version reach the gateway before hosts have left it.
 A gateway whose peers do not answer now returns a held packet to its sender after 0.5 s, which passes it to its other gateway. The same run then lost none.
+
+## Suspicions that cause suspicions
+
+With all of the above, the full fleet on 80 cores still collapsed (596f910, one run, verdict not computed). In 280 s the gateways answered 55.6 million requests, received 3.7 million tenant packets and
+dropped 68 million datagrams. Frontends announced 6,328 suspicions, each to 11,100 hosts. My model had no frontend that acts on reports, and the sixth of the fleet had only two gateways, so neither had this cycle:
+a delay of 125 ms is reported, all hosts leave that gateway and probe others, and those are delayed in turn. The immediate check that I had added for a zone's return made it run even without traffic.
+
+`many-gateways.yaml` has one such frontend and all 12 gateways. [gateway-congestion.sh](gateway-congestion.sh) limits each to 1,250 datagrams/s, which tenants' packets use by half, as in that fleet.
+One run each on 12 cores; the first was invalid, with 5.6% of its packets late.
+
+| Build | Gateways paused for 0.7 s | Suspicions | Answers, thousands | Round trip p50, p99 | Violations |
+|---|---|---:|---:|---|---:|
+| 596f910 | no | 51 | 431 | 975, 2,072 | 31,450 |
+| Checks after a suspicion spread, once per check interval | no | 63 | 209 | 281, 1,524 | 1,047 |
+| That, without any suspicions (not kept: sparse flows need them) | no | 0 | 81 | 3, 176 | 0 |
+| That, with a report only after 0.5 s of silence; prototype | no | 0 | 77 | 3, 94 | 0 |
+| The same | yes | 0 | 98 | 6, 223 | 17 |
+| The same after 0.3 s (not kept) | yes | 57 | 197 | 158, 1,048 | 0 |
+| **After 0.5 s; kept** | yes | 0 | 96 | 7, 137 | 0 |
+
+The run with 17 lost packets counted 433 sends that failed with a full buffer; the packets were not traced singly. The report delay was not measured without the spread checks.
+A limit on the rate of suspicions was rejected on paper: false ones would use it up, and delay a true one by seconds.
+
+The cost falls on sparse flows of a gateway that only hosts cannot reach, since controllers announce other failures. In four runs each of `sparse-gateway-loss.yaml`, about 100 affected flows of 1 packet/s lost
+55 to 69 packets instead of 21 to 27, and none more than one. In a fifth pair, on cores shared with another run, one flow lost three with the change, which is unexplained. Busy flows leave as before.
+**The full fleet has not run with these two changes.**
