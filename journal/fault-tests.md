@@ -65,7 +65,27 @@ runs of a5cdbfa lost one after the first. Short workloads with only those faults
 | A starved frontend reaches the host after 1.6 to 1.9 s, although its suspicion began within 0.65 s. | The other 7 of those 9, and none of the 12 | Not seen again |
 
 `workloads/lossy-frontend.yaml` has the first cause with 30% loss. Before it had TCP flows and allow lists, in three alternating pairs of valid runs with seed 1, the ticks reduced its losses beyond the exemption from 4, 1 and 3 to 0, 1 and 1.
-The remaining ones were not traced. Hosts that are changing their session, or whose receipts were lost, may get no tick in time.
+
+### The remainder, which is still open
+
+A build that logged every host's ticks, pools, silences and packets showed the following in the hosts that used the dead gateway longest. Its two runs shared five cores and were invalid,
+so they show mechanisms, not their frequency.
+
+1. A host gets no tick for up to 2.3 s, and no pool. After three missed receipts a frontend sends only every eighth tick, and a suspicion lasts 1 s.
+2. The host notices the silence, but does not check its gateways. `advanceCheck` works once per check interval, here 22 to 46 s, and the lossy frontend had caused a silence before the gateway failed.
+3. Its sparse packets carry no request for confirmation, because `currentUntil` lasts for the heartbeat's timeout after any tick. One host sent six packets to the dead gateway in 3.3 s without a timeout.
+
+Ending `currentUntil` in `HandleFrontendSilence` removes the third: a unit test then loses 1 packet instead of 4. **It does not end the violations**, and these runs are too few to show a gain.
+It cannot save a host's first packet to the dead gateway. Not tried: sending a sparse packet through both active gateways while the frontend is silent.
+
+| Build | Workload | Seeds | Violations |
+|---|---|---|---|
+| 41b7b68 | `lossy-frontend` | 859384692, 938396811, 45997838 | 0 |
+| With the log | The same | 931030652 | 137 of `autonomy`; invalid, 29% of packets late |
+| With the log | The same with 45% loss | 916324084 | 19 of `autonomy`; invalid, 32% late |
+| Silence ends `currentUntil` | `lossy-frontend` | 439641926, 764613931, 771464415, 452320895 | 0 |
+| The same | The same | 586986908 | **1 of `autonomy` in a valid run**, 1.65 s after the cut; not traced |
+| The same | `faults --scale 0.02 --duration 120s` | 217436853 | 73 of `autonomy` and 6 of `transition`, from 87.5 s, and missed latencies; invalid, 17% late; not traced |
 
 ## A revocation that timed out
 
