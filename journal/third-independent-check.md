@@ -168,3 +168,71 @@ A reading of the last commits found no defect in their code.
 | 0794219, bd526d1, 73c44de | As strict |
 
 A search for duplicates of six lines or more since c72763b found one outside generated code: the tests of `link` wrap a listener twice, as `stallingListener` and `oneWayListener`.
+
+## Repeat with real guests, an upgrade and a soak
+
+A third model made this check on 6 cores of the same machine, whose load average reached 50. No other machine was available.
+
+| Promise | Source | Judged by |
+|---|---|---|
+| A version means that the write is saved; reads are linearizable; a retry takes effect once; no ID is reissued | Requirements, guarantee 1 | Checker, recorder |
+| A killed, paused or cut node, or one with an old or empty disk, gives no wrong answer | Robustness | Checker, recorder |
+| Reports never decrease, and a wait names every host that has not reported | Requirements, guarantee 2 | Checker |
+| A reported or `in_force` version is enforced, on established connections too | Requirements, guarantee 3 | Checker, recorder |
+| Permitted packets arrive, also during path changes and without a controller | Requirements, guarantees 4, 6 and 7 | Checker, recorder |
+| Connections under allow lists survive an agent's crash and a move | Guarantee 4 | Checker, recorder |
+| No packet crosses tenants | Requirements, guarantee 5 | Checker, recorder |
+| At p99, a boot takes 1 s, and a version or revocation 2 s | Requirements, guarantee 8 | `fathom-bench` |
+| During an upgrade, changes take effect, any process can go back, and only an agent's restart loses packets | Changelog | Recorder |
+| Power loss, several machines, a restore, the full fleet size | | Not checked here |
+
+This **recorder** was written afresh. It runs 5 controllers, 3 frontends, 3 gateways, 4 real agents and 200 simulated hosts, each daemon in its own network namespace.
+Three tenants with allow lists and equal addresses send numbered UDP packets and kernel TCP streams, while allow rules come and go. Eight small tenants write continuously,
+and a heavy one creates and deletes 500 of its 8,000 ports in each write.
+
+- `faults`: each role is killed and paused, up to all controllers and all frontends; nine one-way cuts; two guests move; two controllers are added and one is removed.
+- `disks`: two controllers or two agents return on empty or old disks, eight times; the same moves and membership changes.
+- `upgrade`: the changelog's steps 2 to 5, with a rollback of one process of each role before step 5, and a SIGKILL of all controllers after it.
+- `short`: four of the faults.
+
+### Builds of 41b7b68 with a check removed
+
+Each had one run of `faults-dense --scale 0.005 --duration 25s` on 3 cores. A star marks an invalid run, of which only the violations count.
+
+| Mutation | Seed | Violations in `fathom-bench` | In the recorder's `short` (seed) |
+|---|---|---|---|
+| No mutation | 673379133 | None | |
+| `gateway_ignores_firewall` | 185779022 | 28,796 enforcement | |
+| `gateway_ignores_source_binding` | 339682874 | 12 enforcement | |
+| `firewall_change_keeps_direct_rule` | 513805167 | 4,678 enforcement | |
+| `route_change_keeps_direct_rule` | 240193100\* | 1,193 enforcement | |
+| `destination_ignores_direct_permissions` | 807336894\* | 58 enforcement | |
+| `reply_ignores_opening_rules` | 777276863\* | 25 enforcement | |
+| `reply_unmarked` | 354351379\* | 17,824 lost packets | |
+| `claim_covers_late_host` | 818172088\* | 687 reports | |
+| A wait answers `in_force` despite pending hosts | 171190807 | 227 enforcement | 42 denied messages arrived (783604066) |
+| Reads have no barrier | 658803721 | 11 durability | |
+| A retry is executed again | 737552025\* | 5 durability | |
+| `restart_loses_connections` | | Not run | 3 stalled TCP streams (268183149) |
+| `source_ignores_direct_permissions` | 4742766\* | **None** | |
+| `tick_overtakes_update` | 15352326\* | **None** | |
+| `gateway_does_not_pass_to_peer` | 448160680\* | **None** | |
+
+### Tests that changed since the last repeat
+
+| Commit | Test | Verdict |
+|---|---|---|
+| 53513c8 | `TestHistoriesCoverEveryPathAndFault` | **Looser:** a path must occur in 200 seeds instead of 20. Those are the seeds that `TestRandomHistories` judges, so it still shows that each path is judged. |
+| 2a495ef | Checker: `wasOnDirectPath` | **Slightly looser, and right.** It is unchanged for a packet sent between its neighbors. One sent over 10 ms from them still needs a gateway's fault as its excuse. |
+| 1eea16c | `gateway_does_not_pass_to_peer` | As strict: it still disables every pass, and must lose a packet. No mutation now ignores the peers' answers. |
+| 25f6e6e | `TestAllHostsReconnectWhileSomeAreStalled` | Stricter: the same 400 MiB now also cover stacks and code. Only untouched pages no longer count. |
+| 5517b99, dbf9aa3 | `link`: lagging gateways | **Looser by design:** hosts leave a gateway that answers after 1 s of lag instead of at once, and a repeated lag extends nothing. The assertions about capacity are unchanged. |
+| 8f47a75 | `TestUnderlayFaultIsReportedWithinTenSeconds` | **Looser by design:** its successor requests the check, so it bounds the check but not the time until one starts. |
+| 4e97c92 | `raftnode`: leaders | **Looser by design:** no test requires that leaders spread, under load or over a large cluster. `TestBusyShardMovesNoReplica` went with the load meter. |
+| 376d864 | `TestHostAvoidsTheZoneOfItsSilentFrontendAtOnce` | **Looser** about probes, which it no longer forbids; stricter about time. |
+| 327b8f4 | `TestControllerAdditionRefusesOutdatedCredentials` | It follows a documented change: a revoked name can be added again. The tests of revoked tokens are stricter. |
+| ffb36fa | Frontend fixture: departures | It follows a change: a departure may name a binding that the host never had, but never a current one. |
+| ae4189b | Three tests of old images | They were looser until 25f6e6e restored the early write. |
+| 37ffa5d, 53569fc, 42dffb3, 41b7b68, 11a944f, a1843a8 | Congestion, learners, removal, early ticks, recent versions, ended links | Stricter |
+| a99dd4b, c58accb, de89e9a | Workloads | Stricter: faults hit the leader, and the overload is higher. But the leader's zone may hold one controller, where `zone-1` held two. |
+| 2f64fe6, 993565b, 1170358, 3e0afed, e55833f, 74ebd15, c9a3b1a, 5ea3ee4 | | As strict |
