@@ -1,0 +1,53 @@
+# Host moves under a shared overload
+
+Load alone must move no host. **That is not reached.** A log of each move showed these causes:
+
+| Rule | Defect | Change |
+|---|---|---|
+| Leave a silent frontend for a fresh standby | An overloaded frontend's lag returns to 0 for moments. | It is not fresh for 3 s after a loop delay of 600 ms. |
+| Leave a silent frontend for any other after 2.25 s | An overloaded loop was up to 6 s late. | 8 s, if it had reported its lag and the standby lags too |
+| Close a standby that takes 1 s to answer | Handshakes of 5 s followed. | 8 s, if the current frontend lags and the standby's kernel has acknowledged the probe |
+| Leave a stale frontend for a fresh one | The Greeting was 375 ms old. | A second Greeting |
+
+With 20 s of starved frontends, the first change alone left 725 moves, and all four left 1. Full runs vary far more: 959 before, and 115 and 0 with the third change active.
+
+## What failed
+
+- The delay of ticks as a measure of overload: the loop's delay nearly always exceeded it. Not kept.
+- The third change without the kernel's acknowledgement: a host took 8.4 s to leave a partitioned frontend. The simulator of 7be58e8 does not expose its sockets, so that change is inactive in the runs below.
+- **In 6047806 the second Greeting replaces the first,** so hosts move whenever both frontends become fresh together. `starved-controllers` went from 6 moves to 1,197.
+  Requiring both to be fresh gave 0 in one run, which saved 1,574 changes/s.
+
+## Results of 7be58e8
+
+Nine cores, valid runs, no violation, no election and no link replacement. Moves include rebalancing. Without a fault the largest controller, frontend and gateway have 399, 118 and 76 MB.
+
+| Workload | Saved per second | Best 35 s at a lower offered rate | Host moves | Largest MB | Boot and version p99 10 s later, ms | Lost packets, all exempt |
+|---|---|---|---|---|---|---|
+| `starved-controllers` | 2,176 | 2,447 of three rates | 1,197 | 334, 144, 81 | 47, 171 | 0 |
+| `overload-sustained` | 4,485 | 4,431 of one | 442 | 474, 148, 85 | 306, 391 | 0 |
+| `starved-frontends`, twice | 1,554; 1,491 | 873 of one | 559; 344 | 301, 140, 81 | 90, 191 | 2,797; 5,179 to VMs that had not started |
+| `starved-gateways` | 2,717 | 2,471 of one | 0 | 363, 128, 113 | 33, 164 | 6,538 at those gateways |
+| `overload-new-tenants` | 200 of 200 | | 0 | 303, 208, 110 with 200,000 more ports | 12, 152 | 8 to VMs that had not started |
+
+So few rates do not establish the capacity. An earlier run of `overload-sustained` had two elections in shard 0, which are unexplained. A guess: heartbeats follow processed ticks, which a starved leader skips.
+
+Small tenants' p99 of boot, revocation and version, in ms. All keep the promises, and miss the goal of 1.5 times.
+
+| Beside | p99 |
+|---|---|
+| Nothing | 12, 10, 24 |
+| `heavy-waits` | 41, 38, 93 |
+| The same with 10,000 waits/s and callers; those above 256 concurrent calls are refused | 64, 53, 115 |
+| `heavy-exports` | 33, 28, 43 |
+| `heavy-deletion` | 57, 49, 144 |
+
+Real failures, as the worst 10 s p99 of boot and version in ms, one run each:
+
+| Workload | 596f910 | 7be58e8 |
+|---|---|---|
+| `zone-loss --scale 0.02` | 328, 537; invalid | 371, 476 |
+| `faulty-controller --scale 0.005` | 588, 581 | 501, 574 |
+| `faulty-frontend --scale 0.005` | 1,246, 682 | 1,972, 494 |
+
+The last two have too few boots per window for the verdict. The 1,972 ms, during a pause, were not traced; an intermediate build's worst was 796.
