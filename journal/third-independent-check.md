@@ -198,6 +198,7 @@ and a heavy one creates and deletes 500 of its 8,000 ports in each write.
 ### Builds of 41b7b68 with a check removed
 
 Each had one run of `faults-dense --scale 0.005 --duration 25s` on 3 cores. A star marks an invalid run, of which only the violations count.
+`TestRemovedCheckIsCaught` caught all of its mutations, including the three that `fathom-bench` missed.
 
 | Mutation | Seed | Violations in `fathom-bench` | In the recorder's `short` (seed) |
 |---|---|---|---|
@@ -236,3 +237,19 @@ Each had one run of `faults-dense --scale 0.005 --duration 25s` on 3 cores. A st
 | 37ffa5d, 53569fc, 42dffb3, 41b7b68, 11a944f, a1843a8 | Congestion, learners, removal, early ticks, recent versions, ended links | Stricter |
 | a99dd4b, c58accb, de89e9a | Workloads | Stricter: faults hit the leader, and the overload is higher. But the leader's zone may hold one controller, where `zone-1` held two. |
 | 2f64fe6, 993565b, 1170358, 3e0afed, e55833f, 74ebd15, c9a3b1a, 5ea3ee4 | | As strict |
+| 7412fb0 | `TestHostLeavesASlowGatewayButNotWhenAllAreSlow` | **Looser by design:** a gateway is reported at a delay of 550 ms instead of 300. The host must still leave it at 300 ms. |
+| 475e4f3, c3604c9, 6047806 | | They only add tests. |
+
+### Soak
+
+`soak --scale 0.004 --change-rate 300` ran on 41b7b68 for 30 minutes on 3 cores, with seed 773654069 and a large tenant of 150,000 ports. It had no violation, but was **invalid**
+(3.9% of packets late, generator 21 ms late), so there is still no valid soak. It missed the latency promises: the p99 of boots and revocations was infinite, and that of versions 3.1 s.
+
+| Largest process, MB | Thirds of the run | Peak | End | Levels off |
+|---|---|---:|---:|---|
+| Gateway, resident | 63, 71, 70 | 93 | 70 | Yes |
+| Frontend, resident | 102, 176, 179 | 184 | 179 | Yes, but near its peak although the large tenant is gone |
+| Controller, resident | 181, 335, 421 | 450 | 450 | **No** |
+| Controller, disk | 34, 147, 227 | | | **No**, nor do its open files (54, 62, 70) |
+
+The run had about a third of the 1.5 million writes that fill a controller's logs, so it neither shows nor excludes a leak there.
