@@ -253,3 +253,22 @@ Each had one run of `faults-dense --scale 0.005 --duration 25s` on 3 cores. A st
 | Controller, disk | 34, 147, 227 | | | **No**, nor do its open files (54, 62, 70) |
 
 The run had about a third of the 1.5 million writes that fill a controller's logs, so it neither shows nor excludes a leak there.
+
+### Fault runs and the upgrade
+
+Each ran on 3 cores. The upgrade restarted binaries with SIGTERM, without `dpkg` or systemd. The missed latencies were not traced.
+
+| Commit | Run | Seed | Outcome |
+|---|---|---|---|
+| 41b7b68 | `faults-dense`, 25 s | 673379133 | **Failed** without a violation: hosts were behind for 4.7 s while two of three frontends received nothing for 3.8 s. |
+| 41b7b68 | Recorder: `short` | 858724209, 417019283 | **Bugs of the recorder:** it reused an address, and then closed its own sockets early. |
+| 41b7b68 | Recorder: `faults`, `upgrade` | 494741947, 492806109 | 0 violations |
+| dced2f1 | Recorder: `disks` | 417964763 | 3 violations in 11,230 writes and 121 revocations |
+| dced2f1 | Recorder: `faults` | 23299262 | 0 violations in 13,162 writes and 140 revocations |
+| dced2f1 | Recorder: `upgrade` | 254069417 | 0 violations in 6,393 writes and 76 revocations |
+| dced2f1 | `faults-batches --scale 0.004` | 115823040 | **Invalid:** 0 violations; the simulators sent 1.6% of packets more than 10 ms late |
+| dced2f1 | `faults-connections` | 768998036 | Passed: 0 violations |
+| dced2f1 | `faults-correlated --scale 0.004` | 500290226 | **Failed:** 0 violations; round_trip_ms has a p99 of 1149.0 in the 10 s from 16s (1896 samples) |
+| dced2f1 | `faults --scale 0.004` | 192478111 | Passed: 0 violations |
+| dced2f1 | `grow-controllers --scale 0.004` | 881299234 | Passed: 0 violations |
+| dced2f1 | `partitions --scale 0.003` | 283456632 | Passed: 0 violations |
