@@ -272,3 +272,6 @@ Each ran on 3 cores. The upgrade restarted binaries with SIGTERM, without `dpkg`
 | dced2f1 | `faults --scale 0.004` | 192478111 | Passed: 0 violations |
 | dced2f1 | `grow-controllers --scale 0.004` | 881299234 | Passed: 0 violations |
 | dced2f1 | `partitions --scale 0.003` | 283456632 | Passed: 0 violations |
+
+In `disks`, three TCP streams from a server to a silent client stalled when two agents lost their disks, and had not resumed 50 s later. That matches a
+[documented limit](../docs/guarantees.md#4-delivery-delivery) which the recorder does not excuse: the connection resumes only with the opener's next packet. That resumption was not tried.
