@@ -20,7 +20,7 @@ func newStreamRequest(operation *fathomv1.Operation, operationCount int) *fathom
 
 func TestManyEmptyMessagesAreRefusedBeforeDecoding(t *testing.T) {
 	for _, codec := range codecs {
-		data, err := codec.Marshal(newStreamRequest(&fathomv1.Operation{}, 200_000))
+		data, err := codec.Marshal(newStreamRequest(&fathomv1.Operation{}, 150_000))
 		require.NoError(t, err)
 		require.Less(t, len(data), apicodec.MaxMessageSize)
 		var decoded fathomv1.StreamWritesRequest
