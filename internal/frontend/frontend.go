@@ -88,8 +88,6 @@ type server struct {
 	transport      Transport
 	// loopDelay is that of the last core.Progress.
 	loopDelay atomic.Int64
-	// Before overloadedUntil the frontend has no capacity for further hosts. follower's lock guards it.
-	overloadedUntil time.Duration
 	// barrierRequests holds a token while a session may await a linearizable read.
 	barrierRequests chan struct{}
 }

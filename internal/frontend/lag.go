@@ -23,23 +23,8 @@ const (
 // measureLoopDelay requires the write lock, as does acknowledgeReplica.
 func (s *server) measureLoopDelay() {
 	progress := s.core.MeasureProgress()
-	s.recordLoopDelay(s.readClock(), progress.Delay)
+	s.loopDelay.Store(int64(progress.Delay))
 	s.follower.Acknowledge(progress.Positions)
-}
-
-func (s *server) recordLoopDelay(now, delay time.Duration) {
-	s.loopDelay.Store(int64(delay))
-	if delay > maxLoopDelay {
-		s.overloadedUntil = now + core.MinServingDuration
-	}
-}
-
-// addOverload raises staleness so that no host takes a frontend without spare capacity for a fresh one.
-func (s *server) addOverload(now, staleness time.Duration) time.Duration {
-	if now < s.overloadedUntil {
-		return max(staleness, core.MaxStaleness)
-	}
-	return staleness
 }
 
 func (s *server) acknowledgeReplica() {
@@ -64,7 +49,10 @@ func (s *server) getAcceptDelay() time.Duration {
 // getStalenessForHosts lets hosts leave a frontend that is cut from the feed, or that lags far more than its peers. Lag
 // from load makes it look neither fresh nor stale, because hosts that move would only add to the load.
 func (s *server) getStalenessForHosts() time.Duration {
-	staleness := s.addOverload(s.readClock(), s.follower.GetMinStaleness())
+	staleness := s.follower.GetMinStaleness()
+	if time.Duration(s.loopDelay.Load()) > maxLoopDelay {
+		staleness = max(staleness, core.MaxStaleness)
+	}
 	isPeerDegraded := func(member *feedv1.Member) bool {
 		return member.Info.GetAddress() != s.sessionAddress && member.State != feedv1.MemberState_MEMBER_STATE_SERVING
 	}

@@ -71,8 +71,6 @@ type testFrontend struct {
 	// probeCount counts the probes of standby connections, whose answers wait for probeMutex.
 	probeCount atomic.Int32
 	probeMutex sync.Mutex
-	// isNextGreetingFresh overrides stalenessMs once.
-	isNextGreetingFresh atomic.Bool
 }
 
 type testSession struct {
@@ -125,9 +123,6 @@ func (c *testCluster) greetHost(ctx context.Context, frontend *testFrontend, con
 	frontend.greetings.Add(1)
 	for {
 		greeting := &sessionv1.Greeting{StalenessMs: frontend.stalenessMs.Load(), TickKey: tickKey, AcceptsStandby: true}
-		if frontend.isNextGreetingFresh.Swap(false) {
-			greeting.StalenessMs = 0
-		}
 		var message sessionv1.HostMessage
 		if conn.WriteMessage(&sessionv1.FrontendMessage{Greeting: greeting}) != nil || conn.ReadMessage(&message) != nil {
 			return

@@ -205,7 +205,7 @@ func (s *session) planAttempt(plan *attempt, staleCount int, lastDialAt time.Tim
 		plan.delay -= time.Since(lastDialAt)
 	}
 	if plan.reason == reasonSilent {
-		plan.delay = max(plan.delay, s.getLastResortDelay(s.standby.conn != nil))
+		plan.delay = max(plan.delay, s.getLastResortDelay())
 		if s.standby.conn != nil {
 			// The standby frontend was stale, as all are for a moment if the leader failed with the silent one.
 			plan.delay = min(plan.delay, probeTimeout<<staleCount)
@@ -252,8 +252,7 @@ func (s *session) beginDial(plan *attempt) (isNeeded bool) {
 func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted bool) {
 	conn, err := s.reachFrontend(ctx, plan)
 	s.withLock(func() {
-		isAccepted = err == nil && s.ctx.Err() == nil && s.isImprovement(conn, plan.standby != nil)
-		reason := s.getSearchReason()
+		isAccepted = err == nil && s.ctx.Err() == nil && s.isImprovement(conn)
 		s.search.attempt = nil
 		// A redirect gets one attempt, so a host that cannot connect there stays.
 		if plan.reason == reasonRedirected {
@@ -262,7 +261,7 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 		switch {
 		case isAccepted:
 			if s.current != nil || s.search.lastAddress != "" {
-				s.instance.host.runtime.moves.WithLabelValues(reasonNames[reason]).Inc()
+				s.instance.host.runtime.moves.WithLabelValues(reasonNames[s.getSearchReason()]).Inc()
 			}
 			if s.current != nil {
 				s.current.Close()
@@ -288,7 +287,7 @@ func (s *session) runAttempt(ctx context.Context, plan *attempt) (isAccepted boo
 // reachFrontend returns a connection whose Greeting has just arrived.
 func (s *session) reachFrontend(ctx context.Context, plan *attempt) (conn *connection, err error) {
 	if conn = plan.standby; conn != nil {
-		err = s.refreshGreeting(ctx, conn)
+		err = probeStandby(ctx, conn, standbyTimeout)
 	} else {
 		conn, err = s.connect(ctx, plan.address, plan.handshakeTimeout)
 	}
@@ -297,16 +296,12 @@ func (s *session) reachFrontend(ctx context.Context, plan *attempt) (conn *conne
 		var delay time.Duration
 		s.withLock(func() { delay = min(s.getSilenceTimeout(), maxStalenessReportDelay) })
 		_ = notify.Sleep(ctx, delay)
-		// With slow controllers, both may also be stale again.
-		if plan.standby != nil {
-			err = s.refreshGreeting(ctx, conn)
-		}
 	}
 	return conn, err
 }
 
 // isImprovement requires host.mutex.
-func (s *session) isImprovement(conn *connection, isStandby bool) bool {
+func (s *session) isImprovement(conn *connection) bool {
 	isFresh := conn.greetingStaleness <= s.getMaxStaleness()/2
 	switch s.getSearchReason() {
 	case reasonNone:
@@ -316,7 +311,7 @@ func (s *session) isImprovement(conn *connection, isStandby bool) bool {
 	case reasonStale:
 		return isFresh
 	case reasonSilent:
-		return isFresh || s.getLastResortDelay(isStandby) <= 0
+		return isFresh || s.getLastResortDelay() <= 0
 	default:
 		return true
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
@@ -252,35 +251,4 @@ func TestHostWithoutStandbyChecksItsGatewaysWhenItsFrontendIsSilent(t *testing.T
 		require.NoError(t, err)
 		_ = header.Decode(buffer[:length]) // The tick's receipt is not Geneve.
 	}
-}
-
-func TestHostLeavesALaggingSilentFrontendOnlyForAFreshOne(t *testing.T) {
-	cluster, _, session, other := startHostWithStandby(t)
-	hasMoved := func() bool { return len(cluster.sessions) > 0 }
-	other.stalenessMs.Store(400)
-	other.probeMutex.Lock()
-	settings := &sessionv1.Settings{SilenceTimeoutMs: 100, MaxStalenessMs: 400, StandbyDelayMs: 10}
-	session.sendUpdate(&sessionv1.Update{StalenessMs: 400, Settings: settings})
-	assert.Never(t, hasMoved, 1500*time.Millisecond, time.Millisecond, "the standby frontend has not answered")
-	other.probeMutex.Unlock()
-	require.Never(t, hasMoved, 200*time.Millisecond, time.Millisecond, "the standby frontend lags too")
-	other.stalenessMs.Store(0)
-	require.Same(t, other, receiveEvent(t, cluster.sessions).frontend)
-	require.EqualValues(t, 1, other.greetings.Load())
-}
-
-func TestHostLeavesAFailedFrontendWhileAllLag(t *testing.T) {
-	cluster, _, session, other := startHostWithStandby(t)
-	other.stalenessMs.Store(60000)
-	settings := &sessionv1.Settings{SilenceTimeoutMs: 100, StandbyDelayMs: 10}
-	session.sendUpdate(&sessionv1.Update{StalenessMs: 60000, Settings: settings})
-	require.Same(t, other, receiveEvent(t, cluster.sessions).frontend)
-}
-
-func TestHostKeepsStaleFrontendIfItsStandbyWasFreshOnlyBriefly(t *testing.T) {
-	cluster, _, session, other := startHostWithStandby(t)
-	other.stalenessMs.Store(60000)
-	other.isNextGreetingFresh.Store(true)
-	session.sendUpdate(&sessionv1.Update{StalenessMs: 60000})
-	require.Never(t, func() bool { return len(cluster.sessions) > 0 }, 2*time.Second, time.Millisecond)
 }

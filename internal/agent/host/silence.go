@@ -17,9 +17,6 @@ const (
 	// Only a fresh standby connection is worth leaving for at once. A handshake, or a frontend that lags, would add to an
 	// overload that may be the cause of the silence, so they wait for the heartbeat's timeout and lastResortDelay.
 	lastResortDelay = 500 * time.Millisecond
-	// overloadTimeout applies instead if the frontend had reported its lag and the standby frontend is not fresh either.
-	// Both are then overloaded, and a move gains nothing. See journal/shared-overload.md.
-	overloadTimeout = 8 * time.Second
 	// minTickSilence keeps a short tick interval from making every scheduling delay cause probes.
 	minTickSilence = 375 * time.Millisecond
 )
@@ -87,17 +84,8 @@ func (s *session) isSilent() bool {
 }
 
 // getLastResortDelay returns the time until the host may leave a silent frontend at any cost.
-func (s *session) getLastResortDelay(hasStandby bool) time.Duration {
-	timeout := s.getHeartbeatTimeout() + lastResortDelay
-	if hasStandby && s.isFrontendLagging() {
-		timeout = overloadTimeout
-	}
-	return s.health.lastFrameAt + timeout - s.instance.host.runtime.getTime()
-}
-
-// isFrontendLagging includes a frontend that reports exactly the maximum staleness, as an overloaded one does.
-func (s *session) isFrontendLagging() bool {
-	return s.current != nil && s.health.staleness >= s.getMaxStaleness()
+func (s *session) getLastResortDelay() time.Duration {
+	return s.health.lastFrameAt + s.getHeartbeatTimeout() + lastResortDelay - s.instance.host.runtime.getTime()
 }
 
 func getSetting(milliseconds uint32, defaultValue time.Duration) time.Duration {

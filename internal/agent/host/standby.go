@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	sessionv1 "fathom.example/fathom/api/fathom/session/v1"
 	"fathom.example/fathom/internal/base/backoff"
-	"fathom.example/fathom/internal/base/notify"
 	"fathom.example/fathom/internal/session/sessionfailure"
 )
 
@@ -121,36 +117,6 @@ func (s *session) takeStandby() *connection {
 	conn := s.standby.conn
 	s.standby.conn = nil
 	return conn
-}
-
-// refreshGreeting probes conn for a search. While the current frontend lags and the standby is reachable, it waits for
-// overloadTimeout instead of standbyTimeout, because a new connection would add a handshake to a shared overload.
-func (s *session) refreshGreeting(ctx context.Context, conn *connection) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	s.goroutines.Go(func() {
-		defer cancel()
-		for isLagging := true; isLagging && notify.Sleep(ctx, standbyTimeout) == nil && conn.isSendQueueEmpty(); {
-			s.withLock(func() { isLagging = s.isFrontendLagging() })
-		}
-	})
-	return probeStandby(ctx, conn, overloadTimeout)
-}
-
-// isSendQueueEmpty reports whether the peer has acknowledged all bytes, as the kernel of an overloaded frontend does.
-func (c *connection) isSendQueueEmpty() (isEmpty bool) {
-	socket, isSocket := c.NetConn().(syscall.Conn)
-	if !isSocket {
-		return false
-	}
-	// These calls fail only for a closed socket.
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			byteCount, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ)
-			isEmpty = err == nil && byteCount == 0
-		})
-	}
-	return isEmpty
 }
 
 // probeStandby has the frontend repeat its Greeting on a connection without a session. It closes conn after an error.

@@ -16,9 +16,9 @@ const (
 	// rebalanceRate is the number of hosts per second that all frontends together redirect to one underloaded
 	// frontend; it limits that one's TLS handshakes.
 	rebalanceRate = 200
-	// MinServingDuration is how long a frontend must have served without lagging to get hosts from a running one. The lag of
-	// an overloaded frontend returns to 0 for moments, which shows no spare capacity.
-	MinServingDuration = 3 * time.Second
+	// minPeerServingTime is how long a peer must have served without lagging to be sent hosts for balance. A peer that
+	// its hosts left because it is slow is thus not refilled.
+	minPeerServingTime = 3 * time.Second
 	// drainBatchSize is the number of hosts that a draining frontend redirects per TimerInterval.
 	drainBatchSize = 250
 	// redirectRetryDelay is the time after which a host that has not left may be redirected again.
@@ -47,7 +47,7 @@ func (b *balancer) runTimers(now time.Duration) {
 // listTargets returns the peers that can take hosts and have fewer than maxSessionCount.
 func (b *balancer) listTargets(now time.Duration, maxSessionCount int) []peer {
 	return slices.DeleteFunc(slices.Clone(b.frontend.membership.peers), func(p peer) bool {
-		return int(p.GetSessionCount()) >= maxSessionCount || now-p.servingSince < MinServingDuration
+		return int(p.GetSessionCount()) >= maxSessionCount || now-p.servingSince < minPeerServingTime
 	})
 }
 

@@ -107,7 +107,7 @@ func TestExcessSessionsMoveToUnderloadedFrontend(t *testing.T) {
 	frontends := newServingMembers("frontend", 3)
 	frontends[1].Info.SessionCount, frontends[2].Info.SessionCount = 290, 280
 	c.setMembership(&feedv1.Membership{Frontends: frontends})
-	c.advanceTime(MinServingDuration + time.Second)
+	c.advanceTime(minPeerServingTime + time.Second)
 	require.Empty(t, c.takeUpdates(hasRedirect))
 
 	frontends[1].Info.SessionCount, frontends[2].Info.SessionCount = 300, 0
