@@ -51,6 +51,8 @@ Runs of 30 s with the kept design. The target, 4feb2a7 without waits, is 88, 78 
 The loops still wait for the lock for 45% to 50% of the time in every variant, so neither was kept. At `--scale 0.1`, four loops used 2.00 cores against 1.87 for one, with the same latencies (one run each).
 A host now keeps a tick that overtakes its update. Missed receipts fell from 3,000 to 15,000 in 15 s to 700 to 4,100 in 30 s, but not in alternating runs.
 
+On a machine that withheld 350 to 990 s of CPU time from each pair of workloads, all runs were invalid. There dced2f1 saved 35,212, 34,436 and 34,639 changes/s, and 4feb2a7 35,359, 49,877 and 49,926.
+
 ## Twice the capacity
 
 `starved-controllers.yaml` with other rates and shares, for 60 s on eight cores of a busy machine, one run each. No run had a violation, an election or a replaced link.

@@ -1,6 +1,9 @@
 # Host moves under a shared overload
 
-Load alone must move no host. **That is not reached.** A log of each move showed these causes:
+Load alone must move no host. **That is not reached, and the changes below (c3604c9 and 6047806) were reverted.** They guard one timeout with another, had a regression, and may have
+slowed a real failover. The corrected build never ran under faults.
+
+A log of each move showed these causes:
 
 | Rule | Defect | Change |
 |---|---|---|
