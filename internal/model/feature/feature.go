@@ -14,6 +14,8 @@ const (
 	Version2 Version = 2
 	// Version3 has the commands and fields that the third release added.
 	Version3 Version = 3
+	// Version4 has the commands, fields and validation rules that the fourth release added.
+	Version4 Version = 4
 	// Latest is the highest version that this build supports. A new cluster starts with it.
-	Latest = Version3
+	Latest = Version4
 )

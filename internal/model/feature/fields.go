@@ -8,7 +8,7 @@ import (
 )
 
 // releasedFieldCounts has the highest field number that each message of a log entry had in Version1 and in
-// Version2. Every other field needs Version3, so a new field is gated without an entry here.
+// Version2. A field that this file does not list needs Version4, so a new field is gated without an entry here.
 var releasedFieldCounts = map[protoreflect.FullName]struct{ version1, version2 protowire.Number }{
 	"fathom.certificate.v1.Policy":           {0, 7},
 	"fathom.certificate.v1.Revocation":       {0, 3},
@@ -52,6 +52,16 @@ var sparseVersion2Fields = map[protoreflect.FullName][]protowire.Number{
 	"fathom.command.v1.SystemCommand": {31, 40, 45, 50},
 }
 
+// version3Fields has the fields that Version3 added.
+var version3Fields = map[protoreflect.FullName][]protowire.Number{
+	"fathom.command.v1.CreateToken":   {6, 7, 8},
+	"fathom.command.v1.SystemCommand": {70},
+	"fathom.command.v1.Write":         {6},
+	"fathom.v1.Operation":             {17},
+	"fathom.v1.TokenTenant":           {1, 2},
+	"fathom.v1.WriteRequest":          {6},
+}
+
 // getFieldVersion returns the first version in which a log entry may have the field number of message.
 func getFieldVersion(message protoreflect.FullName, number protowire.Number) Version {
 	switch counts := releasedFieldCounts[message]; {
@@ -59,7 +69,9 @@ func getFieldVersion(message protoreflect.FullName, number protowire.Number) Ver
 		return Version1
 	case number <= counts.version2 || slices.Contains(sparseVersion2Fields[message], number):
 		return Version2
-	default:
+	case slices.Contains(version3Fields[message], number):
 		return Version3
+	default:
+		return Version4
 	}
 }
